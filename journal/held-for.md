@@ -10,15 +10,21 @@ the run, which may be a year back.
 - Follow each sensor's chain of readings backward until one is old enough or fails. Every replayed reading names the log
   time of the one before, so stretches without it are skipped.
 
-The start is never needed: any reading in the run that is old enough is proof. Going forward, the evaluator keeps one
-proof and one candidate, so it holds back about twice `for` of log at most (`a_long_run_keeps_only_a_short_log`).
+The start is never needed: any reading in the run that is old enough is proof.
 
 **A wrong guess.** The design assumed that a log's tip, each sensor's last reading, is enough for `latest`. It is not if
 the `WHERE` reads `previous`. The same backward walk fetches that.
 
-**What it costs.** A dead sensor's proof holds back trimming until the sensor is retired. We chose a growing disk over a
-changing answer. And a query added after a silent sensor's readings were trimmed cannot see them; `docs/queries.md`
-says what it does then.
+**A wrong answer.** At first a depot kept only what its current queries rested on. A `for` added later walked back into
+trimmed log, took that for the start of the run, and missed the sensor (simulation seed 542, with a retention of 0).
+- Report "unknown" and hold the row. Honest, but one silent sensor would hold it for ever.
+- Keep a summary in place of the readings. Running maxima serve `value > 8`, but no small summary serves any `WHERE`.
+- **Chosen:** `for` is at most a day, so keep each sensor's readings back to one a day older than its last, whatever the
+  queries are (`trimming.rs`). The evaluator got simpler, since it no longer has to renew its proofs.
+
+**What it costs.** A `--retention` under a day acts as a day. A dead sensor holds back trimming until it is retired. We
+chose a growing disk over a changing answer.
 
 **Checked** by `any_path_to_a_time_gives_the_same_values`, which trims as far as allowed after every step and rebuilds,
-and against `for` written out in SQL.
+by `a_query_added_over_a_trimmed_log_gives_the_same_values`, and against `for` written out in SQL. The simulation no longer
+leaves such queries out.

@@ -9,6 +9,8 @@ use crate::sql::{self, Schema};
 use crate::{Allowance, Fold, Millis, Problems, Rule, Scale, Time, Version};
 
 const DAY: Millis = 86_400_000;
+/// Depots keep this much of each sensor's readings, so that a `for` can be added at any time.
+pub const LONGEST_FOR: Millis = DAY;
 const SHORTEST_WINDOW: Millis = 10_000;
 /// A wider absolute bound is kept as this many of the span's units, so that allowances can be added without overflow.
 const WIDEST: f64 = 1e12;
@@ -182,7 +184,7 @@ fn hold(windowed: bool, text: &str) -> Result<Millis, String> {
     if windowed {
         return Err("`readings` takes no `for`; drop it, or select FROM latest".into());
     }
-    let length = duration(text).filter(|&length| length <= DAY);
+    let length = duration(text).filter(|&length| length <= LONGEST_FOR);
     length.ok_or_else(|| format!("`for` is {text:?}; use a length of up to \"1d\", such as \"30m\""))
 }
 

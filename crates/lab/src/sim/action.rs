@@ -6,9 +6,8 @@ use tiertrack_protocol::root::{Change, Command};
 use tiertrack_protocol::{Role, Token};
 use tiertrack_query::Millis;
 
-use super::clock::{DAY, EPOCH};
+use super::clock::EPOCH;
 use super::disk::Disk;
-use super::gap::Gap;
 use super::net::{Host, Trouble};
 use super::oracle::Edit;
 use super::question::Question;
@@ -244,11 +243,6 @@ impl World {
         let (change, edit) = match action {
             Action::PutQuery { number, seed } => {
                 let (name, question) = (format!("q{number}"), Question::random(&mut Rng::with_seed(seed)));
-                // A new query cannot know what has been trimmed away: see docs/queries.md.
-                if self.plan.retention < DAY && question.held_for.is_some() {
-                    self.oracle.gaps.insert(Gap::QueryOverTrimmedLog);
-                    return;
-                }
                 self.note(format_args!("{name} = {:?}", question.text()));
                 (Change::PutQuery { name: name.clone(), text: question.text() }, Some(Edit::Put(name, question)))
             }

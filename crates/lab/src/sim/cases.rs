@@ -11,7 +11,7 @@ use super::clock::{DAY, HOUR};
 use super::gap::Gap;
 use super::net::Weather;
 use super::plan::{Ending, Plan};
-use super::question::Question;
+use super::question::{Bound, Question};
 use super::roster::{Node, Roster};
 use super::world::World;
 
@@ -129,6 +129,19 @@ fn a_restart_does_not_hide_a_quiet_sensor() {
     for seed in [6416, 17750, 29122, 40715, 59319, 61652] {
         assert!(super::trial::run(&Plan::random(seed), false).is_ok(), "seed {seed}");
     }
+}
+
+#[test]
+fn a_for_added_over_a_trimmed_log_counts_runs_that_began_before_the_trim() {
+    let is_long =
+        |it: Question| it.held_for >= Some(15_000) && it.condition.is_none() && it.bound == Bound::Absolute(0.0);
+    let seed = (0..).find(|&seed| is_long(Question::random(&mut Rng::with_seed(seed)))).unwrap();
+    let mut world = World::new(Plan { retention: 0, questions: BTreeMap::new(), ..calm(1, 2) }, false).unwrap();
+    world.run_for(40_000).unwrap();
+    after(&mut world, Action::Silence { depot: 0, millis: 200_000 }, 83_000);
+    assert!(world.sites[1].disk().trimmed);
+    after(&mut world, Action::PutQuery { number: 1, seed }, 30_000);
+    assert!(world.shown.0.answers[0].rows.iter().all(|row| row.covered_to.is_some()));
 }
 
 /// A known gap, which random plans hardly ever meet. When this fails, the gap and its excuse can go.

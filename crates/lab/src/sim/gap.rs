@@ -21,8 +21,6 @@ pub enum Gap {
     StaleNearThrottledHub,
     /// "It may turn true from 6 s", but after a pause or a delay the root may lack proof of how recent a report is.
     StaleBeforeSixSeconds,
-    /// A query was not added, since it could need readings that short retention had trimmed away.
-    QueryOverTrimmedLog,
 }
 
 pub type Gaps = BTreeSet<Gap>;

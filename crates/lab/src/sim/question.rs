@@ -51,6 +51,9 @@ pub enum Bound {
     Percent(f64),
 }
 
+/// Seconds where the product has a day, so that logs are trimmed within a run.
+pub const LONGEST_FOR: Millis = 19_000;
+
 /// Every constant in a condition is a whole number in this range.
 const CONSTANTS: std::ops::RangeInclusive<i64> = -2..=6;
 
@@ -135,7 +138,7 @@ impl Question {
         Question {
             aggregate: pick(rng, &[Count, Count, Sum, Sum, Avg, Min, Max]),
             every,
-            held_for: (every.is_none() && rng.u32(0..5) == 0).then(|| rng.i64(1..20) * 1000),
+            held_for: (every.is_none() && rng.u32(0..5) == 0).then(|| rng.i64(1..LONGEST_FOR / 1000 + 1) * 1000),
             condition: (rng.u32(0..3) > 0).then(|| Condition::random(rng, 2)),
             group_by: pick(rng, &groupings).to_vec(),
             bound: match rng.u32(0..8) {

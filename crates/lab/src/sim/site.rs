@@ -8,6 +8,7 @@ use tiertrack_query::{Millis, Reading};
 use super::clock::{Clock, EPOCH, Instant, NEVER};
 use super::disk::Disk;
 use super::plan::Plan;
+use super::question::LONGEST_FOR;
 use super::roster::{self, Node, Roster};
 use super::sensors::Sensors;
 use super::truth::{DepotTruth, Excuses, History, Logged};
@@ -58,7 +59,7 @@ impl Site {
         self.clock.restart(rng, at);
         self.boot = rng.u64(1..);
         let hubs = self.hubs.iter().map(|&hub| Node::Hub(hub).route()).collect();
-        let config = Config { hubs, boot: self.boot, retention: self.retention };
+        let config = Config { hubs, boot: self.boot, retention: self.retention, longest_for: LONGEST_FOR };
         let depot = Depot::new(config, std::mem::take(&mut self.idle_disk), self.clock.now(at))?;
         (self.warm_at, self.wake_at) = (at + depot.warm_up(self.clock.now(at)), at);
         self.process = Some(depot);

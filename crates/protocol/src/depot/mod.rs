@@ -40,6 +40,8 @@ pub struct Config {
     pub boot: u64,
     /// How long readings are kept, once the root has confirmed them.
     pub retention: Millis,
+    /// The longest `for` that any query may ever have. That much of each sensor's readings outlasts `retention`.
+    pub longest_for: Millis,
 }
 
 /// What a depot remembers from the root, so that it can log while cut off.
@@ -62,6 +64,7 @@ pub struct Depot<L> {
     log: L,
     boot: u64,
     retention: Millis,
+    longest_for: Millis,
     /// `None` until the root has been reached.
     note: Option<Note>,
     sensors: std::collections::HashMap<String, SensorNo>,
@@ -87,6 +90,7 @@ impl<L: Log> Depot<L> {
         let mut depot = Depot {
             boot: config.boot,
             retention: config.retention,
+            longest_for: config.longest_for,
             note: None,
             sensors: Default::default(),
             clock: LogClock::new(now, log.last_time()),
@@ -327,8 +331,8 @@ impl<L: Log> Depot<L> {
             let expired = self.clock.at(now).min(now.wall).saturating_sub(self.retention);
             // A query that is yet to be added may start with a window that a reading from the future is already in.
             let expired = expired.min(self.log.before(expired));
-            let time = expired.min(evaluator.time()).min(evaluator.oldest_needed(&self.log, *version));
-            if let Err(error) = self.log.trim(time) {
+            let time = evaluator.trimmable(&self.log, *version, expired, self.longest_for);
+            if let Err(error) = time.and_then(|time| time.map_or(Ok(()), |time| self.log.trim(time))) {
                 tracing::error!(%error, "cannot trim the log");
             }
         }

@@ -1,16 +1,16 @@
 //! Each sensor's last reading, and how long its conditions have held.
 //!
 //! A sensor has held for `d` if the unbroken run of readings that ends at its last has one at least `d` older than the
-//! last. Any such reading is proof, so neither path here needs the run's true start. Going forward keeps one proof and
-//! renews it; going back follows the sensor's chain of readings until it finds a proof or a break. The two may keep
-//! different proofs, but agree on whether there is one.
+//! last. Any such reading is proof, so neither path here needs the run's true start. Going forward keeps the run's first
+//! reading, or the proof that it began with; going back follows the sensor's chain of readings until it finds a proof or
+//! a break. The two may keep different proofs, but agree on whether there is one.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::ControlFlow;
 
 use super::plan::{Plan, Watch};
-use crate::{Floor, Log, Logged, Millis, PredicateNo, SensorNo, Time, Version};
+use crate::{Floor, Log, Logged, Millis, PredicateNo, SensorNo, Time};
 
 /// How much of the log is read at a time when going back: a little at first, as most chains are one reading long.
 const FIRST_REACH: Millis = 2_000;
@@ -22,27 +22,20 @@ pub(super) struct Latest {
     last: Vec<Option<Logged>>,
     /// By sensor of the layout. Only kept true where the plan needs it.
     previous: Vec<Option<i64>>,
-    /// By watch, the run that ends at the sensor's last reading, if that passes.
-    runs: Vec<Option<Run>>,
+    /// By watch, if the sensor's last reading passes: the time of a proof that its run is long enough, or else of the
+    /// run's first reading.
+    runs: Vec<Option<Time>>,
 }
 
-#[derive(Clone, Copy, Debug)]
-struct Run {
-    /// A proof that the run is long enough, or else its first reading.
-    oldest: Logged,
-    /// Takes over once it is a proof too, so that a run of a year does not keep a year of log.
-    next: Logged,
-}
-
-fn proves(reading: Logged, last: Logged, watch: &Watch) -> bool {
-    last.time - reading.time >= watch.held_for
+fn proves(time: Time, last: Logged, watch: &Watch) -> bool {
+    last.time - time >= watch.held_for
 }
 
 impl Latest {
     pub fn at(log: &dyn Log, plan: &Plan, floor: Floor, time: Time) -> io::Result<Latest> {
         let last: Vec<_> = log.tip_at(time)?.last.into_iter().map(|last| admitted(last, floor)).collect();
         let mut previous = vec![None; plan.layout.sensors.len()];
-        let mut runs = vec![None::<Run>; plan.watches.len()];
+        let mut runs = vec![None; plan.watches.len()];
         let mut searching = vec![true; plan.watches.len()];
 
         let wanted =
@@ -61,8 +54,8 @@ impl Latest {
                 let can_tell = before.is_some() || !predicate.reads_previous();
                 searching[index] &= can_tell && predicate.holds(reading.value, before.flatten());
                 if searching[index] {
-                    runs[index] = Some(Run { oldest: reading, next: last });
-                    searching[index] = !proves(reading, last, watch);
+                    runs[index] = Some(reading.time);
+                    searching[index] = !proves(reading.time, last, watch);
                 }
                 go_on |= searching[index];
             }
@@ -82,12 +75,8 @@ impl Latest {
             *kept = previous;
         }
         for (index, watch) in plan.watches_of(sensor) {
-            self.runs[index] =
-                plan.predicate(watch.predicate).holds(reading.value, previous).then(|| match self.runs[index] {
-                    None => Run { oldest: reading, next: reading },
-                    Some(run) if proves(run.next, reading, watch) => Run { oldest: run.next, next: reading },
-                    Some(run) => run,
-                });
+            let passes = plan.predicate(watch.predicate).holds(reading.value, previous);
+            self.runs[index] = passes.then(|| self.runs[index].unwrap_or(reading.time));
         }
     }
 
@@ -109,23 +98,10 @@ impl Latest {
             Some(held_for) => {
                 let watch = Watch { sensor, predicate, held_for };
                 let index = plan.watches.binary_search(&watch).expect("the plan watches every member under `for`");
-                self.runs[index].is_some_and(|run| proves(run.oldest, last, &watch))
+                self.runs[index].is_some_and(|began| proves(began, last, &watch))
             }
         };
         counts.then_some(last.value)
-    }
-
-    /// The earliest log time that [`Latest::at`] must find in the log for the sensors not retired by `version`.
-    pub fn oldest_needed(&self, plan: &Plan, version: Version) -> Option<Time> {
-        let runs =
-            plan.watches.iter().zip(&self.runs).map(|(watch, run)| (watch.sensor.into(), run.map(|run| run.oldest)));
-        // Even if no query reads `previous` yet: one that is added later could not find it anywhere else.
-        runs.chain(self.last.iter().copied().enumerate())
-            .filter(|&(sensor, _): &(usize, _)| {
-                plan.layout.sensors.get(sensor).is_none_or(|it| !it.is_retired_by(version))
-            })
-            .filter_map(|(_, reading)| Some(reading?.logged_at))
-            .min()
     }
 }
 

@@ -6,6 +6,7 @@
 
 mod latest;
 mod plan;
+mod trimming;
 mod windows;
 
 use std::io;
@@ -123,14 +124,6 @@ impl Evaluator {
     pub fn contributors(&self, measure: MeasureNo, version: Version) -> Vec<SensorNo> {
         let measure = self.plan.layout.measures.get(measure as usize).filter(|measure| measure.rule.every.is_none());
         measure.into_iter().flat_map(|measure| self.counted(measure, version)).map(|(sensor, _)| sensor).collect()
-    }
-
-    /// The log must not be trimmed past this, or [`Evaluator::at`] could not rebuild this state or a later one, for
-    /// `version` or a later one, nor [`Evaluator::backfill`] bring it up from `version`.
-    pub fn oldest_needed(&self, log: &dyn Log, version: Version) -> Time {
-        let firsts = first_open(&self.plan, self.time).into_iter().chain(self.first_unsent(version));
-        let windows = firsts.min().map(|first| log.before(first));
-        windows.into_iter().chain(self.latest.oldest_needed(&self.plan, version)).fold(self.time, Time::min)
     }
 
     /// The sensors that count in a measure over `latest`, with their values.

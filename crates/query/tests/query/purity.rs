@@ -5,7 +5,8 @@ use std::sync::Arc;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use tiertrack_query::{
-    Catalog, Evaluator, Fleet, Floor, Layout, Log, MeasureNo, MemoryLog, Queries, QueryText, Reading, Spans, Step, Time,
+    Catalog, Evaluator, Fleet, Floor, Layout, Log, MeasureNo, MemoryLog, Millis, Queries, QueryText, Reading, Spans,
+    Step, Time, Version,
 };
 
 use crate::random::{self, Asked};
@@ -33,7 +34,36 @@ fn join(whole: &mut Step, step: Step, layout: &Layout) {
     }
 }
 
+/// Trims as far as `evaluator` allows.
+fn trim(log: &mut MemoryLog, evaluator: &Evaluator, version: Version, longest_for: Millis) {
+    if let Some(time) = evaluator.trimmable(log, version, Time::MAX, longest_for).unwrap() {
+        log.trim(time).unwrap();
+    }
+}
+
+fn longest_for(layout: &Layout) -> Millis {
+    layout.measures.iter().filter_map(|measure| measure.held_for).max().unwrap_or(0)
+}
+
 proptest! {
+    #[test]
+    fn a_query_added_over_a_trimmed_log_gives_the_same_values(
+        fleet in random::fleet(),
+        queries in texts(),
+        history in random::history(),
+        floor in random::floor(),
+        times in [random::time(), random::time()],
+    ) {
+        let (trimmed_at, asked_at) = (times[0].min(times[1]), times[0].max(times[1]));
+        let (mut queries, log) = (queries, history.log());
+        queries.retain(|query| query.every.is_none());
+        let (before, after) = (layout(&fleet, &[], 0), layout(&fleet, &queries, 0));
+        let mut trimmed = log.clone();
+        trim(&mut trimmed, &Evaluator::at(&log, before, floor, trimmed_at)?, 0, longest_for(&after));
+        let values = |log| Evaluator::at(log, after.clone(), floor, asked_at).unwrap().open(after.version);
+        prop_assert_eq!(values(&trimmed), values(&log));
+    }
+
     #[test]
     fn any_path_to_a_time_gives_the_same_values(
         fleet in random::fleet(),
@@ -53,7 +83,7 @@ proptest! {
                 let from = walker.time();
                 join(&mut walked, walker.advance(&trimmed, to, max_entries, max_readings)?, &layout);
                 prop_assert!(from < walker.time() && walker.time() <= to);
-                trimmed.trim(walker.oldest_needed(&trimmed, version))?;
+                trim(&mut trimmed, &walker, version, longest_for(&layout));
                 for log in [&log, &trimmed] {
                     let rebuilt = Evaluator::at(log, layout.clone(), floor, walker.time())?;
                     prop_assert_eq!(rebuilt.open(version), walker.open(version));
@@ -64,7 +94,7 @@ proptest! {
             let is_new = |id: MeasureNo| layout.measures[id as usize].feeds[0].born > version / 2;
             let unsent: Spans<_> = walked.entries.clone().into_iter().filter(|(key, _)| is_new(key.id)).collect();
             let mut kept = log.clone();
-            kept.trim(walker.oldest_needed(&log, version / 2))?;
+            trim(&mut kept, &walker, version / 2, longest_for(&layout));
             prop_assert_eq!(walker.backfill(&kept, version / 2)?, unsent);
             if rebuild {
                 walker = Evaluator::at(&trimmed, layout.clone(), floor, to)?;
@@ -93,7 +123,7 @@ fn a_long_run_keeps_only_a_short_log() {
     let mut evaluator = Evaluator::at(&log, layout, Floor::NONE, 0).unwrap();
     evaluator.advance(&log, 3_600_000, usize::MAX, u64::MAX).unwrap();
     assert_eq!(evaluator.contributors(0, 1), [0]);
-    assert!(evaluator.oldest_needed(&log, 1) >= 3_600_000 - 2 * 61_000);
+    assert!(evaluator.trimmable(&log, 1, Time::MAX, 60_000).unwrap() >= Some(3_600_000 - 2 * 61_000));
 }
 
 #[test]
@@ -104,8 +134,9 @@ fn a_silent_sensor_counts_and_keeps_its_proof_until_it_is_retired() {
     let mut catalog = Catalog::found(&fleet(&DEPOTS, &SENSORS), &[("q".into(), warm_for_a_minute())].into()).unwrap();
     catalog.apply(&fleet(&DEPOTS, &SENSORS[1..]), 0).unwrap();
     let evaluator = Evaluator::at(&log, Arc::new(catalog.compiler().layout(0)), Floor::NONE, 3_600_000).unwrap();
-    assert_eq!((evaluator.contributors(0, 0), evaluator.oldest_needed(&log, 0)), (vec![0, 1], 39_000));
-    assert_eq!((evaluator.contributors(0, 1), evaluator.oldest_needed(&log, 1)), (vec![1], 3_539_000));
+    let trimmable = |version| evaluator.trimmable(&log, version, Time::MAX, 60_000).unwrap();
+    assert_eq!((evaluator.contributors(0, 0), evaluator.contributors(0, 1)), (vec![0, 1], vec![1]));
+    assert!(trimmable(0) <= Some(39_000) && trimmable(1) >= Some(3_400_000));
 }
 
 #[test]

@@ -44,7 +44,7 @@ pub struct Args {
     /// A hub to report to: the home hub first, then the fallbacks in order.
     #[arg(long = "hub", value_name = "NAME=HOST:PORT", required = true)]
     hubs: Vec<Remote>,
-    /// How long to keep readings. Those that the root has not confirmed are kept however old.
+    /// How long to keep readings. Each sensor's last day of them is kept however old, as are those that the root has not confirmed.
     #[arg(long, value_name = "DURATION", default_value = "400d", value_parser = humantime::parse_duration)]
     retention: Duration,
     #[command(flatten)]
@@ -59,6 +59,7 @@ pub fn run(Args { node, hubs, retention, mqtt }: Args) -> anyhow::Result<()> {
         hubs: hubs.into_iter().map(Route::from).collect(),
         boot: rand::random_range(1..=u64::MAX),
         retention: retention.as_millis().try_into().unwrap_or(Millis::MAX),
+        longest_for: tiertrack_query::LONGEST_FOR,
     };
     let depot = DiskLog::open(&node.data).and_then(|log| Depot::new(config, log, link::now()));
     let depot = depot.with_context(|| format!("cannot open the log in {}", node.data.display()))?;

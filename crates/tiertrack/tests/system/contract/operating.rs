@@ -85,9 +85,9 @@ fn retention_drops_old_readings_but_none_that_the_root_has_not_confirmed() {
     network.node_mut("d1").command.push("--retention=1s".into());
     let relays = network.relay("d1", ["h1", "h2"]);
     relays.iter().for_each(|relay| relay.set(Flow::Cut));
-    // Each batch fills a segment.
+    // Each batch fills a segment, and is older than the next by more than the day that is kept for `for`.
     let fill = |batch: i64| {
-        let readings: Vec<_> = (0..150_000).map(|n| ("t1", batch * 150_000 + n, 4.0)).collect();
+        let readings: Vec<_> = (0..150_000).map(|n| ("t1", batch * 100_000_000 + n, 4.0)).collect();
         log(&network, "d1", &readings)
     };
     let first = fill(0);

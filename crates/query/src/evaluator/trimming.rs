@@ -1,0 +1,50 @@
+//! How much of a log may be forgotten.
+//!
+//! What is kept must serve queries that nobody has asked yet. Whatever its `WHERE`, a query over `latest` with a `for` of
+//! `d` is decided by a sensor's readings back to the first that is `d` older than its last. So each working sensor keeps
+//! its readings back to one that is older than its last by the longest `for` there can be. Its last reading only gets
+//! newer, so that is enough for ever.
+
+use std::io;
+
+use super::latest::admitted;
+use super::{Evaluator, first_open};
+use crate::{Log, Millis, SensorNo, Time, Version};
+
+impl Evaluator {
+    /// A log time, no later than `wish`, before which the log may be trimmed. [`Evaluator::at`] can then still rebuild
+    /// this state or a later one, for `version` or a later one, even with a new `for` of up to `longest_for`, and
+    /// [`Evaluator::backfill`] can bring it up from `version`. `None` if the log does not go back that far anyway.
+    pub fn trimmable(
+        &self,
+        log: &dyn Log,
+        version: Version,
+        wish: Time,
+        longest_for: Millis,
+    ) -> io::Result<Option<Time>> {
+        let firsts = first_open(&self.plan, self.time).into_iter().chain(self.first_unsent(version));
+        let mut time = firsts.min().map_or(self.time, |first| log.before(first)).min(self.time).min(wish);
+        let is_working = |sensor: SensorNo| {
+            self.plan.layout.sensors.get(usize::from(sensor)).is_none_or(|it| !it.is_retired_by(version))
+        };
+        // Going back skips a sensor's silence at once. And each step is at least twice the last, so there are few however
+        // slowly its clock runs.
+        let mut step = 0;
+        while time >= 0 {
+            let tip = match log.tip_at(time) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => break,
+                tip => tip?,
+            };
+            let working = (0..=SensorNo::MAX).zip(tip.last).filter(|&(sensor, _)| is_working(sensor));
+            let kept = working.filter_map(|(sensor, then)| admitted(then, self.floor).zip(self.last(sensor)));
+            let (oldest, shortfall) = kept.fold((time, 0), |(oldest, shortfall), (then, last)| {
+                (then.logged_at.min(oldest), (longest_for - (last.time - then.time)).max(shortfall))
+            });
+            if shortfall == 0 {
+                return Ok(Some(oldest));
+            }
+            (time, step) = ((time - step).min(oldest - 1), shortfall.max(2 * step));
+        }
+        Ok(None)
+    }
+}
