@@ -52,7 +52,7 @@ impl<'a> Compiler<'a> {
                     measures.push(Measure {
                         rule,
                         tightest: query.allowance,
-                        feeds: Vec::with_capacity(1),
+                        feeds: Default::default(),
                         sensors: cell.iter().map(|found| found.sensor).collect(),
                         filter: filter.map(|found| used.insert_full(found.predicate).0 as PredicateNo).collect(),
                         since,

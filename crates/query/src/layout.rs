@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::{Allowance, Fold, Millis, Predicate, Scale, Span, Time, Version};
 
@@ -80,17 +81,19 @@ impl Sensor {
 
 /// One number that a depot computes. Cells that are the same function of the same sensors share a measure, so that it
 /// is computed and sent once. Two cells that are in different measures never come to share one under a later layout.
+///
+/// A root holds over half a million, and their lists are nearly all short, so those are kept in place.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Measure {
     pub rule: Rule,
     /// The least allowance among the cells that it feeds.
     pub tightest: Allowance,
     /// In order, never empty. The feeds of a windowed measure all have the same `born`.
-    pub feeds: Vec<Feed>,
+    pub feeds: SmallVec<[Feed; 1]>,
     /// The sensors that can contribute, in order, retired ones included.
-    pub sensors: Vec<SensorNo>,
+    pub sensors: SmallVec<[SensorNo; 8]>,
     /// Which readings count: one predicate for each of `sensors`, or a single one that they all share.
-    pub filter: Vec<PredicateNo>,
+    pub filter: SmallVec<[PredicateNo; 4]>,
     /// Windows that start before this are no part of it.
     pub since: Option<Time>,
     /// Over `latest`, how long a sensor's predicate must have held before it counts.

@@ -31,6 +31,7 @@ pub struct Args {
 
 /// Runs `tiertrack hub`.
 pub fn run(Args { node, listen, roots }: Args) -> anyhow::Result<()> {
+    crate::heap::keep_small();
     node::block_on(async {
         let stop = node::stop_signal()?;
         let dialer = node.dialer(Role::Hub)?;

@@ -8,6 +8,7 @@ pub mod depot;
 pub mod door;
 pub mod files;
 pub mod generate;
+mod heap;
 pub mod http;
 pub mod hub;
 pub mod launch;

@@ -91,15 +91,3 @@ pub fn stop_signal() -> io::Result<impl Future<Output = ()>> {
         }
     })
 }
-
-/// Makes glibc give large blocks back to the system when they are freed, and share a few heaps among all threads. Left
-/// alone it keeps a heap for each thread, as large as that thread ever needed. Call before any thread is started.
-pub fn keep_the_heap_small() {
-    #[cfg(target_env = "gnu")]
-    #[allow(unsafe_code)]
-    // SAFETY: these take no pointers.
-    unsafe {
-        libc::mallopt(libc::M_MMAP_THRESHOLD, 128 << 10);
-        libc::mallopt(libc::M_ARENA_MAX, 4);
-    }
-}

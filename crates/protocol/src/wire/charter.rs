@@ -126,19 +126,21 @@ impl Measures {
         (*rule, *since, *held_for) = terms;
         coder.int(Field::Layout, &on(1), 0, tightest);
 
-        if coder.one_of(Field::Layout, &on(2), &self.sets, sensors) {
-            coder.afford(sensors.len() / PARTS_PER_ITEM);
+        let (mut set, mut predicates) = (sensors.to_vec(), filter.to_vec());
+        if coder.one_of(Field::Layout, &on(2), &self.sets, &mut set) {
+            coder.afford(set.len() / PARTS_PER_ITEM);
         } else {
             let mut previous = 0;
-            coder.list(context!(Field::Layout, 2), sensors, |coder, sensor| {
+            coder.list(context!(Field::Layout, 2), &mut set, |coder, sensor| {
                 coder.int(Field::Layout, &[6, context!(6, previous)], previous.into(), sensor);
                 previous = *sensor;
             });
-            remember(&mut self.sets, sensors);
+            remember(&mut self.sets, &set);
         }
-        coder.list(context!(Field::Layout, 3), filter, |coder, predicate| {
+        coder.list(context!(Field::Layout, 3), &mut predicates, |coder, predicate| {
             coder.int(Field::Layout, &on(3), 0, predicate);
         });
+        (*sensors, *filter) = (set[..].into(), predicates[..].into());
         let (set, predicate) = (sensors.first().copied().unwrap_or(0), filter.first().copied().unwrap_or(0));
         let rule = context!(rule.fold, rule.scale, rule.every.unwrap_or(0));
         self.last = [rule, *tightest, context!(set, sensors.len()), predicate.into()];
@@ -153,5 +155,6 @@ fn remember<T: Clone>(seen: &mut Vec<T>, value: &T) {
 
 fn blank() -> Measure {
     let rule = Rule { fold: Fold::Count, scale: Scale::Flat, every: None };
-    Measure { rule, tightest: 0, feeds: vec![], sensors: vec![], filter: vec![], since: None, held_for: None }
+    let (feeds, sensors, filter) = Default::default();
+    Measure { rule, tightest: 0, feeds, sensors, filter, since: None, held_for: None }
 }

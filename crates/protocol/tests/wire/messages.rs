@@ -130,9 +130,9 @@ fn measure() -> impl Strategy<Value = Measure> {
         |(rule, tightest, feeds, sensors, filter, since, held_for)| Measure {
             rule,
             tightest,
-            feeds,
-            sensors,
-            filter,
+            feeds: feeds.into(),
+            sensors: sensors.into(),
+            filter: filter.into(),
             since,
             held_for,
         },

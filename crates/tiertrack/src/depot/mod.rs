@@ -52,7 +52,7 @@ pub struct Args {
 }
 
 pub fn run(Args { node, hubs, retention, mqtt }: Args) -> anyhow::Result<()> {
-    node::keep_the_heap_small();
+    crate::heap::keep_small();
     let dialer = node.dialer(Role::Depot)?;
     let broker = Broker::new(mqtt, &node.name)?;
     let config = Config {

@@ -1,0 +1,28 @@
+//! Keeps a daemon's resident size near what it is using.
+//!
+//! Left alone, glibc keeps a heap for each thread, as large as that thread ever needed. A change of queries or a crowd
+//! of guests needs much memory for a moment, and each one would land on another heap and stay there.
+
+/// Call before any thread is started.
+#[cfg(target_env = "gnu")]
+#[allow(unsafe_code)]
+pub fn keep_small() {
+    /// A trim takes some milliseconds, and pages that are wanted again must be faulted in.
+    const TRIM_EVERY: std::time::Duration = std::time::Duration::from_secs(5);
+    // SAFETY: these take no pointers.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 128 << 10);
+        libc::mallopt(libc::M_ARENA_MAX, 4);
+    }
+    std::thread::spawn(|| {
+        loop {
+            std::thread::sleep(TRIM_EVERY);
+            // SAFETY: it takes no pointer, and locks each heap as it goes.
+            unsafe { libc::malloc_trim(0) };
+        }
+    });
+}
+
+/// Other C libraries give memory back by themselves.
+#[cfg(not(target_env = "gnu"))]
+pub fn keep_small() {}
