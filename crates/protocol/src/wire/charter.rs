@@ -100,6 +100,7 @@ impl Measures {
             }
         });
         *measures = list.into_iter().flatten().collect();
+        measures.shrink_to_fit();
     }
 
     fn spell(&mut self, coder: &mut Coder, measure: &mut Measure) {

@@ -214,6 +214,8 @@ impl<I: Id> Table<I> {
         if !is_paid || !newcomers.is_sorted_by(|a, b| a < b) || !newcomers.iter().all(is_new) {
             coder.fail();
         } else if !newcomers.is_empty() {
+            // Sorting visits every row anyway, and doubling would waste a quarter of a hub's tables.
+            self.rows.reserve_exact(newcomers.len());
             self.rows.extend(newcomers.iter().map(|&id| {
                 let (family, place) = id.split();
                 let slot = Slot::new(context!(self.run.name, family, place), context!(self.run.name, family));
