@@ -97,7 +97,7 @@ fn a_changed_fleet_keeps_every_number() {
     let layout = catalog.compiler().layout(0);
     let sensors: Vec<_> = layout.sensors.iter().map(|sensor| (&*sensor.name, sensor.added, sensor.retired)).collect();
     assert_eq!(sensors, [("s1", 0, Some(1)), ("s2", 0, None), ("s4", 1, None)]);
-    assert_eq!(layout.measures[0].sensors, [0, 1]);
+    assert_eq!(layout.measures[0].sensors[..], [0, 1]);
 }
 
 #[test]
