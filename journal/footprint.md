@@ -16,9 +16,7 @@ Either build of `tiertrack` took 11 processor-minutes. Our own crates stay at le
 `serde_json` and the checker's SQLite back there too, as a precaution. In three `calm --hubs 40` runs each, a depot
 took 0.10 to 0.13% of a core afterwards and 0.10 to 0.12% at the [baseline](baseline.md), and 14.7 MB against 17.2.
 
-**Not done.** Stripping changes nothing here, because debugging information is never mapped. The program still has two
-HTTP clients, a blocking one for the command line and an asynchronous one for simulated sensors. The first is about 0.1 MB
-of code by its symbols, and a depot runs neither.
+**Not done.** Stripping changes nothing here, because debugging information is never mapped.
 
 The figure is resident size, so it counts pages that all depots on a machine share, and it varies with the kernel.
 The runs at 40 hubs were on Linux 6.18, and those in the table on 7.3.

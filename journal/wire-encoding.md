@@ -13,8 +13,7 @@ maximum rose by the usual step, as did the three others that follow the same sen
 a model that mixes several guesses. We did not build the varint version to compare.
 
 **Why our own coder.** `cabac` is LGPL. General compressors frame each message with more bytes than a pulse has. We need a
-coder that ends a frame in the fewest bytes, which is 90 lines. The log has a coder too, but it ends each block with four
-bytes, and the two formats should be free to change apart.
+coder that ends a frame in the fewest bytes, which is 90 lines. The log [now shares it](libraries.md).
 
 ## Result
 

@@ -10,7 +10,7 @@ use std::io;
 use crate::Fault;
 
 const MAGIC: &[u8; 4] = b"TTLG";
-pub const VERSION: u8 = 1;
+pub const VERSION: u8 = 2;
 /// The magic and the version.
 const PREAMBLE: usize = 5;
 pub const HEADER: usize = 12;

@@ -1,22 +1,38 @@
-//! A blocking client of the HTTP APIs, for the command line.
+//! Calling HTTP APIs: the settings that every client here has, and a blocking client for the command line.
 
-use std::io::Read;
+use std::error::Error as _;
+use std::io::{self, Read};
 use std::time::Duration;
 
+use reqwest::Method;
+use reqwest::blocking::Response;
+use rustls::{ClientConfig, RootCertStore};
 use serde_json::Value;
-use ureq::http::{Request, Response};
-use ureq::tls::{RootCerts, TlsConfig};
-use ureq::{Agent, Body};
 
 use crate::pki::provider;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 
+/// Where every HTTP client starts: no proxy, our cryptography, and the public authorities.
+pub fn builder() -> reqwest::ClientBuilder {
+    builder_trusting(public_authorities())
+}
+
+fn builder_trusting(authorities: RootCertStore) -> reqwest::ClientBuilder {
+    let tls = ClientConfig::builder_with_provider(provider().into()).with_safe_default_protocol_versions();
+    let tls = tls.expect("the provider has ciphers").with_root_certificates(authorities).with_no_client_auth();
+    reqwest::Client::builder().no_proxy().tls_backend_preconfigured(tls)
+}
+
+pub(crate) fn public_authorities() -> RootCertStore {
+    RootCertStore { roots: webpki_roots::TLS_SERVER_ROOTS.into() }
+}
+
 /// Why a call failed.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("no answer from {0}")]
-    Unreachable(String, #[source] ureq::Error),
+    Unreachable(String, #[source] reqwest::Error),
     #[error("{message} (HTTP {status})")]
     Refused { status: u16, message: String },
     #[error("the reply is not JSON")]
@@ -24,29 +40,28 @@ pub enum Error {
 }
 
 /// One node's API. Paths start with a slash, and an empty reply reads as `null`.
+///
+/// Making one blocks too, so asynchronous code does both on another thread.
 #[derive(Clone)]
 pub struct Client {
-    agent: Agent,
+    http: reqwest::blocking::Client,
     url: String,
-    authorization: String,
+    token: String,
 }
 
 impl Client {
     /// A client of the API at `url`.
     pub fn new(url: &str, token: &str) -> Self {
-        Self::trusting(url, token, RootCerts::WebPki)
+        Self::trusting(url, token, public_authorities())
     }
 
-    pub(crate) fn trusting(url: &str, token: &str, authorities: RootCerts) -> Self {
-        let tls = TlsConfig::builder().root_certs(authorities).unversioned_rustls_crypto_provider(provider().into());
-        let config = Agent::config_builder()
-            .http_status_as_error(false)
-            .proxy(None)
-            .timeout_connect(Some(TIMEOUT))
-            .timeout_recv_response(Some(TIMEOUT))
-            .tls_config(tls.build());
-        let url = url.trim_end_matches('/').into();
-        Self { agent: config.build().into(), url, authorization: format!("Bearer {token}") }
+    pub(crate) fn trusting(url: &str, token: &str, authorities: RootCertStore) -> Self {
+        let http = reqwest::blocking::ClientBuilder::from(builder_trusting(authorities)).timeout(TIMEOUT).build();
+        Self {
+            http: http.expect("these settings are valid"),
+            url: url.trim_end_matches('/').into(),
+            token: token.into(),
+        }
     }
 
     pub fn url(&self) -> &str {
@@ -54,51 +69,68 @@ impl Client {
     }
 
     pub fn get(&self, path: &str) -> Result<Value, Error> {
-        self.call("GET", path, None)
+        self.call(Method::GET, path, None)
     }
 
     pub fn post(&self, path: &str, body: &Value) -> Result<Value, Error> {
-        self.call("POST", path, Some(body))
+        self.call(Method::POST, path, Some(body))
     }
 
     pub fn put(&self, path: &str, body: &Value) -> Result<Value, Error> {
-        self.call("PUT", path, Some(body))
+        self.call(Method::PUT, path, Some(body))
     }
 
     pub fn delete(&self, path: &str) -> Result<Value, Error> {
-        self.call("DELETE", path, None)
+        self.call(Method::DELETE, path, None)
     }
 
     /// The body of a GET as it arrives, for event streams, CSV and other replies that are not JSON.
     pub fn stream(&self, path: &str) -> Result<impl Read + Send + use<>, Error> {
-        Ok(self.send("GET", path, None)?.into_body().into_reader())
+        self.send(Method::GET, path, None).map(Patient)
     }
 
-    fn call(&self, method: &str, path: &str, body: Option<&Value>) -> Result<Value, Error> {
-        let reply = self.send(method, path, body)?.body_mut().with_config().read_to_vec();
-        let reply = reply.map_err(|error| self.unreachable(error))?;
+    fn call(&self, method: Method, path: &str, body: Option<&Value>) -> Result<Value, Error> {
+        let mut reply = Vec::new();
+        self.send(method, path, body)?.copy_to(&mut reply).map_err(|error| self.unreachable(error))?;
         Ok(if reply.is_empty() { Value::Null } else { serde_json::from_slice(&reply)? })
     }
 
-    fn send(&self, method: &str, path: &str, body: Option<&Value>) -> Result<Response<Body>, Error> {
-        let request = Request::builder().method(method).uri(format!("{}{path}", self.url));
-        let request = request.header("authorization", &self.authorization);
-        let sent = match body {
-            Some(body) => {
-                request.header("content-type", "application/json").body(body.to_string()).map(|it| self.agent.run(it))
-            }
-            None => request.body(()).map(|it| self.agent.run(it)),
-        };
-        let mut response = sent.map_err(ureq::Error::from).flatten().map_err(|error| self.unreachable(error))?;
-        if response.status().is_success() {
+    fn send(&self, method: Method, path: &str, body: Option<&Value>) -> Result<Response, Error> {
+        let mut request = self.http.request(method, format!("{}{path}", self.url)).bearer_auth(&self.token);
+        if let Some(body) = body {
+            request = request.json(body);
+        }
+        let response = request.send().map_err(|error| self.unreachable(error))?;
+        let status = response.status();
+        if status.is_success() {
             return Ok(response);
         }
-        let text = response.body_mut().read_to_string().unwrap_or_default();
+        let text = response.text().unwrap_or_default();
         let stated = serde_json::from_str::<Value>(&text).ok().and_then(|json| json["error"].as_str().map(Into::into));
-        Err(Error::Refused { status: response.status().as_u16(), message: stated.unwrap_or(text) })
+        Err(Error::Refused { status: status.as_u16(), message: stated.unwrap_or(text) })
     }
 
-    fn unreachable(&self, error: ureq::Error) -> Error {
-        Error::Unreachable(self.url.clone(), error)
+    fn unreachable(&self, error: reqwest::Error) -> Error {
+        Error::Unreachable(self.url.clone(), error.without_url())
     }
+}
+
+/// A body that may fall silent for any time, as when a depot searches a year of its log for one sensor.
+struct Patient(Response);
+
+impl Read for Patient {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        loop {
+            match self.0.read(buffer) {
+                Err(error) if is_own_timeout(&error) => {}
+                outcome => return outcome,
+            }
+        }
+    }
+}
+
+/// The client's own timeout has nothing behind it, while a connection that timed out has the kernel's error.
+fn is_own_timeout(error: &io::Error) -> bool {
+    let error = error.get_ref().and_then(|inner| inner.downcast_ref::<reqwest::Error>());
+    error.is_some_and(|error| error.is_timeout() && error.source().is_some_and(|cause| cause.source().is_none()))
 }

@@ -16,8 +16,12 @@ pub struct Nodes {
     /// The names of all roots, even when `nodes` is cut down to one machine's.
     #[serde(skip)]
     pub roots: Vec<String>,
-    #[serde(skip)]
+    #[serde(skip, default = "client")]
     client: Client,
+}
+
+fn client() -> Client {
+    tiertrack::client::builder().build().expect("these settings are valid")
 }
 
 #[derive(Deserialize)]
@@ -47,7 +51,7 @@ impl Nodes {
         let text = std::fs::read(file).with_context(|| format!("reading {}", file.display()))?;
         let nodes: Nodes = serde_json::from_slice(&text)?;
         let roots = nodes.of(Role::Root).map(|root| root.name.clone()).collect();
-        Ok(Nodes { roots, client: Client::builder().no_proxy().build()?, ..nodes })
+        Ok(Nodes { roots, ..nodes })
     }
 
     pub fn of(&self, role: Role) -> impl Iterator<Item = &Node> {

@@ -48,7 +48,7 @@ impl Roots {
         folder.provision(&plan, fleet_dir)?;
 
         let nodes = plan.nodes(tiertrack()?.get_program().as_ref(), &folder, &folder);
-        let client = reqwest::Client::builder().no_proxy().build()?;
+        let client = tiertrack::client::builder().build()?;
         let mut roots = Roots { nodes, children: Vec::new(), token: folder.token()?, client, _ports: ports };
         for root in &roots.nodes[..count] {
             std::fs::create_dir_all(root.log.parent().context("a log has no folder")?)?;

@@ -4,15 +4,14 @@
 use std::collections::BTreeMap;
 
 use fastrand::Rng;
-use tiertrack_protocol::Tuning;
 
 use super::action::Action;
 use super::clock::{DAY, HOUR};
 use super::gap::Gap;
 use super::net::Weather;
-use super::plan::{Ending, Plan};
+use super::plan::Plan;
 use super::question::{Bound, Question};
-use super::roster::{Node, Roster};
+use super::roster::Node;
 use super::world::World;
 
 const HOME: Node = Node::Hub(0);
@@ -26,22 +25,11 @@ fn network(hubs: usize, depots: usize) -> World {
 }
 
 fn calm(hubs: usize, depots: usize) -> Plan {
-    let mut roster = Roster { hubs: vec![true; hubs], depots: Vec::new() };
-    (0..depots).for_each(|_| roster.add_depot(0, 2));
-    Plan {
-        roots: 1,
-        roster,
-        questions: BTreeMap::from([("q0".to_owned(), Question::random(&mut Rng::with_seed(1)))]),
-        tuning: Tuning::default(),
-        weather: Weather { latency: 5, user_timeout: false, stall_hints: false, split_percent: 0, loss_percent: 0 },
-        commit_delay: 10,
-        retention: DAY,
-        true_clocks: true,
-        unruly_sensors: false,
-        steps: Vec::new(),
-        ending: Ending::Healed,
-        ..Plan::random(0)
-    }
+    let mut homes = vec![0; hubs];
+    homes[0] = depots;
+    let questions = BTreeMap::from([("q0".to_owned(), Question::random(&mut Rng::with_seed(1)))]);
+    let plan = Plan::quiet(&homes, 2, questions);
+    Plan { weather: Weather { latency: 5, stall_hints: false, ..plan.weather }, ..plan }
 }
 
 /// Acts, and lets time pass.

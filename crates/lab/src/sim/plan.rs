@@ -59,6 +59,29 @@ enum Theme {
 }
 
 impl Plan {
+    /// One root, default tuning and no faults. Each hub is home to so many `depots`, which have so many `sensors` each.
+    #[cfg(test)]
+    pub fn quiet(depots: &[usize], sensors: usize, questions: BTreeMap<String, Question>) -> Plan {
+        let mut roster = Roster { hubs: vec![true; depots.len()], depots: Vec::new() };
+        for (hub, &count) in depots.iter().enumerate() {
+            (0..count).for_each(|_| roster.add_depot(hub, sensors));
+        }
+        Plan {
+            seed: 0,
+            roots: 1,
+            roster,
+            questions,
+            tuning: Tuning::default(),
+            weather: Weather { latency: 40, user_timeout: false, stall_hints: true, split_percent: 0, loss_percent: 0 },
+            commit_delay: 10,
+            retention: DAY,
+            true_clocks: true,
+            unruly_sensors: false,
+            steps: Vec::new(),
+            ending: Ending::Healed,
+        }
+    }
+
     pub fn random(seed: u64) -> Plan {
         let rng = &mut Rng::with_seed(seed.wrapping_mul(0x9e37_79b9_7f4a_7c15));
         let mut roster = Roster { hubs: vec![true; pick(rng, &[1, 2, 2, 3, 3, 4])], depots: Vec::new() };

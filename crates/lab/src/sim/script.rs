@@ -10,15 +10,14 @@ use std::fmt::Write;
 use anyhow::{Context, Result};
 use clap::Parser;
 use goldenscript::{Argument, Command};
-use tiertrack_protocol::{Traffic, Tuning};
+use tiertrack_protocol::Traffic;
 use tiertrack_query::Millis;
 
 use super::action::Action;
-use super::clock::{DAY, EPOCH};
-use super::net::Weather;
-use super::plan::{Ending, Plan};
+use super::clock::EPOCH;
+use super::plan::Plan;
 use super::question::{Aggregate, Bound, Question};
-use super::roster::{Node, Roster};
+use super::roster::Node;
 use super::trial::come_to_rest;
 use super::world::World;
 
@@ -85,7 +84,9 @@ impl Script {
                 let question = Question { aggregate, every, held_for: None, condition: None, group_by: vec![], bound };
                 self.questions.insert(name, question);
             }
-            Line::Found { depots } => self.world = Some(World::new(self.plan(&depots), false)?),
+            Line::Found { depots } => {
+                self.world = Some(World::new(Plan::quiet(&depots, 40, self.questions.clone()), false)?)
+            }
             Line::CutRegion { hub } => {
                 let world = self.world()?;
                 let depots = (0..).zip(&world.oracle.roster.depots).filter(|(_, depot)| depot.home == hub);
@@ -103,27 +104,6 @@ impl Script {
 
     fn world(&mut self) -> Result<&mut World> {
         self.world.as_mut().context("the script has not founded a network")
-    }
-
-    fn plan(&self, depots: &[usize]) -> Plan {
-        let mut roster = Roster { hubs: vec![true; depots.len()], depots: Vec::new() };
-        for (hub, &count) in depots.iter().enumerate() {
-            (0..count).for_each(|_| roster.add_depot(hub, 40));
-        }
-        Plan {
-            seed: 0,
-            roots: 1,
-            roster,
-            questions: self.questions.clone(),
-            tuning: Tuning::default(),
-            weather: Weather { latency: 40, user_timeout: false, stall_hints: true, split_percent: 0, loss_percent: 0 },
-            commit_delay: 10,
-            retention: DAY,
-            true_clocks: true,
-            unruly_sensors: false,
-            steps: Vec::new(),
-            ending: Ending::Healed,
-        }
     }
 
     /// Runs, and gives a line for each change. Subjects that change alike in the same second share one.

@@ -29,7 +29,7 @@ struct Field {
 
 impl Field {
     fn code(&mut self, coder: &mut Coder, value: i64) -> i64 {
-        if !coder.bit(&mut self.same, value == self.last) {
+        if !self.same.code(coder, value == self.last) {
             self.last = self.others.code(coder, value);
         }
         self.last
@@ -69,7 +69,7 @@ pub struct Packer(Stream);
 
 impl Default for Packer {
     fn default() -> Packer {
-        Packer(Stream::new(Coder::encoder()))
+        Packer(Stream::new(Coder::writer()))
     }
 }
 
@@ -81,7 +81,7 @@ impl Packer {
 
     pub fn finish(mut self) -> Vec<u8> {
         self.push(&NOTHING).expect("an empty batch is not too large");
-        self.0.coder.finish()
+        self.0.coder.finish_in_full()
     }
 }
 
@@ -89,7 +89,7 @@ pub struct Unpacker(Stream);
 
 impl Unpacker {
     pub fn new(bytes: Vec<u8>) -> Unpacker {
-        Unpacker(Stream::new(Coder::decoder(bytes)))
+        Unpacker(Stream::new(Coder::reader(bytes)))
     }
 
     /// Must not be called again after `None` or an error.

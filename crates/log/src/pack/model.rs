@@ -88,7 +88,7 @@ impl Model {
 
     fn sensor(&mut self, coder: &mut Coder, sensor: SensorNo) -> SensorNo {
         let follower = &mut self.sensors[usize::from(self.last_sensor)].follower;
-        if !coder.bit(&mut self.follows, sensor == *follower) {
+        if !self.follows.code(coder, sensor == *follower) {
             *follower = self.sensor_jumps.code(coder, sensor.into()) as SensorNo;
         }
         self.last_sensor = *follower;
@@ -117,7 +117,7 @@ impl Model {
         let sensor = &mut self.sensors[sensor];
         let step = sensor.step.max(1);
         let on_step = value == 0 || (sensor.step > 0 && value % step == 0);
-        let value = if coder.bit(&mut self.on_step, on_step) {
+        let value = if self.on_step.code(coder, on_step) {
             let guesses = [sensor.value / step, sensor.smoothed.wrapping_add(step / 2).div_euclid(step)];
             sensor.values.code(coder, &mut self.value_misses, guesses, value / step).wrapping_mul(step)
         } else {

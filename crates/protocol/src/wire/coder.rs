@@ -11,9 +11,9 @@ use std::mem::discriminant;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tiertrack_range::RangeCoder;
 
 use super::mixer::{Context, Mixer, context};
-use super::range::RangeCoder;
 
 /// Work is counted in guessed bits.
 const WORK_PER_BYTE: usize = 1024;

@@ -4,7 +4,7 @@
 //! collision costs only bits. The counters' opinions are added as log-odds, with weights that are learned too. All of
 //! it is integer arithmetic, so both ends of a link agree on any machine.
 
-use super::range::Chance;
+use tiertrack_range::Chance;
 
 /// A hash of whatever may help to guess a bit.
 pub(super) type Context = u64;

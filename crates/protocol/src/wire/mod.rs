@@ -9,7 +9,6 @@ mod charter;
 mod coder;
 mod down;
 mod mixer;
-mod range;
 mod slot;
 mod table;
 mod trend;

@@ -194,7 +194,8 @@ impl<'a> Stage<'a> {
     ) -> io::Result<()> {
         let heading = " time  stale  readings covered  pallets in transit  TLS to root  depots by hub";
         audience.write_all(format!("{news}\n{heading}\n").as_bytes()).await?;
-        let root = Client::new(&self.launch.supervisor.nodes[0].http, &self.launch.token);
+        let (url, token) = (self.launch.supervisor.nodes[0].http.clone(), self.launch.token.clone());
+        let root = spawn_blocking(move || Client::new(&url, &token)).await?;
         let sent = || self.ingress.iter().map(|relay| relay.carried()[0]).sum::<u64>();
         let start = Instant::now();
         while start.elapsed() < length {

@@ -121,9 +121,10 @@ impl Supervisor {
     async fn await_ready(&mut self, unready: &mut Vec<usize>, patience: Duration) -> anyhow::Result<()> {
         let deadline = Instant::now() + patience;
         while let Some(&index) = unready.last().filter(|_| Instant::now() < deadline) {
-            let api = Client::new(&self.nodes[index].http, "");
+            let url = self.nodes[index].http.clone();
             let probe = async {
-                let ready = spawn_blocking(move || api.stream("/-/ready").is_ok()).await.unwrap_or(false);
+                let ready =
+                    spawn_blocking(move || Client::new(&url, "").stream("/-/ready").is_ok()).await.unwrap_or(false);
                 if !ready {
                     sleep(POLL).await;
                 }

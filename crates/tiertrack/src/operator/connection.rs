@@ -4,12 +4,11 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use ureq::tls::{Certificate, RootCerts};
 
-use crate::client::Client;
+use crate::client::{Client, public_authorities};
 use crate::launch::demo::FOLDER as DEMO;
 use crate::launch::{Folder, Network};
-use crate::pki::{Role, read_certificates};
+use crate::pki::{Role, read_authorities};
 
 const TOKEN_VARIABLE: &str = "TIERTRACK_TOKEN";
 const DEFAULT_URL: &str = "http://127.0.0.1:8470";
@@ -58,9 +57,9 @@ impl ClientArgs {
                 .ok()
                 .with_context(|| format!("no token: give --token-file or set {TOKEN_VARIABLE}"))?,
         };
-        let mut authorities = RootCerts::WebPki;
+        let mut authorities = public_authorities();
         if let Some(path) = &self.http_ca {
-            authorities = read_certificates(path)?.iter().map(|der| Certificate::from_der(der).to_owned()).into();
+            authorities = read_authorities(path)?;
         }
         Ok(Client::trusting(self.url.as_deref().unwrap_or(DEFAULT_URL), token.trim(), authorities))
     }

@@ -16,7 +16,7 @@ use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 use super::verify::Expect;
-use super::{CA_FILE, CERT_FILE, Error, KEY_FILE, Peer, Role, read_certificates, read_pem};
+use super::{CA_FILE, CERT_FILE, Error, KEY_FILE, Peer, Role, read_authorities, read_pem};
 
 const ONLY_TLS13: &str = "the provider has a TLS 1.3 cipher";
 
@@ -123,9 +123,6 @@ fn read(folder: &Path, role: Role, name: &str, provider: &CryptoProvider) -> Res
     }
     let chain = vec![read_pem(&folder.join(CERT_FILE))?];
     let key = CertifiedKey::from_der(chain, read_pem(&folder.join(KEY_FILE))?, provider)?;
-    let mut authorities = RootCertStore::empty();
-    for certificate in read_certificates(&folder.join(CA_FILE))? {
-        authorities.add(certificate)?;
-    }
+    let authorities = read_authorities(&folder.join(CA_FILE))?;
     Ok(Loaded { holder, key: Arc::new(key.into()), authorities: Arc::new(authorities) })
 }

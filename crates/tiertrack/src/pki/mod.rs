@@ -15,6 +15,7 @@ use std::path::{Path, PathBuf};
 pub use authority::Authority;
 use clap::ValueEnum;
 pub use identity::Identity;
+use rustls::RootCertStore;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::{self, PemObject};
 use serde::{Deserialize, Serialize};
@@ -102,6 +103,14 @@ pub(crate) fn read_pem<T: PemObject>(path: &Path) -> Result<T, Error> {
 
 pub(crate) fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
     CertificateDer::pem_file_iter(path).and_then(Iterator::collect).map_err(|error| Error::Read(path.into(), error))
+}
+
+pub(crate) fn read_authorities(path: &Path) -> Result<RootCertStore, Error> {
+    let mut authorities = RootCertStore::empty();
+    for certificate in read_certificates(path)? {
+        authorities.add(certificate)?;
+    }
+    Ok(authorities)
 }
 
 /// The cryptography behind every TLS connection.

@@ -23,7 +23,7 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Feeds each depot that `urls` gives a base URL for, under the latest `profile`, until the future is dropped.
 pub async fn feed(traces: Traces, urls: HashMap<String, String>, token: &str, profile: watch::Receiver<Profile>) {
-    let client = Client::builder().no_proxy().timeout(TIMEOUT).build().expect("these settings are valid");
+    let client = crate::client::builder().timeout(TIMEOUT).build().expect("these settings are valid");
     let mut gateways = JoinSet::new();
     let (start, depots) = (now().wall / SECOND * SECOND + SECOND, traces.depots.len());
     for (index, trace) in traces.depots.into_iter().enumerate() {

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 use tiertrack::client::Client;
 
-use crate::common::{Network, events, eventually, now, refusal, succeeded, until, write_fleet};
+use crate::common::{Network, bare_client, events, eventually, now, refusal, succeeded, until, write_fleet};
 
 fn with_token(network: &Network, node: &str, token: &str) -> Client {
     Client::new(&network.node(node).http, token.trim())
@@ -112,14 +112,8 @@ fn every_route_demands_its_role() {
     }
 
     assert_eq!(refusal(stranger.stream("/metrics").map(drop)), 401);
-    let mut anonymous = ureq::Agent::config_builder()
-        .proxy(None)
-        .build()
-        .new_agent()
-        .get(format!("{}/metrics", network.node("r1").http))
-        .call()
-        .unwrap();
-    let figures = anonymous.body_mut().read_to_string().unwrap();
+    let anonymous = bare_client().get(format!("{}/metrics", network.node("r1").http)).send().unwrap();
+    let figures = anonymous.error_for_status().unwrap().text().unwrap();
     assert!(figures.contains("tiertrack_root_is_leader 1") && !figures.contains("tiertrack_answer"), "{figures}");
 }
 

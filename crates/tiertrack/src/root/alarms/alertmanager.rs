@@ -7,17 +7,14 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use reqwest::Url;
 use serde_json::{Value, json};
 use tiertrack_protocol::root::{ALARM_MEMORY, Alarms, Episode, Trouble};
 use tiertrack_query::{Millis, Time};
 use tokio::time::sleep;
-use ureq::http::Uri;
-use ureq::tls::TlsConfig;
 
 use super::ROUND;
-use crate::pki::provider;
 use crate::root::Root;
-use crate::root::handle::blocking;
 use crate::root::metrics::label_name;
 use crate::utc::rfc3339;
 
@@ -35,19 +32,18 @@ const OUR_LABELS: [&str; 2] = ["alertname", "severity"];
 
 #[derive(Clone, Debug)]
 pub struct Alertmanager {
-    url: Uri,
-    agent: ureq::Agent,
+    url: Url,
+    client: reqwest::Client,
 }
 
 impl std::str::FromStr for Alertmanager {
     type Err = &'static str;
 
     fn from_str(base: &str) -> Result<Self, Self::Err> {
-        let url = format!("{}/api/v2/alerts", base.trim_end_matches('/')).parse::<Uri>().ok();
-        let url = url.filter(|url| matches!(url.scheme_str(), Some("http" | "https")));
-        let tls = TlsConfig::builder().unversioned_rustls_crypto_provider(provider().into()).build();
-        let config = ureq::Agent::config_builder().proxy(None).timeout_global(Some(TIMEOUT)).tls_config(tls);
-        Ok(Self { url: url.ok_or("give a URL such as http://host:9093")?, agent: config.build().into() })
+        let url = format!("{}/api/v2/alerts", base.trim_end_matches('/')).parse::<Url>().ok();
+        let url = url.filter(|url| matches!(url.scheme(), "http" | "https"));
+        let client = crate::client::builder().timeout(TIMEOUT).build().expect("these settings are valid");
+        Ok(Self { url: url.ok_or("give a URL such as http://host:9093")?, client })
     }
 }
 
@@ -77,19 +73,20 @@ impl Alertmanager {
                 Ok(()) => (delivered, repeated_at) = (alarms, if repeat { Instant::now() } else { repeated_at }),
                 Err(_) if is_failing => {}
                 Err(error) => {
-                    tracing::warn!(host = self.url.host(), "cannot deliver alarms, and will keep trying: {error}")
+                    tracing::warn!(host = self.url.host_str(), "cannot deliver alarms, and will keep trying: {error:#}")
                 }
             }
             is_failing = outcome.is_err();
         }
     }
 
-    async fn post(&self, alerts: Vec<Value>) -> Result<(), ureq::Error> {
-        let Self { url, agent } = self.clone();
-        let post = move |batch: &[Value]| {
-            agent.post(&url).content_type("application/json").send(Value::from(batch).to_string()).map(drop)
-        };
-        blocking(move || alerts.chunks(ALERTS_A_REQUEST).try_for_each(post)).await
+    async fn post(&self, alerts: Vec<Value>) -> anyhow::Result<()> {
+        for batch in alerts.chunks(ALERTS_A_REQUEST) {
+            let reply = self.client.post(self.url.clone()).json(batch).send().await;
+            // The URL may hold a password.
+            reply.and_then(reqwest::Response::error_for_status).map_err(reqwest::Error::without_url)?;
+        }
+        Ok(())
     }
 }
 

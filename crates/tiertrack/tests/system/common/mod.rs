@@ -151,3 +151,8 @@ pub fn events(stream: impl std::io::Read) -> impl Iterator<Item = (String, serde
         Some((name.strip_prefix("event: ")?.into(), serde_json::from_str(data.strip_prefix("data: ")?).unwrap()))
     })
 }
+
+/// A client that sends no token.
+pub fn bare_client() -> reqwest::blocking::Client {
+    reqwest::blocking::ClientBuilder::from(client::builder()).build().unwrap()
+}

@@ -6,7 +6,7 @@ use std::path::Path;
 use serde_json::Value;
 
 use super::{list, start};
-use crate::common::{Network, now, write_fleet};
+use crate::common::{Network, bare_client, now, write_fleet};
 
 const TOTAL: &str = "[total]\nsql = 'SELECT sum(value) FROM latest'\nwithin = 0\n";
 
@@ -16,14 +16,13 @@ fn nodes_json_has_every_field_and_each_node_needs_no_token_to_be_watched() {
     let listing: Value = serde_json::from_slice(&fs::read(network.path("network/nodes.json")).unwrap()).unwrap();
     assert!(listing["token"].is_string());
     let mut nodes = Vec::new();
-    let agent = ureq::Agent::config_builder().proxy(None).build().new_agent();
     for node in list(&listing["nodes"]) {
         let text = |field: &str| node[field].as_str().unwrap_or_else(|| panic!("{node} lacks {field}"));
         assert!(node["pid"].is_u64() && Path::new(text("data")).is_absolute() && Path::new(text("data")).is_dir());
         assert!(node.get("listen").is_some_and(|listen| listen.is_string() || text("role") == "depot"), "{node}");
         assert!(list(&node["command"]).iter().all(Value::is_string));
         for path in ["/-/ready", "/metrics"] {
-            agent.get(format!("{}{path}", text("http"))).call().unwrap();
+            bare_client().get(format!("{}{path}", text("http"))).send().unwrap().error_for_status().unwrap();
         }
         nodes.push(format!("{} {}", text("role"), text("name")));
     }

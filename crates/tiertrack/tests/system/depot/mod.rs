@@ -9,7 +9,7 @@ use std::io::read_to_string;
 
 use serde_json::{Value, json};
 
-use crate::common::Network;
+use crate::common::{Network, bare_client};
 
 const READINGS: &str = "/api/v1/readings";
 
@@ -19,11 +19,9 @@ fn reading(sensor: &str, time: i64, value: impl Into<Value>) -> Value {
 
 /// Posts to `d1` exactly these headers and bytes. Returns the status and the body.
 fn post(network: &Network, path: &str, headers: &[(&str, &str)], body: &[u8]) -> (u16, String) {
-    let agent: ureq::Agent = ureq::Agent::config_builder().http_status_as_error(false).proxy(None).build().into();
-    let request = agent.post(format!("{}{path}", network.node("d1").http));
-    let mut reply =
-        headers.iter().fold(request, |request, &(name, value)| request.header(name, value)).send(body).unwrap();
-    (reply.status().as_u16(), reply.body_mut().read_to_string().unwrap())
+    let request = bare_client().post(format!("{}{path}", network.node("d1").http)).body(body.to_vec());
+    let reply = headers.iter().fold(request, |request, &(name, value)| request.header(name, value)).send().unwrap();
+    (reply.status().as_u16(), reply.text().unwrap())
 }
 
 fn export(network: &Network, query: &str) -> String {

@@ -1,15 +1,19 @@
 //! A binary range coder that ends a frame in as few bytes as it can.
 //!
 //! A frame is a fraction in base 256. The decoder reads zeros past its end, so the encoder picks the shortest fraction
-//! in its final range, and may pad it with zeros. That matters here, where most frames are a few bytes.
+//! in its final range, and may pad it with zeros. That matters on the wire, where most frames are a few bytes.
+//!
+//! The wire format and the depot's log both rest on this arithmetic, so changing it needs a new version of each.
+
+use std::borrow::Cow;
 
 /// The chance that a bit is one, in 65,536ths. Never zero.
-pub(super) type Chance = u16;
+pub type Chance = u16;
 
 /// The range is kept above this, so that every chance has room.
 const NARROWEST: u32 = 1 << 24;
 
-pub(super) struct RangeCoder<'a> {
+pub struct RangeCoder<'a> {
     range: u32,
     end: End<'a>,
 }
@@ -18,7 +22,13 @@ enum End<'a> {
     /// `low` is the next four bytes of the range's start, and above them a carry into `bytes`.
     Writing { low: u64, bytes: Vec<u8> },
     /// `offset` is how far into the range the frame's fraction lies.
-    Reading { offset: u32, bytes: std::slice::Iter<'a, u8> },
+    Reading { offset: u32, input: Input<'a> },
+}
+
+struct Input<'a> {
+    frame: Cow<'a, [u8]>,
+    /// Counts the zeros past the end too.
+    read: usize,
 }
 
 impl<'a> RangeCoder<'a> {
@@ -26,10 +36,10 @@ impl<'a> RangeCoder<'a> {
         RangeCoder { range: u32::MAX, end: End::Writing { low: 0, bytes: Vec::new() } }
     }
 
-    pub fn reader(frame: &'a [u8]) -> Self {
-        let mut bytes = frame.iter();
-        let offset = (0..4).fold(0, |offset, _| shift_in(offset, &mut bytes));
-        RangeCoder { range: u32::MAX, end: End::Reading { offset, bytes } }
+    pub fn reader(frame: impl Into<Cow<'a, [u8]>>) -> Self {
+        let mut input = Input { frame: frame.into(), read: 0 };
+        let offset = (0..4).fold(0, |offset, _| input.shift_into(offset));
+        RangeCoder { range: u32::MAX, end: End::Reading { offset, input } }
     }
 
     pub fn is_reading(&self) -> bool {
@@ -37,6 +47,7 @@ impl<'a> RangeCoder<'a> {
     }
 
     /// Writes `bit` and returns it, or ignores it and returns the one that was written.
+    #[inline]
     pub fn bit(&mut self, chance: Chance, bit: bool) -> bool {
         let ones = (self.range >> 16) * u32::from(chance);
         let bit = match &mut self.end {
@@ -54,13 +65,25 @@ impl<'a> RangeCoder<'a> {
                     bytes.push((*low >> 24) as u8);
                     *low = (*low & 0xff_ffff) << 8;
                 }
-                End::Reading { offset, bytes } => *offset = shift_in(*offset, bytes),
+                End::Reading { offset, input } => *offset = input.shift_into(*offset),
             }
         }
         bit
     }
 
-    /// What was written.
+    /// Whether reading has run past the end, which a frame from [`RangeCoder::finish_in_full`] never makes it do.
+    pub fn overran(&self) -> bool {
+        matches!(&self.end, End::Reading { input, .. } if input.read > input.frame.len())
+    }
+
+    /// What was written, with every byte that a reader will look at.
+    pub fn finish_in_full(self) -> Vec<u8> {
+        let End::Writing { low, mut bytes } = self.end else { return Vec::new() };
+        bytes.extend((low as u32).to_be_bytes());
+        bytes
+    }
+
+    /// What was written, at its shortest.
     pub fn finish(self) -> Vec<u8> {
         let End::Writing { low, mut bytes } = self.end else { return Vec::new() };
         let roundest = low.next_multiple_of(1 << 32);
@@ -72,11 +95,16 @@ impl<'a> RangeCoder<'a> {
     }
 }
 
-fn shift_in(offset: u32, bytes: &mut std::slice::Iter<u8>) -> u32 {
-    offset << 8 | u32::from(bytes.next().copied().unwrap_or(0))
+impl Input<'_> {
+    #[inline]
+    fn shift_into(&mut self, offset: u32) -> u32 {
+        self.read += 1;
+        offset << 8 | u32::from(self.frame.get(self.read - 1).copied().unwrap_or(0))
+    }
 }
 
 /// Moves any carry out of `low` and into the bytes already written.
+#[inline]
 fn carry(low: u64, bytes: &mut [u8]) -> u64 {
     if low >> 32 != 0 {
         for byte in bytes.iter_mut().rev() {
