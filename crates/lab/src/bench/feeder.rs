@@ -27,7 +27,7 @@ const MOST_SECONDS: u32 = 10;
 /// How much is sent again to a depot whose disk was emptied, to tempt it to count readings twice.
 const RESENT_SECONDS: u32 = 30;
 /// How long after the load's end a depot may still be waited for.
-const PATIENCE: Ms = 20_000;
+pub const PATIENCE: Ms = 20_000;
 const RETRY: Duration = Duration::from_millis(300);
 
 /// What one depot acknowledged. Its feeder holds the lock on it for as long as a batch is in doubt.
@@ -39,6 +39,7 @@ pub struct Feed {
     copied: Option<(usize, u32)>,
     loss: Option<Loss>,
     violations: Violations,
+    mistimed: Vec<(Ms, Ms)>,
     /// Batches that took over a second. More than the faults explain means that the machine could not bear the run.
     pub slow_batches: u64,
 }
@@ -76,12 +77,12 @@ impl Feed {
             batch
         };
         let (batches, violations) = (self.posts.iter().map(fill).collect(), self.violations.clone());
-        Sent { batches, loss: self.loss, violations, inferred: false }
+        Sent { batches, loss: self.loss, violations, mistimed: self.mistimed.clone(), inferred: false }
     }
 }
 
 /// Stands in for the record of a depot whose machine was lost. The seed gives its readings, and each second's are taken
-/// to have been logged just in time for the first count that included them.
+/// to have been logged just in time for the first count that included them, unless that was before they were read.
 pub fn infer(workload: &Workload, depot: usize, shown: &Timeline) -> Sent {
     let mut counts: Vec<_> =
         shown.sightings.iter().map(|seen| (seen.source.readings, seen.source.covered_to)).collect();
@@ -91,6 +92,9 @@ pub fn infer(workload: &Workload, depot: usize, shown: &Timeline) -> Sent {
         let logged = trace.readings(second..second + 1);
         total += logged.len() as u64;
         let Some(&(_, logged_at)) = counts.get(counts.partition_point(|count| count.0 < total)) else { break };
+        if logged_at < Some(workload.time_of(depot, second) - LOG_TIME_SLACK) {
+            break;
+        }
         batches.push(Batch { logged_at, logged, rejected: Vec::new() });
     }
     Sent { batches, inferred: true, ..Sent::default() }
@@ -126,7 +130,7 @@ impl Feeder {
             let seconds = until.saturating_sub(second).clamp(1, MOST_SECONDS);
             let readings = trace.readings(second..second + seconds);
             let sent = self.clock.elapsed();
-            let (logged_at, rejected) = match self.deliver(&readings, &mut feed.violations).await {
+            let (logged_at, rejected) = match self.deliver(&readings, &mut feed).await {
                 Ok(outcome) => outcome,
                 Err(error) => {
                     return feed.violations.add(Kind::Progress, now(), || format!("{}: {error:#}", self.name()));
@@ -147,11 +151,11 @@ impl Feeder {
     }
 
     /// Sends a batch until its fate is known. Returns its `logged_at` and the places of the rejected readings.
-    async fn deliver(&self, readings: &[Reading], found: &mut Violations) -> Result<(Option<Ms>, Vec<usize>)> {
+    async fn deliver(&self, readings: &[Reading], feed: &mut Feed) -> Result<(Option<Ms>, Vec<usize>)> {
         let first_sent = now();
         let mut in_doubt = false;
         loop {
-            match self.attempt(readings, first_sent, in_doubt, found).await {
+            match self.attempt(readings, first_sent, in_doubt, feed).await {
                 Ok(outcome) => return Ok(outcome),
                 Err(error) if self.clock.elapsed() > self.workload.plan.length() + PATIENCE => return Err(error),
                 Err(_) => in_doubt = true,
@@ -165,7 +169,7 @@ impl Feeder {
         readings: &[Reading],
         first_sent: Ms,
         in_doubt: bool,
-        found: &mut Violations,
+        feed: &mut Feed,
     ) -> Result<(Option<Ms>, Vec<usize>)> {
         let receipt = self.post(readings).await?;
         let mut rejected: Vec<_> = receipt.rejected.iter().map(|entry| entry.index).collect();
@@ -175,7 +179,8 @@ impl Feeder {
         let as_new = (accepted, duplicate, logged_at.is_some()) == (taken, 0, taken > 0);
         let as_before = in_doubt && (accepted, duplicate, logged_at) == (0, taken, None);
         if !as_new && !as_before {
-            found.add(Kind::Receipt, now(), || format!("{} took {} as {receipt:?}", self.name(), readings.len()));
+            feed.violations
+                .add(Kind::Receipt, now(), || format!("{} took {} as {receipt:?}", self.name(), readings.len()));
         }
         let last_taken = (0..readings.len()).rfind(|index| rejected.binary_search(index).is_err());
         let logged_at = match (logged_at, last_taken) {
@@ -183,9 +188,7 @@ impl Feeder {
             _ => logged_at,
         };
         let possible = first_sent - LOG_TIME_SLACK..=now() + LOG_TIME_SLACK;
-        if logged_at.is_some_and(|at| !possible.contains(&at)) {
-            found.add(Kind::Clock, now(), || format!("{} logged at {logged_at:?}, outside {possible:?}", self.name()));
-        }
+        feed.mistimed.extend(logged_at.filter(|at| !possible.contains(at)).map(|at| (now(), at)));
         Ok((logged_at, rejected))
     }
 

@@ -1,7 +1,9 @@
 //! The figures that each scenario must reach.
 
+use super::feeder::PATIENCE;
 use super::plan::{Scenario, Variant};
 use super::report::{READING_BYTES, Report};
+use super::watcher::CLOSE_THROTTLED_WITHIN;
 use crate::check::Ms;
 
 /// The contract's limit on share, and what it allows a hub in a fleet of small hubs, in bytes per second.
@@ -9,6 +11,15 @@ const SHARE_LIMIT: f64 = 0.02;
 const SMALL_HUB_LIMIT: f64 = 480.0;
 /// Fewer hubs have more allowance each and fewer rows, so the targets for bytes mean something only from this size.
 const COLDWAY_HUBS: usize = 40;
+
+/// A hub that is throttled for long must be sending at least this much of its part, or it has not used that up.
+const LEAST_USE: f64 = 0.25;
+/// The feeders' patience and then the watcher's, with a little over. A later close would give the system extra time.
+const CLOSED_WITHIN: Ms = PATIENCE + CLOSE_THROTTLED_WITHIN + 15_000;
+
+pub fn share_limit(hubs: usize, sensors: usize) -> f64 {
+    SHARE_LIMIT.max(SMALL_HUB_LIMIT * hubs as f64 / (READING_BYTES * sensors as f64))
+}
 
 /// Says which targets a run missed. A figure that could not be measured misses its target.
 pub fn missed(report: &Report) -> Vec<String> {
@@ -19,13 +30,17 @@ pub fn missed(report: &Report) -> Vec<String> {
         None => missed.push(format!("{name} was not measured")),
     };
     let ms = |figure: Option<Ms>| figure.map(|ms| ms as f64);
-    let small_hubs = SMALL_HUB_LIMIT * report.hubs as f64 / (READING_BYTES * report.sensors as f64);
     // No ingress at all means that the counters missed it.
     at_most(
         "share_60s_ceiling",
         Some(report.share_60s_ceiling).filter(|share| *share > 0.0),
-        SHARE_LIMIT.max(small_hubs),
+        share_limit(report.hubs, report.sensors),
     );
+    at_most("roots_unmetered", Some(report.roots_unmetered as f64), 0.0);
+    at_most("closed_after_ms", ms(report.closed_after_ms), CLOSED_WITHIN as f64);
+    if let Some(used) = report.throttled_least_use {
+        at_most("1 - throttled_least_use", Some(1.0 - used), 1.0 - LEAST_USE);
+    }
 
     let coldway = report.hubs >= COLDWAY_HUBS;
     match (report.scenario, report.variant) {
@@ -55,7 +70,12 @@ pub fn missed(report: &Report) -> Vec<String> {
         (Scenario::Blackhole, _) => at_most("recovery_ms", ms(report.recovery_ms), 12_000.0),
         (Scenario::Failover, _) => at_most("recovery_ms", ms(report.recovery_ms), 8000.0),
         // Being throttled excuses a hub from promise 6, so a system could keep that promise by calling every hub throttled.
-        (Scenario::Chaos, _) => at_most("coverage_age_worst_ms", ms(Some(report.coverage_age_worst_ms)), 120_000.0),
+        (Scenario::Chaos, _) => {
+            at_most("coverage_age_worst_ms", ms(Some(report.coverage_age_worst_ms)), 120_000.0);
+            if coldway {
+                at_most("waived_fraction", Some(report.waived_fraction), 0.9);
+            }
+        }
         (Scenario::Reparent, _) => {}
     }
     missed

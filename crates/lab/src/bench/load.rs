@@ -66,13 +66,13 @@ async fn meter(
     clock: Stopwatch,
     launched: Ms,
 ) -> Result<(Traffic, Usage)> {
-    let depots: Vec<_> = network.nodes.nodes.iter().map(|node| workload.fleet.depot(&node.name)).collect();
     let (mut traffic, mut usage, last) = (Traffic::new(launched), Usage::default(), workload.plan.length() / 1000);
     for second in (clock.elapsed() / 1000).max(0)..=last {
         clock.reach(second * 1000).await;
-        // Late in a long run a listing can take over a second. Making up each missed one would put off the run's end.
+        // On a busy machine a listing can take over a second. Making up each missed one would put off the run's end.
         if clock.elapsed() / 1000 <= second || second == last {
-            traffic.sample(clock.start + clock.elapsed(), block_in_place(|| firewall.counts())?, &depots);
+            let (at, counts) = (clock.start + clock.elapsed(), block_in_place(|| firewall.counts())?);
+            traffic.sample(at, counts, &network.nodes.nodes, &workload.fleet);
         }
         if second % USAGE_EVERY == 0 || second == last {
             let at = clock.start + second * 1000;

@@ -70,7 +70,7 @@ pub struct Args {
     /// For exploring: report missed targets, but fail only on violations.
     #[arg(long)]
     no_gates: bool,
-    /// Work in this new folder and keep it, with the nodes' disks, their log and the run's record.
+    /// Work in this new folder and keep it, with the nodes' disks, their log, and the run's record and faults.
     #[arg(long, value_name = "DIR")]
     keep: Option<PathBuf>,
 }
@@ -88,6 +88,8 @@ pub fn run(args: Args) -> Result<bool> {
     let evidence = until_signalled(measure(&args, dir, &fleet_dir))?;
     if args.keep.is_some() {
         evidence.save(&dir.join("record"))?;
+        let mut faults = csv::Writer::from_path(dir.join("faults.csv"))?;
+        evidence.outages.iter().try_for_each(|outage| faults.serialize(outage))?;
     }
     eprintln!("checking");
     report::conclude(&fleet_dir, evidence, !args.no_gates, false)

@@ -19,12 +19,14 @@ use crate::check::fleet::Fleet;
 use crate::check::record::Watched;
 use crate::check::timing::Incident;
 use crate::check::violation::Kind;
-use crate::check::{self, Ms};
+use crate::check::{self, Ms, throttling};
 
 /// Raw volume, for each sensor in each second.
 pub const READING_BYTES: f64 = 16.0;
 /// Figures called steady leave out this much at the start.
 const START_UP: Ms = 60_000;
+/// Longer than the minute of the limit, so that a burst before a spell cannot explain a silence throughout it.
+const LONG_SPELL: Ms = 90_000;
 
 /// The last line. `docs/lab.md` says what each field means.
 #[derive(Serialize)]
@@ -59,6 +61,9 @@ pub struct Report {
     lag_worst_ms: Option<Ms>,
     pub lag_elsewhere_p99_ms: Option<Ms>,
     pub coverage_age_worst_ms: Ms,
+    recovery_p50_ms: Option<Ms>,
+    recovery_p90_ms: Option<Ms>,
+    recovery_p99_ms: Option<Ms>,
     pub recovery_ms: Option<Ms>,
     drop_recovery_ms: Option<Ms>,
     pub catch_up_bytes: Option<u64>,
@@ -66,6 +71,12 @@ pub struct Report {
     held_ms_worst: Ms,
     held_row_seconds: Ms,
     throttled_fraction: f64,
+    pub waived_fraction: f64,
+    excused_fraction: f64,
+    excused_by_home_fraction: f64,
+    pub throttled_least_use: Option<f64>,
+    pub closed_after_ms: Option<Ms>,
+    pub roots_unmetered: usize,
     pub uplink_bytes_per_s: f64,
     uplink_steady_bytes_per_s: f64,
     between_roots_bytes_per_s: f64,
@@ -130,9 +141,13 @@ pub fn conclude(fleet_dir: &Path, evidence: Evidence, gated: bool, allow_lost: b
     let (steady, last) = (traffic.after(start + START_UP.min(workload.plan.length() / 2)), traffic.after(watched.end));
     let (seconds, steady_seconds) = ((last.at - start) as f64 / 1000.0, (last.at - steady.at) as f64 / 1000.0);
     let (raw, depots) = (fleet.sensors.len() as f64 * READING_BYTES, feeds.len() as f64);
-    let (worst_minute, worst_at) = traffic.worst(60, Ms::MIN);
+    let (worst_minute, worst_at) = traffic.worst_minute(Ms::MIN);
     let spent = |kind: &str| link_bytes.get(kind).copied().unwrap_or(0.0);
     let throttled = watched.answers.iter().filter(|answer| !answer.throttled.is_empty()).count();
+    let of_owed = |seconds: u64| round(seconds as f64 / verdict.excuses.owed.max(1) as f64);
+    let mut slowest: Vec<_> = recoveries.iter().map(|it| it.ms).collect();
+    slowest.sort_unstable();
+    let percentile = |percent: usize| slowest.get((slowest.len() * percent).div_ceil(100).checked_sub(1)?).copied();
     let mut fault_counts = BTreeMap::new();
     faults.outages.iter().for_each(|(_, outage)| *fault_counts.entry(outage.fault).or_default() += 1);
     let mut report = Report {
@@ -156,23 +171,32 @@ pub fn conclude(fleet_dir: &Path, evidence: Evidence, gated: bool, allow_lost: b
         missed_targets: Vec::new(),
         share_mean: round(last.ingress as f64 / seconds / raw),
         share_worst_60s: round(worst_minute / 60.0 / raw),
-        share_60s_ceiling: round(traffic.worst(61, Ms::MIN).0 / 60.0 / raw),
+        share_60s_ceiling: round(traffic.ceiling() / 60.0 / raw),
         share_worst_60s_at_s: (worst_at - start) / 1000,
         share_steady_mean: round((last.ingress - steady.ingress) as f64 / steady_seconds / raw),
-        share_steady_worst_60s: round(traffic.worst(60, steady.at).0 / 60.0 / raw),
+        share_steady_worst_60s: round(traffic.worst_minute(steady.at).0 / 60.0 / raw),
         rebalance_fraction: round(spent("rebalance") / spent("report").max(1.0)),
         lag_p50_ms: timing.lag.quantile(0.5),
         lag_p99_ms: timing.lag.quantile(0.99),
         lag_worst_ms: timing.lag.quantile(1.0),
         lag_elsewhere_p99_ms: timing.lag_elsewhere.quantile(0.99),
         coverage_age_worst_ms: timing.coverage_age,
-        recovery_ms: recoveries.iter().map(|it| it.ms).max(),
+        recovery_p50_ms: percentile(50),
+        recovery_p90_ms: percentile(90),
+        recovery_p99_ms: percentile(99),
+        recovery_ms: percentile(100),
         drop_recovery_ms: drops.iter().map(|it| it.ms).max(),
         catch_up_bytes: recoveries.iter().map(|it| it.catch_up_bytes).max(),
         held_rows_most: watched.answers.iter().map(|answer| answer.held_rows).max().unwrap_or(0),
         held_ms_worst: watched.answers.iter().map(|answer| answer.held_by).max().unwrap_or(0),
         held_row_seconds: held_row_seconds(&watched),
         throttled_fraction: round(throttled as f64 / watched.answers.len().max(1) as f64),
+        waived_fraction: of_owed(verdict.excuses.waived),
+        excused_fraction: of_owed(verdict.excuses.used),
+        excused_by_home_fraction: of_owed(verdict.excuses.used_by_home),
+        throttled_least_use: throttled_least_use(&fleet, &watched, &traffic).map(round),
+        closed_after_ms: watched.snapshots.last().map(|closing| closing.moment - watched.end),
+        roots_unmetered: roots.iter().filter(|root| !usage.seconds.contains_key(*root)).count(),
         uplink_bytes_per_s: round(last.all_uplink() as f64 / seconds / depots),
         uplink_steady_bytes_per_s: round((last.all_uplink() - steady.all_uplink()) as f64 / steady_seconds / depots),
         between_roots_bytes_per_s: round(last.between_roots as f64 / seconds),
@@ -204,6 +228,20 @@ fn recovery(incident: &Incident, depots: &[(usize, Ms)], fleet: &Fleet, traffic:
         ms,
         catch_up_bytes: depots.iter().map(uplink).max().unwrap_or(0),
     }
+}
+
+/// The least fraction of its part that a hub sent, over a long spell in which it was said to have used its part up.
+fn throttled_least_use(fleet: &Fleet, watched: &Watched, traffic: &Traffic) -> Option<f64> {
+    let (hubs, sensors) = (fleet.hubs.len(), fleet.sensors.len());
+    let limit = gates::share_limit(hubs, sensors) * READING_BYTES * sensors as f64;
+    let uses = (0..hubs).flat_map(|hub| {
+        // The contract does not say how the limit is divided: evenly or by sensors, whichever gives this hub less.
+        let own: usize = fleet.region(hub).map(|depot| fleet.depots[depot].sensors.len()).sum();
+        let part = limit * (own as f64 / sensors as f64).min(1.0 / hubs as f64);
+        let spells = throttling::spells(&watched.answers, hub).into_iter();
+        spells.filter_map(move |spell| Some(traffic.least_rate(hub, &spell, LONG_SPELL)? / part))
+    });
+    uses.reduce(f64::min)
 }
 
 fn held_row_seconds(watched: &Watched) -> Ms {

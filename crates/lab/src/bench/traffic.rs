@@ -1,9 +1,17 @@
 //! Bytes on the links, sampled from the kernel's counters every second.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
+use super::client::Node;
 use super::firewall::Flow;
 use crate::check::Ms;
+use crate::check::fleet::Fleet;
+
+/// A little short, because samples are a few milliseconds off their seconds.
+const MINUTE: Ms = 60_000 - 50;
 
 /// Totals since before any node started.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -11,6 +19,8 @@ pub struct Sample {
     pub at: Ms,
     /// From hubs to roots.
     pub ingress: u64,
+    /// The same for each hub, if the firewall can tell them apart.
+    by_hub: BTreeMap<usize, u64>,
     pub between_roots: u64,
     /// For each depot, both ways.
     uplink: Vec<u64>,
@@ -35,13 +45,18 @@ impl Traffic {
         Traffic(vec![Sample { at: launched, ..Sample::default() }])
     }
 
-    /// `depots` gives each node's place in the fleet, if it is a depot.
-    pub fn sample(&mut self, at: Ms, counts: Vec<(Flow, u64)>, depots: &[Option<usize>]) {
+    pub fn sample(&mut self, at: Ms, counts: Vec<(Flow, u64)>, nodes: &[Node], fleet: &Fleet) {
+        let depots: Vec<_> = nodes.iter().map(|node| fleet.depot(&node.name)).collect();
         let uplink = vec![0; depots.iter().flatten().max().map_or(0, |last| last + 1)];
         let mut sample = Sample { at, uplink, ..Sample::default() };
         for (flow, bytes) in counts {
             match flow {
-                Flow::Ingress => sample.ingress += bytes,
+                Flow::Ingress(node) => {
+                    sample.ingress += bytes;
+                    if let Some(hub) = node.and_then(|node| fleet.hub(&nodes[node].name)) {
+                        *sample.by_hub.entry(hub).or_default() += bytes;
+                    }
+                }
                 Flow::BetweenRoots => sample.between_roots += bytes,
                 Flow::Uplink(node) => depots[node].into_iter().for_each(|depot| sample.uplink[depot] += bytes),
             }
@@ -60,6 +75,7 @@ impl Traffic {
             let mut total = Sample { at, ..Sample::default() };
             for sample in machines.iter().map(|machine| machine.before(at + 500)) {
                 total.ingress += sample.ingress;
+                total.by_hub.extend(&sample.by_hub);
                 total.between_roots += sample.between_roots;
                 total.uplink.resize(total.uplink.len().max(sample.uplink.len()), 0);
                 total.uplink.iter_mut().zip(&sample.uplink).for_each(|(total, bytes)| *total += bytes);
@@ -81,11 +97,58 @@ impl Traffic {
         &self.0[self.0.partition_point(|sample| sample.at < time).min(self.0.len() - 1)]
     }
 
-    /// The most ingress in any stretch of `seconds` samples from `from` on, in bytes, and when that stretch began.
-    pub fn worst(&self, seconds: Ms, from: Ms) -> (f64, Ms) {
-        // Samples are a few milliseconds off their seconds.
-        let bytes = |first: &Sample| self.after(first.at + seconds * 1000 - 50).ingress - first.ingress;
+    /// The most ingress in any minute that begins at a sample from `from` on, in bytes, and when it began.
+    pub fn worst_minute(&self, from: Ms) -> (f64, Ms) {
+        let bytes = |first: &Sample| self.after(first.at + MINUTE).ingress - first.ingress;
         let worst = self.0.iter().filter(|first| first.at >= from).map(|first| (bytes(first), first.at)).max();
         worst.map_or((0.0, from), |(bytes, at)| (bytes as f64, at))
+    }
+
+    /// What no minute can exceed, wherever between two samples it begins. Missed samples can only raise this.
+    ///
+    /// The start-up has no samples in it, so of the minutes that begin there only those in its first second are bounded.
+    pub fn ceiling(&self) -> f64 {
+        let bytes = |[first, next]: &[Sample; 2]| self.after(next.at + MINUTE).ingress - first.ingress;
+        let start_up = self.after(self.0[0].at + 1000 + MINUTE).ingress;
+        self.0[1..].array_windows().map(bytes).fold(start_up, u64::max) as f64
+    }
+
+    /// The least that a hub sent in any `length` of time within `spell`, in bytes a second.
+    pub fn least_rate(&self, hub: usize, spell: &Range<Ms>, length: Ms) -> Option<f64> {
+        let firsts = self.0.iter().filter(|first| spell.start <= first.at && first.at + length <= spell.end);
+        let bytes =
+            |first: &Sample| self.after(first.at + length).by_hub.get(&hub)?.checked_sub(*first.by_hub.get(&hub)?);
+        firsts.filter_map(bytes).min().map(|bytes| bytes as f64 * 1000.0 / length as f64)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// One hub's bytes so far, at some seconds.
+    fn traffic(samples: &[(Ms, u64)]) -> Traffic {
+        let sample = |&(second, ingress): &(Ms, u64)| Sample {
+            at: second * 1000,
+            ingress,
+            by_hub: [(0, ingress)].into(),
+            ..Sample::default()
+        };
+        Traffic(samples.iter().map(sample).collect())
+    }
+
+    #[test]
+    fn missed_samples_cannot_hide_two_bursts_in_one_minute() {
+        // The bursts may have come at 4 s and at 63 s.
+        let traffic = traffic(&[(-1, 0), (0, 0), (5, 100), (60, 100), (61, 100), (65, 200), (130, 200)]);
+        assert_eq!(traffic.ceiling(), 200.0);
+    }
+
+    #[test]
+    fn a_hub_that_is_called_throttled_while_it_sends_little_is_found_out() {
+        let traffic = traffic(&[(0, 0), (90, 36_000), (180, 36_900), (270, 72_900)]);
+        assert_eq!(traffic.least_rate(0, &(0..270_000), 90_000), Some(10.0));
+        assert_eq!(traffic.least_rate(0, &(0..170_000), 90_000), Some(400.0));
+        assert_eq!(traffic.least_rate(0, &(80_000..170_000), 90_000), None);
     }
 }

@@ -33,13 +33,15 @@ pub enum Fault {
     OldCopy,
     /// Its disk refuses writes.
     FullDisk,
-    /// Its clock is wrong. It keeps its path, but cannot be held to times.
+    /// Its clock is wrong. It keeps its path and its promises, but the times that it gives may be wrong too.
     Clock,
+    /// Killed, and started again without the writes that it had not synced.
+    PowerLoss,
 }
 
 impl Fault {
     pub fn kills(self) -> bool {
-        matches!(self, Fault::Kill | Fault::Wipe | Fault::OldCopy)
+        matches!(self, Fault::Kill | Fault::Wipe | Fault::OldCopy | Fault::PowerLoss)
     }
 
     /// Whether nothing from the node can arrive anywhere.
@@ -135,6 +137,11 @@ impl Faults {
 
 pub fn clear_of(gaps: &[Range<Ms>], from: Ms, to: Ms) -> bool {
     gaps.iter().all(|gap| gap.end <= from || gap.start > to)
+}
+
+/// Whether wrong clocks explain a wrong log time at `moment`. One that is `ahead` may stay so, since it cannot move back.
+pub fn may_be_mistimed(wrong_clocks: &[Range<Ms>], moment: Ms, ahead: bool) -> bool {
+    !clear_of(wrong_clocks, if ahead { Ms::MIN } else { moment - GRACE }, moment)
 }
 
 /// The times at which `count` or more different nodes are out.

@@ -5,10 +5,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Ms;
-use super::faults::Faults;
+use super::faults::{Fault, Faults, Node, may_be_mistimed};
 use super::fleet::Fleet;
 use super::violation::{Kind, Violations};
+use super::{GRACE, Ms};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Reading {
@@ -41,6 +41,8 @@ pub struct Sent {
     pub batches: Vec<Batch>,
     pub loss: Option<Loss>,
     pub violations: Violations,
+    /// When a reply came whose `logged_at` lay outside its request, and that `logged_at`.
+    pub mistimed: Vec<(Ms, Ms)>,
     /// The real record is gone, and this one was made to fit the counts that the roots showed. It can only help to
     /// check the rows that other depots share.
     pub inferred: bool,
@@ -67,13 +69,13 @@ impl History {
         faults: &Faults,
         found: &mut Violations,
     ) -> History {
-        let Sent { batches: mut before, loss, mut violations, .. } = sent;
+        let Sent { batches: mut before, loss, violations, mistimed, .. } = sent;
         let name = &fleet.depots[depot].name;
-        let true_clock = faults.wrong_clocks(Some(depot)).is_empty();
-        if !true_clock {
-            violations.forget(Kind::Clock);
-        }
         found.merge(violations);
+        let wrong_clocks = faults.wrong_clocks(Some(depot));
+        for (at, logged_at) in mistimed.into_iter().filter(|&(at, it)| !may_be_mistimed(&wrong_clocks, at, it > at)) {
+            found.add(Kind::Clock, at, || format!("{name} logged at {logged_at}, outside its request"));
+        }
 
         let mut after = before.split_off(loss.map_or(before.len(), |loss| loss.batches));
         let mut refused: Vec<Reading> = before.iter().flat_map(|batch| &batch.rejected).copied().collect();
@@ -93,7 +95,11 @@ impl History {
             batch.logged.retain(counts);
             refused.extend(batch.rejected.iter().filter(|reading| counts(reading)));
         }
-        if let Some(good) = refused.first().filter(|_| true_clock) {
+        // A depot whose clock is behind must refuse good readings, as being ahead of it.
+        for clock in faults.of(Node::Depot(depot)).filter(|outage| outage.fault == Fault::Clock) {
+            refused.retain(|reading| !(clock.from - GRACE..clock.to + GRACE).contains(&reading.time));
+        }
+        if let Some(good) = refused.first() {
             found.add(Kind::Receipt, good.time, || format!("{name} rejected {} such as {good:?}", refused.len()));
         }
 

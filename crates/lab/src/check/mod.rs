@@ -17,6 +17,7 @@ pub mod questions;
 pub mod record;
 mod rows;
 mod sources;
+pub mod throttling;
 pub mod timing;
 mod truth;
 mod view;
@@ -31,6 +32,7 @@ use history::{History, Sent};
 pub use observer::Observer;
 use questions::Question;
 use record::Watched;
+use throttling::Excuses;
 use timing::Timing;
 use violation::{Kind, Violations};
 
@@ -56,6 +58,7 @@ pub struct Verdict {
     pub answers_while_well: usize,
     pub readings: u64,
     pub timing: Timing,
+    pub excuses: Excuses,
 }
 
 /// Checks a finished run. `sent` gives what one depot acknowledged; only one depot per thread is in memory at a time.
@@ -75,10 +78,12 @@ pub fn judge(
         let history = History::new(fleet, depot, sent, reset_at, faults, &mut found);
         truth.add(depot, &history)?;
         if inferred {
-            return Ok((found, 0, Timing::default()));
+            sources::check_lost(fleet, depot, &history, watched, &mut found);
+            return Ok((found, 0, Timing::default(), Excuses::default()));
         }
         sources::check(fleet, depot, &history, watched, faults, &mut found);
-        Ok((found, history.readings(), Timing::of_depot(depot, &history, watched, faults)))
+        let timing = Timing::of_depot(depot, &history, watched, faults);
+        Ok((found, history.readings(), timing, Excuses::of_depot(fleet, depot, watched, faults)))
     };
     let by_depot: Vec<_> = (0..fleet.depots.len()).into_par_iter().map(check_depot).collect::<Result<_>>()?;
 
@@ -86,15 +91,17 @@ pub fn judge(
         violations: watched.violations.clone(),
         rows_checked: watched.snapshots.iter().map(|snapshot| snapshot.rows.len()).sum(),
         snapshots_checked: watched.snapshots.len(),
-        snapshots_during_faults: watched.snapshots.iter().filter(|snapshot| faults.disturb(snapshot.time)).count(),
+        snapshots_during_faults: watched.snapshots.iter().filter(|snapshot| faults.disturb(snapshot.moment)).count(),
         answers_while_well: 0,
         readings: 0,
         timing: Timing::default(),
+        excuses: Excuses::default(),
     };
-    for (found, readings, timing) in by_depot {
+    for (found, readings, timing, excuses) in by_depot {
         verdict.violations.merge(found);
         verdict.readings += readings;
         verdict.timing.merge(timing);
+        verdict.excuses = verdict.excuses + excuses;
     }
     for (snapshot, truths) in watched.snapshots.iter().zip(truth.finish()) {
         rows::check_values(&questions, snapshot, &truths, &mut verdict.violations);

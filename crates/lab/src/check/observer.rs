@@ -16,7 +16,7 @@ use super::record::{Answered, Key, Reach, Sighting, Timeline, Watched};
 use super::rows::is_overdue;
 use super::view::{Context, Standing, View};
 use super::violation::Kind;
-use super::{GRACE, Ms};
+use super::{GRACE, LOG_TIME_SLACK, Ms};
 
 /// Snapshots kept at an even pace over a run, and as many again at most for moments when something is going on.
 const SNAPSHOTS: Ms = 30;
@@ -157,7 +157,10 @@ impl Observer {
         let cx = Context { fleet: &self.fleet, questions: &self.questions, names: &request.names };
         let found = &mut self.record.violations;
         let mut view = if first { View::default() } else { View::clone(&request.floor) };
-        view.apply(frame, &cx, found);
+        // A change may have waited in its stream, but not for ever: a stream whose `time` stood still would hide staleness.
+        let possible = request.asked.max(at - GRACE) - LOG_TIME_SLACK..=at + LOG_TIME_SLACK;
+        let moment = if possible.contains(&frame.time) { frame.time } else { at };
+        view.apply(frame, moment, &cx, found);
         if !first {
             view.prune(&cx);
         }
@@ -168,9 +171,8 @@ impl Observer {
 
         self.note_sources(&view, &mut request.showing);
         let (held_rows, held_by) = self.note_reach(&view, at);
-        let (asked, throttled) = (first.then_some(request.asked), view.throttled.clone());
-        let (time, unsettled) = (view.time, self.unsettled(&view));
-        self.record.answers.push(Answered { asked, received: at, time, throttled, held_rows, held_by, unsettled });
+        let (time, throttled, unsettled) = (view.time, view.throttled.clone(), self.unsettled(&view));
+        self.record.answers.push(Answered { received: at, time, moment, throttled, held_rows, held_by, unsettled });
 
         let closing = request.from.is_some();
         let eventful = held_rows > 0 || {
@@ -178,7 +180,7 @@ impl Observer {
             pairs.filter(|(now, was)| (now.hub, now.stale, now.reset_at) != (was.hub, was.stale, was.reset_at)).count()
                 > 1
         };
-        if !self.record.closed && (closing || self.due(view.time, first, eventful)) {
+        if !self.record.closed && (closing || self.due(moment, first, eventful)) {
             self.record.snapshots.push(view.snapshot());
             self.record.closed = closing;
         }
@@ -196,7 +198,7 @@ impl Observer {
             self.next_even += pace * (1 + (time - self.next_even) / pace);
             return true;
         }
-        let rested = self.record.snapshots.last().is_none_or(|last| time - last.time >= BURST_GAP);
+        let rested = self.record.snapshots.last().is_none_or(|last| time - last.moment >= BURST_GAP);
         let due = eventful && rested && self.eventful_debt - time < BURST * pace;
         if due {
             self.eventful_debt = self.eventful_debt.max(time) + pace;
@@ -215,7 +217,7 @@ impl Observer {
             };
             if !allowed {
                 let name = &question.definition.name;
-                self.record.violations.add(Kind::Coverage, view.time, || format!("{name} has `since` {since:?}"));
+                self.record.violations.add(Kind::Coverage, view.moment, || format!("{name} has `since` {since:?}"));
             }
         }
     }
@@ -226,7 +228,7 @@ impl Observer {
     }
 
     fn unsettled(&self, view: &View) -> Option<Key> {
-        let mut due = view.rows.iter().filter(|(key, _)| !self.is_new(key.query, view.time));
+        let mut due = view.rows.iter().filter(|(key, _)| !self.is_new(key.query, view.moment));
         due.find(|(key, row)| is_overdue(&self.questions, key, row, &view.sources, view.time)).map(|(key, _)| *key)
     }
 
@@ -239,9 +241,19 @@ impl Observer {
                 let mut recent = (0..sightings.len()).rev().take(4);
                 *shown = recent.find(|&place| sightings[place].source == *source).unwrap_or(sightings.len());
             }
+            let View { time, moment, .. } = *view;
             match sightings.get_mut(*shown) {
-                Some(seen) => (seen.first, seen.last) = (seen.first.min(view.time), seen.last.max(view.time)),
-                None => sightings.push(Sighting { source: source.clone(), first: view.time, last: view.time }),
+                Some(seen) => {
+                    (seen.first, seen.last) = (seen.first.min(time), seen.last.max(time));
+                    (seen.from, seen.until) = (seen.from.min(moment), seen.until.max(moment));
+                }
+                None => sightings.push(Sighting {
+                    source: source.clone(),
+                    first: time,
+                    last: time,
+                    from: moment,
+                    until: moment,
+                }),
             }
         }
     }
@@ -252,7 +264,7 @@ impl Observer {
         let mut slowest: Vec<_> = view.sources.iter().map(|source| source.covered_to).collect();
         let (mut held_rows, mut held_by) = (0, 0);
         for (key, row) in
-            view.rows.iter().filter(|(key, row)| !row.coverage.is_empty() && !self.is_new(key.query, view.time))
+            view.rows.iter().filter(|(key, row)| !row.coverage.is_empty() && !self.is_new(key.query, view.moment))
         {
             let put_at = self.put_at[key.query as usize];
             let depots = &self.questions[key.query as usize].groups[key.group as usize].depots;

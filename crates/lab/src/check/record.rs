@@ -1,5 +1,6 @@
 //! What is kept of the roots' answers. The stream itself runs to gigabytes; this is a few megabytes a minute at most.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -7,6 +8,9 @@ use serde::{Deserialize, Serialize};
 use super::Ms;
 use super::questions::Definition;
 use super::violation::Violations;
+
+/// A smaller jump of `time` need make no depot stale.
+const JUMP: Ms = 3000;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Watched {
@@ -28,10 +32,11 @@ pub struct Watched {
 
 #[derive(Serialize, Deserialize)]
 pub struct Answered {
-    /// When the request was sent, for a snapshot.
-    pub asked: Option<Ms>,
     pub received: Ms,
+    /// By the root's clock.
     pub time: Ms,
+    /// By the true clock, which the faults go by: `time` if that can be true, and otherwise `received`.
+    pub moment: Ms,
     pub throttled: Vec<u32>,
     /// How many rows are behind their sources, and how far the worst of them is.
     pub held_rows: u32,
@@ -47,12 +52,14 @@ pub struct Timeline {
     pub reaches: Vec<Reach>,
 }
 
-/// One state of a source, and the `time` of the first and last answers that showed it.
+/// One state of a source, with the `time` and then the `moment` of the first and last answers that showed it.
 #[derive(Serialize, Deserialize)]
 pub struct Sighting {
     pub source: Source,
     pub first: Ms,
     pub last: Ms,
+    pub from: Ms,
+    pub until: Ms,
 }
 
 /// An entry of `sources`, with numbers in place of names.
@@ -77,7 +84,7 @@ pub struct Reach {
 /// An answer kept whole, to have its values checked.
 #[derive(Serialize, Deserialize)]
 pub struct Snapshot {
-    pub time: Ms,
+    pub moment: Ms,
     pub sources: Vec<Source>,
     /// In order of key.
     pub rows: Vec<(Key, Row)>,
@@ -103,6 +110,15 @@ pub struct Row {
     pub coverage: Arc<[(u32, Option<Ms>)]>,
 }
 
+impl Watched {
+    /// When the roots' `time` jumped. A jump ahead leaves every depot behind it, and so stale by the contract.
+    pub fn jumps(&self) -> Vec<Range<Ms>> {
+        let error = |answer: &Answered| answer.time - answer.moment;
+        let jumps = self.answers.array_windows().filter(|[before, after]| (error(after) - error(before)).abs() > JUMP);
+        jumps.map(|[before, after]| before.moment..after.moment + 1).collect()
+    }
+}
+
 impl Row {
     /// The time to which this row includes `depot`.
     pub fn covers(&self, depot: u32, sources: &[Source]) -> Option<Ms> {
@@ -114,9 +130,13 @@ impl Row {
 }
 
 impl Timeline {
-    /// The hub that the depot was last shown under, at `time`.
-    pub fn hub_at(&self, time: Ms) -> Option<usize> {
-        let seen = &self.sightings[..self.sightings.partition_point(|seen| seen.first <= time)];
-        Some(seen.last()?.source.hub? as usize)
+    /// How the depot was last shown, at `moment`.
+    pub fn source_at(&self, moment: Ms) -> Option<&Source> {
+        let seen = &self.sightings[..self.sightings.partition_point(|seen| seen.from <= moment)];
+        Some(&seen.last()?.source)
+    }
+
+    pub fn hub_at(&self, moment: Ms) -> Option<usize> {
+        Some(self.source_at(moment)?.hub? as usize)
     }
 }

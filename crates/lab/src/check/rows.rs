@@ -1,7 +1,7 @@
 //! Sets the rows of a kept snapshot beside their truth.
 
 use super::faults::{Faults, clear_of};
-use super::questions::{Question, Within};
+use super::questions::{Aggregate, Question, Within};
 use super::record::{Answered, Key, Row, Snapshot, Source, Watched};
 use super::truth::Piece;
 use super::violation::{Kind, Violations};
@@ -14,9 +14,8 @@ pub fn check_values(questions: &[Question], snapshot: &Snapshot, truths: &[Piece
     for ((key, row), truth) in snapshot.rows.iter().zip(truths) {
         let question = &questions[key.query as usize];
         let (truth, within) = (truth.value(question.aggregate), question.definition.within);
-        let end = key.window.zip(question.every).map(|(start, every)| start + every);
-        if let Some(flaw) = flaw(row, truth, within, end) {
-            found.add(Kind::Bound, snapshot.time, || {
+        if let Some(flaw) = flaw(row, truth, within) {
+            found.add(Kind::Bound, snapshot.moment, || {
                 let Row { value, low, high, covered_to, .. } = row;
                 format!(
                     "{} {flaw}: truth {truth:?}, value {value:?} in {low:?}..{high:?}, {within:?}, \
@@ -30,19 +29,11 @@ pub fn check_values(questions: &[Question], snapshot: &Snapshot, truths: &[Piece
     }
 }
 
-fn flaw(row: &Row, truth: Option<f64>, within: Within, end: Option<Ms>) -> Option<&'static str> {
-    if row.settled && (end.is_none() || row.covered_to < end) {
-        return Some("is settled before it is covered");
-    }
+fn flaw(row: &Row, truth: Option<f64>, within: Within) -> Option<&'static str> {
     let (truth, value, low, high) = match (truth, row.value, row.low, row.high) {
         (Some(truth), Some(value), Some(low), Some(high)) => (truth, value, low, high),
         (None, None, None, None) => return None,
         _ => return Some("mixes null and numbers"),
-    };
-    // A relative bound depends on the truth, which the root knows only to lie between `low` and `high`.
-    let reach = match within {
-        Within::Absolute(bound) => bound,
-        Within::Percent(_) => within.of(low.abs().max(high.abs())) + 0.001,
     };
     let error = (value - truth).abs() - TOLERANCE;
     if error > within.of(truth) {
@@ -51,6 +42,29 @@ fn flaw(row: &Row, truth: Option<f64>, within: Within, end: Option<Ms>) -> Optio
         Some("is settled but not exact")
     } else if truth < low - TOLERANCE || truth > high + TOLERANCE {
         Some("has the truth outside low..high")
+    } else {
+        None
+    }
+}
+
+/// What is wrong with a row whatever the truth is. This needs no database, so every answer is held to it.
+pub fn flaw_on_its_face(question: &Question, key: &Key, row: &Row) -> Option<&'static str> {
+    let end = key.window.zip(question.every).map(|(start, every)| start + every);
+    if row.settled && (end.is_none() || row.covered_to < end) {
+        return Some("is settled before it is covered");
+    }
+    let (value, low, high) = match (row.value, row.low, row.high) {
+        (Some(value), Some(low), Some(high)) => (value, low, high),
+        (None, None, None) if !matches!(question.aggregate, Aggregate::Count | Aggregate::Sum) => return None,
+        _ => return Some("has null for a number"),
+    };
+    // A relative bound depends on the truth, which the root knows only to lie between `low` and `high`.
+    let reach = match question.definition.within {
+        Within::Absolute(bound) => bound,
+        relative => relative.of(low.abs().max(high.abs())) + 0.001,
+    };
+    if low > high + TOLERANCE {
+        Some("has low above high")
     } else if (value - low).abs().max((high - value).abs()) > reach + TOLERANCE {
         Some("has low..high wider than its bound")
     } else {
@@ -73,21 +87,22 @@ pub fn check_settled(questions: &[Question], closing: &Snapshot, load_end: Ms, f
         closing.rows.iter().filter(|(key, row)| is_overdue(questions, key, row, &closing.sources, load_end))
     {
         let name = || questions[key.query as usize].describe(key.group, key.window);
-        found
-            .add(Kind::Progress, closing.time, || format!("{} never settled; covered to {:?}", name(), row.covered_to));
+        found.add(Kind::Progress, closing.moment, || {
+            format!("{} never settled; covered to {:?}", name(), row.covered_to)
+        });
     }
 }
 
 /// Nor may one be in any answer for which all was well. Returns how many such answers there were.
 pub fn check_settling(questions: &[Question], watched: &Watched, faults: &Faults, found: &mut Violations) -> usize {
-    let wrong_clocks: Vec<_> = (0..watched.depots.len()).flat_map(|depot| faults.wrong_clocks(Some(depot))).collect();
+    let jumps = watched.jumps();
     let all_is_well = |answer: &&Answered| {
         answer.throttled.is_empty()
-            && faults.all_are_owed(answer.time)
-            && clear_of(&wrong_clocks, answer.time - GRACE, answer.time)
+            && faults.all_are_owed(answer.moment)
+            && clear_of(&jumps, answer.moment - GRACE, answer.moment)
     };
     let answers: Vec<_> = watched.answers.iter().filter(all_is_well).collect();
-    for (time, key) in answers.iter().filter_map(|answer| Some((answer.time, answer.unsettled?))) {
+    for (time, key) in answers.iter().filter_map(|answer| Some((answer.moment, answer.unsettled?))) {
         let name = || questions[key.query as usize].describe(key.group, key.window);
         found.add(Kind::Progress, time, || format!("all is well, but {} is not settled", name()));
     }

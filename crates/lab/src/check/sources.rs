@@ -3,12 +3,12 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use super::faults::{Faults, Node, clear_of};
+use super::faults::{Fault, Faults, Node, clear_of, may_be_mistimed};
 use super::fleet::Fleet;
 use super::history::History;
 use super::record::{Answered, Sighting, Watched};
 use super::violation::{Kind, Violations};
-use super::{GRACE, LOG_TIME_SLACK, Ms, STALE_AFTER};
+use super::{GRACE, LOG_TIME_SLACK, Ms, STALE_AFTER, throttling};
 
 /// The earliest that a source may be shown as stale.
 const MAY_BE_STALE_AFTER: Ms = 6000;
@@ -27,7 +27,7 @@ struct Case<'a> {
     logged: HashMap<usize, Vec<Ms>>,
     silences: Vec<Range<Ms>>,
     wrong_clocks: Vec<Range<Ms>>,
-    /// When the contract lets it stay stale although it has a path.
+    /// When the contract lets it stay stale although it has a path. A wrong clock is no such excuse.
     excused: Vec<Range<Ms>>,
 }
 
@@ -46,11 +46,11 @@ pub fn check(
         }
     }
     let wrong_clocks = faults.wrong_clocks(Some(depot));
-    let excused = wrong_clocks.iter().cloned().chain(lost_with_hub(depot, history, watched, faults)).collect();
+    let excused = watched.jumps().into_iter().chain(lost_with_hub(depot, history, watched, faults)).collect();
     let (name, silences) = (&fleet.depots[depot].name, faults.silences(depot));
     let case = Case { fleet, depot, name, history, watched, faults, logged, silences, wrong_clocks, excused };
     for seen in &watched.depots[depot].sightings {
-        case.check_count(seen, found);
+        check_count(name, history, seen, found);
         case.check_reset(seen, found);
         if seen.source.stale {
             case.check_stale(seen, found);
@@ -62,16 +62,25 @@ pub fn check(
     case.check_closing(found);
 }
 
-impl Case<'_> {
-    fn check_count(&self, Sighting { source, first, .. }: &Sighting, found: &mut Violations) {
-        let acknowledged = self.history.readings_to(source.covered_to);
-        if source.readings != acknowledged {
-            found.add(Kind::Count, *first, || format!("{} acknowledged {acknowledged}, but {source:?}", self.name));
-        }
+/// All that can be asked of a depot whose record was lost: that its counts are ones it could have had, and that it is gone.
+pub fn check_lost(fleet: &Fleet, depot: usize, history: &History, watched: &Watched, found: &mut Violations) {
+    let (name, sightings) = (&fleet.depots[depot].name, &watched.depots[depot].sightings);
+    sightings.iter().for_each(|seen| check_count(name, history, seen, found));
+    if let Some(closing) = watched.snapshots.last().filter(|closing| !closing.sources[depot].stale) {
+        found.add(Kind::HiddenStale, closing.moment, || format!("{name} is said to be lost, but is not stale"));
     }
+}
 
+fn check_count(name: &str, history: &History, Sighting { source, from, .. }: &Sighting, found: &mut Violations) {
+    let acknowledged = history.readings_to(source.covered_to);
+    if source.readings != acknowledged {
+        found.add(Kind::Count, *from, || format!("{name} acknowledged {acknowledged}, but {source:?}"));
+    }
+}
+
+impl Case<'_> {
     /// `reset_at` is the last covered time before the loss: nothing later was shown without it, and it never moves.
-    fn check_reset(&self, Sighting { source, first, .. }: &Sighting, found: &mut Violations) {
+    fn check_reset(&self, Sighting { source, from, .. }: &Sighting, found: &mut Violations) {
         let History { reset_at, lost_at, .. } = *self.history;
         let right = match source.reset_at {
             None => !self.history.is_afresh(source.covered_to),
@@ -79,35 +88,46 @@ impl Case<'_> {
         };
         if !right {
             let name = self.name;
-            found.add(Kind::Reset, *first, || format!("{name} lost at {lost_at:?}, reset at {reset_at:?}: {source:?}"));
+            found.add(Kind::Reset, *from, || format!("{name} lost at {lost_at:?}, reset at {reset_at:?}: {source:?}"));
         }
     }
 
-    fn check_stale(&self, Sighting { source, first, last }: &Sighting, found: &mut Violations) {
-        let recent = source.covered_to.is_some_and(|to| first - to < MAY_BE_STALE_AFTER - LOG_TIME_SLACK);
-        if recent && clear_of(&self.wrong_clocks, first - GRACE, *first) {
-            found.add(Kind::WronglyStale, *first, || format!("{} is stale too soon: {source:?}", self.name));
+    fn check_stale(&self, Sighting { source, first, from, until, .. }: &Sighting, found: &mut Violations) {
+        let (name, home) = (self.name, self.fleet.depots[self.depot].home);
+        let age = source.covered_to.map(|to| first - to);
+        let ahead = age.is_some_and(|age| age < 0);
+        if age.is_some_and(|age| age < MAY_BE_STALE_AFTER - LOG_TIME_SLACK)
+            && !may_be_mistimed(&self.wrong_clocks, *from, ahead)
+        {
+            found.add(Kind::WronglyStale, *from, || format!("{name} is stale too soon: {source:?}"));
         }
-        let hubs = [source.hub, Some(self.fleet.depots[self.depot].home as u32)];
         let owed = |answer: &&Answered| {
-            (*first..=*last).contains(&answer.time)
-                && self.faults.is_owed(self.depot, answer.time)
-                && clear_of(&self.excused, answer.time - GRACE, answer.time)
-                && !answer.throttled.iter().any(|hub| hubs.contains(&Some(*hub)))
+            (*from..=*until).contains(&answer.moment)
+                && self.faults.is_owed(self.depot, answer.moment)
+                && clear_of(&self.excused, answer.moment - GRACE, answer.moment)
+                && !throttling::excuses(answer, source, home)
         };
         if let Some(answer) = self.watched.answers.iter().find(owed) {
-            let name = self.name;
-            found.add(Kind::Progress, answer.time, || {
-                format!("{name} has had a path for 30 s, until {last}: {source:?}")
+            found.add(Kind::Progress, answer.moment, || {
+                let hub = |hub: &u32| self.fleet.hubs[*hub as usize].as_str();
+                format!(
+                    "{name} of {} has had a path for 30 s, but is stale from {from} until {until} under {:?}, \
+                     covered to {:?}, reset at {:?}, with {:?} throttled",
+                    self.fleet.hubs[home],
+                    source.hub.as_ref().map(hub),
+                    source.covered_to,
+                    source.reset_at,
+                    answer.throttled.iter().map(hub).collect::<Vec<_>>(),
+                )
             });
         }
     }
 
-    fn check_fresh(&self, Sighting { source, last, .. }: &Sighting, found: &mut Violations) {
+    fn check_fresh(&self, Sighting { source, last, until, .. }: &Sighting, found: &mut Violations) {
         let name = self.name;
-        let long_gone = |gap: &&Range<Ms>| (gap.start + STALE_AFTER + LOG_TIME_SLACK..gap.end).contains(last);
+        let long_gone = |gap: &&Range<Ms>| (gap.start + STALE_AFTER + LOG_TIME_SLACK..gap.end).contains(until);
         if let Some(gap) = self.silences.iter().find(long_gone) {
-            found.add(Kind::HiddenStale, *last, || format!("{name} is gone since {}, but {source:?}", gap.start));
+            found.add(Kind::HiddenStale, *until, || format!("{name} is gone since {}, but {source:?}", gap.start));
         }
         for (&sensor, times) in &self.logged {
             let last_logged = times[..times.partition_point(|&time| Some(time) <= source.covered_to)].last().copied();
@@ -116,14 +136,14 @@ impl Case<'_> {
                 || format!("{} last logged at {last_logged:?}: {name} {source:?}", self.fleet.sensors[sensor].name());
             match source.silent.iter().find(|entry| entry.0 as usize == sensor) {
                 None if last - last_logged.unwrap_or(self.watched.start) > STALE_AFTER => {
-                    found.add(Kind::HiddenStale, *last, evidence);
+                    found.add(Kind::HiddenStale, *until, evidence);
                 }
                 None => {}
                 Some((_, None)) if forgotten => {}
                 Some((_, shown)) => {
                     let recent = last_logged.is_some_and(|time| Some(time + NOT_SILENT_WITHIN) >= source.covered_to);
                     if recent || *shown != last_logged {
-                        found.add(Kind::WronglyStale, *last, evidence);
+                        found.add(Kind::WronglyStale, *until, evidence);
                     }
                 }
             }
@@ -138,12 +158,12 @@ impl Case<'_> {
             reached += reaches[reached..].iter().take_while(|reach| reach.at <= answer.received).count();
             let to = reaches[..reached].last().map(|reach| reach.to);
             if to < Some(answer.time - STALE_AFTER)
-                && clear_of(&self.excused, answer.time - GRACE, answer.time)
-                && self.faults.all_are_owed(answer.time)
+                && clear_of(&self.excused, answer.moment - GRACE, answer.moment)
+                && self.faults.all_are_owed(answer.moment)
             {
                 let name = self.name;
                 return found
-                    .add(Kind::Progress, answer.time, || format!("all is well, but a row has {name} at {to:?}"));
+                    .add(Kind::Progress, answer.moment, || format!("all is well, but a row has {name} at {to:?}"));
             }
         }
     }
@@ -152,9 +172,10 @@ impl Case<'_> {
     fn check_closing(&self, found: &mut Violations) {
         let Some(closing) = self.watched.snapshots.last().filter(|_| self.watched.closed) else { return };
         let (source, all) = (&closing.sources[self.depot], self.history.readings());
-        let can_be_current = clear_of(&self.wrong_clocks, closing.time, closing.time);
-        if source.readings != all && can_be_current {
-            found.add(Kind::Count, closing.time, || format!("{} acknowledged {all} in all, but {source:?}", self.name));
+        if source.readings != all {
+            found.add(Kind::Count, closing.moment, || {
+                format!("{} acknowledged {all} in all, but {source:?}", self.name)
+            });
         }
     }
 }
@@ -162,12 +183,13 @@ impl Case<'_> {
 /// "If its hub was lost too, it may stay stale until that hub's other depots are back."
 fn lost_with_hub(depot: usize, history: &History, watched: &Watched, faults: &Faults) -> Option<Range<Ms>> {
     let lost_at = history.lost_at?;
-    let back_at = faults.of(Node::Depot(depot)).find(|outage| outage.to >= lost_at)?.to;
+    let outages = |node| faults.of(node).filter(|outage| outage.fault != Fault::Clock);
+    let back_at = outages(Node::Depot(depot)).find(|outage| outage.to >= lost_at)?.to;
     let hub = watched.depots[depot].hub_at(lost_at)?;
     let failure =
-        faults.of(Node::Hub(hub)).find(|outage| outage.from < back_at + GRACE && outage.to > lost_at - GRACE)?;
+        outages(Node::Hub(hub)).find(|outage| outage.from < back_at + GRACE && outage.to > lost_at - GRACE)?;
     let members = (0..watched.depots.len()).filter(|&other| watched.depots[other].hub_at(failure.from) == Some(hub));
-    let absences = members.flat_map(|other| faults.of(Node::Depot(other)));
+    let absences = members.flat_map(|other| outages(Node::Depot(other)));
     let around_then = absences.filter(|outage| outage.from < back_at.max(failure.from) + GRACE);
     Some(lost_at..around_then.map(|outage| outage.to).max()?)
 }
@@ -177,15 +199,14 @@ pub fn check_answering(watched: &Watched, faults: &Faults, found: &mut Violation
     let received = watched.answers.iter().map(|answer| answer.received);
     let times: Vec<Ms> = [watched.start].into_iter().chain(received).chain([watched.end]).collect();
     for &[from, to] in times.array_windows() {
-        if to - from > STALE_AFTER && faults.roots_work(to - STALE_AFTER - GRACE, to) {
+        if (from + STALE_AFTER + 1..=to).any(|until| faults.roots_work(until - STALE_AFTER - GRACE, until)) {
             found.add(Kind::Progress, from, || format!("no root answered for {} ms", to - from));
         }
     }
     let wrong_clocks = faults.wrong_clocks(None);
-    for &Answered { asked, received, time, .. } in &watched.answers {
-        let possible = asked.unwrap_or(0) - LOG_TIME_SLACK..=received + LOG_TIME_SLACK;
-        if !possible.contains(&time) && clear_of(&wrong_clocks, received - GRACE, received) {
-            found.add(Kind::Clock, received, || format!("an answer asked for at {asked:?} has `time` {time}"));
+    for &Answered { received, time, moment, .. } in &watched.answers {
+        if time != moment && clear_of(&wrong_clocks, received - GRACE, received) {
+            found.add(Kind::Clock, received, || format!("an answer's `time` is off by {} ms", time - received));
         }
     }
 }

@@ -6,6 +6,7 @@ use super::api::{self, Frame};
 use super::fleet::Fleet;
 use super::questions::Question;
 use super::record::{Key, Row, Snapshot, Source};
+use super::rows::flaw_on_its_face;
 use super::violation::{Kind, Violations};
 use super::{Ms, STALE_AFTER};
 
@@ -28,6 +29,7 @@ pub struct Context<'a> {
 pub struct View {
     pub version: u64,
     pub time: Ms,
+    pub moment: Ms,
     pub throttled: Vec<u32>,
     pub sources: Vec<Source>,
     pub since: BTreeMap<u32, Option<Ms>>,
@@ -36,28 +38,31 @@ pub struct View {
 
 impl View {
     /// Lays `frame` over this view; over an empty view, it must be a snapshot.
-    pub fn apply(&mut self, frame: &Frame, cx: &Context, found: &mut Violations) {
-        (self.version, self.time) = (frame.version, frame.time);
-        if let Some(hubs) = &frame.throttled {
-            self.throttled = hubs.iter().filter_map(|name| Some(cx.fleet.hub(name)? as u32)).collect();
+    pub fn apply(&mut self, frame: &Frame, moment: Ms, cx: &Context, found: &mut Violations) {
+        (self.version, self.time, self.moment) = (frame.version, frame.time, moment);
+        let number = |hubs: &Vec<String>| hubs.iter().map(|name| Some(cx.fleet.hub(name)? as u32)).collect();
+        match frame.throttled.as_ref().map(number) {
+            Some(Some(hubs)) => self.throttled = hubs,
+            None if !self.sources.is_empty() => {}
+            _ => found.add(Kind::Malformed, moment, || format!("`throttled` is {:?}", frame.throttled)),
         }
         if self.sources.is_empty() {
             self.sources = vec![Source::default(); cx.fleet.depots.len()];
             if frame.sources.len() != self.sources.len() {
-                found.add(Kind::Coverage, self.time, || format!("a snapshot has {} sources", frame.sources.len()));
+                found.add(Kind::Coverage, self.moment, || format!("a snapshot has {} sources", frame.sources.len()));
             }
         }
         for source in &frame.sources {
             match number_source(source, cx.fleet) {
                 Some((depot, numbered)) => self.sources[depot] = numbered,
-                None => found.add(Kind::Malformed, self.time, || format!("a name not of this depot in {source:?}")),
+                None => found.add(Kind::Malformed, self.moment, || format!("a wrong or missing name in {source:?}")),
             }
         }
         for answer in &frame.answers {
             match cx.names.get(&answer.query) {
                 Some(Standing::Query(query)) => self.apply_answer(*query, answer, cx, found),
                 Some(Standing::Changing) => {}
-                None => found.add(Kind::Coverage, self.time, || format!("{} is no standing query", answer.query)),
+                None => found.add(Kind::Coverage, self.moment, || format!("{} is no standing query", answer.query)),
             }
         }
     }
@@ -74,12 +79,12 @@ impl View {
             let entry = |(name, to): (&String, &Option<Ms>)| Some((cx.fleet.depot(name)? as u32, *to));
             let coverage: Option<Vec<_>> = row.coverage.iter().map(entry).collect();
             let Some(mut coverage) = coverage.filter(|_| named_right && aligned) else {
-                found.add(Kind::Malformed, self.time, || format!("{} has the row {row:?}", answer.query));
+                found.add(Kind::Malformed, self.moment, || format!("{} has the row {row:?}", answer.query));
                 continue;
             };
             let Some(group) = question.group(row.group.values()) else {
                 if row.value.is_some_and(|value| value != 0.0) {
-                    found.add(Kind::Bound, self.time, || format!("no sensor can give {} {row:?}", answer.query));
+                    found.add(Kind::Bound, self.moment, || format!("no sensor can give {} {row:?}", answer.query));
                 }
                 continue;
             };
@@ -102,7 +107,7 @@ impl View {
 
     /// Promise 3: nothing here is behind `earlier`, which some client had seen before this was asked for.
     pub fn check_after(&self, earlier: &View, cx: &Context, found: &mut Violations) {
-        let mut backward = |evidence: &dyn Fn() -> String| found.add(Kind::Backward, self.time, evidence);
+        let mut backward = |evidence: &dyn Fn() -> String| found.add(Kind::Backward, self.moment, evidence);
         if self.version < earlier.version {
             backward(&|| format!("version {} after {}", self.version, earlier.version));
         }
@@ -148,17 +153,19 @@ impl View {
             let groups = 0..question.groups.len() as u32;
             let mut keys = groups.flat_map(|group| windows.iter().map(move |&window| Key { query, group, window }));
             if let Some(key) = keys.find(|key| !self.rows.contains_key(key)) {
-                found.add(Kind::Coverage, self.time, || format!("no row {}", question.describe(key.group, key.window)));
+                found.add(Kind::Coverage, self.moment, || {
+                    format!("no row {}", question.describe(key.group, key.window))
+                });
             }
         }
     }
 
-    /// Checks `stale`, and each row's `covered_to` and `stale_sources`, against the sources' coverage.
+    /// Checks `stale`, and each row's `covered_to` and `stale_sources`, against the sources, and each row against itself.
     pub fn check_agrees(&self, cx: &Context, found: &mut Violations) {
         let behind = |covered_to: Option<Ms>| covered_to.is_none_or(|to| self.time - to > STALE_AFTER);
         for (depot, source) in cx.fleet.depots.iter().zip(&self.sources) {
             if behind(source.covered_to) && !source.stale {
-                found.add(Kind::HiddenStale, self.time, || format!("{} is not stale: {source:?}", depot.name));
+                found.add(Kind::HiddenStale, self.moment, || format!("{} is not stale: {source:?}", depot.name));
             }
         }
         for (key, row) in &self.rows {
@@ -173,23 +180,27 @@ impl View {
                 least = least.min(covered_to);
             }
             if row.coverage.iter().any(|(depot, to)| *to > self.sources[*depot as usize].covered_to) {
-                found.add(Kind::Coverage, self.time, || format!("{} is ahead of a source", name()));
+                found.add(Kind::Coverage, self.moment, || format!("{} is ahead of a source", name()));
+            }
+            if let Some(flaw) = flaw_on_its_face(question, key, row) {
+                found.add(Kind::Bound, self.moment, || format!("{} {flaw}: {row:?}", name()));
             }
             if row.covered_to != least {
-                found.add(Kind::Coverage, self.time, || {
+                found.add(Kind::Coverage, self.moment, || {
                     format!("{}: covered_to {:?}, not {least:?}", name(), row.covered_to)
                 });
             }
             if row.stale_sources != stale {
                 let kind = if row.stale_sources < stale { Kind::HiddenStale } else { Kind::WronglyStale };
-                found.add(kind, self.time, || format!("{}: stale_sources {}, not {stale}", name(), row.stale_sources));
+                found
+                    .add(kind, self.moment, || format!("{}: stale_sources {}, not {stale}", name(), row.stale_sources));
             }
         }
     }
 
     pub fn snapshot(&self) -> Snapshot {
         let rows = self.rows.iter().map(|(key, row)| (*key, row.clone())).collect();
-        Snapshot { time: self.time, sources: self.sources.clone(), rows }
+        Snapshot { moment: self.moment, sources: self.sources.clone(), rows }
     }
 }
 
@@ -208,7 +219,10 @@ fn number_source(source: &api::Source, fleet: &Fleet) -> Option<(usize, Source)>
         fleet.sensor(name).filter(|&sensor| fleet.sensors[sensor].depot == depot).map(|sensor| (sensor as u32, *last))
     };
     let silent = source.silent.iter().map(number_sensor).collect::<Option<_>>()?;
-    let hub = source.hub.as_ref().and_then(|name| Some(fleet.hub(name)? as u32));
+    let hub = match &source.hub {
+        None if source.covered_to.is_none() => None,
+        name => Some(fleet.hub(name.as_ref()?)? as u32),
+    };
     let api::Source { covered_to, readings, stale, reset_at, .. } = *source;
     Some((depot, Source { hub, covered_to, readings, stale, silent, reset_at }))
 }

@@ -74,10 +74,6 @@ impl Violations {
         }
     }
 
-    pub fn forget(&mut self, kind: Kind) {
-        self.0.remove(&kind);
-    }
-
     pub fn total(&self) -> u64 {
         self.0.values().map(|tally| tally.count).sum()
     }

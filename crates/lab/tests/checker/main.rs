@@ -6,7 +6,9 @@ use std::sync::LazyLock;
 
 use honest::{Run, at};
 use tiertrack_lab::check::api::Row;
+use tiertrack_lab::check::faults::{Fault, Outage};
 use tiertrack_lab::check::history::Reading;
+use tiertrack_lab::check::throttling::Excuses;
 use tiertrack_lab::check::violation::Kind::{self, *};
 
 static HONEST: LazyLock<Run> = LazyLock::new(Run::honest);
@@ -190,6 +192,64 @@ fn rejects_a_reset_that_is_hidden_or_invented() {
 fn rejects_a_system_that_answers_nothing_or_stops_answering() {
     assert!(found(|run| run.frames.clear()).contains(&Progress));
     assert!(found(|run| drop(run.frames.drain(120..140))).contains(&Progress));
+}
+
+#[test]
+fn rejects_a_silence_of_the_roots_even_if_it_ends_in_their_failure() {
+    let silence = |run: &mut Run| {
+        run.frames.drain(110..140);
+        run.outages.push(Outage { node: "r1".into(), fault: Fault::Kill, from: at(135), to: at(139) });
+    };
+    assert!(found(silence).contains(&Progress));
+}
+
+#[test]
+fn rejects_a_row_that_contradicts_itself_in_any_one_answer() {
+    for second in 31..=34 {
+        assert_eq!(found(|run| run.rows("mean", second..=second).for_each(|row| row.settled = true)), [Bound]);
+        assert_eq!(found(|run| run.rows("warm", second..=second).for_each(|row| row.high = Some(99.0))), [Bound]);
+    }
+}
+
+#[test]
+fn rejects_a_hub_that_is_unknown_or_not_given() {
+    assert_eq!(found(|run| run.frames[33].throttled = Some(vec!["h9".into()])), [Malformed]);
+    assert_eq!(found(|run| run.frames[30].throttled = None), [Malformed]);
+    assert!(found(|run| run.frames[33].sources[0].hub = None).contains(&Malformed));
+}
+
+#[test]
+fn a_wrong_clock_excuses_wrong_times_while_it_lasts_and_never_staleness() {
+    assert_eq!(found(|run| run.outages[0].fault = Fault::Clock), [Progress]);
+    let logged_early = |second| {
+        found(|run| {
+            run.outages.push(Outage { node: "d1".into(), fault: Fault::Clock, from: at(40), to: at(50) });
+            run.sent[0].mistimed.push((at(second), at(second - 5)));
+        })
+    };
+    assert_eq!([30, 45, 100].map(logged_early), [vec![Clock], vec![], vec![Clock]]);
+}
+
+#[test]
+fn throttling_excuses_only_its_own_hubs_depots_and_is_counted() {
+    let throttle = |hub: &str| {
+        let mut run = HONEST.clone();
+        run.outages.remove(0);
+        run.frames.iter_mut().for_each(|frame| frame.throttled = Some(vec![hub.into()]));
+        run.judge()
+    };
+    assert_eq!(throttle("h2").violations.total(), 1);
+    let verdict = throttle("h1");
+    assert_eq!((verdict.violations.total(), verdict.answers_while_well), (0, 0));
+    // Progress is owed from 30 s to 151 s, but for 32 s to d4. d2 is stale from 46 s to 61 s.
+    assert_eq!(verdict.excuses, Excuses { owed: 4 * 122 - 32, waived: 2 * 122, used: 16, used_by_home: 0 });
+}
+
+#[test]
+fn rejects_a_depot_passed_off_as_lost_and_a_count_that_a_lost_one_cannot_have_had() {
+    assert_eq!(found(|run| run.sent[0].inferred = true), [HiddenStale]);
+    let miscount = |run: &mut Run| (run.sent[1].inferred, run.frames[62].sources[1].readings) = (true, 123);
+    assert!(found(miscount).contains(&Count));
 }
 
 #[test]

@@ -79,7 +79,7 @@ impl Firewall for Machine {
         let by_node = counters("by_node", |mark| Some((mark.as_u64()? - u64::from(FIRST_GROUP)) as usize))?;
         let uplinks = by_node.into_iter().filter(|(node, _)| self.roles.get(*node) == Some(&Role::Depot));
         let by_port = counters("by_port", |port| {
-            Some(if self.hub_ports.contains(&port.to_string()) { Flow::Ingress } else { Flow::BetweenRoots })
+            Some(if self.hub_ports.contains(&port.to_string()) { Flow::Ingress(None) } else { Flow::BetweenRoots })
         })?;
         Ok(uplinks.map(|(node, bytes)| (Flow::Uplink(node), bytes)).chain(by_port).collect())
     }

@@ -34,8 +34,8 @@ pub struct Cuts {
 }
 
 pub enum Flow {
-    /// From hubs to roots.
-    Ingress,
+    /// From hubs to roots, with the hub if it can be told.
+    Ingress(Option<usize>),
     BetweenRoots,
     /// To or from this depot.
     Uplink(usize),

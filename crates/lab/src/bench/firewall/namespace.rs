@@ -3,7 +3,8 @@
 //! Every node has its own loopback address, and the lab's clients use 127.0.0.1. Loopback is given a real link's
 //! packet size, and the kernel is kept from building larger packets, so that each 1,500 bytes pays for its own headers.
 //! Packets are counted as they are sent and dropped as they arrive: a sender gets no error, and what it wastes on a
-//! dead link is still charged.
+//! dead link is still charged. A depot's bytes are counted under its own address twice over, whichever hub it talks to:
+//! a count for each pair grew to 42,000 in a long run, too many to list every second.
 
 use std::collections::HashMap;
 use std::net::Ipv4Addr;
@@ -20,12 +21,17 @@ const INSIDE: &str = "TIERTRACK_LAB_IN_NAMESPACE";
 
 const RULES: &str = "
     set sent { type ipv4_addr . ipv4_addr; flags dynamic; size 1000000; }
+    set depots { type ipv4_addr; }
     set mute { type ipv4_addr; }
     set deaf { type ipv4_addr; }
     set cut { type ipv4_addr . ipv4_addr; }
     chain sending {
         type filter hook output priority 0;
-        ip saddr != 127.0.0.1 ip daddr != 127.0.0.1 add @sent { ip saddr . ip daddr COUNT }
+        ip saddr 127.0.0.1 accept
+        ip daddr 127.0.0.1 accept
+        ip saddr @depots add @sent { ip saddr . ip saddr COUNT } accept
+        ip daddr @depots add @sent { ip daddr . ip daddr COUNT } accept
+        add @sent { ip saddr . ip daddr COUNT }
     }
     chain arriving {
         type filter hook input priority 0;
@@ -61,6 +67,7 @@ pub struct Namespace(Vec<(Ipv4Addr, Role)>);
 
 impl Namespace {
     pub fn new(nodes: &Nodes) -> Result<Namespace> {
+        replace(&[("depots", nodes.of(Role::Depot).map(|depot| depot.host.clone()).collect())])?;
         nodes.nodes.iter().map(|node| Ok((node.host.parse()?, node.role))).collect::<Result<_>>().map(Namespace)
     }
 }
@@ -80,7 +87,7 @@ impl Firewall for Namespace {
             owner(0).zip(owner(1))
         })?;
         let flow = |(ends, bytes)| match ends {
-            ((Role::Hub, _), (Role::Root, _)) => Some((Flow::Ingress, bytes)),
+            ((Role::Hub, hub), (Role::Root, _)) => Some((Flow::Ingress(Some(hub)), bytes)),
             ((Role::Root, _), (Role::Root, _)) => Some((Flow::BetweenRoots, bytes)),
             ((Role::Depot, depot), _) | (_, (Role::Depot, depot)) => Some((Flow::Uplink(depot), bytes)),
             _ => None,
