@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use rand::seq::IndexedRandom;
 use rustix::process::Signal;
 use serde_json::Value;
 use tokio::sync::{Mutex, OwnedMutexGuard};
@@ -15,6 +16,7 @@ use super::clock::{Stopwatch, now};
 use super::feeder::Feed;
 use super::firewall::{Cuts, Firewall};
 use super::network::Network;
+use super::plan::{Dice, Plan};
 use super::schedule::{COPY_AGE, Planned, Target};
 use crate::check::Ms;
 use crate::check::faults::{Fault, Outage};
@@ -27,6 +29,8 @@ const BATCH_WITHIN: Duration = Duration::from_secs(15);
 const STATUS_WITHIN: Duration = Duration::from_millis(500);
 /// A fault of the leader follows at least 20 s in which every root was well, so there must be one.
 const LEADER_WITHIN: Duration = Duration::from_secs(5);
+/// How far a wrong clock is ahead, in seconds.
+const CLOCK_ERRORS: [f64; 9] = [-86_400.0, -3600.0, -90.0, -5.0, -1.5, 1.5, 5.0, 90.0, 3600.0];
 
 #[derive(Clone, Copy)]
 enum Step {
@@ -37,6 +41,7 @@ enum Step {
 
 pub struct Injector<'a> {
     pub fleet: &'a Fleet,
+    pub plan: &'a Plan,
     pub network: &'a Network,
     pub firewall: &'a dyn Firewall,
     pub feeds: &'a BTreeMap<usize, Arc<Mutex<Feed>>>,
@@ -75,7 +80,7 @@ impl Injector<'_> {
                             }
                             continue;
                         };
-                        self.begin(target, node, fault).await?;
+                        self.begin(id, target, node, fault).await?;
                         active.insert(id, (node, None));
                     }
                     Step::End => {
@@ -151,8 +156,19 @@ impl Injector<'_> {
         block_in_place(|| self.network.copy_disk(node))
     }
 
-    async fn begin(&self, target: Target, node: usize, fault: Fault) -> Result<()> {
+    async fn begin(&self, id: usize, target: Target, node: usize, fault: Fault) -> Result<()> {
+        let mut detail = String::new();
         match fault {
+            Fault::Clock => {
+                let seconds = CLOCK_ERRORS.choose(&mut self.plan.dice(Dice::Steps, id)).expect("there are some");
+                self.network.rig(node)?.set_clock(*seconds)?;
+                detail = format!(" {seconds:+} s");
+            }
+            // The node goes first, so that it never sees its disk fail. Dying syncs nothing.
+            Fault::PowerLoss => {
+                self.network.signal(node, Signal::KILL);
+                block_in_place(|| self.network.rig(node)?.cut_power())?;
+            }
             Fault::Pause => self.network.signal(node, Signal::STOP),
             Fault::Kill => self.network.signal(node, Signal::KILL),
             Fault::Wipe | Fault::OldCopy => {
@@ -162,9 +178,9 @@ impl Injector<'_> {
             }
             _ => {}
         }
-        if !matches!(target, Target::Depot(_)) {
+        if !matches!(target, Target::Depot(_)) || fault == Fault::Clock {
             eprintln!(
-                "{:7.1} s  {fault:?} {}",
+                "{:7.1} s  {fault:?} {}{detail}",
                 self.clock.elapsed() as f64 / 1000.0,
                 self.network.nodes.nodes[node].name
             );
@@ -175,6 +191,8 @@ impl Injector<'_> {
     fn end(&self, node: usize, fault: Fault) -> Result<()> {
         match fault {
             Fault::Pause => self.network.signal(node, Signal::CONT),
+            Fault::Clock => self.network.rig(node)?.set_clock(0.0)?,
+            Fault::PowerLoss => self.network.rig(node)?.restore_power()?,
             Fault::Wipe | Fault::OldCopy => self.network.lose_disk(node)?,
             _ => {}
         }

@@ -44,8 +44,14 @@ impl Load {
             feeders.spawn(Feeder { workload: workload.clone(), depot, api, clock, feed: feed.clone() }.run());
         }
         let metering = tokio::spawn(meter(workload.clone(), network.clone(), firewall.clone(), clock, launched));
-        let injector =
-            Injector { fleet: &workload.fleet, network: &network, firewall: &*firewall, feeds: &feeds, clock };
+        let injector = Injector {
+            fleet: &workload.fleet,
+            plan: &workload.plan,
+            network: &network,
+            firewall: &*firewall,
+            feeds: &feeds,
+            clock,
+        };
         let (outages, violations) = injector.run(if with_faults { &workload.schedule } else { &[] }).await?;
         let (traffic, usage) = metering.await??;
         feeders.join_all().await;

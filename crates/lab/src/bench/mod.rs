@@ -16,6 +16,7 @@ pub(crate) mod load;
 pub(crate) mod network;
 pub(crate) mod plan;
 mod report;
+mod rig;
 pub(crate) mod schedule;
 mod traffic;
 pub(crate) mod usage;
@@ -36,7 +37,7 @@ use self::evidence::Evidence;
 use self::firewall::namespace::{self, Namespace};
 use self::load::Load;
 use self::network::Network;
-use self::plan::{Plan, Scenario};
+use self::plan::{Plan, Scenario, Variant};
 use self::workload::Workload;
 use crate::check::fleet::Fleet;
 use crate::check::questions::Definition;
@@ -130,7 +131,14 @@ async fn measure(args: &Args, dir: &Path, fleet_dir: &Path) -> Result<Evidence> 
     let (plan, fleet) = (&args.plan, Arc::new(Fleet::load(fleet_dir)?));
     let observer = Observer::new(fleet.clone(), Definition::load_all(fleet_dir)?)?;
     let launched = now();
-    let network = Arc::new(Network::up(dir, args.roots.unwrap_or(plan.roots()), &args.tune).await?);
+    let mut network = Network::up(dir, args.roots.unwrap_or(plan.roots()), &args.tune).await?;
+    if plan.variant == Some(Variant::Harsh) {
+        let depots: Vec<_> = schedule::rigged_depots(&fleet).collect();
+        let is_rigged = |name| fleet.depot(name).is_none_or(|depot| depots.contains(&depot));
+        let nodes = network.nodes.nodes.iter().zip(0..).filter(|(node, _)| is_rigged(&node.name));
+        network.rig_up(&nodes.map(|(_, place)| place).collect::<Vec<_>>()).await?;
+    }
+    let network = Arc::new(network);
     let start = now() + LEAD;
     eprintln!("{} nodes were ready in {} ms; the load starts at {start}", network.nodes.nodes.len(), now() - launched);
 

@@ -1,5 +1,6 @@
 //! The processes of a run: started by `tiertrack up`, then signalled and restarted as `nodes.json` allows.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -12,6 +13,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use super::client::Nodes;
 use super::firewall::machine;
+use super::rig::{self, Rig};
 
 const LOG: &str = "up.log";
 const START_WITHIN: Duration = Duration::from_secs(300);
@@ -30,6 +32,8 @@ pub struct Network {
     children: Children,
     /// Whether each node runs under a group id of its own, by which the firewall knows it.
     own_groups: bool,
+    /// The nodes that have a clock and a disk of their own.
+    rigs: BTreeMap<usize, Rig>,
 }
 
 /// `up`, if it was used, and the nodes that the lab started itself. They are stopped when this is dropped.
@@ -53,7 +57,7 @@ impl Network {
         }
         let nodes = Nodes::load(&listing)?;
         let pids = Mutex::new(nodes.nodes.iter().map(|node| node.pid).collect());
-        Ok(Network { nodes, pids, children, own_groups: false })
+        Ok(Network { nodes, pids, children, own_groups: false, rigs: BTreeMap::new() })
     }
 
     /// Starts one machine's share of a network that `tiertrack deploy` planned.
@@ -70,10 +74,33 @@ impl Network {
 
     fn launch(nodes: Nodes, own_groups: bool) -> Result<Network> {
         let pids = Mutex::new(vec![None; nodes.nodes.len()]);
-        let network = Network { nodes, pids, children: Children(Mutex::default()), own_groups };
+        let network = Network { nodes, pids, children: Children(Mutex::default()), own_groups, rigs: BTreeMap::new() };
         let mut commanded = network.nodes.nodes.iter().enumerate().filter(|(_, node)| !node.command.is_empty());
         commanded.try_for_each(|(node, _)| network.start(node))?;
         Ok(network)
+    }
+
+    /// Starts some nodes again, each with a clock and a disk of its own. Returns once they are ready.
+    pub async fn rig_up(&mut self, nodes: &[usize]) -> Result<()> {
+        nodes.iter().for_each(|&node| self.signal(node, Signal::KILL));
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        for &node in nodes {
+            std::fs::create_dir_all(&self.nodes.nodes[node].data)?;
+            self.rigs.insert(node, Rig::new(&self.nodes.nodes[node])?);
+        }
+        nodes.iter().try_for_each(|&node| self.start(node))?;
+        let began = Instant::now();
+        for (name, api) in nodes.iter().map(|&node| self.nodes.api(&self.nodes.nodes[node])) {
+            while api.get("/-/ready").await.is_err() {
+                ensure!(began.elapsed() < START_WITHIN, "{name} did not start again");
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn rig(&self, node: usize) -> Result<&Rig> {
+        self.rigs.get(&node).context("clock steps and power cuts can be made only by `bench`, on one machine")
     }
 
     /// Calls `look` with each node's process, while none can be killed or started.
@@ -87,8 +114,10 @@ impl Network {
             // A node that died by itself is the meter's to report.
             let _ = kill_process(pid, signal);
         }
-        if signal == Signal::KILL {
-            pids[node] = None;
+        if let Some(pid) = pids[node].take_if(|_| signal == Signal::KILL)
+            && self.rigs.contains_key(&node)
+        {
+            rig::sweep_after(pid);
         }
     }
 
@@ -98,6 +127,9 @@ impl Network {
         command.args(args);
         if self.own_groups {
             command.gid(machine::group(node));
+        }
+        if let Some(rig) = self.rigs.get(&node) {
+            rig.fit(&mut command);
         }
         let child = spawn(command, &self.nodes.nodes[node].log)?;
         lock(&self.pids)[node] = Some(child.id() as i32);
@@ -119,6 +151,9 @@ impl Network {
     /// Puts a dead node's old copy in the place of its disk, or an empty folder if no copy was taken.
     pub fn lose_disk(&self, node: usize) -> Result<()> {
         let (data, copy) = (&self.nodes.nodes[node].data, self.copy_path(node));
+        if let Some(rig) = self.rigs.get(&node) {
+            return rig.replace_disk(&copy);
+        }
         std::fs::remove_dir_all(data)?;
         Ok(if copy.exists() { std::fs::rename(copy, data) } else { std::fs::create_dir(data) }?)
     }

@@ -44,6 +44,8 @@ pub enum Variant {
     Hop,
     /// thrash: the volatility goes from one half of the fleet to the other every period.
     Flip,
+    /// chaos: clocks are stepped and power is cut as well. Needs root, libfaketime and xfsprogs, on one machine.
+    Harsh,
 }
 
 #[derive(Args, Clone, Debug, Serialize, Deserialize)]
@@ -73,6 +75,8 @@ pub enum Dice {
     Silence,
     Feeder,
     Sample,
+    Harsh,
+    Steps,
 }
 
 impl Plan {
@@ -86,6 +90,7 @@ impl Plan {
                 | (Blackhole, Some(Paused | FromRoots))
                 | (Failover, Some(Paused))
                 | (Thrash, Some(Hop | Flip))
+                | (Chaos, Some(Harsh))
         );
         ensure!(fits, "that variant belongs to another scenario; see --help");
         Ok(())

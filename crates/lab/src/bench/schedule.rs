@@ -25,6 +25,8 @@ const REST: Ms = 10_000;
 /// Half of promise 6 applies only once *every* depot has had a path for 30 s. So chaos stops for a lull this often.
 const LULL_EVERY: Ms = 450_000;
 const LULL: Ms = 45_000;
+/// Each costs a loop device.
+const RIGGED_DEPOTS: usize = 50;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Target {
@@ -65,13 +67,24 @@ pub fn draw(fleet: &Fleet, plan: &Plan) -> Vec<Planned> {
         (Scenario::Blackhole, Some(_)) => planner.hub_failures(&[Fault::CutFromRoots]),
         (Scenario::Failover, None) => planner.leader_failures(Fault::Wipe),
         (Scenario::Failover, Some(_)) => planner.leader_failures(Fault::Pause),
-        (Scenario::Chaos, _) => planner.chaos(),
+        (Scenario::Chaos, None) => planner.chaos(),
+        (Scenario::Chaos, Some(_)) => {
+            planner.chaos();
+            planner.rng = plan.dice(Dice::Harsh, 0);
+            planner.harsh();
+        }
     }
     planner.planned
 }
 
+/// The depots that get a clock and a disk of their own in a harsh run, as every hub and root does.
+pub fn rigged_depots(fleet: &Fleet) -> impl Iterator<Item = usize> {
+    (0..fleet.depots.len()).step_by(fleet.depots.len().div_ceil(RIGGED_DEPOTS))
+}
+
 impl Planner<'_> {
-    /// Adds a fault, unless it would meet another of the same node. Drops may meet anything.
+    /// Adds a fault, unless it would meet another of the same node. Drops may meet anything, and a wrong clock anything
+    /// but another.
     fn add(&mut self, target: Target, fault: Fault, from: Ms, length: Ms) {
         let next_lull = (from / LULL_EVERY + 1) * LULL_EVERY - LULL;
         let end = if self.plan.scenario == Scenario::Chaos { self.end.min(next_lull) } else { self.end };
@@ -85,7 +98,8 @@ impl Planner<'_> {
             let theirs = needs(other.fault, &other.during);
             ours.start < theirs.end && theirs.start < ours.end || loses_disk(fault) && loses_disk(other.fault)
         };
-        let mut rivals = self.planned.iter().filter(|other| other.target == target && other.fault != Fault::Drop);
+        let is_rival = |other: Fault| other != Fault::Drop && (other == Fault::Clock) == (fault == Fault::Clock);
+        let mut rivals = self.planned.iter().filter(|other| other.target == target && is_rival(other.fault));
         if !during.is_empty() && (fault == Fault::Drop || !rivals.any(clashes)) {
             self.planned.push(Planned { target, fault, during });
         }
@@ -201,6 +215,35 @@ impl Planner<'_> {
                 _ => planner.add(Target::Leader, fault, from, length),
             },
         );
+    }
+
+    /// Adds to chaos: kills become power cuts, and clocks are wrong for a while, often as their node restarts.
+    fn harsh(&mut self) {
+        let depots: Vec<_> = rigged_depots(self.fleet).map(Target::Depot).collect();
+        for planned in self.planned.iter_mut().filter(|planned| planned.fault == Fault::Kill) {
+            if !matches!(planned.target, Target::Depot(_)) || depots.contains(&planned.target) {
+                planned.fault = Fault::PowerLoss;
+            }
+        }
+        for _ in 0..2 {
+            self.lane(1000..8000, &[Fault::Clock, Fault::PowerLoss], |planner, fault, from, length| {
+                let depot = *depots.choose(&mut planner.rng).expect("a fleet has depots");
+                planner.add(depot, fault, from, length);
+                if fault == Fault::Clock && planner.rng.random_bool(0.5) {
+                    let other = *[Fault::PowerLoss, Fault::Cut].choose(&mut planner.rng).expect("there are two");
+                    planner.add(depot, other, from + length / 4, length / 4);
+                }
+            });
+        }
+        let (hubs, roots) = (self.fleet.hubs.len(), self.plan.roots());
+        self.lane(5000..25_000, &[Fault::Clock], |planner, fault, from, length| {
+            let hub = planner.rng.random_range(0..hubs);
+            planner.add(Target::Hub(hub), fault, from, length);
+        });
+        self.lane(30_000..120_000, &[Fault::Clock], |planner, fault, from, length| {
+            let root = planner.rng.random_range(0..roots);
+            planner.add(Target::Root(root), fault, from, length);
+        });
     }
 
     /// Draws one fault after another until the end, with a gap after each.
