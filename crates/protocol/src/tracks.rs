@@ -4,7 +4,7 @@
 //! copy with the truth at every report, and sends only what is needed to make every interval contain the truth again.
 //! So whatever prediction guesses, the receiver's intervals are true at the report's cursors, and at no other time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Allowance, Key, MeasureNo, Rule, Span, Spans};
@@ -15,9 +15,10 @@ use crate::shared::Shared;
 /// New intervals, in key order. `None` is a key over no readings, or a window that has ended.
 pub type Changes<I> = Vec<(Key<I>, Option<Span>)>;
 
+/// In key order, side by side: every report walks them all, and keys come and go only when windows do.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(bound(deserialize = "I: Ord + Deserialize<'de>"))]
-pub struct Tracks<I>(Shared<BTreeMap<Key<I>, Track>>);
+#[serde(from = "BTreeMap<Key<I>, Track>", bound(deserialize = "I: Ord + Deserialize<'de>"))]
+pub struct Tracks<I>(Shared<Vec<(Key<I>, Track)>>);
 
 /// An interval that moves in a straight line. Most stand still.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,24 +71,30 @@ impl<I> Default for Tracks<I> {
     }
 }
 
+impl<I> From<BTreeMap<Key<I>, Track>> for Tracks<I> {
+    fn from(tracks: BTreeMap<Key<I>, Track>) -> Self {
+        Tracks(Vec::from_iter(tracks).into())
+    }
+}
+
 impl<I: Ord> FromIterator<(Key<I>, Span)> for Tracks<I> {
     fn from_iter<T: IntoIterator<Item = (Key<I>, Span)>>(spans: T) -> Self {
-        Tracks(spans.into_iter().map(|(key, span)| (key, Track::still(span))).collect::<BTreeMap<_, _>>().into())
+        spans.into_iter().map(|(key, span)| (key, Track::still(span))).collect::<BTreeMap<_, _>>().into()
     }
 }
 
 impl<I: Ord + Copy> Tracks<I> {
     pub fn get(&self, key: Key<I>) -> Option<Span> {
-        self.0.get(&key).map(|track| track.after(0))
+        self.track(key).map(|track| track.after(0))
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Key<I>, Span)> + '_ {
-        self.0.iter().map(|(&key, track)| (key, track.after(0)))
+        self.0.iter().map(|(key, track)| (*key, track.after(0)))
     }
 
     /// Every window of one cell or measure.
     pub fn of(&self, id: I) -> impl Iterator<Item = (Key<I>, Span)> + '_ {
-        self.0.range(all_windows(id)).map(|(&key, track)| (key, track.after(0)))
+        self.windows(id).map(|(key, track)| (*key, track.after(0)))
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -95,14 +102,32 @@ impl<I: Ord + Copy> Tracks<I> {
     }
 
     pub(crate) fn retain(&mut self, keep: impl Fn(Key<I>) -> bool) {
-        self.0.retain(|&key, _| keep(key));
+        self.0.retain(|&(key, _)| keep(key));
     }
 
     /// Replaces an interval outside the flow of reports, and returns the old one. The other copy must then be replaced.
     pub(crate) fn set(&mut self, key: Key<I>, span: Option<Span>) -> Option<Span> {
-        let Some(span) = span else { return self.0.remove(&key).map(|old| old.after(0)) };
-        let slope = self.0.get(&key).map(|old| old.slope).unwrap_or_default();
-        self.0.insert(key, Track { slope, ..Track::still(span) }).map(|old| old.after(0))
+        let place = self.find(key);
+        let old = place.ok().map(|at| self.0[at].1);
+        match (place, span) {
+            (Ok(at), Some(span)) => self.0[at].1 = Track { origin: span, age: 0, ..self.0[at].1 },
+            (Ok(at), None) => _ = self.0.remove(at),
+            (Err(at), Some(span)) => self.0.insert(at, (key, Track::still(span))),
+            (Err(_), None) => {}
+        }
+        old.map(|old| old.after(0))
+    }
+
+    fn find(&self, key: Key<I>) -> Result<usize, usize> {
+        self.0.binary_search_by(|(other, _)| other.cmp(&key))
+    }
+
+    fn track(&self, key: Key<I>) -> Option<&Track> {
+        self.find(key).ok().map(|at| &self.0[at].1)
+    }
+
+    fn windows(&self, id: I) -> impl Iterator<Item = &(Key<I>, Track)> {
+        self.0[self.0.partition_point(|(key, _)| key.id < id)..].iter().take_while(move |(key, _)| key.id == id)
     }
 
     /// The changes that make these tracks contain `truth` once `beats` have passed, each no wider than its allowance
@@ -114,12 +139,15 @@ impl<I: Ord + Copy> Tracks<I> {
         truth: &Spans<I>,
         terms: impl Fn(I) -> (Rule, Allowance),
     ) -> Changes<I> {
-        let mut changes: Changes<I> = self.0.keys().filter(|k| !truth.contains_key(k)).map(|&k| (k, None)).collect();
+        let (mut changes, mut tracks) = (Changes::new(), self.0.iter().peekable());
         for (&key, &truth) in truth {
+            while let Some(&(gone, _)) = tracks.next_if(|(other, _)| *other < key) {
+                changes.push((gone, None));
+            }
             let (rule, allowance) = terms(key.id);
             let allowance = if matches!(split, Split::Everything | Split::Exact) { 0 } else { allowance };
             let absent = (!rule.fold.is_extreme()).then_some(Span::ZERO);
-            let shown = self.0.get(&key).map(|track| track.after(beats)).or(absent);
+            let shown = tracks.next_if(|(other, _)| *other == key).map(|(_, track)| track.after(beats)).or(absent);
             let fits = |shown: Span| shown.width() <= rule.scale.room(allowance, shown).max(truth.width());
             if split == Split::Everything || !shown.is_some_and(|shown| shown.contains(truth) && fits(shown)) {
                 // A relative allowance is smaller for the widened interval than for the truth, so ask twice.
@@ -127,7 +155,7 @@ impl<I: Ord + Copy> Tracks<I> {
                 changes.push((key, Some(widen(truth, rule.scale.room(allowance, widest), shown))));
             }
         }
-        changes.sort_unstable_by_key(|change| change.0);
+        changes.extend(tracks.map(|&(gone, _)| (gone, None)));
         changes
     }
 
@@ -135,7 +163,7 @@ impl<I: Ord + Copy> Tracks<I> {
     /// counts them. A change that only resizes an interval is no jump.
     pub(crate) fn jumps<'a>(&'a self, beats: u32, changes: &'a Changes<I>) -> impl Iterator<Item = (I, f32)> + 'a {
         changes.iter().filter_map(move |&(key, new)| {
-            let (old, new) = (self.0.get(&key)?.after(beats), new?);
+            let (old, new) = (self.track(key)?.after(beats), new?);
             let has_left = old.count == new.count && !(old.low <= new.low && new.high <= old.high);
             has_left.then(|| (key.id, (new.middle() - old.middle()) as f32 / new.count.max(1) as f32))
         })
@@ -149,25 +177,52 @@ impl<I: Ord + Copy> Tracks<I> {
         predicts: impl Fn(I) -> bool,
         mut moved: impl FnMut(Key<I>, Option<Span>, Option<Span>),
     ) {
-        for (&key, track) in self.0.iter_mut().filter(|(key, _)| key.window.is_some() && predicts(key.id)) {
-            let (old, new) = (track.after(0), track.after(beats));
-            track.age = track.age.saturating_add(beats);
-            if old != new {
-                moved(key, Some(old), Some(new));
+        if beats > 0 {
+            for (key, track) in self.0.iter_mut().filter(|(key, _)| key.window.is_some() && predicts(key.id)) {
+                let (old, new) = (track.after(0), track.after(beats));
+                track.age = track.age.saturating_add(beats);
+                if old != new {
+                    moved(*key, Some(old), Some(new));
+                }
             }
         }
+        let mut fresh = BTreeMap::new();
         for (key, span) in changes.iter().filter_map(|&(key, span)| Some((key, span?))) {
-            let slope = match self.0.get(&key) {
-                Some(old) if old.age > 0 => Slope::between(old.origin, span, old.age),
-                Some(old) => old.slope,
+            let old = if let Ok(at) = self.find(key) {
+                let old = self.0[at].1;
+                let slope = if old.age > 0 { Slope::between(old.origin, span, old.age) } else { old.slope };
+                self.0[at].1 = Track { origin: span, age: 0, slope };
+                Some(old)
+            } else {
                 // A new window grows as the one before it did.
-                None => self.0.range(all_windows(key.id)).next().map(|(_, old)| old.slope).unwrap_or_default(),
+                let slope = self.windows(key.id).next().map(|(_, old)| old.slope).unwrap_or_default();
+                fresh.insert(key, Track { origin: span, age: 0, slope })
             };
-            let old = self.0.insert(key, Track { origin: span, age: 0, slope });
             moved(key, old.map(|old| old.after(0)), Some(span));
         }
+        let mut gone = BTreeSet::new();
         for &(key, _) in changes.iter().filter(|change| change.1.is_none()) {
-            moved(key, self.set(key, None), None);
+            let known = self.find(key).ok().filter(|&at| gone.insert(at)).map(|at| self.0[at].1);
+            moved(key, known.or_else(|| fresh.remove(&key)).map(|old| old.after(0)), None);
+        }
+        if !gone.is_empty() {
+            let (mut gone, mut places) = (gone.into_iter().peekable(), 0..);
+            self.0.retain(|_| places.next().and_then(|at| gone.next_if_eq(&at)).is_none());
+        }
+        if !fresh.is_empty() {
+            self.admit(fresh);
+        }
+    }
+
+    /// Merges in new keys, from the back, so that no track moves twice.
+    fn admit(&mut self, fresh: BTreeMap<Key<I>, Track>) {
+        let (mut end, tracks) = (self.0.len(), &mut *self.0);
+        tracks.reserve_exact(fresh.len());
+        tracks.extend(fresh.iter().map(|(&key, &track)| (key, track)));
+        for (earlier, (key, track)) in fresh.into_iter().enumerate().rev() {
+            let at = tracks[..end].partition_point(|(other, _)| *other < key);
+            tracks.copy_within(at..end, at + earlier + 1);
+            (tracks[at + earlier], end) = ((key, track), at);
         }
     }
 }
@@ -180,10 +235,6 @@ impl Tracks<MeasureNo> {
             .flat_map(|(id, ancestor)| self.of(ancestor).map(move |(key, span)| (Key { id, ..key }, span)))
             .collect()
     }
-}
-
-pub(crate) fn all_windows<I: Copy>(id: I) -> std::ops::RangeInclusive<Key<I>> {
-    Key { id, window: None }..=Key { id, window: Some(i64::MAX) }
 }
 
 /// Adds `span` to `spans[key]`.
@@ -229,6 +280,27 @@ mod tests {
             changes.len()
         });
         counts.sum()
+    }
+
+    proptest::proptest! {
+        /// A peer's changes may be in any order, and name a key twice.
+        #[test]
+        fn changes_act_as_they_would_on_a_map(reports: Vec<Vec<(u8, Option<i8>)>>) {
+            let (mut tracks, mut model, mut told) = (Tracks::default(), Spans::new(), Spans::new());
+            for report in reports {
+                let change = |(id, value): (u8, Option<i8>)| {
+                    (Key { id: id % 64, window: None }, value.map(|value| Span::exact(value.into())))
+                };
+                let changes: Changes<u8> = report.into_iter().map(change).collect();
+                model.extend(changes.iter().filter_map(|&(key, span)| Some((key, span?))));
+                model.retain(|&key, _| !changes.contains(&(key, None)));
+                tracks.advance(1, &changes, |_| true, |key, old, new| {
+                    assert_eq!(old, told.remove(&key));
+                    told.extend(new.map(|span| (key, span)));
+                });
+                assert!(tracks.iter().eq(model.clone()) && told == model);
+            }
+        }
     }
 
     #[test]

@@ -148,13 +148,15 @@ impl State {
         });
 
         let exists = |query| self.catalog.queries.contains_key(&query);
-        old.groups.keys().filter(|&&query| !exists(query)).for_each(|&query| self.ledger.forget(query));
+        for &query in old.groups.keys().filter(|&&query| !exists(query)) {
+            self.ledger.forget(query);
+            self.totals.forget(query);
+        }
         self.holds.retain(|key| exists(key.id.query));
         for cohort in self.cohorts.values_mut() {
             cohort.accounts.retain(|cell, _| exists(cell.query));
             cohort.tracks.retain(|key| exists(key.id.query));
         }
         self.unsettled.extend(self.index.cells().filter(|&cell| old.group(cell).is_none()));
-        self.totals.retain(|key, _| exists(key.id.query));
     }
 }

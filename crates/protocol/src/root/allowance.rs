@@ -21,7 +21,6 @@ use super::command::Mail;
 use super::{State, TICK};
 use crate::message::{CohortId, HubReport, RootToHub};
 use crate::rebalance::{Motion, PERIOD, Party, improve};
-use crate::tracks::all_windows;
 use crate::{Split, Tracks};
 
 /// One move is as nothing in a cell that more cohorts than this may share, so its review is not urgent. It is also slow.
@@ -281,7 +280,7 @@ impl State {
     }
 
     fn open_keys(&self, cell: Cell) -> impl Iterator<Item = Key<Cell>> + '_ {
-        self.totals.range(all_windows(cell)).map(|(&key, _)| key)
+        self.totals.of_cell(cell).map(|(key, _)| key)
     }
 
     /// A scar uses allowance for as long as others have its window open.

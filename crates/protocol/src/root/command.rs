@@ -51,6 +51,14 @@ pub enum Command {
 }
 
 impl Command {
+    /// Whether nobody is waiting for its result. The first report of a term may be the end of a recovery.
+    pub fn is_routine(&self) -> bool {
+        match self {
+            Command::Heard { message: HubToRoot::Report(report), .. } => report.seq > 1 && !report.ack_now,
+            command => matches!(command, Command::Tick { .. }),
+        }
+    }
+
     /// About how many ordinary reports could be applied in the time that this takes.
     pub fn weight(&self) -> usize {
         if matches!(self, Command::Heard { message: HubToRoot::Adopt(_), .. }) { 16 } else { 1 }

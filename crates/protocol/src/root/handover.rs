@@ -5,17 +5,18 @@
 //! one cohort to the other. No row's truth changes in a move. If the cursor has moved meanwhile, the move is refused and
 //! tried again, so of two hubs that claim one depot, only one can ever report the stretch after a given cursor.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use tiertrack_query::{Cell, DepotId, Fold, Key, MeasureNo, Span, Spans, Time};
 
+use super::cohort::Cohort;
 use super::command::Mail;
 use super::ledger::clamp;
 use super::rows::merge_parts;
 use super::{LinkId, State};
 use crate::charter::by_cell;
 use crate::message::{Adoption, CohortId, Home, Lookup, Place, RootToHub};
-use crate::{Silence, Silent};
+use crate::{Cursor, Silence, Silent};
 
 impl State {
     pub(super) fn look_up(&mut self, asker: CohortId, link: LinkId, lookups: Vec<Lookup>) {
@@ -105,7 +106,7 @@ impl State {
         let Some(from) = adoption.from else {
             let layouts = adoption.depots.iter().map(|&(depot, _)| self.index.layout(depot));
             let feeds = layouts.flat_map(|layout| &layout.measures).flat_map(|measure| &measure.feeds);
-            return self.unsettled.extend(feeds.map(|feed| feed.cell));
+            return self.unsettled.extend(feeds.map(|feed| feed.cell).collect::<foldhash::HashSet<_>>());
         };
 
         let subtracted = adoption.values.is_some();
@@ -126,28 +127,25 @@ impl State {
     /// Removes what is left of the intervals that no member has a part in. It is only width, and would keep a window
     /// from settling. Returns the cells that members can still contribute to.
     fn drop_residue(&mut self, id: CohortId) -> BTreeSet<Cell> {
-        // For each cell, a span of time that meets every window that some member has open.
-        let mut open: BTreeMap<Cell, Vec<(Time, Time)>> = BTreeMap::new();
-        for &depot in &self.cohorts[&id].members {
-            let cursor = self.cursor(depot);
-            for feed in self.index.layout(depot).measures.iter().flat_map(|measure| &measure.feeds) {
-                let spans = open.entry(feed.cell).or_default();
-                if feed.born <= cursor.version {
-                    spans.push((cursor.time, cursor.newest));
-                }
-            }
-        }
-        let is_residue = |key: &Key<Cell>| {
-            let window = key.window.zip(self.rule(key.id).and_then(|rule| rule.every));
-            let has_it =
-                |&(time, newest): &_| window.is_none_or(|(start, every)| time < start + every && start <= newest);
-            !open.get(&key.id).is_some_and(|members| members.iter().any(has_it))
+        let Cohort { members, tracks, .. } = &self.cohorts[&id];
+        let is_residue = |(key, _): &(Key<Cell>, Span)| {
+            let (query, contributors) = (&self.catalog.queries[&key.id.query], self.index.contributors(key.id));
+            let has_it = |depot: &DepotId| {
+                let Cursor { time, newest, version, .. } = self.cursor(*depot);
+                let is_open = |(start, every)| time < start + every && start <= newest;
+                query.born <= version
+                    && key.window.zip(query.rule.every).is_none_or(is_open)
+                    && contributors.binary_search(depot).is_ok()
+            };
+            !members.iter().any(has_it)
         };
-        let residue: Vec<_> = self.cohorts[&id].tracks.iter().map(|(key, _)| key).filter(is_residue).collect();
-        for key in residue {
-            self.set_part(id, key, None);
-        }
-        open.into_keys().collect()
+        let residue: Spans<Cell> = tracks.iter().filter(is_residue).collect();
+        let measures = members.iter().flat_map(|&depot| &self.index.layout(depot).measures);
+        let cells: foldhash::HashSet<Cell> =
+            measures.flat_map(|measure| &measure.feeds).map(|feed| feed.cell).collect();
+        self.cohort(id).tracks.retain(|key| !residue.contains_key(&key));
+        residue.into_iter().for_each(|(key, span)| self.part_moved(key, Some(span), None));
+        cells.into_iter().collect()
     }
 
     /// Gives an absent member a cohort of its own, so that its old hub's fate no longer hangs on it.

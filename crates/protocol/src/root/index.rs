@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use tiertrack_query::{Catalog, Cell, DepotId, HubId, Layout, MeasureNo, QueryId};
+use tiertrack_query::{Allowance, Catalog, Cell, DepotId, HubId, Layout, MeasureNo, Query, QueryId, Rule};
 
 use super::TokenEntry;
 use crate::{Charter, Role};
@@ -22,8 +22,17 @@ pub(super) struct Index {
     pub sensors: Vec<u64>,
     /// For each query, by group.
     pub groups: BTreeMap<QueryId, Vec<Group>>,
+    /// For each query, with its number of groups. Every value in every report looks here.
+    terms: foldhash::HashMap<QueryId, (Terms, u32)>,
     /// The distinct sets of depots that contribute to some cell. Thousands of rows share a few hundred.
     pub sets: Vec<Vec<DepotId>>,
+}
+
+/// What it takes to merge a query's parts, and to judge the result.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Terms {
+    pub rule: Rule,
+    pub allowance: Allowance,
 }
 
 #[derive(Clone, Debug)]
@@ -73,7 +82,9 @@ impl Index {
             groups.insert(id, of_query.collect());
         }
 
+        let terms = |query: &Query| (Terms { rule: query.rule, allowance: query.allowance }, query.groups.len() as u32);
         let mut index = Index {
+            terms: catalog.queries.iter().map(|(&id, query)| (id, terms(query))).collect(),
             charters: Vec::new(),
             depots: catalog.depots.iter().map(|depot| depot.name.clone()).zip(0..).collect(),
             hubs: catalog.hubs.iter().map(|hub| hub.name.clone()).zip(0..).collect(),
@@ -99,6 +110,11 @@ impl Index {
 
     pub fn layout(&self, depot: DepotId) -> &Arc<Layout> {
         &self.charters[depot as usize].layout
+    }
+
+    /// `None` if there is no such cell.
+    pub fn terms(&self, cell: Cell) -> Option<Terms> {
+        self.terms.get(&cell.query).filter(|(_, groups)| cell.group < *groups).map(|&(terms, _)| terms)
     }
 
     pub fn group(&self, cell: Cell) -> Option<&Group> {

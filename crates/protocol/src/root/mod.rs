@@ -25,6 +25,7 @@ mod report;
 mod rounds;
 mod rows;
 mod sight;
+mod totals;
 mod view;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -43,8 +44,9 @@ use self::ledger::Ledger;
 use self::meter::Meter;
 pub use self::press::Job;
 use self::rounds::Rounds;
-use self::rows::{Coverage, Edit, Holds, Totals};
+use self::rows::{Coverage, Edit, Holds};
 pub use self::sight::{Selection, SelectionError, Sight};
+use self::totals::Totals;
 use crate::answers::AuditEntry;
 use crate::hub::ACK_BYTES;
 use crate::message::{CohortId, HubToRoot};

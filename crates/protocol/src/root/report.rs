@@ -29,10 +29,10 @@ impl State {
         self.charge_queries(&report, bytes);
         self.measure(id, &report, bytes);
 
-        let (mut moves, tuning, queries) = (Vec::new(), self.tuning, &self.catalog.queries);
+        let (mut moves, tuning, index) = (Vec::new(), self.tuning, &self.index);
         let cohort = self.cohorts.get_mut(&id).expect("it was there a moment ago");
         cohort.seq = report.seq;
-        let predicts = |cell: tiertrack_query::Cell| tuning.predicts(queries[&cell.query].rule);
+        let predicts = |cell| index.terms(cell).is_some_and(|terms| tuning.predicts(terms.rule));
         cohort.tracks.advance(report.beats, &report.changes, predicts, |key, old, new| moves.push((key, old, new)));
         for (key, old, new) in moves {
             self.part_moved(key, old, new);

@@ -7,16 +7,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Cell, DepotId, Fold, Key, Query, Rule, Span, Spans, Time, Version};
+use tiertrack_query::{Cell, DepotId, Fold, Key, Rule, Span, Time, Version};
 
-use super::State;
+use super::index::Terms;
+use super::totals::Totals;
+use super::{Depot, State};
 use crate::charter::by_cell;
 use crate::message::CohortId;
 use crate::shared::Shared;
-use crate::tracks::merge_into;
 
-/// The merge of all open parts. An additive key that adds up to exactly zero is left out.
-pub(super) type Totals = Spans<Cell>;
+/// More rows than a routine report touches.
+const USUAL_EDIT: usize = 3000;
 
 /// How far each depot is covered, by depot id.
 pub(super) type Coverage = Vec<(Time, Version)>;
@@ -25,7 +26,7 @@ pub(super) type Coverage = Vec<(Time, Version)>;
 #[derive(Clone, Debug, Default)]
 pub(super) struct Edit {
     /// Each row that was touched, as it was.
-    rows: BTreeMap<Key<Cell>, Option<Span>>,
+    rows: foldhash::HashMap<Key<Cell>, Option<Span>>,
     /// Each cursor that moved, as it was.
     cursors: BTreeMap<DepotId, (Time, Version)>,
     /// Maxima that may have fallen, and so must be found again.
@@ -57,7 +58,7 @@ impl Holds {
 }
 
 /// Whether the middle of `span` is within the query's bound of all of it.
-fn is_provable(query: &Query, span: Option<Span>) -> bool {
+fn is_provable(query: Terms, span: Option<Span>) -> bool {
     span.is_none_or(|span| span.width() <= query.rule.scale.room(query.allowance, span))
 }
 
@@ -67,11 +68,11 @@ pub(super) fn merge_parts(fold: Fold, a: Option<Span>, b: Option<Span>) -> Optio
 
 impl State {
     pub(super) fn rule(&self, cell: Cell) -> Option<Rule> {
-        self.index.group(cell).and(self.catalog.queries.get(&cell.query)).map(|query| query.rule)
+        self.index.terms(cell).map(|terms| terms.rule)
     }
 
     pub(super) fn row(&self, key: Key<Cell>, fold: Fold) -> Option<Span> {
-        merge_parts(fold, self.totals.get(&key).copied(), self.ledger.get(key))
+        merge_parts(fold, self.totals.get(key), self.ledger.get(key))
     }
 
     /// Call before a depot's cursor moves.
@@ -90,7 +91,7 @@ impl State {
     /// Accounts for one open part of a row having changed.
     pub(super) fn part_moved(&mut self, key: Key<Cell>, old: Option<Span>, new: Option<Span>) {
         let Some(Rule { fold, .. }) = self.rule(key.id).filter(|_| old != new) else { return };
-        let total = self.totals.get(&key).copied();
+        let total = self.totals.get(key);
         let updated = if fold.is_extreme() {
             let lowered = |end: fn(Span) -> i128| old.map(end) == total.map(end) && new.map(end) < old.map(end);
             if lowered(|span| span.low) || lowered(|span| span.high) {
@@ -104,7 +105,7 @@ impl State {
         };
         if updated != total {
             self.touch_row(key, fold);
-            self.set_total(key, updated);
+            self.totals.set(key, updated);
         }
     }
 
@@ -125,13 +126,13 @@ impl State {
 
     /// Ends a command: holds the rows that it made too wide, and frees those that it mended.
     pub(super) fn publish(&mut self) {
-        let edit = std::mem::take(&mut self.edit);
+        let mut edit = std::mem::take(&mut self.edit);
         for key in edit.rescan {
-            self.set_total(key, self.find_extreme(key));
+            self.totals.set(key, self.find_extreme(key));
         }
         let (mut held, mut freed) = (false, false);
-        for (key, before) in edit.rows {
-            let Some(query) = self.catalog.queries.get(&key.id.query) else { continue };
+        for (key, before) in edit.rows.drain() {
+            let Some(query) = self.index.terms(key.id) else { continue };
             if is_provable(query, self.row(key, query.rule.fold)) {
                 freed |= self.holds.rows.remove(&key).is_some();
             } else if let std::collections::btree_map::Entry::Vacant(row) = self.holds.rows.entry(key) {
@@ -140,6 +141,9 @@ impl State {
                 held = true;
             }
         }
+        // The next report will need about as much room, unless this was something far larger.
+        self.edit.rows = edit.rows;
+        self.edit.rows.shrink_to(USUAL_EDIT);
         if held {
             let mut coverage = self.coverage();
             edit.cursors.into_iter().for_each(|(depot, before)| coverage[depot as usize] = before);
@@ -152,25 +156,18 @@ impl State {
 
     /// Derives the totals from their parts.
     pub(super) fn recount(&mut self) {
-        let mut totals = Totals::new();
-        for (key, span) in self.cohorts.values().flat_map(|cohort| cohort.tracks.iter()) {
-            merge_into(&mut totals, key, self.catalog.queries[&key.id.query].rule, span);
-        }
-        totals.retain(|key, span| *span != Span::ZERO || self.catalog.queries[&key.id.query].rule.fold.is_extreme());
-        for (depot, charter) in self.depots.iter().zip(&self.index.charters) {
-            let standing = &depot.standing;
-            for (key, rule, span) in by_cell(&charter.layout, standing.cursor.version, standing.direct.iter()) {
-                merge_into(&mut totals, key, rule, span);
-            }
+        let mut totals = Totals::default();
+        let mut add = |key: Key<Cell>, span| {
+            let fold = self.catalog.queries[&key.id.query].rule.fold;
+            let total = merge_parts(fold, totals.get(key), Some(span));
+            totals.set(key, total.filter(|&total| total != Span::ZERO || fold.is_extreme()));
+        };
+        self.cohorts.values().flat_map(|cohort| cohort.tracks.iter()).for_each(|(key, span)| add(key, span));
+        for (Depot { standing, .. }, charter) in self.depots.iter().zip(&self.index.charters) {
+            let parts = by_cell(&charter.layout, standing.cursor.version, standing.direct.iter());
+            parts.for_each(|(key, _, span)| add(key, span));
         }
         self.totals = totals;
-    }
-
-    fn set_total(&mut self, key: Key<Cell>, total: Option<Span>) {
-        match total {
-            Some(total) => self.totals.insert(key, total),
-            None => self.totals.remove(&key),
-        };
     }
 
     fn find_extreme(&self, key: Key<Cell>) -> Option<Span> {

@@ -109,9 +109,8 @@ impl State {
             released: depot.released,
         };
         let sheet = |(&(query, _), windows): (&(QueryId, _), Vec<Option<Time>>)| {
-            let edge = |group| Key { id: Cell { query, group }, window: None };
             let pages = windows.iter().map(|&window| self.ledger.page(query, window?).cloned()).collect();
-            let open = self.totals.range(edge(0)..edge(u32::MAX)).map(|(&key, &span)| (key, span)).collect();
+            let open = self.totals.of_query(query).collect();
             Sheet { query, windows, pages, open }
         };
         Ok(Sight {

@@ -24,7 +24,7 @@ use tiertrack_protocol::root::{Command, Gate, LeaderClock};
 use tiertrack_protocol::{Conn, Effect, Effects, Peer, Traffic, Tuning};
 use tiertrack_query::{Catalog, Millis, Time};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Root;
 use super::handle::{Errand, blocking};
@@ -36,6 +36,9 @@ use crate::link::{self, Arrival, Links};
 const MOST_WAITING: usize = 128;
 /// The same in bytes, each of which takes some microseconds to apply. A hub's first report is a hundred ordinary ones.
 const MOST_WAITING_BYTES: usize = 24 << 10;
+/// Routine reports are proposed no more often than this. Each entry costs a sync on every root, and snapshots are counted
+/// in entries, so one for each of 400 reports a second would mean a snapshot every ten seconds.
+const ROUTINE_SPACING: Duration = Duration::from_millis(25);
 /// A leader that cannot commit for this long lets its hubs go. The slowest command takes a second or two.
 const COMMIT_PATIENCE: Duration = Duration::from_secs(10);
 const BARRIER_PATIENCE: Duration = Duration::from_secs(1);
@@ -192,10 +195,14 @@ impl Hubs {
         let commit =
             async |batch: Batch| (timeout(COMMIT_PATIENCE, group.propose(leader, &batch.commands)).await, batch.askers);
         let (mut in_flight, mut jobs) = (pin!(Fuse::terminated()), FuturesUnordered::new());
+        let mut spacing = pin!(sleep(Duration::ZERO));
         loop {
             jobs.extend(std::iter::from_fn(|| gate.next_job()).map(|job| blocking(|| job.run())));
-            if in_flight.is_terminated() && !batch.commands.is_empty() {
+            let could_propose = in_flight.is_terminated() && !batch.commands.is_empty();
+            let lingers = could_propose && Instant::now() < spacing.deadline() && batch.can_wait();
+            if could_propose && !lingers {
                 in_flight.set(commit(std::mem::take(&mut batch)).fuse());
+                spacing.as_mut().reset(Instant::now() + ROUTINE_SPACING);
             }
             if !inquirers.is_empty() {
                 for (case, findings) in group.read(|state| gate.findings(self.root.now(), &state.0)) {
@@ -213,6 +220,7 @@ impl Hubs {
                 Some(question) = self.questions.recv(), if takes_errands => {
                     self.run_errand(&mut gate, question, &mut batch, &mut inquirers);
                 }
+                () = &mut spacing, if lingers => {}
                 Some(job) = jobs.next() => self.links.apply(gate.finish(job)),
                 _ = leaders.wait_for(|now| now.as_ref() != Some(leader)) => return "the leader has changed".into(),
                 (outcome, mut askers) = &mut in_flight => {
@@ -287,6 +295,10 @@ struct Batch {
 }
 
 impl Batch {
+    fn can_wait(&self) -> bool {
+        self.has_room(0) && self.commands.iter().all(Command::is_routine)
+    }
+
     fn has_room(&self, undecoded: usize) -> bool {
         let weight = undecoded + self.commands.iter().map(Command::weight).sum::<usize>();
         // Bytes that end no message make no command, and an empty batch is never taken away.

@@ -1,0 +1,60 @@
+//! For each row, the merge of all its open parts.
+//!
+//! A report changes some hundreds of these, scattered among hundreds of thousands. Groups are numbered from zero, so
+//! finding one takes no search.
+
+use foldhash::HashMap;
+use tiertrack_query::{Cell, Key, QueryId, Span, Time};
+
+/// One cell's windows, in order. There is seldom more than one.
+type Windows = Vec<(Option<Time>, Span)>;
+
+/// By query, and then by group. An additive key that adds up to exactly zero is left out.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Totals(HashMap<QueryId, Vec<Windows>>);
+
+impl Totals {
+    pub fn get(&self, key: Key<Cell>) -> Option<Span> {
+        let windows = self.windows(key.id);
+        find(windows, key).ok().map(|at| windows[at].1)
+    }
+
+    /// The cell must exist.
+    pub fn set(&mut self, key: Key<Cell>, total: Option<Span>) {
+        let (groups, group) = (self.0.entry(key.id.query).or_default(), key.id.group as usize);
+        if groups.len() <= group {
+            groups.resize(group + 1, Windows::new());
+        }
+        let windows = &mut groups[group];
+        match (find(windows, key), total) {
+            (Ok(at), Some(total)) => windows[at].1 = total,
+            (Ok(at), None) => _ = windows.remove(at),
+            (Err(at), Some(total)) => {
+                windows.reserve_exact(1);
+                windows.insert(at, (key.window, total));
+            }
+            (Err(_), None) => {}
+        }
+    }
+
+    pub fn of_cell(&self, id: Cell) -> impl Iterator<Item = (Key<Cell>, Span)> {
+        self.windows(id).iter().map(move |&(window, span)| (Key { id, window }, span))
+    }
+
+    pub fn of_query(&self, query: QueryId) -> impl Iterator<Item = (Key<Cell>, Span)> {
+        let groups = self.0.get(&query).map_or(0, Vec::len) as u32;
+        (0..groups).flat_map(move |group| self.of_cell(Cell { query, group }))
+    }
+
+    pub fn forget(&mut self, query: QueryId) {
+        self.0.remove(&query);
+    }
+
+    fn windows(&self, cell: Cell) -> &[(Option<Time>, Span)] {
+        self.0.get(&cell.query).and_then(|groups| groups.get(cell.group as usize)).map_or(&[], Vec::as_slice)
+    }
+}
+
+fn find(windows: &[(Option<Time>, Span)], key: Key<Cell>) -> Result<usize, usize> {
+    windows.binary_search_by_key(&key.window, |(window, _)| *window)
+}
