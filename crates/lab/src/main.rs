@@ -26,6 +26,8 @@ enum Command {
     Check(hosts::CheckArgs),
     /// Measure Prometheus federation, or tiertrack in the same way.
     Federation(tiertrack_lab::federation::Args),
+    /// Time the root's applying of the commands that `traffic --record` wrote.
+    Replay(tiertrack_lab::traffic::tape::Args),
     /// Drive real roots with a large fleet of hubs and depots that all run in this process.
     Scale(tiertrack_lab::scale::Args),
     /// Run the real state machines through seeded faults, and check every answer.
@@ -41,6 +43,7 @@ fn main() -> anyhow::Result<ExitCode> {
         Command::Watch(args) => hosts::watch(args).map(|()| true)?,
         Command::Check(args) => hosts::check(args)?,
         Command::Federation(args) => tiertrack_lab::federation::run(args).map(|()| true)?,
+        Command::Replay(args) => tiertrack_lab::traffic::tape::replay(args).map(|()| true)?,
         Command::Scale(args) => tiertrack_lab::scale::run(args)?,
         Command::Sim(args) => sim::run(args)?,
         Command::Traffic(args) => tiertrack_lab::traffic::run(args).map(|()| true)?,

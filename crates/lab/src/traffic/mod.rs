@@ -8,6 +8,7 @@ mod network;
 mod node;
 mod parts;
 mod run;
+pub mod tape;
 
 use rayon::prelude::*;
 use tiertrack::generate::Shape;
@@ -41,6 +42,9 @@ pub struct Args {
     /// Also lists payload by message and by field. It is several times slower.
     #[arg(long)]
     parts: bool,
+    /// Writes the root's commands to this file, for `replay`.
+    #[arg(long, value_name = "FILE", conflicts_with = "tune")]
+    record: Option<std::path::PathBuf>,
 }
 
 fn tuning(settings: &str) -> Result<Tuning, TuningError> {
@@ -86,7 +90,17 @@ mod tests {
     fn outcome(settings: &str) -> Outcome {
         let shape = Shape { queries: 40, ..Shape::new(1, 1) };
         let (profile, tune) = (Profile::Thrash, Vec::new());
-        let args = Args { shape, profile, seconds: 30, warm_up: 30, tune, bounds: 1.0, fault: None, parts: false };
+        let args = Args {
+            shape,
+            profile,
+            seconds: 30,
+            warm_up: 30,
+            tune,
+            bounds: 1.0,
+            fault: None,
+            parts: false,
+            record: None,
+        };
         run::run(&args, tuning(settings).unwrap()).unwrap()
     }
 

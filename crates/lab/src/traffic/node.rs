@@ -10,6 +10,7 @@ use tiertrack_protocol::{Conn, Effect, Effects, Event, Now, Peer, Traffic};
 use tiertrack_query::{Log, MemoryLog, Millis, Time};
 
 use super::parts::Taps;
+use super::tape::Tape;
 
 /// When every run starts: on the hour.
 pub const START: Time = 1_800_000_000_000;
@@ -33,7 +34,7 @@ pub enum Machine {
     /// With its sensors, and when they next read.
     Depot(Box<Depot<MemoryLog>>, DepotTrace, Millis),
     Hub(Box<Hub>),
-    Root(Box<Gate>, Box<State>),
+    Root(Box<Gate>, Box<State>, Option<Tape>),
 }
 
 pub struct Node {
@@ -61,7 +62,7 @@ impl Node {
         match &self.machine {
             Machine::Depot(..) => Traffic::default(),
             Machine::Hub(hub) => hub.traffic(),
-            Machine::Root(gate, _) => gate.traffic(),
+            Machine::Root(gate, ..) => gate.traffic(),
         }
     }
 
@@ -93,9 +94,10 @@ impl Node {
         let Effects { actions, wake_at } = match &mut self.machine {
             Machine::Depot(depot, ..) => depot.step(now(at), event),
             Machine::Hub(hub) => hub.step(now(at), event),
-            Machine::Root(gate, state) => {
+            Machine::Root(gate, state, tape) => {
                 let (commands, mut effects) = gate.step(now(at), state, event);
                 for command in commands {
+                    tape.iter_mut().for_each(|tape| tape.note(at, &command));
                     let applied = state.apply(command);
                     effects.actions.extend(gate.applied(now(at), state, applied).actions);
                 }

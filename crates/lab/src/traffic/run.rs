@@ -15,6 +15,7 @@ use super::Args;
 use super::network::{LATENCY, Network};
 use super::node::{Machine, Node, START, now};
 use super::parts::{self, Parts};
+use super::tape::Tape;
 
 const RAW_BYTES: f64 = 16.0;
 const STORM: Millis = 1_200_000;
@@ -141,7 +142,10 @@ impl World {
         }
         let catalog = Box::new(Catalog::found(fleet, &queries).map_err(|problems| anyhow!("{problems}"))?);
         let mut state = Box::<State>::default();
-        state.apply(Command::Found { catalog, tuning, admin: [0; 32], time: START });
+        let found = Command::Found { catalog, tuning, admin: [0; 32], time: START };
+        let mut tape = args.record.as_deref().map(Tape::create).transpose()?;
+        tape.iter_mut().for_each(|tape| tape.note(0, &found));
+        state.apply(found);
 
         let route = |name: &str| Route { name: name.to_owned(), address: String::new() };
         let mut nodes = Vec::new();
@@ -156,13 +160,13 @@ impl World {
             let machine = hub::Hub::new(hub::Config { roots: vec![route("root")], run: rng.random() }, now(0));
             nodes.push(Node::new(&hub.name, Machine::Hub(Box::new(machine)), args.parts));
         }
-        nodes.push(Node::new("root", Machine::Root(Box::new(Gate::new(1, now(0))), state), args.parts));
+        nodes.push(Node::new("root", Machine::Root(Box::new(Gate::new(1, now(0))), state, tape), args.parts));
         Ok(World { network: Network::new(&nodes), hubs: fleet.depots.len()..nodes.len() - 1, nodes })
     }
 
     fn state(&self) -> &State {
         match &self.nodes[self.hubs.end].machine {
-            Machine::Root(_, state) => state,
+            Machine::Root(_, state, _) => state,
             _ => unreachable!("the root is last"),
         }
     }
