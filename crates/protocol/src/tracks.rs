@@ -16,6 +16,7 @@ use crate::shared::Shared;
 pub type Changes<I> = Vec<(Key<I>, Option<Span>)>;
 
 /// In key order, side by side: every report walks them all, and keys come and go only when windows do.
+/// Postcard writes a list of pairs as it does a map, and reading it back as one puts a peer's keys in order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "BTreeMap<Key<I>, Track>", bound(deserialize = "I: Ord + Deserialize<'de>"))]
 pub struct Tracks<I>(Shared<Vec<(Key<I>, Track)>>);
