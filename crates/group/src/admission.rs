@@ -29,6 +29,7 @@ use crate::group::{Running, Shared};
 use crate::log::Log;
 use crate::peers::PATIENCE;
 use crate::replica::Replica;
+use crate::room::Room;
 use crate::snapshot::{Snapshots, sync_parent};
 use crate::types::{Id, LogId, Member, Membership, Meta, Vote};
 use crate::wire::{Call, Reply, Request};
@@ -109,10 +110,11 @@ async fn open<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(Store, Replica<M>)
     let folder = shared.config.data.join(FOLDER);
     let (shared, path) = (shared.clone(), folder.clone());
     let opened = spawn_blocking(move || {
-        fs::create_dir_all(&folder).map_err(Error::at(&folder))?;
-        let replica = Replica::open(folder.join(SNAPSHOT), shared.machine.clone())?;
+        shared.room.wait_for(|| fs::create_dir_all(&folder)).map_err(Error::at(&folder))?;
+        let replica = Replica::open(folder.join(SNAPSHOT), shared.machine.clone(), shared.room.clone())?;
         let proven = Arc::new(AtomicBool::new(false));
-        let log = Log::open(&folder.join(LOG), Witness::new(shared.config.witness.clone(), proven.clone()))?;
+        let witness = Witness::new(shared.config.witness.clone(), proven.clone());
+        let log = Log::open(&folder.join(LOG), witness, shared.room.clone())?;
         folder.join(LOG).ancestors().take(3).try_for_each(sync_parent).map_err(Error::at(&folder))?;
         let disk = match (shared.config.trust_disk, log.writes_at_open()) {
             (true, 0) => Disk::New,
@@ -214,13 +216,17 @@ pub async fn restore(name: &str, data: &Path, witness: &Path, state: &[u8]) -> R
         return Err(Error::Occupied(folder));
     }
     fs::create_dir_all(&folder).map_err(Error::at(&folder))?;
-    let mut log = Log::open(&folder.join(LOG), Witness::new(witness.into(), Arc::new(AtomicBool::new(true))))?;
+    // Somebody is waiting at a terminal, so a full disk is an error.
+    let room = Room::default();
+    room.give_up();
+    let witness = Witness::new(witness.into(), Arc::new(AtomicBool::new(true)));
+    let mut log = Log::open(&folder.join(LOG), witness, room.clone())?;
     let id = log.id();
     let vote = Vote::new(1, id);
     let last = LogId::new(vote.leader_id.to_committed(), 1);
     let members = BTreeMap::from([(id, Member { name: name.into(), address: None })]);
     let meta = Meta { last_log_id: Some(last), last_membership: Membership::new(Some(last), members.into()) };
-    Snapshots::open(folder.join(SNAPSHOT))?.0.save(&meta, state).map_err(Error::at(&folder))?;
+    Snapshots::open(folder.join(SNAPSHOT), room)?.0.save(&meta, state).map_err(Error::at(&folder))?;
     log.purge(last).await.map_err(Error::at(&folder))?;
     log.save_vote(&vote).await.map_err(Error::at(&folder))?;
     log.close().await;

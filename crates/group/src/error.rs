@@ -49,4 +49,6 @@ pub enum Unavailable {
     Busy,
     #[error("the proposal is too large to replicate")]
     TooLarge,
+    #[error("this member's disk is full, and it takes no part until there is room")]
+    DiskFull,
 }

@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout};
 use crate::admission::{self, Floor, Store};
 use crate::barrier::{self, Barrier};
 use crate::peers::{Peers, patience_for};
+use crate::room::Room;
 use crate::types::{Batch, Id, Member, Membership, Raft, Types, encode};
 use crate::wire::{MAX_BATCH, Reply, Request};
 use crate::{Config, Error, Machine, Stream, Unavailable, roster, serve};
@@ -82,6 +83,7 @@ impl<M: Machine> Running<M> {
 pub(crate) struct Shared<M: Machine> {
     pub config: Arc<Config>,
     pub peers: Peers,
+    pub room: Room,
     pub machine: Arc<RwLock<M>>,
     pub store: Mutex<Option<Store>>,
     pub leader: watch::Sender<Option<Leader>>,
@@ -95,7 +97,13 @@ pub(crate) struct Shared<M: Machine> {
 
 impl<M: Machine> Shared<M> {
     pub fn running(&self) -> Result<&Running<M>, Unavailable> {
-        self.running.get().ok_or_else(|| self.last_refusal.lock().clone())
+        self.room.check()?;
+        self.running.get().ok_or_else(|| self.refusal())
+    }
+
+    /// Why this member cannot serve.
+    fn refusal(&self) -> Unavailable {
+        self.room.check().err().unwrap_or_else(|| self.last_refusal.lock().clone())
     }
 
     /// Who to call for the leader, or `None` if it is this member.
@@ -131,13 +139,14 @@ impl<M: Machine> Clone for Group<M> {
 
 impl<M: Machine> Group<M> {
     /// Gives the member, the questions that it gets while it leads, and the future that runs it.
-    /// That ends after [`Group::stop`], or if the disk fails.
+    /// That ends after [`Group::stop`], or if the disk fails. A full one is waited for.
     pub fn new(config: Config) -> (Self, mpsc::Receiver<Question>, impl Future<Output = Result<(), Error>> + Send) {
-        let config = Arc::new(config);
+        let (config, room) = (Arc::new(config), Room::default());
         let (barriers, callers) = mpsc::channel(barrier::WAITING);
         let (questions, asked) = mpsc::channel(QUESTIONS);
         let shared = Arc::new(Shared {
-            peers: Peers::new(config.clone()),
+            peers: Peers::new(config.clone(), room.clone()),
+            room,
             config,
             machine: Arc::default(),
             store: Mutex::default(),
@@ -156,6 +165,7 @@ impl<M: Machine> Group<M> {
                 () = barrier::run(&shared, callers) => Ok(()),
                 _ = stop.wait_for(|stop| *stop) => Ok(()),
             };
+            shared.room.give_up();
             shared.leader.send_replace(None);
             if let Some(running) = shared.running.get() {
                 running.raft.shutdown().await.ok();
@@ -192,7 +202,7 @@ impl<M: Machine> Group<M> {
     pub async fn barrier(&self, patience: Duration) -> Result<Barrier, Unavailable> {
         let (caller, passed) = oneshot::channel();
         self.0.barriers.try_send(caller).map_err(|_| Unavailable::Busy)?;
-        timeout(patience, passed).await.ok().and_then(Result::ok).ok_or_else(|| self.0.last_refusal.lock().clone())
+        timeout(patience, passed).await.ok().and_then(Result::ok).ok_or_else(|| self.0.refusal())
     }
 
     /// Commits `commands` as one entry, only during this member's time as `leader`, and gives their
@@ -289,21 +299,24 @@ async fn take_part<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(), Error> {
     let running = shared.running.get_or_init(|| Running { raft, floor });
 
     let follow = async {
-        let mut metrics = running.raft.metrics();
+        let (mut metrics, mut room) = (running.raft.metrics(), shared.room.changes());
         loop {
             let leader = {
                 let metrics = metrics.borrow_watched();
                 metrics.running_state.clone().map_err(Error::stopped)?;
-                leader_in(&metrics)
+                leader_in(&metrics).filter(|_| shared.room.check().is_ok())
             };
             shared.leader.send_if_modified(|known| std::mem::replace(known, leader.clone()) != leader);
-            metrics.changed().await.map_err(Error::stopped)?;
+            tokio::select! {
+                changed = metrics.changed() => changed.map_err(Error::stopped)?,
+                _ = room.changed() => {}
+            }
         }
     };
     let permit_elections = async {
         loop {
             let proven = store.proven.fetch_or(reached_floor(), Ordering::AcqRel);
-            running.raft.runtime_config().elect(proven && store.log.is_calm());
+            running.raft.runtime_config().elect(proven && store.log.is_calm() && shared.room.check().is_ok());
             sleep(ELECTION_CHECK).await;
         }
     };

@@ -1,7 +1,7 @@
 //! A deterministic [`Machine`] replicated over a group of 1, 3 or 5 processes.
 //!
 //! Consensus is openraft's. This crate adds what openraft leaves to its user: storage (`log`,
-//! `snapshot`, `replica`), a network (`wire`, `peers`, `serve`), linearizable reads from any member
+//! `snapshot`, `replica`, `room`), a network (`wire`, `peers`, `serve`), linearizable reads from any member
 //! (`barrier`), and a life cycle that needs no operator (`admission`, `witness`, `roster`).
 //!
 //! Raft assumes that a disk never forgets. Disks do, so a member here is a *name*, which the transport
@@ -17,6 +17,7 @@ mod log;
 mod pace;
 mod peers;
 mod replica;
+mod room;
 mod roster;
 mod serve;
 mod snapshot;

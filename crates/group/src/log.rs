@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::io;
 use std::ops::RangeBounds;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -21,6 +21,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::Error;
 use crate::pace::Pace;
+use crate::room::Room;
 use crate::types::{Entry, Id, LogId, Types, Vote, decode, encode};
 use crate::witness::Witness;
 
@@ -66,12 +67,19 @@ pub(crate) struct Log {
 
 impl Log {
     /// Opens the log, or makes an empty one with a new id. Blocks.
-    pub fn open(path: &Path, witness: Witness) -> Result<Self, Error> {
-        let (database, memory) = load(path)?;
+    pub fn open(path: &Path, witness: Witness, room: Room) -> Result<Self, Error> {
+        let is_new = !path.try_exists().map_err(Error::at(path))?;
+        // Half of a new file would pass for a damaged log.
+        let discard = |_: &Error| drop(is_new.then(|| std::fs::remove_file(path)));
+        let (database, memory) = room.wait_for(|| load(path).inspect_err(discard))?;
         let (disk, changes) = mpsc::channel(QUEUE);
         let pace = Arc::<Mutex<Pace>>::default();
-        let writer = Writer { database, header: memory.header.clone(), witness, pace: pace.clone() };
-        std::thread::Builder::new().name("raft-log".into()).spawn(|| writer.run(changes)).map_err(Error::at(path))?;
+        let (database, header) = (Some(database), memory.header.clone());
+        let writer = Writer { path: path.into(), database, header, witness, pace: pace.clone() };
+        std::thread::Builder::new()
+            .name("raft-log".into())
+            .spawn(|| writer.run(changes, room))
+            .map_err(Error::at(path))?;
         Ok(Self { memory: Arc::new(RwLock::new(memory)), disk, pace })
     }
 
@@ -113,10 +121,24 @@ fn writer_stopped() -> io::Error {
     io::Error::other("the log can no longer be written")
 }
 
+fn settings() -> redb::Builder {
+    let mut builder = Database::builder();
+    builder.set_cache_size(CACHE_BYTES);
+    builder
+}
+
+/// Keeps the kind of an I/O error, by which a full disk is known.
+fn plain(error: redb::Error) -> io::Error {
+    match error {
+        redb::Error::Io(error) => error,
+        error => io::Error::other(error),
+    }
+}
+
 fn load(path: &Path) -> Result<(Database, Memory), Error> {
     let damaged = |why: String| Error::Damaged { path: path.into(), why };
     let read = || -> Result<_, redb::Error> {
-        let database = Database::builder().set_cache_size(CACHE_BYTES).create(path)?;
+        let database = settings().create(path)?;
         let transaction = database.begin_write()?;
         transaction.open_table(ENTRIES)?;
         let mut table = transaction.open_table(HEADER)?;
@@ -137,7 +159,7 @@ fn load(path: &Path) -> Result<(Database, Memory), Error> {
         redb::Error::Io(error) if matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof) => {
             damaged(error.to_string())
         }
-        error => Error::at(path)(io::Error::other(error)),
+        error => Error::at(path)(plain(error)),
     })?;
     if version != VERSION {
         return Err(Error::Version { path: path.into(), found: version, supported: VERSION });
@@ -148,18 +170,20 @@ fn load(path: &Path) -> Result<(Database, Memory), Error> {
 }
 
 struct Writer {
-    database: Database,
+    path: PathBuf,
+    /// `None` after a failed write, since redb must then be opened again.
+    database: Option<Database>,
     header: Header,
     witness: Witness,
     pace: Arc<Mutex<Pace>>,
 }
 
 impl Writer {
-    fn run(mut self, mut queue: mpsc::Receiver<Change>) {
+    fn run(mut self, mut queue: mpsc::Receiver<Change>, room: Room) {
         let mut changes = Vec::new();
         while queue.blocking_recv_many(&mut changes, QUEUE) > 0 {
             self.pace.lock().begin(Instant::now());
-            let written = self.commit(&changes).map_err(|error| error.to_string());
+            let written = room.wait_for(|| self.commit(&changes).map_err(plain)).map_err(|error| error.to_string());
             self.pace.lock().end(Instant::now());
             for change in changes.drain(..) {
                 match change {
@@ -178,11 +202,13 @@ impl Writer {
         }
     }
 
+    /// May be repeated after a failure: the same changes leave the same log, whether or not the first try got through.
     fn commit(&mut self, changes: &[Change]) -> Result<(), redb::Error> {
         if let [Change::Close(_)] = changes {
             return Ok(());
         }
-        let transaction = self.database.begin_write()?;
+        let database = self.database.take().map_or_else(|| settings().open(&self.path), Ok)?;
+        let transaction = database.begin_write()?;
         let mut table = transaction.open_table(ENTRIES)?;
         for change in changes {
             match change {
@@ -204,6 +230,7 @@ impl Writer {
         self.header.writes += 1;
         transaction.open_table(HEADER)?.insert(VERSION, encode(&self.header).as_slice())?;
         transaction.commit()?;
+        self.database = Some(database);
         Ok(self.witness.note(self.header.id, self.header.writes)?)
     }
 }

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::time::timeout;
 
+use crate::room::Room;
 use crate::types::{Id, Member, Snapshot, Types, Vote};
 use crate::wire::{self, Call, Reply, Request};
 use crate::{Config, Stream};
@@ -37,11 +38,12 @@ pub(crate) struct Peers {
     config: Arc<Config>,
     /// By name and address.
     idle: Arc<Mutex<Pool>>,
+    room: Room,
 }
 
 impl Peers {
-    pub fn new(config: Arc<Config>) -> Self {
-        Self { config, idle: Arc::default() }
+    pub fn new(config: Arc<Config>, room: Room) -> Self {
+        Self { config, idle: Arc::default(), room }
     }
 
     /// The other members, as configured.
@@ -60,6 +62,7 @@ impl Peers {
         file: Option<File>,
         patience: Duration,
     ) -> io::Result<Reply> {
+        self.room.check().map_err(io::Error::other)?;
         let address = to.address.as_ref().or(self.config.peers.get(&to.name));
         let address = address.ok_or_else(|| io::Error::other(format!("no address is known for {}", to.name)))?;
         let key = (to.name.clone(), address.clone());

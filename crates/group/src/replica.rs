@@ -10,6 +10,7 @@ use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::RwLock;
 use tokio::task::spawn_blocking;
 
+use crate::room::Room;
 use crate::snapshot::{self, Snapshots};
 use crate::types::{LogId, Membership, Meta, Outputs, Snapshot, Types, decode};
 use crate::{Error, Machine};
@@ -22,8 +23,8 @@ pub(crate) struct Replica<M> {
 
 impl<M: Machine> Replica<M> {
     /// Sets `machine` to the snapshot at `path`, or to its default if there is none. Blocks.
-    pub fn open(path: std::path::PathBuf, machine: Arc<RwLock<M>>) -> Result<Self, Error> {
-        let (snapshots, state) = Snapshots::open(path)?;
+    pub fn open(path: std::path::PathBuf, machine: Arc<RwLock<M>>, room: Room) -> Result<Self, Error> {
+        let (snapshots, state) = Snapshots::open(path, room)?;
         let restored = state.map(|state| M::restore(&state)).transpose().map_err(Error::at(snapshots.path()))?;
         *machine.write() = restored.unwrap_or_default();
         Ok(Self { machine, applied: snapshots.meta().unwrap_or_default(), snapshots: Arc::new(snapshots) })
@@ -148,8 +149,8 @@ mod tests {
         async fn build(&self) -> Result<(TempDir, Log, Replica<Nothing>), StorageError<Types>> {
             let dir = tempfile::tempdir().unwrap();
             let witness = Witness::new(dir.path().join("witness"), Arc::default());
-            let log = Log::open(&dir.path().join("log"), witness).unwrap();
-            let replica = Replica::open(dir.path().join("snapshot"), Arc::default()).unwrap();
+            let log = Log::open(&dir.path().join("log"), witness, Room::default()).unwrap();
+            let replica = Replica::open(dir.path().join("snapshot"), Arc::default(), Room::default()).unwrap();
             Ok((dir, log, replica))
         }
     }

@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use parking_lot::Mutex;
 
 use crate::Error;
+use crate::room::Room;
 use crate::types::{Meta, Snapshot, encode};
 
 const MAGIC: [u8; 4] = *b"TTSN";
@@ -23,18 +24,19 @@ pub(crate) struct Snapshots {
     path: PathBuf,
     /// The meta of the file now at `path`. Held while that file is replaced.
     current: Mutex<Option<Meta>>,
+    room: Room,
 }
 
 impl Snapshots {
     /// Also gives the machine's bytes, if there is a snapshot.
-    pub fn open(path: PathBuf) -> Result<(Self, Option<Vec<u8>>), Error> {
+    pub fn open(path: PathBuf, room: Room) -> Result<(Self, Option<Vec<u8>>), Error> {
         let found = match File::open(&path) {
             Ok(file) => Some(read(file, &path)?),
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
             Err(error) => return Err(Error::at(path)(error)),
         };
         let (meta, state) = found.unzip();
-        Ok((Self { path, current: Mutex::new(meta) }, state))
+        Ok((Self { path, current: Mutex::new(meta), room }, state))
     }
 
     pub fn path(&self) -> &Path {
@@ -60,7 +62,8 @@ impl Snapshots {
         let mut checksum = crc32fast::Hasher::new();
         checksum.update(&encoded);
         checksum.update(state);
-        replace(&self.path, &[&MAGIC, &VERSION.to_le_bytes(), &checksum.finalize().to_le_bytes(), &encoded, state])?;
+        let checksum = checksum.finalize().to_le_bytes();
+        self.room.wait_for(|| replace(&self.path, &[&MAGIC, &VERSION.to_le_bytes(), &checksum, &encoded, state]))?;
         *current = Some(meta.clone());
         Ok(())
     }
@@ -91,7 +94,15 @@ pub(crate) fn read(mut file: File, path: &Path) -> Result<(Meta, Vec<u8>), Error
 /// Atomically and durably makes `path` hold `parts`.
 pub(crate) fn replace(path: &Path, parts: &[&[u8]]) -> io::Result<File> {
     let draft = path.with_extension("new");
-    let mut file = File::create(&draft)?;
+    // Half a draft would take up the last of a full disk.
+    let file = write(&draft, parts).inspect_err(|_| drop(std::fs::remove_file(&draft)))?;
+    std::fs::rename(draft, path)?;
+    sync_parent(path)?;
+    Ok(file)
+}
+
+fn write(path: &Path, parts: &[&[u8]]) -> io::Result<File> {
+    let mut file = File::create(path)?;
     for chunk in parts.iter().flat_map(|part| part.chunks(SYNC_BYTES)) {
         file.write_all(chunk)?;
         if chunk.len() == SYNC_BYTES {
@@ -99,8 +110,6 @@ pub(crate) fn replace(path: &Path, parts: &[&[u8]]) -> io::Result<File> {
         }
     }
     file.sync_all()?;
-    std::fs::rename(draft, path)?;
-    sync_parent(path)?;
     Ok(file)
 }
 

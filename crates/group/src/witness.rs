@@ -85,7 +85,7 @@ impl Witness {
             Some(file) => file.write_all_at(line.as_bytes(), 0),
             None => crate::snapshot::replace(&self.path, &[line.as_bytes()]).map(|file| self.file = Some(file)),
         };
-        written.map_err(|error| io::Error::other(Error::at(&self.path)(error)))
+        written.map_err(|error| io::Error::new(error.kind(), Error::at(&self.path)(error)))
     }
 }
 

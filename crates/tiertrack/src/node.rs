@@ -81,7 +81,10 @@ pub fn block_on<T>(main: impl Future<Output = anyhow::Result<T>>) -> anyhow::Res
 }
 
 /// Catches SIGINT and SIGTERM from now on, and returns a future that ends on the first of them.
+///
+/// It catches SIGXFSZ too: a limit on file size should fail the write, as a full disk does, and not end the process.
 pub fn stop_signal() -> io::Result<impl Future<Output = ()>> {
+    drop(signal(SignalKind::from_raw(libc::SIGXFSZ))?);
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     Ok(async move {

@@ -22,12 +22,10 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use rustix::process::Signal;
 use tiertrack_log::DiskLog;
 use tiertrack_protocol::Route;
 use tiertrack_protocol::depot::{Config, Depot};
 use tiertrack_query::Millis;
-use tokio::signal::unix::{SignalKind, signal};
 
 use self::keeper::Keeper;
 use self::metrics::Metrics;
@@ -66,8 +64,6 @@ pub fn run(Args { node, hubs, retention, mqtt }: Args) -> anyhow::Result<()> {
 
     node::block_on(async {
         let stop = node::stop_signal()?;
-        // A limit on file size should fail the write, as a full disk does, and not end the process.
-        let _caught = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?;
         let links = Links::new(Some((dialer, Role::Hub)), None);
         let mut registry = http::registry();
         links.register(&mut registry);

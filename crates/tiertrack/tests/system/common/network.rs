@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
 use std::thread;
 
-use rustix::process::{Pid, Signal, kill_process, test_kill_process};
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit, test_kill_process};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tiertrack::client::Client;
@@ -112,6 +112,12 @@ impl Network {
 
     pub fn resume(&self, name: &str) {
         kill_process(self.pid(name).expect("it runs"), Signal::CONT).unwrap();
+    }
+
+    /// Stands in for a full disk. It needs no privileges, and fails writes part way through just as one does.
+    pub fn limit_file_size(&self, name: &str, bytes: Option<u64>) {
+        prlimit(Some(self.pid(name).expect("it runs")), Resource::Fsize, Rlimit { current: bytes, maximum: None })
+            .unwrap();
     }
 
     /// Kills a node and empties its data folder.

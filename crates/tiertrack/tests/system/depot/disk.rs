@@ -3,7 +3,6 @@
 use std::fs;
 use std::process::{Command, Output};
 
-use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::{Value, json};
 use tiertrack::generate::Shape;
 use tiertrack::sensors::{Profile, Traces};
@@ -12,12 +11,6 @@ use tiertrack_query::{Log, Reading};
 
 use super::{READINGS, export, logged, reading};
 use crate::common::{Network, now, refusal, succeeded, tiertrack, until};
-
-/// Needs no privileges, unlike a small file system, and fails writes part way through just as one does.
-pub fn limit_file_size(network: &Network, bytes: Option<u64>) {
-    let pid = Pid::from_raw(network.node("d1").pid.unwrap().cast_signed());
-    prlimit(pid, Resource::Fsize, Rlimit { current: bytes, maximum: None }).unwrap();
-}
 
 fn offline(network: &Network, command: &str) -> Output {
     tiertrack(["log".as_ref(), command.as_ref(), network.node("d1").data.as_os_str()])
@@ -28,14 +21,14 @@ fn a_full_disk_means_507_and_nothing_logged_until_there_is_room() {
     let mut network = Network::start();
     let start = now() - 100_000;
     let batch = |n: i64| (0..300).map(|i| reading("t1", start + n * 300 + i, n)).collect::<Value>();
-    limit_file_size(&network, Some(10_000));
+    network.limit_file_size("d1", Some(10_000));
     let (fitted, error) = (0..20).find_map(|n| Some((n, network.api("d1").post(READINGS, &batch(n)).err()?))).unwrap();
     assert_eq!(refusal(Err::<(), _>(error)), 507);
     assert_eq!(refusal(network.api("d1").post(READINGS, &batch(fitted))), 507);
     assert!(fitted > 0);
     assert_eq!(logged(&network).len() as i64, fitted * 300);
 
-    limit_file_size(&network, None);
+    network.limit_file_size("d1", None);
     assert_eq!(network.api("d1").post(READINGS, &batch(fitted)).unwrap()["accepted"], 300);
     network.restart("d1");
     network.await_source("d1", "has exactly what it acknowledged", |source| source["readings"] == (fitted + 1) * 300);
@@ -47,7 +40,7 @@ fn what_was_logged_before_the_disk_filled_is_covered_while_it_is_full() {
     network.kill("h1");
     network.kill("h2");
     let logged_at = network.log("d1", "t1", 1.0);
-    limit_file_size(&network, Some(0));
+    network.limit_file_size("d1", Some(0));
     until("a report would need a write", || now() > logged_at + 2000);
     network.restart("h1");
     network.await_source("d1", "has its reading covered", |source| source["readings"] == 1);

@@ -11,7 +11,6 @@ use rumqttc::{Connect, Packet, Publish, QoS};
 use serde_json::json;
 use tokio_util::bytes::BytesMut;
 
-use super::disk::limit_file_size;
 use super::{logged, reading};
 use crate::common::{Network, eventually, now, until};
 
@@ -106,7 +105,7 @@ fn killing_the_depot_loses_nothing_and_counts_nothing_twice() {
 fn a_message_that_could_not_be_synced_is_not_acknowledged() {
     let mut network = Network::start();
     let mut broker = Mosquitto::start(&mut network, false);
-    limit_file_size(&network, Some(0));
+    network.limit_file_size("d1", Some(0));
     broker.publish("readings/t1", json!({ "time": 5, "value": 1 }));
     until("the depot has failed to log it", || !network.metrics("d1").contains("log_failures_total 0"));
     network.restart("d1");

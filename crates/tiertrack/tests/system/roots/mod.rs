@@ -100,6 +100,62 @@ fn a_leader_cut_off_from_the_other_roots_refuses_and_loses_its_hubs() {
 }
 
 #[test]
+fn roots_wait_out_full_disks_while_any_majority_carries_on() {
+    let network = start();
+    let watch = Watch::start(&network);
+    let fill = |root: &str| {
+        network.limit_file_size(root, Some(0));
+        let refusal = || network.api(root).get("/api/v1/answers").err().map(|error| error.to_string());
+        until("it says why", || refusal().is_some_and(|why| why.contains("disk is full")));
+        assert!(is_unsure(&network, root));
+    };
+    let [leader, second, third] = ranks(&network, "r1");
+    watch.await_progress(&ROOTS);
+    fill(leader);
+    watch.await_progress(&[second, third]);
+    fill(second);
+    assert!(is_unsure(&network, third));
+    network.limit_file_size(leader, None);
+    watch.await_progress(&[leader, third]);
+    network.limit_file_size(second, None);
+    watch.await_progress(&ROOTS);
+    watch.finish(&network);
+}
+
+#[test]
+fn a_root_that_starts_on_a_disk_that_is_empty_and_full_joins_once_there_is_room() {
+    let mut network = start();
+    network.wipe("r3");
+    let limited = ["sh", "-c", r#"ulimit -S -f 1 && exec "$@""#, "sh"];
+    network.node_mut("r3").command.splice(..0, limited.map(String::from));
+    network.restart("r3");
+    // Each refusal takes long enough for another try at the disk.
+    assert!((0..3).all(|_| is_unsure(&network, "r3")));
+    network.limit_file_size("r3", None);
+    network.await_ready("r3");
+    assert!(!network.node("r3").data.join("group.old").exists(), "it took its new log for a damaged one");
+}
+
+#[test]
+fn a_lone_root_with_a_full_disk_answers_503_and_then_has_lost_nothing() {
+    let mut network = Network::start();
+    network.await_value("total", network.log("d1", "t1", 1.0));
+    network.limit_file_size("r1", Some(0));
+    let logged_at = network.log("d3", "t3", 10.0);
+    until("it refuses", || !network.is_ready("r1"));
+    assert!(is_unsure(&network, "r1"));
+    network.limit_file_size("r1", None);
+    network.await_ready("r1");
+    assert_eq!(network.await_value("total", logged_at), Some(11.0));
+
+    // With no hub to make anything up, this can only come from its disk.
+    ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
+    network.restart("r1");
+    network.await_ready("r1");
+    assert_eq!(network.await_value("total", logged_at), Some(11.0));
+}
+
+#[test]
 fn an_old_disk_makes_no_majority_with_a_root_that_was_away() {
     let mut network = start();
     let watch = Watch::start(&network);
