@@ -1,6 +1,7 @@
 //! Everything that the root tells a depot about itself.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Cell, Key, Layout, MeasureNo, Span, Version};
@@ -29,15 +30,17 @@ pub struct Token {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Charter {
     pub digest: Digest,
-    pub layout: std::sync::Arc<Layout>,
+    pub layout: Arc<Layout>,
     /// The tokens that are good at this depot.
     pub tokens: Vec<Token>,
+    /// The serial numbers of revoked certificates, in order. All charters of one issue share them.
+    pub revoked: Arc<[u64]>,
 }
 
 impl Charter {
-    pub fn new(layout: std::sync::Arc<Layout>, tokens: Vec<Token>) -> Charter {
-        let bytes = postcard::to_stdvec(&(&layout, &tokens)).expect("a charter can be serialised");
-        Charter { digest: xxhash_rust::xxh3::xxh3_64(&bytes), layout, tokens }
+    pub fn new(layout: Arc<Layout>, tokens: Vec<Token>, revoked: Arc<[u64]>) -> Charter {
+        let bytes = postcard::to_stdvec(&(&layout, &tokens, &revoked)).expect("a charter can be serialised");
+        Charter { digest: xxhash_rust::xxh3::xxh3_64(&bytes), layout, tokens, revoked }
     }
 
     /// What the bearer of a token may do at this depot.

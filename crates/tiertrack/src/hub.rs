@@ -59,6 +59,7 @@ async fn drive(mut hub: Hub, mut links: Links, meters: Meters) {
     loop {
         let arrival = links.next().await;
         links.apply(hub.step(link::now(), arrival.event()));
+        links.shun(hub.revoked());
         let status = hub.status();
         meters.show(&status, hub.traffic());
         if status.root != root {

@@ -30,7 +30,7 @@ const FIRST_WAIT: Millis = 5000;
 const RESTART_WAIT: Millis = 1500;
 /// How often to see whether the log can be trimmed.
 const TRIM_EVERY: Millis = 60_000;
-const NOTE_VERSION: u8 = 1;
+const NOTE_VERSION: u8 = 2;
 
 #[derive(Clone, Debug)]
 pub struct Config {

@@ -139,6 +139,11 @@ impl Hub {
         }
     }
 
+    /// The serial numbers of revoked certificates. The driver must pass on nothing from a root that holds one.
+    pub fn revoked(&self) -> &BTreeSet<u64> {
+        &self.revoked
+    }
+
     pub fn traffic(&self) -> Traffic {
         self.traffic
     }

@@ -57,7 +57,7 @@ impl State {
     }
 
     pub(super) fn administer(&mut self, who: String, time: Time, change: Change) -> Outcome {
-        let (version, tokens) = (self.catalog.version, self.tokens.len());
+        let (version, access) = (self.catalog.version, (self.tokens.len(), self.revoked.len()));
         let (what, outcome) = match self.make(change, time) {
             Ok(done) => done,
             Err(outcome) => return outcome,
@@ -73,9 +73,9 @@ impl State {
                 self.recount();
             }
             (0..self.depots.len() as DepotId).for_each(|depot| self.scar_forgotten(depot, version + 1));
-        } else if self.tokens.len() != tokens {
+        } else if (self.tokens.len(), self.revoked.len()) != access {
             let layouts = self.index.charters.iter().map(|charter| charter.layout.clone()).collect();
-            self.index.issue_charters(&self.catalog, layouts, &self.tokens);
+            self.index.issue_charters(&self.catalog, layouts, &self.tokens, &self.revoked);
         }
         self.applied.administered = true;
         for hub in 0..self.seats.len() {
@@ -138,7 +138,7 @@ impl State {
 
     /// Brings everything into line with a changed catalog. No surviving row's interval changes.
     fn recompile(&mut self) {
-        let old = std::mem::replace(&mut self.index, Index::new(&self.catalog, &self.tokens).into());
+        let old = std::mem::replace(&mut self.index, Index::new(&self.catalog, &self.tokens, &self.revoked).into());
         self.depots.resize_with(self.catalog.depots.len(), Default::default);
         self.seats.resize_with(self.catalog.hubs.len(), Default::default);
         let depots =

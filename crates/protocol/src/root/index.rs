@@ -1,6 +1,6 @@
-//! Lookups that follow from the catalog and the tokens alone.
+//! Lookups that follow from the catalog, the tokens and the revocations alone.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use rayon::prelude::*;
@@ -46,7 +46,7 @@ pub(super) struct Group {
 }
 
 impl Index {
-    pub fn new(catalog: &Catalog, tokens: &BTreeMap<String, TokenEntry>) -> Index {
+    pub fn new(catalog: &Catalog, tokens: &BTreeMap<String, TokenEntry>, revoked: &BTreeSet<u64>) -> Index {
         let layouts: Vec<Arc<Layout>> = catalog.layouts().into_iter().map(Arc::new).collect();
         let mut feeders: foldhash::HashMap<Cell, (Vec<DepotId>, Vec<MeasureNo>)> = Default::default();
         let mut sensors = vec![0; catalog.hubs.len()];
@@ -92,11 +92,17 @@ impl Index {
             groups,
             sets,
         };
-        index.issue_charters(catalog, layouts, tokens);
+        index.issue_charters(catalog, layouts, tokens, revoked);
         index
     }
 
-    pub fn issue_charters(&mut self, catalog: &Catalog, layouts: Vec<Arc<Layout>>, all: &BTreeMap<String, TokenEntry>) {
+    pub fn issue_charters(
+        &mut self,
+        catalog: &Catalog,
+        layouts: Vec<Arc<Layout>>,
+        all: &BTreeMap<String, TokenEntry>,
+        revoked: &BTreeSet<u64>,
+    ) {
         let (mut common, mut own) = (Vec::new(), vec![Vec::new(); catalog.depots.len()]);
         for token in all.values().map(|entry| entry.token.clone()) {
             match &token.role {
@@ -104,7 +110,8 @@ impl Index {
                 Role::View | Role::Admin => common.push(token),
             }
         }
-        let charter = |(layout, own)| Arc::new(Charter::new(layout, [common.clone(), own].concat()));
+        let revoked: Arc<[u64]> = revoked.iter().copied().collect();
+        let charter = |(layout, own)| Arc::new(Charter::new(layout, [common.clone(), own].concat(), revoked.clone()));
         self.charters = layouts.into_par_iter().zip(own).with_min_len(DEPOTS_AT_ONCE).map(charter).collect();
     }
 

@@ -137,7 +137,7 @@ impl State {
             return Err(SnapshotError::Version(format));
         }
         let mut state: State = postcard::from_bytes(rest)?;
-        state.index = Index::new(&state.catalog, &state.tokens).into();
+        state.index = Index::new(&state.catalog, &state.tokens, &state.revoked).into();
         state.recount();
         Ok(state)
     }

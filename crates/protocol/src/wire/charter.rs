@@ -26,17 +26,18 @@ pub(super) fn code(coder: &mut Coder, old: &mut Arc<Charter>, charter: &mut Opti
     if !coder.is(Field::Layout, &[0], charter.is_some()) {
         return;
     }
-    let Charter { digest, layout, mut tokens } = charter.as_deref().cloned().unwrap_or_default();
+    let Charter { digest, layout, mut tokens, mut revoked } = charter.as_deref().cloned().unwrap_or_default();
     let Layout { mut version, mut sensors, mut measures, mut predicates } = Layout::clone(&layout);
     let digest = coder.raw(64, digest.into()) as u64;
     coder.int(Field::Layout, &[1], old.layout.version.into(), &mut version);
     edited(coder, 0, &old.tokens, &mut tokens);
     edited(coder, 1, &old.layout.sensors, &mut sensors);
     edited(coder, 2, &old.layout.predicates, &mut predicates);
+    coder.usually(context!(Field::Layout, 7), &old.revoked, &mut revoked);
     Measures::default().code(coder, &old.layout.measures, &mut measures);
 
     let layout = Arc::new(Layout { version, sensors, measures, predicates });
-    *old = charter.get_or_insert_with(|| Arc::new(Charter { digest, layout, tokens })).clone();
+    *old = charter.get_or_insert_with(|| Arc::new(Charter { digest, layout, tokens, revoked })).clone();
 }
 
 /// Codes where in `old` each item is, and then the items that are not there.

@@ -18,7 +18,7 @@ use self::coder::Coder;
 use self::mixer::Mixer;
 use self::sealed::Format;
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum WireError {

@@ -144,9 +144,13 @@ fn charter(measures: Vec<Measure>) -> impl Strategy<Value = Option<Arc<Charter>>
     let sensor = ("[ab]", number!(u32)).prop_map(|(name, added)| Sensor { name, added, retired: None });
     let token = (0..2_u8).prop_map(|byte| Token { hash: [byte; 32], role: Role::View });
     let measures = prop::sample::subsequence(measures.clone(), 0..=measures.len());
-    of((number!(u32), vec(sensor, 0..3), measures, vec(token, 0..3)).prop_map(
-        |(version, sensors, measures, tokens)| {
-            Arc::new(Charter::new(Arc::new(Layout { version, sensors, measures, predicates: vec![] }), tokens))
+    of((number!(u32), vec(sensor, 0..3), measures, vec(token, 0..3), vec(0..2_u64, 0..3)).prop_map(
+        |(version, sensors, measures, tokens, revoked)| {
+            Arc::new(Charter::new(
+                Arc::new(Layout { version, sensors, measures, predicates: vec![] }),
+                tokens,
+                revoked.into(),
+            ))
         },
     ))
 }

@@ -67,6 +67,7 @@ impl Keeper {
         let mut warm_up =
             std::pin::pin!(tokio::time::sleep(Duration::from_millis(self.depot.warm_up(link::now()) as u64)));
         loop {
+            self.depot.charter().into_iter().for_each(|charter| links.shun(&*charter.revoked));
             let warm = self.shown.warm.load(Relaxed);
             tokio::select! {
                 arrival = links.next() => links.apply(self.depot.step(link::now(), arrival.event())),

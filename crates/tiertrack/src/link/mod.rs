@@ -41,6 +41,7 @@ const MAX_BACKLOG: usize = 64 << 20;
 const LINKS_PER_CHILD: usize = 4;
 /// Failed dials are logged at most this often.
 const COMPLAINT_GAP: Millis = 30_000;
+const REVOKED: &str = "its certificate is revoked";
 
 /// Both clocks. The monotonic one goes on through a suspend, so that a sleep can never make old news look fresh.
 pub fn now() -> Now {
@@ -81,6 +82,7 @@ pub struct Links {
     parents: Option<(Dialer, Role)>,
     children: Option<Listener>,
     open: BTreeMap<Conn, Link>,
+    revoked: Vec<u64>,
     last_accepted: Conn,
     /// Bounded by the links: each has at most its opening, one chunk and its end in here.
     news: mpsc::UnboundedReceiver<(Conn, News)>,
@@ -92,6 +94,8 @@ pub struct Links {
 
 struct Link {
     child: Option<Peer>,
+    /// The serial number of a parent's certificate, once it has been shown.
+    parent: Option<u64>,
     outgoing: mpsc::UnboundedSender<Outgoing>,
     room: Arc<Semaphore>,
     task: AbortOnDropHandle<()>,
@@ -115,6 +119,7 @@ impl Links {
             parents,
             children,
             open: BTreeMap::new(),
+            revoked: Vec::new(),
             last_accepted: 0,
             news,
             tell,
@@ -193,6 +198,29 @@ impl Links {
         }
     }
 
+    /// From now on, passes nothing to or from a parent whose certificate has one of these serial numbers.
+    pub fn shun<'a>(&mut self, revoked: impl IntoIterator<Item = &'a u64> + Copy) {
+        if !self.revoked.iter().copied().eq(revoked.into_iter().copied()) {
+            self.revoked = revoked.into_iter().copied().collect();
+            self.open.keys().for_each(|&conn| self.review(conn));
+        }
+    }
+
+    /// A revoked hub is left at once, so that the depot tries another. The link to a revoked root is kept until that root
+    /// speaks: an idle link costs nothing, while a hub would pay for a new handshake every few seconds.
+    fn review(&self, conn: Conn) {
+        if self.is_shunned(conn) {
+            tracing::warn!("ignoring a parent whose certificate is revoked");
+            if matches!(self.parents, Some((_, Role::Hub))) {
+                self.end(conn, REVOKED);
+            }
+        }
+    }
+
+    fn is_shunned(&self, conn: Conn) -> bool {
+        self.open.get(&conn).and_then(|link| link.parent).is_some_and(|serial| self.revoked.contains(&serial))
+    }
+
     fn end(&self, conn: Conn, reason: &str) {
         if let Some(link) = self.open.get(&conn).filter(|link| !link.room.is_closed()) {
             link.room.close();
@@ -204,9 +232,18 @@ impl Links {
     fn hear(&mut self, conn: Conn, news: News) -> Option<Arrival> {
         let ending = self.open.get(&conn)?.room.is_closed();
         match news {
-            News::Connected | News::Chunk(..) | News::Stalled(_) if ending => return None,
+            News::Connected(_) | News::Chunk(..) | News::Stalled(_) if ending => return None,
             News::Stalled(stalled) => return Some(Arrival::Stalled(conn, stalled)),
-            News::Connected => return Some(Arrival::Connected(conn)),
+            News::Connected(serial) => {
+                self.open.get_mut(&conn)?.parent = Some(serial);
+                self.review(conn);
+                // Even if it is revoked, since the machine must count the handshake's bytes.
+                return Some(Arrival::Connected(conn));
+            }
+            News::Chunk(..) if self.is_shunned(conn) => {
+                self.end(conn, REVOKED);
+                return None;
+            }
             News::Chunk(bytes, _turn) => {
                 self.meters.received.inc_by(bytes.len() as u64);
                 return Some(Arrival::Received(conn, bytes));
@@ -249,11 +286,11 @@ impl Links {
         let (outgoing, to_send) = mpsc::unbounded_channel();
         let task = self.runtime.spawn(run(Pump { conn, to_send, news: self.tell.clone() }));
         let room = Arc::new(Semaphore::new(MAX_BACKLOG));
-        self.open.insert(conn, Link { child, outgoing, room, task: AbortOnDropHandle::new(task) });
+        self.open.insert(conn, Link { child, parent: None, outgoing, room, task: AbortOnDropHandle::new(task) });
     }
 
     fn send(&mut self, conn: Conn, bytes: Vec<u8>) {
-        let Some(link) = self.open.get(&conn) else { return };
+        let Some(link) = self.open.get(&conn).filter(|_| !self.is_shunned(conn)) else { return };
         self.meters.sent.inc_by(bytes.len() as u64);
         match link.room.clone().try_acquire_many_owned(bytes.len().try_into().unwrap_or(u32::MAX)) {
             Ok(room) => drop(link.outgoing.send((bytes, room))),

@@ -31,7 +31,8 @@ const LONGEST_ACK_DELAY: Duration = Duration::from_millis(250);
 pub(super) type Outgoing = (Vec<u8>, OwnedSemaphorePermit);
 
 pub(super) enum News {
-    Connected,
+    /// With the serial number of the parent's certificate.
+    Connected(u64),
     /// The link reads no more until the permit is dropped.
     Chunk(Vec<u8>, OwnedSemaphorePermit),
     Stalled(bool),
@@ -49,8 +50,8 @@ impl Pump {
     pub async fn call_parent(self, dialer: Dialer, role: Role, remote: Remote) {
         let started = Instant::now();
         match Box::pin(dialer.dial(role, &remote)).await {
-            Ok((stream, _)) => {
-                self.tell(News::Connected);
+            Ok((stream, parent)) => {
+                self.tell(News::Connected(parent.serial));
                 self.run(stream, Duration::ZERO, Some(started.elapsed())).await;
             }
             Err(error) => self.tell(News::DialFailed(remote, error)),

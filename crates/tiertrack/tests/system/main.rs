@@ -20,5 +20,6 @@ mod page_with_chromium;
 mod prometheus;
 mod promises;
 mod roots;
+mod thieves;
 mod tls;
 mod up;
