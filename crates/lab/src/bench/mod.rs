@@ -79,7 +79,8 @@ pub struct Args {
 /// Runs one benchmark, and returns whether it passed.
 pub fn run(args: Args) -> Result<bool> {
     args.plan.validate()?;
-    namespace::enter()?;
+    // Other programs' namespaces would keep copies of shared mounts, and a disk that has a copy never comes back on.
+    namespace::enter_with((args.plan.variant == Some(Variant::Harsh)).then_some("--mount"))?;
     let scratch = tempfile::Builder::new().prefix("tiertrack-bench-").tempdir()?;
     let dir = args.keep.as_deref().unwrap_or(scratch.path());
     ensure!(!dir.join("data").exists(), "{} holds an earlier run", dir.display());

@@ -46,9 +46,14 @@ const RULES: &str = "
 
 /// Starts this program again in a new network namespace, and returns only there, with the counters running.
 pub fn enter() -> Result<()> {
+    enter_with(None)
+}
+
+/// The same, with one more option for `unshare`.
+pub fn enter_with(option: Option<&str>) -> Result<()> {
     if std::env::var_os(INSIDE).is_none() {
         let mut unshare = Command::new("unshare");
-        unshare.arg("--net").args((!rustix::process::geteuid().is_root()).then_some("--map-root-user"));
+        unshare.arg("--net").args(option).args((!rustix::process::geteuid().is_root()).then_some("--map-root-user"));
         let error = unshare.arg(std::env::current_exe()?).args(std::env::args_os().skip(1)).env(INSIDE, "1").exec();
         return Err(error).context("starting `unshare`, from util-linux");
     }
