@@ -5,7 +5,7 @@ leaves, all that is known of those who stay behind is an upper limit. Once the l
 held, for as long as one depot stays away. Keeping each depot's maxima apart at the root ends this, but a hub then relays
 them instead of merging. The model priced that at 0.13 points of share, and could not say what the holds would cost.
 
-Both are built: `--tune extremes=merged` and `--tune extremes=per-depot`. Maxima over *windows* are always merged. They
+Both were built, as `--tune extremes=merged` and `--tune extremes=per-depot`. Maxima over *windows* are always merged. They
 never fall, so a leaver's value can stay where it is.
 
 ## Measured
@@ -41,3 +41,9 @@ off, so the rest moved as a whole cohort and nothing was subtracted.
 We expected no held rows at all with per-depot extremes, and saw up to 18, for up to 5 s. From the code, the cause was
 national means rather than maxima: with only four hubs, one orphan uses more than the eighth of the allowance that is kept
 back, so the other hubs must narrow, and their smaller grants waited up to 4 s for a pulse. A falling rate now goes at once.
+
+## The loser is removed
+
+Simulation seed 59164 held a minimum with no fault at all. It had drawn `merged`, and one lost packet made a depot move. The
+new hub's report was committed a millisecond before the old hub's, and between the two nothing bounded the row from one side.
+That is the weakness above and not a slip, so the setting is gone. Half of all seeds had been spent on it.

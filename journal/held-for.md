@@ -22,6 +22,9 @@ trimmed log, took that for the start of the run, and missed the sensor (simulati
 - **Chosen:** `for` is at most a day, so keep each sensor's readings back to one a day older than its last, whatever the
   queries are (`trimming.rs`). The evaluator got simpler, since it no longer has to renew its proofs.
 
+New windows had the same hole if a clock was wrong, since the root's clock starts them and the depot's trimmed. A depot now
+trims only what the root's clock also calls old, and the root refuses a windowed query once its clock has gone back 12 hours.
+
 **What it costs.** A `--retention` under a day acts as a day. A dead sensor holds back trimming until it is retired. We
 chose a growing disk over a changing answer.
 

@@ -35,5 +35,19 @@ We first took the floor from whatever cursor the depot was shown. A hub's cursor
 run found a restored depot rejecting 1,107 readings that the root never covered. Until the root has frozen the cursor, the
 depot now answers 503 for readings that may fall below it.
 
-One corner has no good answer. If a windowed query is added, and a depot that had covered readings in its first window
-loses its disk before hearing of it, those rows can never be known. They are held for good, rather than shown wrong.
+## A query that the depot never heard of
+
+A new query learns a depot's earlier readings from its log. If the log is lost first, the windows that the depot was already
+covered in can never be known, and are held for good. In seed 42027 a hub that was short of budget went on forwarding a depot
+under its old layout, so that a window had *ended* before `reset_at`, which the contract does not excuse.
+
+| Option | Why not, or why |
+|---|---|
+| Count the depot's readings as gone in that query | `sources` says that they are covered, so the row would be wrong. |
+| Move `since` | It never moves. |
+| Have the hub hold depots whose layout is old | A hub that is cut off does not know that it is. |
+| Refuse all progress under an old layout | Every query change would recall every depot. |
+| **Refuse only a report that passes the end of the query's first window** | Chosen. The root parts that hub from its cohort, as after a crash, and the depots start again at the root's cursors. A hub has at least 10 s to learn of a query first. |
+
+So only windows that were open at `reset_at` can be lost, unless the root's clock is behind and starts a query in the past.
+My first test paused the hub, and passed without the mend. It now cuts the hub off just before the window ends.

@@ -27,4 +27,4 @@ pub use clock::SteadyClock;
 pub use cursor::{Cursor, Silence, Silent};
 pub use io::{Conn, Effect, Effects, Event, Now, Peer, Route, Traffic};
 pub use tracks::{Changes, Tracks};
-pub use tuning::{Extremes, Split, Tuning, TuningError};
+pub use tuning::{Split, Tuning, TuningError};

@@ -16,7 +16,6 @@ pub struct Tuning {
     pub split: Split,
     /// The percentage of its allowance that a hub lends to its depots, until it has measured better.
     pub lend_percent: u64,
-    pub extremes: Extremes,
 }
 
 /// How allowance is divided. The first two use none, and are there to be compared with.
@@ -32,26 +31,9 @@ pub enum Split {
     Adaptive,
 }
 
-/// How a maximum or minimum over `latest` reaches the root.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Extremes {
-    /// Merged at the hub. Cheaper, but a maximum cannot be subtracted, so a row can wait on one absent depot.
-    Merged,
-    /// Kept apart for each depot.
-    PerDepot,
-}
-
 impl Default for Tuning {
     fn default() -> Tuning {
-        Tuning {
-            beat: 2000,
-            pulse_beats: 2,
-            limit_ppm: 20_000,
-            predict: true,
-            split: Split::Adaptive,
-            lend_percent: 0,
-            extremes: Extremes::PerDepot,
-        }
+        Tuning { beat: 2000, pulse_beats: 2, limit_ppm: 20_000, predict: true, split: Split::Adaptive, lend_percent: 0 }
     }
 }
 
@@ -60,8 +42,7 @@ impl Default for Tuning {
 pub struct TuningError(String);
 
 const SETTINGS: &str = "beat=500..4000 (ms), pulse=1..4 (beats), limit=0.1..100 (percent of raw), predict=true|false, \
-                        split=everything|exact|even|adaptive, lend=0..100 (percent), \
-                        extremes=merged|per-depot";
+                        split=everything|exact|even|adaptive, lend=0..100 (percent)";
 
 impl Tuning {
     /// Applies one `key=value`.
@@ -80,8 +61,6 @@ impl Tuning {
                 ("split", "exact") => self.split = Split::Exact,
                 ("split", "even") => self.split = Split::Even,
                 ("split", "adaptive") => self.split = Split::Adaptive,
-                ("extremes", "merged") => self.extremes = Extremes::Merged,
-                ("extremes", "per-depot") => self.extremes = Extremes::PerDepot,
                 _ => return None,
             }
             Some(())
@@ -112,8 +91,9 @@ impl Tuning {
         if self.is_direct(measure.rule) { measure.tightest } else { 0 }
     }
 
-    /// Whether the root keeps each depot's part of such a cell, rather than each cohort's.
+    /// Whether the root keeps each depot's part of such a cell, rather than each cohort's. A maximum over `latest` cannot
+    /// be subtracted, so a depot that left a cohort would leave its row unprovable.
     pub(crate) fn is_direct(self, rule: Rule) -> bool {
-        self.extremes == Extremes::PerDepot && rule.every.is_none() && rule.fold.is_extreme()
+        rule.every.is_none() && rule.fold.is_extreme()
     }
 }

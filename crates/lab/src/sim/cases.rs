@@ -4,11 +4,13 @@
 use std::collections::BTreeMap;
 
 use fastrand::Rng;
+use tiertrack_protocol::root::{Change, Command, Outcome};
 
 use super::action::Action;
 use super::clock::{DAY, HOUR};
 use super::gap::Gap;
 use super::net::Weather;
+use super::oracle::Edit;
 use super::plan::Plan;
 use super::question::{Bound, Question};
 use super::roster::Node;
@@ -121,15 +123,56 @@ fn a_restart_does_not_hide_a_quiet_sensor() {
 
 #[test]
 fn a_for_added_over_a_trimmed_log_counts_runs_that_began_before_the_trim() {
-    let is_long =
-        |it: Question| it.held_for >= Some(15_000) && it.condition.is_none() && it.bound == Bound::Absolute(0.0);
-    let seed = (0..).find(|&seed| is_long(Question::random(&mut Rng::with_seed(seed)))).unwrap();
+    let seed = seed_of(|it| it.held_for >= Some(15_000) && it.condition.is_none() && it.bound == Bound::Absolute(0.0));
     let mut world = World::new(Plan { retention: 0, questions: BTreeMap::new(), ..calm(1, 2) }, false).unwrap();
     world.run_for(40_000).unwrap();
     after(&mut world, Action::Silence { depot: 0, millis: 200_000 }, 83_000);
     assert!(world.sites[1].disk().trimmed);
     after(&mut world, Action::PutQuery { number: 1, seed }, 30_000);
     assert!(world.shown.0.answers[0].rows.iter().all(|row| row.covered_to.is_some()));
+}
+
+fn seed_of(is_wanted: impl Fn(Question) -> bool) -> u64 {
+    (0..).find(|&seed| is_wanted(Question::random(&mut Rng::with_seed(seed)))).unwrap()
+}
+
+/// A hub that is cut off goes on taking reports under the old layout, past the end of the new query's first window.
+#[test]
+fn a_disk_lost_before_its_depot_hears_of_a_query_leaves_no_ended_window_held() {
+    let mut world = network(1, 2);
+    world.run_for(8000).unwrap();
+    after(&mut world, Action::cut(HOME, Some(Node::Root(0))), 0);
+    // It was asked for nine seconds ago, so that window is about to end.
+    let question =
+        Question::random(&mut Rng::with_seed(seed_of(|it| it.every == Some(10_000) && it.condition.is_none())));
+    let (time, change) =
+        (world.control.time(world.now) - 9000, Change::PutQuery { name: "q1".into(), text: question.text() });
+    let command = Command::Admin { who: "operator".into(), time, change };
+    world.control.propose(world.now, command, Some(Edit::Put("q1".into(), question)));
+    world.run_for(5000).unwrap();
+    after(&mut world, Action::Wipe { depot: 0 }, 0);
+    after(&mut world, Action::Mend { node: HOME }, 10_000);
+    after(&mut world, Action::Start { node: Node::Depot(0) }, 60_000);
+    world.look(true).unwrap();
+    assert!(world.shown.0.sources[0].reset_at.is_some());
+    assert!(super::trial::run(&Plan::random(42027), false).is_ok());
+}
+
+/// Its depot moves on a lost packet, which used to hold a minimum that was merged at the hub.
+#[test]
+fn a_move_holds_no_minimum() {
+    assert!(super::trial::run(&Plan::random(59164), false).is_ok());
+}
+
+#[test]
+fn no_windowed_query_starts_in_a_past_that_depots_have_trimmed() {
+    let mut world = World::new(Plan { true_clocks: false, retention: 0, ..calm(1, 2) }, false).unwrap();
+    world.run_for(130_000).unwrap();
+    after(&mut world, Action::SetClock { node: Node::Root(0), error: -DAY }, 610_000);
+    let seed = seed_of(|it| it.every == Some(60_000) && it.condition.is_none());
+    let change = Change::PutQuery { name: "late".into(), text: Question::random(&mut Rng::with_seed(seed)).text() };
+    let command = Command::Admin { who: "operator".into(), time: world.control.time(world.now), change };
+    assert!(matches!(world.control.state.apply(command).outcome, Outcome::Refused(_)));
 }
 
 /// A known gap, which random plans hardly ever meet. When this fails, the gap and its excuse can go.

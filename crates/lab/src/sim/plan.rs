@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use fastrand::Rng;
-use tiertrack_protocol::{Extremes, Split, Tuning};
+use tiertrack_protocol::{Split, Tuning};
 use tiertrack_query::Millis;
 
 use super::action::Action;
@@ -97,8 +97,8 @@ impl Plan {
             predict: rng.u32(0..4) > 0,
             split: if seed % 4 == 3 { Split::Even } else { Split::Adaptive },
             lend_percent: pick(rng, &[0, 25, 25, 50]),
-            extremes: pick(rng, &[Extremes::Merged, Extremes::PerDepot]),
         };
+        rng.u64(..); // A setting that is gone drew this. Seeds named in tests and the journal keep their worlds.
         let ending = match rng.u32(0..10) {
             0 => Ending::Calm,
             1 | 2 => Ending::Unhealed,

@@ -76,6 +76,8 @@ pub struct Depot<L> {
     /// While a loss of this disk is being settled: readings up to this time may turn out to be covered already.
     doubted: Option<Time>,
     confirmed: Time,
+    /// The root's wall time, when last heard.
+    root_time: Time,
     trim_at: Millis,
     dialer: Dialer,
     session: Option<Session>,
@@ -98,6 +100,7 @@ impl<L: Log> Depot<L> {
             inherited: log.last_time().unwrap_or(-1),
             doubted: None,
             confirmed: -1,
+            root_time: -1,
             trim_at: now.mono + TRIM_EVERY,
             dialer: Dialer::new(config.hubs, now.mono + if note.is_some() { RESTART_WAIT } else { FIRST_WAIT }),
             session: None,
@@ -198,7 +201,8 @@ impl<L: Log> Depot<L> {
             self.confirmed = self.confirmed.max(pulse.confirmed);
             self.snapshots.forget_before(self.confirmed);
             if let Some(offset) = pulse.wall_offset {
-                self.clock.steer(now, session.hub_clock(now.mono).saturating_add(offset));
+                self.root_time = session.hub_clock(now.mono).saturating_add(offset);
+                self.clock.steer(now, self.root_time);
             }
         }
     }
@@ -327,8 +331,8 @@ impl<L: Log> Depot<L> {
         }
         self.trim_at = now.mono + TRIM_EVERY;
         if let Some((evaluator, version)) = self.snapshots.at_or_before(self.confirmed) {
-            // Both clocks must agree that a reading is old.
-            let expired = self.clock.at(now).min(now.wall).saturating_sub(self.retention);
+            // Every clock must agree that a reading is old. The root's decides where a new query's windows start.
+            let expired = self.clock.at(now).min(now.wall).min(self.root_time).saturating_sub(self.retention);
             // A query that is yet to be added may start with a window that a reading from the future is already in.
             let expired = expired.min(self.log.before(expired));
             let time = evaluator.trimmable(&self.log, *version, expired, self.longest_for);

@@ -5,7 +5,7 @@
 
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Catalog, DepotId, HubId, Problems, Time};
+use tiertrack_query::{Catalog, DepotId, HubId, LONGEST_FOR, Problems, Time};
 
 use super::command::Mail;
 use super::index::{DEPOTS_AT_ONCE, Index};
@@ -95,6 +95,10 @@ impl State {
         let refuse = |why: String| Err(Outcome::Refused(Problems(vec![why])));
         let what = match change {
             Change::PutQuery { name, text } => {
+                // Its windows would start in the past, and depots need keep only a day of that.
+                if text.every.is_some() && time < self.ledger.today() - LONGEST_FOR / 2 {
+                    return refuse("the root's clock has gone back by over 12 hours; correct it first".to_owned());
+                }
                 self.catalog.put_query(&name, &text, time).map_err(Outcome::Refused)?;
                 format!("put query {name}: {}", serde_json::to_string(&text).expect("a query can be serialised"))
             }

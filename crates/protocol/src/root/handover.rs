@@ -116,7 +116,7 @@ impl State {
             let merged = merge_parts(fold, self.cohorts[&to].tracks.get(key), Some(span));
             self.set_part(to, key, merged.map(|span| Span { low: clamp(span.low), high: clamp(span.high), ..span }));
             if subtracted {
-                let rest = subtract(fold, key, self.cohorts[&from].tracks.get(key), span);
+                let rest = subtract(fold, self.cohorts[&from].tracks.get(key), span);
                 self.set_part(from, key, rest);
             }
         }
@@ -255,13 +255,12 @@ impl State {
 }
 
 /// What is known of a cohort's part once depots whose exact part was `gone` have left.
-fn subtract(fold: Fold, key: Key<Cell>, part: Option<Span>, gone: Span) -> Option<Span> {
+fn subtract(fold: Fold, part: Option<Span>, gone: Span) -> Option<Span> {
     if !fold.is_extreme() {
         let rest = part.unwrap_or_default().minus(gone);
         let is_empty = fold == Fold::Mean && rest.count == 0;
         return (!is_empty).then_some(Span { low: clamp(rest.low), high: clamp(rest.high), ..rest });
     }
-    // A window's maximum never falls, so what was true of the row stays true. One over `latest` may have left with them.
-    let may_have_left = key.window.is_none() && part.is_some_and(|part| gone.low >= part.low);
-    part.map(|part| if may_have_left { Span { low: -Span::LIMIT, ..part } } else { part })
+    // Only a window's maximum is merged. It never falls, so what was true of the row stays true.
+    part
 }

@@ -50,6 +50,10 @@ impl Page {
 }
 
 impl Ledger {
+    pub fn today(&self) -> Time {
+        self.today
+    }
+
     /// The start of the oldest window that is kept.
     pub fn horizon(&self, every: Millis) -> Time {
         ((self.today - (KEPT_WINDOWS * every).min(KEPT_TIME)).div_euclid(every) - 1).max(0) * every

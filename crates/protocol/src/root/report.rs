@@ -4,7 +4,7 @@
 //! twice. It is therefore taken only as the very next of its cohort's current term. Anything that changes a cohort
 //! behind its hub's back starts a new term.
 
-use tiertrack_query::{DepotId, Key, MeasureNo, Span};
+use tiertrack_query::{DepotId, Key, Measure, MeasureNo, Span};
 
 use super::command::Mail;
 use super::{LinkId, State};
@@ -25,6 +25,13 @@ impl State {
             tracing::error!(hub = self.catalog.hubs[hub as usize].name, "refusing a report that cannot be right");
             self.seats[hub as usize].leave();
             return self.applied.mail.push((link, Mail::Close));
+        }
+        if report.members.iter().any(|member| self.outruns_a_query(member)) {
+            tracing::warn!(
+                hub = self.catalog.hubs[hub as usize].name,
+                "a hub missed a new query; recalling its depots"
+            );
+            return self.orphan(hub);
         }
         self.charge_queries(&report, bytes);
         self.measure(id, &report, bytes);
@@ -83,6 +90,19 @@ impl State {
         for (key, _, span) in joining {
             self.part_moved(key, None, Some(span));
         }
+    }
+
+    /// Whether a depot would be covered past the end of a new query's first window without having heard of that query. If
+    /// it then lost its disk, the window could never be known. So it has to start again from the cursor that the root
+    /// holds, under its new layout. Windows are at least 10 s long, so only a hub that was slow or away meets this.
+    fn outruns_a_query(&self, member: &MemberReport) -> bool {
+        let (layout, new) = (self.index.layout(member.depot), member.cursor);
+        let passed = self.cursor(member.depot).time + 1..=new.time;
+        let is_outrun = |measure: &Measure| {
+            measure.since.zip(measure.rule.every).is_some_and(|(since, every)| passed.contains(&(since + every)))
+                && measure.feeds.iter().any(|feed| feed.born > new.version)
+        };
+        new.version < layout.version && layout.measures.iter().any(is_outrun)
     }
 
     /// Hubs are trusted to tell the truth, but a confused one must not be able to break the root's own arithmetic.
