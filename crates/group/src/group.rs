@@ -198,6 +198,11 @@ impl<M: Machine> Group<M> {
         look(&self.0.machine.read())
     }
 
+    /// [`Group::read`], unless that would wait.
+    pub fn try_read<T>(&self, look: impl FnOnce(&M) -> T) -> Option<T> {
+        self.0.machine.try_read().map(|machine| look(&machine))
+    }
+
     /// Waits until the local machine holds all that any member had applied before this call.
     pub async fn barrier(&self, patience: Duration) -> Result<Barrier, Unavailable> {
         let (caller, passed) = oneshot::channel();

@@ -62,9 +62,8 @@ pub struct HostArgs {
 pub struct WatchArgs {
     #[command(flatten)]
     run: Run,
-    /// Open this many more streams of answers, one of which is never read.
-    #[arg(long, default_value_t = 0)]
-    screens: usize,
+    #[command(flatten)]
+    screens: watcher::Screens,
     /// Follow only this many queries, drawn by the seed: for a fleet with more rows than one machine can check.
     #[arg(long, value_name = "N")]
     sample_queries: Option<usize>,

@@ -65,9 +65,8 @@ pub struct Args {
     /// A protocol option for the roots. May be repeated.
     #[arg(long, value_name = "KEY=VALUE")]
     tune: Vec<String>,
-    /// Open this many more streams of answers, one of which is never read.
-    #[arg(long, default_value_t = 0)]
-    screens: usize,
+    #[command(flatten)]
+    screens: watcher::Screens,
     /// For exploring: report missed targets, but fail only on violations.
     #[arg(long)]
     no_gates: bool,

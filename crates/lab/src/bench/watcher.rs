@@ -34,6 +34,16 @@ const CLOSE_WITHIN: Ms = 10_000;
 pub const CLOSE_THROTTLED_WITHIN: Ms = 60_000;
 const HOUR: Ms = 3_600_000;
 
+#[derive(clap::Args, Clone, Copy)]
+pub struct Screens {
+    /// Open this many more streams of answers, one of which is never read.
+    #[arg(long, default_value_t = 0)]
+    screens: usize,
+    /// Those streams accept gzip, as a browser's do.
+    #[arg(long, requires = "screens")]
+    gzip: bool,
+}
+
 pub struct Watcher {
     pub(super) roots: Vec<Api>,
     pub(super) clock: Stopwatch,
@@ -52,7 +62,7 @@ pub async fn watch(
     only: &[String],
     nodes: &Nodes,
     plan: &Plan,
-    screens: usize,
+    screens: Screens,
     start: Ms,
     load_done: impl Future<Output = ()>,
 ) -> Result<Evidence> {
@@ -75,8 +85,8 @@ pub async fn watch(
     for root in 0..watcher.roots.len() {
         tasks.spawn(watcher.clone().follow(root));
     }
-    for screen in 0..screens {
-        tasks.spawn(watcher.clone().screen(screen));
+    for screen in 0..screens.screens {
+        tasks.spawn(watcher.clone().screen(screen, screens.gzip));
     }
     tasks.spawn(watcher.clone().poll());
     if plan.scenario == Scenario::Chaos {
@@ -154,9 +164,12 @@ impl Watcher {
     }
 
     /// One more open page, which only loads the root. The first never reads what it is sent.
-    async fn screen(self: Arc<Self>, screen: usize) {
+    async fn screen(self: Arc<Self>, screen: usize, gzip: bool) {
         loop {
-            if let Ok(mut reply) = self.roots[screen % self.roots.len()].open(Method::GET, STREAM).send().await {
+            let request = self.roots[screen % self.roots.len()].open(Method::GET, STREAM);
+            if let Ok(mut reply) =
+                request.header("accept-encoding", if gzip { "gzip" } else { "identity" }).send().await
+            {
                 if screen == 0 {
                     std::future::pending::<()>().await;
                 }

@@ -17,6 +17,7 @@ use tiertrack_protocol::root::{Selection, SelectionError, State};
 use tokio::sync::{Mutex, OnceCell, Semaphore};
 
 use super::change::{Change, Names};
+use super::events::{Coding, Piece};
 use super::handle::blocking;
 use super::{Root, Sure};
 use crate::http::ApiError;
@@ -91,11 +92,14 @@ pub(super) struct Seen {
 /// The frame that a change starts from, and the queries that it is for.
 type Edition = (Option<u64>, Names);
 
+/// Each is made once. There is at most one for each reader of the frame.
+type Shelf<K, T> = parking_lot::Mutex<HashMap<K, Arc<OnceCell<T>>>>;
+
 pub(super) struct Frame {
     pub seen: Seen,
     pub asked: Instant,
-    /// At most one for each reader of this frame.
-    editions: parking_lot::Mutex<HashMap<Edition, Arc<OnceCell<Bytes>>>>,
+    snapshots: Shelf<Names, Bytes>,
+    events: Shelf<(Edition, Coding), Arc<Piece>>,
 }
 
 impl Feed {
@@ -105,22 +109,36 @@ impl Feed {
         now + BEAT - Duration::from_nanos(((now - self.started).as_nanos() % BEAT.as_nanos()) as u64)
     }
 
-    /// The frame's JSON: whole, or as a change from `since`.
-    pub async fn json(&self, frame: &Frame, since: Option<&Seen>, names: &Names) -> Bytes {
+    /// The whole frame's JSON.
+    pub async fn json(&self, frame: &Frame, names: &Names) -> Bytes {
+        let cell = frame.snapshots.lock().entry(names.clone()).or_default().clone();
+        cell.get_or_init(|| self.write(frame, None, names, Bytes::from)).await.clone()
+    }
+
+    /// The frame as an event: whole, or as a change from `since`.
+    pub async fn event(&self, frame: &Frame, since: Option<&Seen>, names: &Names, coding: Coding) -> Arc<Piece> {
         let edition = (since.map(|since| since.frame), names.clone());
-        let cell = frame.editions.lock().entry(edition).or_default().clone();
-        let write = async || {
-            let (old, new, names) =
-                (since.map(|since| since.answers.clone()), frame.seen.answers.clone(), names.clone());
-            let turn = self.writers.clone().acquire_owned().await;
-            blocking(move || {
-                let _turn = turn;
-                let change = Change::between(old.as_deref(), &new, &names);
-                Bytes::from(serde_json::to_vec(&change).expect("answers can be serialised"))
-            })
-            .await
-        };
-        cell.get_or_init(write).await.clone()
+        let cell = frame.events.lock().entry((edition, coding)).or_default().clone();
+        let name = if since.is_some() { "change" } else { "snapshot" };
+        let wrap = move |json: Vec<u8>| Arc::new(Piece::new(name, &json, coding));
+        cell.get_or_init(|| self.write(frame, since, names, wrap)).await.clone()
+    }
+
+    async fn write<T: Send + 'static>(
+        &self,
+        frame: &Frame,
+        since: Option<&Seen>,
+        names: &Names,
+        wrap: impl FnOnce(Vec<u8>) -> T + Send + 'static,
+    ) -> T {
+        let (old, new, names) = (since.map(|since| since.answers.clone()), frame.seen.answers.clone(), names.clone());
+        let turn = self.writers.clone().acquire_owned().await;
+        blocking(move || {
+            let _turn = turn;
+            let change = Change::between(old.as_deref(), &new, &names);
+            wrap(serde_json::to_vec(&change).expect("answers can be serialised"))
+        })
+        .await
     }
 }
 
@@ -164,6 +182,6 @@ impl Root {
         let sight =
             self.group.read(|state| state.0.sight(&select(&state.0), self.now().wall, &self.leader_clocks()))?;
         let seen = Seen { frame: self.feed.frames.fetch_add(1, Ordering::Relaxed), answers: Arc::new(sight.answers()) };
-        Ok(Arc::new(Frame { seen, asked: sure.asked, editions: Default::default() }))
+        Ok(Arc::new(Frame { seen, asked: sure.asked, snapshots: Shelf::default(), events: Shelf::default() }))
     }
 }

@@ -90,7 +90,7 @@ impl Root {
         let barrier = self.group.barrier(PATIENCE).await.map_err(unavailable)?;
         self.leaders.lock().hear(postcard::from_bytes(&barrier.stamp).map_err(ApiError::internal)?, barrier.asked);
         let (time, leaders) = (self.now().wall, self.leader_clocks());
-        match self.read(move |state| (state.is_founded(), state.can_judge(time, &leaders))).await {
+        match self.glance(move |state| (state.is_founded(), state.can_judge(time, &leaders))).await {
             (false, _) => Err(ApiError::unavailable("the network has not been founded yet")),
             (_, false) => Err(ApiError::unavailable("waiting for depots to confirm in again, after a restart")),
             _ => Ok(Sure { asked: barrier.asked }),
@@ -102,6 +102,15 @@ impl Root {
     pub async fn read<T: Send + 'static>(&self, look: impl FnOnce(&State) -> T + Send + 'static) -> T {
         let group = self.group.clone();
         blocking(move || group.read(|state| look(&state.0))).await
+    }
+
+    /// [`Root::read`] for a look that takes microseconds. Each screen has ten a second, and waking another thread would
+    /// cost more than the look, so that is done only if it has to wait.
+    pub async fn glance<T: Send + 'static>(&self, look: impl Fn(&State) -> T + Send + 'static) -> T {
+        match self.group.try_read(|state| look(&state.0)) {
+            Some(seen) => seen,
+            None => self.read(look).await,
+        }
     }
 
     /// Has the leader commit a change in `who`'s name. After a 503 it may or may not have been made.

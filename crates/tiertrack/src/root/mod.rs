@@ -13,6 +13,7 @@ mod alarms;
 pub mod api;
 pub mod backup;
 mod change;
+mod events;
 mod feed;
 mod handle;
 mod hubs;

@@ -1,14 +1,15 @@
 //! The answers, once or as a stream.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{FromRequestParts, Query, State};
-use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use axum::http::HeaderMap;
+use axum::http::header::{CACHE_CONTROL, CONTENT_ENCODING, CONTENT_TYPE};
 use axum::http::request::Parts;
 use axum::response::IntoResponse;
-use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use tiertrack_protocol::answers::Answers;
 use tiertrack_protocol::root::{Selection, SelectionError};
@@ -18,7 +19,8 @@ use super::{Refusal, Viewer};
 use crate::http::ApiError;
 use crate::root::Root;
 use crate::root::change::Names;
-use crate::root::feed::Seen;
+use crate::root::events::{Coding, Envelope, Piece};
+use crate::root::feed::{Frame, Seen};
 
 /// A change that took this long to make is not sent: the root may have been paused meanwhile. The next is allowed twice
 /// as long, since it may be the size of the fleet that takes the time.
@@ -62,14 +64,14 @@ impl Wanted {
         Selection { queries, from: self.from, to: self.to }
     }
 
-    /// The whole snapshot, and what to remember of it.
-    async fn snapshot(&self, root: &Root, viewer: &Viewer) -> Result<(Bytes, Seen), ApiError> {
+    /// A frame that has every query named.
+    async fn first_frame(&self, root: &Root, viewer: &Viewer) -> Result<Arc<Frame>, ApiError> {
         let frame = root.frame(&self.selection(), viewer.since, viewer.sure).await?;
         let exists = |name: &&String| frame.seen.answers.answers.iter().any(|answer| answer.query == **name);
         if let Some(name) = self.query.iter().find(|name| !exists(name)) {
             return Err(ApiError::not_found(SelectionError::UnknownQuery(name.clone())));
         }
-        Ok((root.feed.json(&frame, None, &self.query).await, frame.seen.clone()))
+        Ok(frame)
     }
 }
 
@@ -81,7 +83,8 @@ pub(super) async fn snapshot(
     viewer: Viewer,
     wanted: Wanted,
 ) -> Result<impl IntoResponse, ApiError> {
-    let (json, _) = wanted.snapshot(&root, &viewer).await?;
+    let frame = wanted.first_frame(&root, &viewer).await?;
+    let json = root.feed.json(&frame, &wanted.query).await;
     Ok(([(CONTENT_TYPE, "application/json"), (CACHE_CONTROL, "no-store")], json))
 }
 
@@ -90,25 +93,29 @@ pub(super) async fn snapshot(
 /// First a `snapshot`, then five `change` events a second, holding only the sources and rows that changed. A change
 /// may also have `deleted` (queries) and `retired` (sources), and in an answer `replaced` (forget its earlier rows) and
 /// `dropped_windows`. The stream ends when this root cannot be sure of its answers, or the token is revoked.
+/// It is compressed for a client that accepts gzip.
 #[utoipa::path(get, path = "/api/v1/answers/stream", operation_id = "stream_answers", params(Wanted),
     responses((status = 200, content_type = "text/event-stream", body = Answers), (status = "default", body = Refusal)))]
 pub(super) async fn stream(
     State(root): State<Root>,
     viewer: Viewer,
     wanted: Wanted,
+    request: HeaderMap,
 ) -> Result<impl IntoResponse, ApiError> {
-    let (json, seen) = wanted.snapshot(&root, &viewer).await?;
-    let changes = stream::unfold(Screen { root, viewer, wanted, seen }, async |mut screen| {
-        Some((event("event: change\ndata: ", screen.next_change().await.ok()?), screen))
+    let (frame, coding) = (wanted.first_frame(&root, &viewer).await?, Coding::accepted(&request));
+    let (mut envelope, header) = Envelope::open(coding);
+    let first = envelope.add(&*root.feed.event(&frame, None, &wanted.query, coding).await);
+    let screen = Screen { root, viewer, wanted, seen: frame.seen.clone(), envelope };
+    let changes = stream::unfold(Some(screen), async |screen| {
+        let mut screen = screen?;
+        Some(match screen.next_change().await {
+            Ok(piece) => (screen.envelope.add(&piece), Some(screen)),
+            Err(_) => (screen.envelope.close(), None),
+        })
     });
-    let events = event("event: snapshot\ndata: ", json).chain(changes.flatten());
+    let body = Body::from_stream(stream::iter([header, first]).chain(changes).map(Ok::<_, Infallible>));
     let headers = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-store")];
-    Ok((headers, Body::from_stream(events.map(Ok::<_, Infallible>))))
-}
-
-/// In three pieces, so that the JSON is shared by all screens and never copied.
-fn event(head: &'static str, json: Bytes) -> impl stream::Stream<Item = Bytes> {
-    stream::iter([head.into(), json, "\n\n".into()])
+    Ok((headers, (coding == Coding::Gzip).then_some([(CONTENT_ENCODING, "gzip")]), body))
 }
 
 struct Screen {
@@ -116,18 +123,19 @@ struct Screen {
     viewer: Viewer,
     wanted: Wanted,
     seen: Seen,
+    envelope: Envelope,
 }
 
 impl Screen {
-    async fn next_change(&mut self) -> Result<Bytes, ApiError> {
+    async fn next_change(&mut self) -> Result<Arc<Piece>, ApiError> {
         let mut too_old = TOO_OLD;
         loop {
             let Viewer { since, sure, .. } = self.viewer.renew(&self.root, self.root.feed.next_beat()).await?;
             let frame = self.root.frame(&self.wanted.selection(), since, sure).await?;
-            let json = self.root.feed.json(&frame, Some(&self.seen), &self.wanted.query).await;
+            let piece = self.root.feed.event(&frame, Some(&self.seen), &self.wanted.query, self.envelope.coding).await;
             if frame.asked.elapsed() < too_old {
                 self.seen = frame.seen.clone();
-                return Ok(json);
+                return Ok(piece);
             }
             too_old *= 2;
         }

@@ -23,7 +23,7 @@ pub struct Viewer {
 impl Viewer {
     async fn admit(root: &Root, hash: TokenHash, since: Instant) -> Result<Self, ApiError> {
         let sure = root.be_sure().await?;
-        let found = root.read(move |state| state.authorize(&hash).map(|(who, role)| (who.to_owned(), role.clone())));
+        let found = root.glance(move |state| state.authorize(&hash).map(|(who, role)| (who.to_owned(), role.clone())));
         match found.await.ok_or_else(ApiError::unauthorized)? {
             (_, Role::Send(_)) => Err(ApiError::forbidden("this token can only send readings to its depot")),
             (who, role) => Ok(Self { who, sure, since, is_admin: role == Role::Admin, hash }),
