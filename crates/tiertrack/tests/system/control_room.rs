@@ -77,6 +77,18 @@ fn the_stream_sends_what_changed_and_what_went() {
     });
 }
 
+#[test]
+fn a_screen_that_accepts_gzip_gets_each_change_as_it_happens() {
+    let network = Network::start();
+    let request = bare_client().get(format!("{}/api/v1/answers/stream?query=total", network.node("r1").http));
+    let reply = request.bearer_auth(&network.token).header("accept-encoding", "gzip, br").send().unwrap();
+    assert_eq!(reply.headers()["content-encoding"], "gzip");
+    let mut stream = events(flate2::read::GzDecoder::new(reply)).take(600);
+    assert_eq!(stream.next().unwrap().0, "snapshot");
+    network.log("d1", "t1", 7.0);
+    assert!(stream.any(|(name, change)| name == "change" && change["answers"][0]["rows"][0]["value"] == 7));
+}
+
 /// Goes through the API's own description, so that a new route cannot be left out.
 #[test]
 fn every_route_demands_its_role() {
