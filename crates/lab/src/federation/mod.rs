@@ -118,8 +118,12 @@ async fn measure(args: &Args, dir: &Path) -> Result<Value> {
     let load =
         Load { workload: workload.clone(), network: network.clone(), firewall, depots, with_faults: true, launched };
     let loading = tokio::spawn(load.run());
-    let seen = Observer { system, workload: workload.clone(), questions }.run().await?;
+    let observer = Observer { system, workload: workload.clone(), questions };
+    let heard = observer.listen().await?;
     let evidence = loading.await??;
+    drop(network);
+    eprintln!("the network has stopped, and its answers are being judged");
+    let seen = tokio::task::block_in_place(|| observer.judge(heard))?;
 
     let (traffic, usage) = (&evidence.traffic[0], &evidence.usage[0]);
     let (first, last) = (traffic.after(workload.start + WARM_UP), traffic.after(Ms::MAX));

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
 use serde::Serialize;
-use tokio::task::block_in_place;
 
 use super::WARM_UP;
 use super::system::{Shown, System};
@@ -61,13 +61,32 @@ struct Window {
 /// The answers to several questions, at a time or for the window that begins then.
 type Asked = (Ms, Vec<Vec<Shown>>);
 
+/// What a system said, still to be judged.
+pub struct Heard {
+    ages: Vec<Ms>,
+    /// Each with how many depots the system knew to be absent.
+    looks: Vec<(Asked, usize)>,
+    windows: Vec<Asked>,
+}
+
 impl Observer {
-    pub async fn run(self) -> Result<Seen> {
+    pub async fn listen(&self) -> Result<Heard> {
         let (ages, looks) = tokio::join!(self.ages(), self.looks());
-        let (ages, looks, windows) = (ages?, looks?, self.windows().await?);
-        block_in_place(|| {
-            let (looks, windows) = (self.judge_looks(looks)?, self.judge_windows(windows)?);
-            Ok(Seen { age_p50_ms: ages[ages.len() / 2], age_p99_ms: ages[ages.len() * 99 / 100], looks, windows })
+        Ok(Heard { ages: ages?, looks: looks?, windows: self.windows().await? })
+    }
+
+    /// Takes every core, so the network should have been stopped. Each thread follows the truth through its own stretch.
+    pub fn judge(&self, Heard { ages, looks, windows }: Heard) -> Result<Seen> {
+        let stretch = |count: usize| count.div_ceil(rayon::current_num_threads()).max(1);
+        let (looks, windows) = rayon::join(
+            || looks.par_chunks(stretch(looks.len())).map(|it| self.judge_looks(it)).collect::<Result<Vec<_>>>(),
+            || windows.par_chunks(stretch(windows.len())).map(|it| self.judge_windows(it)).collect::<Result<Vec<_>>>(),
+        );
+        Ok(Seen {
+            age_p50_ms: ages[ages.len() / 2],
+            age_p99_ms: ages[ages.len() * 99 / 100],
+            looks: looks?.into_iter().flatten().collect(),
+            windows: windows?.into_iter().flatten().collect(),
         })
     }
 
@@ -127,31 +146,31 @@ impl Observer {
         Ok(score)
     }
 
-    fn judge_looks(&self, looks: Vec<(Asked, usize)>) -> Result<Vec<Look>> {
+    fn judge_looks(&self, looks: &[(Asked, usize)]) -> Result<Vec<Look>> {
         let (mut truth, asked) = (Truth::new(&self.workload)?, self.with_window(None));
         let example = asked.iter().position(|&id| self.questions[id].definition.name == EXAMPLE).context(EXAMPLE)?;
-        let judge = |((time, answers), depots_down): (Asked, usize)| {
+        let judge = |&((time, ref answers), depots_down): &(Asked, usize)| {
             truth.load_latest(time)?;
             Ok(Look {
                 at_s: (time - self.workload.start) / 1000,
                 depots_down,
                 pallets: answers[example].first().and_then(|row| row.value),
                 true_pallets: truth.answer(&self.questions[asked[example]])?[0],
-                score: self.score(&truth, None, &answers)?,
+                score: self.score(&truth, None, answers)?,
             })
         };
-        looks.into_iter().map(judge).collect()
+        looks.iter().map(judge).collect()
     }
 
-    fn judge_windows(&self, windows: Vec<Asked>) -> Result<Vec<Window>> {
+    fn judge_windows(&self, windows: &[Asked]) -> Result<Vec<Window>> {
         let mut truth = Truth::new(&self.workload)?;
-        let judge = |(from, answers): Asked| {
+        let judge = |&(from, ref answers): &Asked| {
             truth.load_window(from..from + MINUTE)?;
             Ok(Window {
                 from_s: (from - self.workload.start) / 1000,
-                score: self.score(&truth, Some(MINUTE), &answers)?,
+                score: self.score(&truth, Some(MINUTE), answers)?,
             })
         };
-        windows.into_iter().map(judge).collect()
+        windows.iter().map(judge).collect()
     }
 }

@@ -140,6 +140,25 @@ fn too_many_groups_are_refused_however_they_come() {
 }
 
 #[test]
+fn a_fleet_has_10_000_queries_at_most() {
+    let mut catalog = catalog(&["SELECT count(*) FROM latest"; 10_000]);
+    let text = exact("SELECT sum(value) FROM latest");
+    assert!(catalog.put_query("more", &text, 0).unwrap_err().to_string().contains("already 10000 queries"));
+    catalog.put_query("0", &text, 0).expect("changing one adds none");
+}
+
+#[test]
+fn a_depot_has_65_535_sensors_at_most_counting_retired_ones() {
+    let with = |numbers: std::ops::Range<u32>| {
+        fleet(&[DEPOTS[0].to_owned()], &numbers.map(|s| format!("s{s} d1 door dairy")).collect::<Vec<_>>())
+    };
+    let found = |fleet| Catalog::found(&fleet, &Queries::new());
+    let refusals =
+        [found(with(0..65_536)).unwrap_err(), found(with(0..65_535)).unwrap().apply(&with(1..65_536), 0).unwrap_err()];
+    assert!(refusals.iter().all(|problems| problems.to_string().contains("over 65535 sensors")));
+}
+
+#[test]
 fn layouts_are_the_same_made_together_or_alone() {
     let rows = |row: fn(usize) -> String| (0..450).map(row).collect::<Vec<_>>();
     let fleet = fleet(&rows(|n| format!("d{n} h r{}", n % 7)), &rows(|n| format!("s{n} d{n} door l{}", n % 3)));
