@@ -29,10 +29,10 @@ are from the commit at which they were taken. Current ones are in [BENCHMARKS.md
 
 **The control room**
 - [A root whose disk went back in time](old-disks.md)
-- [Elections on a slow disk](slow-disks-and-elections.md)
+- [Elections on a slow disk](slow-disks-and-elections.md), and [a full one](full-disk.md)
 - [Serving answers to many screens](serving-answers.md)
 - [The page](control-room-page.md), and [alarms](alarms.md)
-- [Caps that strangers cannot turn against us](strangers-and-caps.md)
+- [Caps that strangers cannot turn against us](strangers-and-caps.md), and [revoking a parent](revoked-parents.md)
 - [The root at scale](root-at-scale.md)
 
 **Checking and measuring**

@@ -51,7 +51,7 @@ A is 3bc80f7 with 19c51df and df9cb84. † One or two machines' records were los
   on each root in turn and on all three at once (the 6.4 s); a 30 s pause of 42 depots (`kill -STOP`); steps of an hour
   each way (`date -s`) on 42 depots and on the leader; full disks (`fallocate`); and one-way cuts from hubs to depots,
   roots to hubs and depots to hubs, each mended within 2.6 s. The one violation is that **a root exits when its disk is
-  full**. The others took over in 2.6 s, so we kept that and documented it. Power loss also took the roots' byte counts.
+  full**. The others took over in 2.6 s, and it [now waits for room](full-disk.md). Power loss also took the roots' byte counts.
 - **A running node ignores a clock step.** A depot that *restarts* an hour fast stays counted and fresh, but its log time
   is then an hour ahead, and slews back by only 5%. We did not restart a root with a wrong clock.
 - **`chaos` is too much for the budget on these links.** With a hub failing every 7 s, some hub was throttled in 90% of
