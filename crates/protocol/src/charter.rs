@@ -1,6 +1,5 @@
 //! Everything that the root tells a depot about itself.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -53,7 +52,7 @@ impl Charter {
 ///
 /// Measures split when a sensor is added but never join, so any one shared cell identifies it.
 pub(crate) fn ancestors(old: &Layout, new: &Layout) -> Vec<Option<MeasureNo>> {
-    let fed_by: BTreeMap<Cell, MeasureNo> =
+    let fed_by: foldhash::HashMap<Cell, MeasureNo> =
         (0..).zip(&old.measures).flat_map(|(no, measure)| measure.feeds.iter().map(move |f| (f.cell, no))).collect();
     new.measures.iter().map(|measure| measure.feeds.iter().find_map(|feed| fed_by.get(&feed.cell).copied())).collect()
 }

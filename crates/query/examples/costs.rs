@@ -3,7 +3,6 @@
 use std::error::Error;
 use std::hint::black_box;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Instant;
 
 use tiertrack_query::{Catalog, Evaluator, Floor, Log, MemoryLog, Reading, SensorNo, load};
@@ -26,6 +25,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     println!("catalog: {} bytes", postcard::to_stdvec(&catalog)?.len());
 
     let mut layouts = timed("layouts", || catalog.layouts());
+    let before: Vec<_> = catalog.queries.keys().copied().collect();
+    let mut edited = catalog.clone();
+    edited.put_query("and another", text, 0)?;
+    timed("revised_layouts", || edited.revised_layouts(&before, &layouts));
     let (mut feeds, mut measures, mut bytes, depots) = (0, 0, 0, layouts.len());
     for layout in &layouts {
         feeds += layout.measures.iter().map(|measure| measure.feeds.len()).sum::<usize>();
@@ -35,7 +38,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     println!("mean layout: {} cells, {} measures, {} bytes", feeds / depots, measures / depots, bytes / depots);
 
     layouts.sort_by_key(|layout| layout.sensors.len());
-    let layout = Arc::new(layouts.swap_remove(depots / 2));
+    let layout = layouts.swap_remove(depots / 2);
     let mut log = MemoryLog::new();
     for second in 1..=ALMOST_AN_HOUR_S {
         let reading =

@@ -1,12 +1,14 @@
 //! The fleet and the queries as the root keeps them: numbered, versioned, and never forgetting a number.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::thread;
 
 use serde::{Deserialize, Serialize};
 
 use crate::matcher::Matcher;
 use crate::query::Flaw;
+use crate::revision::revise;
 use crate::sql::Schema;
 use crate::{Compiler, Fleet, Layout, Problems, Queries, Query, QueryId, QueryText, Sensor, Time, Version};
 
@@ -114,12 +116,26 @@ impl Catalog {
         self.queries.iter().map(|(&id, query)| (id, query)).find(|(_, query)| query.name == name)
     }
 
-    /// Every depot's layout, by depot id, retired depots included. A large fleet is spread over the machine's cores.
-    pub fn layouts(&self) -> Vec<Layout> {
+    /// Every depot's layout, by depot id, retired depots included.
+    pub fn layouts(&self) -> Vec<Arc<Layout>> {
+        self.compile(0, |_, layout| Arc::new(layout))
+    }
+
+    /// The same at far less cost, from the `old` layouts of this fleet under the queries `before`, which are in order.
+    pub fn revised_layouts(&self, before: &[QueryId], old: &[Arc<Layout>]) -> Vec<Arc<Layout>> {
+        let deleted: Vec<_> = before.iter().copied().filter(|id| !self.queries.contains_key(id)).collect();
+        self.compile(before.last().map_or(0, |last| last + 1), |depot, added| {
+            let old = &old[depot as usize];
+            revise(self, old, &deleted, &added).map_or_else(|| old.clone(), Arc::new)
+        })
+    }
+
+    /// Compiles the queries from `first` on. A large fleet is spread over the machine's cores.
+    fn compile(&self, first: QueryId, finish: impl Fn(DepotId, Layout) -> Arc<Layout> + Sync) -> Vec<Arc<Layout>> {
         let depots: Vec<_> = (0..self.depots.len() as DepotId).collect();
         let compile = |depots: &[DepotId]| {
-            let mut compiler = self.compiler();
-            depots.iter().map(|&depot| compiler.layout(depot)).collect::<Vec<_>>()
+            let mut compiler = Compiler::new(self, first);
+            depots.iter().map(|&depot| finish(depot, compiler.layout(depot))).collect::<Vec<_>>()
         };
         if depots.len() <= DEPOTS_PER_THREAD {
             return compile(&depots);
@@ -134,7 +150,7 @@ impl Catalog {
 
     /// For making layouts one at a time.
     pub fn compiler(&self) -> Compiler<'_> {
-        Compiler::new(self)
+        Compiler::new(self, 0)
     }
 
     fn has_room(&self) -> Result<(), Flaw> {

@@ -8,11 +8,14 @@ use foldhash::{HashMap, HashMapExt};
 use indexmap::IndexSet;
 
 use crate::matcher::Matcher;
-use crate::{Catalog, Cell, DepotId, Feed, Layout, Measure, Millis, PredicateNo, Rule, SensorNo, Time, Version};
+use crate::{
+    Catalog, Cell, DepotId, Feed, Layout, Measure, Millis, PredicateNo, QueryId, Rule, SensorNo, Time, Version,
+};
 
 /// Makes layouts, remembering what it worked out for one depot's labels in order to be quicker with the next.
 pub struct Compiler<'a> {
     catalog: &'a Catalog,
+    first: QueryId,
     matcher: Matcher<'a>,
 }
 
@@ -28,17 +31,22 @@ struct Identity {
 }
 
 impl<'a> Compiler<'a> {
-    pub(crate) fn new(catalog: &'a Catalog) -> Compiler<'a> {
-        Compiler { catalog, matcher: Matcher::new(catalog, catalog.queries.values()) }
+    /// Leaves out the queries before `first`.
+    pub(crate) fn new(catalog: &'a Catalog, first: QueryId) -> Compiler<'a> {
+        Compiler {
+            catalog,
+            first,
+            matcher: Matcher::new(catalog, catalog.queries.range(first..).map(|(_, query)| query)),
+        }
     }
 
     /// The layout of one of the catalog's depots.
     pub fn layout(&mut self, depot: DepotId) -> Layout {
         let depot = &self.catalog.depots[depot as usize];
         let mut measures = Vec::<Measure>::new();
-        let mut twins = HashMap::with_capacity(self.catalog.queries.len());
+        let mut twins = HashMap::with_capacity(self.matcher.queries());
         let mut used = IndexSet::<_, RandomState>::default();
-        let mut queries = self.catalog.queries.iter();
+        let mut queries = self.catalog.queries.range(self.first..);
         self.matcher.scan(depot, |matches| {
             let (&id, query) = queries.next().expect("the matcher has the catalog's queries");
             let (rule, since, held_for, born) = (query.rule, query.since, query.held_for, query.born);
@@ -66,14 +74,7 @@ impl<'a> Compiler<'a> {
             }
         });
         measures.shrink_to_fit();
-
-        let of_sensors = depot.sensors.iter().map(|sensor| sensor.retired.unwrap_or(sensor.added));
-        let of_feeds = measures.iter().flat_map(|measure| &measure.feeds).map(|feed| feed.born);
-        Layout {
-            version: of_sensors.chain(of_feeds).max().unwrap_or(0),
-            sensors: depot.sensors.clone(),
-            measures,
-            predicates: used.iter().map(|&number| self.matcher.predicates[number as usize].clone()).collect(),
-        }
+        let predicates = used.iter().map(|&number| self.matcher.predicates[number as usize].clone()).collect();
+        Layout::new(depot.sensors.clone(), measures, predicates)
     }
 }

@@ -65,6 +65,14 @@ pub struct Layout {
     pub predicates: Vec<Predicate>,
 }
 
+impl Layout {
+    pub(crate) fn new(sensors: Vec<Sensor>, measures: Vec<Measure>, predicates: Vec<Predicate>) -> Layout {
+        let of_sensors = sensors.iter().map(|sensor| sensor.retired.unwrap_or(sensor.added));
+        let of_feeds = measures.iter().flat_map(|measure| &measure.feeds).map(|feed| feed.born);
+        Layout { version: of_sensors.chain(of_feeds).max().unwrap_or(0), sensors, measures, predicates }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sensor {
     pub name: String,

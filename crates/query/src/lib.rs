@@ -16,6 +16,7 @@ mod memory;
 mod predicate;
 mod query;
 mod refleet;
+mod revision;
 mod span;
 mod sql;
 

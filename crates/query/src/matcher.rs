@@ -72,6 +72,10 @@ impl<'a> Matcher<'a> {
         Matcher { catalog, projections, memos, predicates: IndexSet::from([Predicate::constant(false)]) }
     }
 
+    pub fn queries(&self) -> usize {
+        self.memos.len()
+    }
+
     /// Calls `visit` for each query in turn, with its matches in this depot in order of sensor.
     pub fn scan(&mut self, depot: &'a DepotEntry, mut visit: impl FnMut(&mut [Match])) {
         let label_sets = &self.catalog.label_sets;

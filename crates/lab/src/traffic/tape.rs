@@ -45,10 +45,14 @@ pub fn replay(args: Args) -> anyhow::Result<()> {
     let (mut rest, mut state, warm) = (&tape[..], State::default(), args.warm_up * 1000);
     let (mut start_ms, mut costs) = (0.0, BTreeMap::<&str, (u32, f64, f64)>::new());
     let (mut done_at, mut waits, mut end) = (0.0_f64, Vec::new(), warm);
-    while !rest.is_empty() {
+    loop {
         let began = thread_ms();
         let (at, command): (Millis, Command);
-        ((at, command), rest) = postcard::take_from_bytes(rest).context("the tape is damaged")?;
+        ((at, command), rest) = match postcard::take_from_bytes(rest) {
+            // The tape of a run that is still going ends anywhere.
+            Err(postcard::Error::DeserializeUnexpectedEnd) => break,
+            read => read.context("the tape is damaged")?,
+        };
         let kind = kind(&command);
         state.apply(command);
         let took = thread_ms() - began;
@@ -68,7 +72,7 @@ pub fn replay(args: Args) -> anyhow::Result<()> {
     let busy = |ms: f64| round(ms / (end - warm) as f64);
     let describe = |(count, total, worst)| json!({"count": count, "busy": busy(total), "worst_ms": round(worst)});
     let results = json!({
-        "start_s": round(start_ms / 1000.0), "busy": busy(costs.values().map(|cost| cost.1).sum()),
+        "seconds": (end - warm) / 1000, "start_s": round(start_ms / 1000.0), "busy": busy(costs.values().map(|cost| cost.1).sum()),
         "wait_p50_ms": wait(50), "wait_p99_ms": wait(99), "wait_worst_ms": wait(100),
         "commands": costs.into_iter().map(|(kind, cost)| (kind, describe(cost))).collect::<BTreeMap<_, _>>(),
     });

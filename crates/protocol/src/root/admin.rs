@@ -52,7 +52,7 @@ impl State {
             (self.founded_at, self.catalog, self.tuning) = (Some(time), catalog.into(), tuning);
             let token = Token { hash: admin, role: Role::Admin };
             self.tokens.insert("admin".to_owned(), TokenEntry { token, created_at: time });
-            self.recompile();
+            self.reindex(Index::new(&self.catalog, &self.tokens, &self.revoked));
         }
     }
 
@@ -68,13 +68,15 @@ impl State {
         self.audit.push_back(AuditEntry { time, who, what });
 
         if self.catalog.version != version {
-            self.recompile();
             if matches!(outcome, Outcome::Fleet(_)) {
+                self.reindex(Index::new(&self.catalog, &self.tokens, &self.revoked));
                 self.recount();
+            } else {
+                self.reindex(self.index.revised(&self.catalog, &self.tokens, &self.revoked));
             }
             (0..self.depots.len() as DepotId).for_each(|depot| self.scar_forgotten(depot, version + 1));
         } else if (self.tokens.len(), self.revoked.len()) != access {
-            let layouts = self.index.charters.iter().map(|charter| charter.layout.clone()).collect();
+            let layouts = self.index.layouts();
             self.index.issue_charters(&self.catalog, layouts, &self.tokens, &self.revoked);
         }
         self.applied.administered = true;
@@ -141,8 +143,8 @@ impl State {
     }
 
     /// Brings everything into line with a changed catalog. No surviving row's interval changes.
-    fn recompile(&mut self) {
-        let old = std::mem::replace(&mut self.index, Index::new(&self.catalog, &self.tokens, &self.revoked).into());
+    fn reindex(&mut self, index: Index) {
+        let old = std::mem::replace(&mut self.index, index.into());
         self.depots.resize_with(self.catalog.depots.len(), Default::default);
         self.seats.resize_with(self.catalog.hubs.len(), Default::default);
         let depots =

@@ -47,19 +47,23 @@ pub(super) struct Group {
 
 impl Index {
     pub fn new(catalog: &Catalog, tokens: &BTreeMap<String, TokenEntry>, revoked: &BTreeSet<u64>) -> Index {
-        let layouts: Vec<Arc<Layout>> = catalog.layouts().into_iter().map(Arc::new).collect();
-        let mut feeders: foldhash::HashMap<Cell, (Vec<DepotId>, Vec<MeasureNo>)> = Default::default();
-        let mut sensors = vec![0; catalog.hubs.len()];
-        for ((depot, layout), entry) in (0..).zip(&layouts).zip(&catalog.depots) {
-            for (no, measure) in (0..).zip(&layout.measures) {
-                for feed in &measure.feeds {
-                    let (depots, measures) = feeders.entry(feed.cell).or_default();
-                    depots.push(depot);
-                    if measure.rule.fold.is_extreme() && measure.rule.every.is_none() {
-                        measures.push(no);
-                    }
-                }
-            }
+        Index::of(catalog, catalog.layouts(), tokens, revoked)
+    }
+
+    /// For a catalog that differs from this index's only in its queries.
+    pub fn revised(&self, catalog: &Catalog, tokens: &BTreeMap<String, TokenEntry>, revoked: &BTreeSet<u64>) -> Index {
+        let before: Vec<_> = self.groups.keys().copied().collect();
+        Index::of(catalog, catalog.revised_layouts(&before, &self.layouts()), tokens, revoked)
+    }
+
+    fn of(
+        catalog: &Catalog,
+        layouts: Vec<Arc<Layout>>,
+        tokens: &BTreeMap<String, TokenEntry>,
+        revoked: &BTreeSet<u64>,
+    ) -> Index {
+        let (mut feeders, mut sensors) = (feeders(&layouts), vec![0; catalog.hubs.len()]);
+        for (layout, entry) in layouts.iter().zip(&catalog.depots) {
             if entry.retired_at.is_none() {
                 sensors[entry.home as usize] += layout.sensors.iter().filter(|s| s.retired.is_none()).count() as u64;
             }
@@ -115,6 +119,10 @@ impl Index {
         self.charters = layouts.into_par_iter().zip(own).with_min_len(DEPOTS_AT_ONCE).map(charter).collect();
     }
 
+    pub fn layouts(&self) -> Vec<Arc<Layout>> {
+        self.charters.iter().map(|charter| charter.layout.clone()).collect()
+    }
+
     pub fn layout(&self, depot: DepotId) -> &Arc<Layout> {
         &self.charters[depot as usize].layout
     }
@@ -142,4 +150,30 @@ impl Index {
         let queries = self.groups.range(first..);
         queries.flat_map(|(&query, groups)| (0..groups.len() as u32).map(move |group| Cell { query, group }))
     }
+}
+
+/// For each cell, the depots that feed it in order, and what [`Group::measures`] needs.
+type Feeders = foldhash::HashMap<Cell, (Vec<DepotId>, Vec<MeasureNo>)>;
+
+fn feeders(layouts: &[Arc<Layout>]) -> Feeders {
+    let add = |mut feeders: Feeders, (depot, layout): (usize, &Arc<Layout>)| {
+        for (no, measure) in (0..).zip(&layout.measures) {
+            for feed in &measure.feeds {
+                let (depots, measures) = feeders.entry(feed.cell).or_default();
+                depots.push(depot as DepotId);
+                measures.extend((measure.rule.fold.is_extreme() && measure.rule.every.is_none()).then_some(no));
+            }
+        }
+        feeders
+    };
+    let join = |mut earlier: Feeders, later: Feeders| {
+        for (cell, (depots, measures)) in later {
+            let both = earlier.entry(cell).or_default();
+            both.0.extend(depots);
+            both.1.extend(measures);
+        }
+        earlier
+    };
+    let shares = layouts.par_iter().enumerate().with_min_len(10 * DEPOTS_AT_ONCE);
+    shares.fold(Feeders::default, add).reduce_with(join).unwrap_or_default()
 }

@@ -1,7 +1,6 @@
 //! The definition of right: what SQLite returns for the same text.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -77,7 +76,7 @@ fn truth(db: &Connection, asked: &Asked, every: Option<Time>) -> rusqlite::Resul
 /// Every query's rows, by name, merged from what each depot would send.
 fn answers(catalog: &Catalog, histories: &[History], floor: Floor, time: Time) -> BTreeMap<String, Rows> {
     let mut cells = BTreeMap::<_, Span>::new();
-    for (layout, history) in catalog.layouts().into_iter().map(Arc::new).zip(histories) {
+    for (layout, history) in catalog.layouts().into_iter().zip(histories) {
         let log = history.log();
         let mut evaluator = Evaluator::at(&log, layout.clone(), floor, 0).unwrap();
         let step = evaluator.advance(&log, time, usize::MAX, u64::MAX).unwrap();

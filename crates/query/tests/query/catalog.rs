@@ -164,6 +164,6 @@ fn layouts_are_the_same_made_together_or_alone() {
     let fleet = fleet(&rows(|n| format!("d{n} h r{}", n % 7)), &rows(|n| format!("s{n} d{n} door l{}", n % 3)));
     let text = exact("SELECT sum(value) FROM latest WHERE value > 1 OR line = 'l1' GROUP BY region");
     let catalog = Catalog::found(&fleet, &[("q".into(), text)].into()).unwrap();
-    let alone: Vec<_> = (0..450).map(|depot| catalog.compiler().layout(depot)).collect();
+    let alone: Vec<_> = (0..450).map(|depot| catalog.compiler().layout(depot).into()).collect();
     assert_eq!(catalog.layouts(), alone);
 }

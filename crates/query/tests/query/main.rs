@@ -6,6 +6,7 @@ mod folder;
 mod purity;
 mod random;
 mod refusals;
+mod revision;
 
 use tiertrack_query::{Fleet, FleetDepot, FleetHub, FleetSensor, QueryText, Within};
 
