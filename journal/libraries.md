@@ -18,7 +18,8 @@ would meet, so streams read again.
 
 The first two are generators behind one library, `rand`. `fastrand` is in the lab and in tests only. Putting its generator
 behind `rand` would not do, since the two turn the same bits into different ranges. Seeds that once found bugs are pinned in
-tests and quoted in this journal, and every one of them would silently become a different run.
+tests and quoted in this journal, and every one of them would silently become a different run. For that reason too we
+stay on `rand` 0.9, though openraft brings 0.10.
 
 **Coders: one of our own, in `crates/range`.** A throw-away program gave the same random bits, with chances under a
 quarter, to both of ours and to `constriction` 0.5. Mean bytes a frame:

@@ -32,7 +32,7 @@ set ytics autofreq
 unset key
 set xlabel "minutes"
 set yrange [0:110]
-set object 1 rectangle from 2, graph 0 to 22, graph 1 behind fillcolor "#f0f0f0" fillstyle noborder
+set object 1 rectangle from 2, graph 0 to 2 + storm, graph 1 behind fillcolor "#f0f0f0" fillstyle noborder
 names = "documented tuned tiertrack"
 # Where the lines agree, the earlier ones show from under the later.
 width(n) = 8 - 2 * n
@@ -48,6 +48,6 @@ set yrange [0:*]
 plot for [n=1:3] rows("looks", "storm-" . word(names, n)) using ($2 / 60):($3 + $5) with lines linestyle n
 
 set title "Hub's death: the same"
-set object 1 rectangle from 2, graph 0 to 9, graph 1
+set object 1 rectangle from 2, graph 0 to 2 + death, graph 1
 plot for [n=1:3] rows("looks", "hub-death-" . word(names, n)) using ($2 / 60):($3 + $5) with lines linestyle n
 unset multiplot

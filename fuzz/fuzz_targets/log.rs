@@ -6,7 +6,7 @@ use std::io;
 use std::sync::Arc;
 
 use libfuzzer_sys::fuzz_target;
-use tiertrack_log::{Damage, Disk, DiskFile, Reader};
+use tiertrack_log::{Damage, Disk, DiskFile, Reader, VERSION};
 
 struct Segments(Vec<Vec<u8>>);
 
@@ -49,7 +49,7 @@ type Shape<'a> = (bool, Option<&'a [u8]>, Vec<&'a [u8]>, &'a [u8]);
 
 fuzz_target!(|shapes: Vec<Shape>| {
     let files = shapes.into_iter().zip(0..4).map(|((packed, checkpoint, payloads, tail), number)| {
-        let mut file = b"TTLG\x01".to_vec();
+        let mut file = [b"TTLG".as_slice(), &[VERSION]].concat();
         push_frame(&mut file, &[&[number, 0, packed.into()], checkpoint.unwrap_or(&[0; 5])].concat());
         payloads.into_iter().for_each(|payload| push_frame(&mut file, payload));
         [&file, tail].concat()

@@ -21,6 +21,7 @@ mod writer;
 
 pub use disk::{Directory, Disk, DiskFile};
 pub use error::{Damage, Fault};
+pub use frame::VERSION;
 pub use lookup::Lookup;
 pub use reader::{Reader, Scan};
 pub use segment::{Batch, MAX_BATCH};
