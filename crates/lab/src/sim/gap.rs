@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Gap {
     /// A minute was over the limit, with the handshakes of a hub's fourth or later start in it.
     OverLimitInCrashLoop,

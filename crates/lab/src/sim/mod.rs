@@ -35,6 +35,7 @@ use anyhow::Result;
 use rayon::prelude::*;
 use serde_json::json;
 
+use self::gap::Gap;
 use self::plan::Plan;
 use self::trial::{Counts, Summary, Violation};
 
@@ -55,6 +56,9 @@ pub struct Args {
     /// Leave out the actions that a violation does not need.
     #[arg(long)]
     pub shrink: bool,
+    /// Count this known gap as a violation, to find and shrink the seeds that meet it.
+    #[arg(long, value_name = "GAP")]
+    pub forbid: Vec<Gap>,
     /// Fix a protocol setting that seeds would otherwise draw.
     #[arg(long, value_name = "KEY=VALUE")]
     pub tune: Vec<String>,
@@ -114,7 +118,7 @@ impl Outcome {
 }
 
 fn run_seed(args: &Args, seed: u64) -> Outcome {
-    let mut plan = Plan::random(seed);
+    let mut plan = Plan { forbidden: args.forbid.clone(), ..Plan::random(seed) };
     args.tune.iter().for_each(|setting| plan.tuning.set(setting).expect("the settings were tried first"));
     if args.shrink
         && let Err(violation) = trial::run(&plan, false)

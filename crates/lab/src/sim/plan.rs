@@ -12,6 +12,7 @@ use tiertrack_query::Millis;
 
 use super::action::Action;
 use super::clock::{DAY, HOUR};
+use super::gap::Gap;
 use super::net::Weather;
 use super::pick;
 use super::question::{Bound, Column, Question};
@@ -43,6 +44,7 @@ pub struct Plan {
     /// Each with when it is due, not counting outages. In order.
     pub steps: Vec<(Millis, Action)>,
     pub ending: Ending,
+    pub forbidden: Vec<Gap>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -123,6 +125,7 @@ impl Plan {
             unruly_sensors: rng.bool(),
             steps: Vec::new(),
             ending,
+            forbidden: Vec::new(),
         };
         if rng.u32(0..80) == 0 {
             plan.flood(rng);

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use fastrand::Rng;
 use tiertrack_protocol::Effects;
 use tiertrack_protocol::answers::Answers;
@@ -197,6 +197,10 @@ impl World {
         self.throttled_snapshots += u64::from(!answers.throttled.is_empty());
         let demands = self.demands(&answers);
         self.oracle.check(now, &self.control.state, &answers, all_windows, demands)?;
+        if let Some(gap) = self.plan.forbidden.iter().find(|gap| self.oracle.gaps.contains(gap)) {
+            let stale: Vec<_> = answers.sources.iter().filter(|source| source.stale).collect();
+            bail!("{gap:?}: at {}, these are stale: {stale:?}", answers.time);
+        }
         self.shown = (answers, demands);
         self.control.state.audit_allowances(false).map_err(|why| anyhow!("allowance is overdrawn: {why}"))
     }
