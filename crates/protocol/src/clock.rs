@@ -36,28 +36,40 @@ impl PeerClock {
 }
 
 /// The root's idea of wall time. Every depot's log follows it and can never go back, so it believes a large step of the
-/// wall clock only once the step has lasted.
+/// wall clock only once the step has lasted. Even then, depots hear of a step forward before answers show it, or all
+/// would be stale until they had followed.
 #[derive(Clone, Copy, Debug)]
 pub struct SteadyClock {
     offset: Millis,
     doubt_since: Option<Millis>,
+    /// The last step forward, and when answers start to show it.
+    leap: (Millis, Millis),
 }
 
 impl SteadyClock {
     const SMALL_STEP: Millis = 2000;
     const PATIENCE: Millis = 600_000;
+    /// A depot's patience, and time for pulses to come down and reports to go up.
+    const NOTICE: Millis = LogClock::PATIENCE + 18_000;
 
     pub fn new(now: Now) -> SteadyClock {
-        SteadyClock { offset: now.wall - now.mono, doubt_since: None }
+        SteadyClock { offset: now.wall - now.mono, doubt_since: None, leap: (0, now.mono) }
     }
 
     /// `now`, with its wall time steadied.
     pub fn read(&mut self, now: Now) -> Now {
-        let small = (now.wall - now.mono - self.offset).abs() <= Self::SMALL_STEP;
-        if small || now.mono - *self.doubt_since.get_or_insert(now.mono) >= Self::PATIENCE {
-            *self = SteadyClock::new(now);
+        let step = now.wall - now.mono - self.offset;
+        if step.abs() <= Self::SMALL_STEP {
+            *self = SteadyClock { leap: self.leap, ..SteadyClock::new(now) };
+        } else if now.mono - *self.doubt_since.get_or_insert(now.mono) >= Self::PATIENCE {
+            *self = SteadyClock { leap: (step.max(0), now.mono + Self::NOTICE), ..SteadyClock::new(now) };
         }
         Now { mono: now.mono, wall: now.mono + self.offset }
+    }
+
+    /// The time that answers are given at.
+    pub fn shown(&mut self, now: Now) -> Time {
+        self.read(now).wall - if now.mono < self.leap.1 { self.leap.0 } else { 0 }
     }
 }
 

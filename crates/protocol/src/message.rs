@@ -23,6 +23,7 @@ pub enum DepotToHub {
         guest: bool,
     },
     /// Answers a welcome: the depot's exact state at that cursor, but for what the welcome gave. Reports carry on from it.
+    /// Answered with a pulse.
     Opening {
         session: u32,
         values: Spans<MeasureNo>,
@@ -88,6 +89,8 @@ pub struct Welcome {
     pub charter: Option<Arc<Charter>>,
     pub home: Home,
     pub tuning: Tuning,
+    /// How long ago the hello came. The rest of the depot's wait was spent on the way, and `pulse` is no older than that.
+    pub waited: Millis,
     pub pulse: HubPulse,
 }
 

@@ -7,7 +7,7 @@ use fastrand::Rng;
 use tiertrack_protocol::root::{Change, Command, Outcome};
 
 use super::action::Action;
-use super::clock::{DAY, HOUR};
+use super::clock::{DAY, EPOCH, HOUR};
 use super::gap::Gap;
 use super::net::Weather;
 use super::oracle::Edit;
@@ -186,12 +186,12 @@ fn a_hub_in_a_crash_loop_goes_over_the_limit_and_that_is_counted() {
     assert_eq!(Vec::from_iter(world.oracle.gaps), [Gap::OverLimitInCrashLoop]);
 }
 
-/// Another, which needs a step that outlasts the ten minutes for which the root doubts it.
+/// This needs a step that outlasts the ten minutes for which the root doubts it.
 #[test]
-fn depots_are_stale_when_the_root_comes_to_believe_a_step_and_that_is_counted() {
+fn depots_stay_fresh_when_the_root_comes_to_believe_a_step() {
     let mut world = World::new(Plan { true_clocks: false, ..calm(1, 2) }, false).unwrap();
     world.run_for(40_000).unwrap();
     after(&mut world, Action::SetClock { node: Node::Root(0), error: HOUR }, 700_000);
     assert_all_fresh_through(&world, HOME);
-    assert_eq!(Vec::from_iter(world.oracle.gaps), [Gap::StaleAfterClockLeap]);
+    assert!(world.shown.0.time > EPOCH + HOUR && world.oracle.gaps.is_empty());
 }

@@ -43,6 +43,10 @@ impl Root {
     fn now(&mut self, at: Instant) -> Now {
         self.steady.read(self.clock.now(at))
     }
+
+    fn time(&mut self, at: Instant) -> Time {
+        self.steady.shown(self.clock.now(at))
+    }
 }
 
 pub struct Proposal {
@@ -157,21 +161,21 @@ impl ControlRoom {
 
     /// The time that answers are given at.
     pub fn time(&mut self, at: Instant) -> Time {
-        self.roots[self.leader.unwrap_or(0)].now(at).wall
+        self.roots[self.leader.unwrap_or(0)].time(at)
     }
 
     pub fn can_judge(&mut self, at: Instant) -> bool {
         let Some(root) = self.leader.map(|leader| &mut self.roots[leader]) else { return false };
-        let now = root.now(at);
-        root.gate.as_ref().is_some_and(|gate| self.state.can_judge(now.wall, &[gate.clock(now)]))
+        let (now, time) = (root.now(at), root.time(at));
+        root.gate.as_ref().is_some_and(|gate| self.state.can_judge(time, &[gate.clock(now)]))
     }
 
     /// With no leader there would be a 503, but what the state would show must be true all the same.
     pub fn answers(&mut self, at: Instant, from: Option<Time>) -> Result<Answers> {
         let root = &mut self.roots[self.leader.unwrap_or(0)];
-        let now = root.now(at);
+        let (now, time) = (root.now(at), root.time(at));
         let gate = root.gate.as_ref().filter(|_| self.leader.is_some());
         let clock = gate.map(|gate| gate.clock(now)).unwrap_or_default();
-        Ok(self.state.sight(&Selection { from, ..Selection::default() }, now.wall, &[clock])?.answers())
+        Ok(self.state.sight(&Selection { from, ..Selection::default() }, time, &[clock])?.answers())
     }
 }

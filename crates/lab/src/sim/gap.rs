@@ -15,8 +15,6 @@ pub enum Gap {
     StaleUnderTightLimit,
     /// A depot's hub failed, and it was stale before it was heard through another that had been there for 30 s.
     StaleAfterHubFailed,
-    /// The root's time leapt ahead, which leaves every depot far behind it until that depot has followed.
-    StaleAfterClockLeap,
     /// A depot was moving to or from a throttled hub, while `sources` showed it under one that was not.
     StaleNearThrottledHub,
     /// "It may turn true from 6 s", but after a pause or a delay the root may lack proof of how recent a report is.

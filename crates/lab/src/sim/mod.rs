@@ -86,7 +86,7 @@ pub fn run(args: Args) -> Result<bool> {
         }
     }
     for (kind, seeds) in kinds {
-        println!("{} of \"{kind}\", first in seeds {:?}", seeds.len(), &seeds[..seeds.len().min(8)]);
+        println!("{} of \"{kind}\", first in seeds {:?}", seeds.len(), &seeds[..seeds.len().min(24)]);
     }
     let first = outcome.violations.first().map(|violation| violation.0);
     let violations = outcome.violations.len();

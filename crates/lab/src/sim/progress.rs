@@ -8,7 +8,7 @@ use tiertrack_protocol::Tuning;
 use tiertrack_protocol::answers::Answers;
 use tiertrack_query::Millis;
 
-use super::clock::{EPOCH, Instant};
+use super::clock::Instant;
 use super::gap::Gap;
 use super::oracle::Demands;
 use super::plan::Ending;
@@ -29,8 +29,6 @@ pub struct Progress {
     disturbed_at: Instant,
     /// By depot, until when each known gap excuses it.
     excuses: BTreeMap<(usize, Gap), Instant>,
-    /// The root's time less true time, in the last snapshot.
-    root_error: Millis,
 }
 
 impl Progress {
@@ -116,11 +114,6 @@ impl World {
         progress.excuse(throttled, Gap::StaleNearThrottledHub, now + MOVE);
         if !answers.throttled.is_empty() {
             progress.disturb(now);
-        }
-        // The root takes smaller steps at once, and they make nobody stale.
-        let error = answers.time - (EPOCH + now);
-        if error - std::mem::replace(&mut progress.root_error, error) > 2500 {
-            progress.excuse(depots(), Gap::StaleAfterClockLeap, now + PATIENCE);
         }
         let leader = Node::Root(self.control.leader.unwrap_or(0));
         for (hub, relay) in (0..).map(Node::Hub).zip(&self.relays) {

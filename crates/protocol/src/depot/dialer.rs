@@ -55,6 +55,8 @@ struct Link {
     stage: Stage,
     /// When it was dialled, or last heard from.
     heard: Millis,
+    /// When it was sent a hello.
+    asked: Millis,
     adrift: bool,
     stalled: bool,
     /// The last one sent on this link. The hub will not send it again.
@@ -122,6 +124,11 @@ impl Dialer {
 
     pub fn active_hub(&self) -> Option<&str> {
         self.active().map(|conn| self.hubs[self.links[&conn].hub].route.name.as_str())
+    }
+
+    /// The time since the hello on this link.
+    pub fn waited(&self, mono: Millis, conn: Conn) -> Millis {
+        self.links.get(&conn).map_or(0, |link| mono - link.asked)
     }
 
     pub fn send(&mut self, conn: Conn, message: &DepotToHub, out: &mut Outbox) {
@@ -286,7 +293,7 @@ impl Dialer {
                 let guest = link.hub != self.home;
                 let at = if guest && home_asked { at + ANSWER_WITHIN } else { at };
                 if at <= mono {
-                    link.stage = Stage::Asked;
+                    (link.stage, link.asked) = (Stage::Asked, mono);
                     out.send(conn, link.encoder.encode(&DepotToHub::Hello { charter, guest }));
                 } else {
                     wake_at = wake_at.min(at);
@@ -333,6 +340,7 @@ impl Dialer {
             hub,
             stage: Stage::Dialing,
             heard: mono,
+            asked: mono,
             adrift: false,
             stalled: false,
             charter: None,

@@ -17,7 +17,7 @@ use tiertrack_query::{Floor, Log, Millis, SensorNo, Time};
 use self::dialer::Dialer;
 pub use self::intake::{Incoming, IntakeError, Receipt};
 use self::session::{QUIET, Session, Snapshots};
-use crate::clock::LogClock;
+use crate::clock::{LogClock, PeerClock};
 use crate::io::Outbox;
 use crate::message::{DepotToHub, HubPulse, HubToDepot, Welcome};
 use crate::{Charter, Conn, Effects, Event, Now, Route};
@@ -28,6 +28,10 @@ const LEASE: Millis = 1200;
 /// Hubs may be starting too, so a depot that has just started tries only its home for this long.
 const FIRST_WAIT: Millis = 5000;
 const RESTART_WAIT: Millis = 1500;
+/// The longest round trip after which the hub's clock is known well enough to confirm in by.
+const TIMELY: Millis = 450;
+/// Coverage this old may be shown as stale, even by a root whose clock is a little behind.
+const UNVOUCHED: Millis = 8000;
 /// How often to see whether the log can be trimmed.
 const TRIM_EVERY: Millis = 60_000;
 const NOTE_VERSION: u8 = 2;
@@ -201,14 +205,16 @@ impl<L: Log> Depot<L> {
             self.confirmed = self.confirmed.max(pulse.confirmed);
             self.snapshots.forget_before(self.confirmed);
             if let Some(offset) = pulse.wall_offset {
-                self.root_time = session.hub_clock(now.mono).saturating_add(offset);
+                self.root_time = session.hub_clock().at(now.mono).saturating_add(offset);
                 self.clock.steer(now, self.root_time);
             }
         }
     }
 
     fn welcomed(&mut self, now: Now, conn: Conn, welcome: Welcome) -> io::Result<()> {
-        self.session = None;
+        let hub = self.session.take().filter(|session| session.conn == conn).map(|session| session.hub_clock());
+        let is_timely = hub.is_some() || self.dialer.waited(now.mono, conn).saturating_sub(welcome.waited) <= TIMELY;
+        let hub = hub.unwrap_or(PeerClock::new(welcome.pulse.clock, now.mono));
         self.dialer.welcomed(now.mono, conn, &welcome, &mut self.out);
         let charter = self.dialer.charter(conn, welcome.charter.clone()).or_else(|| self.charter().cloned());
         let charter = charter.ok_or_else(|| io::Error::other("the hub sent no charter"))?;
@@ -244,10 +250,11 @@ impl<L: Log> Depot<L> {
         }
 
         let evaluator = self.snapshots.rewind(&self.log, &charter.layout, cursor)?;
-        let (session, opening) = Session::open(conn, now.mono, &welcome, charter.layout.clone(), evaluator);
+        let (session, opening) = Session::open(conn, hub, &welcome, charter.layout.clone(), evaluator);
         self.dialer.send(conn, &opening, &mut self.out);
         self.session = Some(session);
-        self.pulsed(now, conn, welcome.pulse);
+        // A clock that waited out a pause would make a new report look old. The opening fetches a better one.
+        self.pulsed(now, conn, HubPulse { hold: welcome.pulse.hold || !is_timely, ..welcome.pulse });
         Ok(())
     }
 
@@ -268,13 +275,16 @@ impl<L: Log> Depot<L> {
         if let Err(error) = sealing {
             // On a full disk, what is already logged can still be reported. Another hub would be of no help.
             self.sealed = self.sealed.max(self.log.last_time().unwrap_or(-1));
-            if self.sealed <= session.reported() {
+            let is_reported = self.sealed <= session.reported();
+            let must_wait = is_reported || (to - self.sealed < UNVOUCHED && self.leans_on_earlier_boot(self.sealed)?);
+            if let Some(session) = self.session.as_mut().filter(|_| must_wait) {
                 tracing::error!(%error, "cannot seal the log");
                 session.await_beat(now.mono);
                 self.dialer.skipped_report(now.mono, session.conn);
                 return Ok(());
             }
         }
+        let session = self.session.as_mut().expect("it was there a moment ago");
         let mut report = session.report(now.mono, &self.log, to, self.sealed)?;
         let conn = session.conn;
         self.snapshots.keep(session);

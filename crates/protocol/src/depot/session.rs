@@ -49,7 +49,7 @@ pub(super) struct Session {
 impl Session {
     pub fn open(
         conn: Conn,
-        mono: Millis,
+        hub: PeerClock,
         welcome: &Welcome,
         layout: Arc<Layout>,
         evaluator: Evaluator,
@@ -63,7 +63,7 @@ impl Session {
         let session = Session {
             conn,
             tuning: welcome.tuning,
-            hub: PeerClock::new(welcome.pulse.clock, mono),
+            hub,
             cursor,
             tracks: values.iter().chain(direct).map(|(&key, &span)| (key, span)).collect(),
             silent: silent.clone(),
@@ -78,8 +78,8 @@ impl Session {
         (session, DepotToHub::Opening { session: welcome.session, values, silent })
     }
 
-    pub fn hub_clock(&self, mono: Millis) -> Millis {
-        self.hub.at(mono)
+    pub fn hub_clock(&self) -> PeerClock {
+        self.hub
     }
 
     pub fn pulsed(&mut self, mono: Millis, pulse: HubPulse) {

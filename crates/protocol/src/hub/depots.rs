@@ -62,8 +62,10 @@ pub(super) struct Link {
     /// When it was last told anything, and whether that was to hold and that the hub is adrift.
     pulsed_at: Millis,
     told: (bool, bool),
-    /// When its last message came.
+    /// When its hello came, and its last message; and whether that is still to be answered with a pulse.
+    hello_at: Millis,
     heard_at: Millis,
+    is_owed_pulse: bool,
     /// The beat of its last report, and how many messages came in that beat.
     beat: i64,
     messages: (i64, u32),
@@ -117,7 +119,9 @@ impl Hub {
             lost: None,
             pulsed_at: self.clock,
             told: (false, false),
+            hello_at: self.clock,
             heard_at: self.clock,
+            is_owed_pulse: false,
             beat: -1,
             messages: (0, 0),
             recalled_at: 0,
@@ -173,7 +177,7 @@ impl Hub {
         let member = link.depot.and_then(|depot| self.members.get_mut(&depot));
         match (message, link.stage) {
             (DepotToHub::Hello { charter, guest }, Stage::New) => {
-                (link.has, link.guest, link.stage) = (charter, guest, Stage::Waiting(clock));
+                (link.has, link.guest, link.stage, link.hello_at) = (charter, guest, Stage::Waiting(clock), clock);
                 let name = link.peer.name.clone();
                 self.hang_up_on(|other, link| other != conn && link.peer.name == name && link.stage != Stage::New);
             }
@@ -188,7 +192,7 @@ impl Hub {
                     self.members.insert(depot, member);
                     link.depot = Some(depot);
                 }
-                (link.stage, link.lost, link.lent_at) = (Stage::Opened, None, 0);
+                (link.stage, link.lost, link.lent_at, link.is_owed_pulse) = (Stage::Opened, None, 0, true);
             }
             (DepotToHub::Lost { session }, Stage::Welcomed) if session == link.session => {
                 let time = member
@@ -326,11 +330,10 @@ impl Hub {
             (None, None) => unreachable!("a depot is welcomed as a member or from a place"),
         };
         let charter = Some(charter).filter(|charter| link.has.replace(charter.digest) != Some(charter.digest));
-        let (session, tuning, pulse) = (link.session, self.tuning, self.make_pulse(conn));
-        self.send(
-            conn,
-            &HubToDepot::Welcome(Box::new(Welcome { session, cursor, frozen, direct, charter, home, tuning, pulse })),
-        );
+        let (session, tuning, waited) = (link.session, self.tuning, self.clock - link.hello_at);
+        let pulse = self.make_pulse(conn);
+        let welcome = Welcome { session, cursor, frozen, direct, charter, home, tuning, waited, pulse };
+        self.send(conn, &HubToDepot::Welcome(Box::new(welcome)));
     }
 
     /// Forgets a depot that the root says is not in this cohort.
@@ -389,7 +392,7 @@ impl Hub {
     pub(super) fn pulse(&mut self) -> Millis {
         let is_time = |link: &Link| link.pulse_at(self.tuning).is_some_and(|at| at <= self.clock);
         let greeted = self.links.iter().filter(|(_, link)| link.stage != Stage::New);
-        let due = greeted.filter(|(_, link)| is_time(link) || link.told != self.news(link));
+        let due = greeted.filter(|(_, link)| link.is_owed_pulse || is_time(link) || link.told != self.news(link));
         for conn in due.map(|(&conn, _)| conn).collect::<Vec<_>>() {
             self.send_pulse(conn);
         }
@@ -417,7 +420,7 @@ impl Hub {
         if let Some(member) = member.as_mut().filter(|_| hold || link.told.0) {
             member.heard = self.clock; // It is not absent for doing as it was told.
         }
-        (link.pulsed_at, link.told) = (self.clock, (hold, adrift));
+        (link.pulsed_at, link.told, link.is_owed_pulse) = (self.clock, (hold, adrift), false);
         let confirmed = member.map_or(-1, |member| member.acknowledged);
         HubPulse { clock: self.clock, wall_offset: self.wall_offset, confirmed, hold, adrift }
     }

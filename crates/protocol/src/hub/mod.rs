@@ -30,7 +30,7 @@ pub(crate) use self::uplink::ROOT_PULSE;
 use self::uplink::Uplink;
 use crate::clock::PeerClock;
 use crate::io::Outbox;
-use crate::message::{RootPulse, RootToHub, Sync};
+use crate::message::{HubToRoot, RootPulse, RootToHub, Sync};
 use crate::{Conn, Effects, Event, Now, Route, Traffic, Tuning};
 
 /// A hub tells its depots to look elsewhere once it has had no leader for longer than an election takes, or sooner if
@@ -60,10 +60,20 @@ pub struct Status {
     pub refunded: u64,
 }
 
+/// How well the root's clock is known. A link's first pulse may have waited out a pause or a cut, and would make new
+/// reports look old. So none goes until a lookup has been answered, which brings another pulse.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Timing {
+    Rough,
+    Asked,
+    Sure,
+}
+
 /// What has been learned over the current link to the root.
 struct Contact {
     conn: Conn,
     clock: PeerClock,
+    timing: Timing,
     /// `None` until the first sync, and while another is awaited.
     term: Option<Term>,
     synced: bool,
@@ -178,6 +188,7 @@ impl Hub {
             Event::Closed(conn) => self.forget_link(conn),
             Event::Received(conn, bytes) => self.receive(conn, bytes),
         }
+        self.ask_for_clock();
         self.doubt_root();
         self.uplink.tend(self.clock, &mut self.out);
         self.forget_old_leader();
@@ -199,7 +210,7 @@ impl Hub {
 
     /// Gives up on a root that still speaks but does not answer, as when packets are lost one way only.
     fn doubt_root(&mut self) {
-        let is_looking_up = self.is_looking_up();
+        let is_looking_up = self.is_looking_up() || self.awaits_clock();
         let Some(contact) = &mut self.contact else { return };
         let is_owed = is_looking_up || contact.term.as_ref().is_none_or(Term::is_unacknowledged);
         if !is_owed || !self.uplink.is_idle() {
@@ -216,6 +227,18 @@ impl Hub {
     fn adrift_at(&self) -> Millis {
         let cut_off_at = self.uplink.doubt_at().map_or(Millis::MAX, |at| at + CUT_OFF);
         if self.has_root() { cut_off_at } else { cut_off_at.min(self.rooted_at + LEADERLESS) }
+    }
+
+    fn awaits_clock(&self) -> bool {
+        !self.members.is_empty() && self.contact.as_ref().is_some_and(|contact| contact.timing != Timing::Sure)
+    }
+
+    fn ask_for_clock(&mut self) {
+        let is_needed = self.has_root() && self.awaits_clock();
+        if let Some(contact) = self.contact.as_mut().filter(|contact| is_needed && contact.timing == Timing::Rough) {
+            contact.timing = Timing::Asked;
+            self.uplink.send(&HubToRoot::Lookup(Vec::new()));
+        }
     }
 
     fn term(&mut self) -> Option<&mut Term> {
@@ -235,6 +258,9 @@ impl Hub {
             };
             if is_answer {
                 contact.answered_at = self.clock;
+            }
+            if matches!(message, RootToHub::Places(_)) {
+                contact.timing = Timing::Sure;
             }
         }
         match message {
@@ -264,6 +290,7 @@ impl Hub {
         let contact = self.contact.get_or_insert(Contact {
             conn,
             clock,
+            timing: Timing::Rough,
             term: None,
             synced: false,
             applied: (0, 0),

@@ -89,7 +89,7 @@ impl Hub {
         let is_routine = beat > self.rhythm.beat && (self.clock >= gathered_at || self.has_gathered());
         let is_wanted = is_routine || self.rhythm.hurried;
         let is_outdated = self.members.values().any(|member| member.wanted != member.charter.digest);
-        let is_ready = self.term().is_some() && !is_outdated;
+        let is_ready = self.term().is_some() && !is_outdated && !self.awaits_clock();
 
         // A link with nothing in flight cannot be seen to stall, so a hub that is waiting for an answer says something.
         if is_routine && !is_ready && self.uplink.is_idle() && std::mem::replace(&mut self.rhythm.probed, beat) < beat {

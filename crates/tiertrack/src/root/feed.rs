@@ -179,8 +179,7 @@ impl Root {
     }
 
     fn build(&self, sure: Sure, select: impl FnOnce(&State) -> Selection) -> Result<Arc<Frame>, SelectionError> {
-        let sight =
-            self.group.read(|state| state.0.sight(&select(&state.0), self.now().wall, &self.leader_clocks()))?;
+        let sight = self.group.read(|state| state.0.sight(&select(&state.0), self.time(), &self.leader_clocks()))?;
         let seen = Seen { frame: self.feed.frames.fetch_add(1, Ordering::Relaxed), answers: Arc::new(sight.answers()) };
         Ok(Arc::new(Frame { seen, asked: sure.asked, snapshots: Shelf::default(), events: Shelf::default() }))
     }

@@ -12,6 +12,7 @@ use tiertrack_group::{Group, Machine, Unavailable};
 use tiertrack_protocol::inquiry::{Findings, Inquiry, InquiryError};
 use tiertrack_protocol::root::{Applied, Change, Command, LeaderClock, Outcome, State};
 use tiertrack_protocol::{Now, SteadyClock};
+use tiertrack_query::Time;
 
 use super::feed::Feed;
 use super::leaders::Leaders;
@@ -71,8 +72,14 @@ impl Root {
         Self { name: name.into(), group, feed: Arc::default(), clock, leaders: Arc::default() }
     }
 
+    /// What hubs are told.
     pub fn now(&self) -> Now {
         self.clock.lock().read(link::now())
+    }
+
+    /// What operators are told.
+    pub fn time(&self) -> Time {
+        self.clock.lock().shown(link::now())
     }
 
     /// What to judge confirmations by.
@@ -88,8 +95,9 @@ impl Root {
     /// Passes a read barrier, or fails with 503.
     pub async fn be_sure(&self) -> Result<Sure, ApiError> {
         let barrier = self.group.barrier(PATIENCE).await.map_err(unavailable)?;
-        self.leaders.lock().hear(postcard::from_bytes(&barrier.stamp).map_err(ApiError::internal)?, barrier.asked);
-        let (time, leaders) = (self.now().wall, self.leader_clocks());
+        let clock = postcard::from_bytes(&barrier.stamp).map_err(ApiError::internal)?;
+        self.leaders.lock().hear(clock, barrier.asked, Instant::now());
+        let (time, leaders) = (self.time(), self.leader_clocks());
         match self.glance(move |state| (state.is_founded(), state.can_judge(time, &leaders))).await {
             (false, _) => Err(ApiError::unavailable("the network has not been founded yet")),
             (_, false) => Err(ApiError::unavailable("waiting for depots to confirm in again, after a restart")),
@@ -115,7 +123,7 @@ impl Root {
 
     /// Has the leader commit a change in `who`'s name. After a 503 it may or may not have been made.
     pub async fn change(&self, who: &str, change: Change) -> Result<Outcome, ApiError> {
-        self.commit(Command::Admin { who: who.into(), time: self.now().wall, change }).await
+        self.commit(Command::Admin { who: who.into(), time: self.time(), change }).await
     }
 
     pub(super) async fn commit(&self, command: Command) -> Result<Outcome, ApiError> {

@@ -6,7 +6,7 @@
 //! fresh stays fresh through an election, and any error is towards stale.
 
 use std::collections::VecDeque;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tiertrack_protocol::root::LeaderClock;
 use tiertrack_query::Millis;
@@ -20,35 +20,50 @@ const DRIFT: Millis = 1000;
 pub(super) struct Leaders(VecDeque<(LeaderClock, Instant)>);
 
 impl Leaders {
-    /// Notes a reading that was made at some moment after `asked`.
-    pub fn hear(&mut self, clock: LeaderClock, asked: Instant) {
+    /// Notes a reading that was made at some moment from `asked` to `now`. A slow barrier gives a loose bound, which
+    /// would show depots as stale too soon, so a tighter one is kept unless this reading proves it wrong.
+    pub fn hear(&mut self, clock: LeaderClock, asked: Instant, now: Instant) {
+        let looser = clock.mono..advance(clock, now - asked).mono;
+        if self.at(now).iter().any(|known| known.epoch == clock.epoch && looser.contains(&known.mono)) {
+            return;
+        }
         self.0.retain(|(known, _)| known.epoch != clock.epoch);
         self.0.push_front((clock, asked));
         self.0.truncate(KEPT);
     }
 
     pub fn at(&self, now: Instant) -> Vec<LeaderClock> {
-        let advance = |&(clock, asked): &(LeaderClock, Instant)| {
-            let elapsed = (now - asked).as_millis() as Millis + 1;
-            LeaderClock { mono: clock.mono.saturating_add(elapsed + elapsed / DRIFT), ..clock }
-        };
-        self.0.iter().map(advance).collect()
+        self.0.iter().map(|&(clock, asked)| advance(clock, now - asked)).collect()
     }
+}
+
+fn advance(clock: LeaderClock, elapsed: Duration) -> LeaderClock {
+    let elapsed = elapsed.as_millis() as Millis + 1;
+    LeaderClock { mono: clock.mono.saturating_add(elapsed + elapsed / DRIFT), ..clock }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     #[test]
     fn a_former_leaders_clock_runs_on_and_never_slow() {
         let (start, mut leaders) = (Instant::now(), Leaders::default());
         let (at, clock) = (|s| start + Duration::from_secs(s), |epoch, mono| LeaderClock { epoch, mono });
-        leaders.hear(clock(1, 400), at(0));
-        leaders.hear(clock(1, 1000), at(1));
-        leaders.hear(clock(2, 70), at(3));
+        leaders.hear(clock(1, 400), at(0), at(0));
+        leaders.hear(clock(1, 1000), at(1), at(1));
+        leaders.hear(clock(2, 70), at(3), at(3));
         assert_eq!(leaders.at(at(5)), [clock(2, 2073), clock(1, 5005)]);
+    }
+
+    #[test]
+    fn a_slow_barrier_does_not_loosen_the_bound_but_can_refute_it() {
+        let (start, mut leaders) = (Instant::now(), Leaders::default());
+        let (at, clock) = (|s| start + Duration::from_secs(s), |mono| LeaderClock { epoch: 1, mono });
+        leaders.hear(clock(0), at(0), at(0));
+        leaders.hear(clock(3000), at(1), at(3));
+        assert_eq!(leaders.at(at(3)), [clock(3004)]);
+        leaders.hear(clock(9000), at(4), at(4));
+        assert_eq!(leaders.at(at(4)), [clock(9001)]);
     }
 }

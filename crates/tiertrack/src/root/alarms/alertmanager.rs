@@ -54,7 +54,7 @@ impl Alertmanager {
         let (mut sure_at, mut repeated_at) = (Instant::now(), Instant::now());
         loop {
             sleep(ROUND).await;
-            let (sure, now, repeat) = (root.be_sure().await, root.now().wall, repeated_at.elapsed() >= REPEAT);
+            let (sure, now, repeat) = (root.be_sure().await, root.time(), repeated_at.elapsed() >= REPEAT);
             if sure.is_ok() {
                 sure_at = Instant::now();
             }

@@ -45,7 +45,7 @@ async fn review(root: &Root, judge: &mut Judge) -> Result<(), ApiError> {
         let queries = state.catalog().queries.values();
         let limits: Limits = queries.filter_map(|it| Some((it.name.clone(), (it.alarm?, it.rule)))).collect();
         let selection = Selection { queries: Some(limits.keys().cloned().collect()), ..Selection::default() };
-        (state.sight(&selection, clock.now().wall, &clock.leader_clocks()), limits, state.alarms().clone())
+        (state.sight(&selection, clock.time(), &clock.leader_clocks()), limits, state.alarms().clone())
     };
     let (sight, limits, alarms) = root.read(look).await;
     let answers = blocking(|| sight.map(|sight| sight.answers())).await.map_err(ApiError::internal)?;

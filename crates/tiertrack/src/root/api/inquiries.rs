@@ -48,7 +48,7 @@ pub(super) async fn history(
     _: Viewer,
     Query(Stretch { sensor, from, to, points }): Query<Stretch>,
 ) -> Result<Response, ApiError> {
-    let to = to.unwrap_or_else(|| root.now().wall);
+    let to = to.unwrap_or_else(|| root.time());
     let from = from.unwrap_or(to.saturating_sub(3_600_000));
     root.inquire(Inquiry::History { sensor, from, to, points: points.unwrap_or(200) }).await.map(respond)
 }

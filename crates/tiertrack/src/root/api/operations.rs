@@ -66,13 +66,7 @@ pub(super) struct NetworkStatus {
     responses((status = 200, body = NetworkStatus), (status = "default", body = Refusal)))]
 pub(super) async fn status(State(root): State<Root>, _: Viewer) -> Json<NetworkStatus> {
     let (version, traffic) = root.read(|state| (state.version(), state.status())).await;
-    Json(NetworkStatus {
-        root: root.name.to_string(),
-        version,
-        time: root.now().wall,
-        group: root.group.status(),
-        traffic,
-    })
+    Json(NetworkStatus { root: root.name.to_string(), version, time: root.time(), group: root.group.status(), traffic })
 }
 
 /// The whole state, for `tiertrack restore`.
