@@ -35,6 +35,25 @@ impl PeerClock {
     }
 }
 
+/// Whether a child's reports keep arriving long after the time that they vouch for, on our own clock.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Lateness {
+    since: Option<Millis>,
+    pub is_lasting: bool,
+}
+
+impl Lateness {
+    /// Two retransmissions on a cellular link take less. This much on both links would leave a depot nearly stale.
+    const LATE: Millis = 1200;
+    /// Reports that waited out a pause of ours are all read within this time.
+    const LASTING: Millis = 1500;
+
+    pub fn note(&mut self, mono: Millis, stamp: Millis) {
+        self.since = (mono.saturating_sub(stamp) > Self::LATE).then(|| self.since.unwrap_or(mono));
+        self.is_lasting = self.since.is_some_and(|since| mono - since >= Self::LASTING);
+    }
+}
+
 /// The root's idea of wall time. Every depot's log follows it and can never go back, so it believes a large step of the
 /// wall clock only once the step has lasted. Even then, depots hear of a step forward before answers show it, or all
 /// would be stale until they had followed.

@@ -112,6 +112,8 @@ pub struct HubPulse {
     pub hold: bool,
     /// The hub has had no root for a while, so look for another.
     pub adrift: bool,
+    /// Reports keep arriving late, here or at the root, so look for a quicker hub.
+    pub slow: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -277,6 +279,8 @@ pub struct RootPulse {
     pub wall: Time,
     /// Reports up to this term and sequence number are durable.
     pub applied: (u64, u64),
+    /// This hub's reports keep arriving late.
+    pub slow: bool,
     /// Members whose homes are ready to have them back.
     pub recall: Vec<(Home, Vec<DepotId>)>,
 }

@@ -7,7 +7,7 @@ use tiertrack_query::{Allowance, Measure, Millis, Rule, Scale};
 pub struct Tuning {
     /// The rhythm of reports.
     pub beat: Millis,
-    /// A hub answers a depot once in this many beats. Fewer finds a paused hub sooner, and costs uplink.
+    /// A hub answers a depot once in this many beats. More saves uplink, and a paused hub is found later.
     pub pulse_beats: i64,
     /// The limit on ingress, in millionths of raw volume.
     pub limit_ppm: u64,
@@ -33,7 +33,7 @@ pub enum Split {
 
 impl Default for Tuning {
     fn default() -> Tuning {
-        Tuning { beat: 2000, pulse_beats: 2, limit_ppm: 20_000, predict: true, split: Split::Adaptive, lend_percent: 0 }
+        Tuning { beat: 2000, pulse_beats: 1, limit_ppm: 20_000, predict: true, split: Split::Adaptive, lend_percent: 0 }
     }
 }
 

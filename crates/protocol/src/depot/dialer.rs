@@ -3,6 +3,9 @@
 //! It makes before it breaks: a link in doubt is kept while others are tried, and the first welcome wins. So a false
 //! alarm costs a handshake and no coverage, and the doubt can start early. Going home is the same move.
 //!
+//! A link that works is left only for one that proves quick, or a depot would go home to a slow hub, and one whose own
+//! link is slow would wander for ever.
+//!
 //! Depots of one home try the same fallbacks in the same order. They then arrive together, and the root can hand over
 //! their cohort whole.
 
@@ -11,17 +14,21 @@ use std::sync::Arc;
 
 use tiertrack_query::Millis;
 
+use super::vigil::Vigil;
 use crate::io::Outbox;
-use crate::message::{DepotToHub, Home, HubToDepot, Welcome};
+use crate::message::{DepotToHub, Home, HubPulse, HubToDepot, Welcome};
 use crate::wire::{Decoder, Encoder};
-use crate::{Charter, Conn, Digest, Route, Tuning};
+use crate::{Charter, Conn, Digest, Route};
 
-/// How overdue a pulse may be before other hubs are tried: a round trip and two retransmissions on a cellular link.
-const OVERDUE: Millis = 1200;
 /// How long a silent link is kept at all.
 const ABANDON: Millis = 20_000;
 /// How long a dial may take. The kernel repeats its first packet every second meanwhile.
 const DIAL_LIFE: Millis = 4000;
+/// When hub after hub does not answer, it is nearly always this depot that is offline, for minutes. So after the first
+/// few fallbacks a dial gets a single packet, but for one in so many, in case the path is only slow.
+const BRIEF_DIAL_LIFE: Millis = 950;
+const FIRST_FEW: usize = 3;
+const LONG_DIAL_EVERY: usize = 12;
 /// Dials to home overlap, off that rhythm, so a link that returns is found within half a second.
 const HOME_EVERY: Millis = 1500;
 /// Home's head start, when nothing is known against it.
@@ -32,10 +39,8 @@ const FALLBACK_EVERY: Millis = 600;
 const ANSWER_WITHIN: Millis = 3000;
 /// Fallbacks kept waiting at once, when none of them has a root.
 const MOST_ASKED: usize = 2;
-/// While no hub has a root, each of this many is still asked within this time. To ask more as often would cost a
-/// kilobyte a second for as long as the control room is down.
-const FEW_HUBS: usize = 10;
-const ROUND: Millis = 25_000;
+/// While no hub can help, each of up to forty is still asked within this time, since any may be the one to find a root.
+const ROUND: Millis = 24_000;
 const LONGEST_BACKOFF: Millis = 20_000;
 /// A home that fails again this soon after a return is flapping, and the next return waits.
 const FLAP: Millis = 120_000;
@@ -43,7 +48,8 @@ const LONGEST_EXILE: Millis = 60_000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
-    Dialing,
+    /// For this long at most.
+    Dialing(Millis),
     /// Connected to a fallback, and giving home until this time to connect too.
     Ready(Millis),
     Asked,
@@ -55,7 +61,8 @@ struct Link {
     stage: Stage,
     /// When it was dialled, or last heard from.
     heard: Millis,
-    /// When it was sent a hello.
+    /// How long its handshake took, and when it was sent a hello.
+    handshake: Millis,
     asked: Millis,
     adrift: bool,
     stalled: bool,
@@ -76,11 +83,12 @@ struct Hub {
 struct Search {
     home_at: Millis,
     fallback_at: Millis,
-    /// Fallbacks tried so far.
+    /// Fallbacks tried so far, and when the last was.
     tried: usize,
+    tried_at: Millis,
     /// Fallbacks that connected but could not help. If many do, the trouble is not with hubs and there is no hurry.
     futile: u32,
-    /// Home has said that it has no root.
+    /// Home has said that it cannot help, or has not answered although others did.
     home_is_out: bool,
     /// When home last turned a dial away. That may have been our own end's doing, if it was a while ago.
     refused_at: Millis,
@@ -91,7 +99,7 @@ pub(super) struct Dialer {
     home: usize,
     links: BTreeMap<Conn, Link>,
     search: Option<Search>,
-    pulse: Millis,
+    vigil: Vigil,
     /// The hub of the last welcome.
     last: Option<usize>,
     returned_at: Option<Millis>,
@@ -110,7 +118,7 @@ impl Dialer {
             home: 0,
             links: BTreeMap::new(),
             search: None,
-            pulse: Tuning::default().pulse(),
+            vigil: Vigil::new(),
             last: None,
             returned_at: None,
             exile: 0,
@@ -131,15 +139,18 @@ impl Dialer {
         self.links.get(&conn).map_or(0, |link| mono - link.asked)
     }
 
-    pub fn send(&mut self, conn: Conn, message: &DepotToHub, out: &mut Outbox) {
-        if let Some(link) = self.links.get_mut(&conn) {
-            out.send(conn, link.encoder.encode(message));
+    pub fn send(&mut self, mono: Millis, conn: Conn, message: &DepotToHub, out: &mut Outbox) {
+        let Some(link) = self.links.get_mut(&conn) else { return };
+        let bytes = link.encoder.encode(message);
+        if matches!(message, DepotToHub::Opening { .. } | DepotToHub::Report(_)) {
+            self.vigil.reported(mono, bytes.len());
         }
+        out.send(conn, bytes);
     }
 
     pub fn receive(&mut self, mono: Millis, conn: Conn, bytes: &[u8], out: &mut Outbox) -> Vec<HubToDepot> {
         let Some(link) = self.links.get_mut(&conn) else { return Vec::new() };
-        if mono >= link.expires_at(self.pulse) {
+        if mono >= link.expires_at(self.vigil.pulse()) {
             return Vec::new(); // This process was paused, and the time that these bytes tell is long past.
         }
         link.heard = mono;
@@ -164,25 +175,31 @@ impl Dialer {
     pub fn connected(&mut self, mono: Millis, conn: Conn, out: &mut Outbox) {
         let Some(&Link { hub, heard: dialled, .. }) = self.links.get(&conn) else { return };
         self.close_where(out, |other, link| other != conn && link.hub == hub && link.stage != Stage::Active);
-        let mut ask_at = mono;
+        let (mut ask_at, handshake) = (mono, mono - dialled);
         if hub != self.home
             && let Some(search) = &mut self.search
         {
             search.fallback_at = mono + ANSWER_WITHIN;
             if !search.home_is_out && search.refused_at < dialled {
-                // Our own link may only just have come back, so home deserves one fresh try.
-                (search.home_at, self.hubs[self.home].not_before) = (mono, mono);
-                ask_at += (2 * (mono - dialled)).min(1000) + 150;
+                // Our own link may only just have come back, so home deserves one fresh try. It has had it if it was
+                // dialled together with a fallback that answered the first packet.
+                let is_twin = |link: &Link| link.hub == self.home && link.is_dialing() && link.heard == dialled;
+                if handshake < BRIEF_DIAL_LIFE && self.links.values().any(is_twin) {
+                    ask_at = dialled;
+                } else {
+                    (search.home_at, self.hubs[self.home].not_before) = (mono, mono);
+                }
+                ask_at += (2 * handshake).min(1000) + 150;
             }
         }
         let link = self.links.get_mut(&conn).expect("it was not closed");
-        (link.stage, link.heard) = (Stage::Ready(ask_at), mono);
+        (link.stage, link.heard, link.handshake) = (Stage::Ready(ask_at), mono, handshake);
     }
 
     pub fn closed(&mut self, mono: Millis, conn: Conn) {
         let Some(link) = self.links.remove(&conn) else { return };
         match link.stage {
-            Stage::Dialing => self.hubs[link.hub].not_before = mono + FALLBACK_EVERY,
+            Stage::Dialing(_) => self.hubs[link.hub].not_before = mono + FALLBACK_EVERY,
             Stage::Ready(_) | Stage::Asked => self.hubs[link.hub].back_off(mono),
             Stage::Active => return,
         }
@@ -195,7 +212,7 @@ impl Dialer {
             }
             let others_pending = self.links.values().any(|link| link.hub != self.home && link.stage != Stage::Active);
             if link.is_waiting() && link.hub != self.home {
-                search.slow_down(mono, self.hubs.len());
+                search.slow_down(self.hubs.len());
             } else if !others_pending && search.tried < self.hubs.len() {
                 search.fallback_at = mono;
             }
@@ -219,24 +236,42 @@ impl Dialer {
         }
     }
 
-    pub fn pulsed(&mut self, mono: Millis, conn: Conn, adrift: bool) {
+    pub fn pulsed(&mut self, mono: Millis, conn: Conn, HubPulse { adrift, slow, .. }: HubPulse) {
         let Some(link) = self.links.get_mut(&conn) else { return };
+        if link.stage == Stage::Active {
+            self.vigil.pulsed(mono, slow);
+        }
         let newly_adrift = adrift && !link.adrift;
         link.adrift = adrift;
         if newly_adrift && let Some(search) = &mut self.search {
             if link.hub == self.home {
                 search.home_is_out = true;
             } else {
-                search.slow_down(mono, self.hubs.len());
+                search.slow_down(self.hubs.len());
             }
         }
+    }
+
+    /// Hangs up on a hub that is no improvement on one that works, and returns whether it did.
+    pub fn declines(&mut self, mono: Millis, conn: Conn, welcome: &Welcome, out: &mut Outbox) -> bool {
+        let has_choice = self.active() != Some(conn) && self.works_until().is_some_and(|until| mono < until);
+        let declines = has_choice && (welcome.pulse.slow || !self.vigil.is_prompt(self.waited(mono, conn)));
+        if declines {
+            out.close(conn);
+            self.closed(mono, conn);
+        }
+        declines
     }
 
     pub fn welcomed(&mut self, mono: Millis, conn: Conn, welcome: &Welcome, out: &mut Outbox) {
         self.close_where(out, |other, _| other != conn);
         self.learn_home(&welcome.home);
         let Some(link) = self.links.get_mut(&conn) else { return };
-        (link.stage, link.adrift, self.search, self.pulse) = (Stage::Active, false, None, welcome.tuning.pulse());
+        if link.stage != Stage::Active {
+            self.vigil.linked(mono, link.handshake);
+        }
+        self.vigil.welcomed(welcome.tuning);
+        (link.stage, link.adrift, self.search) = (Stage::Active, false, None);
         self.hubs[link.hub].backoff = 0;
         match self.last.replace(link.hub) {
             Some(last) if last != link.hub && link.hub == self.home => self.returned_at = Some(mono),
@@ -251,33 +286,31 @@ impl Dialer {
 
     pub fn go_home(&mut self, mono: Millis, home: &Home, out: &mut Outbox) {
         if self.learn_home(home) && mono >= self.exiled_until && self.links.values().all(|link| link.hub != self.home) {
-            self.dial(mono, self.home, out);
+            self.dial(mono, self.home, DIAL_LIFE, out);
         }
     }
 
     /// Opens, asks and closes whatever is due, and returns when to call again.
     pub fn tick(&mut self, mono: Millis, charter: Option<Digest>, out: &mut Outbox) -> Millis {
-        let pulse = self.pulse;
+        let pulse = self.vigil.pulse();
         self.close_where(out, |_, link| mono >= link.expires_at(pulse));
+        if self.vigil.is_slow(mono) && self.search.as_ref().is_some_and(|search| search.tried > self.hubs.len()) {
+            self.vigil.rest(mono);
+        }
         let active = self.links.values().find(|link| link.stage == Stage::Active);
-        let doubt_at =
-            active.filter(|link| !link.adrift && !link.stalled).map_or(mono, |link| link.heard + pulse + OVERDUE);
+        let doubt_at = self.works_until().filter(|_| !self.vigil.is_slow(mono)).unwrap_or(mono);
         if mono < doubt_at {
             if self.search.take().is_some() {
                 self.close_where(out, |_, link| link.stage != Stage::Active);
             }
         } else {
-            let home_is_out = active.is_some_and(|link| link.hub == self.home && link.adrift);
-            // A doubtful link to home is as good as a dial, until a fallback shows that our own end works.
-            let (home_at, fallback_at) = match active {
-                Some(link) if link.hub == self.home => (mono + HOME_EVERY, mono),
-                Some(_) => (mono, mono),
-                None => (mono, mono + HEAD_START),
-            };
+            let home_is_out = active.is_some_and(|link| link.hub == self.home && self.is_answering(mono, link));
+            let fallback_at = if active.is_some() { mono } else { mono + HEAD_START };
             self.search.get_or_insert(Search {
-                home_at,
+                home_at: mono,
                 fallback_at,
                 tried: 0,
+                tried_at: mono,
                 futile: 0,
                 home_is_out,
                 refused_at: Millis::MIN,
@@ -304,12 +337,18 @@ impl Dialer {
         wake_at.min(self.search.as_ref().map_or(doubt_at, |search| search.home_at.min(search.fallback_at)))
     }
 
+    /// Until when the active link needs no further word to be trusted.
+    fn works_until(&self) -> Option<Millis> {
+        let link = self.links.values().find(|link| link.stage == Stage::Active && !link.adrift && !link.stalled)?;
+        Some(self.vigil.silent_at(link.heard))
+    }
+
     fn search(&mut self, mono: Millis, out: &mut Outbox) {
         let Some(mut search) = self.search.take() else { return };
         if mono >= search.home_at {
             search.home_at = mono + HOME_EVERY;
             if self.is_worth_dialling(mono, self.home) {
-                self.dial(mono, self.home, out);
+                self.dial(mono, self.home, DIAL_LIFE, out);
             }
         }
         if mono >= search.fallback_at {
@@ -318,11 +357,14 @@ impl Dialer {
             let next = (0..self.hubs.len()).map(|skipped| (skipped, (search.tried + skipped) % self.hubs.len()));
             let mut worthwhile = next.filter(|&(_, hub)| hub != self.home && self.is_worth_dialling(mono, hub));
             if let Some((skipped, hub)) = worthwhile.next() {
-                search.tried += skipped + 1;
+                (search.tried, search.tried_at) = (search.tried + skipped + 1, mono);
                 let asked = self.links.iter().filter(|(_, link)| link.hub != self.home && link.is_waiting());
                 let surplus: Vec<Conn> = asked.map(|(&conn, _)| conn).rev().skip(MOST_ASKED - 1).collect();
                 self.close_where(out, |conn, _| surplus.contains(&conn));
-                self.dial(mono, hub, out);
+                let is_long =
+                    search.tried <= FIRST_FEW || (hub + search.tried / self.hubs.len()) % LONG_DIAL_EVERY == 0;
+                let is_brief = !is_long && search.futile == 0 && 5 * self.vigil.round_trip() < BRIEF_DIAL_LIFE;
+                self.dial(mono, hub, if is_brief { BRIEF_DIAL_LIFE } else { DIAL_LIFE }, out);
             }
         }
         self.search = Some(search);
@@ -330,16 +372,22 @@ impl Dialer {
 
     /// A hub that has answered will speak up when it can help. One whose link went silent may be reachable afresh.
     fn is_worth_dialling(&self, mono: Millis, hub: usize) -> bool {
-        let answering = |link: &Link| link.is_waiting() || (link.adrift && mono < link.heard + self.pulse + OVERDUE);
-        mono >= self.hubs[hub].not_before && !self.links.values().any(|link| link.hub == hub && answering(link))
+        let is_answering = |link: &Link| link.hub == hub && self.is_answering(mono, link);
+        mono >= self.hubs[hub].not_before && !self.links.values().any(is_answering)
     }
 
-    fn dial(&mut self, mono: Millis, hub: usize, out: &mut Outbox) {
+    fn is_answering(&self, mono: Millis, link: &Link) -> bool {
+        let speaks = link.stage == Stage::Active && (link.adrift || !link.stalled);
+        link.is_waiting() || (speaks && mono < self.vigil.silent_at(link.heard))
+    }
+
+    fn dial(&mut self, mono: Millis, hub: usize, life: Millis, out: &mut Outbox) {
         let (encoder, decoder) = Default::default();
         let link = Link {
             hub,
-            stage: Stage::Dialing,
+            stage: Stage::Dialing(life),
             heard: mono,
+            handshake: 0,
             asked: mono,
             adrift: false,
             stalled: false,
@@ -371,10 +419,10 @@ impl Dialer {
 }
 
 impl Search {
-    fn slow_down(&mut self, mono: Millis, hubs: usize) {
-        let longest = if hubs <= FEW_HUBS { ROUND / hubs as Millis } else { Millis::MAX };
-        self.fallback_at = mono + (100 << self.futile.min(9)).min(longest);
-        self.futile += 1;
+    fn slow_down(&mut self, hubs: usize) {
+        let longest = (ROUND / hubs as Millis).max(FALLBACK_EVERY);
+        self.fallback_at = self.tried_at + (100 << self.futile.min(9)).min(longest);
+        (self.futile, self.home_is_out) = (self.futile + 1, true);
     }
 }
 
@@ -390,6 +438,10 @@ impl Hub {
 }
 
 impl Link {
+    fn is_dialing(&self) -> bool {
+        matches!(self.stage, Stage::Dialing(_))
+    }
+
     fn is_waiting(&self) -> bool {
         matches!(self.stage, Stage::Ready(_) | Stage::Asked)
     }
@@ -397,7 +449,7 @@ impl Link {
     fn expires_at(&self, pulse: Millis) -> Millis {
         self.heard
             + match self.stage {
-                Stage::Dialing => DIAL_LIFE,
+                Stage::Dialing(life) => life,
                 Stage::Ready(_) | Stage::Asked => 2 * pulse + ANSWER_WITHIN,
                 Stage::Active => pulse + ABANDON,
             }

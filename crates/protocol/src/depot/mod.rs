@@ -6,6 +6,7 @@
 mod dialer;
 mod intake;
 mod session;
+mod vigil;
 mod witness;
 
 use std::io;
@@ -156,7 +157,7 @@ impl<L: Log> Depot<L> {
             tracing::error!(%error, "cannot report");
             self.dialer.give_up(now.mono, &mut self.out);
         }
-        self.testify();
+        self.testify(now.mono);
         self.trim_if_due(now);
         let charter = self.charter().map(|charter| charter.digest);
         let dial_at = self.dialer.tick(now.mono, charter, &mut self.out);
@@ -185,6 +186,7 @@ impl<L: Log> Depot<L> {
 
     fn hear(&mut self, now: Now, conn: Conn, message: HubToDepot) -> io::Result<()> {
         match message {
+            HubToDepot::Welcome(welcome) if self.dialer.declines(now.mono, conn, &welcome, &mut self.out) => {}
             HubToDepot::Welcome(welcome) => self.welcomed(now, conn, *welcome)?,
             HubToDepot::Pulse(pulse) => self.pulsed(now, conn, pulse),
             HubToDepot::Lend { number, slices } => {
@@ -199,7 +201,7 @@ impl<L: Log> Depot<L> {
     }
 
     fn pulsed(&mut self, now: Now, conn: Conn, pulse: HubPulse) {
-        self.dialer.pulsed(now.mono, conn, pulse.adrift);
+        self.dialer.pulsed(now.mono, conn, pulse);
         if let Some(session) = self.session.as_mut().filter(|session| session.conn == conn) {
             session.pulsed(now.mono, pulse);
             self.confirmed = self.confirmed.max(pulse.confirmed);
@@ -245,13 +247,13 @@ impl<L: Log> Depot<L> {
         }
         if !intact {
             tracing::warn!(covered_to = cursor.time, "the root covers readings that this disk does not have");
-            self.dialer.send(conn, &DepotToHub::Lost { session: welcome.session }, &mut self.out);
+            self.dialer.send(now.mono, conn, &DepotToHub::Lost { session: welcome.session }, &mut self.out);
             return Ok(());
         }
 
         let evaluator = self.snapshots.rewind(&self.log, &charter.layout, cursor)?;
         let (session, opening) = Session::open(conn, hub, &welcome, charter.layout.clone(), evaluator);
-        self.dialer.send(conn, &opening, &mut self.out);
+        self.dialer.send(now.mono, conn, &opening, &mut self.out);
         self.session = Some(session);
         // A clock that waited out a pause would make a new report look old. The opening fetches a better one.
         self.pulsed(now, conn, HubPulse { hold: welcome.pulse.hold || !is_timely, ..welcome.pulse });
@@ -291,7 +293,7 @@ impl<L: Log> Depot<L> {
         if report.behind && self.leans_on_earlier_boot(report.cursor.time)? {
             report.confirmed = 0;
         }
-        self.dialer.send(conn, &DepotToHub::Report(report), &mut self.out);
+        self.dialer.send(now.mono, conn, &DepotToHub::Report(report), &mut self.out);
         Ok(())
     }
 
@@ -304,10 +306,10 @@ impl<L: Log> Depot<L> {
             && self.log.tip_at(time)?.last.iter().flatten().any(|last| recent.contains(&last.logged_at)))
     }
 
-    fn testify(&mut self) {
+    fn testify(&mut self, mono: Millis) {
         let Some(session) = &mut self.session else { return };
         match session.testify(&self.log) {
-            Ok(Some(answer)) => self.dialer.send(session.conn, &answer, &mut self.out),
+            Ok(Some(answer)) => self.dialer.send(mono, session.conn, &answer, &mut self.out),
             Ok(None) => {}
             Err(error) => tracing::error!(%error, "cannot answer a question"),
         }

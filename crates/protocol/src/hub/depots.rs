@@ -9,6 +9,7 @@ use tiertrack_query::{DepotId, Millis, Time};
 
 use super::Hub;
 use super::member::{Fault, Member};
+use crate::clock::Lateness;
 use crate::message::{DepotToHub, Home, HubPulse, HubToDepot, HubToRoot, Lookup, Place, Welcome};
 use crate::wire::{Decoder, Encoder};
 use crate::{Charter, Conn, Digest, Peer, Tuning};
@@ -66,6 +67,7 @@ pub(super) struct Link {
     hello_at: Millis,
     heard_at: Millis,
     is_owed_pulse: bool,
+    lateness: Lateness,
     /// The beat of its last report, and how many messages came in that beat.
     beat: i64,
     messages: (i64, u32),
@@ -122,6 +124,7 @@ impl Hub {
             hello_at: self.clock,
             heard_at: self.clock,
             is_owed_pulse: false,
+            lateness: Lateness::default(),
             beat: -1,
             messages: (0, 0),
             recalled_at: 0,
@@ -210,6 +213,7 @@ impl Hub {
             (DepotToHub::Report(report), Stage::Opened | Stage::Flowing) => {
                 let member = member.ok_or("it is not a member")?;
                 let (was_behind, told_confirmed) = (member.behind, member.told_confirmed);
+                link.lateness.note(clock, if report.behind { clock } else { report.confirmed });
                 member.absorb(report, self.tuning, clock)?;
                 let is_routine = link.stage == Stage::Flowing && !was_behind;
                 if !is_routine {
@@ -217,7 +221,8 @@ impl Hub {
                 }
                 link.told.0 |= member.behind;
                 (link.stage, link.beat) = (Stage::Flowing, beat);
-                if beat % self.tuning.pulse_beats == 0 && clock - link.pulsed_at > self.tuning.beat / 4 {
+                let is_turn = beat % self.tuning.pulse_beats == 0 && clock - link.pulsed_at > self.tuning.beat / 4;
+                if is_turn || self.tuning.pulse_beats == 1 {
                     self.send_pulse(conn);
                 }
                 if is_routine {
@@ -415,6 +420,7 @@ impl Hub {
 
     fn make_pulse(&mut self, conn: Conn) -> HubPulse {
         let (hold, adrift) = self.news(&self.links[&conn]);
+        let is_far = self.contact.as_ref().is_some_and(|contact| contact.slow) && !self.rhythm.is_throttled();
         let link = self.links.get_mut(&conn).expect("it was there a moment ago");
         let mut member = link.depot.and_then(|depot| self.members.get_mut(&depot));
         if let Some(member) = member.as_mut().filter(|_| hold || link.told.0) {
@@ -422,7 +428,8 @@ impl Hub {
         }
         (link.pulsed_at, link.told, link.is_owed_pulse) = (self.clock, (hold, adrift), false);
         let confirmed = member.map_or(-1, |member| member.acknowledged);
-        HubPulse { clock: self.clock, wall_offset: self.wall_offset, confirmed, hold, adrift }
+        let slow = is_far || link.lateness.is_lasting;
+        HubPulse { clock: self.clock, wall_offset: self.wall_offset, confirmed, hold, adrift, slow }
     }
 
     fn send_pulse(&mut self, conn: Conn) {

@@ -74,6 +74,8 @@ struct Contact {
     conn: Conn,
     clock: PeerClock,
     timing: Timing,
+    /// The root says that reports keep arriving late.
+    slow: bool,
     /// `None` until the first sync, and while another is awaited.
     term: Option<Term>,
     synced: bool,
@@ -291,12 +293,14 @@ impl Hub {
             conn,
             clock,
             timing: Timing::Rough,
+            slow: false,
             term: None,
             synced: false,
             applied: (0, 0),
             answered_at: self.clock,
         });
         contact.clock.hear(pulse.clock, self.clock);
+        contact.slow = pulse.slow;
         // Left alone while it is close, since a number that does not change costs nothing to send.
         let offset = pulse.wall + (contact.clock.at(self.clock) - pulse.clock) - self.clock;
         self.wall_offset = self.wall_offset.filter(|old| (old - offset).abs() <= 25).or(Some(offset));

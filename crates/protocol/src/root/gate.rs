@@ -14,6 +14,7 @@ use super::command::Mail;
 use super::inquiries::Case;
 use super::press::{Job, Press};
 use super::{Applied, Command, LinkId, State, TICK};
+use crate::clock::Lateness;
 use crate::hub::{ACK_BYTES, HANDSHAKE_BYTES, ROOT_PULSE, ip_bytes};
 use crate::inquiry::{Findings, Inquiry, InquiryError, PATIENCE};
 use crate::message::{HubToRoot, RootPulse, RootToHub};
@@ -50,6 +51,11 @@ struct Link {
     applied: (u64, u64),
     /// `None` until its hello has been answered.
     pulse_at: Option<Millis>,
+    /// From when a report is answered with a pulse at once, and when one last was. A hub is cut off just after a pulse at
+    /// worst, and if that pulse followed a report, its depots still have a beat more in which to move.
+    answer_from: Millis,
+    answered_at: Millis,
+    lateness: Lateness,
     /// Every packet makes the hub send one back, so what can wait rides with the next pulse.
     waiting: Vec<RootToHub>,
     heard_this_tick: u32,
@@ -127,7 +133,20 @@ impl Gate {
                     }
                     *self.ingress.entry(hub).or_default() += HANDSHAKE_BYTES;
                     let (decoder, applied, pulse_at, waiting, heard_this_tick) = Default::default();
-                    self.links.insert(conn, Link { hub, peer, decoder, applied, pulse_at, waiting, heard_this_tick });
+                    let (answer_from, answered_at, lateness) = Default::default();
+                    let link = Link {
+                        hub,
+                        peer,
+                        decoder,
+                        applied,
+                        pulse_at,
+                        answer_from,
+                        answered_at,
+                        lateness,
+                        waiting,
+                        heard_this_tick,
+                    };
+                    self.links.insert(conn, link);
                     self.press.open(conn);
                 }
                 _ => {
@@ -187,9 +206,9 @@ impl Gate {
                     self.hang_up(conn);
                     continue;
                 }
-                Mail::Acknowledge { applied, now } => {
-                    link.applied = applied;
-                    now
+                Mail::Acknowledge { applied, now: is_awaited } => {
+                    (link.applied, link.answered_at) = (applied, now.mono);
+                    is_awaited || now.mono >= link.answer_from || link.lateness.is_lasting
                 }
                 Mail::Refund(bytes) => {
                     match link.waiting.last_mut() {
@@ -270,6 +289,11 @@ impl Gate {
             if link.heard_this_tick > MOST_MESSAGES {
                 return Err("it is flooding".to_owned());
             }
+            // While this root is behind, lateness is its own doing.
+            if let HubToRoot::Report(report) = &message {
+                let ticked_at = self.tick_at - TICK;
+                link.lateness.note(ticked_at, if ticked_at < self.behind_until { ticked_at } else { report.stamp });
+            }
             let is_report = matches!(message, HubToRoot::Report(_));
             *(if is_report { &mut self.press.traffic.report } else { &mut self.press.traffic.other }) += size as u64;
             let (hub, link) = (link.hub, LinkId { epoch: self.epoch, conn });
@@ -296,10 +320,15 @@ impl Gate {
     /// Sends a pulse, and then whatever was waiting.
     fn flush(&mut self, now: Now, state: &State, conn: Conn) {
         let Some(link) = self.links.get_mut(&conn) else { return };
-        let pulse =
-            RootPulse { clock: now.mono, wall: now.wall, applied: link.applied, recall: state.recall(link.hub) };
+        let (applied, slow) = (link.applied, link.lateness.is_lasting);
+        let pulse = RootPulse { clock: now.mono, wall: now.wall, applied, slow, recall: state.recall(link.hub) };
         let has_gone = self.press.send(conn, pulse, now.mono < self.behind_until, std::mem::take(&mut link.waiting));
-        link.pulse_at = Some(now.mono + if has_gone { ROOT_PULSE - TICK / 2 } else { 0 });
+        let (beat, due) = (state.tuning.beat, now.mono + ROOT_PULSE);
+        (link.answer_from, link.pulse_at) = match (has_gone, link.answered_at == now.mono) {
+            (false, _) => (now.mono, Some(now.mono)),
+            (true, true) => (due - beat / 2, Some(due + TICK / 4)),
+            (true, false) => (due - beat - TICK / 2, Some(due - TICK / 2)),
+        };
         *self.ingress.entry(link.hub).or_default() += ACK_BYTES;
     }
 }

@@ -58,13 +58,15 @@ impl Format for HubToDepot {
 }
 
 impl ToDepot {
-    fn pulse(&mut self, coder: &mut Coder, HubPulse { clock, wall_offset, confirmed, hold, adrift }: &mut HubPulse) {
+    fn pulse(&mut self, coder: &mut Coder, pulse: &mut HubPulse) {
+        let HubPulse { clock, wall_offset, confirmed, hold, adrift, slow } = pulse;
         self.clock.code(coder, Field::Clock, 0, clock);
         self.confirmed.code(coder, Field::Clock, 1, confirmed);
         coder.usually(0, &self.wall_offset, wall_offset);
         self.wall_offset = *wall_offset;
         *hold = coder.is(Field::Flag, &[1], *hold);
         *adrift = coder.is(Field::Flag, &[2], *adrift);
+        *slow = coder.is(Field::Flag, &[2], *slow);
     }
 
     fn welcome(&mut self, coder: &mut Coder, welcome: &mut Welcome) {
@@ -107,11 +109,12 @@ impl Format for RootToHub {
             return;
         }
         match self {
-            RootToHub::Pulse(RootPulse { clock, wall, applied: (term, seq), recall }) => {
+            RootToHub::Pulse(RootPulse { clock, wall, applied: (term, seq), slow, recall }) => {
                 model.clock.code(coder, Field::Clock, 0, clock);
                 coder.int(Field::Clock, &[1], i128::from(*clock) + model.wall_offset, wall);
                 coder.int(Field::Serial, &[0], model.term.into(), term);
                 model.seq.code(coder, Field::Serial, 1, seq);
+                *slow = coder.is(Field::Flag, &[2], *slow);
                 coder.usually(0, &Vec::new(), recall);
                 (model.wall_offset, model.term) = (i128::from(*wall) - i128::from(*clock), *term);
             }

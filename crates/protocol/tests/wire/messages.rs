@@ -157,9 +157,10 @@ fn charter(measures: Vec<Measure>) -> impl Strategy<Value = Option<Arc<Charter>>
 
 pub fn to_depot() -> impl Strategy<Value = Vec<HubToDepot>> {
     vec(measure(), 0..6).prop_flat_map(|measures| {
-        let pulse = (number!(i64), of(number!(i64)), number!(i64), any::<bool>(), any::<bool>());
+        let pulse = (number!(i64), of(number!(i64)), number!(i64), any::<[bool; 3]>());
         let pulse = pulse
-            .prop_map(|(clock, wall_offset, confirmed, hold, adrift)| HubPulse {
+            .prop_map(|(clock, wall_offset, confirmed, [hold, adrift, slow])| HubPulse {
+                slow,
                 clock,
                 wall_offset,
                 confirmed,
@@ -179,8 +180,9 @@ pub fn to_depot() -> impl Strategy<Value = Vec<HubToDepot>> {
 pub fn to_hub() -> impl Strategy<Value = Vec<RootToHub>> {
     vec(measure(), 0..6).prop_flat_map(|measures| {
         let recall = vec((Just(Home::default()), vec(number!(u32), 0..3)), 0..2);
-        let pulse = (number!(i64), number!(i64), (number!(u64), number!(u64)), recall)
-            .prop_map(|(clock, wall, applied, recall)| RootToHub::Pulse(RootPulse { clock, wall, applied, recall }));
+        let pulse = (number!(i64), number!(i64), (number!(u64), number!(u64)), any::<bool>(), recall).prop_map(
+            |(clock, wall, applied, slow, recall)| RootToHub::Pulse(RootPulse { clock, wall, applied, slow, recall }),
+        );
         let grants = (number!(u64), vec((cell(), number!(u64)), 0..5), any::<bool>())
             .prop_map(|(number, grants, urgent)| RootToHub::Grants { number, grants, urgent });
         let place = (number!(u32), cursor(), charter(measures)).prop_map(|(depot, cursor, charter)| Place {
