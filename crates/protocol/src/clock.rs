@@ -39,7 +39,7 @@ impl PeerClock {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Lateness {
     since: Option<Millis>,
-    pub is_lasting: bool,
+    slow_until: Option<Millis>,
 }
 
 impl Lateness {
@@ -47,10 +47,16 @@ impl Lateness {
     const LATE: Millis = 1200;
     /// Reports that waited out a pause of ours are all read within this time.
     const LASTING: Millis = 1500;
+    /// A hub that has lost all its depots sends no reports, and has to be given another chance.
+    const MEMORY: Millis = 20_000;
 
     pub fn note(&mut self, mono: Millis, stamp: Millis) {
         self.since = (mono.saturating_sub(stamp) > Self::LATE).then(|| self.since.unwrap_or(mono));
-        self.is_lasting = self.since.is_some_and(|since| mono - since >= Self::LASTING);
+        self.slow_until = self.since.filter(|since| mono - since >= Self::LASTING).map(|_| mono + Self::MEMORY);
+    }
+
+    pub fn is_slow(self, mono: Millis) -> bool {
+        self.slow_until > Some(mono)
     }
 }
 

@@ -148,6 +148,22 @@ impl Action {
         Action::Cut { node, other, delay: None, deaf: false, mute: false }
     }
 
+    /// Whether it can hold up a depot's move to another hub.
+    fn is_shock(self) -> bool {
+        use Action::{Ambush, Backup, FreeDisk, Heal, Mend, SetTemper, Silence, Start};
+        !matches!(
+            self,
+            Start { .. }
+                | Mend { .. }
+                | FreeDisk { .. }
+                | Heal
+                | Ambush { .. }
+                | Backup { .. }
+                | Silence { .. }
+                | SetTemper { .. }
+        )
+    }
+
     /// Its name, for counting what a run exercised.
     pub fn kind(self) -> String {
         format!("{self:?}").chars().take_while(char::is_ascii_alphabetic).collect()
@@ -158,6 +174,9 @@ impl World {
     pub fn act(&mut self, action: Action) -> Result<()> {
         self.note(format_args!("== {action:?}"));
         let now = self.now;
+        if action.is_shock() {
+            self.progress.shock(now);
+        }
         match action {
             Action::Kill { node } => self.stop(node, Host::Dead),
             Action::Unplug { node } => self.stop(node, Host::Off),

@@ -9,16 +9,14 @@ use std::collections::BTreeSet;
 pub enum Gap {
     /// A minute was over the limit, with the handshakes of a hub's fourth or later start in it.
     OverLimitInCrashLoop,
-    /// A depot stayed with a slow hub, though it had a clear path through another.
-    StaleAtSlowHub,
     /// Under a tighter limit than the contract's, a hub may have to save up for a handshake, and cannot say so.
     StaleUnderTightLimit,
-    /// A depot's hub failed, and it was stale before it was heard through another that had been there for 30 s.
-    StaleAfterHubFailed,
+    /// A depot's hub failed within seconds of another fault or change, and it was stale before it had moved.
+    StaleInDoubleFault,
     /// A depot was moving to or from a throttled hub, while `sources` showed it under one that was not.
     StaleNearThrottledHub,
-    /// "It may turn true from 6 s", but after a pause or a delay the root may lack proof of how recent a report is.
-    StaleBeforeSixSeconds,
+    /// "It may turn true from 6 s", but over a link that is always slow the root cannot prove how recent a report is.
+    StaleEarlyOnSlowLink,
 }
 
 pub type Gaps = BTreeSet<Gap>;

@@ -150,10 +150,6 @@ impl Net {
         !is_troubled && self.host(a) == Host::Up && self.host(b) == Host::Up
     }
 
-    pub fn is_slow(&self, a: Node, b: Node) -> bool {
-        self.troubles.iter().any(|t| t.delay.is_some() && (t.applies(a, b) || t.applies(b, a)))
-    }
-
     /// Whether `node` thinks that it has a connection to `other`, or is dialling one.
     pub fn is_linked(&self, node: Node, other: Node) -> bool {
         self.sides_of(node).iter().any(|&(link, side)| self.links[&link][1 - side].node == other)

@@ -30,7 +30,7 @@ pub struct Demands {
     pub current_rows: bool,
     /// The root knows enough to say who is stale: it would not answer 503.
     pub can_judge: bool,
-    /// No word of a clock has been held up.
+    /// No link has been made slow.
     pub is_prompt: bool,
     /// No row with an absolute bound may be held.
     pub no_holds: bool,
@@ -111,13 +111,10 @@ impl Oracle {
                 // "It may turn true from 6 s."
                 let truth = &self.truths[depot];
                 // Coverage from the future says nothing of how recent it is, and nothing is fresh without proof.
-                let is_stale_within = |age| {
-                    let is_covered = (-1000..age).contains(&(answers.time - truth.covered_to));
-                    source.stale && demands.can_judge && is_covered && truth.confirmed_at > Some(now - age)
-                };
-                // A restart's lease can put coverage a second ahead of the last word that the root believes.
-                ensure!(!(is_stale_within(5000) && demands.is_prompt), "a depot is stale too soon: {source:?}");
-                self.gaps.extend(is_stale_within(6000).then_some(Gap::StaleBeforeSixSeconds));
+                let is_covered = (-1000..6000).contains(&(answers.time - truth.covered_to));
+                let too_soon = source.stale && demands.can_judge && is_covered && truth.confirmed_at > Some(now - 6000);
+                ensure!(!(too_soon && demands.is_prompt), "a depot is stale too soon: {source:?}");
+                self.gaps.extend(too_soon.then_some(Gap::StaleEarlyOnSlowLink));
                 ensure!(!is_retired || !demands.current_rows, "a retired depot is still waited for: {source:?}");
             }
         }

@@ -81,6 +81,7 @@ impl Plan {
             unruly_sensors: false,
             steps: Vec::new(),
             ending: Ending::Healed,
+            forbidden: Vec::new(),
         }
     }
 
@@ -136,11 +137,8 @@ impl Plan {
         plan
     }
 
-    pub fn delays_messages(&self) -> bool {
-        use Action::{Ambush, Cut, Outage, Pause};
-        self.steps
-            .iter()
-            .any(|step| matches!(step.1, Pause { .. } | Cut { .. } | Outage { .. } | Ambush { pause: true, .. }))
+    pub fn slows_a_link(&self) -> bool {
+        self.steps.iter().any(|step| matches!(step.1, Action::Cut { delay: Some(_), .. }))
     }
 
     fn schedule(&mut self, rng: &mut Rng) {

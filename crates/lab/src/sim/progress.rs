@@ -18,8 +18,9 @@ use super::world::World;
 const PATIENCE: Millis = 30_000;
 /// How long a depot that has left a throttled hub may take to be heard through the next.
 const MOVE: Millis = 3000;
-/// The same, from when its hub fails. It has to notice first.
+/// The same, from when its hub fails, if something else happens meanwhile or has just happened.
 const FAILOVER: Millis = 15_000;
+const JUST_BEFORE: Millis = 8000;
 
 #[derive(Default)]
 pub struct Progress {
@@ -27,6 +28,9 @@ pub struct Progress {
     paths: BTreeMap<(usize, usize), Instant>,
     /// When a query, the fleet or the throttling last changed what rows have to catch up with.
     disturbed_at: Instant,
+    /// When the last two faults or changes came, the later first; and by depot, when its hub last failed.
+    shocks: [Option<Instant>; 2],
+    failures: BTreeMap<usize, Instant>,
     /// By depot, until when each known gap excuses it.
     excuses: BTreeMap<(usize, Gap), Instant>,
 }
@@ -39,6 +43,10 @@ impl Progress {
 
     fn excuse(&mut self, depots: impl IntoIterator<Item = usize>, gap: Gap, until: Instant) {
         self.excuses.extend(depots.into_iter().map(|depot| ((depot, gap), until)));
+    }
+
+    pub fn shock(&mut self, now: Instant) {
+        self.shocks = [Some(now), self.shocks[0]];
     }
 
     pub fn disturb(&mut self, now: Instant) {
@@ -59,7 +67,7 @@ impl World {
                 if can_log && is_rooted && self.net.is_clear(here, there) {
                     self.progress.paths.entry((depot, hub)).or_insert(self.now);
                 } else if self.progress.paths.remove(&(depot, hub)).is_some() && self.net.is_linked(here, there) {
-                    self.progress.excuse([depot], Gap::StaleAfterHubFailed, self.now + FAILOVER);
+                    self.progress.failures.insert(depot, self.now);
                 }
             }
         }
@@ -93,7 +101,7 @@ impl World {
             fresh,
             current_rows,
             can_judge: self.control.can_judge(self.now),
-            is_prompt: !self.plan.delays_messages(),
+            is_prompt: !self.plan.slows_a_link(),
             no_holds: self.plan.ending == Ending::Calm,
         }
     }
@@ -110,22 +118,18 @@ impl World {
     fn excuse_delays(&mut self, answers: &Answers) {
         let depots = || 0..self.sites.len();
         let throttled: Vec<_> = depots().filter(|&depot| self.is_near_throttle(depot, answers)).collect();
-        let (now, net, progress) = (self.now, &self.net, &mut self.progress);
+        let (now, progress) = (self.now, &mut self.progress);
         progress.excuse(throttled, Gap::StaleNearThrottledHub, now + MOVE);
         if !answers.throttled.is_empty() {
             progress.disturb(now);
         }
-        let leader = Node::Root(self.control.leader.unwrap_or(0));
-        for (hub, relay) in (0..).map(Node::Hub).zip(&self.relays) {
-            if !net.troubles.is_empty() {
-                let is_slow =
-                    |depot| (net.is_slow(depot, hub) || net.is_slow(hub, leader)) && net.is_linked(depot, hub);
-                progress.excuse(
-                    depots().filter(|&depot| is_slow(Node::Depot(depot))),
-                    Gap::StaleAtSlowHub,
-                    now + PATIENCE,
-                );
+        progress.failures.retain(|_, at| now < *at + FAILOVER);
+        for (depot, at) in progress.failures.clone() {
+            if progress.shocks[1] >= Some(at - JUST_BEFORE) {
+                progress.excuse([depot], Gap::StaleInDoubleFault, at + FAILOVER);
             }
+        }
+        for relay in &self.relays {
             if self.plan.tuning.limit_ppm < Tuning::default().limit_ppm
                 && relay.process.as_ref().is_some_and(|process| process.status().root.is_none())
             {

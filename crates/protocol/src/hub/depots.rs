@@ -428,7 +428,7 @@ impl Hub {
         }
         (link.pulsed_at, link.told, link.is_owed_pulse) = (self.clock, (hold, adrift), false);
         let confirmed = member.map_or(-1, |member| member.acknowledged);
-        let slow = is_far || link.lateness.is_lasting;
+        let slow = is_far || link.lateness.is_slow(self.clock);
         HubPulse { clock: self.clock, wall_offset: self.wall_offset, confirmed, hold, adrift, slow }
     }
 

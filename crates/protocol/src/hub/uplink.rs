@@ -140,6 +140,10 @@ impl Uplink {
     }
 
     pub fn closed(&mut self, mono: Millis, conn: Conn, out: &mut Outbox) {
+        // A link that ends after a silence has timed out, and that is no sign of an election.
+        if self.link().is_some_and(|link| link.conn == conn && mono - link.heard > ROOT_PULSE + RETRY) {
+            self.stalled_at = self.doubt_at();
+        }
         self.find(conn).into_iter().for_each(|root| self.fail(mono, root, out));
     }
 

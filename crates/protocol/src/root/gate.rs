@@ -208,7 +208,7 @@ impl Gate {
                 }
                 Mail::Acknowledge { applied, now: is_awaited } => {
                     (link.applied, link.answered_at) = (applied, now.mono);
-                    is_awaited || now.mono >= link.answer_from || link.lateness.is_lasting
+                    is_awaited || now.mono >= link.answer_from || link.lateness.is_slow(now.mono)
                 }
                 Mail::Refund(bytes) => {
                     match link.waiting.last_mut() {
@@ -320,7 +320,7 @@ impl Gate {
     /// Sends a pulse, and then whatever was waiting.
     fn flush(&mut self, now: Now, state: &State, conn: Conn) {
         let Some(link) = self.links.get_mut(&conn) else { return };
-        let (applied, slow) = (link.applied, link.lateness.is_lasting);
+        let (applied, slow) = (link.applied, link.lateness.is_slow(now.mono));
         let pulse = RootPulse { clock: now.mono, wall: now.wall, applied, slow, recall: state.recall(link.hub) };
         let has_gone = self.press.send(conn, pulse, now.mono < self.behind_until, std::mem::take(&mut link.waiting));
         let (beat, due) = (state.tuning.beat, now.mono + ROOT_PULSE);
