@@ -47,3 +47,13 @@ that had been quiet for 10 to 13 s while its depot was fresh again and, by log t
 | Skip log time 3 s ahead when the log is ahead of the wall clock | The first attempt. It misses small errors, and those six seeds. |
 | Report, but vouch for nothing until each sensor has spoken or 3 s have passed | Mended all six. But 6 of 12,000 seeds then showed a depot as stale although it was freshly covered. |
 | **Do not report until then** | Chosen: none of 12,000. It delays coverage after a restart of under 3 s, by at most that, and by under a second when every sensor is working. |
+
+## What cannot be had
+
+Take two worlds. In one, clocks are true and every message takes *d* to come down and no time to go up. In the other,
+messages come down at once and take *d* to go up, and the depot's clock is *d* ahead. Every node sees the same messages
+at the same readings of its own clocks in both. Now let the depot die, with one sensor last heard *q* before its last
+report. If *q* is up to 3 s, that sensor may not be listed as silent. So in the second world the depot must turn stale
+10 s − *q* − *d* after the root's clock reads `covered_to`, and in the first it may not before 6 s. For *d* over 4 s − *q*
+no rule does both, and we keep the 10 s. The argument needs *every* message to be late, since one quick round trip tells
+the worlds apart. That is the only case that the simulation still excuses.

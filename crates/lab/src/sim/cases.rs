@@ -56,6 +56,45 @@ fn depots_leave_a_hub_that_speaks_to_them_but_cannot_hear_them() {
     assert_all_fresh_through(&world, Node::Hub(1));
 }
 
+/// The oracle sees to it that nobody is stale meanwhile.
+#[test]
+fn depots_leave_a_slow_hub_and_go_home_only_when_it_is_quick_again() {
+    for other in [None, Some(Node::Root(0))] {
+        let mut world = network(2, 4);
+        after(&mut world, Action::Cut { node: HOME, other, delay: Some(3000), deaf: false, mute: false }, 15_000);
+        for _ in 0..20 {
+            assert_all_fresh_through(&world, Node::Hub(1));
+            world.run_for(5000).unwrap();
+        }
+        after(&mut world, Action::Mend { node: HOME }, 45_000);
+        assert_all_fresh_through(&world, HOME);
+    }
+}
+
+#[test]
+fn a_depot_whose_own_link_is_slow_stays_where_it_is() {
+    let mut world = network(3, 1);
+    let slow = Action::Cut { node: Node::Depot(0), other: None, delay: Some(2000), deaf: false, mute: false };
+    after(&mut world, slow, 0);
+    for _ in 0..100 {
+        world.run_for(3000).unwrap();
+        assert_all_fresh_through(&world, HOME);
+    }
+}
+
+#[test]
+fn depots_move_before_they_are_stale_whenever_their_hub_falls_silent() {
+    for phase in (0..4000).step_by(250) {
+        for fault in [Action::Pause { node: HOME }, Action::cut(HOME, Some(Node::Root(0)))] {
+            let mut world = network(2, 4);
+            world.run_for(phase).unwrap();
+            after(&mut world, fault, 10_000);
+            assert_all_fresh_through(&world, Node::Hub(1));
+            assert!(world.oracle.gaps.is_empty());
+        }
+    }
+}
+
 #[test]
 fn a_hub_reaches_a_root_that_is_seconds_away() {
     let mut world = network(1, 2);
@@ -93,9 +132,9 @@ fn a_stream_of_query_changes_costs_no_freshness() {
 
 #[test]
 fn depots_find_the_one_hub_that_has_a_root_after_a_long_outage() {
-    for mended in (1..8).map(Node::Hub) {
-        let mut world = network(8, 2);
-        (0..8).for_each(|hub| world.act(Action::cut(Node::Hub(hub), Some(Node::Root(0)))).unwrap());
+    for (hubs, mended) in (1..8).map(|hub| (8, hub)).chain([(40, 1), (40, 20), (40, 39)]) {
+        let (mut world, mended) = (network(hubs, 2), Node::Hub(mended));
+        (0..hubs).for_each(|hub| world.act(Action::cut(Node::Hub(hub), Some(Node::Root(0)))).unwrap());
         world.run_for(150_000).unwrap();
         after(&mut world, Action::Mend { node: mended }, 30_000);
         assert_all_fresh_through(&world, mended);
