@@ -29,8 +29,9 @@ const DIAL_LIFE: Millis = 4000;
 const BRIEF_DIAL_LIFE: Millis = 950;
 const FIRST_FEW: usize = 3;
 const LONG_DIAL_EVERY: usize = 12;
-/// Dials to home overlap, off that rhythm, so a link that returns is found within half a second.
+/// Dials to home overlap, off that rhythm, so with three packets each a link that returns is found within half a second.
 const HOME_EVERY: Millis = 1500;
+const HOME_DIAL_LIFE: Millis = 2950;
 /// Home's head start, when nothing is known against it.
 const HEAD_START: Millis = 300;
 /// The time given to each fallback. Forty take 24 s.
@@ -175,16 +176,20 @@ impl Dialer {
     pub fn connected(&mut self, mono: Millis, conn: Conn, out: &mut Outbox) {
         let Some(&Link { hub, heard: dialled, .. }) = self.links.get(&conn) else { return };
         self.close_where(out, |other, link| other != conn && link.hub == hub && link.stage != Stage::Active);
-        let (mut ask_at, handshake) = (mono, mono - dialled);
+        let (mut ask_at, handshake, has_link) = (mono, mono - dialled, self.active().is_some());
         if hub != self.home
             && let Some(search) = &mut self.search
         {
             search.fallback_at = mono + ANSWER_WITHIN;
             if !search.home_is_out && search.refused_at < dialled {
-                // Our own link may only just have come back, so home deserves one fresh try. It has had it if it was
-                // dialled together with a fallback that answered the first packet.
+                // Our own link may only just have come back, so home deserves one fresh try. If the old link has
+                // only just gone silent, the one made together with this will do.
                 let is_twin = |link: &Link| link.hub == self.home && link.is_dialing() && link.heard == dialled;
-                if handshake < BRIEF_DIAL_LIFE && self.links.values().any(is_twin) {
+                if has_link
+                    && search.tried <= FIRST_FEW
+                    && handshake < BRIEF_DIAL_LIFE
+                    && self.links.values().any(is_twin)
+                {
                     ask_at = dialled;
                 } else {
                     (search.home_at, self.hubs[self.home].not_before) = (mono, mono);
@@ -348,7 +353,8 @@ impl Dialer {
         if mono >= search.home_at {
             search.home_at = mono + HOME_EVERY;
             if self.is_worth_dialling(mono, self.home) {
-                self.dial(mono, self.home, DIAL_LIFE, out);
+                let is_brief = search.tried > FIRST_FEW && self.was_quick();
+                self.dial(mono, self.home, if is_brief { HOME_DIAL_LIFE } else { DIAL_LIFE }, out);
             }
         }
         if mono >= search.fallback_at {
@@ -363,11 +369,16 @@ impl Dialer {
                 self.close_where(out, |conn, _| surplus.contains(&conn));
                 let is_long =
                     search.tried <= FIRST_FEW || (hub + search.tried / self.hubs.len()) % LONG_DIAL_EVERY == 0;
-                let is_brief = !is_long && search.futile == 0 && 5 * self.vigil.round_trip() < BRIEF_DIAL_LIFE;
+                let is_brief = !is_long && search.futile == 0 && self.was_quick();
                 self.dial(mono, hub, if is_brief { BRIEF_DIAL_LIFE } else { DIAL_LIFE }, out);
             }
         }
         self.search = Some(search);
+    }
+
+    /// Whether a handshake like the last link's would fit a brief dial twice over.
+    fn was_quick(&self) -> bool {
+        self.last.is_some() && 4 * self.vigil.round_trip() < BRIEF_DIAL_LIFE
     }
 
     /// A hub that has answered will speak up when it can help. One whose link went silent may be reachable afresh.

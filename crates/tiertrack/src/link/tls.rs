@@ -52,11 +52,13 @@ impl Dialer {
         for address in lookup_host(address).await? {
             let socket = socket_for(address)?;
             socket.set_nodelay(true)?;
+            // Each acknowledgement of the handshake can ride on the next flight. Connecting undoes this.
+            SockRef::from(&socket).set_tcp_quickack(false)?;
             if let Some(from) = self.from.filter(|from| from.is_ipv4() == address.is_ipv4()) {
                 socket.bind(SocketAddr::new(from, 0))?;
             }
             match socket.connect(address).await {
-                Ok(stream) => return Ok(stream),
+                Ok(stream) => return SockRef::from(&stream).set_tcp_quickack(false).map(|()| stream),
                 Err(error) => failure = error,
             }
         }
@@ -106,6 +108,7 @@ impl Listener {
 
 async fn greet(tcp: TcpStream, identity: &Identity, role: Role) -> io::Result<(Stream, Peer)> {
     tcp.set_nodelay(true)?;
+    SockRef::from(&tcp).set_tcp_quickack(false)?;
     established(timeout(HANDSHAKE_TIMEOUT, TlsAcceptor::from(identity.server(role)).accept(tcp)).await??.into())
 }
 
