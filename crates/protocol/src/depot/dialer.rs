@@ -38,6 +38,9 @@ const HEAD_START: Millis = 300;
 const FALLBACK_EVERY: Millis = 600;
 /// The time that a fallback has, once asked, before the next is tried.
 const ANSWER_WITHIN: Millis = 3000;
+/// A home with no root may have been in the same outage as its depots, and has this long to find one. Otherwise they
+/// would scatter, and all come back.
+const ROOTING: Millis = 1200;
 /// Fallbacks kept waiting at once, when none of them has a root.
 const MOST_ASKED: usize = 2;
 /// While no hub can help, each of up to forty is still asked within this time, since any may be the one to find a root.
@@ -198,7 +201,7 @@ impl Dialer {
             }
         }
         let link = self.links.get_mut(&conn).expect("it was not closed");
-        (link.stage, link.heard, link.handshake) = (Stage::Ready(ask_at), mono, handshake);
+        (link.stage, link.heard, link.asked, link.handshake) = (Stage::Ready(ask_at), mono, mono, handshake);
     }
 
     pub fn closed(&mut self, mono: Millis, conn: Conn) {
@@ -324,12 +327,13 @@ impl Dialer {
         }
 
         // A home that has connected is asked first, and its answer is awaited.
-        let home_asked = self.links.values().any(|l| l.hub == self.home && !l.adrift && l.is_waiting());
+        let home = self.links.values().find(|link| link.hub == self.home && link.is_waiting());
+        let home_has_until = home.map_or(mono, |home| home.asked + if home.adrift { ROOTING } else { ANSWER_WITHIN });
         let mut wake_at = Millis::MAX;
         for (&conn, link) in &mut self.links {
             if let Stage::Ready(at) = link.stage {
                 let guest = link.hub != self.home;
-                let at = if guest && home_asked { at + ANSWER_WITHIN } else { at };
+                let at = if guest { at.max(home_has_until) } else { at };
                 if at <= mono {
                     (link.stage, link.asked) = (Stage::Asked, mono);
                     out.send(conn, link.encoder.encode(&DepotToHub::Hello { charter, guest }));
