@@ -372,7 +372,7 @@ impl Dialer {
                 let surplus: Vec<Conn> = asked.map(|(&conn, _)| conn).rev().skip(MOST_ASKED - 1).collect();
                 self.close_where(out, |conn, _| surplus.contains(&conn));
                 let is_long =
-                    search.tried <= FIRST_FEW || (hub + search.tried / self.hubs.len()) % LONG_DIAL_EVERY == 0;
+                    search.tried <= FIRST_FEW || (hub + search.tried / self.hubs.len()).is_multiple_of(LONG_DIAL_EVERY);
                 let is_brief = !is_long && search.futile == 0 && self.was_quick();
                 self.dial(mono, hub, if is_brief { BRIEF_DIAL_LIFE } else { DIAL_LIFE }, out);
             }
