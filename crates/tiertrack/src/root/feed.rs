@@ -31,6 +31,8 @@ const INTEREST: Duration = Duration::from_millis(500);
 pub(super) struct Feed {
     started: Instant,
     frames: AtomicU64,
+    /// The newest proof that any reader has brought. A frame is built under it, and so serves the whole crowd that waited.
+    surest: parking_lot::Mutex<Sure>,
     /// Held while a frame of the current windows is built.
     latest: Arc<Mutex<Latest>>,
     /// Held while a frame of other windows is built.
@@ -41,7 +43,9 @@ pub(super) struct Feed {
 impl Default for Feed {
     fn default() -> Self {
         let (frames, latest, history) = Default::default();
-        Self { started: Instant::now(), frames, latest, history, writers: Arc::new(Semaphore::new(WRITERS)) }
+        let started = Instant::now();
+        let surest = Sure { asked: started }.into();
+        Self { started, frames, surest, latest, history, writers: Arc::new(Semaphore::new(WRITERS)) }
     }
 }
 
@@ -109,6 +113,11 @@ impl Feed {
         now + BEAT - Duration::from_nanos(((now - self.started).as_nanos() % BEAT.as_nanos()) as u64)
     }
 
+    fn note(&self, sure: Sure) {
+        let mut surest = self.surest.lock();
+        surest.asked = surest.asked.max(sure.asked);
+    }
+
     /// The whole frame's JSON.
     pub async fn json(&self, frame: &Frame, names: &Names) -> Bytes {
         let cell = frame.snapshots.lock().entry(names.clone()).or_default().clone();
@@ -154,10 +163,12 @@ impl Root {
         let (root, selection) = (self.clone(), selection.clone());
         // Each lock moves to its thread, so a client that hangs up cannot start a second build beside its first.
         let built = if selection.from.is_none() && selection.to.is_none() {
+            self.feed.note(sure);
             let mut latest = self.feed.latest.clone().lock_owned().await;
             if let Some(frame) = latest.ask(selection.queries.as_deref(), since) {
                 return Ok(frame);
             }
+            let sure = *self.feed.surest.lock();
             blocking(move || latest.renew(&root, sure)).await
         } else {
             let turn = self.feed.history.clone().lock_owned().await;
