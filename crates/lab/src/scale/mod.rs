@@ -1,8 +1,8 @@
 //! `tiertrack-lab scale`: real roots under a fleet too large to run as processes on one machine.
 //!
-//! Hubs and depots are the real state machines, but all in this process ([`pair`]). When every depot is
+//! Hubs and depots are the real state machines, but all in this process (`pair`). When every depot is
 //! covered, the measured time begins: hubs crash and come back, and depots drop out for long enough
-//! to be parked. One screen reads the stream, and [`tally`] checks every count that it shows.
+//! to be parked. One screen reads the stream, and `tally` checks every count that it shows.
 
 mod pair;
 mod roots;
