@@ -178,22 +178,24 @@ fn seed_of(is_wanted: impl Fn(Question) -> bool) -> u64 {
 /// A hub that is cut off goes on taking reports under the old layout, past the end of the new query's first window.
 #[test]
 fn a_disk_lost_before_its_depot_hears_of_a_query_leaves_no_ended_window_held() {
-    let mut world = network(1, 2);
-    world.run_for(8000).unwrap();
-    after(&mut world, Action::cut(HOME, Some(Node::Root(0))), 0);
-    // It was asked for nine seconds ago, so that window is about to end.
-    let question =
-        Question::random(&mut Rng::with_seed(seed_of(|it| it.every == Some(10_000) && it.condition.is_none())));
-    let (time, change) =
-        (world.control.time(world.now) - 9000, Change::PutQuery { name: "q1".into(), text: question.text() });
-    let command = Command::Admin { who: "operator".into(), time, change };
-    world.control.propose(world.now, command, Some(Edit::Put("q1".into(), question)));
-    world.run_for(5000).unwrap();
-    after(&mut world, Action::Wipe { depot: 0 }, 0);
-    after(&mut world, Action::Mend { node: HOME }, 10_000);
-    after(&mut world, Action::Start { node: Node::Depot(0) }, 60_000);
-    world.look(true).unwrap();
-    assert!(world.shown.0.sources[0].reset_at.is_some());
+    let seed = seed_of(|it| it.every == Some(10_000) && it.condition.is_none());
+    let question = Question::random(&mut Rng::with_seed(seed));
+    // The query was asked for in the last window and is committed late, at each phase of the beat before its first ends.
+    for late in (8000..10_000).step_by(250) {
+        let mut world = network(1, 2);
+        let time = world.control.time(world.now) - 100;
+        world.run_for(late).unwrap();
+        after(&mut world, Action::cut(HOME, Some(Node::Root(0))), 0);
+        let change = Change::PutQuery { name: "q1".into(), text: question.text() };
+        let command = Command::Admin { who: "operator".into(), time, change };
+        world.control.propose(world.now, command, Some(Edit::Put("q1".into(), question.clone())));
+        world.run_for(5000).unwrap();
+        after(&mut world, Action::Wipe { depot: 0 }, 0);
+        after(&mut world, Action::Mend { node: HOME }, 10_000);
+        after(&mut world, Action::Start { node: Node::Depot(0) }, 60_000);
+        world.look(true).unwrap();
+        assert!(world.shown.1.current_rows && world.shown.0.sources[0].reset_at.is_some());
+    }
     assert!(super::trial::run(&Plan::random(42027), false).is_ok());
 }
 
