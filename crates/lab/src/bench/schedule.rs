@@ -244,6 +244,12 @@ impl Planner<'_> {
             let root = planner.rng.random_range(0..roots);
             planner.add(Target::Root(root), fault, from, length);
         });
+        // A running root can tell a step by its monotonic clock. One that starts with a wrong clock cannot.
+        for Planned { target, fault, during } in self.planned.clone() {
+            if matches!(target, Target::Root(_)) && fault.kills() && self.rng.random_bool(0.5) {
+                self.add(target, Fault::Clock, during.start, during.end - during.start + 2 * REST);
+            }
+        }
     }
 
     /// Draws one fault after another until the end, with a gap after each.
