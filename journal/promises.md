@@ -22,7 +22,34 @@ leads in a reply that needs a majority. So it is no weaker. But both ways skippe
 leader, and only a run with *every* such fault skipped would have failed. The lab now asks for 5 s, and then counts a
 violation.
 
-Still not done on real processes: clock steps and power loss, which the simulation and the log's tests have.
+### A second reading
+
+Someone who had written neither the system nor the judge then read the judge against the contract.
+
+| A system or a run that… | Passed because | Now |
+|---|---|---|
+| leaves depots stale while a clock is wrong | Any wrong clock waived promise 6, and a root's waived it for every depot | Only a jump in the roots' `time` does, for 30 s. Faults are set beside the true time, not the root's |
+| misdates or refuses readings long before or after a clock step | One wrong clock waived those checks for the whole run | Only near that fault, or if log time has run ahead since |
+| names idle or dead hubs as `throttled` | Nothing compared that list with the bytes | A hub named for 90 s must send a quarter of its part. The last line says how much was waived, and at Coldway size over 90% fails |
+| sends two bursts in a minute while the lab is slow | Skipping missed samples, the mend for the late close below, left gaps that "the worst 61 s" no longer covered | The ceiling takes in the whole gap. The cause is gone too: a depot has one count, not two for each hub that it ever tried |
+| closes late | Nothing looked | Over 95 s after the load fails |
+| has a live depot's record left out under `--allow-lost` | The roots' word was taken for it | It must be stale at the close, and its counts must be possible. A root with no record fails too |
+| shows `settled` or a wide interval between two kept snapshots | Only kept ones were looked at | Every row of every answer is checked against itself |
+| stops a stream's `time`, names unknown hubs, or is silent until its roots are next killed | Not checked, or only at the end of the silence | Each is a violation |
+
+Left as they were, on purpose:
+
+- **Stricter than the contract may be.** A depot is taken to have a path during an election, and while it moves from a failed
+  hub. And the target on the age of coverage counts the outage itself: a depot that is back from five minutes away, and
+  waits 30 s at a throttled hub, scores 330 s.
+- **Laxer than it may be.** "Its hub" is a depot's home or the hub that it is shown under, so the part that rests on the home
+  alone is reported. Bytes are not sampled during start-up, so a minute that begins in the middle of it is not bounded.
+
+### Clock steps and power cuts on real processes
+
+`chaos --variant harsh` adds both from outside. Killing a process loses none of its writes, since the kernel still has them.
+So each rigged node gets ext4 in a file, which is shut down without a flush. A trial showed that a synced line survived that
+and an unsynced one did not; the nodes' logs showed the stepped times. The runs are [below](#runs-with-clock-steps-and-power-cuts).
 
 ## The contract, sentence by sentence
 
@@ -79,6 +106,26 @@ lost a paused root in the same way; I first suspected `up`, and then reproduced 
 **The lab itself crashed** at the end of seed 105, because a depot's byte count had fallen between two samples. I take
 the cause to be a listing of the kernel's table made while it grew. Counts are now kept from falling, and duplicates dropped.
 That run also showed that the first eight examples of a violation can all have one cause, so they are now a second apart.
+
+## Runs with clock steps and power cuts
+
+`bench chaos --variant harsh --hubs 4`, on a machine with a load of about 100. Excused is the share of depots' time, when
+owed progress, in which they were stale under a throttled hub. With the limit lifted, share is no target.
+
+| Product | `--seed` | `--seconds` | Limit | Steps, cuts | Rows | Violations | Excused | Recovery p50, p90, worst |
+|---|---|---|---|---|---|---|---|---|
+| d849e5c | 201 | 300 | 100 | 31, 30 | 96,216 | None | 0 | 0.4, 2.3, 3.1 s |
+| d849e5c | 202 | 500 | 100 | | | Stopped by the lab, as below | | |
+| d1b1c78 | 202 | 500 | 100 | 51, 54 | 103,597 | None | 0 | 0.5, 2.3, 12.1 s |
+| d1b1c78 | 203 | 500 | 2% | 46, 45 | 112,315 | None, but coverage 328 s old misses the target | 34% | 2.1, 39, 97 s |
+| 7fe57be | 201 | 300 | 100 | 32, 30 | 99,388 | None | 0 | 0.5, 2.0, 5.2 s |
+| 7fe57be | 204 | 300 | 100 | 31, 28 | 111,778 | None | 0 | 0.6, 2.4, 27.6 s |
+
+From 7fe57be, roots often start with a wrong clock as well. By hand, a lone root that was restarted an hour ahead, an hour
+behind or 90 s ahead kept the true `time`, and no depot was stale at any look, one every 8 s.
+
+In the stopped run a depot could not open its log after a power cut. The log was sound. Another program's mount namespace had,
+I believe, kept the dead file system alive, so mounting gave it back still dead. The lab now has a mount namespace of its own.
 
 ## Thirty minutes at Coldway size: failed
 
