@@ -157,6 +157,7 @@ impl State {
         for &query in old.groups.keys().filter(|&&query| !exists(query)) {
             self.ledger.forget(query);
             self.totals.forget(query);
+            self.peaks.forget(query);
         }
         self.holds.retain(|key| exists(key.id.query));
         for cohort in self.cohorts.values_mut() {

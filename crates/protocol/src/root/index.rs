@@ -11,6 +11,8 @@ use crate::{Charter, Role};
 
 /// Enough work to be worth another thread.
 pub(super) const DEPOTS_AT_ONCE: usize = 200;
+/// A few regions. Up to this many, asking each depot costs less than keeping count.
+const MANY_DEPOTS: usize = 200;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Index {
@@ -33,6 +35,8 @@ pub(super) struct Index {
 pub(super) struct Terms {
     pub rule: Rule,
     pub allowance: Allowance,
+    /// It is a maximum or minimum whose parts are counted in [`super::peaks`]: one over windows, or over many depots.
+    pub has_peaks: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -86,9 +90,14 @@ impl Index {
             groups.insert(id, of_query.collect());
         }
 
-        let terms = |query: &Query| (Terms { rule: query.rule, allowance: query.allowance }, query.groups.len() as u32);
+        let terms = |id: QueryId, &Query { rule, allowance, .. }: &Query| {
+            let groups: &Vec<Group> = &groups[&id];
+            let is_wide = groups.iter().any(|group| sets[group.set].len() > MANY_DEPOTS);
+            let has_peaks = rule.fold.is_extreme() && (rule.every.is_some() || is_wide);
+            (Terms { rule, allowance, has_peaks }, groups.len() as u32)
+        };
         let mut index = Index {
-            terms: catalog.queries.iter().map(|(&id, query)| (id, terms(query))).collect(),
+            terms: catalog.queries.iter().map(|(&id, query)| (id, terms(id, query))).collect(),
             charters: Vec::new(),
             depots: catalog.depots.iter().map(|depot| depot.name.clone()).zip(0..).collect(),
             hubs: catalog.hubs.iter().map(|hub| hub.name.clone()).zip(0..).collect(),

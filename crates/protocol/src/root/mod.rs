@@ -20,6 +20,7 @@ mod index;
 mod inquiries;
 mod ledger;
 mod meter;
+mod peaks;
 mod press;
 mod report;
 mod rounds;
@@ -42,6 +43,7 @@ pub use self::gate::{Gate, LeaderClock};
 use self::index::Index;
 use self::ledger::Ledger;
 use self::meter::Meter;
+use self::peaks::Peaks;
 pub use self::press::Job;
 use self::rounds::Rounds;
 use self::rows::{Coverage, Edit, Holds};
@@ -92,6 +94,8 @@ pub struct State {
     index: Shared<Index>,
     #[serde(skip)]
     totals: Totals,
+    #[serde(skip)]
+    peaks: Peaks,
     /// Empty between commands.
     #[serde(skip)]
     edit: Edit,

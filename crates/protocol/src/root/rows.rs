@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{Cell, DepotId, Fold, Key, Rule, Span, Time, Version};
 
 use super::index::Terms;
+use super::peaks::Peaks;
 use super::totals::Totals;
 use super::{Depot, State};
 use crate::charter::by_cell;
@@ -90,7 +91,11 @@ impl State {
 
     /// Accounts for one open part of a row having changed.
     pub(super) fn part_moved(&mut self, key: Key<Cell>, old: Option<Span>, new: Option<Span>) {
-        let Some(Rule { fold, .. }) = self.rule(key.id).filter(|_| old != new) else { return };
+        let Some(terms) = self.index.terms(key.id).filter(|_| old != new) else { return };
+        if terms.has_peaks {
+            self.peaks.part_moved(key, old, new);
+        }
+        let fold = terms.rule.fold;
         let total = self.totals.get(key);
         let updated = if fold.is_extreme() {
             let lowered = |end: fn(Span) -> i128| old.map(end) == total.map(end) && new.map(end) < old.map(end);
@@ -156,9 +161,13 @@ impl State {
 
     /// Derives the totals from their parts.
     pub(super) fn recount(&mut self) {
-        let mut totals = Totals::default();
+        let (mut totals, mut peaks) = (Totals::default(), Peaks::default());
         let mut add = |key: Key<Cell>, span| {
-            let fold = self.catalog.queries[&key.id.query].rule.fold;
+            let terms = self.index.terms(key.id).expect("a cell outlives its parts");
+            if terms.has_peaks {
+                peaks.part_moved(key, None, Some(span));
+            }
+            let fold = terms.rule.fold;
             let total = merge_parts(fold, totals.get(key), Some(span));
             totals.set(key, total.filter(|&total| total != Span::ZERO || fold.is_extreme()));
         };
@@ -167,14 +176,14 @@ impl State {
             let parts = by_cell(&charter.layout, standing.cursor.version, standing.direct.iter());
             parts.for_each(|(key, _, span)| add(key, span));
         }
-        self.totals = totals;
+        (self.totals, self.peaks) = (totals, peaks);
     }
 
     fn find_extreme(&self, key: Key<Cell>) -> Option<Span> {
         let (query, group) = (self.catalog.queries.get(&key.id.query)?, self.index.group(key.id)?);
         let merge = |a, b| query.rule.fold.merge(a, b);
-        if !self.tuning.is_direct(query.rule) {
-            return self.cohorts.values().filter_map(|cohort| cohort.tracks.get(key)).reduce(merge);
+        if self.index.terms(key.id)?.has_peaks {
+            return self.peaks.parts(key).reduce(merge);
         }
         let parts = self.index.sets[group.set].iter().zip(&group.measures).filter_map(|(&depot, &id)| {
             let standing = &self.depots[depot as usize].standing;

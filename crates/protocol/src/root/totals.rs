@@ -4,10 +4,11 @@
 //! finding one takes no search.
 
 use foldhash::HashMap;
+use smallvec::SmallVec;
 use tiertrack_query::{Cell, Key, QueryId, Span, Time};
 
 /// One cell's windows, in order. There is seldom more than one.
-type Windows = Vec<(Option<Time>, Span)>;
+type Windows = SmallVec<[(Option<Time>, Span); 1]>;
 
 /// By query, and then by group. An additive key that adds up to exactly zero is left out.
 #[derive(Clone, Debug, Default)]
@@ -28,7 +29,10 @@ impl Totals {
         let windows = &mut groups[group];
         match (find(windows, key), total) {
             (Ok(at), Some(total)) => windows[at].1 = total,
-            (Ok(at), None) => _ = windows.remove(at),
+            (Ok(at), None) => {
+                windows.remove(at);
+                windows.shrink_to_fit();
+            }
             (Err(at), Some(total)) => {
                 windows.reserve_exact(1);
                 windows.insert(at, (key.window, total));
@@ -51,7 +55,7 @@ impl Totals {
     }
 
     fn windows(&self, cell: Cell) -> &[(Option<Time>, Span)] {
-        self.0.get(&cell.query).and_then(|groups| groups.get(cell.group as usize)).map_or(&[], Vec::as_slice)
+        self.0.get(&cell.query).and_then(|groups| groups.get(cell.group as usize)).map_or(&[], SmallVec::as_slice)
     }
 }
 
