@@ -84,13 +84,14 @@ impl State {
             });
             let account = new.or_insert(old);
             account.changed = changed;
-            if account.target != account.grant {
+            let Account { target, grant, .. } = *account;
+            // A rate has no target, and a review could only raise one that is below its top.
+            if target != grant && (shared || !self.is_wide(cell) || self.is_below_top(cell, grant)) {
                 self.unsettled.insert(cell);
             }
         }
         // The adopter's next report must not spend again what the source still holds, so this cannot wait for a tick.
-        let is_wide = |cell: &Cell| self.index.contributors(*cell).len().min(self.seats.len()) > MANY_HOLDERS;
-        let (wide, narrow): (Vec<Cell>, _) = remaining.iter().copied().partition(is_wide);
+        let (wide, narrow): (Vec<Cell>, _) = remaining.iter().copied().partition(|&cell| self.is_wide(cell));
         self.review(narrow, usize::MAX);
         // A rate is the same for every cohort, so there is no need to consult them all.
         for cell in wide {
@@ -99,6 +100,14 @@ impl State {
                 self.cohort(to).accounts.entry(cell).or_insert(Account { changed, ..rate });
             }
         }
+    }
+
+    fn is_wide(&self, cell: Cell) -> bool {
+        self.index.contributors(cell).len().min(self.seats.len()) > MANY_HOLDERS
+    }
+
+    fn is_below_top(&self, cell: Cell, rate: Allowance) -> bool {
+        self.index.terms(cell).is_some_and(|terms| rate < at_level(terms.allowance, TOP_LEVEL))
     }
 
     /// A parked depot takes with it the allowance that its intervals use.
@@ -276,7 +285,7 @@ impl State {
             }
         };
         let level = self.open_keys(cell).map(level).min().unwrap_or(TOP_LEVEL);
-        (i128::from(query.allowance) * level / SIXTEENTHS) as Allowance
+        at_level(query.allowance, level)
     }
 
     fn open_keys(&self, cell: Cell) -> impl Iterator<Item = Key<Cell>> + '_ {
@@ -315,6 +324,10 @@ impl State {
             None => Ok(()),
         }
     }
+}
+
+fn at_level(allowance: Allowance, level: i128) -> Allowance {
+    (i128::from(allowance) * level / SIXTEENTHS) as Allowance
 }
 
 fn width(span: Span) -> Allowance {

@@ -17,6 +17,8 @@ const EFFORT: usize = 40_000;
 /// Every cell is looked at this often, whatever else happens, unless that would take more effort than this.
 const SWEEP_TICKS: usize = 60;
 const SWEEP_EFFORT: usize = 8000;
+/// A region's cell takes one consultation, but a slow one: the next cell is another cohort's, so nothing is in the cache.
+const SWEEP_CELLS: usize = 1000;
 
 /// The last cell that had its turn among the held, among the unsettled, and among all.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -29,12 +31,16 @@ pub(super) struct Rounds {
 impl State {
     pub(super) fn review_allowances(&mut self) {
         let held: BTreeSet<Cell> = self.holds.keys().map(|key| key.id).collect();
+        // A large fleet's sweep takes minutes, which is too long for a row that its first review did not free.
+        if self.ticks.is_multiple_of(SWEEP_TICKS as u64) {
+            self.unsettled.extend(&held);
+        }
         let first = after(&held, self.rounds.held).filter(|cell| self.unsettled.contains(cell)).collect();
         let rest = after(&self.unsettled, self.rounds.unsettled).filter(|cell| !held.contains(cell));
         let rest = rest.take(EFFORT).collect();
         let (swept, cells) = (self.rounds.swept, self.index.groups.values().map(Vec::len).sum::<usize>());
         let all = self.index.cells_from(swept.query).filter(|&cell| cell > swept).chain(self.index.cells());
-        let routine = all.take(cells.div_ceil(SWEEP_TICKS)).collect();
+        let routine = all.take(cells.div_ceil(SWEEP_TICKS).min(SWEEP_CELLS)).collect();
 
         self.rounds.held = self.review(first, EFFORT).unwrap_or_default();
         self.rounds.unsettled = self.review(rest, EFFORT).unwrap_or_default();

@@ -64,6 +64,10 @@ impl<'a> Change<'a> {
 }
 
 fn changed<'a>(old: &[Source], new: &'a [Source]) -> Vec<&'a Source> {
+    // Sources keep their places unless the fleet has changed.
+    if old.len() == new.len() && old.iter().zip(new).all(|(old, new)| old.depot == new.depot) {
+        return old.iter().zip(new).filter(|(old, new)| old != new).map(|(_, new)| new).collect();
+    }
     let old: HashMap<&str, &Source> = old.iter().map(|source| (source.depot.as_str(), source)).collect();
     new.iter().filter(|source| old.get(source.depot.as_str()) != Some(source)).collect()
 }
