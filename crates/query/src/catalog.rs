@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::matcher::Matcher;
 use crate::query::Flaw;
-use crate::revision::revise;
 use crate::sql::Schema;
 use crate::{Compiler, Fleet, Layout, Problems, Queries, Query, QueryId, QueryText, Sensor, Time, Version};
 
@@ -116,26 +115,12 @@ impl Catalog {
         self.queries.iter().map(|(&id, query)| (id, query)).find(|(_, query)| query.name == name)
     }
 
-    /// Every depot's layout, by depot id, retired depots included.
+    /// Every depot's layout, by depot id, retired depots included. A large fleet is spread over the machine's cores.
     pub fn layouts(&self) -> Vec<Arc<Layout>> {
-        self.compile(0, |_, layout| Arc::new(layout))
-    }
-
-    /// The same at far less cost, from the `old` layouts of this fleet under the queries `before`, which are in order.
-    pub fn revised_layouts(&self, before: &[QueryId], old: &[Arc<Layout>]) -> Vec<Arc<Layout>> {
-        let deleted: Vec<_> = before.iter().copied().filter(|id| !self.queries.contains_key(id)).collect();
-        self.compile(before.last().map_or(0, |last| last + 1), |depot, added| {
-            let old = &old[depot as usize];
-            revise(self, old, &deleted, &added).map_or_else(|| old.clone(), Arc::new)
-        })
-    }
-
-    /// Compiles the queries from `first` on. A large fleet is spread over the machine's cores.
-    fn compile(&self, first: QueryId, finish: impl Fn(DepotId, Layout) -> Arc<Layout> + Sync) -> Vec<Arc<Layout>> {
         let depots: Vec<_> = (0..self.depots.len() as DepotId).collect();
         let compile = |depots: &[DepotId]| {
-            let mut compiler = Compiler::new(self, first);
-            depots.iter().map(|&depot| finish(depot, compiler.layout(depot))).collect::<Vec<_>>()
+            let mut compiler = self.compiler();
+            depots.iter().map(|&depot| Arc::new(compiler.layout(depot))).collect::<Vec<_>>()
         };
         if depots.len() <= DEPOTS_PER_THREAD {
             return compile(&depots);

@@ -31,6 +31,7 @@ pub use memory::*;
 pub use predicate::*;
 pub use query::*;
 pub use refleet::*;
+pub use revision::*;
 pub use span::*;
 
 /// Unix milliseconds.

@@ -4,14 +4,36 @@
 //! is named by its content. It is, because a layout's order depends only on what is in it: measures go by their first
 //! feeds, and predicates by their first use.
 
+use std::sync::Arc;
+
 use foldhash::fast::RandomState;
 use indexmap::IndexSet;
 
-use crate::{Catalog, Feed, Layout, Measure, Predicate, PredicateNo, QueryId};
+use crate::{Catalog, Compiler, DepotId, Feed, Layout, Measure, Predicate, PredicateNo, QueryId};
+
+/// Revises one depot at a time, so that each old layout can be freed before the next new one is made.
+pub struct Reviser<'a> {
+    catalog: &'a Catalog,
+    deleted: Vec<QueryId>,
+    added: Compiler<'a>,
+}
+
+impl<'a> Reviser<'a> {
+    /// For layouts of this catalog's fleet under the queries `before`, which are in order.
+    pub fn new(catalog: &'a Catalog, before: &[QueryId]) -> Reviser<'a> {
+        let deleted = before.iter().copied().filter(|id| !catalog.queries.contains_key(id)).collect();
+        Reviser { catalog, deleted, added: Compiler::new(catalog, before.last().map_or(0, |last| last + 1)) }
+    }
+
+    /// It is `old` itself if nothing changes.
+    pub fn layout(&mut self, depot: DepotId, old: &Arc<Layout>) -> Arc<Layout> {
+        revise(self.catalog, old, &self.deleted, &self.added.layout(depot)).map_or_else(|| old.clone(), Arc::new)
+    }
+}
 
 /// `old` without the `deleted` queries, and with `added`, which is the same depot's layout for later queries only. `None`
 /// if that changes nothing.
-pub(crate) fn revise(catalog: &Catalog, old: &Layout, deleted: &[QueryId], added: &Layout) -> Option<Layout> {
+fn revise(catalog: &Catalog, old: &Layout, deleted: &[QueryId], added: &Layout) -> Option<Layout> {
     let is_gone = |feed: &Feed| deleted.contains(&feed.cell.query);
     if added.measures.is_empty() && !old.measures.iter().flat_map(|measure| &measure.feeds).any(is_gone) {
         return None;

@@ -3,13 +3,15 @@
 //! Each one ends by reissuing charters and fencing every cohort. So a report is always read under the layouts that it
 //! was written under, and a depot that is away picks the change up with its next welcome.
 
+use std::sync::Arc;
+
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Catalog, DepotId, HubId, LONGEST_FOR, Problems, Time};
+use tiertrack_query::{Catalog, DepotId, HubId, LONGEST_FOR, Layout, Problems, Reviser, Time};
 
 use super::command::Mail;
 use super::index::{DEPOTS_AT_ONCE, Index};
-use super::{Change, Outcome, State};
+use super::{Change, Depot, Outcome, State};
 use crate::answers::AuditEntry;
 use crate::charter::ancestors;
 use crate::{Role, Token, TokenHash, Tuning};
@@ -52,7 +54,7 @@ impl State {
             (self.founded_at, self.catalog, self.tuning) = (Some(time), catalog.into(), tuning);
             let token = Token { hash: admin, role: Role::Admin };
             self.tokens.insert("admin".to_owned(), TokenEntry { token, created_at: time });
-            self.reindex(Index::new(&self.catalog, &self.tokens, &self.revoked));
+            self.reindex(self.catalog.layouts());
         }
     }
 
@@ -69,10 +71,10 @@ impl State {
 
         if self.catalog.version != version {
             if matches!(outcome, Outcome::Fleet(_)) {
-                self.reindex(Index::new(&self.catalog, &self.tokens, &self.revoked));
+                self.recompile();
                 self.recount();
             } else {
-                self.reindex(self.index.revised(&self.catalog, &self.tokens, &self.revoked));
+                self.revise();
             }
             (0..self.depots.len() as DepotId).for_each(|depot| self.scar_forgotten(depot, version + 1));
         } else if (self.tokens.len(), self.revoked.len()) != access {
@@ -142,16 +144,37 @@ impl State {
         Ok((what, Outcome::Done))
     }
 
-    /// Brings everything into line with a changed catalog. No surviving row's interval changes.
-    fn reindex(&mut self, index: Index) {
+    /// After a change of fleet.
+    fn recompile(&mut self) {
+        let layouts = self.catalog.layouts();
+        let depots = self.depots.par_iter_mut().zip(&self.index.charters).zip(&layouts).with_min_len(DEPOTS_AT_ONCE);
+        depots.for_each(|((depot, old), new)| depot.renumber(&old.layout, new));
+        self.reindex(layouts);
+    }
+
+    /// After a change of queries. Layouts are half of a root's memory, so each goes as soon as it has been replaced.
+    fn revise(&mut self) {
+        let before: Vec<_> = self.index.groups.keys().copied().collect();
+        let old = std::mem::take(&mut self.index.charters);
+        let depots = self.depots.par_iter_mut().zip(old).enumerate().with_min_len(DEPOTS_AT_ONCE);
+        let layouts = depots.map_init(
+            || Reviser::new(&self.catalog, &before),
+            |reviser, (id, (depot, old))| {
+                let new = reviser.layout(id as DepotId, &old.layout);
+                depot.renumber(&old.layout, &new);
+                new
+            },
+        );
+        let layouts = layouts.collect();
+        self.reindex(layouts);
+    }
+
+    /// Brings everything else into line with a changed catalog and its layouts. No surviving row's interval changes.
+    fn reindex(&mut self, layouts: Vec<Arc<Layout>>) {
+        let index = Index::of(&self.catalog, layouts, &self.tokens, &self.revoked);
         let old = std::mem::replace(&mut self.index, index.into());
         self.depots.resize_with(self.catalog.depots.len(), Default::default);
         self.seats.resize_with(self.catalog.hubs.len(), Default::default);
-        let depots =
-            self.depots.par_iter_mut().zip(&old.charters).zip(&self.index.charters).with_min_len(DEPOTS_AT_ONCE);
-        depots.filter(|((_, old), new)| old.digest != new.digest).for_each(|((depot, old), new)| {
-            depot.standing.direct = depot.standing.direct.renumbered(&ancestors(&old.layout, &new.layout));
-        });
 
         let exists = |query| self.catalog.queries.contains_key(&query);
         for &query in old.groups.keys().filter(|&&query| !exists(query)) {
@@ -165,5 +188,13 @@ impl State {
             cohort.tracks.retain(|key| exists(key.id.query));
         }
         self.unsettled.extend(self.index.cells().filter(|&cell| old.group(cell).is_none()));
+    }
+}
+
+impl Depot {
+    fn renumber(&mut self, old: &Arc<Layout>, new: &Arc<Layout>) {
+        if old != new {
+            self.standing.direct = self.standing.direct.renumbered(&ancestors(old, new));
+        }
     }
 }

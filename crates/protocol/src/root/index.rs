@@ -54,13 +54,8 @@ impl Index {
         Index::of(catalog, catalog.layouts(), tokens, revoked)
     }
 
-    /// For a catalog that differs from this index's only in its queries.
-    pub fn revised(&self, catalog: &Catalog, tokens: &BTreeMap<String, TokenEntry>, revoked: &BTreeSet<u64>) -> Index {
-        let before: Vec<_> = self.groups.keys().copied().collect();
-        Index::of(catalog, catalog.revised_layouts(&before, &self.layouts()), tokens, revoked)
-    }
-
-    fn of(
+    /// `layouts` are the catalog's own.
+    pub fn of(
         catalog: &Catalog,
         layouts: Vec<Arc<Layout>>,
         tokens: &BTreeMap<String, TokenEntry>,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use tiertrack_query::{Catalog, Queries, QueryText, Within};
+use tiertrack_query::{Catalog, Queries, QueryText, Reviser, Within};
 
 use crate::random;
 
@@ -27,7 +27,8 @@ proptest! {
                 }
                 None => _ = catalog.delete_query(&name.to_string()),
             }
-            let revised = catalog.revised_layouts(&before, &layouts);
+            let mut reviser = Reviser::new(&catalog, &before);
+            let revised: Vec<_> = (0..).zip(&layouts).map(|(depot, old)| reviser.layout(depot, old)).collect();
             prop_assert_eq!(&revised, &catalog.layouts());
             prop_assert!(layouts.iter().zip(&revised).all(|(old, new)| (old == new) == Arc::ptr_eq(old, new)));
             layouts = revised;
