@@ -15,6 +15,7 @@ pub mod hub;
 pub mod inquiry;
 mod io;
 pub mod message;
+mod packets;
 mod rebalance;
 pub mod root;
 mod shared;

@@ -12,6 +12,9 @@ use crate::{Changes, Charter, Cursor, Digest, Silence, Silent, Tracks, Tuning};
 /// The depots that one run of one hub speaks for, or one parked depot. Never reused.
 pub type CohortId = u64;
 
+/// How often the leader speaks. Each time costs the hub an acknowledgement.
+pub(crate) const ROOT_PULSE: Millis = 4000;
+
 /// The unit of [`MemberReport::age`].
 pub const AGE_UNIT: Millis = 200;
 
@@ -121,8 +124,6 @@ pub enum HubToRoot {
     /// `run` is random, and names this run of the hub. Answered with a sync, once this root leads.
     Hello {
         run: u64,
-        /// How many other roots it shakes hands with, which this one cannot see.
-        others: u8,
     },
     /// Answered with places.
     Lookup(Vec<Lookup>),
@@ -130,6 +131,8 @@ pub enum HubToRoot {
     Adopt(Vec<Adoption>),
     Report(HubReport),
     Throttled(bool),
+    /// Dials and handshakes, which the leader does not see, have cost this many more bytes.
+    Claim(u64),
     Tell {
         id: u64,
         testimony: Testimony,
@@ -192,7 +195,7 @@ pub struct MemberReport {
 pub enum RootToHub {
     /// The hub is revoked or not in the fleet.
     Refused,
-    /// Other hubs' budgets have paid for this many of the bytes just sent.
+    /// The pool has paid for this many of the bytes just sent.
     Refund(u64),
     Sync(Box<Sync>),
     /// `None` for a depot that is not in the fleet.
@@ -212,7 +215,7 @@ pub enum RootToHub {
 }
 
 /// The root's whole copy of a cohort, in a term never used before. It voids every report in flight, and the hub carries
-/// on from it. Bytes from the root are not rationed, so this spares the hub ever sending a full report.
+/// on from it. Bytes from the root cost only acknowledgements, so this spares the hub ever sending a full report.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Sync {
     pub term: u64,
@@ -225,10 +228,8 @@ pub struct Sync {
     pub grants: BTreeMap<Cell, Allowance>,
     /// Bytes a second, over any minute.
     pub budget: u64,
-    /// What this hub sent in the last minute, as age and bytes, in case it has restarted and forgotten.
+    /// What this hub sent in the last minute and was not refunded, as age and bytes, in case it has restarted and forgotten.
     pub spent: Vec<(Millis, u64)>,
-    /// Likewise, what others sent for its depots while it was away.
-    pub paid: Vec<(Millis, u64)>,
     /// What the root believes, which outlasts a link.
     pub throttled: bool,
     /// Serial numbers of revoked certificates.

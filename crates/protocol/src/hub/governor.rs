@@ -1,4 +1,5 @@
-//! Keeps a hub within its part of the traffic limit, over every sliding minute and whatever it has to say.
+//! Keeps a hub within its own budget, over every sliding minute and whatever it has to say. Bytes that the root refunds
+//! from its pool no longer count.
 //!
 //! The **envelope** is the hard rule, and applies to bytes rather than messages, so even one huge report cannot break
 //! it: no stretch of `t` seconds holds more than `BURST + t * REFILL` seconds of budget, and for a minute that is the
@@ -11,12 +12,10 @@ use std::collections::VecDeque;
 
 use tiertrack_query::Millis;
 
-/// TCP and IP headers, and so also a bare acknowledgement.
-pub(crate) const ACK_BYTES: u64 = 52;
-const RECORD_BYTES: u64 = 22;
-const SEGMENT_BYTES: u64 = 1400;
+use crate::packets::ACK_BYTES;
+
 /// What a hub sends to finish a TLS handshake, and to close the connection later.
-pub(crate) const HANDSHAKE_BYTES: u64 = 1000;
+pub(super) const HANDSHAKE_BYTES: u64 = 1000;
 
 /// The same with the hello, and the acknowledgements of the sync that answers it.
 pub(super) const GREETING_BYTES: u64 = HANDSHAKE_BYTES + 8 * ACK_BYTES;
@@ -24,26 +23,26 @@ pub(super) const GREETING_BYTES: u64 = HANDSHAKE_BYTES + 8 * ACK_BYTES;
 /// A minute, and the time that a packet may take to get there.
 const WINDOW: Millis = 61_000;
 /// In milliseconds of budget.
-const BURST: Millis = 36_000;
+const BURST: Millis = 45_000;
 const REFILL: Millis = 60_000 - BURST;
 const PACE_BURST: Millis = 28_000;
 /// The rest is for acknowledgements, lookups and adoptions.
 const PACE_PERCENT: i64 = 85;
 /// Kept back for what cannot wait: acknowledgements, a hello, and word that the hub is throttled.
 const RESERVE: i64 = 700;
-/// Until the root says otherwise: about the least that it gives a hub of ordinary size.
-const FIRST_BUDGET: u64 = 400;
+/// What a report must leave, so that a depot that arrives next can be looked up and adopted at once.
+const HEADROOM: u64 = 1000;
+/// Until the root says otherwise: the least that it gives a hub under the usual limit.
+const FIRST_BUDGET: u64 = 260;
 
-/// The IP bytes that it takes to send `payload` in one write.
-pub(crate) fn ip_bytes(payload: usize) -> u64 {
-    let payload = payload as u64 + RECORD_BYTES * (payload as u64).div_ceil(16_384);
-    payload + ACK_BYTES * payload.div_ceil(SEGMENT_BYTES)
-}
-
-/// The IP bytes that it takes to acknowledge `payload`: at worst, a packet for every second segment, and one for the odd
-/// end unless this only `continues` what came a moment ago.
-pub(super) fn ack_bytes(payload: usize, continues: bool) -> u64 {
-    (ACK_BYTES * payload as u64).div_ceil(2 * SEGMENT_BYTES) + if continues { 0 } else { ACK_BYTES }
+/// How much a report is wanted.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Need {
+    Routine,
+    /// Ahead of the beat, by a hub that is not throttled.
+    Hurried,
+    /// It is the first for depots that have just moved here.
+    Rescue,
 }
 
 pub(super) struct Governor {
@@ -110,16 +109,20 @@ impl Governor {
     }
 
     /// Whether a report of about this size may start now. One that will not fit in the burst starts when most of the
-    /// burst is free, and the rest of it trickles.
-    pub fn allows(&self, now: Millis, bytes: u64, is_recovery: bool) -> bool {
-        let is_paced = self.paced_to + self.cost(bytes).min(PACE_BURST) <= now;
-        (is_paced || is_recovery) && self.available(now) >= bytes.min(self.burst() * 3 / 4)
+    /// burst is free, and the rest of it trickles. A rescue starts anyway, since the pool has a reserve for it.
+    pub fn allows(&self, now: Millis, bytes: u64, need: Need) -> bool {
+        let fits = self.available(now) >= (bytes + HEADROOM.min(self.burst() / 8)).min(self.burst() * 3 / 4);
+        match need {
+            Need::Routine => fits && self.paced_to + self.cost(bytes).min(PACE_BURST) <= now,
+            Need::Hurried => fits,
+            Need::Rescue => true,
+        }
     }
 
-    /// Charges a report to the pace. One that is part of a recovery leaves no debt.
-    pub fn pace(&mut self, now: Millis, bytes: u64, is_recovery: bool) {
+    /// Charges a report to the pace. Only a routine one leaves a debt.
+    pub fn pace(&mut self, now: Millis, bytes: u64, need: Need) {
         let to = self.paced_to.max(now - PACE_BURST) + self.cost(bytes);
-        self.paced_to = if is_recovery { to.min(now - PACE_BURST / 4) } else { to };
+        self.paced_to = if need == Need::Routine { to } else { to.min(self.paced_to.max(now - PACE_BURST / 4)) };
     }
 
     fn cost(&self, bytes: u64) -> Millis {

@@ -20,17 +20,15 @@ use tiertrack_query::{DepotId, Millis};
 
 use self::adoption::Arrivals;
 use self::depots::Link;
-pub(crate) use self::governor::{ACK_BYTES, HANDSHAKE_BYTES, ip_bytes};
 use self::inquiries::Hearing;
 use self::lending::Book;
 use self::member::Member;
 use self::report::Term;
 use self::rhythm::Rhythm;
-pub(crate) use self::uplink::ROOT_PULSE;
 use self::uplink::Uplink;
 use crate::clock::PeerClock;
 use crate::io::Outbox;
-use crate::message::{HubToRoot, RootPulse, RootToHub, Sync};
+use crate::message::{HubToRoot, ROOT_PULSE, RootPulse, RootToHub, Sync};
 use crate::{Conn, Effects, Event, Now, Route, Traffic, Tuning};
 
 /// A hub tells its depots to look elsewhere once it has had no leader for longer than an election takes, or sooner if
@@ -56,7 +54,7 @@ pub struct Status {
     pub members: usize,
     pub links: usize,
     pub throttled: bool,
-    /// Bytes that other hubs' budgets have paid for, since this start.
+    /// Bytes that the root's pool has paid for, since this start.
     pub refunded: u64,
 }
 
@@ -194,6 +192,9 @@ impl Hub {
         self.doubt_root();
         self.uplink.tend(self.clock, &mut self.out);
         self.forget_old_leader();
+        if self.has_root() {
+            self.uplink.claim(self.clock, &mut self.out);
+        }
 
         let deadlines = [self.attend(), self.adopt_if_due(), self.report_if_due(), self.close_hearings(), self.pulse()];
         let wake_at = deadlines.into_iter().fold(self.uplink.flush(self.clock, &mut self.out), Millis::min);
@@ -332,6 +333,7 @@ impl Hub {
         for (&depot, member) in &mut self.members {
             if let Some(membership) = sync.members.remove(&depot) {
                 member.acknowledge(membership.standing.cursor.time);
+                self.rhythm.has_newcomers |= !member.is_adopted();
                 (member.told, member.told_confirmed) = (membership.standing, None);
                 (member.quote, member.wanted, member.parking) = (None, membership.charter, false);
                 member.leaving |= membership.evicted;
@@ -348,8 +350,7 @@ impl Hub {
         (self.book.grants, self.book.granted, self.book.honoured) = (sync.grants.into_iter().collect(), sync.grant, 0);
         self.tuning = sync.tuning;
         self.uplink.governor.set_budget(sync.budget);
-        let spent = sync.spent.iter().filter(|_| !self.inherited);
-        for &(age, bytes) in spent.chain(sync.paid.iter().filter(|_| is_first)) {
+        for &(age, bytes) in sync.spent.iter().filter(|_| !self.inherited) {
             self.uplink.governor.spend(self.clock - age, bytes);
         }
         self.inherited = true;

@@ -6,9 +6,10 @@
 use tiertrack_query::{DepotId, Millis};
 
 use super::Hub;
-use super::governor::ip_bytes;
+use super::governor::Need;
 use super::uplink::RETRY;
 use crate::message::{Home, HubReport, HubToRoot};
+use crate::packets::ip_bytes;
 
 /// The longest wait for a depot's report: a round trip and one retransmission on a cellular link.
 const GATHER: Millis = 650;
@@ -29,6 +30,8 @@ pub(super) struct Rhythm {
     probed: i64,
     /// A report is wanted ahead of the beat.
     hurried: bool,
+    /// Depots have been adopted, and the root has had no report of them yet.
+    pub has_newcomers: bool,
     /// The bytes and values of the last bulky report.
     bulk: Option<(u64, usize)>,
     /// About how large the report was that the governor last held back.
@@ -111,9 +114,13 @@ impl Hub {
     /// Returns false if the governor holds it back.
     fn try_report(&mut self, is_routine: bool) -> bool {
         // The pace is for sustained overload. A recovery may use the whole burst.
-        let is_recovery = (self.rhythm.hurried || self.arrivals.is_pending()) && !self.rhythm.is_throttled();
-        let allows =
-            |hub: &Hub, bytes| hub.uplink.is_idle() && hub.uplink.governor.allows(hub.clock, bytes, is_recovery);
+        let is_hurried = (self.rhythm.hurried || self.arrivals.is_pending()) && !self.rhythm.is_throttled();
+        let need = match (self.rhythm.has_newcomers, is_hurried) {
+            (true, _) => Need::Rescue,
+            (false, true) => Need::Hurried,
+            (false, false) => Need::Routine,
+        };
+        let allows = |hub: &Hub, bytes| hub.uplink.is_idle() && hub.uplink.governor.allows(hub.clock, bytes, need);
         if !allows(self, self.rhythm.refused) {
             return false;
         }
@@ -127,10 +134,10 @@ impl Hub {
             self.warn_of(values);
             self.take_as_sent(&report);
             let bytes = self.uplink.send(&HubToRoot::Report(report));
-            self.uplink.governor.pace(self.clock, bytes, is_recovery);
+            self.uplink.governor.pace(self.clock, bytes, need);
             self.rhythm.bulk = (values >= BULK).then_some((bytes, values)).or(self.rhythm.bulk);
         }
-        (self.rhythm.hurried, self.rhythm.refused) = (false, 0);
+        (self.rhythm.hurried, self.rhythm.has_newcomers, self.rhythm.refused) = (false, false, 0);
         self.lend();
         if is_routine {
             self.rhythm.beat = self.beat();

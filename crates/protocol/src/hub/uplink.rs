@@ -8,14 +8,13 @@ use std::collections::VecDeque;
 
 use tiertrack_query::Millis;
 
-use super::governor::{ACK_BYTES, GREETING_BYTES, Governor, HANDSHAKE_BYTES, ack_bytes, ip_bytes};
+use super::governor::{GREETING_BYTES, Governor, HANDSHAKE_BYTES};
 use crate::io::Outbox;
-use crate::message::{HubToRoot, RootToHub};
+use crate::message::{HubToRoot, ROOT_PULSE, RootToHub};
+use crate::packets::{ACK_BYTES, ack_bytes, ip_bytes};
 use crate::wire::{Decoder, Encoder};
 use crate::{Conn, Route};
 
-/// How often the leader speaks. Each time costs the hub an acknowledgement.
-pub(crate) const ROOT_PULSE: Millis = 4000;
 const OVERDUE: Millis = ROOT_PULSE + 750;
 const ROOT_SILENCE: Millis = ROOT_PULSE + 4000;
 /// A dial is replaced after this long, so that a path that returns is found soon. One that was replaced is given the
@@ -74,6 +73,8 @@ pub(super) struct Uplink {
     stalled_at: Option<Millis>,
     /// Handshakes since a leader last spoke.
     handshakes: usize,
+    /// What dials and handshakes have cost since the last claim.
+    unclaimed: u64,
     pub governor: Governor,
 }
 
@@ -89,7 +90,15 @@ impl Uplink {
             greeted: false,
         };
         let roots = routes.into_iter().zip(0..).map(root).collect();
-        Uplink { roots, leader: None, lost_at: 0, stalled_at: None, handshakes: 0, governor: Governor::new() }
+        Uplink {
+            roots,
+            leader: None,
+            lost_at: 0,
+            stalled_at: None,
+            handshakes: 0,
+            unclaimed: 0,
+            governor: Governor::new(),
+        }
     }
 
     pub fn has(&self, conn: Conn) -> bool {
@@ -128,11 +137,10 @@ impl Uplink {
                 root.slow_dial.take().into_iter().for_each(|slow| out.close(slow.conn));
             }
         }
-        let others = (self.roots.len() - 1).try_into().unwrap_or(u8::MAX);
         if let Some(link) = self.find(conn).and_then(|root| self.roots[root].link.as_mut()) {
             (link.connected, link.heard) = (true, mono);
-            let hello = link.encoder.encode(&HubToRoot::Hello { run, others });
-            self.governor.spend(mono, HANDSHAKE_BYTES - SYN_BYTES + ip_bytes(hello.len()));
+            let hello = link.encoder.encode(&HubToRoot::Hello { run });
+            self.spend_unseen(mono, HANDSHAKE_BYTES - SYN_BYTES + ip_bytes(hello.len()));
             self.handshakes += 1;
             self.find(conn).into_iter().for_each(|root| self.roots[root].greeted = true);
             out.send(conn, hello);
@@ -181,6 +189,19 @@ impl Uplink {
         }
     }
 
+    /// Tells the leader of the bytes that it could not see, so that its pool can pay for them too.
+    pub fn claim(&mut self, mono: Millis, out: &mut Outbox) {
+        if self.unclaimed >= HANDSHAKE_BYTES && self.is_idle() {
+            let claim = HubToRoot::Claim(std::mem::take(&mut self.unclaimed));
+            self.insist(mono, &claim, out);
+        }
+    }
+
+    fn spend_unseen(&mut self, mono: Millis, bytes: u64) {
+        self.governor.spend(mono, bytes);
+        self.unclaimed = (self.unclaimed + bytes).min(self.governor.burst());
+    }
+
     /// A root speaks only while it leads, so whichever spoke last is the leader.
     pub fn receive(&mut self, mono: Millis, conn: Conn, bytes: &[u8], out: &mut Outbox) -> Vec<RootToHub> {
         let Some(root) = self.find(conn) else { return Vec::new() };
@@ -217,16 +238,16 @@ impl Uplink {
             match &self.roots[root].link {
                 Some(_) if self.leader == Some(root) => self.abandon(mono, out),
                 Some(link) if !link.connected && self.roots[root].slow_dial.is_none() => {
-                    self.governor.spend(mono, 2 * DIAL_BYTES - SYN_BYTES);
+                    self.spend_unseen(mono, 2 * DIAL_BYTES - SYN_BYTES);
                     let root = &mut self.roots[root];
                     (root.slow_dial, root.failed_at, root.failures) = (root.link.take(), mono, root.failures + 1);
                 }
                 Some(link) => {
-                    self.governor.spend(mono, if link.connected { 0 } else { DIAL_BYTES - SYN_BYTES });
+                    self.spend_unseen(mono, if link.connected { 0 } else { DIAL_BYTES - SYN_BYTES });
                     self.fail(mono, root, out);
                 }
                 None if self.can_afford_dial(mono, root) => {
-                    self.governor.spend(mono, SYN_BYTES);
+                    self.spend_unseen(mono, SYN_BYTES);
                     let (conn, (encoder, decoder, queue)) = (out.dial(&self.roots[root].route), Default::default());
                     self.roots[root].link = Some(Link { conn, connected: false, heard: mono, encoder, decoder, queue });
                 }

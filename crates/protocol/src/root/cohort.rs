@@ -11,7 +11,6 @@ use tiertrack_query::{Cell, DepotId, HubId, Millis, Time, Version};
 use super::allowance::Account;
 use super::command::Mail;
 use super::{LinkId, State, TICK};
-use crate::hub::HANDSHAKE_BYTES;
 use crate::message::{CohortId, Membership, RootToHub, Standing, Sync};
 use crate::shared::Shared;
 use crate::{Cursor, Tracks};
@@ -73,6 +72,7 @@ pub(super) struct Seat {
     /// In ticks.
     pub linked_at: u64,
     pub heard_at: u64,
+    pub recovering_until: u64,
     pub throttled: bool,
 }
 
@@ -121,10 +121,11 @@ impl State {
         }
     }
 
-    pub(super) fn greet(&mut self, hub: HubId, link: LinkId, run: u64, others: u8) {
+    pub(super) fn greet(&mut self, hub: HubId, link: LinkId, run: u64) {
         if self.catalog.hubs[hub as usize].retired {
             return self.applied.mail.push((link, Mail::Close));
         }
+        self.note_recovery(hub);
         let seat = &mut self.seats[hub as usize];
         if let Some(older) = seat.link.replace(link).filter(|&older| older != link) {
             self.applied.mail.push((older, Mail::Close));
@@ -135,8 +136,6 @@ impl State {
             _ => {
                 seat.run = run;
                 self.orphan(hub);
-                // For the next run to inherit, should this one be short.
-                self.meter.add(hub, u64::from(others) * HANDSHAKE_BYTES);
             }
         }
     }
@@ -205,10 +204,9 @@ impl State {
             tracks: cohort.tracks.clone(),
             grant: cohort.granted,
             grants: cohort.accounts.iter().map(|(&cell, account)| (cell, account.grant)).collect(),
-            budget: self.budget(hub),
+            budget: self.budget(),
             throttled: self.seats[hub as usize].throttled,
             spent: self.meter.spent(hub, self.ticks),
-            paid: self.meter.paid(hub, self.ticks),
             revoked: self.revoked.iter().copied().collect(),
         };
         self.applied.mail.push((link, Mail::Send(RootToHub::Sync(Box::new(sync)))));

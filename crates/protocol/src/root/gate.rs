@@ -15,9 +15,9 @@ use super::inquiries::Case;
 use super::press::{Job, Press};
 use super::{Applied, Command, LinkId, State, TICK};
 use crate::clock::Lateness;
-use crate::hub::{ACK_BYTES, HANDSHAKE_BYTES, ROOT_PULSE, ip_bytes};
 use crate::inquiry::{Findings, Inquiry, InquiryError, PATIENCE};
-use crate::message::{HubToRoot, RootPulse, RootToHub};
+use crate::message::{HubToRoot, ROOT_PULSE, RootPulse, RootToHub};
+use crate::packets::ip_bytes;
 use crate::wire::{Decoder, Encoder, WireError};
 use crate::{Conn, Effects, Event, Now, Peer, Traffic};
 
@@ -30,6 +30,8 @@ const MOST_MESSAGES: u32 = 200;
 const GATHER_CHANGES: Millis = 1000;
 /// No more are then taken for this long, in which hubs fetch their charters and report.
 const LULL: Millis = 2 * TICK;
+/// A smaller refund waits for a pulse, since a packet of its own would cost too much of it.
+const WORTH_A_PACKET: u64 = 1500;
 /// Inquiries that may wait for depots at once.
 const MOST_CASES: usize = 32;
 
@@ -58,6 +60,7 @@ struct Link {
     lateness: Lateness,
     /// Every packet makes the hub send one back, so what can wait rides with the next pulse.
     waiting: Vec<RootToHub>,
+    refund: u64,
     heard_this_tick: u32,
 }
 
@@ -131,7 +134,6 @@ impl Gate {
                     if let Some((&older, _)) = self.links.iter().find(|(_, link)| link.hub == hub) {
                         commands.extend(self.hang_up(older));
                     }
-                    *self.ingress.entry(hub).or_default() += HANDSHAKE_BYTES;
                     let (decoder, applied, pulse_at, waiting, heard_this_tick) = Default::default();
                     let (answer_from, answered_at, lateness) = Default::default();
                     let link = Link {
@@ -144,6 +146,7 @@ impl Gate {
                         answered_at,
                         lateness,
                         waiting,
+                        refund: 0,
                         heard_this_tick,
                     };
                     self.links.insert(conn, link);
@@ -164,6 +167,10 @@ impl Gate {
         }
         if now.mono >= self.tick_at {
             self.tick_at = now.mono + TICK;
+            for (&conn, link) in &self.links {
+                *self.ingress.entry(link.hub).or_default() += self.press.take_acknowledgements(conn);
+            }
+            self.ingress.retain(|_, bytes| *bytes > 0);
             let traffic = std::mem::take(&mut self.ingress).into_iter().collect();
             commands.push(Command::Tick { epoch: self.epoch, time: now.wall, traffic });
             self.links.values_mut().for_each(|link| link.heard_this_tick = 0);
@@ -211,11 +218,8 @@ impl Gate {
                     is_awaited || now.mono >= link.answer_from || link.lateness.is_slow(now.mono)
                 }
                 Mail::Refund(bytes) => {
-                    match link.waiting.last_mut() {
-                        Some(RootToHub::Refund(earlier)) => *earlier += bytes,
-                        _ => link.waiting.push(RootToHub::Refund(bytes)),
-                    }
-                    false
+                    link.refund += bytes;
+                    link.refund >= WORTH_A_PACKET && link.waiting.iter().all(|it| !matches!(it, RootToHub::Sync(_)))
                 }
                 Mail::Send(message) if applied.administered => {
                     // A sync is whole, so it replaces any that is still waiting.
@@ -322,6 +326,7 @@ impl Gate {
         let Some(link) = self.links.get_mut(&conn) else { return };
         let (applied, slow) = (link.applied, link.lateness.is_slow(now.mono));
         let pulse = RootPulse { clock: now.mono, wall: now.wall, applied, slow, recall: state.recall(link.hub) };
+        link.waiting.extend((link.refund > 0).then(|| RootToHub::Refund(std::mem::take(&mut link.refund))));
         let has_gone = self.press.send(conn, pulse, now.mono < self.behind_until, std::mem::take(&mut link.waiting));
         let (beat, due) = (state.tuning.beat, now.mono + ROOT_PULSE);
         (link.answer_from, link.pulse_at) = match (has_gone, link.answered_at == now.mono) {
@@ -329,7 +334,6 @@ impl Gate {
             (true, true) => (due - beat / 2, Some(due + TICK / 4)),
             (true, false) => (due - beat - TICK / 2, Some(due - TICK / 2)),
         };
-        *self.ingress.entry(link.hub).or_default() += ACK_BYTES;
     }
 }
 

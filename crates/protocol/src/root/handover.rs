@@ -28,6 +28,9 @@ impl State {
         };
         for lookup in &lookups {
             let Some(depot) = find(self, &lookup.name) else { continue };
+            if self.depots[depot as usize].cohort != Some(asker) {
+                self.cohorts[&asker].hub.into_iter().for_each(|hub| self.note_recovery(hub));
+            }
             let sought_by = &mut self.depots[depot as usize].sought_by;
             *sought_by = sought_by.filter(|&hub| self.seats[hub as usize].throttled).or(self.cohorts[&asker].hub);
             if lookup.lost_at == Some(self.cursor(depot).time) {
@@ -67,6 +70,7 @@ impl State {
     pub(super) fn adopt_all(&mut self, to: CohortId, adoptions: Vec<Adoption>) {
         let hub = self.cohorts[&to].hub.expect("a linked cohort has a hub");
         self.seats[hub as usize].heard_at = self.ticks;
+        self.note_recovery(hub);
         let mut sources = BTreeSet::new();
         for adoption in adoptions {
             if self.still_stands(to, &adoption) {

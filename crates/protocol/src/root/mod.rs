@@ -21,6 +21,7 @@ mod inquiries;
 mod ledger;
 mod meter;
 mod peaks;
+mod pool;
 mod press;
 mod report;
 mod rounds;
@@ -44,21 +45,22 @@ use self::index::Index;
 use self::ledger::Ledger;
 use self::meter::Meter;
 use self::peaks::Peaks;
+use self::pool::Pool;
 pub use self::press::Job;
 use self::rounds::Rounds;
 use self::rows::{Coverage, Edit, Holds};
 pub use self::sight::{Selection, SelectionError, Sight};
 use self::totals::Totals;
 use crate::answers::AuditEntry;
-use crate::hub::ACK_BYTES;
 use crate::message::{CohortId, HubToRoot};
+use crate::packets::ACK_BYTES;
 use crate::rebalance::Credit;
 use crate::shared::Shared;
 use crate::{Cursor, Tuning};
 
 /// The rhythm of [`Command::Tick`], which is the only time that [`State`] measures.
 pub const TICK: Millis = 500;
-const SNAPSHOT_VERSION: u8 = 1;
+const SNAPSHOT_VERSION: u8 = 2;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct State {
@@ -87,6 +89,7 @@ pub struct State {
     ledger: Ledger,
     holds: Holds,
     meter: Meter,
+    pool: Pool,
     alarms: Alarms,
 
     /// Derived from the rest.
@@ -169,10 +172,11 @@ impl State {
     fn hear(&mut self, hub: HubId, link: LinkId, message: HubToRoot, bytes: u32) {
         let Some(seat) = self.seats.get_mut(hub as usize) else { return };
         match (message, seat.cohort.filter(|_| seat.link == Some(link))) {
-            (HubToRoot::Hello { run, others }, _) => self.greet(hub, link, run, others),
+            (HubToRoot::Hello { run }, _) => self.greet(hub, link, run),
             (_, None) => self.applied.mail.push((link, Mail::Close)),
             (HubToRoot::Tell { .. }, _) => {} // The gate keeps these.
             (HubToRoot::Throttled(throttled), _) => (seat.throttled, seat.heard_at) = (throttled, self.ticks),
+            (HubToRoot::Claim(bytes), _) => self.meter.add(hub, bytes.min(60 * self.budget())),
             (HubToRoot::Lookup(lookups), Some(cohort)) => self.look_up(cohort, link, lookups),
             (HubToRoot::Adopt(adoptions), Some(cohort)) => self.adopt_all(cohort, adoptions),
             (HubToRoot::Report(report), Some(cohort)) => self.take_report(cohort, link, report, bytes),
@@ -185,8 +189,8 @@ impl State {
         // Links end with the leader that had them.
         self.seats.iter_mut().filter(|seat| seat.link.is_some_and(|link| link.epoch != epoch)).for_each(Seat::leave);
         self.meter.tick(self.ticks, &traffic);
+        self.refund();
         for (hub, bytes) in traffic {
-            self.refund(hub, bytes);
             // A large report from a throttled hub arrives in pieces, each far larger than its acknowledgements.
             if let Some(seat) = self.seats.get_mut(hub as usize).filter(|seat| seat.throttled && bytes > 4 * ACK_BYTES)
             {

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use crate::io::Outbox;
 use crate::message::{RootPulse, RootToHub};
+use crate::packets::ack_bytes;
 use crate::wire::Encoder;
 use crate::{Conn, Traffic};
 
@@ -42,6 +43,8 @@ struct Line {
     /// `None` while it is lent.
     encoder: Option<Encoder<RootToHub>>,
     unsent: Vec<RootToHub>,
+    /// What the hub has spent on acknowledging, and has not been charged for.
+    acknowledgements: u64,
 }
 
 #[derive(Default)]
@@ -58,12 +61,16 @@ pub(super) struct Press {
 
 impl Press {
     pub fn open(&mut self, conn: Conn) {
-        self.lines.insert(conn, Line { encoder: Some(Encoder::default()), unsent: Vec::new() });
+        self.lines.insert(conn, Line { encoder: Some(Encoder::default()), unsent: Vec::new(), acknowledgements: 0 });
     }
 
     pub fn forget(&mut self, conn: Conn) {
         self.lines.remove(&conn);
         self.queue.retain(|&queued| queued != conn);
+    }
+
+    pub fn take_acknowledgements(&mut self, conn: Conn) -> u64 {
+        self.lines.get_mut(&conn).map_or(0, |line| std::mem::take(&mut line.acknowledgements))
     }
 
     pub fn is_overfull(&self, conn: Conn) -> bool {
@@ -124,6 +131,7 @@ impl Press {
     fn deliver(&mut self, Job { conn, encoder, bytes, rebalance, .. }: Job) {
         if let Some(line) = self.lines.get_mut(&conn) {
             line.encoder = Some(encoder);
+            line.acknowledgements += ack_bytes(bytes.len(), false);
             self.traffic.rebalance += rebalance as u64;
             self.traffic.other += (bytes.len() - rebalance) as u64;
             self.out.send(conn, bytes);

@@ -1,0 +1,18 @@
+//! What bytes cost once TLS, TCP and IP have wrapped them. Hubs and the root must estimate this alike.
+
+/// TCP and IP headers, and so also a bare acknowledgement.
+pub(crate) const ACK_BYTES: u64 = 52;
+const RECORD_BYTES: u64 = 22;
+const SEGMENT_BYTES: u64 = 1400;
+
+/// The IP bytes that it takes to send `payload` in one write.
+pub(crate) fn ip_bytes(payload: usize) -> u64 {
+    let payload = payload as u64 + RECORD_BYTES * (payload as u64).div_ceil(16_384);
+    payload + ACK_BYTES * payload.div_ceil(SEGMENT_BYTES)
+}
+
+/// The IP bytes that it takes to acknowledge `payload`: at worst, a packet for every second segment, and one for the odd
+/// end unless this only `continues` what came a moment ago.
+pub(crate) fn ack_bytes(payload: usize, continues: bool) -> u64 {
+    (ACK_BYTES * payload as u64).div_ceil(2 * SEGMENT_BYTES) + if continues { 0 } else { ACK_BYTES }
+}
