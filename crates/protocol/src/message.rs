@@ -216,7 +216,7 @@ pub enum RootToHub {
 
 /// The root's whole copy of a cohort, in a term never used before. It voids every report in flight, and the hub carries
 /// on from it. Bytes from the root cost only acknowledgements, so this spares the hub ever sending a full report.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sync {
     pub term: u64,
     /// It is the answer to an adoption.

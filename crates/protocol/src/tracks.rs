@@ -23,7 +23,7 @@ pub struct Tracks<I>(Shared<Vec<(Key<I>, Track)>>);
 
 /// An interval that moves in a straight line. Most stand still.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Track {
+pub(crate) struct Track {
     origin: Span,
     /// Beats since `origin`. Counted only for predicted keys.
     age: u32,
@@ -96,6 +96,10 @@ impl<I: Ord + Copy> Tracks<I> {
     /// Every window of one cell or measure.
     pub fn of(&self, id: I) -> impl Iterator<Item = (Key<I>, Span)> + '_ {
         self.windows(id).map(|(key, track)| (*key, track.after(0)))
+    }
+
+    pub(crate) fn rows(&self) -> BTreeMap<Key<I>, Track> {
+        self.0.iter().copied().collect()
     }
 
     pub(crate) fn len(&self) -> usize {

@@ -8,6 +8,7 @@ use tiertrack_query::{Allowance, DepotId, Millis};
 use super::coder::{Coder, Field};
 use super::mixer::context;
 use super::slot::Purpose;
+use super::sync::LastSync;
 use super::table::{Id, Sort, Table};
 use super::trend::Trend;
 use super::{Format, Message, charter};
@@ -89,6 +90,7 @@ pub struct ToHub {
     grant: u64,
     charters: BTreeMap<DepotId, Arc<Charter>>,
     latest: Arc<Charter>,
+    sync: LastSync,
 }
 
 impl Message for RootToHub {}
@@ -105,7 +107,8 @@ impl Format for RootToHub {
 
     fn code(&mut self, coder: &mut Coder, model: &mut ToHub) {
         let grants = RootToHub::Grants { number: 0, grants: Vec::new(), urgent: false };
-        if !coder.variant([Self::blank(), grants, RootToHub::Places(Vec::new())], self) {
+        if !coder.variant([Self::blank(), grants, RootToHub::Places(Vec::new()), RootToHub::Sync(Box::default())], self)
+        {
             return;
         }
         match self {
@@ -124,6 +127,7 @@ impl Format for RootToHub {
                 *urgent = coder.is(Field::Flag, &[1], *urgent);
                 amounts(coder, grants);
             }
+            RootToHub::Sync(sync) => model.sync.code(coder, sync),
             RootToHub::Places(places) => {
                 let found = places.iter_mut().filter_map(|(_, place)| place.as_mut());
                 let bulky = found.map(|place| (place.charter.take(), std::mem::take(&mut place.direct)));
@@ -135,6 +139,7 @@ impl Format for RootToHub {
                     }
                     (place.charter, place.direct) = bulky.next().unwrap_or_default();
                     Table::new(Sort::Direct, place.depot).spans(coder, Purpose::Change, &mut place.direct);
+                    model.sync.expect(place);
                     let old = model.charters.entry(place.depot).or_insert_with(|| model.latest.clone());
                     charter::code(coder, old, &mut place.charter);
                     model.latest = old.clone();

@@ -10,6 +10,7 @@ mod coder;
 mod down;
 mod mixer;
 mod slot;
+mod sync;
 mod table;
 mod trend;
 mod up;

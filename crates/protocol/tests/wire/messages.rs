@@ -7,7 +7,7 @@ use proptest::collection::{btree_map, vec};
 use proptest::option::of;
 use proptest::prelude::*;
 use tiertrack_protocol::message::*;
-use tiertrack_protocol::{Changes, Charter, Cursor, Role, Silence, Silent, Token};
+use tiertrack_protocol::{Changes, Charter, Cursor, Role, Silence, Silent, Token, Tracks};
 use tiertrack_query::{Cell, Feed, Floor, Fold, Key, Layout, Mark, Measure, Rule, Scale, Sensor, Span, Spans};
 
 macro_rules! number {
@@ -192,6 +192,25 @@ pub fn to_hub() -> impl Strategy<Value = Vec<RootToHub>> {
             ..Place::default()
         });
         let places = vec(("d[0-9]{0,40}", of(place)), 0..4).prop_map(RootToHub::Places);
-        vec(prop_oneof![pulse, grants, places], 1..12)
+        vec(prop_oneof![pulse, grants, places, sync()], 1..12)
     })
+}
+
+/// Few keys and few values, so that one sync has much in common with the next.
+fn sync() -> impl Strategy<Value = RootToHub> {
+    fn tracks<I: Ord + std::fmt::Debug>(id: fn(u32) -> I) -> impl Strategy<Value = Tracks<I>> {
+        let track = move |(no, value)| (Key { id: id(no), window: None }, Span::exact(value));
+        vec((0..4_u32, 0..2_i128), 0..6).prop_map(move |tracks| tracks.into_iter().map(track).collect())
+    }
+    let member = (0..3_u32, cursor(), tracks(|no| no)).prop_map(|(depot, cursor, direct)| {
+        let standing = Standing { cursor, direct, silent: Default::default() };
+        (depot, Membership { standing, charter: 0, evicted: false })
+    });
+    let grants = vec((0..3_u32, 0..2_u64).prop_map(|(group, grant)| (Cell { query: 0, group }, grant)), 0..4);
+    (number!(u64), vec(member, 0..4), tracks(|group| Cell { query: 1, group }), grants).prop_map(
+        |(term, members, tracks, grants)| {
+            let (members, grants) = (members.into_iter().collect(), grants.into_iter().collect());
+            RootToHub::Sync(Box::new(Sync { term, members, tracks, grants, ..Sync::default() }))
+        },
+    )
 }
