@@ -45,10 +45,6 @@ impl Arrivals {
     pub fn answered(&mut self, clock: Millis) {
         self.busy_until = clock + (clock - self.looked_up_at).min(LONGEST_BUSY);
     }
-
-    pub fn is_pending(&self) -> bool {
-        self.crowd.is_some()
-    }
 }
 
 impl Hub {

@@ -5,8 +5,9 @@
 //! it: no stretch of `t` seconds holds more than `BURST + t * REFILL` seconds of budget, and for a minute that is the
 //! whole budget. The burst is large, so that a recovery goes up at once.
 //!
-//! The **pace** spreads routine reports out when the data cannot fit. Without it they would use up the burst, and then
-//! fall silent for a long time.
+//! The **pace** keeps the hub away from that wall, since an account that is spent to the end stays empty for most of a
+//! minute. Once half of the burst is gone, reports may use what is left only at a rate that would make it last
+//! [`LASTING`]. The less there is, the further apart they go, so there is always something left for a recovery.
 
 use std::collections::VecDeque;
 
@@ -23,41 +24,25 @@ pub(super) const GREETING_BYTES: u64 = HANDSHAKE_BYTES + 8 * ACK_BYTES;
 /// A minute, and the time that a packet may take to get there.
 const WINDOW: Millis = 61_000;
 /// In milliseconds of budget.
-const BURST: Millis = 45_000;
+const BURST: Millis = 40_000;
 const REFILL: Millis = 60_000 - BURST;
-const PACE_BURST: Millis = 28_000;
-/// The rest is for acknowledgements, lookups and adoptions.
-const PACE_PERCENT: i64 = 85;
+const LASTING: Millis = 15_000;
 /// Kept back for what cannot wait: acknowledgements, a hello, and word that the hub is throttled.
 const RESERVE: i64 = 700;
-/// What a report must leave, so that a depot that arrives next can be looked up and adopted at once.
-const HEADROOM: u64 = 1000;
 /// Until the root says otherwise: the least that it gives a hub under the usual limit.
 const FIRST_BUDGET: u64 = 260;
-
-/// How much a report is wanted.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Need {
-    Routine,
-    /// Ahead of the beat, by a hub that is not throttled.
-    Hurried,
-    /// It is the first for depots that have just moved here.
-    Rescue,
-}
 
 pub(super) struct Governor {
     /// Bytes a second.
     budget: i64,
     /// Times and bytes within the window, oldest first.
     spent: VecDeque<(Millis, i64)>,
-    /// Routine reports have been paid for up to this time.
-    paced_to: Millis,
     pub refunded: u64,
 }
 
 impl Governor {
     pub fn new() -> Governor {
-        Governor { budget: FIRST_BUDGET as i64, spent: VecDeque::new(), paced_to: 0, refunded: 0 }
+        Governor { budget: FIRST_BUDGET as i64, spent: VecDeque::new(), refunded: 0 }
     }
 
     pub fn set_budget(&mut self, bytes_per_s: u64) {
@@ -76,7 +61,6 @@ impl Governor {
     /// Forgets the newest `bytes` that were spent.
     pub fn refund(&mut self, bytes: u64) {
         let mut left = bytes.min(1 << 40) as i64;
-        self.paced_to -= self.cost(left as u64);
         self.refunded += left as u64;
         for (_, spent) in self.spent.iter_mut().rev() {
             let part = left.min(*spent);
@@ -108,25 +92,12 @@ impl Governor {
         (least - self.reserve()).max(0) as u64
     }
 
-    /// Whether a report of about this size may start now. One that will not fit in the burst starts when most of the
-    /// burst is free, and the rest of it trickles. A rescue starts anyway, since the pool has a reserve for it.
-    pub fn allows(&self, now: Millis, bytes: u64, need: Need) -> bool {
-        let fits = self.available(now) >= (bytes + HEADROOM.min(self.burst() / 8)).min(self.burst() * 3 / 4);
-        match need {
-            Need::Routine => fits && self.paced_to + self.cost(bytes).min(PACE_BURST) <= now,
-            Need::Hurried => fits,
-            Need::Rescue => true,
-        }
-    }
-
-    /// Charges a report to the pace. Only a routine one leaves a debt.
-    pub fn pace(&mut self, now: Millis, bytes: u64, need: Need) {
-        let to = self.paced_to.max(now - PACE_BURST) + self.cost(bytes);
-        self.paced_to = if need == Need::Routine { to } else { to.min(self.paced_to.max(now - PACE_BURST / 4)) };
-    }
-
-    fn cost(&self, bytes: u64) -> Millis {
-        bytes as i64 * 1000 * 100 / (self.budget * PACE_PERCENT)
+    /// Whether a report of about this size may start, this long after the last. One that will not fit in the burst starts
+    /// when most of the burst is free, and the rest of it trickles.
+    pub fn allows(&self, now: Millis, bytes: u64, since_last: Millis) -> bool {
+        let (available, burst) = (self.available(now), self.burst());
+        let earned = available * since_last.clamp(0, LASTING) as u64 / LASTING as u64;
+        available >= bytes + burst / 2 || earned >= bytes.min(burst * 3 / 4)
     }
 }
 

@@ -6,7 +6,6 @@
 use tiertrack_query::{DepotId, Millis};
 
 use super::Hub;
-use super::governor::Need;
 use super::uplink::RETRY;
 use crate::message::{Home, HubReport, HubToRoot};
 use crate::packets::ip_bytes;
@@ -28,6 +27,7 @@ pub(super) struct Rhythm {
     beat: i64,
     /// The last beat in which it could not be, and the link was tried instead.
     probed: i64,
+    sent_at: Millis,
     /// A report is wanted ahead of the beat.
     hurried: bool,
     /// Depots have been adopted, and the root has had no report of them yet.
@@ -113,14 +113,11 @@ impl Hub {
 
     /// Returns false if the governor holds it back.
     fn try_report(&mut self, is_routine: bool) -> bool {
-        // The pace is for sustained overload. A recovery may use the whole burst.
-        let is_hurried = (self.rhythm.hurried || self.arrivals.is_pending()) && !self.rhythm.is_throttled();
-        let need = match (self.rhythm.has_newcomers, is_hurried) {
-            (true, _) => Need::Rescue,
-            (false, true) => Need::Hurried,
-            (false, false) => Need::Routine,
+        // Depots that have just moved here are shown under their old hub until it goes, and the pool has a reserve for it.
+        let allows = |hub: &Hub, bytes| {
+            let is_paid = || hub.uplink.governor.allows(hub.clock, bytes, hub.clock - hub.rhythm.sent_at);
+            hub.uplink.is_idle() && (hub.rhythm.has_newcomers || is_paid())
         };
-        let allows = |hub: &Hub, bytes| hub.uplink.is_idle() && hub.uplink.governor.allows(hub.clock, bytes, need);
         if !allows(self, self.rhythm.refused) {
             return false;
         }
@@ -134,7 +131,7 @@ impl Hub {
             self.warn_of(values);
             self.take_as_sent(&report);
             let bytes = self.uplink.send(&HubToRoot::Report(report));
-            self.uplink.governor.pace(self.clock, bytes, need);
+            self.rhythm.sent_at = self.clock;
             self.rhythm.bulk = (values >= BULK).then_some((bytes, values)).or(self.rhythm.bulk);
         }
         (self.rhythm.hurried, self.rhythm.has_newcomers, self.rhythm.refused) = (false, false, 0);

@@ -125,7 +125,6 @@ impl State {
         if self.catalog.hubs[hub as usize].retired {
             return self.applied.mail.push((link, Mail::Close));
         }
-        self.note_recovery(hub);
         let seat = &mut self.seats[hub as usize];
         if let Some(older) = seat.link.replace(link).filter(|&older| older != link) {
             self.applied.mail.push((older, Mail::Close));

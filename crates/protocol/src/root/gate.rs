@@ -229,7 +229,8 @@ impl Gate {
                     self.lull.start <= now.mono
                 }
                 Mail::Send(message) => {
-                    let can_wait = matches!(message, RootToHub::Grants { urgent: false, .. });
+                    let is_short = state.seats[link.hub as usize].throttled;
+                    let can_wait = matches!(message, RootToHub::Grants { urgent, .. } if !urgent || is_short);
                     link.waiting.push(message);
                     !can_wait
                 }

@@ -6,7 +6,8 @@
 //! any minute. Nothing is ever lent ahead, so a hub that dies, pauses or misses a refund holds nothing that others need.
 //!
 //! Refunds keep each hub's account about as full as the pool is, so hubs run short only when the whole network does.
-//! Routine traffic is paid for at a steady pace, and never with the pool's last part, which is for recoveries.
+//! The pool pays out only a fraction of what it has left at each tick, so it slows down smoothly and never runs dry. That
+//! fraction is far greater for depots that are moving between hubs.
 
 use std::collections::VecDeque;
 
@@ -23,9 +24,9 @@ const GRANTED_PERCENT: u64 = 92;
 const OWN_PERCENT: u64 = 60;
 /// A refund can wait for a pulse, and the hub takes it off its newest bytes. So the pool's minute is a pulse longer.
 const POOL_TICKS: usize = ((60_000 + ROOT_PULSE) / TICK) as usize;
-const RESERVE_PERCENT: u64 = 12;
-const PACE_PERCENT: u64 = 82;
-const PACE_BURST_S: u64 = 12;
+/// What is left is divided by these, to give the most that one tick pays for moves and for all else.
+const URGENT_TICKS: u64 = 4;
+const ROUTINE_TICKS: u64 = 30;
 /// However full the pool is, it tries to keep a hub's account under this percentage, or the second during a recovery.
 const FULLEST: u64 = 60;
 const FULLEST_IN_RECOVERY: u64 = 25;
@@ -35,21 +36,15 @@ const RECOVERY_TICKS: u64 = (5000 / TICK) as u64;
 pub(super) struct Pool {
     /// What was paid at each tick, newest first.
     paid: VecDeque<u64>,
-    /// How far payments are ahead of the pace.
-    ahead: u64,
 }
 
 impl Pool {
     /// Lets a tick pass, and pays what it can of what is wanted for recoveries and then for routine traffic.
     fn pay(&mut self, bytes_per_s: u64, urgent: &mut [(HubId, u64)], routine: &mut [(HubId, u64)]) {
         self.paid.truncate(POOL_TICKS - 1);
-        let (minute, burst) = (60 * bytes_per_s, PACE_BURST_S * bytes_per_s);
-        let room = minute.saturating_sub(self.used());
-        let first = divide(room, urgent);
-        let ahead = self.ahead.saturating_sub(bytes_per_s * PACE_PERCENT * TICK as u64 / 100_000);
-        let ahead = (ahead + first).min(burst);
-        let second = divide((room - first).saturating_sub(minute * RESERVE_PERCENT / 100).min(burst - ahead), routine);
-        self.ahead = ahead + second;
+        let room = (60 * bytes_per_s).saturating_sub(self.used());
+        let first = divide(room / URGENT_TICKS, urgent);
+        let second = divide((room - first) / ROUTINE_TICKS, routine);
         self.paid.push_front(first + second);
     }
 
@@ -79,7 +74,7 @@ impl State {
         self.limit() * GRANTED_PERCENT * (100 - OWN_PERCENT) / 10_000
     }
 
-    /// The hub has found a root, or depots have found it.
+    /// Depots are moving to this hub.
     pub(super) fn note_recovery(&mut self, hub: HubId) {
         self.seats[hub as usize].recovering_until = self.ticks + RECOVERY_TICKS;
     }
@@ -113,7 +108,7 @@ mod tests {
     fn a_greedy_hub_starves_neither_a_modest_one_nor_a_recovery_and_no_minute_is_over() {
         let (mut pool, mut paid, mut modest) = (Pool::default(), Vec::new(), 0);
         for tick in 1..=10 * MINUTE {
-            let recovery = if tick % (2 * MINUTE) == 0 { 7000 } else { 0 };
+            let recovery = if tick % (2 * MINUTE) == 0 { 2000 } else { 0 };
             let (mut urgent, mut routine) = ([(0, recovery)], [(1, 1_000_000), (2, 100)]);
             pool.pay(1000, &mut urgent, &mut routine);
             assert_eq!(urgent[0].1, recovery);

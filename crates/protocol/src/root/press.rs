@@ -82,6 +82,12 @@ impl Press {
         let Some(line) = self.lines.get_mut(&conn) else { return false };
         let was_queued = !line.unsent.is_empty();
         line.unsent.extend(messages);
+        // Each packet costs an acknowledgement, so the pulse shares theirs unless they have to wait for a helper.
+        if line.encoder.is_some() && !was_queued && !is_behind && self.busy + self.queue.len() < self.helpers.max(1) {
+            line.unsent.insert(0, RootToHub::Pulse(pulse));
+            self.attend(conn);
+            return true;
+        }
         let Some(encoder) = line.encoder.take() else { return false };
         let mut messages = vec![RootToHub::Pulse(pulse)];
         // An empty answer, since a hub gives up on a root that pulses but never answers.
