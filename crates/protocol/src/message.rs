@@ -242,6 +242,8 @@ pub struct Membership {
     pub charter: Digest,
     /// It has lost its disk or left the fleet, so park it.
     pub evicted: bool,
+    /// No report of it has come through this hub yet.
+    pub is_new: bool,
 }
 
 /// What the root keeps for one depot by itself.

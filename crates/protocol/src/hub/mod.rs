@@ -333,7 +333,7 @@ impl Hub {
         for (&depot, member) in &mut self.members {
             if let Some(membership) = sync.members.remove(&depot) {
                 member.acknowledge(membership.standing.cursor.time);
-                self.rhythm.has_newcomers |= !member.is_adopted();
+                self.rhythm.has_newcomers |= membership.is_new;
                 (member.told, member.told_confirmed) = (membership.standing, None);
                 (member.quote, member.wanted, member.parking) = (None, membership.charter, false);
                 member.leaving |= membership.evicted;

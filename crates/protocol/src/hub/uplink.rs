@@ -34,6 +34,8 @@ const STAGGER: Millis = 300;
 const REFUSED_WAIT: Millis = 20_000;
 /// What may go beyond the budget, and out of the margin, so that the root hears why the hub is quiet.
 const SHORT: usize = 200;
+/// Enough to look up a region.
+const BRIEF: usize = 300;
 /// The time between dials, of all roots together while there is no leader, and of each while there is one.
 const URGENT_BACKOFF: Millis = 1500;
 const IDLE_BACKOFF: Millis = 15_000;
@@ -277,7 +279,10 @@ impl Uplink {
         if self.link().is_none_or(|link| link.queue.is_empty()) {
             return due_at;
         }
-        let available = self.governor.available(mono).saturating_sub(self.committed());
+        // A lookup or an adoption may use what is kept for a handshake, since the pool will pay it back at once.
+        let is_short = self.link().is_some_and(|link| link.queue.len() <= BRIEF);
+        let available = if is_short { self.governor.available_to_dial(mono) } else { self.governor.available(mono) };
+        let available = available.saturating_sub(self.committed());
         let Some(link) = self.leader.and_then(|root| self.roots[root].link.as_mut()) else { return due_at };
         let fits = available.saturating_sub(ip_bytes(available as usize) - available) as usize;
         // A trickle of tiny packets would spend the budget on headers.

@@ -22,8 +22,10 @@ pub(super) struct Depot {
     pub standing: Standing,
     /// The hub that its last report came through.
     pub via: Option<HubId>,
-    /// A hub that has asked about it since, and so may be keeping it waiting. A throttled one is not displaced.
+    /// The last hub to have asked about it since, and so may be keeping it waiting.
     pub sought_by: Option<HubId>,
+    /// Likewise, the last to have adopted it.
+    pub adopted_by: Option<HubId>,
     /// Until this tick, its being late is put down to a hub that was throttled.
     pub slowed_until: u64,
     /// A lower bound on when it last confirmed in, and the epoch of the monotonic clock that this is on.
@@ -46,6 +48,7 @@ impl Default for Depot {
             standing,
             via: None,
             sought_by: None,
+            adopted_by: None,
             slowed_until: 0,
             confirmed: None,
             reset_at: None,
@@ -53,12 +56,6 @@ impl Default for Depot {
             evicted: false,
             released: false,
         }
-    }
-}
-
-impl Depot {
-    fn waits_on_throttled(&self, seats: &[Seat]) -> bool {
-        self.via.into_iter().chain(self.sought_by).any(|hub| seats[hub as usize].throttled)
     }
 }
 
@@ -72,6 +69,8 @@ pub(super) struct Seat {
     /// In ticks.
     pub linked_at: u64,
     pub heard_at: u64,
+    /// When a report last moved a depot.
+    pub reported_at: u64,
     pub recovering_until: u64,
     pub throttled: bool,
 }
@@ -112,13 +111,20 @@ const SLOWED_TICKS: u64 = (20_000 / TICK) as u64;
 impl State {
     /// Whether a hub that the depot depends on is throttled, or lately was.
     pub(super) fn is_slowed(&self, depot: &Depot) -> bool {
-        !depot.released && (self.ticks < depot.slowed_until || depot.waits_on_throttled(&self.seats))
+        !depot.released && (self.ticks < depot.slowed_until || self.waits_on_throttled(depot))
     }
 
     pub(super) fn note_slowed(&mut self) {
-        for depot in self.depots.iter_mut().filter(|depot| depot.waits_on_throttled(&self.seats)) {
-            depot.slowed_until = self.ticks + SLOWED_TICKS;
+        for id in 0..self.depots.len() {
+            if self.waits_on_throttled(&self.depots[id]) {
+                self.depots[id].slowed_until = self.ticks + SLOWED_TICKS;
+            }
         }
+    }
+
+    fn waits_on_throttled(&self, depot: &Depot) -> bool {
+        let hubs = [depot.via, depot.sought_by, depot.adopted_by];
+        hubs.into_iter().flatten().any(|hub| self.seats[hub as usize].throttled)
     }
 
     pub(super) fn greet(&mut self, hub: HubId, link: LinkId, run: u64) {
@@ -193,7 +199,8 @@ impl State {
         let membership = |&depot: &DepotId| {
             let standing = self.depots[depot as usize].standing.clone();
             let evicted = self.depots[depot as usize].evicted;
-            (depot, Membership { standing, charter: self.index.charters[depot as usize].digest, evicted })
+            let is_new = self.depots[depot as usize].via != Some(hub);
+            (depot, Membership { is_new, standing, charter: self.index.charters[depot as usize].digest, evicted })
         };
         let sync = Sync {
             term,

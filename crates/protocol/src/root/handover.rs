@@ -31,8 +31,7 @@ impl State {
             if self.depots[depot as usize].cohort != Some(asker) {
                 self.cohorts[&asker].hub.into_iter().for_each(|hub| self.note_recovery(hub));
             }
-            let sought_by = &mut self.depots[depot as usize].sought_by;
-            *sought_by = sought_by.filter(|&hub| self.seats[hub as usize].throttled).or(self.cohorts[&asker].hub);
+            self.depots[depot as usize].sought_by = self.cohorts[&asker].hub;
             if lookup.lost_at == Some(self.cursor(depot).time) {
                 self.doom(depot);
             }
@@ -106,6 +105,7 @@ impl State {
         for &(depot, _) in &adoption.depots {
             self.transfer(depot, Some(to));
             self.doomed.remove(&depot);
+            self.depots[depot as usize].adopted_by = self.cohorts[&to].hub;
         }
         let Some(from) = adoption.from else {
             let layouts = adoption.depots.iter().map(|&(depot, _)| self.index.layout(depot));

@@ -7,7 +7,8 @@
 //!
 //! Refunds keep each hub's account about as full as the pool is, so hubs run short only when the whole network does.
 //! The pool pays out only a fraction of what it has left at each tick, so it slows down smoothly and never runs dry. That
-//! fraction is far greater for depots that are moving between hubs.
+//! fraction is far greater for depots that are moving between hubs. When it cannot pay everybody, most goes to the hubs
+//! that have kept most depots waiting longest.
 
 use std::collections::VecDeque;
 
@@ -26,10 +27,15 @@ const OWN_PERCENT: u64 = 60;
 const POOL_TICKS: usize = ((60_000 + ROOT_PULSE) / TICK) as usize;
 /// What is left is divided by these, to give the most that one tick pays for moves and for all else.
 const URGENT_TICKS: u64 = 4;
-const ROUTINE_TICKS: u64 = 30;
+const ROUTINE_TICKS: u64 = 16;
+/// The part of the pool that only moves can use.
+const RESERVE_PERCENT: u64 = 8;
+/// A hub weighs more as its last report ages, between these limits.
+const PROMPT_TICKS: u64 = (2000 / TICK) as u64;
+const LATEST_TICKS: u64 = (60_000 / TICK) as u64;
 /// However full the pool is, it tries to keep a hub's account under this percentage, or the second during a recovery.
 const FULLEST: u64 = 60;
-const FULLEST_IN_RECOVERY: u64 = 25;
+const FULLEST_IN_RECOVERY: u64 = 45;
 const RECOVERY_TICKS: u64 = (5000 / TICK) as u64;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -38,14 +44,22 @@ pub(super) struct Pool {
     paid: VecDeque<u64>,
 }
 
+/// Bytes that a hub could be refunded, and how much that matters.
+#[derive(Clone, Copy, Debug)]
+struct Want {
+    hub: HubId,
+    bytes: u64,
+    weight: u64,
+}
+
 impl Pool {
-    /// Lets a tick pass, and pays what it can of what is wanted for recoveries and then for routine traffic.
-    fn pay(&mut self, bytes_per_s: u64, urgent: &mut [(HubId, u64)], routine: &mut [(HubId, u64)]) {
+    /// Lets a tick pass, and cuts the wants down to what is paid.
+    fn pay(&mut self, bytes_per_s: u64, urgent: &mut [Want], routine: &mut [Want]) {
         self.paid.truncate(POOL_TICKS - 1);
         let room = (60 * bytes_per_s).saturating_sub(self.used());
         let first = divide(room / URGENT_TICKS, urgent);
-        let second = divide((room - first) / ROUTINE_TICKS, routine);
-        self.paid.push_front(first + second);
+        let spare = (room - first).saturating_sub(60 * bytes_per_s * RESERVE_PERCENT / 100);
+        self.paid.push_front(first + divide(spare / ROUTINE_TICKS, routine));
     }
 
     pub fn used(&self) -> u64 {
@@ -53,13 +67,14 @@ impl Pool {
     }
 }
 
-/// Cuts the greatest wants down, evenly, until all fit in `room`. Returns their sum.
-fn divide(room: u64, wants: &mut [(HubId, u64)]) -> u64 {
-    wants.sort_unstable_by_key(|&(hub, want)| (want, hub));
-    let mut left = room;
-    for (others, (_, want)) in (1..=wants.len() as u64).rev().zip(wants) {
-        *want = (*want).min(left / others);
-        left -= *want;
+/// Shares `room` out by weight, passing on what any does not want. Returns what was used.
+fn divide(room: u64, wants: &mut [Want]) -> u64 {
+    let times = |a: u64, b: u64| u128::from(a) * u128::from(b);
+    wants.sort_by(|a, b| times(a.bytes, b.weight).cmp(&times(b.bytes, a.weight)));
+    let (mut left, mut weights) = (room, wants.iter().map(|want| want.weight).sum::<u64>());
+    for want in wants {
+        want.bytes = want.bytes.min((times(left, want.weight) / u128::from(weights)) as u64);
+        (left, weights) = (left - want.bytes, weights - want.weight);
     }
     room - left
 }
@@ -83,15 +98,18 @@ impl State {
         let fullness = (self.pool.used() * 100 / (60 * self.pool_budget()).max(1)).min(FULLEST);
         let (minute, mut urgent, mut routine) = (60 * self.budget(), Vec::new(), Vec::new());
         for (hub, seat) in (0..).zip(&self.seats).filter(|(_, seat)| seat.link.is_some()) {
-            let beyond = |percent: u64| self.meter.owed(hub).saturating_sub(minute * percent / 100);
-            if self.ticks < seat.recovering_until && beyond(FULLEST_IN_RECOVERY) > 0 {
-                urgent.push((hub, beyond(FULLEST_IN_RECOVERY)));
+            let depots = seat.cohort.map_or(0, |id| self.cohorts[&id].members.len() as u64);
+            let weight = (1 + depots) * (self.ticks - seat.reported_at).clamp(PROMPT_TICKS, LATEST_TICKS).pow(2);
+            let owed = self.meter.owed(hub);
+            let beyond = |percent: u64| Want { hub, bytes: owed.saturating_sub(minute * percent / 100), weight };
+            if self.ticks < seat.recovering_until && beyond(FULLEST_IN_RECOVERY).bytes > 0 {
+                urgent.push(beyond(FULLEST_IN_RECOVERY));
             } else {
-                routine.push((hub, beyond(if seat.throttled { 0 } else { fullness })));
+                routine.push(beyond(if seat.throttled { 0 } else { fullness }));
             }
         }
         self.pool.pay(self.pool_budget(), &mut urgent, &mut routine);
-        for (hub, bytes) in urgent.into_iter().chain(routine).filter(|&(_, bytes)| bytes > 0) {
+        for Want { hub, bytes, .. } in urgent.into_iter().chain(routine).filter(|want| want.bytes > 0) {
             self.meter.refund(hub, bytes);
             self.applied.mail.extend(self.seats[hub as usize].link.map(|link| (link, Mail::Refund(bytes))));
         }
@@ -105,18 +123,19 @@ mod tests {
     const MINUTE: usize = (60_000 / TICK) as usize;
 
     #[test]
-    fn a_greedy_hub_starves_neither_a_modest_one_nor_a_recovery_and_no_minute_is_over() {
-        let (mut pool, mut paid, mut modest) = (Pool::default(), Vec::new(), 0);
+    fn greedy_hubs_share_by_weight_and_starve_no_move_and_no_minute_is_over() {
+        let want = |hub, bytes, weight| Want { hub, bytes, weight };
+        let (mut pool, mut ticks, mut hubs) = (Pool::default(), Vec::new(), [0; 4]);
         for tick in 1..=10 * MINUTE {
-            let recovery = if tick % (2 * MINUTE) == 0 { 2000 } else { 0 };
-            let (mut urgent, mut routine) = ([(0, recovery)], [(1, 1_000_000), (2, 100)]);
-            pool.pay(1000, &mut urgent, &mut routine);
-            assert_eq!(urgent[0].1, recovery);
-            modest += routine.iter().find(|paid| paid.0 == 2).unwrap().1;
-            paid.push(urgent[0].1 + routine[0].1 + routine[1].1);
+            let mut urgent = [want(0, if tick % MINUTE == 0 { 10_000 } else { 0 }, 1)];
+            let mut routine = [want(1, 1 << 30, 1), want(2, 1 << 30, 3), want(3, 10, 1)];
+            pool.pay(10_000, &mut urgent, &mut routine);
+            urgent.iter().chain(&routine).for_each(|paid| hubs[paid.hub as usize] += paid.bytes);
+            ticks.push(urgent.iter().chain(&routine).map(|paid| paid.bytes).sum::<u64>());
         }
-        assert!(paid.windows(POOL_TICKS).all(|minute| minute.iter().sum::<u64>() <= 60_000));
-        assert!(modest >= 100 * 7 * MINUTE as u64, "{modest}");
-        assert!(paid.iter().sum::<u64>() >= 10 * 45_000);
+        assert!(ticks.windows(POOL_TICKS).all(|minute| minute.iter().sum::<u64>() <= 600_000));
+        assert_eq!(hubs[0], 100_000);
+        assert!(hubs[2].abs_diff(3 * hubs[1]) < hubs[2] / 100, "{hubs:?}");
+        assert!(hubs[3] >= 9000 && hubs.iter().sum::<u64>() >= 4_500_000, "{hubs:?}");
     }
 }

@@ -51,7 +51,8 @@ impl State {
             self.move_depot(member.depot, member.cursor, &member.direct);
             let depot = &mut self.depots[member.depot as usize];
             depot.standing.silent.apply(&member.silent);
-            (depot.via, depot.sought_by) = (Some(hub), None);
+            (depot.via, depot.sought_by, depot.adopted_by) = (Some(hub), None, None);
+            self.seats[hub as usize].reported_at = self.ticks;
             let confirmed = report.stamp.saturating_sub(i64::from(member.age) * AGE_UNIT);
             let earlier =
                 depot.confirmed.filter(|earlier| earlier.0 == link.epoch).map_or(i64::MIN, |earlier| earlier.1);
