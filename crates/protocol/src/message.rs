@@ -240,6 +240,8 @@ pub struct Sync {
 pub struct Membership {
     pub standing: Standing,
     pub charter: Digest,
+    /// That charter is in the next message, and need not be asked for.
+    pub charter_follows: bool,
     /// It has lost its disk or left the fleet, so park it.
     pub evicted: bool,
     /// No report of it has come through this hub yet.

@@ -368,7 +368,7 @@ impl Hub {
 
     /// Asks for the charters that have changed, once all that came with a sync has been read: they may be among it.
     pub(super) fn renew_charters(&mut self) {
-        let outdated = self.members.values().filter(|member| member.wanted != member.charter.digest);
+        let outdated = self.members.values().filter(|it| it.wanted != it.charter.digest && !it.is_promised);
         let lookup = |member: &Member| Lookup { name: member.name.clone(), charter: None, lost_at: None };
         let lookups: Vec<_> = outdated.map(lookup).collect();
         if !lookups.is_empty() {

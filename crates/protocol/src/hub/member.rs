@@ -37,6 +37,8 @@ pub(super) struct Member {
     pub charter: Arc<Charter>,
     /// The charter that the root has for it now.
     pub wanted: Digest,
+    /// The root is sending it unasked.
+    pub is_promised: bool,
     pub quote: Option<Quote>,
 
     pub cursor: Cursor,
@@ -71,6 +73,7 @@ impl Member {
             name,
             home: place.home,
             wanted: charter.digest,
+            is_promised: false,
             quote: Some(Quote { cohort: place.cohort, time: place.cursor.time, values: Spans::new(), sent: false }),
             cursor: place.cursor,
             confirmed: None,

@@ -336,6 +336,7 @@ impl Hub {
                 self.rhythm.has_newcomers |= membership.is_new;
                 (member.told, member.told_confirmed) = (membership.standing, None);
                 (member.quote, member.wanted, member.parking) = (None, membership.charter, false);
+                member.is_promised = membership.charter_follows;
                 member.leaving |= membership.evicted;
             } else if member.quote.as_ref().is_none_or(|quote| quote.sent && answered) {
                 gone.push(depot);

@@ -64,6 +64,8 @@ struct Root {
     failures: u32,
     /// It has had a handshake since a leader last spoke.
     greeted: bool,
+    /// Its last dial met silence, which costs ten times what a refusal does.
+    is_silent: bool,
 }
 
 pub(super) struct Uplink {
@@ -90,6 +92,7 @@ impl Uplink {
             failed_at: mono + turn * STAGGER,
             failures: 0,
             greeted: false,
+            is_silent: false,
         };
         let roots = routes.into_iter().zip(0..).map(root).collect();
         Uplink {
@@ -144,7 +147,9 @@ impl Uplink {
             let hello = link.encoder.encode(&HubToRoot::Hello { run });
             self.spend_unseen(mono, HANDSHAKE_BYTES - SYN_BYTES + ip_bytes(hello.len()));
             self.handshakes += 1;
-            self.find(conn).into_iter().for_each(|root| self.roots[root].greeted = true);
+            self.find(conn)
+                .into_iter()
+                .for_each(|root| (self.roots[root].greeted, self.roots[root].is_silent) = (true, false));
             out.send(conn, hello);
         }
     }
@@ -242,6 +247,7 @@ impl Uplink {
                 Some(link) if !link.connected && self.roots[root].slow_dial.is_none() => {
                     self.spend_unseen(mono, 2 * DIAL_BYTES - SYN_BYTES);
                     let root = &mut self.roots[root];
+                    root.is_silent = true;
                     (root.slow_dial, root.failed_at, root.failures) = (root.link.take(), mono, root.failures + 1);
                 }
                 Some(link) => {
@@ -297,8 +303,9 @@ impl Uplink {
 
     /// When to dial a root, or to give up on its link.
     fn due_at(&self, root: usize) -> Millis {
-        let Root { link, failed_at, failures, .. } = &self.roots[root];
+        let Root { link, failed_at, failures, is_silent, .. } = &self.roots[root];
         match link {
+            None if self.leader.is_some() && *is_silent => failed_at + IDLE_BACKOFF,
             None if self.leader.is_some() => failed_at + (250 << failures.min(&8)).min(IDLE_BACKOFF),
             None => {
                 let unlinked = self.roots.iter().filter(|root| root.link.is_none()).count() as Millis;

@@ -200,7 +200,16 @@ impl State {
             let standing = self.depots[depot as usize].standing.clone();
             let evicted = self.depots[depot as usize].evicted;
             let is_new = self.depots[depot as usize].via != Some(hub);
-            (depot, Membership { is_new, standing, charter: self.index.charters[depot as usize].digest, evicted })
+            (
+                depot,
+                Membership {
+                    charter_follows: false,
+                    is_new,
+                    standing,
+                    charter: self.index.charters[depot as usize].digest,
+                    evicted,
+                },
+            )
         };
         let sync = Sync {
             term,

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{HubId, Millis};
+use tiertrack_query::{DepotId, HubId, Millis};
 
 use super::command::Mail;
 use super::inquiries::Case;
@@ -19,7 +19,7 @@ use crate::inquiry::{Findings, Inquiry, InquiryError, PATIENCE};
 use crate::message::{HubToRoot, ROOT_PULSE, RootPulse, RootToHub};
 use crate::packets::ip_bytes;
 use crate::wire::{Decoder, Encoder, WireError};
-use crate::{Conn, Effects, Event, Now, Peer, Traffic};
+use crate::{Conn, Digest, Effects, Event, Now, Peer, Traffic};
 
 /// How long a hub must have been connected before its depots are sent back to it.
 const STEADY_TICKS: u64 = (15_000 / TICK) as u64;
@@ -61,6 +61,8 @@ struct Link {
     /// Every packet makes the hub send one back, so what can wait rides with the next pulse.
     waiting: Vec<RootToHub>,
     refund: u64,
+    /// What the last sync gave as each member's charter.
+    charters: BTreeMap<DepotId, Digest>,
     heard_this_tick: u32,
 }
 
@@ -147,6 +149,7 @@ impl Gate {
                         lateness,
                         waiting,
                         refund: 0,
+                        charters: BTreeMap::new(),
                         heard_this_tick,
                     };
                     self.links.insert(conn, link);
@@ -327,8 +330,16 @@ impl Gate {
         let Some(link) = self.links.get_mut(&conn) else { return };
         let (applied, slow) = (link.applied, link.lateness.is_slow(now.mono));
         let pulse = RootPulse { clock: now.mono, wall: now.wall, applied, slow, recall: state.recall(link.hub) };
-        link.waiting.extend((link.refund > 0).then(|| RootToHub::Refund(std::mem::take(&mut link.refund))));
-        let has_gone = self.press.send(conn, pulse, now.mono < self.behind_until, std::mem::take(&mut link.waiting));
+        let mut messages =
+            Vec::from_iter((link.refund > 0).then(|| RootToHub::Refund(std::mem::take(&mut link.refund))));
+        for mut message in std::mem::take(&mut link.waiting) {
+            let charters = match &mut message {
+                RootToHub::Sync(sync) => state.new_charters(sync, &mut link.charters),
+                _ => None,
+            };
+            messages.extend([message].into_iter().chain(charters));
+        }
+        let has_gone = self.press.send(conn, pulse, now.mono < self.behind_until, messages);
         let (beat, due) = (state.tuning.beat, now.mono + ROOT_PULSE);
         (link.answer_from, link.pulse_at) = match (has_gone, link.answered_at == now.mono) {
             (false, _) => (now.mono, Some(now.mono)),
@@ -340,7 +351,7 @@ impl Gate {
 
 impl State {
     /// A hub's guests whose own hubs have been back for a while.
-    fn recall(&self, hub: HubId) -> Vec<(crate::message::Home, Vec<tiertrack_query::DepotId>)> {
+    fn recall(&self, hub: HubId) -> Vec<(crate::message::Home, Vec<DepotId>)> {
         let mut by_home: BTreeMap<HubId, Vec<_>> = BTreeMap::new();
         for &depot in self.seats[hub as usize].cohort.iter().flat_map(|id| &self.cohorts[id].members) {
             let home = self.catalog.depots[depot as usize].home;

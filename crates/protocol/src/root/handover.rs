@@ -5,7 +5,7 @@
 //! one cohort to the other. No row's truth changes in a move. If the cursor has moved meanwhile, the move is refused and
 //! tried again, so of two hubs that claim one depot, only one can ever report the stretch after a given cursor.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tiertrack_query::{Cell, DepotId, Fold, Key, MeasureNo, Span, Spans, Time};
 
@@ -15,8 +15,8 @@ use super::ledger::clamp;
 use super::rows::merge_parts;
 use super::{LinkId, State};
 use crate::charter::by_cell;
-use crate::message::{Adoption, CohortId, Home, Lookup, Place, RootToHub};
-use crate::{Cursor, Silence, Silent};
+use crate::message::{Adoption, CohortId, Home, Lookup, Place, RootToHub, Sync};
+use crate::{Cursor, Digest, Silence, Silent};
 
 impl State {
     pub(super) fn look_up(&mut self, asker: CohortId, link: LinkId, lookups: Vec<Lookup>) {
@@ -59,6 +59,23 @@ impl State {
         };
         let places = lookups.iter().map(|lookup| (lookup.name.clone(), place(lookup))).collect();
         self.applied.mail.push((link, Mail::Send(RootToHub::Places(places))));
+    }
+
+    /// The charters that have changed since the `last` sync on a link, to follow this one. That spares every hub a lookup
+    /// and a round trip after each new query.
+    pub(super) fn new_charters(&self, sync: &mut Sync, last: &mut BTreeMap<DepotId, Digest>) -> Option<RootToHub> {
+        let digests = sync.members.iter().map(|(&depot, member)| (depot, member.charter)).collect();
+        let (last, mut places) = (std::mem::replace(last, digests), Vec::new());
+        for (&depot, member) in &mut sync.members {
+            let charter = &self.index.charters[depot as usize];
+            if member.charter == charter.digest && last.get(&depot).is_some_and(|&old| old != charter.digest) {
+                member.charter_follows = true;
+                let (home, digest, charter) = (self.home(depot), charter.digest, Some(charter.clone()));
+                let place = Place { depot, home, digest, charter, ..Place::default() };
+                places.push((self.catalog.depots[depot as usize].name.clone(), Some(place)));
+            }
+        }
+        (!places.is_empty()).then_some(RootToHub::Places(places))
     }
 
     pub(super) fn home(&self, depot: DepotId) -> Home {

@@ -20,7 +20,7 @@ use super::{State, TICK};
 use crate::message::ROOT_PULSE;
 
 /// Hubs can only estimate what the kernel adds, so this percentage of the limit is given out.
-const GRANTED_PERCENT: u64 = 92;
+const GRANTED_PERCENT: u64 = 95;
 /// How much of that is in hubs' own budgets.
 const OWN_PERCENT: u64 = 60;
 /// A refund can wait for a pulse, and the hub takes it off its newest bytes. So the pool's minute is a pulse longer.

@@ -28,7 +28,7 @@ pub(super) struct LastSync {
 impl LastSync {
     /// A depot that has been looked up is likely to be in the next sync, just as it was.
     pub fn expect(&mut self, place: &Place) {
-        if self.direct.len() < MOST_DEPOTS {
+        if !place.direct.is_empty() && self.direct.len() < MOST_DEPOTS {
             self.direct.insert(place.depot, place.direct.clone().into_iter().collect());
         }
     }

@@ -204,7 +204,7 @@ fn sync() -> impl Strategy<Value = RootToHub> {
     }
     let member = (0..3_u32, cursor(), tracks(|no| no)).prop_map(|(depot, cursor, direct)| {
         let standing = Standing { cursor, direct, silent: Default::default() };
-        (depot, Membership { standing, charter: 0, evicted: false, is_new: false })
+        (depot, Membership { standing, charter: 0, evicted: false, is_new: false, charter_follows: false })
     });
     let grants = vec((0..3_u32, 0..2_u64).prop_map(|(group, grant)| (Cell { query: 0, group }, grant)), 0..4);
     (number!(u64), vec(member, 0..4), tracks(|group| Cell { query: 1, group }), grants).prop_map(
