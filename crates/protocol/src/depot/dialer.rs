@@ -262,7 +262,9 @@ impl Dialer {
 
     /// Hangs up on a hub that is no improvement on one that works, and returns whether it did.
     pub fn declines(&mut self, mono: Millis, conn: Conn, welcome: &Welcome, out: &mut Outbox) -> bool {
-        let has_choice = self.active() != Some(conn) && self.works_until().is_some_and(|until| mono < until);
+        let hub_of = |conn| self.links.get(&conn).map(|link| link.hub);
+        let has_choice =
+            self.active().and_then(hub_of) != hub_of(conn) && self.works_until().is_some_and(|until| mono < until);
         let declines = has_choice && (welcome.pulse.slow || !self.vigil.is_prompt(self.waited(mono, conn)));
         if declines {
             out.close(conn);
@@ -308,8 +310,11 @@ impl Dialer {
         let active = self.links.values().find(|link| link.stage == Stage::Active);
         let doubt_at = self.works_until().filter(|_| !self.vigil.is_slow(mono)).unwrap_or(mono);
         if mono < doubt_at {
+            // A hub that hears a second hello drops the first link, so there is no going back from that.
+            let at = active.map(|link| link.hub);
             if self.search.take().is_some() {
-                self.close_where(out, |_, link| link.stage != Stage::Active);
+                let replaces = |link: &Link| link.stage == Stage::Asked && Some(link.hub) == at;
+                self.close_where(out, |_, link| link.stage != Stage::Active && !replaces(link));
             }
         } else {
             let home_is_out = active.is_some_and(|link| link.hub == self.home && self.is_answering(mono, link));

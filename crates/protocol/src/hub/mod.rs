@@ -262,7 +262,8 @@ impl Hub {
             if is_answer {
                 contact.answered_at = self.clock;
             }
-            if matches!(message, RootToHub::Places(_)) {
+            let has_asked = contact.timing == Timing::Asked || self.links.values().any(Link::is_looked_up);
+            if has_asked && matches!(message, RootToHub::Places(_)) {
                 contact.timing = Timing::Sure;
             }
         }
