@@ -85,7 +85,8 @@ fn a_depot_whose_own_link_is_slow_stays_where_it_is() {
 #[test]
 fn depots_move_before_they_are_stale_whenever_their_hub_falls_silent() {
     for phase in (0..4000).step_by(250) {
-        for fault in [Action::Pause { node: HOME }, Action::cut(HOME, Some(Node::Root(0)))] {
+        let cut = |deaf, mute| Action::Cut { node: HOME, other: Some(Node::Root(0)), delay: None, deaf, mute };
+        for fault in [Action::Pause { node: HOME }, cut(false, false), cut(true, false), cut(false, true)] {
             let mut world = network(2, 4);
             world.run_for(phase).unwrap();
             after(&mut world, fault, 10_000);

@@ -13,6 +13,8 @@ pub enum Gap {
     StaleUnderTightLimit,
     /// A depot's hub failed within seconds of another fault or change, and it was stale before it had moved.
     StaleInDoubleFault,
+    /// So it was after a single failure, with `beat` or `pulse` set above the default.
+    StaleWithRarePulses,
     /// A depot was moving to or from a throttled hub, while `sources` showed it under one that was not.
     StaleNearThrottledHub,
     /// "It may turn true from 6 s", but over a link that is always slow the root cannot prove how recent a report is.

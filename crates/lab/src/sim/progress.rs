@@ -66,8 +66,13 @@ impl World {
                     self.oracle.roster.hubs[hub] && leader.is_some_and(|root| self.net.is_clear(there, root));
                 if can_log && is_rooted && self.net.is_clear(here, there) {
                     self.progress.paths.entry((depot, hub)).or_insert(self.now);
-                } else if self.progress.paths.remove(&(depot, hub)).is_some() && self.net.is_linked(here, there) {
-                    self.progress.failures.insert(depot, self.now);
+                } else {
+                    // A hub that was only slow has no path to lose, but can still fail.
+                    let may_have_failed = self.progress.paths.remove(&(depot, hub)).is_some()
+                        || self.progress.shocks[0] == Some(self.now);
+                    if may_have_failed && self.net.is_linked(here, there) {
+                        self.progress.failures.insert(depot, self.now);
+                    }
                 }
             }
         }
@@ -127,6 +132,8 @@ impl World {
         for (depot, at) in progress.failures.clone() {
             if progress.shocks[1] >= Some(at - JUST_BEFORE) {
                 progress.excuse([depot], Gap::StaleInDoubleFault, at + FAILOVER);
+            } else if self.plan.tuning.beat > Tuning::default().beat || self.plan.tuning.pulse_beats > 1 {
+                progress.excuse([depot], Gap::StaleWithRarePulses, at + FAILOVER);
             }
         }
         for relay in &self.relays {

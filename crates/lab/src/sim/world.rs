@@ -285,7 +285,11 @@ impl World {
             if let Node::Depot(depot) = node {
                 for message in self.reports.read(node, &effect) {
                     if let DepotToHub::Report(report) = message {
-                        self.oracle.truths[depot].reported(report.cursor.time, now);
+                        // One that stops short of the present confirms only the moment that it reaches.
+                        let site = &self.sites[depot];
+                        let log_time = site.process.as_ref().map(|it| it.status(site.clock.now(now)).log_time);
+                        let short = log_time.filter(|_| report.behind).map_or(0, |time| time - report.cursor.time);
+                        self.oracle.truths[depot].reported(report.cursor.time, now - short.max(0));
                     }
                 }
             }

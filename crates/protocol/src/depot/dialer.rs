@@ -154,9 +154,6 @@ impl Dialer {
 
     pub fn receive(&mut self, mono: Millis, conn: Conn, bytes: &[u8], out: &mut Outbox) -> Vec<HubToDepot> {
         let Some(link) = self.links.get_mut(&conn) else { return Vec::new() };
-        if mono >= link.expires_at(self.vigil.pulse()) {
-            return Vec::new(); // This process was paused, and the time that these bytes tell is long past.
-        }
         link.heard = mono;
         match link.decoder.decode(bytes) {
             Ok(messages) => messages.into_iter().map(|(message, _)| message).collect(),
@@ -300,10 +297,14 @@ impl Dialer {
         }
     }
 
-    /// Opens, asks and closes whatever is due, and returns when to call again.
-    pub fn tick(&mut self, mono: Millis, charter: Option<Digest>, out: &mut Outbox) -> Millis {
+    /// Call before using any link. If this process was paused, the time that an old one tells is long past.
+    pub fn expire(&mut self, mono: Millis, out: &mut Outbox) {
         let pulse = self.vigil.pulse();
         self.close_where(out, |_, link| mono >= link.expires_at(pulse));
+    }
+
+    /// Opens, asks and closes whatever is due, and returns when to call again.
+    pub fn tick(&mut self, mono: Millis, charter: Option<Digest>, out: &mut Outbox) -> Millis {
         if self.vigil.is_slow(mono) && self.search.as_ref().is_some_and(|search| search.tried > self.hubs.len()) {
             self.vigil.rest(mono);
         }
@@ -346,7 +347,7 @@ impl Dialer {
                     wake_at = wake_at.min(at);
                 }
             }
-            wake_at = wake_at.min(link.expires_at(pulse));
+            wake_at = wake_at.min(link.expires_at(self.vigil.pulse()));
         }
         wake_at.min(self.search.as_ref().map_or(doubt_at, |search| search.home_at.min(search.fallback_at)))
     }

@@ -168,6 +168,7 @@ impl<L: Log> Depot<L> {
     }
 
     fn handle(&mut self, now: Now, event: Event) -> io::Result<()> {
+        self.dialer.expire(now.mono, &mut self.out);
         match event {
             Event::Tick => {}
             Event::Accepted(conn, _) => self.out.close(conn),

@@ -60,9 +60,9 @@ pub(super) struct Link {
     session: u32,
     /// The cursor that it last said is not in its log, and how often it has said so.
     lost: Option<(Time, u32)>,
-    /// When it was last told anything, and whether that was to hold and that the hub is adrift.
+    /// When it was last told anything, and what [`Hub::news`] was then.
     pulsed_at: Millis,
-    told: (bool, bool),
+    told: (bool, bool, bool),
     /// When its hello came, and its last message; and whether that is still to be answered with a pulse.
     hello_at: Millis,
     heard_at: Millis,
@@ -120,7 +120,7 @@ impl Hub {
             session: 0,
             lost: None,
             pulsed_at: self.clock,
-            told: (false, false),
+            told: (false, false, false),
             hello_at: self.clock,
             heard_at: self.clock,
             is_owed_pulse: false,
@@ -409,26 +409,24 @@ impl Hub {
         self.links.values().filter_map(next).chain(adrift_at).min().unwrap_or(Millis::MAX)
     }
 
-    /// Whether the depot must hold, and whether it should look for another hub.
-    fn news(&self, link: &Link) -> (bool, bool) {
+    /// Whether the depot must hold, and whether it should look for any other hub, or for a quicker one.
+    fn news(&self, link: &Link) -> (bool, bool, bool) {
         let adrift = self.is_adrift() || link.stage == Stage::Unknown;
         let member = link.depot.and_then(|depot| self.members.get(&depot));
         let is_its_turn = |member: &Member| self.has_spare_budget() || self.clock - member.reported_at >= LONGEST_HOLD;
         let waits = |member: &Member| member.must_hold() || (member.behind && !is_its_turn(member));
-        (adrift || member.is_some_and(waits), adrift)
+        (adrift || member.is_some_and(waits), adrift, self.is_far() || link.lateness.is_slow(self.clock))
     }
 
     fn make_pulse(&mut self, conn: Conn) -> HubPulse {
-        let (hold, adrift) = self.news(&self.links[&conn]);
-        let is_far = self.contact.as_ref().is_some_and(|contact| contact.slow) && !self.rhythm.is_throttled();
+        let (hold, adrift, slow) = self.news(&self.links[&conn]);
         let link = self.links.get_mut(&conn).expect("it was there a moment ago");
         let mut member = link.depot.and_then(|depot| self.members.get_mut(&depot));
         if let Some(member) = member.as_mut().filter(|_| hold || link.told.0) {
             member.heard = self.clock; // It is not absent for doing as it was told.
         }
-        (link.pulsed_at, link.told, link.is_owed_pulse) = (self.clock, (hold, adrift), false);
+        (link.pulsed_at, link.told, link.is_owed_pulse) = (self.clock, (hold, adrift, slow), false);
         let confirmed = member.map_or(-1, |member| member.acknowledged);
-        let slow = is_far || link.lateness.is_slow(self.clock);
         HubPulse { clock: self.clock, wall_offset: self.wall_offset, confirmed, hold, adrift, slow }
     }
 

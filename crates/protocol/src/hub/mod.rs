@@ -37,6 +37,8 @@ const LEADERLESS: Millis = 3000;
 const CUT_OFF: Millis = 750;
 /// An acknowledgement waits for a pulse, and this is two of them with time to spare.
 const UNANSWERED: Millis = 2 * ROOT_PULSE + 1500;
+/// A pulse that leaves unanswered what was sent this long before shows that the way up is slow, or lost.
+const UNHEARD: Millis = 1500;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -72,7 +74,8 @@ struct Contact {
     conn: Conn,
     clock: PeerClock,
     timing: Timing,
-    /// The root says that reports keep arriving late.
+    /// When its last pulse came, and whether that said that reports keep arriving late.
+    pulsed_at: Millis,
     slow: bool,
     /// `None` until the first sync, and while another is awaited.
     term: Option<Term>,
@@ -223,6 +226,12 @@ impl Hub {
         }
     }
 
+    /// Whether reports are slow to reach the root, and not by this hub's own choice.
+    fn is_far(&self) -> bool {
+        let is_late = |contact: &Contact| contact.slow || contact.pulsed_at - contact.answered_at >= UNHEARD;
+        self.contact.as_ref().is_some_and(is_late) && !self.rhythm.is_throttled()
+    }
+
     fn is_adrift(&self) -> bool {
         self.clock >= self.adrift_at()
     }
@@ -295,6 +304,7 @@ impl Hub {
             conn,
             clock,
             timing: Timing::Rough,
+            pulsed_at: self.clock,
             slow: false,
             term: None,
             synced: false,
@@ -302,7 +312,7 @@ impl Hub {
             answered_at: self.clock,
         });
         contact.clock.hear(pulse.clock, self.clock);
-        contact.slow = pulse.slow;
+        (contact.pulsed_at, contact.slow) = (self.clock, pulse.slow);
         // Left alone while it is close, since a number that does not change costs nothing to send.
         let offset = pulse.wall + (contact.clock.at(self.clock) - pulse.clock) - self.clock;
         self.wall_offset = self.wall_offset.filter(|old| (old - offset).abs() <= 25).or(Some(offset));
