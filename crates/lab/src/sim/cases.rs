@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use fastrand::Rng;
+use tiertrack_protocol::Tuning;
 use tiertrack_protocol::root::{Change, Command, Outcome};
 
 use super::action::Action;
@@ -236,4 +237,42 @@ fn depots_stay_fresh_when_the_root_comes_to_believe_a_step() {
     after(&mut world, Action::SetClock { node: Node::Root(0), error: HOUR }, 700_000);
     assert_all_fresh_through(&world, HOME);
     assert!(world.shown.0.time > EPOCH + HOUR && world.oracle.gaps.is_empty());
+}
+
+/// Prints the figures of journal/reparenting.md, for a region on lossy links with a round trip of 150 ms.
+#[test]
+#[ignore = "a measurement"]
+fn recovery_on_cellular_links() {
+    let region = |seed, pulse_beats| {
+        let (weather, questions) = (calm(1, 1).weather, calm(1, 1).questions);
+        let weather = Weather { latency: 100, loss_percent: 1, user_timeout: true, stall_hints: true, ..weather };
+        let tuning = Tuning { pulse_beats, ..Tuning::default() };
+        let plan = Plan { seed, roots: 3, weather, tuning, ..Plan::quiet(&[38, 1, 1], 2, questions) };
+        let mut world = World::new(plan, false).unwrap();
+        world.run_for(60_000 + 100 * seed as i64).unwrap();
+        world
+    };
+    for pulse_beats in [2, 1] {
+        for fault in ["hub killed", "hub cut off", "hub paused", "hub cut from roots", "leader paused"] {
+            let recovery = |seed| {
+                let mut world = region(seed, pulse_beats);
+                let (leader, moment) = (Node::Root(world.control.leader.unwrap()), EPOCH + world.now);
+                let action = match fault {
+                    "hub killed" => Action::Kill { node: HOME },
+                    "hub cut off" => Action::cut(HOME, None),
+                    "hub paused" => Action::Pause { node: HOME },
+                    "hub cut from roots" => Action::cut(HOME, Some(leader)),
+                    _ => Action::Pause { node: leader },
+                };
+                after(&mut world, action, 0);
+                while world.shown.0.sources.iter().any(|source| source.stale || source.covered_to <= Some(moment)) {
+                    world.run_for(10).unwrap();
+                }
+                EPOCH + world.now - moment
+            };
+            let mut times: Vec<_> = (0..40).map(recovery).collect();
+            times.sort_unstable();
+            println!("pulse={pulse_beats}, {fault}: median {} ms, worst {} ms", times[20], times[39]);
+        }
+    }
 }
