@@ -71,6 +71,8 @@ pub enum HubToDepot {
         number: u32,
         slices: Vec<(MeasureNo, Allowance)>,
     },
+    /// Report without waiting for the beat.
+    Hurry,
     /// The depot's home has been healthy for a while.
     GoHome(Home),
     Ask {

@@ -156,7 +156,7 @@ impl DepotTruth {
             self.reports.retain(|report| report.0 >= covered_to);
         }
         if let Some(report) = self.reports.iter().rfind(|report| report.0 == covered_to) {
-            self.confirmed_at = Some(report.1);
+            self.confirmed_at = self.confirmed_at.max(Some(report.1));
         }
         if self.versions.last().is_none_or(|last| last.1 != cursor.version) {
             self.versions.push((covered_to, cursor.version));

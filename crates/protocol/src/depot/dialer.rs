@@ -36,6 +36,8 @@ const HOME_DIAL_LIFE: Millis = 2950;
 const HEAD_START: Millis = 300;
 /// The time given to each fallback. Forty take 24 s.
 const FALLBACK_EVERY: Millis = 600;
+/// What a handshake may take even on a wired link, when a crowd arrives.
+const HEDGE: Millis = 350;
 /// The time that a fallback has, once asked, before the next is tried.
 const ANSWER_WITHIN: Millis = 3000;
 /// A home with no root may have been in the same outage as its depots, and has this long to find one. Otherwise they
@@ -90,6 +92,9 @@ struct Search {
     /// Fallbacks tried so far, and when the last was.
     tried: usize,
     tried_at: Millis,
+    /// When to dial the first fallback a second time, and which it is. A crowd has recovered only when its last depot has,
+    /// and the kernel takes a second to repeat a lost first packet.
+    hedge: Option<(Millis, usize)>,
     /// Fallbacks that connected but could not help. If many do, the trouble is not with hubs and there is no hurry.
     futile: u32,
     /// Home has said that it cannot help, or has not answered although others did.
@@ -190,11 +195,11 @@ impl Dialer {
                     && handshake < BRIEF_DIAL_LIFE
                     && self.links.values().any(is_twin)
                 {
-                    ask_at = dialled;
+                    ask_at += handshake / 4 + 50;
                 } else {
                     (search.home_at, self.hubs[self.home].not_before) = (mono, mono);
+                    ask_at += (2 * handshake).min(1000) + 150;
                 }
-                ask_at += (2 * handshake).min(1000) + 150;
             }
         }
         let link = self.links.get_mut(&conn).expect("it was not closed");
@@ -325,6 +330,7 @@ impl Dialer {
                 fallback_at,
                 tried: 0,
                 tried_at: mono,
+                hedge: None,
                 futile: 0,
                 home_is_out,
                 refused_at: Millis::MIN,
@@ -349,7 +355,7 @@ impl Dialer {
             }
             wake_at = wake_at.min(link.expires_at(self.vigil.pulse()));
         }
-        wake_at.min(self.search.as_ref().map_or(doubt_at, |search| search.home_at.min(search.fallback_at)))
+        wake_at.min(self.search.as_ref().map_or(doubt_at, Search::due_at))
     }
 
     /// Until when the active link needs no further word to be trusted.
@@ -367,12 +373,19 @@ impl Dialer {
                 self.dial(mono, self.home, if is_brief { HOME_DIAL_LIFE } else { DIAL_LIFE }, out);
             }
         }
+        if let Some((_, hub)) = search.hedge.take_if(|hedge| mono >= hedge.0)
+            && self.links.values().any(|link| link.hub == hub && link.is_dialing())
+        {
+            self.dial(mono, hub, BRIEF_DIAL_LIFE, out);
+        }
         if mono >= search.fallback_at {
             // The first fallback has longer, so that a lost packet does not part a depot from its cohort.
             search.fallback_at = mono + if search.tried == 0 { 2 * FALLBACK_EVERY } else { FALLBACK_EVERY };
             let next = (0..self.hubs.len()).map(|skipped| (skipped, (search.tried + skipped) % self.hubs.len()));
             let mut worthwhile = next.filter(|&(_, hub)| hub != self.home && self.is_worth_dialling(mono, hub));
             if let Some((skipped, hub)) = worthwhile.next() {
+                let overdue_at = mono + (2 * self.vigil.round_trip() + 100).max(HEDGE);
+                search.hedge = (search.tried == 0 && self.was_quick()).then_some((overdue_at, hub));
                 (search.tried, search.tried_at) = (search.tried + skipped + 1, mono);
                 let asked = self.links.iter().filter(|(_, link)| link.hub != self.home && link.is_waiting());
                 let surplus: Vec<Conn> = asked.map(|(&conn, _)| conn).rev().skip(MOST_ASKED - 1).collect();
@@ -440,6 +453,10 @@ impl Dialer {
 }
 
 impl Search {
+    fn due_at(&self) -> Millis {
+        self.hedge.map_or(Millis::MAX, |hedge| hedge.0).min(self.home_at).min(self.fallback_at)
+    }
+
     fn slow_down(&mut self, hubs: usize) {
         let longest = (ROUND / hubs as Millis).max(FALLBACK_EVERY);
         self.fallback_at = self.tried_at + (100 << self.futile.min(9)).min(longest);

@@ -195,6 +195,7 @@ impl<L: Log> Depot<L> {
                     session.borrow(number, &slices);
                 }
             }
+            HubToDepot::Hurry => self.session.iter_mut().filter(|s| s.conn == conn).for_each(|s| s.hurry(now.mono)),
             HubToDepot::Ask { id, question } => self.session.iter_mut().for_each(|s| s.witness.ask(id, question)),
             HubToDepot::GoHome(home) => self.dialer.go_home(now.mono, &home, &mut self.out),
         }

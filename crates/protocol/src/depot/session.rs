@@ -105,6 +105,10 @@ impl Session {
         self.next_beat = self.hub.at(mono) + POSTPONE;
     }
 
+    pub fn hurry(&mut self, mono: Millis) {
+        self.next_beat = self.hub.at(mono);
+    }
+
     pub fn due_at(&self, mono: Millis) -> Option<Millis> {
         (!self.hold).then(|| mono + self.next_beat - self.hub.at(mono))
     }

@@ -16,7 +16,7 @@ const SLACK: Millis = 450;
 /// A poor uplink, of 64 kbit/s.
 const BYTES_PER_MILLI: usize = 8;
 /// A hub that takes longer than this from hello to welcome is no better than a slow one.
-const PROMPT: Millis = 1800;
+const PROMPT: Millis = 1400;
 /// The trouble may be this depot's own. So each attempt to escape a slow hub is followed by a rest, which doubles.
 const RESTS: (Millis, Millis) = (5000, 300_000);
 

@@ -30,6 +30,8 @@ const GUEST_WAIT: Millis = 2000;
 const PULSE_GRACE: Millis = 500;
 /// A long catch-up goes out of spare budget, but takes a step this often even if there is none.
 const LONGEST_HOLD: Millis = 60_000;
+/// The least that an election takes.
+const ELECTION: Millis = 250;
 const GO_HOME_EVERY: Millis = 10_000;
 const LEND_EVERY: Millis = 30_000;
 
@@ -43,7 +45,7 @@ enum Stage {
     /// Not in the fleet. It is looked up again after the next sync, which any change to the fleet causes.
     Unknown,
     Welcomed,
-    /// Its opening has come, but no report yet.
+    /// Its opening has come, or it has been hurried, and the report that follows has not.
     Opened,
     Flowing,
 }
@@ -103,9 +105,11 @@ impl Hub {
             tracing::warn!(depot = peer.name, "refusing a revoked certificate");
             return self.out.close(conn);
         }
-        // A dial that was given up on can still arrive late, so an older link goes only once this one says hello.
+        // A dial that was given up on can still arrive late, so an older link goes only once this one says hello. Dials
+        // overlap too, and the depot may have chosen the one before this.
         let unspoken = |link: &Link| link.peer.name == peer.name && link.stage == Stage::New;
-        self.hang_up_on(|_, link| unspoken(link));
+        let previous = self.links.iter().rfind(|(_, link)| unspoken(link)).map(|(&conn, _)| conn);
+        self.hang_up_on(|other, link| unspoken(link) && Some(other) != previous);
         if self.links.len() >= MOST_LINKS {
             return self.out.close(conn);
         }
@@ -363,6 +367,20 @@ impl Hub {
             if link.stage == Stage::Unknown || (link.stage == Stage::LookedUp && is_new_link) {
                 link.stage = Stage::Waiting(self.clock);
             }
+        }
+    }
+
+    /// Has depots report out of turn after a change of leader, unless a beat has just passed or is about to come. What
+    /// they said last is from before the old leader failed, so waiting for the beat would be most of the recovery.
+    pub(super) fn hurry_depots(&mut self) {
+        let (beat, into_beat) = (self.tuning.beat, self.clock % self.tuning.beat);
+        if !(ELECTION..beat - ELECTION).contains(&into_beat) || self.rhythm.is_throttled() {
+            return;
+        }
+        let flowing = self.links.iter().filter(|(_, link)| link.stage == Stage::Flowing && !link.told.0);
+        for conn in flowing.map(|(&conn, _)| conn).collect::<Vec<_>>() {
+            self.links.entry(conn).and_modify(|link| link.stage = Stage::Opened);
+            self.send(conn, &HubToDepot::Hurry);
         }
     }
 

@@ -368,6 +368,7 @@ impl Hub {
         self.inherited = true;
         if is_first {
             self.rhythm.resume(self.clock, sync.throttled);
+            self.hurry_depots();
         }
         self.revoked = sync.revoked.into_iter().collect();
         self.review_links(is_first);
