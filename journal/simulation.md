@@ -50,6 +50,15 @@ reading.** I had expected those first, in adoption. What broke was progress, and
 One more came from reading the code beside a failure: a reading dated in the future could be trimmed before a query added
 later needed it.
 
+## Seen again with real processes
+
+Three cases had been met only here, and are now in `contract/exactly_once.rs`: a batch torn in five ways, two hubs that claim
+one depot, and a depot a week behind. They found nothing.
+
+The last was also run once at full size, at d7c3ec2: `tiertrack up` on `generate --hubs 1 --seed 1`, with a week of readings
+(23.6 million) first written into one depot's log. It caught up in about 11.5 minutes, with its hub shown as throttled and at
+most 19 MB resident. No other depot was stale in the looks that I read, 20 s apart. The spare budget sets that pace, not the depot.
+
 ## Where the checker asks less
 
 Several checks were loosened on the way to a clean run, and a clean run then hid what they excused. A second reader judged
