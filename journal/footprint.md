@@ -1,4 +1,6 @@
-# A depot's footprint
+# Memory
+
+## A depot's footprint
 
 **Problem.** `bench storm --hubs 40` at 54cde13 showed a depot at 20.9 MB, against a target of 20. `/proc/PID/smaps` of
 a running depot showed why. It had written to 2 MB. The other 17 MB were pages of the program and of libc, 13 MB of
@@ -21,9 +23,35 @@ took 0.10 to 0.13% of a core afterwards and 0.10 to 0.12% at the [baseline](base
 The figure is resident size, so it counts pages that all depots on a machine share, and it varies with the kernel.
 The runs at 40 hubs were on Linux 6.18, and those in the table on 7.3.
 
-## An hour of faults
+## Why chaos doubled a root
 
-Two hours at Coldway's size were not run. `bench reparent --hubs 4 --seed 21 --seconds 3900` was, at 902550e, before the
+**Problem.** A calm root took 282 MB and a hub 40, but under `chaos` they reached 531 to 932 and 129. We suspected snapshots,
+the Raft log and links' coding models. It was none of those: `heaptrack` on a root started from a copy of a busy one's disk
+showed 92 MB of layouts and 17 of log, and the snapshot is 3 MB. In [`benchmarks/soak`](../benchmarks/soak)'s samples a root
+went up by 120 MB at once, early in the run, and never came down. That is a change of queries, which built a second set of
+layouts beside the first, out of two million small lists, and glibc kept the pages afterwards.
+
+`benchmarks/soak BIN OUT chaos --hubs 40 --seconds 240 --seed 300`, one run each:
+
+| | Root's peak | Mean root at the end | Hub's peak | Mean hub at the end |
+|---|---|---|---|---|
+| Before (d849e5c)† | 513 MB | 450 MB | 133 MB | 39 MB |
+| [Trim the heap](../crates/tiertrack/src/heap.rs) every 5 s; keep a measure's lists in place | 373 MB | 203 to 257 MB | 111 MB | 27 to 30 MB |
+| No spare room in a hub's layouts and tables; free each old layout as it is replaced (d8a723c)† | 326 MB | 217 MB | 101 MB | 31 MB |
+
+† Built with 16 codegen units, which adds 3 MB to every process. The last row has other changes too, among them
+[tracks in arrays and revised layouts](root-at-scale.md). We did not try another allocator: one more C library in every depot
+seemed a poor trade for what one call does.
+
+**A hub is 15 MB and about 0.26 MB for each depot that it serves.** In a six-hub network with five killed, it went from 27 MB with
+38 depots to 75 with 225, peaked at 86 during query edits, and was 47 once the guests had gone home. A third of that is each
+link's coding counters, an eighth its layout, and a sixth its tables of keys. So a hub passes 100 MB at about 300 depots, and
+sooner as queries are added. `chaos` makes the largest hub 130 depots, and then sends it guests. Smaller counters would save
+memory at the cost of uplink, which has no room to spare, so we left them.
+
+## An hour of hub losses
+
+`bench reparent --hubs 4 --seed 21 --seconds 3900` was, at 902550e, before the
 smaller heap for the root: a hub killed every 50 s for 65 minutes, on a busy machine. It had no violation, and the worst
 recovery was 0.79 s. From the second tenth of the run to the last, the largest depot went from 17.8 to 18.0 MB, a hub from
 41.3 to 42.1, and the root, which keeps the settled windows, from 67.1 to 72.7. One depot peaked at 22.3 MB.

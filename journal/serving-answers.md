@@ -22,6 +22,30 @@ event against its `time` for 20 s. The load average was above 30 on 32 cores.
 A whole snapshot was 1.0 MB and took 5 ms. Each screen got 641 kB/s, because a row's `covered_to` changes with every report
 even when its value does not. That is the cost to watch: 200 screens take about a gigabit.
 
+## What 200 screens cost at Coldway's size
+**Problem.** At 40 hubs, 200 screens took 97% of a core against a target of 50. We guessed that it was the ten hops a second
+that each screen made to a blocking thread. `perf` said otherwise: 84% of the root's time was in the kernel, sending 170 MB/s,
+and nearly half of that in waking the reader. The lab's loopback has 1,500-byte packets and no segmentation offload, so that
+each packet is counted, and the sender pays for both ends of every one.
+
+`bench calm --hubs 40 --seed 222 --seconds 45 --screens 200`, single runs, at a load average of 70 to 180 on 32 cores:
+
+| | Root's cores | Root's peak | Lag p99 |
+|---|---|---|---|
+| Before (6c0dd9e) | 0.64 | 343 MB | 2.84 s |
+| No hop unless the state is locked | 0.59 to 0.82 in 10 s samples | 417 MB | 2.51 s |
+| The same, with offload turned on (`ip link set lo gso_max_size 65536 gso_max_segs 65535`) | 0.23 | 460 MB | 2.19 s |
+| No offload, and screens that accept gzip (`--gzip`) | 0.29 | 350 MB | 2.16 s |
+| The same, with frames built under the newest barrier | 0.32 | 235 MB | 2.25 s |
+
+- **Gzip, once for all** ([`events.rs`](../crates/tiertrack/src/root/events.rs)). A compressing layer would do the work once
+  for each screen. Instead each event is deflated by itself and shared, and only the checksum is a screen's own. Browsers ask
+  for gzip by themselves. **Screens that do not, on a link without offload, still miss the target.**
+- **A crowd shares a frame.** The peaks came in the first seconds. Each new screen had passed a slightly later barrier than the
+  frame before it was built under, and so built its own. A frame now takes the newest barrier that anyone has brought.
+- **Not built: a slower beat for a large audience.** Every row changes once in 2 s whatever the beat, so by our arithmetic it
+  saves at most a third of the bytes, and it would add to the lag.
+
 ## Every depot stale after an election
 **Problem.** The `failover` benchmark caught a new leader showing every depot as stale for 12 to 25 ms, with coverage
 only 1 to 2 s old. The contract allows that from 6 s. Confirmations are stamped with the leader's monotonic clock, and we
