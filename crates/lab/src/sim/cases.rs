@@ -207,6 +207,14 @@ fn a_move_holds_no_minimum() {
     assert!(super::trial::run(&Plan::random(59164), false).is_ok());
 }
 
+/// Each changes the queries, which used to count every depot's part of a wide maximum again, so that it never fell.
+#[test]
+fn a_wide_maximum_still_falls_after_a_change_of_queries() {
+    for seed in [36, 57, 60, 78] {
+        assert!(super::trial::run(&Plan::random(seed), false).is_ok(), "{seed}");
+    }
+}
+
 #[test]
 fn no_windowed_query_starts_in_a_past_that_depots_have_trimmed() {
     let mut world = World::new(Plan { true_clocks: false, retention: 0, ..calm(1, 2) }, false).unwrap();

@@ -11,7 +11,8 @@ use crate::{Charter, Role};
 
 /// Enough work to be worth another thread.
 pub(super) const DEPOTS_AT_ONCE: usize = 200;
-/// A few regions. Up to this many, asking each depot costs less than keeping count.
+/// A few regions. Up to this many, asking each depot costs less than keeping count. Most of a small fleet counts as many
+/// too, so that small networks and the simulation take both ways.
 const MANY_DEPOTS: usize = 200;
 
 #[derive(Clone, Debug, Default)]
@@ -87,7 +88,7 @@ impl Index {
 
         let terms = |id: QueryId, &Query { rule, allowance, .. }: &Query| {
             let groups: &Vec<Group> = &groups[&id];
-            let is_wide = groups.iter().any(|group| sets[group.set].len() > MANY_DEPOTS);
+            let is_wide = groups.iter().any(|group| sets[group.set].len() > MANY_DEPOTS.min(layouts.len() / 2));
             let has_peaks = rule.fold.is_extreme() && (rule.every.is_some() || is_wide);
             (Terms { rule, allowance, has_peaks }, groups.len() as u32)
         };

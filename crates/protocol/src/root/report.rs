@@ -8,7 +8,6 @@ use tiertrack_query::{DepotId, Key, Measure, MeasureNo, Span};
 
 use super::command::Mail;
 use super::{LinkId, State};
-use crate::charter::by_cell;
 use crate::message::{AGE_UNIT, CohortId, HubReport, MemberReport};
 use crate::tracks::is_sane;
 use crate::{Changes, Cursor};
@@ -78,17 +77,21 @@ impl State {
         let was = std::mem::replace(&mut standing.cursor, cursor).version;
         let mut moves = Vec::new();
         standing.direct.advance(0, direct, |_| false, |key, old, new| moves.push((key, old, new)));
-        // Under a newer version, values that have not changed may feed more cells.
-        let joining: Vec<_> = match cursor.version > was {
-            true => by_cell(&layout, cursor.version, standing.direct.iter()).collect(),
-            false => Vec::new(),
-        };
+        // Under a newer version, values may feed more cells. Those that they fed already must not be given them twice.
+        let mut joining = Vec::new();
+        if cursor.version > was {
+            for (key, span) in standing.direct.iter() {
+                let feeds = layout.measures[key.id as usize].feeds.iter();
+                let new = feeds.filter(|feed| was < feed.born && feed.born <= cursor.version);
+                joining.extend(new.map(|feed| (Key { id: feed.cell, window: None }, span)));
+            }
+        }
         for (key, old, new) in moves {
             for feed in layout.measures[key.id as usize].feeds.iter().filter(|feed| feed.born <= was) {
                 self.part_moved(Key { id: feed.cell, window: None }, old, new);
             }
         }
-        for (key, _, span) in joining {
+        for (key, span) in joining {
             self.part_moved(key, None, Some(span));
         }
     }
