@@ -288,6 +288,8 @@ pub struct RootPulse {
     pub applied: (u64, u64),
     /// This hub's reports keep arriving late.
     pub slow: bool,
+    /// The pool has plenty left, so whatever the hub sends will soon be refunded.
+    pub ample: bool,
     /// Members whose homes are ready to have them back.
     pub recall: Vec<(Home, Vec<DepotId>)>,
 }

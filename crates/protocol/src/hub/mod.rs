@@ -320,7 +320,7 @@ impl Hub {
         for (depot, time) in self.term().map(|term| term.acknowledged(pulse.applied)).unwrap_or_default() {
             self.members.entry(depot).and_modify(|member| member.acknowledge(time));
         }
-        self.rhythm.recall = pulse.recall;
+        (self.rhythm.recall, self.rhythm.is_ample) = (pulse.recall, pulse.ample);
     }
 
     /// Rolls back to what the root holds.

@@ -28,6 +28,8 @@ pub(super) struct Rhythm {
     /// The last beat in which it could not be, and the link was tried instead.
     probed: i64,
     sent_at: Millis,
+    /// The root's pool has plenty left, so there is no need to save up for a report.
+    pub is_ample: bool,
     /// A report is wanted ahead of the beat.
     hurried: bool,
     /// Depots have been adopted, and the root has had no report of them yet.
@@ -115,7 +117,9 @@ impl Hub {
     fn try_report(&mut self, is_routine: bool) -> bool {
         // Depots that have just moved here are shown under their old hub until it goes, and the pool has a reserve for it.
         let allows = |hub: &Hub, bytes| {
-            let is_paid = || hub.uplink.governor.allows(hub.clock, bytes, hub.clock - hub.rhythm.sent_at);
+            let governor = &hub.uplink.governor;
+            let can_borrow = hub.rhythm.is_ample && governor.available(hub.clock) >= bytes / 2;
+            let is_paid = || can_borrow || governor.allows(hub.clock, bytes, hub.clock - hub.rhythm.sent_at);
             hub.uplink.is_idle() && (hub.rhythm.has_newcomers || is_paid())
         };
         if !allows(self, self.rhythm.refused) {
@@ -154,7 +158,8 @@ impl Hub {
 
     /// Call before sending this many values. If they will be a long time going, the root has to hear why first.
     pub(super) fn warn_of(&mut self, values: usize) {
-        if self.rhythm.estimate(values) > self.uplink.governor.available(self.clock) {
+        let available = self.uplink.governor.available(self.clock);
+        if self.rhythm.estimate(values) > if self.rhythm.is_ample { 2 * available } else { available } {
             self.throttle();
         }
     }

@@ -329,7 +329,14 @@ impl Gate {
     fn flush(&mut self, now: Now, state: &State, conn: Conn) {
         let Some(link) = self.links.get_mut(&conn) else { return };
         let (applied, slow) = (link.applied, link.lateness.is_slow(now.mono));
-        let pulse = RootPulse { clock: now.mono, wall: now.wall, applied, slow, recall: state.recall(link.hub) };
+        let pulse = RootPulse {
+            clock: now.mono,
+            wall: now.wall,
+            applied,
+            slow,
+            ample: state.is_ample(),
+            recall: state.recall(link.hub),
+        };
         let mut messages =
             Vec::from_iter((link.refund > 0).then(|| RootToHub::Refund(std::mem::take(&mut link.refund))));
         for mut message in std::mem::take(&mut link.waiting) {

@@ -59,7 +59,10 @@ impl Pool {
         let room = (60 * bytes_per_s).saturating_sub(self.used());
         let first = divide(room / URGENT_TICKS, urgent);
         let spare = (room - first).saturating_sub(60 * bytes_per_s * RESERVE_PERCENT / 100);
-        self.paid.push_front(first + divide(spare / ROUTINE_TICKS, routine));
+        // Spent in one go, it would come free in one go, a minute later, and pay nothing in between.
+        let steady = bytes_per_s * TICK as u64 / 1000;
+        let most = if room >= 30 * bytes_per_s { spare } else { steady.saturating_sub(first) };
+        self.paid.push_front(first + divide(most.min(spare / ROUTINE_TICKS), routine));
     }
 
     pub fn used(&self) -> u64 {
@@ -89,13 +92,21 @@ impl State {
         self.limit() * GRANTED_PERCENT * (100 - OWN_PERCENT) / 10_000
     }
 
+    fn fullness(&self) -> u64 {
+        self.pool.used() * 100 / (60 * self.pool_budget()).max(1)
+    }
+
+    pub(super) fn is_ample(&self) -> bool {
+        self.fullness() < FULLEST
+    }
+
     /// Depots are moving to this hub.
     pub(super) fn note_recovery(&mut self, hub: HubId) {
         self.seats[hub as usize].recovering_until = self.ticks + RECOVERY_TICKS;
     }
 
     pub(super) fn refund(&mut self) {
-        let fullness = (self.pool.used() * 100 / (60 * self.pool_budget()).max(1)).min(FULLEST);
+        let fullness = self.fullness().min(FULLEST);
         let (minute, mut urgent, mut routine) = (60 * self.budget(), Vec::new(), Vec::new());
         for (hub, seat) in (0..).zip(&self.seats).filter(|(_, seat)| seat.link.is_some()) {
             let depots = seat.cohort.map_or(0, |id| self.cohorts[&id].members.len() as u64);

@@ -181,7 +181,9 @@ pub fn to_hub() -> impl Strategy<Value = Vec<RootToHub>> {
     vec(measure(), 0..6).prop_flat_map(|measures| {
         let recall = vec((Just(Home::default()), vec(number!(u32), 0..3)), 0..2);
         let pulse = (number!(i64), number!(i64), (number!(u64), number!(u64)), any::<bool>(), recall).prop_map(
-            |(clock, wall, applied, slow, recall)| RootToHub::Pulse(RootPulse { clock, wall, applied, slow, recall }),
+            |(clock, wall, applied, slow, recall)| {
+                RootToHub::Pulse(RootPulse { clock, wall, applied, slow, ample: !slow, recall })
+            },
         );
         let grants = (number!(u64), vec((cell(), number!(u64)), 0..5), any::<bool>())
             .prop_map(|(number, grants, urgent)| RootToHub::Grants { number, grants, urgent });
