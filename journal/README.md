@@ -14,6 +14,7 @@ are from the commit at which they were taken. Current ones are in [BENCHMARKS.md
 **Bytes**
 - [Dividing allowances](dividing-allowances.md)
 - [Holding the 2% limit without slowing recovery](governor.md)
+- [Sharing the limit when faults never stop](pool.md)
 - [The wire encoding](wire-encoding.md)
 - [What a connection costs](handshake-bytes.md)
 

@@ -1,5 +1,7 @@
 # Holding the 2% limit without slowing recovery
 
+The fixed budgets, the pace and the refunds described here were later replaced: see [pool.md](pool.md). The envelope stays.
+
 **Problem.** Ingress must stay under the limit in *every* sliding minute, handshakes and replay included. A hub's part is
 about 26 KB a minute. A storm needs about a third of that at once; a flood wants it all, evenly.
 

@@ -102,6 +102,7 @@ pub struct HubStatus {
     /// How many depots it speaks for now.
     pub depots: usize,
     pub bytes_per_s: f64,
+    /// Its own part of the limit. A shared pool pays for more, while that lasts.
     pub budget_bytes_per_s: u64,
 }
 

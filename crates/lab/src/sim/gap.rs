@@ -15,8 +15,6 @@ pub enum Gap {
     StaleInDoubleFault,
     /// So it was after a single failure, with `beat` or `pulse` set above the default.
     StaleWithRarePulses,
-    /// A depot was moving to or from a throttled hub, while `sources` showed it under one that was not.
-    StaleNearThrottledHub,
     /// "It may turn true from 6 s", but over a link that is always slow the root cannot prove how recent a report is.
     StaleEarlyOnSlowLink,
 }

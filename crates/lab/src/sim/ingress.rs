@@ -14,6 +14,8 @@ use super::roster::{Node, Roster};
 const MINUTE: Instant = 60_000;
 /// "A fleet with under 1,500 sensors a hub is allowed 480 bytes/s a hub", at a limit of 2%.
 const BYTES_A_HUB_PER_PPM: f64 = 480.0 / 20_000.0;
+/// Budgets leave a margin, for what a hub cannot hold back.
+const MARGIN: f64 = 100.0 / 92.0;
 const HEADERS: u64 = 52;
 const SEGMENT: u64 = 1448;
 const TLS_RECORD: u64 = 22;
@@ -40,7 +42,7 @@ struct Sender {
     briefed: bool,
     /// The last connection that it dialled before then.
     last_early_dial: Conn,
-    /// What other hubs' budgets have paid for in this run.
+    /// What the root's pool has paid for in this run.
     refunded: u64,
     /// When the current burst of segments from the root last grew, and its bytes.
     burst: (Instant, u64),
@@ -53,19 +55,18 @@ impl Ingress {
         (sender.briefed, sender.refunded) = (false, 0);
     }
 
-    /// Divides the contract's limit in the proportions of the root's budgets.
+    /// Takes note of the contract's limit, and of each hub's own budget.
     pub fn divide(&mut self, at: Instant, tuning: Tuning, roster: &Roster, status: &answers::Status) {
         let limit = |ppm: u64| BYTES_A_HUB_PER_PPM * ppm as f64 * status.hubs.len() as f64;
         // Until they first reach a root, hubs can only assume the default limit.
         for meter in [&mut self.all, &mut self.sober] {
             meter.limits.push_back((at, limit(tuning.limit_ppm.max(Tuning::default().limit_ppm))));
         }
-        let budgets: u64 = status.hubs.iter().map(|hub| hub.budget_bytes_per_s).sum();
         let parts: BTreeMap<usize, _> = roster.working_hubs().zip(&status.hubs).collect();
         for (number, sender) in &mut self.hubs {
             // A retired hub has no part, and is limited only as one of all.
-            let part = parts.get(number).map_or(f64::INFINITY, |hub| hub.budget_bytes_per_s as f64 / budgets as f64);
-            sender.meter.limits.push_back((at, part * limit(tuning.limit_ppm)));
+            let part = parts.get(number).map_or(f64::INFINITY, |hub| hub.budget_bytes_per_s as f64 * MARGIN);
+            sender.meter.limits.push_back((at, part));
         }
     }
 

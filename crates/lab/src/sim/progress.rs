@@ -16,8 +16,6 @@ use super::roster::Node;
 use super::world::World;
 
 const PATIENCE: Millis = 30_000;
-/// How long a depot that has left a throttled hub may take to be heard through the next.
-const MOVE: Millis = 3000;
 /// The same, from when its hub fails, if something else happens meanwhile or has just happened.
 const FAILOVER: Millis = 15_000;
 const JUST_BEFORE: Millis = 8000;
@@ -111,20 +109,9 @@ impl World {
         }
     }
 
-    /// Whether the hub that its data last came through is throttled, or one that it is moving to.
-    fn is_near_throttle(&self, depot: usize, answers: &Answers) -> bool {
-        let node = Node::Depot(depot);
-        answers.throttled.iter().any(|hub| {
-            hub.parse().is_ok_and(|hub| self.net.is_linked(node, hub))
-                || answers.sources.iter().any(|source| source.hub == *hub && source.depot.parse() == Ok(node))
-        })
-    }
-
     fn excuse_delays(&mut self, answers: &Answers) {
         let depots = || 0..self.sites.len();
-        let throttled: Vec<_> = depots().filter(|&depot| self.is_near_throttle(depot, answers)).collect();
         let (now, progress) = (self.now, &mut self.progress);
-        progress.excuse(throttled, Gap::StaleNearThrottledHub, now + MOVE);
         if !answers.throttled.is_empty() {
             progress.disturb(now);
         }

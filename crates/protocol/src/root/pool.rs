@@ -23,6 +23,8 @@ use crate::message::ROOT_PULSE;
 const GRANTED_PERCENT: u64 = 95;
 /// How much of that is in hubs' own budgets.
 const OWN_PERCENT: u64 = 60;
+/// Under a tight limit a hub still gets this many bytes a second, if there are so many, since it must find a root unaided.
+const LEAST_OWN: u64 = 250;
 /// A refund can wait for a pulse, and the hub takes it off its newest bytes. So the pool's minute is a pulse longer.
 const POOL_TICKS: usize = ((60_000 + ROOT_PULSE) / TICK) as usize;
 /// What is left is divided by these, to give the most that one tick pays for moves and for all else.
@@ -85,19 +87,20 @@ fn divide(room: u64, wants: &mut [Want]) -> u64 {
 impl State {
     /// Bytes a second that each hub has of its own.
     pub(super) fn budget(&self) -> u64 {
-        self.limit() * GRANTED_PERCENT * OWN_PERCENT / 10_000 / self.working_hubs()
+        let even = self.limit() * GRANTED_PERCENT / 100 / self.working_hubs();
+        (even * OWN_PERCENT / 100).max(LEAST_OWN.min(even))
     }
 
     pub(super) fn pool_budget(&self) -> u64 {
-        self.limit() * GRANTED_PERCENT * (100 - OWN_PERCENT) / 10_000
+        self.limit() * GRANTED_PERCENT / 100 - self.budget() * self.working_hubs()
     }
 
     fn fullness(&self) -> u64 {
-        self.pool.used() * 100 / (60 * self.pool_budget()).max(1)
+        (self.pool.used() * 100).checked_div(60 * self.pool_budget()).unwrap_or(100)
     }
 
     pub(super) fn is_ample(&self) -> bool {
-        self.fullness() < FULLEST
+        self.fullness() < FULLEST && self.pool_budget() >= self.budget() / 2
     }
 
     /// Depots are moving to this hub.

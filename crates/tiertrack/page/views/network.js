@@ -90,7 +90,7 @@ function Hubs({ status }) {
   const roots = members.map(({ name }) => (name === leader ? `${name} (leads)` : name)).join(", ");
   return html`
     <${Card} title="Hubs, over the last minute" aside=${html`<span class="dim">Roots: ${roots}</span>`}>
-      <${Table} headings=${["Hub", ">Depots", ">Sends", ">May send", "Used"]}>${status.hubs.map(line)}<//>
+      <${Table} headings=${["Hub", ">Depots", ">Sends", ">Own budget", "Used (a shared pool pays for more)"]}>${status.hubs.map(line)}<//>
     <//>
   `;
 }
