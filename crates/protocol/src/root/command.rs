@@ -6,6 +6,9 @@ use tiertrack_query::{Catalog, Fleet, FleetDiff, HubId, Problems, QueryText, Tim
 use crate::message::{HubToRoot, RootToHub};
 use crate::{Token, Tuning};
 
+/// More than a routine report takes on the wire. A hub's first can take twenty times as much.
+const ORDINARY_BYTES: usize = 500;
+
 /// Names one connection from a hub, across all leaders.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkId {
@@ -61,7 +64,11 @@ impl Command {
 
     /// About how many ordinary reports could be applied in the time that this takes.
     pub fn weight(&self) -> usize {
-        if matches!(self, Command::Heard { message: HubToRoot::Adopt(_), .. }) { 16 } else { 1 }
+        match self {
+            Command::Heard { message: HubToRoot::Adopt(_), .. } => 16,
+            Command::Heard { bytes, .. } => 1 + *bytes as usize / ORDINARY_BYTES,
+            _ => 1,
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use tiertrack_query::{Allowance, Catalog, Cell, DepotId, HubId, Layout, MeasureNo, Query, QueryId, Rule};
+use tiertrack_query::{Allowance, Catalog, Cell, DepotId, HubId, Layout, MeasureNo, Query, QueryId, Rule, Version};
 
 use super::TokenEntry;
 use crate::{Charter, Role};
@@ -19,6 +19,8 @@ const MANY_DEPOTS: usize = 200;
 pub(super) struct Index {
     /// By depot id.
     pub charters: Vec<Arc<Charter>>,
+    /// Their layouts' versions, side by side, since every answer needs them all.
+    pub versions: Vec<Version>,
     pub depots: HashMap<String, DepotId>,
     pub hubs: HashMap<String, HubId>,
     /// Working sensors under each home hub, by hub id.
@@ -95,6 +97,7 @@ impl Index {
         let mut index = Index {
             terms: catalog.queries.iter().map(|(&id, query)| (id, terms(id, query))).collect(),
             charters: Vec::new(),
+            versions: layouts.iter().map(|layout| layout.version).collect(),
             depots: catalog.depots.iter().map(|depot| depot.name.clone()).zip(0..).collect(),
             hubs: catalog.hubs.iter().map(|hub| hub.name.clone()).zip(0..).collect(),
             sensors,

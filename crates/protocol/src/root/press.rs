@@ -15,6 +15,8 @@ use crate::{Conn, Traffic};
 
 /// A message with more grants than this takes about as long as handing it over.
 const FEW_GRANTS: usize = 100;
+/// Some milliseconds of work at each end.
+const PLACES_AT_ONCE: usize = 6;
 /// Messages that may wait on one link. An honest hub waits for each answer before it asks again.
 const MOST_UNSENT: usize = 1000;
 
@@ -102,7 +104,17 @@ impl Press {
     pub fn next_job(&mut self) -> Option<Job> {
         let conn = self.queue.pop_front_if(|_| self.busy < self.helpers)?;
         self.busy += 1;
-        self.lend(conn)
+        let mut job = self.lend(conn)?;
+        // The hub can decode one piece while the next is encoded. But not if a piece might wait for long, which would part
+        // the hub's crowd of depots, nor after a sync, whose charters the hub would ask for again.
+        if let [RootToHub::Pulse(_), RootToHub::Places(places)] | [RootToHub::Places(places)] = &mut job.messages[..]
+            && places.len() > PLACES_AT_ONCE
+            && self.busy == 1
+            && self.queue.is_empty()
+        {
+            self.lines.get_mut(&conn)?.unsent.push(RootToHub::Places(places.split_off(PLACES_AT_ONCE)));
+        }
+        Some(job)
     }
 
     pub fn finish(&mut self, job: Job) {
@@ -150,6 +162,21 @@ mod tests {
     use super::*;
     use crate::Effect;
     use crate::wire::Decoder;
+
+    #[test]
+    fn a_lone_hubs_places_go_in_pieces_and_in_order() {
+        let places = |names: std::ops::Range<usize>| RootToHub::Places(names.map(|n| (n.to_string(), None)).collect());
+        let mut press = Press { helpers: 2, ..Press::default() };
+        press.open(2);
+        press.send(2, RootPulse::default(), false, vec![places(0..14)]);
+        let (mut decoder, mut heard) = (Decoder::<RootToHub>::default(), Vec::new());
+        while let Some(job) = press.next_job() {
+            press.finish(job.run());
+            let [Effect::Send(2, bytes)] = &press.out.finish(0).actions[..] else { panic!("a piece goes at once") };
+            heard.extend(decoder.decode(bytes).unwrap().into_iter().map(|(message, _)| message));
+        }
+        assert_eq!(heard[1..], [places(0..6), places(6..12), places(12..14)]);
+    }
 
     #[test]
     fn only_pulses_pass_a_message_that_waits_for_a_helper() {

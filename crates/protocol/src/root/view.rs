@@ -3,7 +3,7 @@
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use tiertrack_query::{Cell, DepotId, Fold, Key, Millis, Query, SensorNo, Span, Time, Version};
 
 use super::index::Group;
@@ -25,7 +25,7 @@ struct Reach {
 
 struct View<'a> {
     sight: &'a Sight,
-    /// The depots, not stale themselves, that have a silent sensor which can contribute. In order.
+    /// The depots, not mute themselves, that have a silent sensor which can contribute. In order.
     silent: HashMap<Cell, Vec<DepotId>>,
     /// By depot id, as if it were a set by itself; and by set number, once a row has needed it.
     depots: Vec<Reach>,
@@ -64,10 +64,17 @@ impl Sight {
 
     /// A depot's quiet sensors. One that it has not yet been heard to know of has no covered reading.
     fn silent(&self, id: DepotId) -> impl Iterator<Item = (SensorNo, Option<Time>)> {
-        let (depot, layout) = (&self.depots[id as usize], self.index.layout(id));
-        let sensors = (0..).zip(if layout.version > depot.cursor.version { &layout.sensors[..] } else { &[] });
+        let depot = &self.depots[id as usize];
+        let is_outdated = self.index.versions[id as usize] > depot.cursor.version;
+        let sensors = (0..).zip(if is_outdated { &self.index.layout(id).sensors[..] } else { &[] });
         let unknown = sensors.filter(|(_, sensor)| sensor.added > depot.cursor.version && sensor.retired.is_none());
         depot.silent.0.iter().map(|(&no, quiet)| (no, quiet.since)).chain(unknown.map(|(no, _)| (no, None)))
+    }
+
+    /// Whether it is a stale source of every row that it has a part in, as it is if all its sensors are silent.
+    fn is_mute(&self, id: DepotId) -> bool {
+        let (depot, silent) = (&self.depots[id as usize], self.depots[id as usize].silent.0.len());
+        depot.stale || (silent > 0 && silent == self.catalog.depots[id as usize].sensors.len())
     }
 
     /// A depot that has moved to a throttled hub is still shown under its old one, so that one is named too, for as
@@ -83,8 +90,7 @@ impl Sight {
     fn source(&self, id: DepotId) -> Source {
         let (depot, entry) = (&self.depots[id as usize], &self.catalog.depots[id as usize]);
         let hub = |hub: u32| self.catalog.hubs[hub as usize].name.clone();
-        let sensors = &self.index.layout(id).sensors;
-        let silent = self.silent(id).map(|(no, since)| (sensors[usize::from(no)].name.clone(), since));
+        let silent = self.silent(id).map(|(no, since)| (entry.sensors[usize::from(no)].name.clone(), since));
         Source {
             depot: entry.name.clone(),
             hub: hub(depot.via.unwrap_or(entry.home)),
@@ -101,21 +107,23 @@ impl Sight {
 impl<'a> View<'a> {
     fn new(sight: &'a Sight) -> View<'a> {
         let mut silent: HashMap<Cell, Vec<DepotId>> = HashMap::default();
-        for id in (0..sight.depots.len() as DepotId).filter(|&id| !sight.depots[id as usize].stale) {
+        let shown: HashSet<_> = sight.sheets.iter().map(|sheet| sheet.query).collect();
+        for id in (0..sight.depots.len() as DepotId).filter(|&id| !sight.is_mute(id)) {
             let quiet: BTreeMap<SensorNo, _> = sight.silent(id).collect();
             if !quiet.is_empty() {
                 let measures = sight.index.layout(id).measures.iter();
                 for measure in measures.filter(|measure| measure.sensors.iter().any(|no| quiet.contains_key(no))) {
-                    measure.feeds.iter().for_each(|feed| silent.entry(feed.cell).or_default().push(id));
+                    let feeds = measure.feeds.iter().filter(|feed| shown.contains(&feed.cell.query));
+                    feeds.for_each(|feed| silent.entry(feed.cell).or_default().push(id));
                 }
             }
         }
-        let depots = sight.depots.iter().map(|depot| match depot.released {
+        let depots = (0..).zip(&sight.depots).map(|(id, depot)| match depot.released {
             true => Reach { any_released: true, ..Reach::NOBODY },
             false => Reach {
                 time: depot.cursor.time,
                 version: depot.cursor.version,
-                stale: depot.stale.into(),
+                stale: sight.is_mute(id).into(),
                 any_released: false,
             },
         });
@@ -171,7 +179,7 @@ impl<'a> View<'a> {
                     coverage.insert(entry.name.clone(), (time >= 0).then_some(time));
                 }
                 if !depot.released {
-                    let stale = depot.stale || silent.binary_search(&id).is_ok() || sight.time - time > BEHIND;
+                    let stale = sight.is_mute(id) || silent.binary_search(&id).is_ok() || sight.time - time > BEHIND;
                     (reach.time, reach.stale) = (reach.time.min(time), reach.stale + u32::from(stale));
                 } else if window_end.is_some_and(|end| time < end) && key.window < entry.retired_at {
                     lacks.push(entry.name.clone());

@@ -34,8 +34,8 @@ use crate::link::{self, Arrival, Links};
 /// The weight of the commands that may wait for the next batch. Beyond that the links are not read, and TCP holds hubs back.
 /// Pulses wait for two batches, and the commands of a fleet that is starting take some milliseconds each.
 const MOST_WAITING: usize = 128;
-/// The same in bytes, each of which takes some microseconds to apply. A hub's first report is a hundred ordinary ones.
-const MOST_WAITING_BYTES: usize = 24 << 10;
+/// Enough to keep the cores busy, and no more: each may be the last piece of a report that is a hundred times its size.
+const CHUNKS_AT_ONCE: usize = 16;
 /// Routine reports are proposed no more often than this. Each entry costs a sync on every root, and snapshots are counted
 /// in entries, so one for each of 400 reports a second would mean a snapshot every ten seconds.
 const ROUTINE_SPACING: Duration = Duration::from_millis(25);
@@ -210,7 +210,7 @@ impl Hubs {
                     inquirers.remove(&case).into_iter().for_each(|asker| reply(asker, &findings));
                 }
             }
-            let has_room = batch.has_room(0);
+            let has_room = batch.has_room();
             if !has_room {
                 gate.fall_behind(self.root.now());
             }
@@ -264,9 +264,8 @@ impl Hubs {
     fn take_arrivals(&mut self, gate: &mut Gate, first: Arrival, batch: &mut Batch) {
         let (mut next, mut chunks) = (Some(first), Vec::new());
         while let Some(Arrival::Received(conn, bytes)) = next.take_if(|it| matches!(it, Arrival::Received(..))) {
-            batch.bytes += bytes.len();
             chunks.push((conn, bytes));
-            if batch.has_room(chunks.len()) {
+            if chunks.len() < CHUNKS_AT_ONCE {
                 next = self.links.next().now_or_never();
             }
         }
@@ -290,19 +289,15 @@ struct Batch {
     commands: Vec<Command>,
     /// Who waits for the outcome of a command, by its place. Operators' changes are slow, so a batch takes one.
     askers: BTreeMap<usize, oneshot::Sender<Bytes>>,
-    /// What the commands took on the wire.
-    bytes: usize,
 }
 
 impl Batch {
     fn can_wait(&self) -> bool {
-        self.has_room(0) && self.commands.iter().all(Command::is_routine)
+        self.has_room() && self.commands.iter().all(Command::is_routine)
     }
 
-    fn has_room(&self, undecoded: usize) -> bool {
-        let weight = undecoded + self.commands.iter().map(Command::weight).sum::<usize>();
-        // Bytes that end no message make no command, and an empty batch is never taken away.
-        weight == 0 || weight < MOST_WAITING && self.bytes < MOST_WAITING_BYTES
+    fn has_room(&self) -> bool {
+        self.commands.iter().map(Command::weight).sum::<usize>() < MOST_WAITING
     }
 }
 
