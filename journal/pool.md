@@ -38,10 +38,10 @@ priority over it, so **part of the last row's gain is not the design's.** The fi
 | New charters sent unasked, silent roots redialled slowly, 95% given out | 0 | 2.1 s, 40 s | 1.22% |
 | Steady payments once the pool is half spent | 0 | 1.8 s, 11 s | 1.26% |
 
-With `--hubs 4 --seed 113 --seconds 260`, which had failed, lag p99 went 107, 96, 56 and 23 s over those tries.
+With `--hubs 4 --seed 113 --seconds 260`, which had failed, lag p99 went 107, 96, 56 and 23 s over four of those tries.
 The last 40-hub run also showed wrong minima, from an unrelated change: see [review.md](review.md).
 
-**I expected the pool alone to do it. It made things worse:** twice as many hubs called themselves throttled. A sliding
+**I expected the pool alone to do it. It made things worse:** hubs sent less than before, and were silent for 25 s at a time. A sliding
 minute has an echo. An account that is spent in a burst is empty for a minute, and then comes free in a burst. So nothing
 may now be spent to its end. A hub with under half of its burst left spaces its reports so that the rest would last 15 s,
 and the pool pays a fraction of what it has.

@@ -36,6 +36,8 @@ pub(super) struct Rhythm {
     pub has_newcomers: bool,
     /// The bytes and values of the last bulky report.
     bulk: Option<(u64, usize)>,
+    /// The same for the last few ordinary ones on this link, whose values are mostly well guessed.
+    recent: Option<(u64, usize)>,
     /// About how large the report was that the governor last held back.
     refused: u64,
     blocked_since: Option<Millis>,
@@ -55,13 +57,24 @@ impl Rhythm {
 
     /// Carries on from what a new leader believes.
     pub fn resume(&mut self, clock: Millis, throttled: bool) {
+        self.recent = None;
         self.throttled_until = throttled.then_some(self.throttled_until.unwrap_or(clock).max(clock + 2 * LATE));
     }
 
     /// Encoding cannot be undone, so a report's size has to be guessed.
     fn estimate(&self, values: usize) -> u64 {
-        let (bytes, of) = self.bulk.unwrap_or((2, 1));
+        let (bytes, of) = self.recent.filter(|_| values < BULK).or(self.bulk).unwrap_or((2, 1));
         ip_bytes(values * bytes as usize / of + 1)
+    }
+
+    fn learn(&mut self, ip_total: u64, values: usize) {
+        let bytes = ip_total.saturating_sub(ip_bytes(1));
+        if values >= BULK {
+            self.bulk = Some((bytes, values));
+        } else if values > 0 {
+            let (earlier, of) = self.recent.unwrap_or_default();
+            self.recent = Some((earlier * 3 / 4 + bytes, of * 3 / 4 + values));
+        }
     }
 }
 
@@ -136,7 +149,7 @@ impl Hub {
             self.take_as_sent(&report);
             let bytes = self.uplink.send(&HubToRoot::Report(report));
             self.rhythm.sent_at = self.clock;
-            self.rhythm.bulk = (values >= BULK).then_some((bytes, values)).or(self.rhythm.bulk);
+            self.rhythm.learn(bytes, values);
         }
         (self.rhythm.hurried, self.rhythm.has_newcomers, self.rhythm.refused) = (false, false, 0);
         self.lend();
