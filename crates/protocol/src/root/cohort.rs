@@ -22,8 +22,9 @@ pub(super) struct Depot {
     pub standing: Standing,
     /// The hub that its last report came through.
     pub via: Option<HubId>,
-    /// The last hub to have asked about it since, and so may be keeping it waiting.
-    pub sought_by: Option<HubId>,
+    /// The last hub to have asked about it, and at which tick. It has not been heard of since, so that hub may be
+    /// keeping it waiting.
+    pub sought_by: Option<(HubId, u64)>,
     /// Likewise, the last to have adopted it.
     pub adopted_by: Option<HubId>,
     /// Until this tick, its being late is put down to a hub that was throttled.
@@ -123,7 +124,7 @@ impl State {
     }
 
     fn waits_on_throttled(&self, depot: &Depot) -> bool {
-        let hubs = [depot.via, depot.sought_by, depot.adopted_by];
+        let hubs = [depot.via, depot.sought_by.map(|sought| sought.0), depot.adopted_by];
         hubs.into_iter().flatten().any(|hub| self.seats[hub as usize].throttled)
     }
 

@@ -31,7 +31,7 @@ impl State {
             if self.depots[depot as usize].cohort != Some(asker) {
                 self.cohorts[&asker].hub.into_iter().for_each(|hub| self.note_recovery(hub));
             }
-            self.depots[depot as usize].sought_by = self.cohorts[&asker].hub;
+            self.depots[depot as usize].sought_by = self.cohorts[&asker].hub.map(|hub| (hub, self.ticks));
             if lookup.lost_at == Some(self.cursor(depot).time) {
                 self.doom(depot);
             }

@@ -4,10 +4,10 @@
 //! twice. It is therefore taken only as the very next of its cohort's current term. Anything that changes a cohort
 //! behind its hub's back starts a new term.
 
-use tiertrack_query::{DepotId, Key, Measure, MeasureNo, Span};
+use tiertrack_query::{DepotId, Key, Measure, MeasureNo, Millis, Span};
 
 use super::command::Mail;
-use super::{LinkId, State};
+use super::{LinkId, State, TICK};
 use crate::message::{AGE_UNIT, CohortId, HubReport, MemberReport};
 use crate::tracks::is_sane;
 use crate::{Changes, Cursor};
@@ -50,7 +50,9 @@ impl State {
             self.move_depot(member.depot, member.cursor, &member.direct);
             let depot = &mut self.depots[member.depot as usize];
             depot.standing.silent.apply(&member.silent);
-            (depot.via, depot.sought_by, depot.adopted_by) = (Some(hub), None, None);
+            (depot.via, depot.adopted_by) = (Some(hub), None);
+            let age = (Millis::from(member.age) * AGE_UNIT / TICK) as u64;
+            depot.sought_by.take_if(|&mut (seeker, at)| seeker == hub || at + age < self.ticks);
             self.seats[hub as usize].reported_at = self.ticks;
             let confirmed = report.stamp.saturating_sub(i64::from(member.age) * AGE_UNIT);
             let earlier =
