@@ -17,6 +17,8 @@ const NEARLY_STALE: Millis = 5500;
 /// A hub calls itself throttled after a report is this late, and until none has been for this long.
 const LATE: Millis = 500;
 const THROTTLE_LINGERS: Millis = 15_000;
+/// Or for this long, if the pool is ample.
+const BRIEF_THROTTLE: Millis = 4000;
 /// A report with this many values shows what values cost in bulk. Until there has been one, they are taken to cost two
 /// bytes each.
 const BULK: usize = 500;
@@ -162,17 +164,17 @@ impl Hub {
 
     fn note_blockage(&mut self, is_blocked: bool) {
         self.rhythm.blocked_since = is_blocked.then(|| self.rhythm.blocked_since.unwrap_or(self.clock));
+        let relief = if self.rhythm.is_ample && self.uplink.is_idle() { THROTTLE_LINGERS - BRIEF_THROTTLE } else { 0 };
         if self.rhythm.blocked_since.is_some_and(|since| self.clock - since >= LATE) {
             self.throttle();
-        } else if self.rhythm.throttled_until.take_if(|until| *until <= self.clock).is_some() {
+        } else if self.rhythm.throttled_until.take_if(|until| *until - relief <= self.clock).is_some() {
             self.uplink.send(&HubToRoot::Throttled(false));
         }
     }
 
     /// Call before sending this many values. If they will be a long time going, the root has to hear why first.
     pub(super) fn warn_of(&mut self, values: usize) {
-        let available = self.uplink.governor.available(self.clock);
-        if self.rhythm.estimate(values) > if self.rhythm.is_ample { 2 * available } else { available } {
+        if self.rhythm.estimate(values) > self.uplink.governor.available(self.clock) {
             self.throttle();
         }
     }
