@@ -5,15 +5,13 @@
 //!
 //! A link that works is left only for one that proves quick, or a depot would go home to a slow hub, and one whose own
 //! link is slow would wander for ever.
-//!
-//! Depots of one home try the same fallbacks in the same order. They then arrive together, and the root can hand over
-//! their cohort whole.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tiertrack_query::Millis;
 
+use super::search::{ANSWER_WITHIN, DIAL_LIFE, FALLBACK_EVERY, Search};
 use super::vigil::Vigil;
 use crate::io::Outbox;
 use crate::message::{DepotToHub, Home, HubPulse, HubToDepot, Welcome};
@@ -22,31 +20,11 @@ use crate::{Charter, Conn, Digest, Route};
 
 /// How long a silent link is kept at all.
 const ABANDON: Millis = 20_000;
-/// How long a dial may take. The kernel repeats its first packet every second meanwhile.
-const DIAL_LIFE: Millis = 4000;
-/// When hub after hub does not answer, it is nearly always this depot that is offline, for minutes. So after the first
-/// few fallbacks a dial gets a single packet, but for one in so many, in case the path is only slow.
-const BRIEF_DIAL_LIFE: Millis = 950;
-const FIRST_FEW: usize = 3;
-const LONG_DIAL_EVERY: usize = 12;
-/// Dials to home overlap, off that rhythm, so with three packets each a link that returns is found within half a second.
-const HOME_EVERY: Millis = 1500;
-const HOME_DIAL_LIFE: Millis = 2950;
-/// Home's head start, when nothing is known against it.
-const HEAD_START: Millis = 300;
-/// The time given to each fallback. Forty take 24 s.
-const FALLBACK_EVERY: Millis = 600;
-/// What a handshake may take even on a wired link, when a crowd arrives.
-const HEDGE: Millis = 350;
-/// The time that a fallback has, once asked, before the next is tried.
-const ANSWER_WITHIN: Millis = 3000;
 /// A home with no root may have been in the same outage as its depots, and has this long to find one. Otherwise they
 /// would scatter, and all come back.
 const ROOTING: Millis = 1200;
 /// Fallbacks kept waiting at once, when none of them has a root.
 const MOST_ASKED: usize = 2;
-/// While no hub can help, each of up to forty is still asked within this time, since any may be the one to find a root.
-const ROUND: Millis = 24_000;
 const LONGEST_BACKOFF: Millis = 20_000;
 /// A home that fails again this soon after a return is flapping, and the next return waits.
 const FLAP: Millis = 120_000;
@@ -83,24 +61,6 @@ struct Hub {
     not_before: Millis,
     /// Grows while handshakes with it come to nothing, since those cost real bytes.
     backoff: Millis,
-}
-
-/// The state of a search for a working hub.
-struct Search {
-    home_at: Millis,
-    fallback_at: Millis,
-    /// Fallbacks tried so far, and when the last was.
-    tried: usize,
-    tried_at: Millis,
-    /// When to dial the first fallback a second time, and which it is. A crowd has recovered only when its last depot has,
-    /// and the kernel takes a second to repeat a lost first packet.
-    hedge: Option<(Millis, usize)>,
-    /// Fallbacks that connected but could not help. If many do, the trouble is not with hubs and there is no hurry.
-    futile: u32,
-    /// Home has said that it cannot help, or has not answered although others did.
-    home_is_out: bool,
-    /// When home last turned a dial away. That may have been our own end's doing, if it was a while ago.
-    refused_at: Millis,
 }
 
 pub(super) struct Dialer {
@@ -181,29 +141,15 @@ impl Dialer {
     pub fn connected(&mut self, mono: Millis, conn: Conn, out: &mut Outbox) {
         let Some(&Link { hub, heard: dialled, .. }) = self.links.get(&conn) else { return };
         self.close_where(out, |other, link| other != conn && link.hub == hub && link.stage != Stage::Active);
-        let (mut ask_at, handshake, has_link) = (mono, mono - dialled, self.active().is_some());
-        if hub != self.home
-            && let Some(search) = &mut self.search
-        {
-            search.fallback_at = mono + ANSWER_WITHIN;
-            if !search.home_is_out && search.refused_at < dialled {
-                // Our own link may only just have come back, so home deserves one fresh try. If the old link has
-                // only just gone silent, the one made together with this will do.
-                let is_twin = |link: &Link| link.hub == self.home && link.is_dialing() && link.heard == dialled;
-                if has_link
-                    && search.tried <= FIRST_FEW
-                    && handshake < BRIEF_DIAL_LIFE
-                    && self.links.values().any(is_twin)
-                {
-                    ask_at += handshake / 4 + 50;
-                } else {
-                    (search.home_at, self.hubs[self.home].not_before) = (mono, mono);
-                    ask_at += (2 * handshake).min(1000) + 150;
-                }
-            }
+        let is_twin = |link: &Link| link.hub == self.home && link.is_dialing() && link.heard == dialled;
+        let has_twin = self.active().is_some() && self.links.values().any(is_twin);
+        let search = self.search.as_mut().filter(|_| hub != self.home);
+        let (wait, redials) = search.map_or((0, false), |search| search.fallback_connected(mono, dialled, has_twin));
+        if redials {
+            self.hubs[self.home].not_before = mono;
         }
         let link = self.links.get_mut(&conn).expect("it was not closed");
-        (link.stage, link.heard, link.asked, link.handshake) = (Stage::Ready(ask_at), mono, mono, handshake);
+        (link.stage, link.heard, link.asked, link.handshake) = (Stage::Ready(mono + wait), mono, mono, mono - dialled);
     }
 
     pub fn closed(&mut self, mono: Millis, conn: Conn) {
@@ -215,16 +161,16 @@ impl Dialer {
         }
         if let Some(search) = &mut self.search {
             if link.hub == self.home {
-                (search.refused_at, search.home_at) = (mono, search.home_at.min(self.hubs[self.home].not_before));
+                search.home_refused(mono, self.hubs[self.home].not_before);
                 for link in self.links.values_mut().filter(|link| matches!(link.stage, Stage::Ready(_))) {
                     link.stage = Stage::Ready(mono);
                 }
             }
             let others_pending = self.links.values().any(|link| link.hub != self.home && link.stage != Stage::Active);
             if link.is_waiting() && link.hub != self.home {
-                search.slow_down(self.hubs.len());
-            } else if !others_pending && search.tried < self.hubs.len() {
-                search.fallback_at = mono;
+                search.slow_down();
+            } else if !others_pending {
+                search.hurry(mono);
             }
         }
     }
@@ -257,7 +203,7 @@ impl Dialer {
             if link.hub == self.home {
                 search.home_is_out = true;
             } else {
-                search.slow_down(self.hubs.len());
+                search.slow_down();
             }
         }
     }
@@ -310,7 +256,7 @@ impl Dialer {
 
     /// Opens, asks and closes whatever is due, and returns when to call again.
     pub fn tick(&mut self, mono: Millis, charter: Option<Digest>, out: &mut Outbox) -> Millis {
-        if self.vigil.is_slow(mono) && self.search.as_ref().is_some_and(|search| search.tried > self.hubs.len()) {
+        if self.vigil.is_slow(mono) && self.search.as_ref().is_some_and(Search::has_been_round) {
             self.vigil.rest(mono);
         }
         let active = self.links.values().find(|link| link.stage == Stage::Active);
@@ -324,18 +270,13 @@ impl Dialer {
             }
         } else {
             let home_is_out = active.is_some_and(|link| link.hub == self.home && self.is_answering(mono, link));
-            let fallback_at = if active.is_some() { mono } else { mono + HEAD_START };
-            self.search.get_or_insert(Search {
-                home_at: mono,
-                fallback_at,
-                tried: 0,
-                tried_at: mono,
-                hedge: None,
-                futile: 0,
-                home_is_out,
-                refused_at: Millis::MIN,
+            let round_trip = self.last.map(|_| self.vigil.round_trip());
+            let search = self.search.take().unwrap_or_else(|| {
+                let mut search = Search::new(mono, self.hubs.len(), active.is_some(), round_trip);
+                search.home_is_out = home_is_out;
+                search
             });
-            self.search(mono, out);
+            self.pursue(mono, search, out);
         }
 
         // A home that has connected is asked first, and its answer is awaited.
@@ -364,44 +305,24 @@ impl Dialer {
         Some(self.vigil.silent_at(link.heard))
     }
 
-    fn search(&mut self, mono: Millis, out: &mut Outbox) {
-        let Some(mut search) = self.search.take() else { return };
-        if mono >= search.home_at {
-            search.home_at = mono + HOME_EVERY;
-            if self.is_worth_dialling(mono, self.home) {
-                let is_brief = search.tried > FIRST_FEW && self.was_quick();
-                self.dial(mono, self.home, if is_brief { HOME_DIAL_LIFE } else { DIAL_LIFE }, out);
-            }
+    fn pursue(&mut self, mono: Millis, mut search: Search, out: &mut Outbox) {
+        if let Some(life) = search.next_home(mono).filter(|_| self.is_worth_dialling(mono, self.home)) {
+            self.dial(mono, self.home, life, out);
         }
-        if let Some((_, hub)) = search.hedge.take_if(|hedge| mono >= hedge.0)
+        if let Some((hub, life)) = search.next_hedge(mono)
             && self.links.values().any(|link| link.hub == hub && link.is_dialing())
         {
-            self.dial(mono, hub, BRIEF_DIAL_LIFE, out);
+            self.dial(mono, hub, life, out);
         }
-        if mono >= search.fallback_at {
-            // The first fallback has longer, so that a lost packet does not part a depot from its cohort.
-            search.fallback_at = mono + if search.tried == 0 { 2 * FALLBACK_EVERY } else { FALLBACK_EVERY };
-            let next = (0..self.hubs.len()).map(|skipped| (skipped, (search.tried + skipped) % self.hubs.len()));
-            let mut worthwhile = next.filter(|&(_, hub)| hub != self.home && self.is_worth_dialling(mono, hub));
-            if let Some((skipped, hub)) = worthwhile.next() {
-                let overdue_at = mono + (2 * self.vigil.round_trip() + 100).max(HEDGE);
-                search.hedge = (search.tried == 0 && self.was_quick()).then_some((overdue_at, hub));
-                (search.tried, search.tried_at) = (search.tried + skipped + 1, mono);
-                let asked = self.links.iter().filter(|(_, link)| link.hub != self.home && link.is_waiting());
-                let surplus: Vec<Conn> = asked.map(|(&conn, _)| conn).rev().skip(MOST_ASKED - 1).collect();
-                self.close_where(out, |conn, _| surplus.contains(&conn));
-                let is_long =
-                    search.tried <= FIRST_FEW || (hub + search.tried / self.hubs.len()).is_multiple_of(LONG_DIAL_EVERY);
-                let is_brief = !is_long && search.futile == 0 && self.was_quick();
-                self.dial(mono, hub, if is_brief { BRIEF_DIAL_LIFE } else { DIAL_LIFE }, out);
-            }
+        if let Some((hub, life)) =
+            search.next_fallback(mono, |hub| hub != self.home && self.is_worth_dialling(mono, hub))
+        {
+            let asked = self.links.iter().filter(|(_, link)| link.hub != self.home && link.is_waiting());
+            let surplus: Vec<Conn> = asked.map(|(&conn, _)| conn).rev().skip(MOST_ASKED - 1).collect();
+            self.close_where(out, |conn, _| surplus.contains(&conn));
+            self.dial(mono, hub, life, out);
         }
         self.search = Some(search);
-    }
-
-    /// Whether a handshake like the last link's would fit a brief dial twice over.
-    fn was_quick(&self) -> bool {
-        self.last.is_some() && 4 * self.vigil.round_trip() < BRIEF_DIAL_LIFE
     }
 
     /// A hub that has answered will speak up when it can help. One whose link went silent may be reachable afresh.
@@ -449,18 +370,6 @@ impl Dialer {
         for (conn, _) in self.links.extract_if(.., |&conn, link| unwanted(conn, link)) {
             out.close(conn);
         }
-    }
-}
-
-impl Search {
-    fn due_at(&self) -> Millis {
-        self.hedge.map_or(Millis::MAX, |hedge| hedge.0).min(self.home_at).min(self.fallback_at)
-    }
-
-    fn slow_down(&mut self, hubs: usize) {
-        let longest = (ROUND / hubs as Millis).max(FALLBACK_EVERY);
-        self.fallback_at = self.tried_at + (100 << self.futile.min(9)).min(longest);
-        (self.futile, self.home_is_out) = (self.futile + 1, true);
     }
 }
 

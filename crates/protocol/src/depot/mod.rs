@@ -5,6 +5,7 @@
 
 mod dialer;
 mod intake;
+mod search;
 mod session;
 mod vigil;
 mod witness;
