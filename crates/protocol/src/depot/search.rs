@@ -12,7 +12,7 @@ pub(super) const DIAL_LIFE: Millis = 4000;
 /// After the first few hubs a dial gets a single packet, but for one in so many, in case the path is only slow.
 const BRIEF_DIAL_LIFE: Millis = 950;
 const FIRST_FEW: usize = 3;
-const LONG_DIAL_EVERY: usize = 12;
+const LONG_DIAL_EVERY: usize = 20;
 /// Dials to home overlap, off the kernel's rhythm, so with three packets each a link that returns is found in half a second.
 const HOME_EVERY: Millis = 1500;
 const HOME_DIAL_LIFE: Millis = 2950;
@@ -89,8 +89,10 @@ impl Search {
             return None;
         }
         // The first fallback has longer, so that a lost packet does not part a depot from its cohort.
+        // After one round there is no hurry, unless the hubs are many.
         let is_first = self.tried == 0;
-        self.fallback_at = mono + if is_first { 2 * FALLBACK_EVERY } else { FALLBACK_EVERY };
+        let usual = if self.has_been_round() { self.longest_turn().min(2 * FALLBACK_EVERY) } else { FALLBACK_EVERY };
+        self.fallback_at = mono + if is_first { 2 * FALLBACK_EVERY } else { usual };
         let turn = (self.tried..self.tried + self.hubs).find(|turn| is_worthwhile(turn % self.hubs))?;
         let hub = turn % self.hubs;
         (self.tried, self.tried_at) = (turn + 1, mono);
@@ -129,8 +131,11 @@ impl Search {
 
     /// A fallback connected, and could not help.
     pub fn slow_down(&mut self) {
-        let longest = (ROUND / self.hubs as Millis).max(FALLBACK_EVERY);
-        self.fallback_at = self.tried_at + (100 << self.futile.min(9)).min(longest);
+        self.fallback_at = self.tried_at + (100 << self.futile.min(9)).min(self.longest_turn());
         (self.futile, self.home_is_out) = (self.futile + 1, true);
+    }
+
+    fn longest_turn(&self) -> Millis {
+        (ROUND / self.hubs as Millis).max(FALLBACK_EVERY)
     }
 }

@@ -28,6 +28,7 @@ const LOST_RETRY: Millis = 5000;
 const GUEST_WAIT: Millis = 2000;
 /// A pulse normally answers a report, and so carries its acknowledgement. This long after it is due, it goes anyway.
 const PULSE_GRACE: Millis = 500;
+const PULSE_GRAIN: Millis = 25;
 /// A long catch-up goes out of spare budget, but takes a step this often even if there is none.
 const LONGEST_HOLD: Millis = 60_000;
 /// The least that an election takes.
@@ -449,7 +450,8 @@ impl Hub {
     }
 
     fn send_pulse(&mut self, conn: Conn) {
-        let pulse = self.make_pulse(conn);
+        // The depot needs only a lower bound, and a round one is nearly free to send.
+        let pulse = HubPulse { clock: self.clock - self.clock % PULSE_GRAIN, ..self.make_pulse(conn) };
         self.send(conn, &HubToDepot::Pulse(pulse));
     }
 
