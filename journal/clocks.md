@@ -21,6 +21,27 @@ That left a fault only 4.8 s after a beat, and in `bench chaos --hubs 40` on a b
 0.4 and 1.4 s although they had a path. So a cursor now says, in one bit, whether every unlisted sensor logged within
 1.25 s. It nearly always has, and the depot then stays fresh until 8.4 s.
 
+### Stale too soon
+
+Erring towards stale has a limit too: not before 6 s. The simulation excused 265 of 100,000 seeds for breaking that, and a
+long `chaos` run broke it 15 times. I had taken it for the price of proof. Nearly all of it was a clock read *once*, badly.
+
+| Cause | Mend |
+|---|---|
+| A welcome waited out a pause of the depot, and was its only reading of the hub's clock. | The welcome says how long the hub took, so the depot knows the round trip. If that is over 0.45 s it waits for another pulse. |
+| A new welcome on the same link threw a good reading away. | Keep it. |
+| A hub's first pulse from a root waited out a pause or a cut. | It asks for another before it reports. |
+| A slow read barrier replaced a root's tight bound on the leader's clock with a loose one. | Keep the tighter. Found by reading; it is my guess at the 15, which were not traced. |
+| A depot that restarted with a full disk advanced its coverage, and could not vouch for it. | It waits until that coverage is 8 s old. |
+| After hours of pause, a depot reported on a link whose clock had drifted. | Expire links first. |
+
+The simulation now demands the full 6 s unless the plan slows a link. At b6fc0b4 none of 40,000 seeds fails, and 3 are excused.
+Its own idea of "confirmed in" changed in one way: a report that stops short of the present, as on a full disk, confirms only
+the moment that it reaches.
+
+Two other ways out were rejected. Answering 503 while unsure would let one slow depot silence the control room. Trusting
+`covered_to` while the proof is under 10 s old would hide a quiet sensor for up to 13 s at a depot whose clock is a little ahead.
+
 ## Log time
 
 Log time can never go back, so one bad step forward is permanent. It runs on the monotonic clock and is steered:
@@ -34,6 +55,9 @@ That leaves the root's own clock. If it stepped an hour ahead for a minute, 1,50
 come back. If they did not follow, all would be stale. So the root itself believes a large step only once it has lasted
 10 minutes. A root that *starts* with a wrong clock is believed; that is the remaining exposure, and it costs bytes and
 true log times but no wrong answer.
+
+When the root did come to believe a step forward, every depot was stale until it had followed. Now depots are told 30 s
+before answers show it. Coverage from the future is still fresh by the monotonic clocks, so nobody turns stale.
 
 The ledger forgets old windows by the median of the depots' covered times, never by one clock.
 

@@ -36,7 +36,7 @@ any report follows it, it lowers the rate then, for the cells concerned and only
 |---|---|---|
 | Killed | The reset | At once |
 | Packets dropped | The kernel still holds the last report, unacknowledged | The next beat, and 0.5 s more than a handshake took |
-| Paused, or behind a proxy that swallows bytes | An overdue pulse | The pulse period and 1.2 s |
+| Paused, or behind a proxy that swallows bytes | An unanswered report | The next beat, and 0.45 s more than an answer usually takes |
 | Cut off from the root | The hub says so | The same signs on its own link, and 0.75 s |
 
 Dropped packets were first noticed by the connection's own 2.5 s timeout. Asking the kernel whether the report has been
@@ -54,15 +54,4 @@ That fresh try was at first skipped if home had *refused* a dial, since a refusa
 refuse too, as a router or a proxy does, and a region then came back scattered over whichever fallbacks its depots were
 dialling. A refusal now counts only if it came after the fallback was dialled.
 
-## A paused hub is the slow case
-
-A killed hub resets its links, and dropped packets go unacknowledged. A paused hub's kernel goes on acknowledging, so only
-its missing pulse gives it away, and pulses cost cellular bytes.
-
-| `--tune pulse=` | Uplink over a 5-minute `bench calm --hubs 3` | Doubt begins, at worst |
-|---|---|---|
-| 1, every beat | 126 bytes/s | 3.2 s after the last pulse |
-| **2** | 107 bytes/s | 5.2 s |
-
-The goal for the uplink is 120 bytes/s, and either finds the hub before its depots turn stale, so 2 is the default. Where
-cellular bytes are cheap, 1 is better.
+A paused hub's kernel goes on acknowledging, so only its missing pulse gives it away. [That was the slow case](silent-hubs.md).
