@@ -63,9 +63,11 @@ impl Ingress {
             meter.limits.push_back((at, limit(tuning.limit_ppm.max(Tuning::default().limit_ppm))));
         }
         let parts: BTreeMap<usize, _> = roster.working_hubs().zip(&status.hubs).collect();
+        // Under a tight limit, which the meters of all hubs do not apply, a budget is nearly the whole of an even part.
+        let even = BYTES_A_HUB_PER_PPM * tuning.limit_ppm as f64;
         for (number, sender) in &mut self.hubs {
             // A retired hub has no part, and is limited only as one of all.
-            let part = parts.get(number).map_or(f64::INFINITY, |hub| hub.budget_bytes_per_s as f64 * MARGIN);
+            let part = parts.get(number).map_or(f64::INFINITY, |hub| even.min(hub.budget_bytes_per_s as f64 * MARGIN));
             sender.meter.limits.push_back((at, part));
         }
     }

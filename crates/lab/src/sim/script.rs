@@ -35,7 +35,7 @@ enum Line {
     CutRegion { hub: usize },
     /// Let seconds pass, and tell what changes at the root.
     Run { seconds: i64 },
-    /// Show every depot's count, and the rows of the windows that are shown by default.
+    /// Show every depot's count, and the rows of every window.
     Show,
     /// Show the bytes since the last time.
     Traffic,
@@ -131,6 +131,7 @@ impl Script {
     }
 
     fn show(&mut self) -> Result<String> {
+        self.world()?.look(true)?;
         let (answers, mut text) = (&self.world()?.shown.0, String::new());
         let readings: u64 = answers.sources.iter().map(|source| source.readings).sum();
         let stale = answers.sources.iter().filter(|source| source.stale).count();
