@@ -368,6 +368,8 @@ impl Hub {
         self.inherited = true;
         if is_first {
             self.rhythm.resume(self.clock, sync.throttled);
+            // Ahead of anything long, which might have to wait for the refund that this brings.
+            self.uplink.claim(self.clock, &mut self.out);
             self.hurry_depots();
         }
         self.revoked = sync.revoked.into_iter().collect();

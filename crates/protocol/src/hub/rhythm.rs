@@ -22,6 +22,8 @@ const BRIEF_THROTTLE: Millis = 4000;
 /// A report with this many values shows what values cost in bulk. Until there has been one, they are taken to cost two
 /// bytes each.
 const BULK: usize = 500;
+/// What a value costs on a new link.
+const DEAREST_VALUE: usize = 3;
 
 #[derive(Default)]
 pub(super) struct Rhythm {
@@ -172,9 +174,10 @@ impl Hub {
         }
     }
 
-    /// Call before sending this many values. If they will be a long time going, the root has to hear why first.
+    /// Call before sending this many values. If they will be a long time going, the root has to hear why first, since
+    /// nothing can pass them.
     pub(super) fn warn_of(&mut self, values: usize) {
-        if self.rhythm.estimate(values) > self.uplink.governor.available(self.clock) {
+        if ip_bytes(values * DEAREST_VALUE) > self.uplink.governor.available(self.clock) {
             self.throttle();
         }
     }
