@@ -63,3 +63,57 @@ A throwaway script, written from the contract alone, ran 22 random networks of r
 sums that hover about zero. It compared about 780,000 rows with SQLite, and checked `readings`, `silent`, coverage,
 `logged_at` and progress. Its one complaint was that a depot was shown as stale the moment that it was reset, which the
 benchmarks had found too. The last 12 networks, run after that was fixed, drew none.
+
+# A second review, of one day's changes
+
+Another reader who wrote none of it went through everything after d849e5c: the refund pool, syncs sent as differences,
+charters sent unasked, revised layouts, counted peaks, trimming, full disks and the new ways of leaving a hub.
+
+## One wrong answer
+
+**After any change of queries or fleet, a national maximum over `latest` could never fall again.** When a depot's cursor
+reached a newer version, the root gave *all* of that depot's parts to their rows again, not only those of new queries.
+That had been harmless, since a maximum of the same part twice is the same. But d183272 began to *count* parts, so each
+now left a copy behind. A root restored from a snapshot counted afresh, and so disagreed with the others as well.
+
+Over 100,000 simulated seeds had passed with it, because parts were counted only for rows of over 200 depots and the
+simulation has about ten. It was found by reading, and minutes later by `bench chaos --hubs 40 --seed 2027`, with 4,743
+rows out of bound. The first fix was to the threshold: most of a small fleet now counts as many.
+
+| `tiertrack-lab sim` | Violations |
+|---|---|
+| Seeds 0 to 199, new threshold, with the bug | 7: five out of bound, one interval without the truth, one restored root that differs |
+| Seeds 0 to 999 and 300,000 to 314,999, fixed | 0 |
+
+It is now the planted bug `count-peaks-twice`. **A path that is taken only above some size is not tested by small
+worlds.** The other such threshold in the root's state, `MANY_HOLDERS`, was set to 1 for 3,000 seeds, with no violation.
+
+## Suspected, and dismissed
+
+| Suspicion | Why not |
+|---|---|
+| The pool pays late, so a minute can hold two minutes' refunds | Bytes of a minute that are not refunded by its end are still in the hub's own account at its end, and that is bounded |
+| Lost, late or repeated refunds break the limit | Three hubs, throttled by 170 exact queries over wild sensors, met two minutes each of elections, kills, pauses, 4 s links, deaf links and edits. No minute was over. The plan was thrown away, as too slow to keep |
+| A promised charter never comes | It follows its sync in the same queue, and a new link promises nothing |
+| A depot that has given up on slow hubs misses one that mends | Both hubs 2 to 4 s from the root for 60 to 400 s, and then one mended: no violation in 12 simulated runs |
+| A short sync stands for unbounded memory | Rows that are carried over are paid for in the frame's length |
+| Revised layouts differ from compiled ones | Both are ordered by their content alone, and the simulation compares a restored root byte for byte |
+
+Not proved either way: a refund that is committed while its link is dead never reaches the hub. That cannot break the
+limit, but the root then thinks that the hub has more room than it has.
+
+## Did any test get weaker?
+
+Every change to the judges, plans, scripts and system tests after 5704047 was read. Most made them stricter.
+
+| Change | Verdict |
+|---|---|
+| A hub's own meter allowed its budget and 8.7%. Under a tight limit that is 103% of its part, and no other meter applies a tight limit | **Weaker, and restored.** The 1,532 tight seeds among the first 6,000, and 135,353, pass at 100% |
+| A renewed transcript of `reparent_in_flight` no longer showed the one window that the script is about. `show` printed whichever windows were last looked at | **Weaker, and restored.** It prints them all |
+| A report that is `behind` confirms only the moment that it reaches | Justified. It excuses `stale` for such a depot, and is stricter about calling it fresh |
+| Any fault now counts as a hub's failure for a depot that is linked to, or dialling, a hub without a path | Slightly wider, but it excuses only a double fault or rare pulses, where the old rule excused every failure and every slow hub |
+| `StaleWithRarePulses` applies to 72% of seeds, since they are drawn as before and the default changed | No weaker than before. With `--tune pulse=1 --tune beat=2000`, 3,000 seeds had no violation, and 5 used the double fault |
+| Merged extremes, and their planted bug, are gone | Justified: so is the setting |
+| The retention test spreads its readings over days | Justified: a day of them is now kept on purpose |
+| The checker excuses a log time that is ahead for ever after a wrong clock, and staleness for 30 s after `time` jumps | Justified: log time cannot go back, and a jump under true clocks is itself a violation |
+| The meter skips samples when it is late | Justified: the ceiling that is gated can only rise by that |
