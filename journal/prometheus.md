@@ -3,8 +3,9 @@
 **Problem.** Without tiertrack, Coldway would run a Prometheus at each hub and federate them. Is ours worth having?
 
 **Result.** At equal freshness tiertrack sends 17 to 24 times less into the control room. At equal ingress its answers
-are about 18 times fresher. After an outage its windows are exact, and Prometheus's stay wrong. But Prometheus does keep
-the 2% limit if answers may be about 9 s old (between two of our runs), and on a calm day its values are as close to the truth as ours.
+are about 18 times fresher. After an outage its windows are exact, and Prometheus's stay wrong. All three hold on 3 hubs and
+[at Coldway's 40](#at-coldways-size). But Prometheus does keep the 2% limit if answers may be about 9 s old (between two of our
+runs), and when it scrapes every 2 s its values are closer to the present truth than ours. The plot is of 3 hubs.
 
 ![Ingress against freshness, and both systems through a storm and a hub's death](../benchmarks/prometheus/plot.svg)
 
@@ -91,6 +92,51 @@ Documented Prometheus goes on showing the lost region's last values as current f
 drops out of every total: pallets in transit fell from 43,700 to 26,800 while the truth was 44,600. Tuned Prometheus holds
 values through a storm, but drops a dead hub's region at once. Both had their rows back at the first look after a storm, and 15 s after the hub's restart.
 
+## At Coldway's size
+
+```sh
+benchmarks/prometheus/run-coldway /tmp/runs && benchmarks/prometheus/summarise /tmp/runs coldway
+```
+
+40 hubs, 1,500 depots, 60,000 sensors and 5,022 rows; commit 327f930, one root, data on tmpfs, one run of each, one network at a
+time. Prometheus is tuned, and its hubs scrape every second. [The tables](../benchmarks/prometheus/coldway) have every look.
+
+| System | Measured for | Ingress | Age p50 | Age p99 | Uplink, B/s | Rows out of bounds | A hub |
+|---|---|---|---|---|---|---|---|
+| **tiertrack, 2 s** | 90 s | **0.35%** | **1.0 s** | **2.0 s** | 109 | 1.6% | 0.006 cores, 31 MB |
+| tiertrack, 4 s | 90 s | 0.25% | 2.0 s | 4.0 s | 56 | 2.3% | 0.004 cores, 30 MB |
+| Prometheus, 2 s† | 420 s | 6.0% | 3.0 s | 5.4 s | 1,103 | 1.2% | 0.28 cores, 129 MB |
+| Prometheus, 40 s | 120 s | 0.32% | 21 s | 41 s | 1,120 | 6.0% | 0.24 cores, 118 MB |
+
+† From the storm run: ages are of the depots that stayed connected, and rows are from the four looks before the storm.
+
+Prometheus at 2 s sends 24 times what we do at 4 s, and 17 times our default, and is fresher than neither. At about our default's
+ingress it is 41 s behind against 2.0 s.
+
+| Counted as under [Outages](#outages) | Storm, 5 minutes: Prometheus | tiertrack | Hub dead for 2: Prometheus | tiertrack |
+|---|---|---|---|---|
+| Rows out of bounds before it | 62 | 94 | 69 | 86 |
+| Rows missing during it | 0 | 0 | 86 | 0 |
+| Rows out of bounds during it | 89 | 139 | 177 | 101 |
+| Of those, with no mark on the row | 89 | 48 | 177 | 49 |
+| National pallet count, against the truth | 100.0% | 100.0% | 97.2% | 100.0% |
+| Window rows out of bounds or missing afterwards | 15 of 1,310 | 0; all exact | 31 of 786 | 0; all exact |
+| Their counts, as a part of the truth | 100.0% | 100% | 98.3% | 100% |
+
+Both had all their rows at the first look after either outage.
+
+**We lose one comparison.** More of our rows are out of bounds of the *present* truth, both when calm and in the storm. Our reading is
+that we spend the bound on saving bytes, so a second's movement takes a row over it, while Prometheus sends exact values and has the
+whole bound to spare. And a short storm in one region of forty does tuned Prometheus little harm: it has no calm windows here to set
+those 15 against, so some may be its everyday error.
+
+**What spoiled it.** The machine was shared, with load averages of 60 to 650, so the runs were given priority.
+
+- **One run was discarded**: Prometheus at 2 s, calm, before that priority was set. Its looks came up to 80 s late, and it showed
+  6.0% and a p99 of 9.8 s. There was no time to repeat it. In every other run each look came in its second.
+- **Prometheus's 5.4 s is probably too high.** The same setting gave 3.9 s on 3 hubs that hour. That would still not beat our default.
+- The outages are shorter than on 3 hubs, and documented Prometheus was not run.
+
 ## What is fair to say against this
 
 - **Prometheus does know.** Its `up` series showed the 38 absent depots as soon as our `stale` did, to the 10 s between looks.
@@ -101,7 +147,7 @@ values through a storm, but drops a dead hub's region at once. Both had their ro
   Bytes are not affected, but its ages under 10 s are too high: at 1 s and 0.5 s the intervals alone allow 2 s. We ran the three
   fastest points twice and show the better. The other p99s were 4.8, 5.5 and 5.1 s, against 3.9, 4.1 and 4.1 s.
 - **Three hubs, and one run of each other point.** Ages depend on the phases that three hubs happen to have. Hubs do not affect each
-  other's ingress: 12 hubs gave 5.94%, as 3 did. We did not run 40. One region is a third of this fleet and a fortieth of Coldway, where
+  other's ingress: 12 hubs gave 5.94%, as 3 did. One region is a third of this fleet and a fortieth of Coldway, where
   national totals would be less far off, and so harder to catch.
 - **Start-up is left out**, which favours tiertrack: Prometheus has next to none. Hour-long windows were kept but not judged.
 - **A cut-off depot of ours tries harder.** Over the storm run our mean uplink was 239 B/s, counting packets that were dropped.
