@@ -61,7 +61,7 @@ impl Rhythm {
 
     /// Carries on from what a new leader believes.
     pub fn resume(&mut self, clock: Millis, throttled: bool) {
-        self.recent = None;
+        (self.recent, self.bulk) = (None, None);
         self.throttled_until = throttled.then_some(self.throttled_until.unwrap_or(clock).max(clock + 2 * LATE));
     }
 

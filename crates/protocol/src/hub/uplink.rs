@@ -39,6 +39,7 @@ const BRIEF: usize = 300;
 /// The time between dials, of all roots together while there is no leader, and of each while there is one.
 const URGENT_BACKOFF: Millis = 1500;
 const IDLE_BACKOFF: Millis = 15_000;
+const SLOWEST_DIALS: Millis = 4000;
 /// How often to look again, while the governor is holding something back.
 pub(super) const RETRY: Millis = 250;
 
@@ -79,6 +80,7 @@ pub(super) struct Uplink {
     handshakes: usize,
     /// What dials and handshakes have cost since the last claim.
     unclaimed: u64,
+    dialled_at: Millis,
     pub governor: Governor,
 }
 
@@ -102,6 +104,7 @@ impl Uplink {
             stalled_at: None,
             handshakes: 0,
             unclaimed: 0,
+            dialled_at: 0,
             governor: Governor::new(),
         }
     }
@@ -174,8 +177,12 @@ impl Uplink {
 
     pub fn refused(&mut self, mono: Millis, out: &mut Outbox) {
         tracing::warn!(root = self.leader(), "the root says that this hub is revoked or not in the fleet");
+        // The same root is asked first next time, and will most likely refuse before the others are dialled.
+        let refuser = self.leader;
         self.close_all(mono, out);
-        self.roots.iter_mut().for_each(|root| root.failed_at = mono + REFUSED_WAIT);
+        for (no, root) in self.roots.iter_mut().enumerate() {
+            root.failed_at = mono + REFUSED_WAIT + if Some(no) == refuser { 0 } else { IDLE_BACKOFF };
+        }
     }
 
     /// Queues a message for the leader, and returns the IP bytes that it will take.
@@ -256,6 +263,7 @@ impl Uplink {
                 }
                 None if self.can_afford_dial(mono, root) => {
                     self.spend_unseen(mono, SYN_BYTES);
+                    self.dialled_at = mono;
                     let (conn, (encoder, decoder, queue)) = (out.dial(&self.roots[root].route), Default::default());
                     self.roots[root].link = Some(Link { conn, connected: false, heard: mono, encoder, decoder, queue });
                 }
@@ -270,7 +278,11 @@ impl Uplink {
         let is_futile = self.handshakes > self.roots.len() && self.roots[root].greeted;
         let (is_spare, half) = (self.leader.is_some() || is_futile, self.governor.burst() / 2);
         let needed = if is_spare { half + GREETING_BYTES } else { GREETING_BYTES };
-        self.governor.available_to_dial(mono) >= needed.min(half * 3 / 2) + self.committed()
+        // Dials into silence are spaced as reports are, or a long outage would leave nothing to end it with.
+        let since = mono - self.dialled_at;
+        let is_paced =
+            !self.roots[root].is_silent || since >= SLOWEST_DIALS || self.governor.allows(mono, 2 * DIAL_BYTES, since);
+        is_paced && self.governor.available_to_dial(mono) >= needed.min(half * 3 / 2) + self.committed()
     }
 
     /// What the dials in progress may yet cost.
