@@ -44,4 +44,5 @@ are from the commit at which they were taken. Current ones are in [BENCHMARKS.md
 - [The generated workload](generated-workload.md), and [starting 1,541 processes](starting-a-network.md)
 - [The baseline](baseline.md)
 - [On many machines](many-machines.md)
+- [Twenty times Coldway](twenty-times.md)
 - [Against Prometheus federation](prometheus.md)

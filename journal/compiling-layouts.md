@@ -16,4 +16,4 @@ We expected the memos to be enough. At 80 hubs `perf` put 19% of the whole run i
 the cost had moved to building the measures, of which there are 12.6 million at the larger size.
 
 **Still poor.** That run peaked at 4.1 GB, and founding the catalog takes 4.9 s on one core. Adding a query to the
-catalog takes only 68 ms and only appends to layouts, so patching them in place is the next step.
+catalog takes only 68 ms and only appends to layouts, so an edit now [revises them](twenty-times.md#what-changed).

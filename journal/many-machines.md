@@ -5,8 +5,8 @@ times Coldway had never run at all.
 
 **Result.** No run with sound records showed a value out of bound, or a count that was wrong for its coverage. At
 Coldway's size, on cellular links, the storm and single failures meet their recovery targets, but **`chaos` breaks
-promise 6**. **Twenty times Coldway is a miss.** It runs, and its share is 0.56%, but the root cannot keep up. Every
-checked run is in [`benchmarks/many-machines.json`](../benchmarks/many-machines.json). Each is a single run.
+promise 6**. **Twenty times Coldway was a miss.** It ran, and its share was 0.56%, but the root could not keep up
+([it does now](twenty-times.md)). Every checked run is in [`benchmarks/many-machines.json`](../benchmarks/many-machines.json). Each is a single run.
 
 The machines were virtual, on AMD EPYC hosts with 4 GB a core, joined by tunnels with 1,500-byte packets. The tunnels use
 the machines' own cores, and processors differ by up to a factor of two. Nine machines were lost without warning.

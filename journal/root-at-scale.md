@@ -38,9 +38,8 @@ One option lost. For one hub's charters at 1,000 queries the codec takes 52 ms a
 
 ## Growth
 
-![Growth](../benchmarks/scale/growth.svg)
-
-With 300 queries and the real limit. The arguments are in [`growth.csv`](../benchmarks/scale/growth.csv).
+With 300 queries and the real limit. The arguments are in [`simulated.csv`](../benchmarks/scale/simulated.csv).
+[Later figures](twenty-times.md#growth) are from real processes.
 
 | Times Coldway | Root cores | Root MB | Ingress | Lag p99 | Recovery | Wrong counts |
 |---|---|---|---|---|---|---|
@@ -67,6 +66,7 @@ harness needs about ten cores for that, so they prove nothing about the root eit
 - With 1,000 queries a hub sends 0.95% of raw volume on a calm day. At 10 hubs and the real limit, three hub losses left
   a hub throttled, and lag p99 at 5.8 s.
 - A change of queries recompiles every layout under the lock. At 200 hubs and 1,000 queries `--add-query` was answered
-  after 3.1 s and ended the stream. At twenty times that will outlast the hubs' patience. Patching layouts is the cure.
+  after 3.1 s and ended the stream. At twenty times that will outlast the hubs' patience. Patching layouts
+  [halved it](twenty-times.md#still-poor).
 - Founding twenty times Coldway takes 18 s, and the root was 5.7 GB before most depots had arrived.
 - `tiertrack deploy` took 127 s for its 30,803 nodes, mostly syncing. Unit files are no longer synced; we did not time it again.
