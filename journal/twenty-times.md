@@ -36,7 +36,7 @@ One tape, single replays. Other load on the machine moved these by up to a half.
   At each minute's end, every cohort was asked about every region's peak. Now the root counts the parts of each value.
 - **Reviews.** Every depot that came back had some 300 national rates reviewed, over 800 cohorts each. The test was
   whether a grant differed from its target, and a rate has no target.
-- **Parking** a depot took 12 ms, and takes 4. With a machine of depots lost, each of 800 hubs parks one every 10 s. That
+- **Parking** a depot took 12 ms, and takes under 5. With a machine of depots lost, each of 800 hubs parks one every 10 s. That
   alone would have filled the thread, and both earlier runs lost a machine. We did not repeat that fault.
 - **Routine reports are proposed at most every 25 ms.** Snapshots are counted in log entries, so with an entry for each
   report they could come every ten seconds.
