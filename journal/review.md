@@ -76,7 +76,7 @@ reached a newer version, the root gave *all* of that depot's parts to their rows
 That had been harmless, since a maximum of the same part twice is the same. But d183272 began to *count* parts, so each
 now left a copy behind. A root restored from a snapshot counted afresh, and so disagreed with the others as well.
 
-Over 100,000 simulated seeds had passed with it, because parts were counted only for rows of over 200 depots and the
+A run of 40,000 simulated seeds had shown no wrong value, because parts were counted only for rows of over 200 depots and the
 simulation has about ten. It was found by reading, and minutes later by `bench chaos --hubs 40 --seed 2027`, with 4,743
 rows out of bound. The first fix was to the threshold: most of a small fleet now counts as many.
 
