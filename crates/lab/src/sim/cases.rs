@@ -177,20 +177,25 @@ fn seed_of(is_wanted: impl Fn(Question) -> bool) -> u64 {
     (0..).find(|&seed| is_wanted(Question::random(&mut Rng::with_seed(seed)))).unwrap()
 }
 
+/// Proposes a query with 10 s windows, which was asked for at `time`.
+fn put_windowed_query(world: &mut World, time: i64) {
+    let seed = seed_of(|it| it.every == Some(10_000) && it.condition.is_none());
+    let question = Question::random(&mut Rng::with_seed(seed));
+    let change = Change::PutQuery { name: "q1".into(), text: question.text() };
+    let command = Command::Admin { who: "operator".into(), time, change };
+    world.control.propose(world.now, command, Some(Edit::Put("q1".into(), question)));
+}
+
 /// A hub that is cut off goes on taking reports under the old layout, past the end of the new query's first window.
 #[test]
 fn a_disk_lost_before_its_depot_hears_of_a_query_leaves_no_ended_window_held() {
-    let seed = seed_of(|it| it.every == Some(10_000) && it.condition.is_none());
-    let question = Question::random(&mut Rng::with_seed(seed));
     // The query was asked for in the last window and is committed late, at each phase of the beat before its first ends.
     for late in (8000..10_000).step_by(250) {
         let mut world = network(1, 2);
         let time = world.control.time(world.now) - 100;
         world.run_for(late).unwrap();
         after(&mut world, Action::cut(HOME, Some(Node::Root(0))), 0);
-        let change = Change::PutQuery { name: "q1".into(), text: question.text() };
-        let command = Command::Admin { who: "operator".into(), time, change };
-        world.control.propose(world.now, command, Some(Edit::Put("q1".into(), question.clone())));
+        put_windowed_query(&mut world, time);
         world.run_for(5000).unwrap();
         after(&mut world, Action::Wipe { depot: 0 }, 0);
         after(&mut world, Action::Mend { node: HOME }, 10_000);
@@ -199,6 +204,18 @@ fn a_disk_lost_before_its_depot_hears_of_a_query_leaves_no_ended_window_held() {
         assert!(world.shown.1.current_rows && world.shown.0.sources[0].reset_at.is_some());
     }
     assert!(super::trial::run(&Plan::random(42027), false).is_ok());
+}
+
+/// Its first windows have ended before any depot hears of it, which random plans meet once in thousands of seeds.
+#[test]
+fn a_query_that_is_committed_late_is_filled_in_from_the_log() {
+    let mut world = network(1, 2);
+    let time = world.control.time(world.now);
+    world.run_for(35_000).unwrap();
+    put_windowed_query(&mut world, time);
+    world.run_for(40_000).unwrap();
+    world.look(true).unwrap();
+    assert!(world.shown.0.answers[1].rows[0].settled);
 }
 
 /// Its depot moves on a lost packet, which used to hold a minimum that was merged at the hub.
