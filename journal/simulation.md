@@ -90,25 +90,29 @@ for every piece of a write.
 
 ## Planted bugs
 
-`crates/lab/planted/run` applies each patch to a copy and counts seeds until the first violation. Just before
-95706b3, when seeds 0 to 15,999 passed without a patch:
+`crates/lab/planted/run` applies each patch to a copy and counts seeds until the first violation. The first column of figures is
+from just before 95706b3, and the second from the product at 489d221, where all 14 were caught.
 
-| Bug | Seeds | Caught as |
-|---|---|---|
-| adopt-moved-cursor | 11 | a row is out of bound |
-| adopt-without-subtracting | 3 | an interval misses the truth |
-| forget-unacknowledged-entries | 29 | a row is out of bound |
-| fresh-by-log-time-alone | 272 | a depot is not stale |
-| grow-before-shrinking | 1 | allowance is overdrawn |
-| hold-with-new-coverage | 3 | a row is out of bound |
-| hub-never-adrift | 59 | a depot with a path is stale |
-| keep-departed-maximum | 39 | a row is out of bound |
-| mark-ignores-boot | 180 | two logs were mixed |
-| no-backfill | 1,160 | a settled row is not exact |
-| no-floor-after-loss | 39 | readings are miscounted |
-| resend-told-entries | 1 | a settled row is not exact |
-| trim-open-windows | 74 | a settled row is not exact |
-| no-lease-after-restart | **missed in 6,000**; then 27 | logged into covered time |
+| Bug | Seeds, then | Seeds, now | Now caught as |
+|---|---|---|---|
+| adopt-moved-cursor | 11 | 31 | a settled row is not exact |
+| adopt-without-subtracting | 3 | 3 | a row is out of bound |
+| count-peaks-twice | | 37 | a row is out of bound |
+| forget-unacknowledged-entries | 29 | 3 | null and a number disagree |
+| fresh-by-log-time-alone | 272 | 34 | a quiet sensor is not silent |
+| grow-before-shrinking | 1 | 1 | allowance is overdrawn |
+| hold-with-new-coverage | 3 | 3 | a row is out of bound |
+| hub-never-adrift | 59 | 154 | an acknowledged reading was never counted |
+| keep-departed-maximum | 39 | | its code is gone |
+| mark-ignores-boot | 180 | 5,678 | two logs were mixed |
+| no-backfill | 1,160 | 18,488 | null and a number disagree |
+| no-floor-after-loss | 39 | 50 | readings are miscounted |
+| no-lease-after-restart | **missed in 6,000**; then 27 | 27 | logged into covered time |
+| resend-told-entries | 1 | 1 | a settled row is not exact |
+| trim-open-windows | 74 | 527 | an interval misses the truth |
+
+Two have become hard to catch. Both were at first "caught" by a seed that failed without any patch, and the script now checks
+for that. `no-backfill` is near the script's limit of 20,000, so a hand-written plan now catches it too.
 
 The miss needed a restart within a second with the clock set back a little, which two separate faults almost never made.
 It is now one fault, `Reboot`, and that also exposed the late silent sensors below.
@@ -122,22 +126,27 @@ It is now one fault, `Reboot`, and that also exposed the late silent sensors bel
 | b2c1c77 | 21 | 6 min 16 s (37 ms of CPU a seed) | 231 simulated days, 130 million readings, 1.13 billion rows checked, 45,592 lost disks |
 | 0df422d | 7 | 6 min 4 s | the same, to three figures |
 | e62f764 | 4 | | after [the mend](clocks.md#a-restart-hides-time) for six of those seven |
-| 5704047 | **6** | | with the stricter checks of the audit in this entry |
+| 5704047 | 6 | | with the stricter checks of the audit in this entry |
+| 489d221 | **11** | 9 min 43 s on 10 cores (48 ms of CPU a seed) | 230 simulated days, 130 million readings, 1.14 billion rows checked, 45,803 lost disks, 208,511 trimmed logs |
 
 No run had a wrong value, a miscount, coverage that moved back or a panic. Between the first two, what mattered
 was two changes to the simulation itself: 3 of the 21 were a stall hint that outlasted a pause, and
 10 were "stale too soon" where the root had no proof of freshness, mostly after its own clock had gone back.
 
-The last run also *excused* the [known limits](../docs/api.md#known-limits), in this many seeds: stale after a hub failed,
-671; near a throttled hub, 508; under a tight limit, 431; before 6 s, 265; at a slow hub, 188; after a leap of the clock,
-2; over the limit in a crash loop, 8. In 3,348 it left out a query with `for` over a trimmed log. The audit's wrong value
-(seed 542) is that case, and stands. Its twin with `previous` is mended: a depot now keeps each sensor's last reading.
+The run at 5704047 also *excused* known limits, in this many seeds: stale after a hub failed, 671; near a throttled hub, 508;
+under a tight limit, 431; before 6 s, 265; at a slow hub, 188; after a leap of the clock, 2; over the limit in a crash loop, 8. In
+3,348 it left out a query with `for` over a trimmed log, the audit's one wrong value. That is [mended](held-for.md), as are its
+two held rows, seeds [42027](lost-disks.md#a-query-that-the-depot-never-heard-of) and [59164](extremes.md#the-loser-is-removed).
 
-**Still failing, at 5704047:**
+The run at 489d221 leaves out no query, and excuses far less, which is why its 11 cannot be set against the 6. It met the
+[known limits](../docs/api.md#known-limits) in this many seeds: stale in a double fault, 299; under a tight limit, 77; with rare
+pulses, 54; early on a slow link, 20; over the limit in a crash loop, 12. Another 180,000 seeds, at four commits on the way, had
+no wrong value either. Yet one of those commits had [a wrong maximum](review.md), in a path that no seed was then large enough to take.
 
-- Seeds 24488, 57679 and 93413: a depot is shown as stale too soon. Not yet traced.
-- Seed 16693: a hub that was killed three times and then cut off takes 28 s to dial, and its depot stays stale.
-- Seed 59164: a row of minima is held although nothing has failed. Not yet traced.
-- Seed 42027: a query is added, and a depot loses its disk before it
-  has reported under it. The windows that it had covered can never be known, and stay held for ever. They are never wrong,
-  but they had ended before `reset_at`, so the contract's exception does not quite name them.
+**Still failing, at 489d221:**
+
+- Ten seeds: a depot with a path is stale. In 83858 and 93970 `beat` and `pulse` have their defaults and the limit is 2% or more.
+  Seeds 12961 and 22053 have `pulse=2`, and 8169, 29383, 43168, 51954, 66789 and 99395 a limit under 2%. Seed 93970 needs only a
+  slow link between a hub and a root. They are shrunk but not traced.
+- Seed 71369, with no fault: a sum with a relative bound is near zero, with parts of both signs, and its row is held for over 10 s.
+  The root narrows the hubs' rate once, not far enough, and looks at a held cell again only every 30 s.
