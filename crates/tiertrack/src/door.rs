@@ -45,7 +45,7 @@ struct Seat {
 }
 
 impl Door {
-    /// Listens on `address`, even if a process that has just died left connections on it.
+    /// Listens on `address`, even if a process that has just died left connections on it. Blocks while it is in use.
     pub fn open(address: SocketAddr) -> io::Result<Self> {
         let listen = || {
             let socket = socket_for(address)?;
@@ -53,7 +53,9 @@ impl Door {
             socket.bind(address)?;
             socket.listen(BACKLOG)
         };
-        listen().map(Self).map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))
+        crate::node::outwait_predecessor(listen)
+            .map(Self)
+            .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))
     }
 
     /// The address, with the port that the kernel chose if it was zero.

@@ -107,3 +107,20 @@ fn generated_traces_take_under_two_bytes_a_reading_once_sealed() {
         assert!(bytes <= 2 * sealed);
     }
 }
+
+#[test]
+fn a_restart_waits_for_a_dying_process_to_let_go_of_the_log_and_the_port() {
+    let mut network = Network::start();
+    network.kill("d1");
+    let log = DiskLog::open(&network.node("d1").data).unwrap();
+    let port = std::net::TcpListener::bind(network.node("d1").http.trim_start_matches("http://")).unwrap();
+    std::thread::spawn(move || {
+        let pause = || std::thread::sleep(std::time::Duration::from_millis(700));
+        pause();
+        drop(log);
+        pause();
+        drop(port);
+    });
+    network.restart("d1");
+    network.await_ready("d1");
+}
