@@ -46,12 +46,39 @@ seemed a poor trade for what one call does.
 **A hub is 15 MB and about 0.26 MB for each depot that it serves.** In a six-hub network with five killed, it went from 27 MB with
 38 depots to 75 with 225, peaked at 86 during query edits, and was 47 once the guests had gone home. A third of that is each
 link's coding counters, an eighth its layout, and a sixth its tables of keys. So a hub passes 100 MB at about 300 depots, and
-sooner as queries are added. `chaos` makes the largest hub 130 depots, and then sends it guests. Smaller counters would save
+sooner under dearer queries: in the two-hour run it was nearer 0.45 MB a depot. `chaos` makes the largest hub 130 depots, and then sends it guests. Smaller counters would save
 memory at the cost of uplink, which has no room to spare, so we left them.
 
-## An hour of hub losses
+## Two hours of chaos
 
-`bench reparent --hubs 4 --seed 21 --seconds 3900` was, at 902550e, before the
+The command, the plot and the figures are in [BENCHMARKS.md](../BENCHMARKS.md#two-hours-with-faults). It ran at 6c0dd9e, so it has
+the heap trimmed, but still holds two sets of layouts during a query edit. It missed on the hub, the root and flatness.
+
+**It found a fault that no shorter run had.** At 3,687 s and again at 5,075 s the schedule killed all three roots and soon
+restarted them. New processes found their ports in use, and exited: the second time, all three. A killed process closes its sockets only after its memory
+is freed, and on busy cores the restart came first. Our tests wait until a killed node is gone, so they could not meet this.
+The lab restarts nothing that dies by itself, so the control room stayed down until the schedule happened to restart the roots.
+Hubs met it four times. Nodes now try for 5 s to take their ports, and a depot its log. That has a test, but no long run.
+
+**Is the growth a leak?** The numbers of queries (about 300) and rows (about 8,000) and the snapshot (3 MB) stayed level, so we
+first thought so. But a root that had run for 84 s was as large as one that had run for 529. So we started roots under
+`heaptrack`, from copies of the run's disks:
+
+| Minute | 0 | 26 | 58 | 85 |
+|---|---|---|---|---|
+| Layouts, MB | 74 | 92 | 109 | 108 |
+
+That is the workload: `chaos` replaces generated queries with its own, which evidently make more measures. It accounts for
+35 MB of the 80 by which the mean root grew between the first minutes and the end of the first hour, and for as much again during each edit. We did not measure the rest.
+Nor did we find what took the root to 744 MB after the long outage.
+
+## Hub losses, with fixed queries
+
+`benchmarks/soak BIN OUT reparent --hubs 4 --roots 3 --seconds 4200 --seed 702` at d8a723c killed a hub every 50 s for 70 minutes,
+with no violation. From the second ten minutes to the last, the mean depot went from 17.6 to 17.7 MB, the mean hub from 29.5 to 29.6,
+and the mean root, which keeps the settled windows, from 47 to 51. That build had 16 codegen units.
+
+An earlier run agrees. `bench reparent --hubs 4 --seed 21 --seconds 3900` was, at 902550e, before the
 smaller heap for the root: a hub killed every 50 s for 65 minutes, on a busy machine. It had no violation, and the worst
 recovery was 0.79 s. From the second tenth of the run to the last, the largest depot went from 17.8 to 18.0 MB, a hub from
 41.3 to 42.1, and the root, which keeps the settled windows, from 67.1 to 72.7. One depot peaked at 22.3 MB.
