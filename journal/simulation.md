@@ -149,4 +149,4 @@ no wrong value either. Yet one of those commits had [a wrong maximum](review.md)
   Seeds 12961 and 22053 have `pulse=2`, and 8169, 29383, 43168, 51954, 66789 and 99395 a limit under 2%. Seed 93970 needs only a
   slow link between a hub and a root. They are shrunk but not traced.
 - Seed 71369, with no fault: a sum with a relative bound is near zero, with parts of both signs, and its row is held for over 10 s.
-  The root narrows the hubs' rate once, not far enough, and looks at a held cell again only every 30 s.
+  The root narrows the hubs' rate once, not far enough, and looked at a held cell again only every 30 s. Since mended: it looks every 2 s.

@@ -218,6 +218,12 @@ fn a_query_that_is_committed_late_is_filled_in_from_the_log() {
     assert!(world.shown.0.answers[1].rows[0].settled);
 }
 
+/// A relative sum whose parts nearly cancel, so that the first narrowing is not enough.
+#[test]
+fn a_row_that_stays_held_is_narrowed_again() {
+    assert!(super::trial::run(&Plan::random(71369), false).is_ok());
+}
+
 /// Its depot moves on a lost packet, which used to hold a minimum that was merged at the hub.
 #[test]
 fn a_move_holds_no_minimum() {

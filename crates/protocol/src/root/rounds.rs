@@ -14,6 +14,8 @@ use super::State;
 
 /// Consultations in one tick for held rows, and again for other unsettled cells. Coldway has 40,000 in all.
 const EFFORT: usize = 40_000;
+/// A held cell is looked at again once its hubs have had a beat in which to narrow.
+const HELD_TICKS: u64 = 4;
 /// Every cell is looked at this often, whatever else happens, unless that would take more effort than this.
 const SWEEP_TICKS: usize = 60;
 const SWEEP_EFFORT: usize = 8000;
@@ -31,8 +33,7 @@ pub(super) struct Rounds {
 impl State {
     pub(super) fn review_allowances(&mut self) {
         let held: BTreeSet<Cell> = self.holds.keys().map(|key| key.id).collect();
-        // A large fleet's sweep takes minutes, which is too long for a row that its first review did not free.
-        if self.ticks.is_multiple_of(SWEEP_TICKS as u64) {
+        if self.ticks.is_multiple_of(HELD_TICKS) {
             self.unsettled.extend(&held);
         }
         let first = after(&held, self.rounds.held).filter(|cell| self.unsettled.contains(cell)).collect();
