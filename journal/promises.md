@@ -109,7 +109,7 @@ That run also showed that the first eight examples of a violation can all have o
 
 ## Runs with clock steps and power cuts
 
-`bench chaos --variant harsh --hubs 4`, on a machine with a load of about 100. Excused is the share of depots' time, when
+`bench chaos --variant harsh`, with 4 hubs but for the last, on a machine with a load of about 100. Excused is the share of depots' time, when
 owed progress, in which they were stale under a throttled hub. With the limit lifted, share is no target.
 
 | Product | `--seed` | `--seconds` | Limit | Steps, cuts | Rows | Violations | Excused | Recovery p50, p90, worst |
@@ -120,7 +120,9 @@ owed progress, in which they were stale under a throttled hub. With the limit li
 | d1b1c78 | 203 | 500 | 2% | 46, 45 | 112,315 | None, but coverage 328 s old misses the target | 34% | 2.1, 39, 97 s |
 | 7fe57be | 201 | 300 | 100 | 32, 30 | 99,388 | None | 0 | 0.5, 2.0, 5.2 s |
 | 7fe57be | 204 | 300 | 100 | 31, 28 | 111,778 | None | 0 | 0.6, 2.4, 27.6 s |
+| 2efed9c, 40 hubs | 205 | 300 | 2% | 34, 42 | 518,526 | None | 3% | 1.0, 4.1, 13.3 s |
 
+The 27.6 s was a depot that lost its disk together with its hub, which the contract allows for.
 From 7fe57be, roots often start with a wrong clock as well. By hand, a lone root that was restarted an hour ahead, an hour
 behind or 90 s ahead kept the true `time`, and no depot was stale at any look, one every 8 s.
 
@@ -151,3 +153,17 @@ minutes late without naming the hub that makes it so.
 grown to 42,000 links, listing it once a second had become too slow, and the lab made up every sample that it had
 missed. I emptied the table by hand, four minutes after the load had ended, to let it finish. The lab now skips missed
 samples; that change has not been through a long run.
+
+## The same seed again: failed, with wrong answers
+
+`bench chaos --hubs 40 --seed 2027`, at e8acc15, after hubs had been given a shared pool of budget.
+
+| Found | Cause |
+|---|---|
+| **4,743 rows out of bound**, of 473,159: national minima and maxima over `latest` kept an old extreme | A bug of that same day, which needed over 200 depots and an edit, so no small run had shown it. Mended in 9fdb5ff |
+| **Promise 6**: after all three roots were killed, depots of the two biggest hubs stayed stale for up to 70 s, at times with their hub not in `throttled` | The hub's word that it was throttled waited behind a long message. Mended before the runs below |
+| More of promise 6, 390 violations in all, and coverage 652 s old | From 403 s to 583 s the run was starved of processor time, at a load of 600. `nice` does nothing between sessions when the kernel groups them; I then raised the group's weight. One example came a minute after that, under a hub that had just been cut off |
+| A worst minute of 3.3% | The same starvation left 180 s without a sample, all charged to one minute. Between samples, no minute was over 1.3% |
+| A hub that sent 24.97% of its part while named for 90 s, against a target of 25% | Not traced |
+
+Once it had processor time again, all 1,500 depots were stale under throttled hubs, and it took three minutes to drain them.
