@@ -68,7 +68,7 @@ settle, if the lost disk had early readings for it. I take such a window to have
 ## Runs of `bench chaos`
 
 All on one 32-core machine that was compiling and running other things. `limit=100` lifts the traffic limit, so that
-throttling excuses nothing. **No run found a wrong value, a double count or a step backward.**
+throttling excuses nothing. **No run in this table found a wrong value, a double count or a step backward.**
 
 | Commit | `--hubs` | `--seed` | `--seconds` | Limit | Rows | Violations |
 |---|---|---|---|---|---|---|
@@ -145,14 +145,14 @@ saw 26,451 answers, and set 536,153 rows of 77 of them beside SQLite.
 Some hub was throttled in 91% of answers. Lag was 1.5 s at the median and 86 s at p99. Recovery was 1.0 s at the median
 and 221 s at worst. The largest root peaked at 531 MB and the largest hub at 129 MB, and both had levelled off.
 
-**This run is older than the last fixes** (e62f764, 7a14191 and 5704047), and was not repeated. 7a14191 aims at this kind
+**This run is older than three fixes** of its time (e62f764, 7a14191 and 5704047). 7a14191 aims at this kind
 of violation, but seed 113 shows that it does not end them. Under unceasing faults the system is right, but can be
 minutes late without naming the hub that makes it so.
 
 **Its close was eight minutes late,** so the closing checks were easier than they should be. The table of byte counts had
 grown to 42,000 links, listing it once a second had become too slow, and the lab made up every sample that it had
 missed. I emptied the table by hand, four minutes after the load had ended, to let it finish. The lab now skips missed
-samples; that change has not been through a long run.
+samples.
 
 ## The same seed again: failed, with wrong answers
 
@@ -167,3 +167,27 @@ samples; that change has not been through a long run.
 | A hub that sent 24.97% of its part while named for 90 s, against a target of 25% | Not traced |
 
 Once it had processor time again, all 1,500 depots were stale under throttled hubs, and it took three minutes to drain them.
+
+## Thirty minutes, twice: passed
+
+`bench chaos --hubs 40` at 489d221, side by side on 24 cores with data on tmpfs. Each was run once.
+
+| | `--seed 2027` | `--variant harsh --seed 7341`, a new seed |
+|---|---|---|
+| Faults | 2,324 | 2,558, with 180 wrong clocks and 221 power cuts |
+| Readings; answers seen; rows set beside SQLite | 109,508,616; 25,744; 479,764 | 109,509,664; 25,224; 524,923 |
+| **Violations; missed targets** | **0; 0** | **0; 0** |
+| Share: mean, worst minute | 1.00%, 1.32% | 1.03%, 1.26% |
+| Answers that named some hub as throttled | 98% | 94% |
+| Depots' time in which that waived promise 6 | 67% | 72% |
+| …and in which they were stale | 3.5% | 3.3% |
+| …with only their home named | 0 | 0 |
+| Answers held to all of promise 6 | 274 | 461 |
+| Lag: median, p99, worst | 1.5, 12.0, 31 s | 1.6, 12.2, 24 s |
+| Recovery: median, p90, p99, worst | 1.3, 6.7, 27, 46 s | 1.1, 4.8, 15, 25 s |
+| Largest depot, hub, root | 20.3, 98, 366 MB | 20.8, 117, 355 MB |
+
+The first 30-minute run had lag p99 of 86 s and a worst recovery of 221 s. But mind how much `throttled` still excuses. Most hubs
+are named most of the time, while the network as a whole sends half of its limit, and the hub that sent least while named for
+90 s used a third of its part. The contract names hubs that "have used up their part", and a reader who takes that to mean all
+of their 2% would call many of these names false. The judge's own bar of a quarter is lower than that.
