@@ -17,3 +17,12 @@ depot as stale for a moment.
 
 The baseline's `tiertrack` is driven and judged by the later `tiertrack-lab`, so that both sides of a comparison meet the
 same faults and the same checker.
+
+## What the last comparison taught
+
+- **We traded the gain in uplink for recovery.** Uplink was 104 B/s at c4c4cdc and is 121 at 489d221, level with the baseline again.
+  Five hubs had shown 119.2, under the target; forty did not. `blackhole` went from 2.0–2.8 s to 1.3–2.2 s.
+- **Watch a figure that should be zero.** `throttled_fraction` was 0 outside `flood` at e95a18f, and 6 to 7% in a full `calm` at 489d221.
+  `calm` has no target for it, so only reading the figures showed it. We have not found the cause.
+- **Mean processor use does not say how many networks fit.** Three used 12 of 32 cores, so we tried five. Four of them had
+  their feeding held up, and three broke promise 6 together. The runs are in `benchmarks/interim.json`; we went back to three.
