@@ -4,8 +4,8 @@
 times Coldway had never run at all.
 
 **Result.** No run with sound records showed a value out of bound, or a count that was wrong for its coverage. At
-Coldway's size, on cellular links, the storm and single failures meet their recovery targets, but **`chaos` breaks
-promise 6**. **Twenty times Coldway was a miss.** It ran, and its share was 0.56%, but the root could not keep up
+Coldway's size, on cellular links, the storm and single failures meet their recovery targets, but **`chaos` can still break
+promise 6**, now for seconds rather than minutes. **Twenty times Coldway was a miss.** It ran, and its share was 0.56%, but the root could not keep up
 ([it does now](twenty-times.md)). Every checked run is in [`benchmarks/many-machines.json`](../benchmarks/many-machines.json). Each is a single run.
 
 The machines were virtual, on AMD EPYC hosts with 4 GB a core, joined by tunnels with 1,500-byte packets. The tunnels use
@@ -58,6 +58,25 @@ A is 3bc80f7 with 19c51df and df9cb84. † One or two machines' records were los
   answers, and a root reached 932 MB (531 in the second run). All violations but one in each run were of promise 6: depots
   stale, for up to 20 s in the examples read, with no throttled hub to excuse it. The other was a depot shown stale with
   coverage 0.2 or 0.3 s old. Both are open. In both runs one depot took 128 s to come back from an old copy.
+
+### Again, with the pool
+
+The same machines and links, after [the pool](pool.md) and [quicker doubt of silent hubs](silent-hubs.md). No machine was lost.
+
+| Run | Commit | Violations | Recovery | Lag p50, p99, worst | Share | Uplink, B/s |
+|---|---|---|---|---|---|---|
+| `reparent --seconds 180` | 489d221 | 0 | 2.4 | 1.3, 2.5, 4.3 | 0.56, 0.87 | 139 |
+| `blackhole --seconds 140` | 489d221 | 0 | 3.5 | 1.4, 2.6, 5.0 | 0.59, 0.84 | 149 |
+| `failover --variant paused --seconds 140` | 489d221 | 0 | 3.6 | 1.4, 2.6, 4.8 | 0.82, 0.99 | 147 |
+| `thrash --seconds 180` | 489d221 | 0 | | 1.3, 2.5, 4.5 | 0.59, **0.91** | 138 |
+| `chaos --seconds 300` | 489d221 | 0 | 16.6 | 1.8, 12.2, 17.5 | 1.13, 1.32 | 182 |
+| the same with `--seed 8` | 7d67317 | **38** | 34.0 | 1.8, 11.7, 20.4 | 1.11, 1.32 | 242 |
+
+**The 38 are open.** They are all of promise 6, and began in three separate seconds. In the example kept of each, the depot was
+stale for 0.2, 0.2 and 3.4 s under a hub that was not named as throttled. At 32 s, a hub had been cut one way half a second after a
+root was. At 84 and 85 s, a root had been cut one way 5 s before. The nodes' logs were not kept, so this is not traced. My guess is
+that a failover on these links can take longer than the 6.8 s at which depots turn stale. That run is the only one at 7d67317,
+but nothing in that commit touches staleness.
 
 ## Twenty times Coldway
 

@@ -53,11 +53,19 @@ report. A hub's weight is now its depots times the square of its last report's a
 the second had no priority; the root now says in each sync which members it has yet to hear of through this hub. And the root
 remembered the first throttled hub that had asked about a depot, which had since restarted, rather than the last.
 
+**One more, found by the first long run with the pool.** After all roots restarted, the two largest hubs asked for their
+charters with no budget left. That lookup was too long to be sent regardless, and word that they were throttled queued behind it,
+for 37 s. A hub now says so *before* anything that may have to wait, by a high guess at its size. That guess, or the change just
+before it, has a price: in every calm run some hub is now named for about 20 s, probably at the start, though lag is unharmed.
+
+Guessing ordinary reports' sizes from recent ones was meant to stop needless slowing. The one run with it had lag p99 of 18 s
+against 11 s without, so it is not shown to help. [Two half-hour runs](promises.md#thirty-minutes-twice-passed) with it gave 12 s.
+
 ## What it costs, and what is left
 
 - A hub's own burst fell from about 14 KB to 9. A larger recovery waits for a refund, which takes up to half a second.
 - About a third of the limit still goes unused when hubs are throttled: a 5% margin, 1.7 KB that each hub keeps for a
-  handshake, what each is saving for its next report, and dead hubs' parts. `flood` settles near 1.4%, where it had 1.6%.
+  handshake, what each is saving for its next report, and dead hubs' parts. `flood`'s oldest coverage went from 16 s to about 20.
 - The pool's minute stands still while there is no leader, since only ticks are safe to count.
 - A new leader costs about 200 KB in all, because every link's models start cold and charters are then sent whole.
 - A stale depot's last hub is named as `throttled` if the hub that it waits at is. I had hoped to remove that. But a depot
