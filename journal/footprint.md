@@ -52,13 +52,15 @@ memory at the cost of uplink, which has no room to spare, so we left them.
 ## Two hours of chaos
 
 The command, the plot and the figures are in [BENCHMARKS.md](../BENCHMARKS.md#two-hours-with-faults). It ran at 6c0dd9e, so it has
-the heap trimmed, but still holds two sets of layouts during a query edit. It missed on the hub, the root and flatness.
+the heap trimmed, but still holds two sets of layouts during a query edit. It missed on the hub, the root and flatness,
+and broke promise 6. No value was wrong. Checking its record took 8 minutes on about 11 cores.
 
 **It found a fault that no shorter run had.** At 3,687 s and again at 5,075 s the schedule killed all three roots and soon
 restarted them. New processes found their ports in use, and exited: the second time, all three. A killed process closes its sockets only after its memory
 is freed, and on busy cores the restart came first. Our tests wait until a killed node is gone, so they could not meet this.
 The lab restarts nothing that dies by itself, so the control room stayed down until the schedule happened to restart the roots.
-Hubs met it four times. Nodes now try for 5 s to take their ports, and a depot its log. That has a test, but no long run.
+In all, roots met it seven times, hubs six, and a depot once, on its log's lock.
+Nodes now try for 5 s to take their ports, and a depot its log. That has a test, but no long run.
 
 **Is the growth a leak?** The numbers of queries (about 300) and rows (about 8,000) and the snapshot (3 MB) stayed level, so we
 first thought so. But a root that had run for 84 s was as large as one that had run for 529. So we started roots under
