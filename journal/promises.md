@@ -191,3 +191,11 @@ The first 30-minute run had lag p99 of 86 s and a worst recovery of 221 s. But m
 are named most of the time, while the network as a whole sends half of its limit, and the hub that sent least while named for
 90 s used a third of its part. The contract names hubs that "have used up their part", and a reader who takes that to mean all
 of their 2% would call many of these names false. The judge's own bar of a quarter is lower than that.
+
+Two small fixes came after those runs: a restarted node waits for its ports (bbed4e4), and held rows are reviewed sooner
+(7d67317). They have had only these shorter runs of `--variant harsh --hubs 40`. Neither had a violation or missed a target.
+
+| Commit | `--seed` | `--seconds` | Rows | Waived, excused | Worst minute | Recovery p50, p90, worst |
+|---|---|---|---|---|---|---|
+| 7a7a49e, with the first | 7342 | 480 | 532,641 | 68%, 4.4% | 1.50% | 1.3, 5.1, 15 s |
+| b89b0be, with both | 7343 | 420 | 520,972 | 68%, 3.7% | 1.44% | 1.0, 5.3, 24 s |
