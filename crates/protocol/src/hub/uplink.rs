@@ -145,16 +145,14 @@ impl Uplink {
                 root.slow_dial.take().into_iter().for_each(|slow| out.close(slow.conn));
             }
         }
-        if let Some(link) = self.find(conn).and_then(|root| self.roots[root].link.as_mut()) {
-            (link.connected, link.heard) = (true, mono);
-            let hello = link.encoder.encode(&HubToRoot::Hello { run });
-            self.spend_unseen(mono, HANDSHAKE_BYTES - SYN_BYTES + ip_bytes(hello.len()));
-            self.handshakes += 1;
-            self.find(conn)
-                .into_iter()
-                .for_each(|root| (self.roots[root].greeted, self.roots[root].is_silent) = (true, false));
-            out.send(conn, hello);
-        }
+        let Some(root) = self.find(conn).map(|root| &mut self.roots[root]) else { return };
+        (root.greeted, root.is_silent) = (true, false);
+        let link = root.link.as_mut().expect("it was found by its link");
+        (link.connected, link.heard) = (true, mono);
+        let hello = link.encoder.encode(&HubToRoot::Hello { run });
+        self.spend_unseen(mono, HANDSHAKE_BYTES - SYN_BYTES + ip_bytes(hello.len()));
+        self.handshakes += 1;
+        out.send(conn, hello);
     }
 
     pub fn closed(&mut self, mono: Millis, conn: Conn, out: &mut Outbox) {

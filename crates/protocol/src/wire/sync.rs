@@ -35,19 +35,20 @@ impl LastSync {
 
     pub fn code(&mut self, coder: &mut Coder, sync: &mut Sync) {
         let (tracks, grants) = (take(&mut sync.tracks), take(&mut sync.grants));
-        let direct_of = |depot: &DepotId| self.direct.get(depot).map(Tracks::rows).unwrap_or_default();
-        let direct =
-            sync.members.iter_mut().map(|(depot, it)| diff(&direct_of(depot), take(&mut it.standing.direct).rows()));
-        let mut patches =
-            (direct.collect::<Vec<_>>(), diff(&self.tracks.rows(), tracks.rows()), diff(&self.grants, grants));
+        let direct: Vec<_> = sync.members.values_mut().map(|member| take(&mut member.standing.direct)).collect();
         coder.plain(sync);
+
+        let direct_of = |depot: &DepotId| self.direct.get(depot).map(Tracks::rows).unwrap_or_default();
+        let (old_direct, old_tracks) = (sync.members.keys().map(direct_of).collect::<Vec<_>>(), self.tracks.rows());
+        let direct: Vec<_> = old_direct.iter().zip(direct).map(|(old, new)| diff(old, new.rows())).collect();
+        let mut patches = (direct, diff(&old_tracks, tracks.rows()), diff(&self.grants, grants));
         coder.plain(&mut patches);
 
         let (direct, tracks, grants) = patches;
-        for ((depot, member), changes) in sync.members.iter_mut().zip(direct) {
-            member.standing.direct = Tracks::from(patch(coder, direct_of(depot), changes));
+        for ((member, old), changes) in sync.members.values_mut().zip(old_direct).zip(direct) {
+            member.standing.direct = Tracks::from(patch(coder, old, changes));
         }
-        sync.tracks = Tracks::from(patch(coder, self.tracks.rows(), tracks));
+        sync.tracks = Tracks::from(patch(coder, old_tracks, tracks));
         sync.grants = patch(coder, take(&mut self.grants), grants);
         let direct = sync.members.iter().map(|(&depot, member)| (depot, member.standing.direct.clone())).collect();
         *self = LastSync { tracks: sync.tracks.clone(), grants: sync.grants.clone(), direct };
