@@ -3,6 +3,7 @@
 //! The system is a black box here. The lab starts it with `tiertrack up`, speaks its HTTP API, signals its processes
 //! and drops its packets. The only code shared with it is the model that makes up sensor values.
 
+mod cellular;
 pub(crate) mod client;
 pub(crate) mod clock;
 mod edits;
@@ -59,6 +60,9 @@ pub struct Args {
     /// Make a few hubs far busier: the n-th has depots in proportion to n^-SKEW. [default: 0; chaos 0.5]
     #[arg(long, num_args = 0..=1, default_missing_value = "1")]
     skew: Option<f64>,
+    /// Give depots' links a round trip of 150 ms, jitter and 1% loss, and hubs' links 20 ms. Needs /dev/net/tun.
+    #[arg(long)]
+    cellular: bool,
     /// Multiply every query's bound. [default: 1; flood 0]
     #[arg(long)]
     bound_scale: Option<f64>,
@@ -80,6 +84,9 @@ pub fn run(args: Args) -> Result<bool> {
     args.plan.validate()?;
     // Other programs' namespaces would keep copies of shared mounts, and a disk that has a copy never comes back on.
     namespace::enter_with((args.plan.variant == Some(Variant::Harsh)).then_some("--mount"))?;
+    if args.cellular {
+        cellular::lay(args.plan.seed)?;
+    }
     let scratch = tempfile::Builder::new().prefix("tiertrack-bench-").tempdir()?;
     let dir = args.keep.as_deref().unwrap_or(scratch.path());
     ensure!(!dir.join("data").exists(), "{} holds an earlier run", dir.display());

@@ -78,7 +78,7 @@ fn counters<Key>(set: &str, key: impl Fn(&Value) -> Option<Key>) -> Result<Vec<(
     elements.map(read).collect::<Option<_>>().context("nft listed its counters in an unknown form")
 }
 
-fn run(program: &str, args: &str, input: &str) -> Result<Vec<u8>> {
+pub(super) fn run(program: &str, args: &str, input: &str) -> Result<Vec<u8>> {
     // These tools live in sbin, which an ordinary user's path may lack.
     let path = format!("{}:/usr/sbin:/sbin", std::env::var("PATH").unwrap_or_default());
     let mut command = Command::new(program);
