@@ -132,8 +132,9 @@ pub enum HubToRoot {
     /// Each is taken or refused on its own. Answered with a sync, which shows which.
     Adopt(Vec<Adoption>),
     Report(HubReport),
+    /// This and a claim may pass messages that are waiting.
     Throttled(bool),
-    /// Dials and handshakes, which the leader does not see, have cost this many more bytes.
+    /// Dials and handshakes, which the leader does not see, have cost this many more bytes. Zero only tries the link.
     Claim(u64),
     Tell {
         id: u64,

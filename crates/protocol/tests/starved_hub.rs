@@ -1,4 +1,5 @@
-//! A hub with no budget left must still get word of that to the root, or its depots are stale with nobody to blame.
+//! A hub with no budget left must still get word of that to the root, or its depots are stale with nobody to blame. But
+//! the word excuses it from promise 6, so it must not be said for what merely looks large.
 
 use tiertrack_protocol::hub::{Config, Hub};
 use tiertrack_protocol::message::{DepotToHub, HubToRoot, RootPulse, RootToHub, Sync};
@@ -7,15 +8,15 @@ use tiertrack_protocol::{Effect, Event, Now, Peer, Route};
 
 const ROOT: u64 = 1;
 
-#[test]
-fn a_hub_says_that_it_is_throttled_before_it_queues_a_long_lookup() {
+/// What the root hears in four seconds from a hub that has 300 depots to look up, and has `spent` so much already.
+fn heard_from_hub(spent: u64, refund: Option<u64>) -> Vec<HubToRoot> {
     let now = |mono| Now { mono, wall: mono };
     let roots = vec![Route { name: "r1".into(), address: "r1".into() }];
     let (mut hub, mut decoder, mut heard) = (Hub::new(Config { roots, run: 0 }, now(0)), Decoder::default(), vec![]);
     let mut step = |mono, event: Event| {
         for action in hub.step(now(mono), event).actions {
             if let Effect::Send(ROOT, bytes) = action {
-                heard.extend(decoder.decode(&bytes).unwrap().into_iter().map(|(message, _): (HubToRoot, _)| message));
+                heard.extend(decoder.decode(&bytes).unwrap().into_iter().map(|(message, _)| message));
             }
         }
     };
@@ -26,13 +27,32 @@ fn a_hub_says_that_it_is_throttled_before_it_queues_a_long_lookup() {
         step(0, Event::Accepted(2 * no, Peer { name: format!("d{}", no * no * no), serial: no }));
         step(0, Event::Received(2 * no, &hello));
     }
-    let sync = Sync { budget: 260, spent: vec![(0, 20_000)], ..Sync::default() };
+    let sync = Sync { budget: 260, spent: vec![(0, spent)], ..Sync::default() };
     let mut encoder = Encoder::default();
     let bytes = [RootToHub::Pulse(RootPulse::default()), RootToHub::Sync(Box::new(sync))].map(|it| encoder.encode(&it));
     step(300, Event::Received(ROOT, &bytes.concat()));
-    (400..4000).step_by(100).for_each(|mono| step(mono, Event::Tick));
+    if let Some(bytes) = refund {
+        step(550, Event::Received(ROOT, &encoder.encode(&RootToHub::Refund(bytes))));
+    }
+    (600..4000).step_by(100).for_each(|mono| step(mono, Event::Tick));
+    heard
+}
 
-    assert!(!heard.iter().any(|message| matches!(message, HubToRoot::Lookup(_))), "{heard:?}");
-    assert!(heard.contains(&HubToRoot::Throttled(true)), "{heard:?}");
-    assert!(heard.iter().any(|message| matches!(message, HubToRoot::Claim(_))), "{heard:?}");
+fn has_lookup(heard: &[HubToRoot]) -> bool {
+    heard.iter().any(|message| matches!(message, HubToRoot::Lookup(_)))
+}
+
+#[test]
+fn word_that_a_hub_is_throttled_passes_a_lookup_that_is_waiting_or_half_sent() {
+    for spent in [20_000, 6200] {
+        let heard = heard_from_hub(spent, None);
+        assert!(!has_lookup(&heard) && heard.contains(&HubToRoot::Throttled(true)), "{heard:?}");
+        assert!(heard.iter().any(|message| matches!(message, HubToRoot::Claim(_))), "{heard:?}");
+    }
+}
+
+#[test]
+fn a_hub_that_is_refunded_at_once_is_not_throttled() {
+    let heard = heard_from_hub(6200, Some(6000));
+    assert!(has_lookup(&heard) && !heard.contains(&HubToRoot::Throttled(true)), "{heard:?}");
 }

@@ -74,8 +74,7 @@ impl Hub {
         (self.arrivals.crowd, self.arrivals.flushed_at) = (None, self.clock);
         self.rhythm.hurry();
         if !groups.is_empty() {
-            let adoptions: Vec<_> = groups.into_iter().map(|(from, count)| self.adoption(from, count)).collect();
-            self.warn_of(adoptions.iter().map(|it| it.depots.len() + it.values.as_ref().map_or(0, Spans::len)).sum());
+            let adoptions = groups.into_iter().map(|(from, count)| self.adoption(from, count)).collect();
             self.uplink.send(&HubToRoot::Adopt(adoptions));
             self.await_sync();
         }

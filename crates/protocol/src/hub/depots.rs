@@ -287,7 +287,6 @@ impl Hub {
         }
         lookups.sort_unstable_by(|a, b| a.name.cmp(&b.name));
         self.arrivals.looked_up_at = clock;
-        self.warn_of(2 * lookups.len());
         self.uplink.send(&HubToRoot::Lookup(lookups));
         wake_at
     }
@@ -392,7 +391,6 @@ impl Hub {
         let lookup = |member: &Member| Lookup { name: member.name.clone(), charter: None, lost_at: None };
         let lookups: Vec<_> = outdated.map(lookup).collect();
         if !lookups.is_empty() {
-            self.warn_of(lookups.len());
             self.uplink.send(&HubToRoot::Lookup(lookups));
         }
     }

@@ -196,10 +196,10 @@ impl Hub {
         self.uplink.tend(self.clock, &mut self.out);
         self.forget_old_leader();
         if self.has_root() {
-            self.uplink.claim(self.clock, &mut self.out);
+            self.uplink.claim();
         }
 
-        let deadlines = [self.attend(), self.adopt_if_due(), self.report_if_due(), self.close_hearings(), self.pulse()];
+        let deadlines = [self.attend(), self.adopt_if_due(), self.close_hearings(), self.report_if_due(), self.pulse()];
         let wake_at = deadlines.into_iter().fold(self.uplink.flush(self.clock, &mut self.out), Millis::min);
         self.out.finish(wake_at.max(self.clock + 1) - self.offset)
     }
@@ -368,8 +368,6 @@ impl Hub {
         self.inherited = true;
         if is_first {
             self.rhythm.resume(self.clock, sync.throttled);
-            // Ahead of anything long, which might have to wait for the refund that this brings.
-            self.uplink.claim(self.clock, &mut self.out);
             self.hurry_depots();
         }
         self.revoked = sync.revoked.into_iter().collect();

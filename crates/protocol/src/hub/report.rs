@@ -1,6 +1,4 @@
 //! What is in a hub's report: the difference between what its members say and what the root will hold.
-//!
-//! Composing a report changes nothing, so the governor can refuse it.
 
 use std::collections::{BTreeMap, VecDeque};
 

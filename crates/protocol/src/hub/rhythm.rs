@@ -1,29 +1,20 @@
 //! When a hub reports.
 //!
 //! Depots report on the hub's beat, and the hub follows as soon as the last of them is in, so the two waits do not add.
-//! When the governor holds a report back, nothing queues up: the report is thrown away, and a later one covers more.
+//! When the governor holds a report back, nothing queues up: a later one covers more.
 
 use tiertrack_query::{DepotId, Millis};
 
 use super::Hub;
 use super::uplink::RETRY;
-use crate::message::{Home, HubReport, HubToRoot};
-use crate::packets::ip_bytes;
+use crate::message::{Home, HubToRoot};
 
 /// The longest wait for a depot's report: a round trip and one retransmission on a cellular link.
 const GATHER: Millis = 650;
 /// A depot that misses the gathering waits for the next beat, unless the root's word of it would then be this old.
 const NEARLY_STALE: Millis = 5500;
-/// A hub calls itself throttled after a report is this late, and until none has been for this long.
+/// A hub calls itself throttled once something has waited this long, and until a routine report has had no need to.
 const LATE: Millis = 500;
-const THROTTLE_LINGERS: Millis = 15_000;
-/// Or for this long, if the pool is ample.
-const BRIEF_THROTTLE: Millis = 4000;
-/// A report with this many values shows what values cost in bulk. Until there has been one, they are taken to cost two
-/// bytes each.
-const BULK: usize = 500;
-/// What a value costs on a new link.
-const DEAREST_VALUE: usize = 3;
 
 #[derive(Default)]
 pub(super) struct Rhythm {
@@ -38,14 +29,14 @@ pub(super) struct Rhythm {
     hurried: bool,
     /// Depots have been adopted, and the root has had no report of them yet.
     pub has_newcomers: bool,
-    /// The bytes and values of the last bulky report.
-    bulk: Option<(u64, usize)>,
-    /// The same for the last few ordinary ones on this link, whose values are mostly well guessed.
-    recent: Option<(u64, usize)>,
-    /// About how large the report was that the governor last held back.
-    refused: u64,
+    /// The IP bytes of the last two reports. Encoding cannot be undone, so the next is taken to be like the smaller: one
+    /// large report says nothing of the next.
+    sizes: [u64; 2],
+    /// The governor is holding a report back.
+    is_refused: bool,
+    /// Since when the governor has been holding something back, and when that last went on for too long.
     blocked_since: Option<Millis>,
-    throttled_until: Option<Millis>,
+    late_at: Option<Millis>,
     /// Guests to send home after the next routine report, when their cursors at the root are least likely to move.
     pub recall: Vec<(Home, Vec<DepotId>)>,
 }
@@ -56,29 +47,12 @@ impl Rhythm {
     }
 
     pub fn is_throttled(&self) -> bool {
-        self.throttled_until.is_some()
+        self.late_at.is_some()
     }
 
     /// Carries on from what a new leader believes.
     pub fn resume(&mut self, clock: Millis, throttled: bool) {
-        (self.recent, self.bulk) = (None, None);
-        self.throttled_until = throttled.then_some(self.throttled_until.unwrap_or(clock).max(clock + 2 * LATE));
-    }
-
-    /// Encoding cannot be undone, so a report's size has to be guessed.
-    fn estimate(&self, values: usize) -> u64 {
-        let (bytes, of) = self.recent.filter(|_| values < BULK).or(self.bulk).unwrap_or((2, 1));
-        ip_bytes(values * bytes as usize / of + 1)
-    }
-
-    fn learn(&mut self, ip_total: u64, values: usize) {
-        let bytes = ip_total.saturating_sub(ip_bytes(1));
-        if values >= BULK {
-            self.bulk = Some((bytes, values));
-        } else if values > 0 {
-            let (earlier, of) = self.recent.unwrap_or_default();
-            self.recent = Some((earlier * 3 / 4 + bytes, of * 3 / 4 + values));
-        }
+        self.late_at = throttled.then_some(self.late_at.unwrap_or(clock));
     }
 }
 
@@ -90,7 +64,7 @@ impl Hub {
     /// Whether there is room for what can wait: parking, drill-down, and the steps of a long catch-up.
     pub(super) fn has_spare_budget(&self) -> bool {
         let governor = &self.uplink.governor;
-        self.rhythm.refused == 0 && governor.available(self.clock) >= governor.burst() / 2
+        self.uplink.is_idle() && !self.rhythm.is_refused && governor.available(self.clock) >= governor.burst() / 2
     }
 
     /// Takes note of a depot's report, given when the last one that the root was told of was confirmed.
@@ -115,13 +89,12 @@ impl Hub {
 
         // A link with nothing in flight cannot be seen to stall, so a hub that is waiting for an answer says something.
         if is_routine && !is_ready && self.uplink.is_idle() && std::mem::replace(&mut self.rhythm.probed, beat) < beat {
-            self.uplink.send(&HubToRoot::Throttled(self.rhythm.is_throttled()));
-            return self.clock + RETRY;
+            self.uplink.send(&HubToRoot::Claim(0));
         }
-        let is_blocked = is_wanted && if is_ready { !self.try_report(is_routine) } else { !self.uplink.is_idle() };
+        let is_blocked = is_wanted && is_ready && !self.try_report(is_routine);
         let is_starving = self.members.values().any(|member| member.behind) && !self.has_spare_budget();
-        self.note_blockage(is_blocked || is_starving);
-        if is_blocked {
+        self.note_blockage(is_blocked || is_starving || self.uplink.is_backed_up(self.clock));
+        if self.rhythm.blocked_since.is_some() {
             self.clock + RETRY
         } else if beat > self.rhythm.beat && self.clock < gathered_at {
             gathered_at
@@ -132,30 +105,22 @@ impl Hub {
 
     /// Returns false if the governor holds it back.
     fn try_report(&mut self, is_routine: bool) -> bool {
+        let Rhythm { sizes: [last, before], sent_at, is_ample, has_newcomers, .. } = self.rhythm;
         // Depots that have just moved here are shown under their old hub until it goes, and the pool has a reserve for it.
-        let allows = |hub: &Hub, bytes| {
-            let governor = &hub.uplink.governor;
-            let can_borrow = hub.rhythm.is_ample && governor.available(hub.clock) >= bytes / 2;
-            let is_paid = || can_borrow || governor.allows(hub.clock, bytes, hub.clock - hub.rhythm.sent_at);
-            hub.uplink.is_idle() && (hub.rhythm.has_newcomers || is_paid())
-        };
-        if !allows(self, self.rhythm.refused) {
+        let is_paid = is_ample
+            || has_newcomers
+            || self.uplink.governor.allows(self.clock, last.min(before), self.clock - sent_at);
+        self.rhythm.is_refused = !is_paid || !self.uplink.is_idle();
+        if self.rhythm.is_refused {
             return false;
         }
         let beats = if is_routine { self.beat() - self.rhythm.beat } else { 0 };
         if let Some(report) = self.compose(beats.try_into().unwrap_or(u32::MAX)) {
-            let values = values_in(&report);
-            self.rhythm.refused = self.rhythm.estimate(values);
-            if !allows(self, self.rhythm.refused) {
-                return false;
-            }
-            self.warn_of(values);
             self.take_as_sent(&report);
-            let bytes = self.uplink.send(&HubToRoot::Report(report));
-            self.rhythm.sent_at = self.clock;
-            self.rhythm.learn(bytes, values);
+            (self.rhythm.sizes, self.rhythm.sent_at) =
+                ([self.uplink.send(&HubToRoot::Report(report)), last], self.clock);
         }
-        (self.rhythm.hurried, self.rhythm.has_newcomers, self.rhythm.refused) = (false, false, 0);
+        (self.rhythm.hurried, self.rhythm.has_newcomers) = (false, false);
         self.lend();
         if is_routine {
             self.rhythm.beat = self.beat();
@@ -165,32 +130,16 @@ impl Hub {
     }
 
     fn note_blockage(&mut self, is_blocked: bool) {
-        self.rhythm.blocked_since = is_blocked.then(|| self.rhythm.blocked_since.unwrap_or(self.clock));
-        let relief = if self.rhythm.is_ample && self.uplink.is_idle() { THROTTLE_LINGERS - BRIEF_THROTTLE } else { 0 };
-        if self.rhythm.blocked_since.is_some_and(|since| self.clock - since >= LATE) {
-            self.throttle();
-        } else if self.rhythm.throttled_until.take_if(|until| *until - relief <= self.clock).is_some() {
-            self.uplink.send(&HubToRoot::Throttled(false));
+        let (was_throttled, rhythm) = (self.rhythm.is_throttled(), &mut self.rhythm);
+        rhythm.blocked_since = is_blocked.then(|| rhythm.blocked_since.unwrap_or(self.clock));
+        if rhythm.blocked_since.is_some_and(|since| self.clock - since >= LATE) {
+            rhythm.late_at = Some(self.clock);
+        } else if !is_blocked {
+            // Every report that was due has gone, the last one in a beat after the trouble.
+            rhythm.late_at.take_if(|at| *at / self.tuning.beat < rhythm.beat);
+        }
+        if rhythm.is_throttled() != was_throttled {
+            self.uplink.insist(&HubToRoot::Throttled(!was_throttled));
         }
     }
-
-    /// Call before sending this many values. If they will be a long time going, the root has to hear why first, since
-    /// nothing can pass them.
-    pub(super) fn warn_of(&mut self, values: usize) {
-        if ip_bytes(values * DEAREST_VALUE) > self.uplink.governor.available(self.clock) {
-            self.throttle();
-        }
-    }
-
-    fn throttle(&mut self) {
-        if self.rhythm.throttled_until.replace(self.clock + THROTTLE_LINGERS).is_none() {
-            self.uplink.insist(self.clock, &HubToRoot::Throttled(true), &mut self.out);
-        }
-    }
-}
-
-fn values_in(report: &HubReport) -> usize {
-    let per_depot = report.members.iter().map(|member| 1 + member.direct.len() + member.silent.len());
-    let parked = report.parked.iter().map(|(_, spans)| spans.len());
-    report.changes.len() + report.entries.len() + per_depot.chain(parked).sum::<usize>()
 }

@@ -4,15 +4,13 @@
 //! root becomes leader it answers the hello that it has been holding, so the hub moves the moment that an election ends:
 //! with no timeout to wait out, even if the old leader was only paused, and with no rush of handshakes.
 
-use std::collections::VecDeque;
-
 use tiertrack_query::Millis;
 
 use super::governor::{GREETING_BYTES, Governor, HANDSHAKE_BYTES};
 use crate::io::Outbox;
 use crate::message::{HubToRoot, ROOT_PULSE, RootToHub};
 use crate::packets::{ACK_BYTES, ack_bytes, ip_bytes};
-use crate::wire::{Decoder, Encoder};
+use crate::wire::{Decoder, Queue};
 use crate::{Conn, Route};
 
 const OVERDUE: Millis = ROOT_PULSE + 750;
@@ -32,10 +30,6 @@ const DIAL_BYTES: u64 = 350;
 const STAGGER: Millis = 300;
 /// How long a hub that is not in the fleet waits. It has no budget, so what it sends comes out of the margin.
 const REFUSED_WAIT: Millis = 20_000;
-/// What may go beyond the budget, and out of the margin, so that the root hears why the hub is quiet.
-const SHORT: usize = 200;
-/// Enough to look up a region.
-const BRIEF: usize = 300;
 /// The time between dials, of all roots together while there is no leader, and of each while there is one.
 const URGENT_BACKOFF: Millis = 1500;
 const IDLE_BACKOFF: Millis = 15_000;
@@ -45,13 +39,17 @@ pub(super) const RETRY: Millis = 250;
 
 struct Link {
     conn: Conn,
-    connected: bool,
     /// When it was dialled, or last heard from.
     heard: Millis,
-    encoder: Encoder<HubToRoot>,
     decoder: Decoder<RootToHub>,
-    /// Encoded, and waiting for the governor. The hub starts no report until this is empty.
-    queue: VecDeque<u8>,
+    /// What is waiting for the governor, once it has connected. The hub starts no report until this is empty.
+    queue: Option<Queue<HubToRoot>>,
+}
+
+impl Link {
+    fn is_connected(&self) -> bool {
+        self.queue.is_some()
+    }
 }
 
 struct Root {
@@ -123,7 +121,7 @@ impl Uplink {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.link().is_some_and(|link| link.queue.is_empty())
+        self.waiting() == Some(0)
     }
 
     /// From when it looks as if this hub cannot reach the leader, rather than that there is none.
@@ -148,8 +146,8 @@ impl Uplink {
         let Some(root) = self.find(conn).map(|root| &mut self.roots[root]) else { return };
         (root.greeted, root.is_silent) = (true, false);
         let link = root.link.as_mut().expect("it was found by its link");
-        (link.connected, link.heard) = (true, mono);
-        let hello = link.encoder.encode(&HubToRoot::Hello { run });
+        let (queue, hello) = Queue::open(&HubToRoot::Hello { run });
+        (link.queue, link.heard) = (Some(queue), mono);
         self.spend_unseen(mono, HANDSHAKE_BYTES - SYN_BYTES + ip_bytes(hello.len()));
         self.handshakes += 1;
         out.send(conn, hello);
@@ -185,27 +183,19 @@ impl Uplink {
 
     /// Queues a message for the leader, and returns the IP bytes that it will take.
     pub fn send(&mut self, message: &HubToRoot) -> u64 {
-        let Some(link) = self.leader.and_then(|root| self.roots[root].link.as_mut()) else { return 0 };
-        let bytes = link.encoder.encode(message);
-        link.queue.extend(&bytes);
-        ip_bytes(bytes.len())
+        self.queue().map_or(0, |queue| ip_bytes(queue.push(message)))
     }
 
-    /// Sends a rare, short message even if the budget is spent, unless it is behind a long one.
-    pub fn insist(&mut self, mono: Millis, message: &HubToRoot, out: &mut Outbox) {
-        self.send(message);
-        let leading = self.leader.and_then(|root| self.roots[root].link.as_mut());
-        if let Some(link) = leading.filter(|link| link.queue.len() <= SHORT) {
-            self.governor.spend(mono, ip_bytes(link.queue.len()));
-            out.send(link.conn, link.queue.drain(..).collect());
-        }
+    /// Sends a rare, short message with the next flush, ahead of all that waits and even if the budget is spent.
+    pub fn insist(&mut self, message: &HubToRoot) {
+        self.queue().into_iter().for_each(|queue| queue.push_aside(message));
     }
 
     /// Tells the leader of the bytes that it could not see, so that its pool can pay for them too.
-    pub fn claim(&mut self, mono: Millis, out: &mut Outbox) {
-        if self.unclaimed >= HANDSHAKE_BYTES && self.is_idle() {
+    pub fn claim(&mut self) {
+        if self.unclaimed >= HANDSHAKE_BYTES {
             let claim = HubToRoot::Claim(std::mem::take(&mut self.unclaimed));
-            self.insist(mono, &claim, out);
+            self.insist(&claim);
         }
     }
 
@@ -249,21 +239,21 @@ impl Uplink {
             }
             match &self.roots[root].link {
                 Some(_) if self.leader == Some(root) => self.abandon(mono, out),
-                Some(link) if !link.connected && self.roots[root].slow_dial.is_none() => {
+                Some(link) if !link.is_connected() && self.roots[root].slow_dial.is_none() => {
                     self.spend_unseen(mono, 2 * DIAL_BYTES - SYN_BYTES);
                     let root = &mut self.roots[root];
                     root.is_silent = true;
                     (root.slow_dial, root.failed_at, root.failures) = (root.link.take(), mono, root.failures + 1);
                 }
                 Some(link) => {
-                    self.spend_unseen(mono, if link.connected { 0 } else { DIAL_BYTES - SYN_BYTES });
+                    self.spend_unseen(mono, if link.is_connected() { 0 } else { DIAL_BYTES - SYN_BYTES });
                     self.fail(mono, root, out);
                 }
                 None if self.can_afford_dial(mono, root) => {
                     self.spend_unseen(mono, SYN_BYTES);
                     self.dialled_at = mono;
-                    let (conn, (encoder, decoder, queue)) = (out.dial(&self.roots[root].route), Default::default());
-                    self.roots[root].link = Some(Link { conn, connected: false, heard: mono, encoder, decoder, queue });
+                    let (conn, decoder) = (out.dial(&self.roots[root].route), Decoder::default());
+                    self.roots[root].link = Some(Link { conn, heard: mono, decoder, queue: None });
                 }
                 None => {}
             }
@@ -285,30 +275,36 @@ impl Uplink {
 
     /// What the dials in progress may yet cost.
     fn committed(&self) -> u64 {
-        GREETING_BYTES * self.roots.iter().flat_map(|root| &root.link).filter(|link| !link.connected).count() as u64
+        GREETING_BYTES
+            * self.roots.iter().flat_map(|root| &root.link).filter(|link| !link.is_connected()).count() as u64
+    }
+
+    /// How much of what is waiting the governor lets go now.
+    fn room(&self, mono: Millis) -> usize {
+        let available = self.governor.available(mono).saturating_sub(self.committed());
+        let fits = available.saturating_sub(ip_bytes(available as usize) - available) as usize;
+        // A trickle of tiny packets would spend the budget on headers.
+        let worthwhile = (12 * ACK_BYTES).min(self.governor.burst() / 4) as usize;
+        if fits >= self.waiting().unwrap_or(0).min(worthwhile) { fits } else { 0 }
+    }
+
+    /// Whether something will still be waiting after a flush.
+    pub fn is_backed_up(&self, mono: Millis) -> bool {
+        self.waiting().is_some_and(|waiting| waiting > 0 && waiting > self.room(mono))
     }
 
     /// Sends what the governor allows, and returns when the links next need attention.
     pub fn flush(&mut self, mono: Millis, out: &mut Outbox) -> Millis {
+        let room = if self.is_idle() { 0 } else { self.room(mono) };
+        if let Some((conn, bytes)) = self.conn().zip(self.queue().map(|queue| queue.take(room)))
+            && !bytes.is_empty()
+        {
+            self.governor.spend(mono, ip_bytes(bytes.len()));
+            out.send(conn, bytes);
+        }
         let retry_if_past = |at| if at > mono { at } else { mono + RETRY };
         let due_at = (0..self.roots.len()).map(|root| retry_if_past(self.due_at(root))).fold(Millis::MAX, Millis::min);
-        if self.link().is_none_or(|link| link.queue.is_empty()) {
-            return due_at;
-        }
-        // A lookup or an adoption may use what is kept for a handshake, since the pool will pay it back at once.
-        let is_short = self.link().is_some_and(|link| link.queue.len() <= BRIEF);
-        let available = if is_short { self.governor.available_to_dial(mono) } else { self.governor.available(mono) };
-        let available = available.saturating_sub(self.committed());
-        let Some(link) = self.leader.and_then(|root| self.roots[root].link.as_mut()) else { return due_at };
-        let fits = available.saturating_sub(ip_bytes(available as usize) - available) as usize;
-        // A trickle of tiny packets would spend the budget on headers.
-        let worthwhile = (12 * ACK_BYTES).min(self.governor.burst() / 4) as usize;
-        if fits >= link.queue.len().min(worthwhile) {
-            let bytes: Vec<u8> = link.queue.drain(..fits.min(link.queue.len())).collect();
-            self.governor.spend(mono, ip_bytes(bytes.len()));
-            out.send(link.conn, bytes);
-        }
-        if link.queue.is_empty() { due_at } else { due_at.min(mono + RETRY) }
+        if self.waiting() > Some(0) { due_at.min(mono + RETRY) } else { due_at }
     }
 
     /// When to dial a root, or to give up on its link.
@@ -321,7 +317,7 @@ impl Uplink {
                 let unlinked = self.roots.iter().filter(|root| root.link.is_none()).count() as Millis;
                 failed_at + ((100 << failures.min(&8)) - 200).min(URGENT_BACKOFF * unlinked)
             }
-            Some(link) if !link.connected => link.heard + DIAL_LIFE,
+            Some(link) if !link.is_connected() => link.heard + DIAL_LIFE,
             Some(link) if self.leader == Some(root) => link.heard + ROOT_SILENCE,
             Some(_) if self.leader.is_some() => Millis::MAX,
             Some(link) if link.heard < self.lost_at => self.lost_at + OLD_STANDBY,
@@ -333,7 +329,7 @@ impl Uplink {
         let root = &mut self.roots[index];
         let Some(link) = root.link.take() else { return };
         out.close(link.conn);
-        let lasted = link.connected && mono - link.heard >= NEW_STANDBY;
+        let lasted = link.is_connected() && mono - link.heard >= NEW_STANDBY;
         (root.failed_at, root.failures) = (mono, if lasted { 1 } else { root.failures + 1 });
         if self.leader.take_if(|leader| *leader == index).is_some() {
             self.lost_at = mono;
@@ -342,6 +338,14 @@ impl Uplink {
 
     fn link(&self) -> Option<&Link> {
         self.roots[self.leader?].link.as_ref()
+    }
+
+    fn waiting(&self) -> Option<usize> {
+        Some(self.link()?.queue.as_ref()?.waiting())
+    }
+
+    fn queue(&mut self) -> Option<&mut Queue<HubToRoot>> {
+        self.roots[self.leader?].link.as_mut()?.queue.as_mut()
     }
 
     fn find(&self, conn: Conn) -> Option<usize> {

@@ -176,7 +176,10 @@ impl State {
             (_, None) => self.applied.mail.push((link, Mail::Close)),
             (HubToRoot::Tell { .. }, _) => {} // The gate keeps these.
             (HubToRoot::Throttled(throttled), _) => (seat.throttled, seat.heard_at) = (throttled, self.ticks),
-            (HubToRoot::Claim(bytes), _) => self.meter.add(hub, bytes.min(60 * self.budget())),
+            (HubToRoot::Claim(bytes), _) => {
+                seat.heard_at = self.ticks;
+                self.meter.add(hub, bytes.min(60 * self.budget()));
+            }
             (HubToRoot::Lookup(lookups), Some(cohort)) => self.look_up(cohort, link, lookups),
             (HubToRoot::Adopt(adoptions), Some(cohort)) => self.adopt_all(cohort, adoptions),
             (HubToRoot::Report(report), Some(cohort)) => self.take_report(cohort, link, report, bytes),

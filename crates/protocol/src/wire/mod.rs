@@ -9,6 +9,7 @@ mod charter;
 mod coder;
 mod down;
 mod mixer;
+mod queue;
 mod slot;
 mod sync;
 mod table;
@@ -17,9 +18,17 @@ mod up;
 
 use self::coder::Coder;
 use self::mixer::Mixer;
+pub use self::queue::Queue;
 use self::sealed::Format;
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
+
+/// A frame starts with its length plus [`MARKS`], unless one of these marks comes first. See [`Queue`].
+const PIECE: u8 = 0;
+const ASIDE: u8 = 1;
+const MARKS: u32 = 2;
+/// The longest aside, which is all the bound that reading one needs.
+const MOST_ASIDE_BYTES: usize = 16;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum WireError {
@@ -35,7 +44,7 @@ pub enum WireError {
 pub trait Message: Format {}
 
 mod sealed {
-    pub trait Format: Clone {
+    pub trait Format: Clone + serde::Serialize + serde::de::DeserializeOwned {
         /// What one direction of a link remembers, beside its counters.
         type Model: Default + Send + Sync;
         /// The largest frame, and the most list items in one.
@@ -76,26 +85,35 @@ impl<M: Message> Default for Encoder<M> {
 impl<M: Message> Encoder<M> {
     /// The bytes must be sent, in order, or the connection closed.
     pub fn encode(&mut self, message: &M) -> Vec<u8> {
-        let version = if self.memory.is_some() { vec![] } else { vec![VERSION] };
+        let mut bytes = if self.memory.is_some() { vec![] } else { vec![VERSION] };
+        put_frame(&mut bytes, &self.body(message));
+        bytes
+    }
+
+    fn body(&mut self, message: &M) -> Vec<u8> {
         let Memory { mixer, model } = &mut **self.memory.get_or_insert_default();
         let mut coder = Coder::writer(mixer);
         message.clone().code(&mut coder, model);
-        let body = coder.finish();
-        let mut frame = postcard::to_extend(&(body.len() as u32), version).expect("a length can be serialised");
-        frame.extend(body);
-        frame
+        coder.finish()
     }
+}
+
+fn put_frame(bytes: &mut Vec<u8>, body: &[u8]) {
+    bytes.extend(postcard::to_stdvec(&(body.len() as u32 + MARKS)).expect("a length can be serialised"));
+    bytes.extend(body);
 }
 
 pub struct Decoder<M: Message> {
     memory: Option<Box<Memory<M>>>,
     /// The start of a frame.
     buffer: Vec<u8>,
+    /// The pieces so far of a body.
+    pieces: Vec<u8>,
 }
 
 impl<M: Message> Default for Decoder<M> {
     fn default() -> Self {
-        Decoder { memory: None, buffer: Vec::new() }
+        Decoder { memory: None, buffer: Vec::new(), pieces: Vec::new() }
     }
 }
 
@@ -113,21 +131,36 @@ impl<M: Message> Decoder<M> {
         self.buffer.extend(bytes);
         let (mut messages, mut rest) = (Vec::new(), &self.buffer[..]);
         loop {
-            let (length, body) = match postcard::take_from_bytes::<u32>(rest) {
-                Ok((length, _)) if length as usize > M::MOST_BYTES => return Err(WireError::TooLarge(length as usize)),
-                Ok((length, body)) if body.len() >= length as usize => (length as usize, body),
-                Ok(_) | Err(postcard::Error::DeserializeUnexpectedEnd) => break,
-                Err(_) => return Err(WireError::Malformed),
+            let mark = rest.first().copied().filter(|&mark| u32::from(mark) < MARKS);
+            let (length, tail) = match postcard::take_from_bytes::<u32>(&rest[usize::from(mark.is_some())..]) {
+                Ok((header, tail)) if header >= MARKS => ((header - MARKS) as usize, tail),
+                Err(postcard::Error::DeserializeUnexpectedEnd) => break,
+                _ => return Err(WireError::Malformed),
             };
-            let (mut message, mut coder) = (M::blank(), Coder::reader(mixer, &body[..length], M::MOST_ITEMS));
-            message.code(&mut coder, model);
-            if coder.has_failed() {
-                return Err(WireError::Malformed);
+            let most = if mark == Some(ASIDE) { MOST_ASIDE_BYTES } else { M::MOST_BYTES - self.pieces.len() };
+            if length > most {
+                return Err(WireError::TooLarge(length));
             }
-            messages.push((message, rest.len() - body.len() + length));
-            rest = &body[length..];
+            let Some((body, tail)) = tail.split_at_checked(length) else { break };
+            let size = rest.len() - tail.len();
+            rest = tail;
+            match mark {
+                Some(PIECE) => self.pieces.extend(body),
+                Some(_) => messages.push((postcard::from_bytes(body).map_err(|_| WireError::Malformed)?, size)),
+                None => {
+                    let mut whole = std::mem::take(&mut self.pieces);
+                    let size = size + whole.len();
+                    whole.extend(body);
+                    let (mut message, mut coder) = (M::blank(), Coder::reader(mixer, &whole, M::MOST_ITEMS));
+                    message.code(&mut coder, model);
+                    if coder.has_failed() {
+                        return Err(WireError::Malformed);
+                    }
+                    messages.push((message, size));
+                }
+            }
         }
-        if !messages.is_empty() {
+        if rest.len() < self.buffer.len() {
             self.buffer = rest.to_vec();
         }
         Ok(messages)

@@ -8,7 +8,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
 use tiertrack_protocol::message::{DepotReport, DepotToHub, HubReport, HubToRoot, MemberReport};
-use tiertrack_protocol::wire::{Decoder, Encoder, Message, WireError};
+use tiertrack_protocol::wire::{Decoder, Encoder, Message, Queue, WireError};
 use tiertrack_query::{Key, Span};
 
 fn encode<M: Message>(messages: &[M]) -> Vec<u8> {
@@ -53,6 +53,24 @@ proptest! {
     }
 
     #[test]
+    fn asides_pass_messages_that_go_in_pieces(messages in vec(messages::hub_to_root(), 1..9), room in 6..99_usize) {
+        let (mut queue, first) = Queue::open(&messages[0]);
+        let mut decoder = Decoder::<HubToRoot>::default();
+        let mut read = decoder.decode(&first).unwrap();
+        for message in &messages[1..] {
+            queue.push(message);
+        }
+        while queue.waiting() > 0 {
+            let bytes = queue.take(room);
+            assert!(bytes.len() <= room);
+            read.extend(decoder.decode(&bytes).unwrap());
+            queue.push_aside(&HubToRoot::Claim(u64::MAX));
+            assert!(matches!(decoder.decode(&queue.take(0)).unwrap()[..], [(HubToRoot::Claim(u64::MAX), _)]));
+        }
+        assert_eq!(read.into_iter().map(|(message, _)| message).collect::<Vec<_>>(), messages);
+    }
+
+    #[test]
     fn hub_to_depot(messages in messages::to_depot(), chunk in 1..300_usize, damage in damage()) {
         check(&messages, chunk, damage);
     }
@@ -78,7 +96,7 @@ fn a_frame_that_would_expand_too_far_is_refused() {
     let padded = encode(&[identical_entries(20_000)]);
     let (_, body) = postcard::take_from_bytes::<u32>(&padded[1..]).unwrap();
     let body = &body[..=body.iter().rposition(|&byte| byte != 0).unwrap()];
-    let bare = postcard::to_extend(body, padded[..1].to_vec()).unwrap();
+    let bare = [&postcard::to_extend(&(body.len() + 2), padded[..1].to_vec()).unwrap(), body].concat();
     assert_eq!(Decoder::<DepotToHub>::default().decode(&bare), Err(WireError::Malformed));
 }
 
@@ -105,6 +123,6 @@ fn both_ends_forget_the_same_keys_and_members() {
 fn another_version_and_an_oversized_frame_are_refused_at_once() {
     let version = encode(&[DepotToHub::Lost { session: 1 }])[0];
     assert_eq!(Decoder::<DepotToHub>::default().decode(&[version + 1]), Err(WireError::Version(version + 1)));
-    let huge = postcard::to_extend(&(1_u32 << 30), vec![version]).unwrap();
+    let huge = postcard::to_extend(&((1_u32 << 30) + 2), vec![version]).unwrap();
     assert_eq!(Decoder::<DepotToHub>::default().decode(&huge), Err(WireError::TooLarge(1 << 30)));
 }
