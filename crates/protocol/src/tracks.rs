@@ -32,6 +32,7 @@ pub(crate) struct Track {
 
 /// Growth per [`Slope::BEATS`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[repr(Rust, packed(4))] // So that it shares a word with the age.
 struct Slope {
     value: i64,
     count: i32,

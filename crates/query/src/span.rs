@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 ///
 /// Readings are within 2^40 thousandths and nobody logs 2^60 of them, so honest sums stay within [`Span::LIMIT`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[repr(Rust, packed(8))] // Aligning to 16 bytes would pad every row that holds one by a third.
 pub struct Span {
     pub low: i128,
     pub high: i128,

@@ -113,6 +113,11 @@ impl Traffic {
         self.0[1..].array_windows().map(bytes).fold(start_up, u64::max) as f64
     }
 
+    /// The longest time between two samples. Any more than a second makes [`Traffic::ceiling`] looser.
+    pub fn longest_gap(&self) -> Ms {
+        self.0[1..].array_windows().map(|[first, next]| next.at - first.at).max().unwrap_or(0)
+    }
+
     /// The least that a hub sent in any `length` of time within `spell`, in bytes a second.
     pub fn least_rate(&self, hub: usize, spell: &Range<Ms>, length: Ms) -> Option<f64> {
         let firsts = self.0.iter().filter(|first| spell.start <= first.at && first.at + length <= spell.end);
@@ -142,6 +147,7 @@ mod tests {
         // The bursts may have come at 4 s and at 63 s.
         let traffic = traffic(&[(-1, 0), (0, 0), (5, 100), (60, 100), (61, 100), (65, 200), (130, 200)]);
         assert_eq!(traffic.ceiling(), 200.0);
+        assert_eq!(traffic.longest_gap(), 65_000);
     }
 
     #[test]

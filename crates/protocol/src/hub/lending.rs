@@ -40,12 +40,13 @@ impl Loan {
         self.motions[measure as usize].note(jump, self.slices[measure as usize]);
     }
 
-    /// Ends a period of measurement, and gives each measure's slice and motion.
-    pub fn age(&mut self) -> impl Iterator<Item = (Allowance, Motion)> {
-        self.slices.iter().zip(&mut self.motions).map(|(&slice, motion)| {
-            motion.age(slice);
-            (slice, *motion)
-        })
+    /// Ends a period of measurement.
+    pub fn age(&mut self) {
+        self.slices.iter().zip(&mut self.motions).for_each(|(&slice, motion)| motion.age(slice));
+    }
+
+    pub fn usage(&self, measure: MeasureNo) -> (Allowance, Motion) {
+        (self.slices[measure as usize], self.motions[measure as usize])
     }
 
     pub fn confirm(&mut self, number: u32) {

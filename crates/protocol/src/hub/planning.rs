@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use tiertrack_query::{Allowance, Cell, DepotId, Millis, Rule};
+use tiertrack_query::{Allowance, Cell, DepotId, MeasureNo, Millis, Rule};
 
 use super::member::Member;
 use crate::rebalance::{Credit, Motion, PERIOD, Party, improve};
@@ -61,18 +61,25 @@ impl Planner {
             return;
         }
         self.due_at = clock + PERIOD;
-        let mut cells: BTreeMap<Cell, (Rule, Vec<Borrower>)> = BTreeMap::new();
+        // Only places are listed for all cells at once, since a crowded hub has a hundred thousand borrowers.
+        let mut cells: BTreeMap<Cell, (Rule, Vec<(DepotId, MeasureNo)>)> = BTreeMap::new();
         for (&depot, member) in members.iter_mut().filter(|(_, member)| member.is_adopted()) {
-            for (measure, (slice, motion)) in member.charter.layout.measures.iter().zip(member.loan.age()) {
+            member.loan.age();
+            for (no, measure) in (0..).zip(&member.charter.layout.measures) {
                 for feed in measure.feeds.iter().filter(|_| tuning.lends_grants(measure.rule)) {
-                    let borrower = Borrower { depot, slice, motion, weight: 1.0 / measure.feeds.len() as f32 };
-                    cells.entry(feed.cell).or_insert((measure.rule, Vec::new())).1.push(borrower);
+                    cells.entry(feed.cell).or_insert((measure.rule, Vec::new())).1.push((depot, no));
                 }
             }
         }
         self.plans.retain(|cell, _| cells.contains_key(cell));
         self.motions.retain(|cell, _| cells.contains_key(cell));
-        for (cell, (rule, borrowers)) in cells {
+        let borrower = |(depot, no): (DepotId, MeasureNo)| {
+            let member = &members[&depot];
+            let ((slice, motion), measure) = (member.loan.usage(no), &member.charter.layout.measures[no as usize]);
+            Borrower { depot, slice, motion, weight: 1.0 / measure.feeds.len() as f32 }
+        };
+        for (cell, (rule, places)) in cells {
+            let borrowers: Vec<_> = places.into_iter().map(borrower).collect();
             self.review(cell, rule, grants.get(&cell).copied().unwrap_or(0), &borrowers, tuning.beat);
         }
     }

@@ -342,7 +342,7 @@ impl Gate {
         for mut message in std::mem::take(&mut link.waiting) {
             let charters = match &mut message {
                 RootToHub::Sync(sync) => state.new_charters(sync, &mut link.charters),
-                _ => None,
+                _ => Vec::new(),
             };
             messages.extend([message].into_iter().chain(charters));
         }

@@ -18,6 +18,9 @@ use crate::charter::by_cell;
 use crate::message::{Adoption, CohortId, Home, Lookup, Place, RootToHub, Sync};
 use crate::{Cursor, Digest, Silence, Silent};
 
+/// A hub holds both the old and the new layout of every depot in one message, so a crowded hub is sent several.
+const CHARTERS_AT_ONCE: usize = 48;
+
 impl State {
     pub(super) fn look_up(&mut self, asker: CohortId, link: LinkId, lookups: Vec<Lookup>) {
         // A retired depot is known only to the hub that has yet to park it.
@@ -63,7 +66,7 @@ impl State {
 
     /// The charters that have changed since the `last` sync on a link, to follow this one. That spares every hub a lookup
     /// and a round trip after each new query.
-    pub(super) fn new_charters(&self, sync: &mut Sync, last: &mut BTreeMap<DepotId, Digest>) -> Option<RootToHub> {
+    pub(super) fn new_charters(&self, sync: &mut Sync, last: &mut BTreeMap<DepotId, Digest>) -> Vec<RootToHub> {
         let digests = sync.members.iter().map(|(&depot, member)| (depot, member.charter)).collect();
         let (last, mut places) = (std::mem::replace(last, digests), Vec::new());
         for (&depot, member) in &mut sync.members {
@@ -75,7 +78,7 @@ impl State {
                 places.push((self.catalog.depots[depot as usize].name.clone(), Some(place)));
             }
         }
-        (!places.is_empty()).then_some(RootToHub::Places(places))
+        places.chunks(CHARTERS_AT_ONCE).map(|piece| RootToHub::Places(piece.to_vec())).collect()
     }
 
     pub(super) fn home(&self, depot: DepotId) -> Home {

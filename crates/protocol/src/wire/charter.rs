@@ -3,11 +3,12 @@
 //! A new query leaves nearly every measure as it was, so those are copied. The rest repeat each other: few rules and
 //! few sets of sensors occur, and each query has the same rule at every depot.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tiertrack_query::{Cell, Feed, Fold, Layout, Measure, Rule, Scale, SensorNo};
+use tiertrack_query::{Cell, DepotId, Feed, Fold, Layout, Measure, Rule, Scale, SensorNo};
 
 use super::coder::{Coder, Field};
 use super::mixer::context;
@@ -20,6 +21,37 @@ const LOOK_AHEAD: usize = 32;
 const MOST_SEEN: usize = 512;
 /// A copy is paid for as one item, and one more for this many of its parts.
 const PARTS_PER_ITEM: usize = 16;
+
+/// Charters that a link to a hub remembers: those of the largest crowd that one hub is likely to serve.
+const MOST_CHARTERS: usize = 1024;
+
+/// The last charter of each depot on a link to a hub.
+///
+/// A member's is shared with its users at both ends, and costs nothing more. That of a guest who has left is soon out
+/// of date, and then this link alone keeps its 50 KB alive. So it is dropped.
+#[derive(Default)]
+pub(super) struct Charters {
+    /// With whether it was carried since the last sync, in which case its depot may be about to join.
+    by_depot: BTreeMap<DepotId, (Arc<Charter>, bool)>,
+    latest: Arc<Charter>,
+}
+
+impl Charters {
+    pub fn code(&mut self, coder: &mut Coder, depot: DepotId, charter: &mut Option<Arc<Charter>>) {
+        if let Some((last, _)) = self.by_depot.remove(&depot) {
+            self.latest = last;
+        } else if self.by_depot.len() >= MOST_CHARTERS {
+            self.by_depot.pop_last();
+        }
+        code(coder, &mut self.latest, charter);
+        self.by_depot.insert(depot, (self.latest.clone(), true));
+    }
+
+    /// Call at each sync.
+    pub fn forget_all_but(&mut self, is_member: impl Fn(DepotId) -> bool) {
+        self.by_depot.retain(|&depot, (_, is_recent)| std::mem::take(is_recent) || is_member(depot));
+    }
+}
 
 /// Afterwards `old` is the newest.
 pub(super) fn code(coder: &mut Coder, old: &mut Arc<Charter>, charter: &mut Option<Arc<Charter>>) {
@@ -159,4 +191,24 @@ fn blank() -> Measure {
     let rule = Rule { fold: Fold::Count, scale: Scale::Flat, every: None };
     let (feeds, sensors, filter) = Default::default();
     Measure { rule, tightest: 0, feeds, sensors, filter, since: None, held_for: None }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::mixer::Mixer;
+
+    #[test]
+    fn a_link_lets_go_of_the_charter_of_a_guest_who_has_left() {
+        let (mut charters, mut mixer) = (Charters::default(), Mixer::new(64));
+        let [guest, member] = [0, 1].map(|depot| {
+            let charter = Arc::new(Charter::default());
+            charters.code(&mut Coder::writer(&mut mixer), depot, &mut Some(charter.clone()));
+            Arc::downgrade(&charter)
+        });
+        for is_kept in [true, false] {
+            charters.forget_all_but(|depot| depot == 1);
+            assert_eq!((guest.upgrade().is_some(), member.upgrade().is_some()), (is_kept, true));
+        }
+    }
 }

@@ -94,6 +94,10 @@ impl<'a> Coder<'a> {
         self.failed || self.work > self.most_work
     }
 
+    pub(super) fn shrink(&mut self, counters: usize) {
+        self.mixer.shrink(counters);
+    }
+
     /// The frame that was written.
     pub(super) fn finish(self) -> Vec<u8> {
         let mut frame = self.range.finish();

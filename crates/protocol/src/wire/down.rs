@@ -1,10 +1,10 @@
 //! Messages on their way down the tree. They cost depots their cellular bytes, and hubs their acknowledgements.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tiertrack_query::{Allowance, DepotId, Millis};
+use tiertrack_query::{Allowance, Millis};
 
+use super::charter::Charters;
 use super::coder::{Coder, Field};
 use super::mixer::context;
 use super::slot::Purpose;
@@ -14,9 +14,6 @@ use super::trend::Trend;
 use super::{Format, Message, charter};
 use crate::Charter;
 use crate::message::{HubPulse, HubToDepot, RootPulse, RootToHub, Welcome};
-
-/// Charters that a link to a hub remembers. Those in use are shared with their users, and cost nothing more.
-const MOST_CHARTERS: usize = 256;
 
 #[derive(Default)]
 pub struct ToDepot {
@@ -88,8 +85,7 @@ pub struct ToHub {
     term: u64,
     seq: Trend,
     grant: u64,
-    charters: BTreeMap<DepotId, Arc<Charter>>,
-    latest: Arc<Charter>,
+    charters: Charters,
     sync: LastSync,
 }
 
@@ -128,22 +124,20 @@ impl Format for RootToHub {
                 *urgent = coder.is(Field::Flag, &[1], *urgent);
                 amounts(coder, grants);
             }
-            RootToHub::Sync(sync) => model.sync.code(coder, sync),
+            RootToHub::Sync(sync) => {
+                model.sync.code(coder, sync);
+                model.charters.forget_all_but(|depot| sync.members.contains_key(&depot));
+            }
             RootToHub::Places(places) => {
                 let found = places.iter_mut().filter_map(|(_, place)| place.as_mut());
                 let bulky = found.map(|place| (place.charter.take(), std::mem::take(&mut place.direct)));
                 let mut bulky = bulky.collect::<Vec<_>>().into_iter();
                 coder.plain(places);
                 for place in places.iter_mut().filter_map(|(_, place)| place.as_mut()) {
-                    if model.charters.len() >= MOST_CHARTERS && !model.charters.contains_key(&place.depot) {
-                        model.charters.pop_last();
-                    }
                     (place.charter, place.direct) = bulky.next().unwrap_or_default();
                     Table::new(Sort::Direct, place.depot).spans(coder, Purpose::Change, &mut place.direct);
                     model.sync.expect(place);
-                    let old = model.charters.entry(place.depot).or_insert_with(|| model.latest.clone());
-                    charter::code(coder, old, &mut place.charter);
-                    model.latest = old.clone();
+                    model.charters.code(coder, place.depot, &mut place.charter);
                 }
             }
             _ => {}

@@ -113,6 +113,12 @@ impl Mixer {
         Mixer { counters: vec![Counter::default(); counters], weights: Vec::new() }
     }
 
+    /// Makes do with at most this many counters from now on.
+    pub fn shrink(&mut self, counters: usize) {
+        assert!(counters.is_power_of_two());
+        self.counters = self.counters.iter().take(counters).copied().collect();
+    }
+
     /// Gives `code` the chance of a one, and learns from the bit that it returns. `contexts` go from general to
     /// specific, and `node` tells apart the bits that share them.
     pub fn bit(&mut self, kind: usize, node: u64, contexts: &[Context], code: impl FnOnce(Chance) -> bool) -> bool {

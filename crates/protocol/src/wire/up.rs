@@ -22,6 +22,9 @@ const MOST_MEMBERS: usize = 4096;
 /// A member that has had no news in this many reports has probably left.
 const MEMBER_IDLE: u64 = 1024;
 
+/// Guests come in crowds, and most leave before a full table of counters has learned enough to pay for its memory.
+const GUEST_COUNTERS: usize = 1 << 12;
+
 pub struct FromDepot {
     cursors: Cursors,
     confirmed: Trend,
@@ -52,6 +55,9 @@ impl Format for DepotToHub {
     fn code(&mut self, coder: &mut Coder, model: &mut FromDepot) {
         let opening = DepotToHub::Opening { session: 0, values: BTreeMap::new(), silent: Silent::default() };
         if !coder.variant([Self::blank(), opening], self) {
+            if matches!(self, DepotToHub::Hello { guest: true, .. }) {
+                coder.shrink(GUEST_COUNTERS);
+            }
             return;
         }
         match self {

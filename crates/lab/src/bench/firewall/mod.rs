@@ -79,10 +79,12 @@ fn counters<Key>(set: &str, key: impl Fn(&Value) -> Option<Key>) -> Result<Vec<(
 }
 
 pub(super) fn run(program: &str, args: &str, input: &str) -> Result<Vec<u8>> {
-    // These tools live in sbin, which an ordinary user's path may lack.
+    // These tools live in sbin, which an ordinary user's path may lack. Giving the child a path of its own instead would
+    // make `Command` fork, and so copy the page tables of a long run's gigabytes every second.
     let path = format!("{}:/usr/sbin:/sbin", std::env::var("PATH").unwrap_or_default());
-    let mut command = Command::new(program);
-    command.env("PATH", path).args(args.split(' ')).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let found = std::env::split_paths(&path).map(|folder| folder.join(program)).find(|file| file.is_file());
+    let mut command = Command::new(found.unwrap_or_else(|| program.into()));
+    command.args(args.split(' ')).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut child = command.spawn().with_context(|| format!("starting `{program}`; install iproute2 and nftables"))?;
     child.stdin.take().expect("stdin is piped").write_all(input.as_bytes())?;
     let output = child.wait_with_output()?;
