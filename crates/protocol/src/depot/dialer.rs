@@ -272,7 +272,7 @@ impl Dialer {
             let home_is_out = active.is_some_and(|link| link.hub == self.home && self.is_answering(mono, link));
             let round_trip = self.last.map(|_| self.vigil.round_trip());
             let search = self.search.take().unwrap_or_else(|| {
-                let mut search = Search::new(mono, self.hubs.len(), active.is_some(), round_trip);
+                let mut search = Search::new(mono, self.hubs.len(), round_trip);
                 search.home_is_out = home_is_out;
                 search
             });

@@ -16,8 +16,6 @@ const LONG_DIAL_EVERY: usize = 20;
 /// Dials to home overlap, off the kernel's rhythm, so with three packets each a link that returns is found in half a second.
 const HOME_EVERY: Millis = 1500;
 const HOME_DIAL_LIFE: Millis = 2950;
-/// Home's head start, when nothing is known against it.
-const HEAD_START: Millis = 300;
 /// The time given to each fallback.
 pub(super) const FALLBACK_EVERY: Millis = 600;
 /// While no hub can help, each of up to forty is still asked within this time, since any may be the one to find a root.
@@ -49,13 +47,13 @@ pub(super) struct Search {
 }
 
 impl Search {
-    /// `in_doubt` if a link is still open, and `round_trip` is that of the last link.
-    pub fn new(mono: Millis, hubs: usize, in_doubt: bool, round_trip: Option<Millis>) -> Search {
+    /// Home and the first fallback are dialled together. `round_trip` is that of the last link.
+    pub fn new(mono: Millis, hubs: usize, round_trip: Option<Millis>) -> Search {
         Search {
             hubs,
             quick: round_trip.filter(|round_trip| 4 * round_trip < BRIEF_DIAL_LIFE),
             home_at: mono,
-            fallback_at: if in_doubt { mono } else { mono + HEAD_START },
+            fallback_at: mono,
             tried: 0,
             tried_at: mono,
             hedge: None,

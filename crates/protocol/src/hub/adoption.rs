@@ -14,14 +14,15 @@ use crate::message::{Adoption, CohortId, HubToRoot};
 use crate::tracks::merge_into;
 
 /// The lull that ends a crowd, when everybody is accounted for and when not; and the longest that the first one waits.
-const SHORT_LULL: Millis = 60;
+const SHORT_LULL: Millis = 15;
 const LULL: Millis = 300;
 const LONGEST_WAIT: Millis = 1200;
 /// Depots that were never covered are not recovering from anything, and a whole fleet may be starting.
 const NEWCOMER_LULL: Millis = 1500;
 const NEWCOMER_WAIT: Millis = 6000;
-/// Stragglers go no more often than this.
-const SPACING: Millis = 500;
+/// Stragglers go no more often than this, or the longer time if budget is short. The last of them ends the recovery.
+const SPACING: Millis = 100;
+const THRIFTY_SPACING: Millis = 500;
 /// About how long the root takes to give 30,000 depots their charters.
 const LONGEST_BUSY: Millis = 10_000;
 
@@ -63,7 +64,10 @@ impl Hub {
         } else {
             (LULL, LONGEST_WAIT)
         };
-        let due = (last + lull).min(first + wait).max(self.arrivals.flushed_at + SPACING);
+        // The rest of a cohort moves without values, which costs next to nothing.
+        let is_cheap = lull == SHORT_LULL && !groups.is_empty() && !self.rhythm.is_throttled();
+        let spacing = if is_cheap || self.has_spare_budget() { SPACING } else { THRIFTY_SPACING };
+        let due = (last + lull).min(first + wait).max(self.arrivals.flushed_at + spacing);
         if due > self.clock {
             return due;
         }

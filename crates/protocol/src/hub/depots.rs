@@ -19,7 +19,8 @@ const MOST_LINKS: usize = 4096;
 /// Messages from one depot in one beat. An honest one sends one, or a few dozen while it catches up.
 const MOST_MESSAGES: u32 = 500;
 const HELLO_WITHIN: Millis = 10_000;
-/// Lookups are gathered for this long, and go no more often than that, since depots arrive in crowds.
+/// Lookups are gathered for this long, since depots arrive in crowds. While one is unanswered, or budget is short, the next
+/// waits for the longer time.
 const GATHER_LOOKUPS: Millis = 20;
 const LOOKUPS_EVERY: Millis = 200;
 /// How often to ask again about a lost depot that has to wait for others.
@@ -274,7 +275,8 @@ impl Hub {
         }
 
         let Some(first) = strangers.iter().map(|stranger| stranger.1).min() else { return wake_at };
-        let due = (first + GATHER_LOOKUPS).max(self.arrivals.looked_up_at + LOOKUPS_EVERY);
+        let spacing = if is_looking_up || !self.has_spare_budget() { LOOKUPS_EVERY } else { 0 };
+        let due = (first + GATHER_LOOKUPS).max(self.arrivals.looked_up_at + spacing);
         if due > clock || !self.uplink.is_idle() {
             return wake_at.min(due.max(clock + GATHER_LOOKUPS));
         }
