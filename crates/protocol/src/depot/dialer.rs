@@ -48,6 +48,8 @@ struct Link {
     /// How long its handshake took, and when it was sent a hello.
     handshake: Millis,
     asked: Millis,
+    /// How long it then has to answer, before a later hub is asked too.
+    patience: Millis,
     adrift: bool,
     stalled: bool,
     /// The last one sent on this link. The hub will not send it again.
@@ -68,6 +70,8 @@ pub(super) struct Dialer {
     home: usize,
     links: BTreeMap<Conn, Link>,
     search: Option<Search>,
+    /// The search is only for a quicker hub, and the active link has worked all through it.
+    is_choosy: bool,
     vigil: Vigil,
     /// The hub of the last welcome.
     last: Option<usize>,
@@ -87,6 +91,7 @@ impl Dialer {
             home: 0,
             links: BTreeMap::new(),
             search: None,
+            is_choosy: false,
             vigil: Vigil::new(),
             last: None,
             returned_at: None,
@@ -142,14 +147,23 @@ impl Dialer {
         let Some(&Link { hub, heard: dialled, .. }) = self.links.get(&conn) else { return };
         self.close_where(out, |other, link| other != conn && link.hub == hub && link.stage != Stage::Active);
         let is_twin = |link: &Link| link.hub == self.home && link.is_dialing() && link.heard == dialled;
-        let has_twin = self.active().is_some() && self.links.values().any(is_twin);
-        let search = self.search.as_mut().filter(|_| hub != self.home);
-        let (wait, redials) = search.map_or((0, false), |search| search.fallback_connected(mono, dialled, has_twin));
-        if redials {
-            self.hubs[self.home].not_before = mono;
+        let has_twin = self.links.values().any(is_twin);
+        let (mut ask_at, mut patience) = (mono, ANSWER_WITHIN);
+        if let Some(search) = &mut self.search {
+            patience = search.connected(mono, dialled, hub == self.home);
+            if hub != self.home {
+                let (wait, redials) = search.wait_for_home(mono, dialled, has_twin);
+                if redials {
+                    self.hubs[self.home].not_before = mono;
+                }
+                let mut dials = self.links.values().filter(|link| link.is_dialing() && link.hub != self.home);
+                let is_ahead = dials.any(|link| search.rank(link.hub) < search.rank(hub));
+                ask_at = (mono + wait).max(if is_ahead { search.yields_until(dialled) } else { mono });
+            }
         }
         let link = self.links.get_mut(&conn).expect("it was not closed");
-        (link.stage, link.heard, link.asked, link.handshake) = (Stage::Ready(mono + wait), mono, mono, mono - dialled);
+        (link.stage, link.heard, link.asked) = (Stage::Ready(ask_at), mono, mono);
+        (link.handshake, link.patience) = (mono - dialled, patience);
     }
 
     pub fn closed(&mut self, mono: Millis, conn: Conn) {
@@ -226,7 +240,9 @@ impl Dialer {
         self.learn_home(&welcome.home);
         let Some(link) = self.links.get_mut(&conn) else { return };
         if link.stage != Stage::Active {
-            self.vigil.linked(mono, link.handshake);
+            // Either may have waited out a lost packet or a pause.
+            let round_trip = (mono - link.asked).saturating_sub(welcome.waited).max(0);
+            self.vigil.linked(mono, link.handshake.min(round_trip.saturating_mul(2)));
         }
         self.vigil.welcomed(welcome.tuning);
         (link.stage, link.adrift, self.search) = (Stage::Active, false, None);
@@ -270,33 +286,42 @@ impl Dialer {
             }
         } else {
             let home_is_out = active.is_some_and(|link| link.hub == self.home && self.is_answering(mono, link));
-            let round_trip = self.last.map(|_| self.vigil.round_trip());
-            let search = self.search.take().unwrap_or_else(|| {
-                let mut search = Search::new(mono, self.hubs.len(), round_trip);
-                search.home_is_out = home_is_out;
+            let last = self.last.map(|hub| (hub, self.vigil.round_trip()));
+            let works = self.works_until().is_some_and(|until| mono < until);
+            let search = self.search.take().filter(|_| works || !self.is_choosy).unwrap_or_else(|| {
+                let mut search = Search::new(mono, self.hubs.len(), last);
+                (search.home_is_out, self.is_choosy) = (home_is_out, works);
                 search
             });
             self.pursue(mono, search, out);
         }
 
-        // A home that has connected is asked first, and its answer is awaited.
-        let home = self.links.values().find(|link| link.hub == self.home && link.is_waiting());
-        let home_has_until = home.map_or(mono, |home| home.asked + if home.adrift { ROOTING } else { ANSWER_WITHIN });
-        let mut wake_at = Millis::MAX;
-        for (&conn, link) in &mut self.links {
-            if let Stage::Ready(at) = link.stage {
-                let guest = link.hub != self.home;
-                let at = if guest { at.max(home_has_until) } else { at };
-                if at <= mono {
+        let ask_at = self.ask(mono, charter, out);
+        let expiries = self.links.values().map(|link| link.expires_at(self.vigil.pulse()));
+        let silent_at = self.works_until().filter(|&until| until > mono).unwrap_or(Millis::MAX);
+        expiries.fold(ask_at.min(silent_at), Millis::min).min(self.search.as_ref().map_or(doubt_at, Search::due_at))
+    }
+
+    /// Says hello to the hubs that have connected: home first, and each once those before it have had time to answer.
+    /// Returns when to call again.
+    fn ask(&mut self, mono: Millis, charter: Option<Digest>, out: &mut Outbox) -> Millis {
+        let mut waiting: Vec<_> = self.links.iter_mut().filter(|(_, link)| link.is_waiting()).collect();
+        waiting.sort_by_key(|(_, link)| (link.hub != self.home, self.search.as_ref().map(|it| it.rank(link.hub))));
+        let mut free_at = mono;
+        for (&conn, link) in waiting {
+            let guest = link.hub != self.home;
+            match link.stage {
+                Stage::Ready(at) if at.max(free_at) > mono => return at.max(free_at),
+                Stage::Ready(_) => {
                     (link.stage, link.asked) = (Stage::Asked, mono);
                     out.send(conn, link.encoder.encode(&DepotToHub::Hello { charter, guest }));
-                } else {
-                    wake_at = wake_at.min(at);
                 }
+                _ => {}
             }
-            wake_at = wake_at.min(link.expires_at(self.vigil.pulse()));
+            let rooting = if guest || self.last.is_some_and(|last| last != self.home) { 0 } else { ROOTING };
+            free_at = free_at.max(link.asked + if link.adrift { rooting } else { link.patience });
         }
-        wake_at.min(self.search.as_ref().map_or(doubt_at, Search::due_at))
+        Millis::MAX
     }
 
     /// Until when the active link needs no further word to be trusted.
@@ -306,17 +331,17 @@ impl Dialer {
     }
 
     fn pursue(&mut self, mono: Millis, mut search: Search, out: &mut Outbox) {
+        let hedge = search.next_hedge(mono);
+        let fallback = search.next_fallback(mono, |hub| hub != self.home && self.is_worth_dialling(mono, hub));
         if let Some(life) = search.next_home(mono).filter(|_| self.is_worth_dialling(mono, self.home)) {
             self.dial(mono, self.home, life, out);
         }
-        if let Some((hub, life)) = search.next_hedge(mono)
+        if let Some((hub, life)) = hedge.filter(|hedge| fallback.is_none_or(|next| next.0 != hedge.0))
             && self.links.values().any(|link| link.hub == hub && link.is_dialing())
         {
             self.dial(mono, hub, life, out);
         }
-        if let Some((hub, life)) =
-            search.next_fallback(mono, |hub| hub != self.home && self.is_worth_dialling(mono, hub))
-        {
+        if let Some((hub, life)) = fallback {
             let asked = self.links.iter().filter(|(_, link)| link.hub != self.home && link.is_waiting());
             let surplus: Vec<Conn> = asked.map(|(&conn, _)| conn).rev().skip(MOST_ASKED - 1).collect();
             self.close_where(out, |conn, _| surplus.contains(&conn));
@@ -344,6 +369,7 @@ impl Dialer {
             heard: mono,
             handshake: 0,
             asked: mono,
+            patience: ANSWER_WITHIN,
             adrift: false,
             stalled: false,
             charter: None,

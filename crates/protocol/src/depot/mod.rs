@@ -256,10 +256,11 @@ impl<L: Log> Depot<L> {
 
         let evaluator = self.snapshots.rewind(&self.log, &charter.layout, cursor)?;
         let (session, opening) = Session::open(conn, hub, &welcome, charter.layout.clone(), evaluator);
-        self.dialer.send(now.mono, conn, &opening, &mut self.out);
         self.session = Some(session);
         // A clock that waited out a pause would make a new report look old. The opening fetches a better one.
         self.pulsed(now, conn, HubPulse { hold: welcome.pulse.hold || !is_timely, ..welcome.pulse });
+        // Only now, or the welcome's own pulse would pass for the answer to it.
+        self.dialer.send(now.mono, conn, &opening, &mut self.out);
         Ok(())
     }
 

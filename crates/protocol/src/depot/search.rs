@@ -4,6 +4,10 @@
 //! the contract allows. But most searches are by depots that are offline for minutes, so it must also be cheap to keep up.
 //! Depots of one home try the same fallbacks in the same order. They then arrive together, and the root can hand over
 //! their cohort whole.
+//!
+//! A depot that has just lost its hub has about four seconds left before it is stale, and the first fallback may be dead too.
+//! So the first few turns overlap: a dial that is overdue is made again, together with one to the next hub and one to home.
+//! Order is kept by asking in order, not by dialling slowly.
 
 use tiertrack_query::Millis;
 
@@ -24,18 +28,24 @@ const ROUND: Millis = 40 * FALLBACK_EVERY;
 const HEDGE: Millis = 350;
 /// The time that a hub has, once asked, before the next is tried.
 pub(super) const ANSWER_WITHIN: Millis = 3000;
+/// The first to connect has only this, and the time of its handshake. If later ones did too, a busy root would be asked everything
+/// many times over.
+const FIRST_ANSWER_WITHIN: Millis = 1000;
 
 /// Each method that returns a dial returns how long it may take.
 pub(super) struct Search {
     hubs: usize,
-    /// The last link's round trip, if a handshake like its own would fit a brief dial twice over.
-    quick: Option<Millis>,
+    /// The hub of the last link, where the round starts. Those before it were of no use last time.
+    first: usize,
+    /// That link's round trip.
+    round_trip: Option<Millis>,
+    has_connected: bool,
     home_at: Millis,
     fallback_at: Millis,
     /// Hubs passed so far, and when the last was dialled.
     tried: usize,
     tried_at: Millis,
-    /// When to dial the first fallback a second time, and which it is. A crowd has recovered only when its last depot has,
+    /// When to dial an early fallback a second time, and which it is. A crowd has recovered only when its last depot has,
     /// and the kernel takes a second to repeat a lost first packet.
     hedge: Option<(Millis, usize)>,
     /// Fallbacks that connected but could not help. If many do, the trouble is not with hubs and there is no hurry.
@@ -47,11 +57,13 @@ pub(super) struct Search {
 }
 
 impl Search {
-    /// Home and the first fallback are dialled together. `round_trip` is that of the last link.
-    pub fn new(mono: Millis, hubs: usize, round_trip: Option<Millis>) -> Search {
+    /// Home and the first fallback are dialled together. `last` is the hub and the round trip of the last link.
+    pub fn new(mono: Millis, hubs: usize, last: Option<(usize, Millis)>) -> Search {
         Search {
             hubs,
-            quick: round_trip.filter(|round_trip| 4 * round_trip < BRIEF_DIAL_LIFE),
+            first: last.map_or(0, |last| last.0),
+            round_trip: last.map(|last| last.1),
+            has_connected: false,
             home_at: mono,
             fallback_at: mono,
             tried: 0,
@@ -71,40 +83,65 @@ impl Search {
         self.tried > self.hubs
     }
 
+    /// Where a fallback comes in the round.
+    pub fn rank(&self, hub: usize) -> usize {
+        (hub + self.hubs - self.first) % self.hubs
+    }
+
     pub fn next_home(&mut self, mono: Millis) -> Option<Millis> {
         (mono >= self.home_at).then(|| {
             self.home_at = mono + HOME_EVERY;
-            if self.tried > FIRST_FEW && self.quick.is_some() { HOME_DIAL_LIFE } else { DIAL_LIFE }
+            if self.tried > FIRST_FEW && self.is_quick() { HOME_DIAL_LIFE } else { DIAL_LIFE }
         })
     }
 
     pub fn next_hedge(&mut self, mono: Millis) -> Option<(usize, Millis)> {
-        self.hedge.take_if(|hedge| mono >= hedge.0).map(|(_, hub)| (hub, BRIEF_DIAL_LIFE))
+        let life = if self.is_quick() { BRIEF_DIAL_LIFE } else { DIAL_LIFE };
+        self.hedge.take_if(|hedge| mono >= hedge.0).map(|(_, hub)| (hub, life))
     }
 
     pub fn next_fallback(&mut self, mono: Millis, is_worthwhile: impl Fn(usize) -> bool) -> Option<(usize, Millis)> {
         if mono < self.fallback_at {
             return None;
         }
-        // The first fallback has longer, so that a lost packet does not part a depot from its cohort.
         // After one round there is no hurry, unless the hubs are many.
         let is_first = self.tried == 0;
         let usual = if self.has_been_round() { self.longest_turn().min(2 * FALLBACK_EVERY) } else { FALLBACK_EVERY };
         self.fallback_at = mono + if is_first { 2 * FALLBACK_EVERY } else { usual };
-        let turn = (self.tried..self.tried + self.hubs).find(|turn| is_worthwhile(turn % self.hubs))?;
-        let hub = turn % self.hubs;
+        let hub_at = |turn| (self.first + turn) % self.hubs;
+        let turn = (self.tried..self.tried + self.hubs).find(|&turn| is_worthwhile(hub_at(turn)))?;
+        let hub = hub_at(turn);
         (self.tried, self.tried_at) = (turn + 1, mono);
-        self.hedge = self.quick.filter(|_| is_first).map(|round_trip| (mono + (2 * round_trip + 100).max(HEDGE), hub));
+        if let Some(turn) = self.early_turn() {
+            (self.fallback_at, self.hedge) = (mono + turn, Some((mono + turn, hub)));
+            self.home_at = if is_first { self.home_at } else { mono };
+        }
         let is_long = self.tried <= FIRST_FEW || (hub + self.tried / self.hubs).is_multiple_of(LONG_DIAL_EVERY);
-        let is_brief = !is_long && self.futile == 0 && self.quick.is_some();
+        let is_brief = !is_long && self.futile == 0 && self.is_quick();
         Some((hub, if is_brief { BRIEF_DIAL_LIFE } else { DIAL_LIFE }))
+    }
+
+    /// Returns how long a hub that has just connected has to answer, once it is asked.
+    pub fn connected(&mut self, mono: Millis, dialled: Millis, is_home: bool) -> Millis {
+        let is_first = !std::mem::replace(&mut self.has_connected, true) && self.tried <= FIRST_FEW + 1;
+        let brief = (FIRST_ANSWER_WITHIN + mono - dialled).min(ANSWER_WITHIN);
+        let patience = if is_first && self.round_trip.is_some() { brief } else { ANSWER_WITHIN };
+        if !is_home {
+            self.fallback_at = mono + patience;
+        }
+        patience
+    }
+
+    /// Until when a fallback that was dialled then must leave an earlier one to connect, so that a lost packet does not part
+    /// a depot from its cohort.
+    pub fn yields_until(&self, dialled: Millis) -> Millis {
+        dialled + self.early_turn().unwrap_or(0)
     }
 
     /// Returns how long home has to connect too, and whether it is to be dialled afresh for that. Our own link may only
     /// just have come back, so home deserves one try. If the old link has only just gone silent, a `twin` will do: a dial
     /// to home that was made together with this one.
-    pub fn fallback_connected(&mut self, mono: Millis, dialled: Millis, has_twin: bool) -> (Millis, bool) {
-        self.fallback_at = mono + ANSWER_WITHIN;
+    pub fn wait_for_home(&mut self, mono: Millis, dialled: Millis, has_twin: bool) -> (Millis, bool) {
         let handshake = mono - dialled;
         if self.home_is_out || self.refused_at >= dialled {
             (0, false)
@@ -131,6 +168,17 @@ impl Search {
     pub fn slow_down(&mut self) {
         self.fallback_at = self.tried_at + (100 << self.futile.min(9)).min(self.longest_turn());
         (self.futile, self.home_is_out) = (self.futile + 1, true);
+    }
+
+    /// Whether a handshake like the last link's would fit a brief dial twice over.
+    fn is_quick(&self) -> bool {
+        self.round_trip.is_some_and(|round_trip| 4 * round_trip < BRIEF_DIAL_LIFE)
+    }
+
+    /// When a dial is overdue, while turns still overlap.
+    fn early_turn(&self) -> Option<Millis> {
+        let is_early = self.tried <= FIRST_FEW.min(self.hubs) && self.futile == 0;
+        self.round_trip.filter(|_| is_early).map(|round_trip| (2 * round_trip + 100).clamp(HEDGE, 2 * FALLBACK_EVERY))
     }
 
     fn longest_turn(&self) -> Millis {

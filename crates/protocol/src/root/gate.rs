@@ -348,8 +348,12 @@ impl Gate {
         }
         let has_gone = self.press.send(conn, pulse, now.mono < self.behind_until, messages);
         let (beat, due) = (state.tuning.beat, now.mono + ROOT_PULSE);
+        // A report is late. If it is lost or slow on the way, the hub can tell only from a pulse that still lacks it.
+        let is_missed = (beat..2 * beat - TICK).contains(&(now.mono - link.answered_at))
+            && !state.seats[link.hub as usize].throttled;
         (link.answer_from, link.pulse_at) = match (has_gone, link.answered_at == now.mono) {
             (false, _) => (now.mono, Some(now.mono)),
+            (true, false) if is_missed => (now.mono, Some(now.mono + ROOT_PULSE / 2 - TICK / 2)),
             (true, true) => (due - beat / 2, Some(due + TICK / 4)),
             (true, false) => (due - beat - TICK / 2, Some(due - TICK / 2)),
         };
