@@ -289,6 +289,7 @@ impl Hub {
         }
         lookups.sort_unstable_by(|a, b| a.name.cmp(&b.name));
         self.arrivals.looked_up_at = clock;
+        self.contact.iter_mut().for_each(|contact| contact.asked_at = contact.asked_at.or(Some(clock)));
         self.uplink.send(&HubToRoot::Lookup(lookups));
         wake_at
     }
@@ -343,7 +344,8 @@ impl Hub {
         };
         let charter = Some(charter).filter(|charter| link.has.replace(charter.digest) != Some(charter.digest));
         let (session, tuning, waited) = (link.session, self.tuning, self.clock - link.hello_at);
-        let pulse = self.make_pulse(conn);
+        let mut pulse = self.make_pulse(conn);
+        pulse.slow |= self.is_remote();
         let welcome = Welcome { session, cursor, frozen, direct, charter, home, tuning, waited, pulse };
         self.send(conn, &HubToDepot::Welcome(Box::new(welcome)));
     }

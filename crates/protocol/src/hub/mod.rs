@@ -39,6 +39,9 @@ const CUT_OFF: Millis = 750;
 const UNANSWERED: Millis = 2 * ROOT_PULSE + 1500;
 /// A pulse that leaves unanswered what was sent this long before shows that the way up is slow, or lost.
 const UNHEARD: Millis = 1500;
+/// After a lookup has taken as long, the hub warns for this long the depots that have a choice. With none, it sends no
+/// reports that could show it to be slow.
+const REMOTE: Millis = 10_000;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -84,6 +87,9 @@ struct Contact {
     applied: (u64, u64),
     /// When the root last answered anything, or owed no answer.
     answered_at: Millis,
+    /// When the oldest unanswered lookup was sent, and until when a late answer to one is remembered.
+    asked_at: Option<Millis>,
+    remote_until: Millis,
 }
 
 pub struct Hub {
@@ -232,6 +238,10 @@ impl Hub {
         self.contact.as_ref().is_some_and(is_late) && !self.rhythm.is_throttled()
     }
 
+    fn is_remote(&self) -> bool {
+        self.contact.as_ref().is_some_and(|contact| self.clock < contact.remote_until)
+    }
+
     fn is_adrift(&self) -> bool {
         self.clock >= self.adrift_at()
     }
@@ -270,6 +280,11 @@ impl Hub {
             };
             if is_answer {
                 contact.answered_at = self.clock;
+            }
+            if matches!(message, RootToHub::Places(_))
+                && contact.asked_at.take().is_some_and(|at| self.clock - at >= UNHEARD)
+            {
+                contact.remote_until = self.clock + REMOTE;
             }
             let has_asked = contact.timing == Timing::Asked || self.links.values().any(Link::is_looked_up);
             if has_asked && matches!(message, RootToHub::Places(_)) {
@@ -310,6 +325,8 @@ impl Hub {
             synced: false,
             applied: (0, 0),
             answered_at: self.clock,
+            asked_at: None,
+            remote_until: 0,
         });
         contact.clock.hear(pulse.clock, self.clock);
         (contact.pulsed_at, contact.slow) = (self.clock, pulse.slow);

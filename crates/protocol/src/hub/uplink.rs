@@ -3,6 +3,10 @@
 //! The hub says hello to every root, and only the leader answers. The other links lie idle and cost nothing. When another
 //! root becomes leader it answers the hello that it has been holding, so the hub moves the moment that an election ends:
 //! with no timeout to wait out, even if the old leader was only paused, and with no rush of handshakes.
+//!
+//! A handshake costs a tenth of a minute's budget, and the one that matters comes at the end of a trouble, however long.
+//! So while the leader is lost or in doubt, an idle link is probed rather than replaced, and whatever has already come to
+//! nothing is repeated only at a pace that the budget can keep up.
 
 use tiertrack_query::Millis;
 
@@ -19,10 +23,15 @@ const ROOT_SILENCE: Millis = ROOT_PULSE + 4000;
 /// longer time, in case the path is only slow.
 const DIAL_LIFE: Millis = 2000;
 const SLOW_DIAL_LIFE: Millis = 10_000;
-/// An idle link can die unnoticed. With no leader, one is replaced after this long if it is older than the trouble, and
-/// after the longer time if not.
-const OLD_STANDBY: Millis = 3000;
-const NEW_STANDBY: Millis = 15_000;
+/// An idle link can die unnoticed, and a few bytes make the kernels tell. They go this long after doubt begins, or as soon
+/// as the leader is lost, and then so often. The root holds them all, so a link takes only so many.
+const PROBE_AFTER: Millis = 500;
+const PROBE_EVERY: Millis = 4000;
+const MOST_PROBES: u32 = 16;
+/// A proxy can swallow probes. So if there is budget to spare, an idle link is replaced after this long with no leader if
+/// it is older than the trouble, and after the longer time if not.
+const OLD_STANDBY: Millis = PROBE_EVERY;
+const NEW_STANDBY: Millis = 4 * PROBE_EVERY;
 /// What a dial costs if it is refused, and the most that it can without ever connecting.
 const SYN_BYTES: u64 = 60;
 const DIAL_BYTES: u64 = 350;
@@ -41,6 +50,8 @@ struct Link {
     conn: Conn,
     /// When it was dialled, or last heard from.
     heard: Millis,
+    /// How often it has been probed, and when it last was or connected.
+    probes: (u32, Millis),
     decoder: Decoder<RootToHub>,
     /// What is waiting for the governor, once it has connected. The hub starts no report until this is empty.
     queue: Option<Queue<HubToRoot>>,
@@ -143,11 +154,18 @@ impl Uplink {
                 root.slow_dial.take().into_iter().for_each(|slow| out.close(slow.conn));
             }
         }
-        let Some(root) = self.find(conn).map(|root| &mut self.roots[root]) else { return };
-        (root.greeted, root.is_silent) = (true, false);
+        let Some(root) = self.find(conn) else { return };
+        // The trouble may have been this hub's own, and over for every root.
+        if self.roots[root].is_silent {
+            for root in self.roots.iter_mut().filter(|root| root.is_silent) {
+                (root.is_silent, root.failures) = (false, 0);
+            }
+        }
+        let root = &mut self.roots[root];
+        root.greeted = true;
         let link = root.link.as_mut().expect("it was found by its link");
         let (queue, hello) = Queue::open(&HubToRoot::Hello { run });
-        (link.queue, link.heard) = (Some(queue), mono);
+        (link.queue, link.heard, link.probes) = (Some(queue), mono, (0, mono));
         self.spend_unseen(mono, HANDSHAKE_BYTES - SYN_BYTES + ip_bytes(hello.len()));
         self.handshakes += 1;
         out.send(conn, hello);
@@ -234,7 +252,7 @@ impl Uplink {
         for root in turns {
             let given_up = self.roots[root].slow_dial.take_if(|slow| mono - slow.heard >= SLOW_DIAL_LIFE);
             given_up.into_iter().for_each(|slow| out.close(slow.conn));
-            if mono < self.due_at(root) {
+            if mono < self.due_at(mono, root) {
                 continue;
             }
             match &self.roots[root].link {
@@ -245,32 +263,70 @@ impl Uplink {
                     root.is_silent = true;
                     (root.slow_dial, root.failed_at, root.failures) = (root.link.take(), mono, root.failures + 1);
                 }
-                Some(link) => {
-                    self.spend_unseen(mono, if link.is_connected() { 0 } else { DIAL_BYTES - SYN_BYTES });
+                Some(link) if link.is_connected() => self.check_standby(mono, root, out),
+                Some(_) => {
+                    self.spend_unseen(mono, DIAL_BYTES - SYN_BYTES);
                     self.fail(mono, root, out);
                 }
                 None if self.can_afford_dial(mono, root) => {
                     self.spend_unseen(mono, SYN_BYTES);
                     self.dialled_at = mono;
                     let (conn, decoder) = (out.dial(&self.roots[root].route), Decoder::default());
-                    self.roots[root].link = Some(Link { conn, heard: mono, decoder, queue: None });
+                    self.roots[root].link = Some(Link { conn, heard: mono, probes: (0, mono), decoder, queue: None });
                 }
                 None => {}
             }
         }
     }
 
-    /// A spare link, or one more after a round of handshakes that came to nothing, must leave half of the burst for
-    /// reports. A root that has been out of reach all along is the likeliest to lead, and need not.
+    /// Finds out whether an idle link is still there. It is never closed unless another can be paid for.
+    fn check_standby(&mut self, mono: Millis, root: usize, out: &mut Outbox) {
+        let (can_spare, available, greeting) =
+            (self.can_spare_dial(mono), self.available_to_dial(mono), self.greeting());
+        let Some(Link { conn, heard, probes, queue: Some(queue), .. }) = &mut self.roots[root].link else { return };
+        let replace_at = if *heard < self.lost_at { self.lost_at + OLD_STANDBY } else { *heard + NEW_STANDBY };
+        let is_suspect = self.leader.is_none() && mono >= replace_at;
+        if (is_suspect && can_spare) || (probes.0 >= MOST_PROBES && available >= greeting) {
+            return self.fail(mono, root, out);
+        }
+        probes.1 = mono;
+        if probes.0 < MOST_PROBES && available >= 2 * ACK_BYTES {
+            probes.0 += 1;
+            queue.push_aside(&HubToRoot::Claim(0));
+            let (conn, bytes) = (*conn, queue.take(0));
+            self.spend_unseen(mono, ip_bytes(bytes.len()));
+            out.send(conn, bytes);
+        }
+    }
+
     fn can_afford_dial(&self, mono: Millis, root: usize) -> bool {
-        let is_futile = self.handshakes > self.roots.len() && self.roots[root].greeted;
-        let (is_spare, half) = (self.leader.is_some() || is_futile, self.governor.burst() / 2);
-        let needed = if is_spare { half + GREETING_BYTES } else { GREETING_BYTES };
-        // Dials into silence are spaced as reports are, or a long outage would leave nothing to end it with.
+        let Root { is_silent, greeted, failed_at, .. } = self.roots[root];
+        // Dials into silence are spaced as reports are, or a long outage would leave nothing to end it with. So are
+        // handshakes, after a round of them that came to nothing.
         let since = mono - self.dialled_at;
-        let is_paced =
-            !self.roots[root].is_silent || since >= SLOWEST_DIALS || self.governor.allows(mono, 2 * DIAL_BYTES, since);
-        is_paced && self.governor.available_to_dial(mono) >= needed.min(half * 3 / 2) + self.committed()
+        let is_paced = if is_silent {
+            since >= SLOWEST_DIALS || self.governor.allows(mono, 2 * DIAL_BYTES, since)
+        } else {
+            let is_futile = greeted && self.handshakes > self.roots.len();
+            !is_futile || self.governor.allows(mono, GREETING_BYTES, mono - failed_at)
+        };
+        let is_needed = mono >= self.troubled_at();
+        is_paced && if is_needed { self.available_to_dial(mono) >= self.greeting() } else { self.can_spare_dial(mono) }
+    }
+
+    /// A link that may never be needed must leave half of the burst for reports.
+    fn can_spare_dial(&self, mono: Millis) -> bool {
+        let half = self.governor.burst() / 2;
+        self.available_to_dial(mono) >= half + GREETING_BYTES.min(half / 2)
+    }
+
+    /// What must be available for a dial, if a tight limit ever allows so much.
+    fn greeting(&self) -> u64 {
+        GREETING_BYTES.min(self.governor.burst() * 3 / 4)
+    }
+
+    fn available_to_dial(&self, mono: Millis) -> u64 {
+        self.governor.available_to_dial(mono).saturating_sub(self.committed())
     }
 
     /// What the dials in progress may yet cost.
@@ -303,26 +359,34 @@ impl Uplink {
             out.send(conn, bytes);
         }
         let retry_if_past = |at| if at > mono { at } else { mono + RETRY };
-        let due_at = (0..self.roots.len()).map(|root| retry_if_past(self.due_at(root))).fold(Millis::MAX, Millis::min);
+        let due_at =
+            (0..self.roots.len()).map(|root| retry_if_past(self.due_at(mono, root))).fold(Millis::MAX, Millis::min);
         if self.waiting() > Some(0) { due_at.min(mono + RETRY) } else { due_at }
     }
 
-    /// When to dial a root, or to give up on its link.
-    fn due_at(&self, root: usize) -> Millis {
+    /// When to dial a root, to probe its link, or to give up on it.
+    fn due_at(&self, mono: Millis, root: usize) -> Millis {
         let Root { link, failed_at, failures, is_silent, .. } = &self.roots[root];
+        let troubled_at = self.troubled_at();
         match link {
-            None if self.leader.is_some() && *is_silent => failed_at + IDLE_BACKOFF,
-            None if self.leader.is_some() => failed_at + (250 << failures.min(&8)).min(IDLE_BACKOFF),
+            None if mono < troubled_at => {
+                let backoff = if *is_silent { IDLE_BACKOFF } else { (250 << failures.min(&8)).min(IDLE_BACKOFF) };
+                troubled_at.min(failed_at + backoff)
+            }
             None => {
                 let unlinked = self.roots.iter().filter(|root| root.link.is_none()).count() as Millis;
                 failed_at + ((100 << failures.min(&8)) - 200).min(URGENT_BACKOFF * unlinked)
             }
             Some(link) if !link.is_connected() => link.heard + DIAL_LIFE,
             Some(link) if self.leader == Some(root) => link.heard + ROOT_SILENCE,
-            Some(_) if self.leader.is_some() => Millis::MAX,
-            Some(link) if link.heard < self.lost_at => self.lost_at + OLD_STANDBY,
-            Some(link) => link.heard + NEW_STANDBY,
+            Some(link) if link.probes.1 < troubled_at => troubled_at,
+            Some(link) => link.probes.1 + PROBE_EVERY,
         }
+    }
+
+    /// From when the hub looks for another leader.
+    fn troubled_at(&self) -> Millis {
+        self.leader.and(self.doubt_at()).map_or(self.lost_at, |at| at + PROBE_AFTER)
     }
 
     fn fail(&mut self, mono: Millis, index: usize, out: &mut Outbox) {
