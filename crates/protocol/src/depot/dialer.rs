@@ -340,6 +340,10 @@ impl Dialer {
             && self.links.values().any(|link| link.hub == hub && link.is_dialing())
         {
             self.dial(mono, hub, life, out);
+            // With a twin, it need not wait for home to be tried afresh.
+            if self.is_worth_dialling(mono, self.home) {
+                self.dial(mono, self.home, life, out);
+            }
         }
         if let Some((hub, life)) = fallback {
             let asked = self.links.iter().filter(|(_, link)| link.hub != self.home && link.is_waiting());

@@ -75,8 +75,8 @@ impl Pump {
 
     /// Returns `Ok` once the machine has closed the link and all that it sent is with the kernel.
     async fn carry(&mut self, stream: &mut Stream, read_cost: Duration, handshake: Option<Duration>) -> io::Result<()> {
-        SockRef::from(stream.get_ref().0).set_linger(Some(Duration::ZERO))?;
         let socket = SockRef::from(stream.get_ref().0).try_clone()?;
+        let reset = ResetOnDrop(&socket);
         let (written, heard) = (Notify::new(), Notify::new());
         let watch = async {
             let Some(handshake) = handshake else { return std::future::pending().await };
@@ -94,7 +94,18 @@ impl Pump {
             ended = watch => ended?,
             ended = delay_acks(&socket, &heard) => ended?,
         }
-        SockRef::from(stream.get_ref().0).set_linger(None)
+        std::mem::forget(reset);
+        Ok(())
+    }
+}
+
+/// A process that is killed drops nothing, so the kernel ends its links with a FIN, which it repeats until it arrives. A
+/// reset is sent once, and a depot that missed it would learn of its hub's death only at its next report.
+struct ResetOnDrop<'a>(&'a Socket);
+
+impl Drop for ResetOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.set_linger(Some(Duration::ZERO)).ok();
     }
 }
 
