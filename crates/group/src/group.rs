@@ -28,6 +28,7 @@ const HEARTBEAT_MS: u64 = 75;
 const ELECTION_MS: (u64, u64) = (250, 450);
 /// How often a member reconsiders whether it may stand.
 const ELECTION_CHECK: Duration = Duration::from_millis(25);
+const REPLAY_CHECK: Duration = Duration::from_millis(500);
 /// Questions that may wait for the leader. More are told that it is busy.
 const QUESTIONS: usize = 64;
 /// How long the leader may think about a question.
@@ -299,6 +300,7 @@ async fn take_part<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(), Error> {
         ..Default::default()
     };
     let settings = Arc::new(settings.validate().map_err(Error::stopped)?);
+    let replay = replica.replay.clone();
     let raft = Raft::new(store.log.id(), settings, shared.peers.clone(), store.log.clone(), replica);
     let raft = raft.await.map_err(Error::stopped)?;
     let running = shared.running.get_or_init(|| Running { raft, floor });
@@ -325,8 +327,17 @@ async fn take_part<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(), Error> {
             sleep(ELECTION_CHECK).await;
         }
     };
+    let limit_replay = async {
+        loop {
+            sleep(REPLAY_CHECK).await;
+            if replay.lock().is_too_long() {
+                running.raft.trigger().snapshot().await.map_err(Error::stopped)?;
+            }
+        }
+    };
     tokio::select! {
         result = follow => result,
+        result = limit_replay => result,
         () = permit_elections => Ok(()),
         () = roster::run(shared, running) => Ok(()),
     }

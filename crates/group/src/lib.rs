@@ -1,7 +1,7 @@
 //! A deterministic [`Machine`] replicated over a group of 1, 3 or 5 processes.
 //!
 //! Consensus is openraft's. This crate adds what openraft leaves to its user: storage (`log`,
-//! `snapshot`, `replica`, `room`), a network (`wire`, `peers`, `serve`), linearizable reads from any member
+//! `snapshot`, `replica`, `replay`, `room`), a network (`wire`, `peers`, `serve`), linearizable reads from any member
 //! (`barrier`), and a life cycle that needs no operator (`admission`, `witness`, `roster`).
 //!
 //! Raft assumes that a disk never forgets. Disks do, so a member here is a *name*, which the transport
@@ -16,6 +16,7 @@ mod group;
 mod log;
 mod pace;
 mod peers;
+mod replay;
 mod replica;
 mod room;
 mod roster;
@@ -77,7 +78,7 @@ pub struct Config {
     /// The operator's word that `data` is the best there is: an old or unproven disk takes part at
     /// once, and an emptied one may found a group. If that is wrong, committed entries are lost.
     pub trust_disk: bool,
-    /// Log entries between snapshots. The log, on disk and in memory, holds about 1.5 times as many.
+    /// The most log entries between snapshots. The log, on disk and in memory, holds about 1.5 times as many.
     pub snapshot_every: u64,
     pub transport: Arc<dyn Transport>,
     /// Asked on the leader for each [`Barrier`], which carries the result back.

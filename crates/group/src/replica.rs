@@ -3,13 +3,15 @@
 use std::fs::File;
 use std::io;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use futures_util::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::task::spawn_blocking;
 
+use crate::replay::Replay;
 use crate::room::Room;
 use crate::snapshot::{self, Snapshots};
 use crate::types::{LogId, Membership, Meta, Outputs, Snapshot, Types, decode};
@@ -19,6 +21,7 @@ pub(crate) struct Replica<M> {
     machine: Arc<RwLock<M>>,
     applied: Meta,
     snapshots: Arc<Snapshots>,
+    pub replay: Arc<Mutex<Replay>>,
 }
 
 impl<M: Machine> Replica<M> {
@@ -27,7 +30,8 @@ impl<M: Machine> Replica<M> {
         let (snapshots, state) = Snapshots::open(path, room)?;
         let restored = state.map(|state| M::restore(&state)).transpose().map_err(Error::at(snapshots.path()))?;
         *machine.write() = restored.unwrap_or_default();
-        Ok(Self { machine, applied: snapshots.meta().unwrap_or_default(), snapshots: Arc::new(snapshots) })
+        let applied = snapshots.meta().unwrap_or_default();
+        Ok(Self { machine, applied, snapshots: Arc::new(snapshots), replay: Arc::default() })
     }
 }
 
@@ -51,11 +55,14 @@ impl<M: Machine> RaftStateMachine<Types> for Replica<M> {
                     self.applied.last_membership = Membership::new(Some(entry.log_id), membership);
                 }
                 EntryPayload::Normal(batch) => {
-                    let machine = self.machine.clone();
+                    let (machine, replay) = (self.machine.clone(), self.replay.clone());
                     let applied = spawn_blocking(move || -> io::Result<Vec<M::Output>> {
                         let commands: Vec<M::Command> = decode(&batch.0)?;
                         let mut machine = machine.write();
-                        Ok(commands.into_iter().map(|command| machine.apply(command)).collect())
+                        let began = Instant::now();
+                        let outputs = commands.into_iter().map(|command| machine.apply(command)).collect();
+                        replay.lock().applying += began.elapsed();
+                        Ok(outputs)
                     });
                     outputs.list = Some(Box::new(applied.await??));
                 }
@@ -71,7 +78,9 @@ impl<M: Machine> RaftStateMachine<Types> for Replica<M> {
     async fn get_snapshot_builder(&mut self) -> Builder {
         let machine = self.machine.clone();
         let capture = spawn_blocking(move || Box::new(machine.read().snapshot()) as Encoder);
-        Builder { meta: self.applied.clone(), encoder: capture.await.ok(), snapshots: self.snapshots.clone() }
+        self.replay.lock().applying = Duration::ZERO;
+        let (snapshots, replay) = (self.snapshots.clone(), self.replay.clone());
+        Builder { meta: self.applied.clone(), encoder: capture.await.ok(), snapshots, replay }
     }
 
     async fn install_snapshot(&mut self, meta: &Meta, file: File) -> io::Result<()> {
@@ -101,6 +110,7 @@ pub(crate) struct Builder {
     meta: Meta,
     encoder: Option<Encoder>,
     snapshots: Arc<Snapshots>,
+    replay: Arc<Mutex<Replay>>,
 }
 
 impl RaftSnapshotBuilder<Types> for Builder {
@@ -108,9 +118,11 @@ impl RaftSnapshotBuilder<Types> for Builder {
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let encoder = self.encoder.take().ok_or_else(|| io::Error::other("the state was not captured"))?;
-        let (meta, snapshots) = (self.meta.clone(), self.snapshots.clone());
+        let (meta, snapshots, replay) = (self.meta.clone(), self.snapshots.clone(), self.replay.clone());
         spawn_blocking(move || {
+            let began = Instant::now();
             snapshots.save(&meta, &encoder())?;
+            replay.lock().snapshot = began.elapsed();
             Ok(Snapshot { meta, snapshot: File::open(snapshots.path())? })
         })
         .await?

@@ -5,7 +5,7 @@ mod harness;
 use std::fs;
 use std::time::{Duration, Instant};
 
-use harness::{A_WHILE, Cluster, SNAPSHOT_EVERY, eventually};
+use harness::{A_WHILE, Cluster, SLOW, SNAPSHOT_EVERY, eventually};
 use tiertrack_group::Unavailable;
 
 #[tokio::test]
@@ -17,6 +17,15 @@ async fn groups_of_each_size_keep_everything_through_a_restart_of_all() {
         cluster.start_all();
         cluster.expect_everywhere(&list).await;
     }
+}
+
+#[tokio::test]
+async fn an_entry_that_would_be_slow_to_replay_goes_into_a_snapshot() {
+    let cluster = Cluster::started(1).await;
+    let member = cluster.member("r1");
+    let reign = member.leader().borrow().clone().unwrap();
+    member.propose(&reign, &[SLOW]).await.unwrap();
+    eventually(async || Some(member.status()).filter(|it| it.snapshot.is_some() && it.snapshot == it.applied)).await;
 }
 
 #[tokio::test]

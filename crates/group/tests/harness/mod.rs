@@ -18,6 +18,8 @@ const EVENTUALLY: Duration = Duration::from_secs(60);
 /// How long something that must not happen is given the chance to: several elections' worth.
 pub const A_WHILE: Duration = Duration::from_secs(4);
 pub const SNAPSHOT_EVERY: u64 = 40;
+/// A number that is slow to add.
+pub const SLOW: u64 = u64::MAX;
 
 /// A list of numbers. Adding one gives the new length.
 #[derive(Default)]
@@ -28,6 +30,9 @@ impl Machine for List {
     type Output = usize;
 
     fn apply(&mut self, number: u64) -> usize {
+        if number == SLOW {
+            std::thread::sleep(Duration::from_millis(500));
+        }
         self.0.push(number);
         self.0.len()
     }

@@ -39,7 +39,7 @@ use crate::link::{Links, Listener, Remote};
 use crate::node::{self, NodeArgs};
 use crate::pki::Role;
 
-/// At Coldway's 20 to 40 entries a second, a snapshot every two or three minutes, and as much to replay at a restart.
+/// Two or three minutes at Coldway. A snapshot comes sooner if they would be slow to replay.
 const SNAPSHOT_EVERY: u64 = 4000;
 const MOST_API_THREADS: usize = 8;
 /// Each holds the state's lock only briefly, or is one of the few that `feed` lets work at once.
