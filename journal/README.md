@@ -7,6 +7,7 @@ are from the commit at which they were taken. Current ones are in [BENCHMARKS.md
 - [Foundations](foundations.md): disposable hubs, held rows, the beat, TCP, Raft
 - [Send intervals, and name places in the log](intervals-and-cursors.md)
 - [Moving depots between hubs](reparenting.md), and [leaving one that is silent or slow](silent-hubs.md)
+- [Where a recovery's time goes](recovery.md)
 - [Maxima over `latest`: merged, or kept per depot?](extremes.md)
 - [A depot that loses its disk](lost-disks.md)
 - [Time](clocks.md)

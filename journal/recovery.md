@@ -1,0 +1,52 @@
+# Where a recovery's time goes
+
+**Problem.** On 50 machines a hub's crash took 2.4 s to recover from, against 0.55 s on loopback. Three and a half round trips of
+150 ms explain only a quarter of the difference. And `chaos` had broken promise 6 there, with no logs to say why.
+
+## Cellular links on one machine
+
+Fifty machines are too dear to iterate on, and a proxy that delays bytes hides loss from TCP. So `bench --cellular` routes packets
+through a TUN device, which delays and drops them. It agrees well with the real thing. For `chaos --hubs 40 --seed 8 --seconds 300`:
+
+| | Share: mean, worst | Lag p50, p99 | Worst recovery | Uplink | Promise 6 broken |
+|---|---|---|---|---|---|
+| 50 machines (7d67317) | 1.11%, 1.32% | 1.8, 11.7 s | 34 s | 242 B/s | 38 |
+| `--cellular --skew 0` (0254288) | 1.11%, 1.30% | 1.7, 9.8 s | 36 s | 239 B/s | 0 |
+
+It did not break the promise, but a log of every message showed what had nearly done so. **My guess, that elections were slow after
+a one-way cut, was wrong:** they took 0.9 to 1.0 s. Hubs that had lately been cut off had no link to the winner, and took 3 to 9 s
+to dial it. The others had one, and then sat on their reports for 5 to 10 s with several times the budget that those needed.
+See [the simulation](simulation.md) and [the pool](pool.md) for what was done about each.
+
+## A hub's crash, message by message
+
+A crowd has recovered when its last depot has, and among 38 depots at 1% loss, one nearly always loses a packet. So the last one is
+alone, and it met every timer that was there to gather crowds.
+
+| Wait | Cost | Now |
+|---|---|---|
+| Home was dialled before the fallback | A round trip | Both at once. A false alarm costs one handshake |
+| Lookups were 200 ms apart | Up to 200 ms | The next goes when the last is answered, if budget is spare |
+| Adoptions were 500 ms apart | Up to 500 ms | 100 ms, if budget is spare or it completes a cohort, which needs no values |
+| A crashed hub's links ended with a reset, which is sent only once | Up to a beat, for one depot in a hundred, so in a third of all crashes | The kernel ends them with a FIN, which it repeats. A link that is closed on purpose still costs one packet |
+| A repeated dial then waited for home to be tried afresh | 750 ms | Home is dialled again with it |
+
+I had [tried closer lookups before](silent-hubs.md#recovery), and found no gain. That was on loopback, where the crowd has no stragglers.
+
+Each figure is one fault, in seconds, on a busy machine, with `--cellular` and 5 to 10 hubs. [BENCHMARKS.md](../BENCHMARKS.md) has them at full size.
+
+| `bench` | Before (0254288) | The first three (3d2302e) | All five (11d102e) |
+|---|---|---|---|
+| `reparent` | 2.2, 1.4 | 2.4 (a lost reset), 0.8 | 1.2, 1.9, 1.5, 1.4, 1.7, with another seed |
+| `blackhole --seed 902` | 4.2, 4.7 | 2.8, 3.1 | 2.7, 3.2, 2.6, 3.4, 1.9 |
+
+**Not built.** With no loss a recovery takes 0.8 s. The rest is TCP finding out that the last packet of a flight was lost, which took
+0.65 s each time. A small packet after each would let it find out in 0.2 s. But a lost SYN would still cost 0.4 s, so by arithmetic
+the gain is about 0.25 s, for three more packets in every connection.
+
+## Restarting the control room
+
+When all three roots were killed, a leader took 5.2 s from their restart. One second is the election. The rest was replaying up to
+4,000 entries, which is two or three minutes' work. Counting entries is the wrong measure, since a change of query costs a thousand
+times what a tick does. So a member now [times what it applies](../crates/group/src/replay.rs), and takes a snapshot when that comes to 0.4 s,
+or to five times what the last snapshot took. A snapshot at Coldway's size is 3 MB.
