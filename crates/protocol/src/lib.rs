@@ -11,6 +11,7 @@ mod charter;
 mod clock;
 mod cursor;
 pub mod depot;
+mod envelope;
 pub mod hub;
 pub mod inquiry;
 mod io;

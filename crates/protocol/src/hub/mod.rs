@@ -213,6 +213,7 @@ impl Hub {
     fn forget_old_leader(&mut self) {
         if self.contact.take_if(|contact| Some(contact.conn) != self.uplink.conn()).is_some() {
             self.hearings.clear();
+            self.uplink.governor.is_ample = false;
         }
     }
 
@@ -337,7 +338,7 @@ impl Hub {
         for (depot, time) in self.term().map(|term| term.acknowledged(pulse.applied)).unwrap_or_default() {
             self.members.entry(depot).and_modify(|member| member.acknowledge(time));
         }
-        (self.rhythm.recall, self.rhythm.is_ample) = (pulse.recall, pulse.ample);
+        (self.rhythm.recall, self.uplink.governor.is_ample) = (pulse.recall, pulse.ample);
     }
 
     /// Rolls back to what the root holds.

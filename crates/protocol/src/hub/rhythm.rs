@@ -23,8 +23,6 @@ pub(super) struct Rhythm {
     /// The last beat in which it could not be, and the link was tried instead.
     probed: i64,
     sent_at: Millis,
-    /// The root's pool has plenty left, so there is no need to save up for a report.
-    pub is_ample: bool,
     /// A report is wanted ahead of the beat.
     hurried: bool,
     /// Depots have been adopted, and the root has had no report of them yet.
@@ -64,7 +62,7 @@ impl Hub {
     /// Whether there is room for what can wait: parking, drill-down, and the steps of a long catch-up.
     pub(super) fn has_spare_budget(&self) -> bool {
         let governor = &self.uplink.governor;
-        self.uplink.is_idle() && !self.rhythm.is_refused && governor.available(self.clock) >= governor.burst() / 2
+        self.uplink.is_idle() && !self.rhythm.is_refused && governor.available(self.clock) >= governor.cushion()
     }
 
     /// Takes note of a depot's report, given when the last one that the root was told of was confirmed.
@@ -105,11 +103,9 @@ impl Hub {
 
     /// Returns false if the governor holds it back.
     fn try_report(&mut self, is_routine: bool) -> bool {
-        let Rhythm { sizes: [last, before], sent_at, is_ample, has_newcomers, .. } = self.rhythm;
+        let Rhythm { sizes: [last, before], sent_at, has_newcomers, .. } = self.rhythm;
         // Depots that have just moved here are shown under their old hub until it goes, and the pool has a reserve for it.
-        let is_paid = is_ample
-            || has_newcomers
-            || self.uplink.governor.allows(self.clock, last.min(before), self.clock - sent_at);
+        let is_paid = has_newcomers || self.uplink.governor.allows(self.clock, last.min(before), self.clock - sent_at);
         self.rhythm.is_refused = !is_paid || !self.uplink.is_idle();
         if self.rhythm.is_refused {
             return false;

@@ -11,6 +11,7 @@ use tiertrack_query::{Cell, DepotId, HubId, Millis, Time, Version};
 use super::allowance::Account;
 use super::command::Mail;
 use super::{LinkId, State, TICK};
+use crate::envelope::Spending;
 use crate::message::{CohortId, Membership, RootToHub, Standing, Sync};
 use crate::shared::Shared;
 use crate::{Cursor, Tracks};
@@ -22,13 +23,8 @@ pub(super) struct Depot {
     pub standing: Standing,
     /// The hub that its last report came through.
     pub via: Option<HubId>,
-    /// The last hub to have asked about it, and at which tick. It has not been heard of since, so that hub may be
-    /// keeping it waiting.
-    pub sought_by: Option<(HubId, u64)>,
-    /// Likewise, the last to have adopted it.
-    pub adopted_by: Option<HubId>,
-    /// Until this tick, its being late is put down to a hub that was throttled.
-    pub slowed_until: u64,
+    /// The other hubs that have had a hand in it since it was last current, and at which tick. Any may be why it is late.
+    pub handled_by: Vec<(HubId, u64)>,
     /// A lower bound on when it last confirmed in, and the epoch of the monotonic clock that this is on.
     pub confirmed: Option<(u64, Millis)>,
     pub reset_at: Option<Time>,
@@ -48,15 +44,30 @@ impl Default for Depot {
             cohort: None,
             standing,
             via: None,
-            sought_by: None,
-            adopted_by: None,
-            slowed_until: 0,
+            handled_by: vec![],
             confirmed: None,
             reset_at: None,
             forgotten: vec![],
             evicted: false,
             released: false,
         }
+    }
+}
+
+impl Depot {
+    /// A hub has asked about it, or adopted it.
+    pub fn note_handler(&mut self, hub: HubId, ticks: u64) {
+        self.handled_by.retain(|handler| handler.0 != hub);
+        self.handled_by.push((hub, ticks));
+    }
+
+    /// A report of it has come through `hub`, of when it confirmed in `age` ticks ago.
+    pub fn note_report(&mut self, hub: HubId, ticks: u64, age: u64) {
+        if let Some(old) = self.via.replace(hub).filter(|&old| old != hub) {
+            self.note_handler(old, 0);
+        }
+        // One that has asked since may have it now.
+        self.handled_by.retain(|&(other, at)| other != hub && (age > CURRENT_TICKS || at + age >= ticks));
     }
 }
 
@@ -74,6 +85,11 @@ pub(super) struct Seat {
     pub reported_at: u64,
     pub recovering_until: u64,
     pub throttled: bool,
+    /// Until when depots may be late because it was throttled; and whether it has said since that it is not.
+    slowing_until: u64,
+    has_caught_up: bool,
+    /// The root's copy of its account.
+    pub spent: Spending,
 }
 
 impl Seat {
@@ -81,10 +97,17 @@ impl Seat {
         self.link = None;
     }
 
+    pub fn hear_throttled(&mut self, throttled: bool, ticks: u64) {
+        (self.throttled, self.has_caught_up, self.heard_at) = (throttled, !throttled, ticks);
+    }
+
     /// A throttled hub may be slow to find a new leader too, so it is named for a while after its link ends.
     /// One that is paused or cut off keeps its link, and never says that it has stopped being throttled.
     pub fn tick(&mut self, ticks: u64) {
         self.throttled &= ticks - self.heard_at < if self.link.is_some() { 10 } else { 3 } * SILENT_TICKS;
+        if self.throttled {
+            self.slowing_until = ticks + SLOWED_TICKS;
+        }
     }
 }
 
@@ -109,23 +132,17 @@ const SILENT_TICKS: u64 = (15_000 / TICK) as u64;
 /// A depot that a throttled hub kept waiting may have to move again, and that takes a while too.
 const SLOWED_TICKS: u64 = (20_000 / TICK) as u64;
 
+/// A depot that confirmed in this lately has time for a move before it is stale.
+const CURRENT_TICKS: u64 = (2000 / TICK) as u64;
+
 impl State {
-    /// Whether a hub that the depot depends on is throttled, or lately was.
+    /// Whether a depot may be late because a hub is throttled, or lately was. One that has caught up has passed on all
+    /// that it had, so a depot that is late under it and has tried no other is simply away.
     pub(super) fn is_slowed(&self, depot: &Depot) -> bool {
-        !depot.released && (self.ticks < depot.slowed_until || self.waits_on_throttled(depot))
-    }
-
-    pub(super) fn note_slowed(&mut self) {
-        for id in 0..self.depots.len() {
-            if self.waits_on_throttled(&self.depots[id]) {
-                self.depots[id].slowed_until = self.ticks + SLOWED_TICKS;
-            }
-        }
-    }
-
-    fn waits_on_throttled(&self, depot: &Depot) -> bool {
-        let hubs = [depot.via, depot.sought_by.map(|sought| sought.0), depot.adopted_by];
-        hubs.into_iter().flatten().any(|hub| self.seats[hub as usize].throttled)
+        let seat = |hub: HubId| &self.seats[hub as usize];
+        let is_slowing = |seat: &Seat| seat.throttled || self.ticks < seat.slowing_until;
+        let own = depot.via.map(seat).filter(|seat| !seat.has_caught_up || !depot.handled_by.is_empty());
+        !depot.released && own.into_iter().chain(depot.handled_by.iter().map(|it| seat(it.0))).any(is_slowing)
     }
 
     pub(super) fn greet(&mut self, hub: HubId, link: LinkId, run: u64) {
@@ -222,7 +239,7 @@ impl State {
             grants: cohort.accounts.iter().map(|(&cell, account)| (cell, account.grant)).collect(),
             budget: self.budget(),
             throttled: self.seats[hub as usize].throttled,
-            spent: self.meter.spent(hub, self.ticks),
+            spent: self.spent(hub),
             revoked: self.revoked.iter().copied().collect(),
         };
         self.applied.mail.push((link, Mail::Send(RootToHub::Sync(Box::new(sync)))));

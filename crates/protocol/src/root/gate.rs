@@ -31,7 +31,7 @@ const GATHER_CHANGES: Millis = 1000;
 /// No more are then taken for this long, in which hubs fetch their charters and report.
 const LULL: Millis = 2 * TICK;
 /// A smaller refund waits for a pulse, since a packet of its own would cost too much of it.
-const WORTH_A_PACKET: u64 = 1500;
+const WORTH_A_PACKET: u64 = 1200;
 /// Inquiries that may wait for depots at once.
 const MOST_CASES: usize = 32;
 

@@ -34,7 +34,7 @@ impl State {
             if self.depots[depot as usize].cohort != Some(asker) {
                 self.cohorts[&asker].hub.into_iter().for_each(|hub| self.note_recovery(hub));
             }
-            self.depots[depot as usize].sought_by = self.cohorts[&asker].hub.map(|hub| (hub, self.ticks));
+            self.note_handler(depot, asker);
             if lookup.lost_at == Some(self.cursor(depot).time) {
                 self.doom(depot);
             }
@@ -62,6 +62,12 @@ impl State {
         };
         let places = lookups.iter().map(|lookup| (lookup.name.clone(), place(lookup))).collect();
         self.applied.mail.push((link, Mail::Send(RootToHub::Places(places))));
+    }
+
+    fn note_handler(&mut self, depot: DepotId, cohort: CohortId) {
+        if let Some(hub) = self.cohorts[&cohort].hub {
+            self.depots[depot as usize].note_handler(hub, self.ticks);
+        }
     }
 
     /// The charters that have changed since the `last` sync on a link, to follow this one. That spares every hub a lookup
@@ -125,7 +131,7 @@ impl State {
         for &(depot, _) in &adoption.depots {
             self.transfer(depot, Some(to));
             self.doomed.remove(&depot);
-            self.depots[depot as usize].adopted_by = self.cohorts[&to].hub;
+            self.note_handler(depot, to);
         }
         let Some(from) = adoption.from else {
             let layouts = adoption.depots.iter().map(|&(depot, _)| self.index.layout(depot));

@@ -23,48 +23,16 @@ pub(super) struct Meter(VecDeque<Bucket>);
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Bucket {
     hubs: BTreeMap<HubId, u64>,
-    /// The same, less what the pool has paid for.
-    owed: BTreeMap<HubId, u64>,
     /// Thousandths of a byte.
     queries: BTreeMap<QueryId, u64>,
 }
 
 impl Meter {
-    pub fn tick(&mut self, ticks: u64, traffic: &[(HubId, u64)]) {
-        for &(hub, bytes) in traffic {
-            self.add(hub, bytes);
-        }
+    pub fn tick(&mut self, ticks: u64) {
         if ticks.is_multiple_of(BUCKET_TICKS) {
             self.0.push_front(Bucket::default());
             self.0.truncate(BUCKETS + 1);
         }
-    }
-
-    pub fn add(&mut self, hub: HubId, bytes: u64) {
-        let bucket = self.filling();
-        for account in [&mut bucket.hubs, &mut bucket.owed] {
-            *account.entry(hub).or_default() += bytes;
-        }
-    }
-
-    /// Takes off the newest bytes, as the hub will.
-    pub fn refund(&mut self, hub: HubId, mut left: u64) {
-        for owed in self.0.iter_mut().filter_map(|bucket| bucket.owed.get_mut(&hub)) {
-            let part = left.min(*owed);
-            (*owed, left) = (*owed - part, left - part);
-        }
-    }
-
-    /// What is in a hub's own account.
-    pub fn owed(&self, hub: HubId) -> u64 {
-        self.0.iter().take(BUCKETS).filter_map(|bucket| bucket.owed.get(&hub)).sum()
-    }
-
-    /// The same as ages and bytes, each taken to be as recent as it could be.
-    pub fn spent(&self, hub: HubId, ticks: u64) -> Vec<(Millis, u64)> {
-        let age =
-            |bucket: u64| (bucket * BUCKET_TICKS + ticks % BUCKET_TICKS).saturating_sub(BUCKET_TICKS) as Millis * TICK;
-        (0..).zip(&self.0).filter_map(|(no, bucket)| Some((age(no), *bucket.owed.get(&hub)?))).collect()
     }
 
     fn filling(&mut self) -> &mut Bucket {
@@ -86,6 +54,13 @@ impl State {
     pub(super) fn limit(&self) -> u64 {
         let sensors = self.sensors().max(LEAST_SENSORS_A_HUB * self.working_hubs());
         sensors * RAW_BYTES * self.tuning.limit_ppm / 1_000_000
+    }
+
+    /// Enters bytes that a hub has sent. Its account takes them to be as recent as any in their bucket could be.
+    pub(super) fn charge_hub(&mut self, hub: HubId, bytes: u64) {
+        let Some(seat) = self.seats.get_mut(hub as usize) else { return };
+        seat.spent.add(self.ticks.next_multiple_of(BUCKET_TICKS) as Millis * TICK, bytes);
+        *self.meter.filling().hubs.entry(hub).or_default() += bytes;
     }
 
     fn sensors(&self) -> u64 {

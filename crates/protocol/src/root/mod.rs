@@ -60,7 +60,7 @@ use crate::{Cursor, Tuning};
 
 /// The rhythm of [`Command::Tick`], which is the only time that [`State`] measures.
 pub const TICK: Millis = 500;
-const SNAPSHOT_VERSION: u8 = 2;
+const SNAPSHOT_VERSION: u8 = 3;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct State {
@@ -175,10 +175,10 @@ impl State {
             (HubToRoot::Hello { run }, _) => self.greet(hub, link, run),
             (_, None) => self.applied.mail.push((link, Mail::Close)),
             (HubToRoot::Tell { .. }, _) => {} // The gate keeps these.
-            (HubToRoot::Throttled(throttled), _) => (seat.throttled, seat.heard_at) = (throttled, self.ticks),
+            (HubToRoot::Throttled(throttled), _) => seat.hear_throttled(throttled, self.ticks),
             (HubToRoot::Claim(bytes), _) => {
                 seat.heard_at = self.ticks;
-                self.meter.add(hub, bytes.min(60 * self.budget()));
+                self.charge_hub(hub, bytes.min(60 * self.budget()));
             }
             (HubToRoot::Lookup(lookups), Some(cohort)) => self.look_up(cohort, link, lookups),
             (HubToRoot::Adopt(adoptions), Some(cohort)) => self.adopt_all(cohort, adoptions),
@@ -191,7 +191,8 @@ impl State {
         self.applied.ticked = true;
         // Links end with the leader that had them.
         self.seats.iter_mut().filter(|seat| seat.link.is_some_and(|link| link.epoch != epoch)).for_each(Seat::leave);
-        self.meter.tick(self.ticks, &traffic);
+        traffic.iter().for_each(|&(hub, bytes)| self.charge_hub(hub, bytes));
+        self.meter.tick(self.ticks);
         self.refund();
         for (hub, bytes) in traffic {
             // A large report from a throttled hub arrives in pieces, each far larger than its acknowledgements.
@@ -201,7 +202,6 @@ impl State {
             }
         }
         self.seats.iter_mut().for_each(|seat| seat.tick(self.ticks));
-        self.note_slowed();
         self.release_doomed();
         self.review_allowances();
         if self.ticks.is_multiple_of(120) {

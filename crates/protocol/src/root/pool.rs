@@ -5,18 +5,17 @@
 //! the hub may then send as many again. Every byte is thus in exactly one account, and no account goes over its part in
 //! any minute. Nothing is ever lent ahead, so a hub that dies, pauses or misses a refund holds nothing that others need.
 //!
-//! Refunds keep each hub's account about as full as the pool is, so hubs run short only when the whole network does.
-//! The pool pays out only a fraction of what it has left at each tick, so it slows down smoothly and never runs dry. That
-//! fraction is far greater for depots that are moving between hubs. When it cannot pay everybody, most goes to the hubs
-//! that have kept most depots waiting longest.
-
-use std::collections::VecDeque;
+//! What a hub holds unspent is lost to the others. So the root keeps a copy of each account, and refunds only enough to
+//! leave the hub some **headroom**: nearly its whole burst while the pool is full, and just enough to go on from one refund
+//! to the next when it is not. Hubs thus run short only when the whole network does. The pool then serves depots that are
+//! moving between hubs first, and most of the rest goes to the hubs that have kept most depots waiting longest.
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::HubId;
+use tiertrack_query::{HubId, Millis};
 
 use super::command::Mail;
 use super::{State, TICK};
+use crate::envelope::{Envelope, Spending};
 use crate::message::ROOT_PULSE;
 
 /// Hubs can only estimate what the kernel adds, so this percentage of the limit is given out.
@@ -25,25 +24,23 @@ const GRANTED_PERCENT: u64 = 95;
 const OWN_PERCENT: u64 = 60;
 /// Under a tight limit a hub still gets this many bytes a second, if there are so many, since it must find a root unaided.
 const LEAST_OWN: u64 = 250;
-/// A refund can wait for a pulse, and the hub takes it off its newest bytes. So the pool's minute is a pulse longer.
-const POOL_TICKS: usize = ((60_000 + ROOT_PULSE) / TICK) as usize;
-/// What is left is divided by these, to give the most that one tick pays for moves and for all else.
-const URGENT_TICKS: u64 = 4;
-const ROUTINE_TICKS: u64 = 16;
-/// The part of the pool that only moves can use.
-const RESERVE_PERCENT: u64 = 8;
+/// In milliseconds of the pool's budget: its burst, the part of that which only moves can use, and how much more makes
+/// it ample.
+const BURST: Millis = 30_000;
+const RESERVE: u64 = 2000;
+const AMPLE: u64 = 2000;
+/// One tick pays no more than what is left divided by this, so that the last of it is shared by weight.
+const SHARES: u64 = 4;
 /// A hub weighs more as its last report ages, between these limits.
 const PROMPT_TICKS: u64 = (2000 / TICK) as u64;
 const LATEST_TICKS: u64 = (60_000 / TICK) as u64;
-/// However full the pool is, it tries to keep a hub's account under this percentage, or the second during a recovery.
-const FULLEST: u64 = 60;
-const FULLEST_IN_RECOVERY: u64 = 45;
+/// The least and the most headroom, as percentages of a hub's burst.
+const HEADROOM: (u64, u64) = (45, 90);
 const RECOVERY_TICKS: u64 = (5000 / TICK) as u64;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Pool {
-    /// What was paid at each tick, newest first.
-    paid: VecDeque<u64>,
+    paid: Spending,
 }
 
 /// Bytes that a hub could be refunded, and how much that matters.
@@ -55,20 +52,17 @@ struct Want {
 }
 
 impl Pool {
-    /// Lets a tick pass, and cuts the wants down to what is paid.
-    fn pay(&mut self, bytes_per_s: u64, urgent: &mut [Want], routine: &mut [Want]) {
-        self.paid.truncate(POOL_TICKS - 1);
-        let room = (60 * bytes_per_s).saturating_sub(self.used());
-        let first = divide(room / URGENT_TICKS, urgent);
-        let spare = (room - first).saturating_sub(60 * bytes_per_s * RESERVE_PERCENT / 100);
-        // Spent in one go, it would come free in one go, a minute later, and pay nothing in between.
-        let steady = bytes_per_s * TICK as u64 / 1000;
-        let most = if room >= 30 * bytes_per_s { spare } else { steady.saturating_sub(first) };
-        self.paid.push_front(first + divide(most.min(spare / ROUTINE_TICKS), routine));
+    /// Cuts one tick's wants down to what is paid.
+    fn pay(&mut self, now: Millis, bytes_per_s: u64, urgent: &mut [Want], routine: &mut [Want]) {
+        let room = self.room(now, bytes_per_s);
+        let first = divide(room / SHARES, urgent);
+        let spare = (room - first).saturating_sub(bytes_per_s * RESERVE / 1000);
+        self.paid.add(now, first + divide(spare / SHARES, routine));
     }
 
-    pub fn used(&self) -> u64 {
-        self.paid.iter().sum()
+    fn room(&self, now: Millis, bytes_per_s: u64) -> u64 {
+        // A refund can wait for a pulse, and the hub takes it off its newest bytes. So the pool's minute is a pulse longer.
+        self.paid.room(now, Envelope { bytes_per_s, burst: BURST, window: 60_000 + ROOT_PULSE }).max(0) as u64
     }
 }
 
@@ -95,12 +89,23 @@ impl State {
         self.limit() * GRANTED_PERCENT / 100 - self.budget() * self.working_hubs()
     }
 
-    fn fullness(&self) -> u64 {
-        (self.pool.used() * 100).checked_div(60 * self.pool_budget()).unwrap_or(100)
+    /// Ticks stop while there is no leader, so this clock is never fast.
+    fn tick_time(&self) -> Millis {
+        self.ticks as Millis * TICK
+    }
+
+    /// What the pool could pay now, in milliseconds of its budget.
+    fn plenty(&self) -> u64 {
+        (self.pool.room(self.tick_time(), self.pool_budget()) * 1000).checked_div(self.pool_budget()).unwrap_or(0)
     }
 
     pub(super) fn is_ample(&self) -> bool {
-        self.fullness() < FULLEST && self.pool_budget() >= self.budget() / 2
+        self.plenty() >= RESERVE + AMPLE && self.pool_budget() >= self.budget() / 2
+    }
+
+    /// What is in a hub's own account, as ages and bytes.
+    pub(super) fn spent(&self, hub: HubId) -> Vec<(Millis, u64)> {
+        self.seats[hub as usize].spent.recent(self.tick_time(), Envelope::of_hub(self.budget())).collect()
     }
 
     /// Depots are moving to this hub.
@@ -109,22 +114,24 @@ impl State {
     }
 
     pub(super) fn refund(&mut self) {
-        let fullness = self.fullness().min(FULLEST);
-        let (minute, mut urgent, mut routine) = (60 * self.budget(), Vec::new(), Vec::new());
+        let (now, own, mut urgent, mut routine) = (self.tick_time(), Envelope::of_hub(self.budget()), vec![], vec![]);
+        let usual = HEADROOM.0 + (HEADROOM.1 - HEADROOM.0) * self.plenty() / BURST as u64;
         for (hub, seat) in (0..).zip(&self.seats).filter(|(_, seat)| seat.link.is_some()) {
             let depots = seat.cohort.map_or(0, |id| self.cohorts[&id].members.len() as u64);
             let weight = (1 + depots) * (self.ticks - seat.reported_at).clamp(PROMPT_TICKS, LATEST_TICKS).pow(2);
-            let owed = self.meter.owed(hub);
-            let beyond = |percent: u64| Want { hub, bytes: owed.saturating_sub(minute * percent / 100), weight };
-            if self.ticks < seat.recovering_until && beyond(FULLEST_IN_RECOVERY).bytes > 0 {
-                urgent.push(beyond(FULLEST_IN_RECOVERY));
+            let room = seat.spent.room(now, own);
+            let up_to =
+                |percent| Want { hub, bytes: ((own.most(0) * percent / 100) as i64 - room).max(0) as u64, weight };
+            let is_recovering = self.ticks < seat.recovering_until;
+            if is_recovering && up_to(HEADROOM.0).bytes > 0 {
+                urgent.push(up_to(usual));
             } else {
-                routine.push(beyond(if seat.throttled { 0 } else { fullness }));
+                routine.push(up_to(if seat.throttled || is_recovering { HEADROOM.1 } else { usual }));
             }
         }
-        self.pool.pay(self.pool_budget(), &mut urgent, &mut routine);
+        self.pool.pay(now, self.pool_budget(), &mut urgent, &mut routine);
         for Want { hub, bytes, .. } in urgent.into_iter().chain(routine).filter(|want| want.bytes > 0) {
-            self.meter.refund(hub, bytes);
+            self.seats[hub as usize].spent.refund(bytes);
             self.applied.mail.extend(self.seats[hub as usize].link.map(|link| (link, Mail::Refund(bytes))));
         }
     }
@@ -141,15 +148,17 @@ mod tests {
         let want = |hub, bytes, weight| Want { hub, bytes, weight };
         let (mut pool, mut ticks, mut hubs) = (Pool::default(), Vec::new(), [0; 4]);
         for tick in 1..=10 * MINUTE {
-            let mut urgent = [want(0, if tick % MINUTE == 0 { 10_000 } else { 0 }, 1)];
+            let mut urgent = [want(0, if tick % MINUTE == 0 { 5000 } else { 0 }, 1)];
             let mut routine = [want(1, 1 << 30, 1), want(2, 1 << 30, 3), want(3, 10, 1)];
-            pool.pay(10_000, &mut urgent, &mut routine);
+            pool.pay(tick as Millis * TICK, 10_000, &mut urgent, &mut routine);
             urgent.iter().chain(&routine).for_each(|paid| hubs[paid.hub as usize] += paid.bytes);
             ticks.push(urgent.iter().chain(&routine).map(|paid| paid.bytes).sum::<u64>());
         }
-        assert!(ticks.windows(POOL_TICKS).all(|minute| minute.iter().sum::<u64>() <= 600_000));
-        assert_eq!(hubs[0], 100_000);
+        assert!(
+            ticks.windows(MINUTE + (ROOT_PULSE / TICK) as usize).all(|minute| minute.iter().sum::<u64>() <= 600_000)
+        );
+        assert_eq!(hubs[0], 50_000);
         assert!(hubs[2].abs_diff(3 * hubs[1]) < hubs[2] / 100, "{hubs:?}");
-        assert!(hubs[3] >= 9000 && hubs.iter().sum::<u64>() >= 4_500_000, "{hubs:?}");
+        assert!(hubs[3] >= 9000 && hubs.iter().sum::<u64>() >= 5_200_000, "{hubs:?}");
     }
 }

@@ -50,9 +50,7 @@ impl State {
             self.move_depot(member.depot, member.cursor, &member.direct);
             let depot = &mut self.depots[member.depot as usize];
             depot.standing.silent.apply(&member.silent);
-            (depot.via, depot.adopted_by) = (Some(hub), None);
-            let age = (Millis::from(member.age) * AGE_UNIT / TICK) as u64;
-            depot.sought_by.take_if(|&mut (seeker, at)| seeker == hub || at + age < self.ticks);
+            depot.note_report(hub, self.ticks, (Millis::from(member.age) * AGE_UNIT / TICK) as u64);
             self.seats[hub as usize].reported_at = self.ticks;
             let confirmed = report.stamp.saturating_sub(i64::from(member.age) * AGE_UNIT);
             let earlier =
