@@ -13,7 +13,7 @@ use crate::message::{Home, HubToRoot};
 const GATHER: Millis = 650;
 /// A depot that misses the gathering waits for the next beat, unless the root's word of it would then be this old.
 const NEARLY_STALE: Millis = 5500;
-/// A hub calls itself throttled once something has waited this long, and until a routine report has had no need to.
+/// A hub calls itself throttled once something has waited this long, and until nothing has for a whole beat.
 const LATE: Millis = 500;
 
 #[derive(Default)]
@@ -120,22 +120,20 @@ impl Hub {
         self.lend();
         if is_routine {
             self.rhythm.beat = self.beat();
+            // This passes the report, so it waits for the one after that which made up the delay.
+            if self.rhythm.late_at.take_if(|at| self.clock - *at >= self.tuning.beat).is_some() {
+                self.uplink.insist(&HubToRoot::Throttled(false));
+            }
             std::mem::take(&mut self.rhythm.recall).iter().for_each(|(home, depots)| self.send_home(home, depots));
         }
         true
     }
 
     fn note_blockage(&mut self, is_blocked: bool) {
-        let (was_throttled, rhythm) = (self.rhythm.is_throttled(), &mut self.rhythm);
-        rhythm.blocked_since = is_blocked.then(|| rhythm.blocked_since.unwrap_or(self.clock));
-        if rhythm.blocked_since.is_some_and(|since| self.clock - since >= LATE) {
-            rhythm.late_at = Some(self.clock);
-        } else if !is_blocked {
-            // Every report that was due has gone, the last one in a beat after the trouble.
-            rhythm.late_at.take_if(|at| *at / self.tuning.beat < rhythm.beat);
-        }
-        if rhythm.is_throttled() != was_throttled {
-            self.uplink.insist(&HubToRoot::Throttled(!was_throttled));
+        self.rhythm.blocked_since = is_blocked.then(|| self.rhythm.blocked_since.unwrap_or(self.clock));
+        let is_late = self.rhythm.blocked_since.is_some_and(|since| self.clock - since >= LATE);
+        if is_late && self.rhythm.late_at.replace(self.clock).is_none() {
+            self.uplink.insist(&HubToRoot::Throttled(true));
         }
     }
 }
