@@ -314,10 +314,9 @@ impl Uplink {
         is_paced && if is_needed { self.available_to_dial(mono) >= self.greeting() } else { self.can_spare_dial(mono) }
     }
 
-    /// A link that may never be needed must leave half of the burst for reports.
+    /// A link that may never be needed must leave the cushion for reports.
     fn can_spare_dial(&self, mono: Millis) -> bool {
-        let half = self.governor.burst() / 2;
-        self.available_to_dial(mono) >= half + GREETING_BYTES.min(half / 2)
+        self.available_to_dial(mono) >= self.governor.cushion() + GREETING_BYTES.min(self.governor.burst() / 4)
     }
 
     /// What must be available for a dial, if a tight limit ever allows so much.
