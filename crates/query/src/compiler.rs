@@ -3,28 +3,27 @@
 //! Cells share a measure when everything that decides their values is equal, down to the list of sensors with retired
 //! ones included. A later catalog only adds to those lists, so cells that differ now will differ for ever.
 
+use std::sync::Arc;
+
 use foldhash::fast::RandomState;
-use foldhash::{HashMap, HashMapExt};
+use foldhash::{HashMap, HashMapExt, HashSet};
 use indexmap::IndexSet;
 
 use crate::matcher::Matcher;
-use crate::{
-    Catalog, Cell, DepotId, Feed, Layout, Measure, Millis, PredicateNo, QueryId, Rule, SensorNo, Time, Version,
-};
+use crate::{Catalog, Cell, DepotId, Feed, Layout, Measure, PredicateNo, QueryId, Recipe, SensorNo, Version};
 
 /// Makes layouts, remembering what it worked out for one depot's labels in order to be quicker with the next.
 pub struct Compiler<'a> {
     catalog: &'a Catalog,
     first: QueryId,
     matcher: Matcher<'a>,
+    recipes: HashMap<Recipe, Arc<Recipe>>,
 }
 
 /// What two cells must agree on to be twins.
 #[derive(PartialEq, Eq, Hash)]
 struct Identity {
-    rule: Rule,
-    since: Option<Time>,
-    held_for: Option<Millis>,
+    recipe: Recipe,
     /// Only for windows, whose entries a depot sends from the version that they were born in.
     born: Option<Version>,
     members: Vec<(SensorNo, u32)>,
@@ -37,6 +36,7 @@ impl<'a> Compiler<'a> {
             catalog,
             first,
             matcher: Matcher::new(catalog, catalog.queries.range(first..).map(|(_, query)| query)),
+            recipes: HashMap::new(),
         }
     }
 
@@ -45,26 +45,29 @@ impl<'a> Compiler<'a> {
         let depot = &self.catalog.depots[depot as usize];
         let mut measures = Vec::<Measure>::new();
         let mut twins = HashMap::with_capacity(self.matcher.queries());
+        let mut sets = HashSet::<Arc<[SensorNo]>>::default();
         let mut used = IndexSet::<_, RandomState>::default();
         let mut queries = self.catalog.queries.range(self.first..);
         self.matcher.scan(depot, |matches| {
             let (&id, query) = queries.next().expect("the matcher has the catalog's queries");
-            let (rule, since, held_for, born) = (query.rule, query.since, query.held_for, query.born);
+            let (recipe, born) =
+                (Recipe { rule: query.rule, since: query.since, held_for: query.held_for }, query.born);
             matches.sort_by_key(|found| found.group);
             for cell in matches.chunk_by(|a, b| a.group == b.group) {
                 let members = cell.iter().map(|found| (found.sensor, found.predicate)).collect();
-                let identity = Identity { rule, since, held_for, born: rule.every.map(|_| born), members };
+                let identity = Identity { recipe, born: query.rule.every.map(|_| born), members };
                 let number = *twins.entry(identity).or_insert_with(|| {
                     let shared = cell.iter().all(|found| found.predicate == cell[0].predicate);
                     let filter = cell.iter().take(if shared { 1 } else { cell.len() });
+                    let set: Arc<[_]> = cell.iter().map(|found| found.sensor).collect();
+                    let sensors = sets.get(&set).cloned().unwrap_or(set);
+                    sets.insert(sensors.clone());
                     measures.push(Measure {
-                        rule,
+                        recipe: self.recipes.entry(recipe).or_insert_with(|| Arc::new(recipe)).clone(),
                         tightest: query.allowance,
                         feeds: Default::default(),
-                        sensors: cell.iter().map(|found| found.sensor).collect(),
+                        sensors,
                         filter: filter.map(|found| used.insert_full(found.predicate).0 as PredicateNo).collect(),
-                        since,
-                        held_for,
                     });
                     measures.len() - 1
                 });

@@ -4,6 +4,8 @@
 //! and labels for ever, and each part says from which version it applies.
 
 use std::collections::BTreeMap;
+use std::ops::Deref;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -90,22 +92,38 @@ impl Sensor {
 /// One number that a depot computes. Cells that are the same function of the same sensors share a measure, so that it
 /// is computed and sent once. Two cells that are in different measures never come to share one under a later layout.
 ///
-/// A root holds over half a million, and their lists are nearly all short, so those are kept in place.
+/// A root holds half a million, and they are a third of a hub. So what many have in common is shared between them, and
+/// the other lists, which are nearly all short, are kept in place.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Measure {
-    pub rule: Rule,
+    /// Its fields can be read as the measure's own.
+    pub recipe: Arc<Recipe>,
     /// The least allowance among the cells that it feeds.
     pub tightest: Allowance,
     /// In order, never empty. The feeds of a windowed measure all have the same `born`.
     pub feeds: SmallVec<[Feed; 1]>,
     /// The sensors that can contribute, in order, retired ones included.
-    pub sensors: SmallVec<[SensorNo; 8]>,
+    pub sensors: Arc<[SensorNo]>,
     /// Which readings count: one predicate for each of `sensors`, or a single one that they all share.
     pub filter: SmallVec<[PredicateNo; 4]>,
+}
+
+/// All that a measure has from its queries alone, whichever depot it is at.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Recipe {
+    pub rule: Rule,
     /// Windows that start before this are no part of it.
     pub since: Option<Time>,
     /// Over `latest`, how long a sensor's predicate must have held before it counts.
     pub held_for: Option<Millis>,
+}
+
+impl Deref for Measure {
+    type Target = Recipe;
+
+    fn deref(&self) -> &Recipe {
+        &self.recipe
+    }
 }
 
 impl Measure {

@@ -75,6 +75,6 @@ fn renumber<'a>(measures: &mut [Measure], from: &'a [Predicate], to: &mut IndexS
 }
 
 fn are_twins(a: &Measure, b: &Measure) -> bool {
-    let terms = |it: &Measure| (it.rule, it.since, it.held_for, it.rule.every.map(|_| it.feeds[0].born));
-    terms(a) == terms(b) && a.sensors == b.sensors && a.filter == b.filter
+    let born = |it: &Measure| it.rule.every.map(|_| it.feeds[0].born);
+    a.recipe == b.recipe && born(a) == born(b) && a.sensors == b.sensors && a.filter == b.filter
 }

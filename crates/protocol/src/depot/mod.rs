@@ -36,7 +36,7 @@ const TIMELY: Millis = 450;
 const UNVOUCHED: Millis = 8000;
 /// How often to see whether the log can be trimmed.
 const TRIM_EVERY: Millis = 60_000;
-const NOTE_VERSION: u8 = 2;
+const NOTE_VERSION: u8 = 3;
 
 #[derive(Clone, Debug)]
 pub struct Config {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tiertrack_query::{Cell, DepotId, Feed, Fold, Layout, Measure, Rule, Scale, SensorNo};
+use tiertrack_query::{Cell, DepotId, Feed, Fold, Layout, Measure, Recipe, Rule, Scale, SensorNo};
 
 use super::coder::{Coder, Field};
 use super::mixer::context;
@@ -104,13 +104,10 @@ fn edited<T: Clone + PartialEq + Serialize + DeserializeOwned>(
     new.extend(places.into_iter().map_while(|place| place.map_or_else(|| fresh.next(), |place| copy(&old[place]))));
 }
 
-/// All that a measure has from its queries alone: its rule, `since` and `held_for`.
-type Terms = (Rule, Option<i64>, Option<i64>);
-
 #[derive(Default)]
 struct Measures {
-    terms: Vec<Terms>,
-    sets: Vec<Vec<SensorNo>>,
+    recipes: Vec<Arc<Recipe>>,
+    sets: Vec<Arc<[SensorNo]>>,
     /// The first cell of the measure before, and hashes of its other parts.
     cell: Cell,
     last: [u64; 4],
@@ -137,7 +134,7 @@ impl Measures {
     }
 
     fn spell(&mut self, coder: &mut Coder, measure: &mut Measure) {
-        let Measure { rule, tightest, feeds, sensors, filter, since, held_for } = measure;
+        let Measure { recipe, tightest, feeds, sensors, filter } = measure;
         let mut previous = None::<Feed>;
         let mut list: Vec<_> = feeds.iter().map(|&Feed { cell, born }| (cell, born)).collect();
         coder.list(context!(Field::Layout, 1), &mut list, |coder, (cell, born)| {
@@ -152,31 +149,30 @@ impl Measures {
         let on =
             |part: usize| [context!(5, part), context!(5, part, is_kin, last[part]), context!(5, part, cell.query)];
 
-        let mut terms = (*rule, *since, *held_for);
-        if !coder.one_of(Field::Layout, &on(0), &self.terms, &mut terms) {
-            coder.plain(&mut terms);
-            remember(&mut self.terms, &terms);
+        if !coder.one_of(Field::Layout, &on(0), &self.recipes, recipe) {
+            coder.plain(recipe);
+            remember(&mut self.recipes, recipe);
         }
-        (*rule, *since, *held_for) = terms;
         coder.int(Field::Layout, &on(1), 0, tightest);
 
-        let (mut set, mut predicates) = (sensors.to_vec(), filter.to_vec());
-        if coder.one_of(Field::Layout, &on(2), &self.sets, &mut set) {
-            coder.afford(set.len() / PARTS_PER_ITEM);
+        if coder.one_of(Field::Layout, &on(2), &self.sets, sensors) {
+            coder.afford(sensors.len() / PARTS_PER_ITEM);
         } else {
-            let mut previous = 0;
+            let (mut set, mut previous) = (sensors.to_vec(), 0);
             coder.list(context!(Field::Layout, 2), &mut set, |coder, sensor| {
                 coder.int(Field::Layout, &[6, context!(6, previous)], previous.into(), sensor);
                 previous = *sensor;
             });
-            remember(&mut self.sets, &set);
+            *sensors = set.into();
+            remember(&mut self.sets, sensors);
         }
+        let mut predicates = filter.to_vec();
         coder.list(context!(Field::Layout, 3), &mut predicates, |coder, predicate| {
             coder.int(Field::Layout, &on(3), 0, predicate);
         });
-        (*sensors, *filter) = (set[..].into(), predicates[..].into());
+        *filter = predicates[..].into();
         let (set, predicate) = (sensors.first().copied().unwrap_or(0), filter.first().copied().unwrap_or(0));
-        let rule = context!(rule.fold, rule.scale, rule.every.unwrap_or(0));
+        let rule = context!(recipe.rule.fold, recipe.rule.scale, recipe.rule.every.unwrap_or(0));
         self.last = [rule, *tightest, context!(set, sensors.len()), predicate.into()];
     }
 }
@@ -190,7 +186,7 @@ fn remember<T: Clone>(seen: &mut Vec<T>, value: &T) {
 fn blank() -> Measure {
     let rule = Rule { fold: Fold::Count, scale: Scale::Flat, every: None };
     let (feeds, sensors, filter) = Default::default();
-    Measure { rule, tightest: 0, feeds, sensors, filter, since: None, held_for: None }
+    Measure { recipe: Arc::new(Recipe { rule, since: None, held_for: None }), tightest: 0, feeds, sensors, filter }
 }
 
 #[cfg(test)]

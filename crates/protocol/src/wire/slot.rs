@@ -44,6 +44,21 @@ impl Shape {
     }
 }
 
+/// A [`Shape`] cut to 64 bits, since a hub keeps one for every measure of every depot. It is only ever a guess.
+#[derive(Clone, Copy, Default)]
+struct Sketch([i64; 3]);
+
+impl Sketch {
+    fn of(shape: Shape) -> Sketch {
+        Sketch([shape.middle as i64, shape.width as i64, shape.count])
+    }
+
+    fn shape(self) -> Shape {
+        let [middle, width, count] = self.0;
+        Shape { middle: middle.into(), width: width.into(), count }
+    }
+}
+
 /// How a value moved, as a hint for those that tend to move with it. Hints are cut to 64 bits.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Move {
@@ -79,17 +94,17 @@ impl Run {
 #[derive(Clone, Default)]
 pub(super) struct Slot {
     /// Names it among all the contexts of its link.
-    pub name: Context,
+    pub name: u32,
     /// Shared with slots that are likely to behave alike, such as the groups of one query.
-    pub family: Context,
+    pub family: u32,
     /// Sums up what decides how often it moves.
-    pub kind: Context,
+    pub kind: u32,
     is_known: bool,
     /// Its open window, and whether an entry has ended that.
     window: Option<Time>,
     pub has_ended: bool,
     every: i64,
-    open: Shape,
+    open: Sketch,
     /// When `open` was sent, and its growth in sixteen beats, which is used if it would have helped last time.
     pub sent_at: u32,
     slope: i64,
@@ -107,7 +122,7 @@ pub(super) struct Slot {
 
 impl Slot {
     pub fn new(name: Context, family: Context) -> Slot {
-        Slot { name, family, ..Slot::default() }
+        Slot { name: short(name), family: short(family), ..Slot::default() }
     }
 
     pub fn is_windowed(&self) -> bool {
@@ -156,12 +171,12 @@ impl Slot {
         partner: Option<Move>,
         span: &mut Span,
     ) -> Move {
-        let mut shape = Shape::of(*span);
+        let (mut shape, open) = (Shape::of(*span), self.open.shape());
         let continues = self.is_known && window == self.window && !self.has_ended;
         let age = run.clock.wrapping_sub(self.sent_at);
-        let grown = self.open.middle.wrapping_add(i128::from(self.slope) * i128::from(age) / 16);
+        let grown = open.middle.wrapping_add(i128::from(self.slope) * i128::from(age) / 16);
         let (guess, count) = match purpose {
-            _ if continues => (if self.is_linear { grown } else { self.open.middle }, self.open.count),
+            _ if continues => (if self.is_linear { grown } else { open.middle }, open.count),
             Purpose::Entry => (self.entry.0.into(), self.entry.1),
             _ => (self.first.into(), 0),
         };
@@ -176,16 +191,16 @@ impl Slot {
 
         let (mut units, guessed) = (shape.middle / unit, guess / unit);
         let miss = if self.is_known {
-            let room = context!(state, self.zeros, self.open.width / unit, self.open.count);
+            let room = context!(state, self.zeros, open.width / unit, open.count);
             let sign = if self.is_contrary { -1 } else { 1 };
             let echo = partner.map_or(i128::MAX, |partner| i128::from(partner.rise) * sign / unit);
             let twin = partner.map(|partner| i128::from(partner.middle) * sign / unit);
             let twin = twin.map_or(i128::MAX, |twin| twin.wrapping_sub(guessed));
             let contexts = [
-                context!(state, self.zeros, magnitude(self.open.width / unit), self.misses[0].signum()),
+                context!(state, self.zeros, magnitude(open.width / unit), self.misses[0].signum()),
                 context!(room, self.misses[0].signum(), self.misses[1].signum(), guessed == 0),
-                context!(state, self.zeros, echo, self.open.count != 0),
-                context!(state, self.zeros, twin.clamp(-40, 40), self.open.count != 0),
+                context!(state, self.zeros, echo, open.count != 0),
+                context!(state, self.zeros, twin.clamp(-40, 40), open.count != 0),
                 context!(state, self.name, echo.signum(), partner.is_some()),
                 context!(state, self.name, if self.zeros == 0 { guessed } else { self.misses[0].into() }),
             ];
@@ -221,14 +236,15 @@ impl Slot {
             if !continues {
                 self.first = moved.middle;
             } else if window.is_some() && age > 0 {
-                self.is_linear = shape.middle.abs_diff(grown) < shape.middle.abs_diff(self.open.middle);
-                self.slope = (shape.middle.wrapping_sub(self.open.middle).wrapping_mul(16) / i128::from(age)) as i64;
+                self.is_linear = shape.middle.abs_diff(grown) < shape.middle.abs_diff(open.middle);
+                self.slope = (shape.middle.wrapping_sub(open.middle).wrapping_mul(16) / i128::from(age)) as i64;
             }
             self.misses = [if self.is_known { miss.clamp(-9, 9) as i8 } else { 0 }, self.misses[0]];
-            (self.open, self.window, self.has_ended, self.sent_at) = (shape, window, false, run.clock);
+            (self.open, self.window, self.has_ended, self.sent_at) = (Sketch::of(shape), window, false, run.clock);
         }
-        let room = self.open.width / unit / i128::from(self.open.count.max(1));
-        self.kind = context!(window.is_some(), self.open.count > 0, self.zeros, magnitude(room), self.open.middle == 0);
+        let Shape { middle, width, count } = self.open.shape();
+        let room = width / unit / i128::from(count.max(1));
+        self.kind = short(context!(window.is_some(), count > 0, self.zeros, magnitude(room), middle == 0));
         self.is_known = true;
         moved
     }
@@ -236,8 +252,9 @@ impl Slot {
     /// A mean's width is in proportion to its count, and neighbours tend to be resized together.
     fn code_width(&self, coder: &mut Coder, run: &mut Run, purpose: Purpose, state: Context, shape: &mut Shape) {
         let scaled = |like: Shape| (like.width / i128::from(like.count.max(1))).wrapping_mul(shape.count.max(1).into());
-        let old = if purpose == Purpose::Change { self.open.width } else { 0 };
-        let likely = [old, scaled(self.open), run.previous.width, scaled(run.previous), run.resized.1];
+        let open = self.open.shape();
+        let old = if purpose == Purpose::Change { open.width } else { 0 };
+        let likely = [old, scaled(open), run.previous.width, scaled(run.previous), run.resized.1];
         let hint = context!(state, old == 0, old == run.resized.0, run.previous.width == 0, shape.count != 0);
         let contexts = [
             hint,
@@ -272,7 +289,7 @@ impl Slot {
     fn code_unit(&mut self, coder: &mut Coder, run: &mut Run, state: Context, shape: Shape) -> i128 {
         let has = (1..=MOST_ZEROS).take_while(|&zeros| shape.middle % 10_i128.pow(zeros.into()) == 0).count() as u8;
         let expected = if self.is_known { self.zeros } else { run.zeros };
-        let is_open = !self.is_known || self.rounder >= STREAK || self.open.middle == 0;
+        let is_open = !self.is_known || self.rounder >= STREAK || self.open.shape().middle == 0;
         let mut zeros = match has {
             _ if shape.middle == 0 => expected,
             _ if has < expected => has,
@@ -288,6 +305,11 @@ impl Slot {
         (self.zeros, run.zeros) = (zeros.min(MOST_ZEROS), zeros.min(MOST_ZEROS));
         10_i128.pow(self.zeros.into())
     }
+}
+
+/// The best-stirred half of a hash, which is plenty to tell slots apart.
+fn short(context: Context) -> u32 {
+    (context >> 32) as u32
 }
 
 /// A number's size, in half octaves.

@@ -77,7 +77,8 @@ struct Row<I> {
     id: I,
     /// Whether it was in each of the last lists of changes, the latest lowest.
     history: u64,
-    partners: [Option<I>; 2],
+    /// Its own id stands for none, since a partner is an earlier slot.
+    partners: [I; 2],
     slot: Slot,
 }
 
@@ -145,13 +146,15 @@ impl<I: Id> Table<I> {
             if coder.has_failed() {
                 break;
             }
-            let find =
-                |id: Option<I>| movers.binary_search_by_key(&id?, |mover| mover.id).ok().map(|at| movers[at].moved);
+            let find = |id: I| {
+                let earlier = if id == row.id { &[][..] } else { &movers };
+                earlier.binary_search_by_key(&id, |mover| mover.id).ok().map(|at| movers[at].moved)
+            };
             let [first, second] = row.partners.map(find);
             let is_next = given.peek().is_some_and(|change| change.0.id == row.id);
             let is_in = newcomers.binary_search(&row.id).is_ok() || {
                 let (slot, history) = (&row.slot, row.history);
-                let partners = context!(first.is_some(), second.is_some(), row.partners[0].is_some());
+                let partners = context!(first.is_some(), second.is_some(), row.partners[0] != row.id);
                 let state = context!(on, slot.has_ended, slot.is_windowed());
                 let idle = magnitude(self.run.clock.wrapping_sub(slot.sent_at).into());
                 let habit = magnitude(history.count_ones().into());
@@ -219,7 +222,7 @@ impl<I: Id> Table<I> {
             self.rows.extend(newcomers.iter().map(|&id| {
                 let (family, place) = id.split();
                 let slot = Slot::new(context!(self.run.name, family, place), context!(self.run.name, family));
-                Row { id, history: 0, partners: [None; 2], slot }
+                Row { id, history: 0, partners: [id; 2], slot }
             }));
             self.rows.sort_by_key(|row| row.id);
         }
@@ -234,12 +237,12 @@ impl<I: Id> Row<I> {
             let same =
                 |part: fn(Move) -> i64| u32::from(part(me.moved).unsigned_abs() == part(other.moved).unsigned_abs());
             let is_twin = same(|moved| moved.middle) * u32::from(me.moved.middle.unsigned_abs() >= 100);
-            let is_partner = u32::from(self.partners[0] == Some(other.id));
+            let is_partner = u32::from(self.partners[0] == other.id);
             64 * both / (either + 1) + 8 * same(|moved| moved.rise) + 24 * is_twin + 6 * is_partner
         };
         let best = movers[movers.len().saturating_sub(CANDIDATES)..].iter().max_by_key(|other| likeness(other));
-        if let Some(best) = best.filter(|best| likeness(best) >= 20 && self.partners[0] != Some(best.id)) {
-            self.partners = [Some(best.id), self.partners[0]];
+        if let Some(best) = best.filter(|best| likeness(best) >= 20 && self.partners[0] != best.id) {
+            self.partners = [best.id, self.partners[0]];
         }
     }
 }

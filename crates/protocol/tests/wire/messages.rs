@@ -8,7 +8,7 @@ use proptest::option::of;
 use proptest::prelude::*;
 use tiertrack_protocol::message::*;
 use tiertrack_protocol::{Changes, Charter, Cursor, Role, Silence, Silent, Token, Tracks};
-use tiertrack_query::{Cell, Feed, Floor, Fold, Key, Layout, Mark, Measure, Rule, Scale, Sensor, Span, Spans};
+use tiertrack_query::{Cell, Feed, Floor, Fold, Key, Layout, Mark, Measure, Recipe, Rule, Scale, Sensor, Span, Spans};
 
 macro_rules! number {
     ($type:ty) => {
@@ -128,13 +128,11 @@ fn measure() -> impl Strategy<Value = Measure> {
     let feeds = vec((cell(), number!(u32)).prop_map(|(cell, born)| Feed { cell, born }), 0..3);
     (rule, number!(u64), feeds, vec(number!(u16), 0..3), vec(number!(u32), 0..2), of(Just(5)), of(Just(9))).prop_map(
         |(rule, tightest, feeds, sensors, filter, since, held_for)| Measure {
-            rule,
+            recipe: Arc::new(Recipe { rule, since, held_for }),
             tightest,
             feeds: feeds.into(),
             sensors: sensors.into(),
             filter: filter.into(),
-            since,
-            held_for,
         },
     )
 }

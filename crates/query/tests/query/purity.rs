@@ -157,7 +157,7 @@ fn a_malformed_layout_is_refused() {
         |layout| layout.sensors.clear(),
         |layout| layout.predicates.clear(),
         |layout| layout.measures[0].filter.clear(),
-        |layout| layout.measures[0].rule.every = Some(0),
+        |layout| Arc::make_mut(&mut layout.measures[0].recipe).rule.every = Some(0),
     ];
     for breakage in breakages {
         let mut layout = Layout::clone(&sound);
