@@ -51,6 +51,24 @@ Left as they were, on purpose:
 So each rigged node gets ext4 in a file, which is shut down without a flush. A trial showed that a synced line survived that
 and an unsynced one did not; the nodes' logs showed the stepped times. The runs are [below](#runs-with-clock-steps-and-power-cuts).
 
+### A third reading: every change to a fault test from d849e5c to d1c9b07
+
+Again by someone who had written none of them, and had not read the implementation. Tests that live inside the product's
+sources, and the simulation's judge, were not read. No target, seed or schedule was eased, and since 489d221 the judge's rules have not changed.
+
+| Change | As strict? |
+|---|---|
+| The retention test's batches are over a day apart (5f35693) | Yes. Left close together, they would be kept for `for`, and that would hide a depot that drops what is unconfirmed |
+| `starved_hub.rs` was rewritten (4bfd6b6) | It kept every assertion and gained two cases, but lost the hub's ticks at 400 and 500 ms. So the hub had no turn in which to cry `throttled` too soon. **Restored**, and it passes |
+| New flags in the wire tests (a55df81, dd7cb07, 760f305) | `ample` was always the opposite of `slow`, and a member's three flags always false, so a codec that dropped them would pass. **Now drawn freely**, and it passes |
+| Frame lengths in the wire tests are 2 more (4bfd6b6) | Yes. They follow the format, and expect the same errors |
+| Wrong clocks in the judge (f220d84) | Stricter but for two cases, both right. A depot whose log time has run *ahead* is no longer "stale too soon", since its age then says nothing; promise 6 still binds it. And the 30 s of grace count from when the roots' `time` jumps, which may be after the fault |
+| Byte sampling no longer forks, and reports its longest gap (a3f3637) | Yes. Counters, samples and ceiling are the same. Over many machines the gap is that of the best-sampled one, so there it can read too low |
+| `--cellular` (0254288) | It only adds delay and loss, after the bytes are counted, and the judge allows nothing for it. `ss -ti` in a run showed least round trips of 136 to 148 ms from depots and 20 ms from hubs, and retransmissions |
+
+Listing the documents' promises afresh found three with no test: an unsure root ends its streams, it leaves the answers out of
+its metrics, and the lab exits non-zero on a violation. Each now has one, and the system already kept them.
+
 ## The contract, sentence by sentence
 
 The 31 tests in `tests/system/contract` found nothing wrong. Two failed at first through my own guesses: the name of

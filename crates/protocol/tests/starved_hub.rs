@@ -31,6 +31,7 @@ fn heard_from_hub(spent: u64, refund: Option<u64>) -> Vec<HubToRoot> {
     let mut encoder = Encoder::default();
     let bytes = [RootToHub::Pulse(RootPulse::default()), RootToHub::Sync(Box::new(sync))].map(|it| encoder.encode(&it));
     step(300, Event::Received(ROOT, &bytes.concat()));
+    (400..600).step_by(100).for_each(|mono| step(mono, Event::Tick));
     if let Some(bytes) = refund {
         step(550, Event::Received(ROOT, &encoder.encode(&RootToHub::Refund(bytes))));
     }

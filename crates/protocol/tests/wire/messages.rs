@@ -178,9 +178,9 @@ pub fn to_depot() -> impl Strategy<Value = Vec<HubToDepot>> {
 pub fn to_hub() -> impl Strategy<Value = Vec<RootToHub>> {
     vec(measure(), 0..6).prop_flat_map(|measures| {
         let recall = vec((Just(Home::default()), vec(number!(u32), 0..3)), 0..2);
-        let pulse = (number!(i64), number!(i64), (number!(u64), number!(u64)), any::<bool>(), recall).prop_map(
-            |(clock, wall, applied, slow, recall)| {
-                RootToHub::Pulse(RootPulse { clock, wall, applied, slow, ample: !slow, recall })
+        let pulse = (number!(i64), number!(i64), (number!(u64), number!(u64)), any::<[bool; 2]>(), recall).prop_map(
+            |(clock, wall, applied, [slow, ample], recall)| {
+                RootToHub::Pulse(RootPulse { clock, wall, applied, slow, ample, recall })
             },
         );
         let grants = (number!(u64), vec((cell(), number!(u64)), 0..5), any::<bool>())
@@ -202,9 +202,10 @@ fn sync() -> impl Strategy<Value = RootToHub> {
         let track = move |(no, value)| (Key { id: id(no), window: None }, Span::exact(value));
         vec((0..4_u32, 0..2_i128), 0..6).prop_map(move |tracks| tracks.into_iter().map(track).collect())
     }
-    let member = (0..3_u32, cursor(), tracks(|no| no)).prop_map(|(depot, cursor, direct)| {
+    let member = (0..3_u32, cursor(), tracks(|no| no), any::<[bool; 3]>());
+    let member = member.prop_map(|(depot, cursor, direct, [evicted, is_new, charter_follows])| {
         let standing = Standing { cursor, direct, silent: Default::default() };
-        (depot, Membership { standing, charter: 0, evicted: false, is_new: false, charter_follows: false })
+        (depot, Membership { standing, charter: 0, evicted, is_new, charter_follows })
     });
     let grants = vec((0..3_u32, 0..2_u64).prop_map(|(group, grant)| (Cell { query: 0, group }, grant)), 0..4);
     (number!(u64), vec(member, 0..4), tracks(|group| Cell { query: 1, group }), grants).prop_map(

@@ -121,7 +121,7 @@ fn only_a_token_for_this_depot_may_send() {
         assert_eq!(refusal(stranger.get("/api/v1/mqtt/unusable")), 401);
     }
     assert_eq!(refusal(viewer.post(READINGS, &json!([]))), 403);
-    assert!(viewer.stream(READINGS).is_ok());
+    assert!(viewer.stream(READINGS).is_ok() && sender.stream(READINGS).is_ok());
 }
 
 #[test]

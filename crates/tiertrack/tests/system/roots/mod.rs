@@ -4,11 +4,12 @@ mod watch;
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::Read;
 use std::net::TcpListener;
 use std::path::Path;
 
 use self::watch::Watch;
-use crate::common::{Flow, Network, RUNTIME, Relay, eventually, refusal, succeeded, until, write_fleet};
+use crate::common::{Flow, Network, RUNTIME, Relay, events, eventually, refusal, succeeded, until, write_fleet};
 
 const ROOTS: [&str; 3] = ["r1", "r2", "r3"];
 
@@ -97,6 +98,31 @@ fn a_leader_cut_off_from_the_other_roots_refuses_and_loses_its_hubs() {
         watch.await_progress(&ROOTS);
     }
     watch.finish(&network);
+}
+
+#[test]
+fn a_root_that_is_left_alone_ends_its_streams_and_takes_the_answers_out_of_its_metrics() {
+    for place in [0, 1] {
+        let network = start();
+        let alone = ranks(&network, "r1")[place];
+        network.await_value("total", network.log("d1", "t1", 1.0));
+        let mut reply = network.api(alone).stream("/api/v1/answers/stream").unwrap();
+        let mut stream = events(&mut reply);
+        assert_eq!(stream.next().unwrap().0, "snapshot");
+        let figures = network.metrics(alone);
+        for name in ["answer_value{", "answer_settled{", "answer_age_seconds{", "source_stale{"] {
+            assert!(figures.contains(&format!("tiertrack_{name}")), "no {name} in {figures}");
+        }
+        assert!(figures.contains("windows_ago=\"0\""), "{figures}");
+
+        ROOTS.into_iter().filter(|root| *root != alone).for_each(|root| network.pause(root));
+        assert!(stream.nth(300).is_none(), "the stream went on");
+        drop(stream);
+        assert_eq!(reply.read(&mut [0]).unwrap(), 0, "the stream was left hanging");
+        let figures = network.metrics(alone);
+        assert!(figures.contains("tiertrack_root_term"), "{figures}");
+        assert!(!figures.contains("tiertrack_answer_") && !figures.contains("tiertrack_source_"), "{figures}");
+    }
 }
 
 #[test]
