@@ -140,6 +140,23 @@ pub enum HubToRoot {
         id: u64,
         testimony: Testimony,
     },
+    /// Depots are waiting at this hub, which cannot afford to look them up.
+    Waiting(Initials),
+}
+
+/// Any number of names in a few bytes: each sets one bit, which other names share.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Initials(u64);
+
+impl Initials {
+    pub(crate) fn with(self, name: &str) -> Initials {
+        let hash = name.bytes().fold(0, |hash, byte| (hash * 10 + u32::from(byte)) % 61);
+        Initials(self.0 | 1 << hash)
+    }
+
+    pub(crate) fn may_have(self, name: &str) -> bool {
+        self.with(name) == self
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

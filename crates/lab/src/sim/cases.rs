@@ -109,6 +109,100 @@ fn a_hub_reaches_a_root_that_is_seconds_away() {
     assert!(world.shown.0.sources[0].covered_to > before);
 }
 
+/// A network at rest on links that are as slow as the simulation's slowest, with a kernel that helps.
+fn cellular(plan: Plan) -> World {
+    let weather = Weather { latency: 200, user_timeout: true, stall_hints: true, ..plan.weather };
+    let mut world = World::new(Plan { weather, ..plan }, std::env::var("TR").is_ok()).unwrap();
+    world.run_for(40_000).unwrap();
+    world
+}
+
+/// Each broke promise 6 in a run of 100,000 seeds. Any change to the protocol gives them other timings, so the tests that
+/// follow pin their causes.
+#[test]
+fn seeds_that_once_left_a_depot_stale_pass() {
+    for seed in [8169, 12961, 22053, 29383, 43168, 51954, 66789, 83858, 93970, 99395, 303_185, 408_209] {
+        assert!(super::trial::run(&Plan::random(seed), false).is_ok(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_long_spell_without_a_leader_leaves_a_hub_the_budget_to_find_the_next() {
+    for spell in (20_000..90_000).step_by(5000) {
+        let mut world = cellular(Plan { roots: 3, ..calm(1, 2) });
+        let leader = world.control.leader.unwrap();
+        let lost = [leader, (leader + 1) % 3].map(Node::Root);
+        lost.into_iter().for_each(|node| after(&mut world, Action::Pause { node }, 0));
+        world.run_for(spell).unwrap();
+        lost.into_iter().for_each(|node| after(&mut world, Action::Start { node }, 0));
+        world.run_for(15_000).unwrap();
+        assert_all_fresh_through(&world, HOME);
+    }
+}
+
+#[test]
+fn a_hub_that_is_back_from_a_cut_dials_every_root_at_once() {
+    for cut in (20_000..50_000).step_by(1500) {
+        let mut world = cellular(Plan { roots: 3, seed: cut as u64, ..calm(1, 2) });
+        after(&mut world, Action::cut(HOME, None), cut);
+        after(&mut world, Action::Mend { node: HOME }, 5500);
+        assert!(world.relays[0].process.as_ref().unwrap().status().root.is_some(), "after {cut} ms");
+    }
+}
+
+#[test]
+fn depots_leave_in_time_when_their_hubs_reports_are_held_up_on_the_way() {
+    for phase in (0..4000).step_by(250) {
+        let mut world = cellular(calm(2, 2));
+        world.run_for(phase).unwrap();
+        let slow = Action::Cut { node: HOME, other: Some(Node::Root(0)), delay: Some(15_000), deaf: false, mute: true };
+        after(&mut world, slow, 12_000);
+        assert!(world.oracle.gaps.is_empty());
+    }
+}
+
+#[test]
+fn depots_move_before_they_are_stale_when_the_first_fallback_is_dead_too() {
+    for phase in (0..2000).step_by(250) {
+        for fault in [|node| Action::Pause { node }, |node| Action::Unplug { node }] {
+            let mut world = cellular(calm(4, 4));
+            world.run_for(phase).unwrap();
+            after(&mut world, fault(Node::Hub(1)), 0);
+            after(&mut world, fault(Node::Hub(2)), 0);
+            after(&mut world, fault(HOME), 10_000);
+            assert_all_fresh_through(&world, Node::Hub(3));
+            assert!(world.oracle.gaps.is_empty(), "{phase}");
+        }
+    }
+}
+
+/// The answer to a lookup that was made for one visit can make the next seem prompt.
+#[test]
+fn guests_do_not_go_home_to_a_hub_whose_lookups_are_slow() {
+    for seed in (0..16).step_by(2) {
+        let mut world = cellular(Plan { seed, ..calm(2, 4) });
+        let slow = Action::Cut { node: HOME, other: Some(Node::Root(0)), delay: Some(4000), deaf: false, mute: false };
+        after(&mut world, slow, 20_000);
+        for _ in 0..100 {
+            world.run_for(2000).unwrap();
+            assert_all_fresh_through(&world, Node::Hub(1));
+        }
+    }
+}
+
+#[test]
+fn a_dead_hub_is_named_while_its_depots_wait_at_one_that_cannot_afford_to_look_them_up() {
+    let tuning = Tuning { limit_ppm: 6000, ..Tuning::default() };
+    let mut world = cellular(Plan { roots: 3, tuning, ..calm(2, 2) });
+    after(&mut world, Action::cut(Node::Hub(1), None), 0);
+    after(&mut world, Action::Kill { node: Node::Hub(1) }, 0);
+    after(&mut world, Action::Start { node: Node::Hub(1) }, 10_000);
+    after(&mut world, Action::Mend { node: Node::Hub(1) }, 10_000);
+    after(&mut world, Action::Kill { node: HOME }, 15_000);
+    assert!(world.shown.0.sources.iter().all(|source| source.stale));
+    assert_eq!(world.shown.0.throttled, ["h0", "h1"]);
+}
+
 #[test]
 fn depots_go_home_however_often_it_has_failed() {
     let mut world = network(2, 2);

@@ -84,6 +84,10 @@ pub(super) struct Link {
 }
 
 impl Link {
+    pub fn name(&self) -> &str {
+        &self.peer.name
+    }
+
     pub fn is_looked_up(&self) -> bool {
         self.stage == Stage::LookedUp
     }
@@ -403,6 +407,12 @@ impl Hub {
     pub(super) fn is_looking_up(&self) -> bool {
         self.links.values().any(Link::is_looked_up)
             || self.members.values().any(|member| member.wanted != member.charter.digest)
+    }
+
+    /// The depots that said hello by then, and have yet to be welcomed for the first time.
+    pub(super) fn strangers_since(&self, clock: Millis) -> impl Iterator<Item = &str> {
+        let waiting = self.links.values().filter(|link| matches!(link.stage, Stage::Waiting(_) | Stage::LookedUp));
+        waiting.filter(move |link| link.session == 0 && link.hello_at <= clock).map(Link::name)
     }
 
     /// Whether depots are on their way in.

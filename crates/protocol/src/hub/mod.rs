@@ -282,14 +282,15 @@ impl Hub {
             if is_answer {
                 contact.answered_at = self.clock;
             }
-            if matches!(message, RootToHub::Places(_))
-                && contact.asked_at.take().is_some_and(|at| self.clock - at >= UNHEARD)
+            // Charters also come unasked, and may have waited out a pause together with the first pulse.
+            let is_asked_for = |name| self.links.values().any(|link| link.is_looked_up() && link.name() == name);
+            if let RootToHub::Places(places) = &message
+                && (places.is_empty() || places.iter().any(|place| is_asked_for(&place.0)))
             {
-                contact.remote_until = self.clock + REMOTE;
-            }
-            let has_asked = contact.timing == Timing::Asked || self.links.values().any(Link::is_looked_up);
-            if has_asked && matches!(message, RootToHub::Places(_)) {
                 contact.timing = Timing::Sure;
+                if contact.asked_at.take().is_some_and(|at| self.clock - at >= UNHEARD) {
+                    contact.remote_until = self.clock + REMOTE;
+                }
             }
         }
         match message {

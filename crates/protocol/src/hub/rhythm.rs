@@ -7,7 +7,7 @@ use tiertrack_query::{DepotId, Millis};
 
 use super::Hub;
 use super::uplink::RETRY;
-use crate::message::{Home, HubToRoot};
+use crate::message::{Home, HubToRoot, Initials};
 
 /// The longest wait for a depot's report: a round trip and one retransmission on a cellular link.
 const GATHER: Millis = 650;
@@ -15,6 +15,9 @@ const GATHER: Millis = 650;
 const NEARLY_STALE: Millis = 5500;
 /// A hub calls itself throttled once something has waited this long, and until nothing has for a whole beat.
 const LATE: Millis = 500;
+/// It says so too when a depot has waited this long to be looked up, and then again before the root forgets.
+const UNNAMED: Millis = 2000;
+const UNNAMED_EVERY: Millis = 15_000;
 
 #[derive(Default)]
 pub(super) struct Rhythm {
@@ -35,6 +38,8 @@ pub(super) struct Rhythm {
     /// Since when the governor has been holding something back, and when that last went on for too long.
     blocked_since: Option<Millis>,
     late_at: Option<Millis>,
+    /// When the root was last told of depots that are waiting, and of which.
+    pleaded: (Millis, Initials),
     /// Guests to send home after the next routine report, when their cursors at the root are least likely to move.
     pub recall: Vec<(Home, Vec<DepotId>)>,
 }
@@ -134,6 +139,21 @@ impl Hub {
         let is_late = self.rhythm.blocked_since.is_some_and(|since| self.clock - since >= LATE);
         if is_late && self.rhythm.late_at.replace(self.clock).is_none() {
             self.uplink.insist(&HubToRoot::Throttled(true));
+        }
+        self.plead();
+    }
+
+    /// Depots that wait here are shown under their old hubs, which the root must name as throttled too.
+    fn plead(&mut self) {
+        let (pleaded_at, told) = self.rhythm.pleaded;
+        if !self.rhythm.is_throttled() || self.uplink.is_idle() || self.clock - pleaded_at < UNNAMED {
+            return;
+        }
+        let strangers = || self.strangers_since(self.clock - UNNAMED);
+        if strangers().any(|name| !told.may_have(name) || self.clock - pleaded_at >= UNNAMED_EVERY) {
+            let names = strangers().fold(Initials::default(), Initials::with);
+            self.rhythm.pleaded = (self.clock, names);
+            self.uplink.insist(&HubToRoot::Waiting(names));
         }
     }
 }

@@ -12,7 +12,7 @@ use super::allowance::Account;
 use super::command::Mail;
 use super::{LinkId, State, TICK};
 use crate::envelope::Spending;
-use crate::message::{CohortId, Membership, RootToHub, Standing, Sync};
+use crate::message::{CohortId, Initials, Membership, RootToHub, Standing, Sync};
 use crate::shared::Shared;
 use crate::{Cursor, Tracks};
 
@@ -143,6 +143,14 @@ impl State {
         let is_slowing = |seat: &Seat| seat.throttled || self.ticks < seat.slowing_until;
         let own = depot.via.map(seat).filter(|seat| !seat.has_caught_up || !depot.handled_by.is_empty());
         !depot.released && own.into_iter().chain(depot.handled_by.iter().map(|it| seat(it.0))).any(is_slowing)
+    }
+
+    /// A throttled hub has depots waiting that it cannot afford to look up.
+    pub(super) fn note_waiting(&mut self, hub: HubId, names: Initials) {
+        self.seats[hub as usize].heard_at = self.ticks;
+        for (depot, _) in self.depots.iter_mut().zip(&self.catalog.depots).filter(|(_, it)| names.may_have(&it.name)) {
+            depot.note_handler(hub, self.ticks);
+        }
     }
 
     pub(super) fn greet(&mut self, hub: HubId, link: LinkId, run: u64) {

@@ -176,6 +176,7 @@ impl State {
             (_, None) => self.applied.mail.push((link, Mail::Close)),
             (HubToRoot::Tell { .. }, _) => {} // The gate keeps these.
             (HubToRoot::Throttled(throttled), _) => seat.hear_throttled(throttled, self.ticks),
+            (HubToRoot::Waiting(names), _) => self.note_waiting(hub, names),
             (HubToRoot::Claim(bytes), _) => {
                 seat.heard_at = self.ticks;
                 self.charge_hub(hub, bytes.min(60 * self.budget()));
