@@ -112,7 +112,7 @@ fn a_hub_reaches_a_root_that_is_seconds_away() {
 /// A network at rest on links that are as slow as the simulation's slowest, with a kernel that helps.
 fn cellular(plan: Plan) -> World {
     let weather = Weather { latency: 200, user_timeout: true, stall_hints: true, ..plan.weather };
-    let mut world = World::new(Plan { weather, ..plan }, std::env::var("TR").is_ok()).unwrap();
+    let mut world = World::new(Plan { weather, ..plan }, false).unwrap();
     world.run_for(40_000).unwrap();
     world
 }
@@ -158,6 +158,19 @@ fn depots_leave_in_time_when_their_hubs_reports_are_held_up_on_the_way() {
         let slow = Action::Cut { node: HOME, other: Some(Node::Root(0)), delay: Some(15_000), deaf: false, mute: true };
         after(&mut world, slow, 12_000);
         assert!(world.oracle.gaps.is_empty());
+    }
+}
+
+#[test]
+fn a_link_to_the_root_that_times_out_is_not_taken_for_an_election() {
+    for phase in (0..4000).step_by(250) {
+        let plan = calm(2, 2);
+        let weather = Weather { latency: 200, user_timeout: true, ..plan.weather };
+        let mut world = World::new(Plan { weather, ..plan }, false).unwrap();
+        world.run_for(40_000 + phase).unwrap();
+        let mute = Action::Cut { node: HOME, other: Some(Node::Root(0)), delay: None, deaf: false, mute: true };
+        after(&mut world, mute, 12_000);
+        assert_all_fresh_through(&world, Node::Hub(1));
     }
 }
 

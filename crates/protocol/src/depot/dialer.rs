@@ -331,19 +331,13 @@ impl Dialer {
     }
 
     fn pursue(&mut self, mono: Millis, mut search: Search, out: &mut Outbox) {
-        let hedge = search.next_hedge(mono);
+        let hedge = search.next_hedge(mono, |hub| self.links.values().any(|link| link.hub == hub && link.is_dialing()));
         let fallback = search.next_fallback(mono, |hub| hub != self.home && self.is_worth_dialling(mono, hub));
         if let Some(life) = search.next_home(mono).filter(|_| self.is_worth_dialling(mono, self.home)) {
             self.dial(mono, self.home, life, out);
         }
-        if let Some((hub, life)) = hedge.filter(|hedge| fallback.is_none_or(|next| next.0 != hedge.0))
-            && self.links.values().any(|link| link.hub == hub && link.is_dialing())
-        {
+        if let Some((hub, life)) = hedge.filter(|hedge| fallback.is_none_or(|next| next.0 != hedge.0)) {
             self.dial(mono, hub, life, out);
-            // With a twin, it need not wait for home to be tried afresh.
-            if self.is_worth_dialling(mono, self.home) {
-                self.dial(mono, self.home, life, out);
-            }
         }
         if let Some((hub, life)) = fallback {
             let asked = self.links.iter().filter(|(_, link)| link.hub != self.home && link.is_waiting());

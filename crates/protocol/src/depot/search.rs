@@ -95,9 +95,11 @@ impl Search {
         })
     }
 
-    pub fn next_hedge(&mut self, mono: Millis) -> Option<(usize, Millis)> {
-        let life = if self.is_quick() { BRIEF_DIAL_LIFE } else { DIAL_LIFE };
-        self.hedge.take_if(|hedge| mono >= hedge.0).map(|(_, hub)| (hub, life))
+    /// Home is then due too. With such a twin, the fallback need not wait for home to be tried afresh.
+    pub fn next_hedge(&mut self, mono: Millis, is_pending: impl Fn(usize) -> bool) -> Option<(usize, Millis)> {
+        let (_, hub) = self.hedge.take_if(|hedge| mono >= hedge.0).filter(|hedge| is_pending(hedge.1))?;
+        self.home_at = mono;
+        Some((hub, if self.is_quick() { BRIEF_DIAL_LIFE } else { DIAL_LIFE }))
     }
 
     pub fn next_fallback(&mut self, mono: Millis, is_worthwhile: impl Fn(usize) -> bool) -> Option<(usize, Millis)> {
@@ -145,7 +147,7 @@ impl Search {
         let handshake = mono - dialled;
         if self.home_is_out || self.refused_at >= dialled {
             (0, false)
-        } else if has_twin && self.tried <= FIRST_FEW && handshake < BRIEF_DIAL_LIFE {
+        } else if has_twin && self.tried <= FIRST_FEW + 1 && handshake < BRIEF_DIAL_LIFE {
             (handshake / 4 + 50, false)
         } else {
             self.home_at = mono;

@@ -39,6 +39,8 @@ const CUT_OFF: Millis = 750;
 const UNANSWERED: Millis = 2 * ROOT_PULSE + 1500;
 /// A pulse that leaves unanswered what was sent this long before shows that the way up is slow, or lost.
 const UNHEARD: Millis = 1500;
+/// A round trip and a commit.
+const ANSWER_SLACK: Millis = 450;
 /// After a lookup has taken as long, the hub warns for this long the depots that have a choice. With none, it sends no
 /// reports that could show it to be slow.
 const REMOTE: Millis = 10_000;
@@ -77,7 +79,7 @@ struct Contact {
     conn: Conn,
     clock: PeerClock,
     timing: Timing,
-    /// When its last pulse came, and whether that said that reports keep arriving late.
+    /// When its last pulse came, and whether that showed the link to be slow.
     pulsed_at: Millis,
     slow: bool,
     /// `None` until the first sync, and while another is awaited.
@@ -179,7 +181,9 @@ impl Hub {
             Event::Tick => {}
             Event::Connected(conn) => self.uplink.connected(self.clock, conn, self.run, &mut self.out),
             Event::Stalled(conn, stalled) => self.uplink.stalled(self.clock, conn, stalled),
-            Event::Closed(conn) if self.uplink.has(conn) => self.uplink.closed(self.clock, conn, &mut self.out),
+            Event::Closed(conn) if self.uplink.has(conn) => {
+                self.uplink.closed(self.clock, conn, self.is_unanswered(), &mut self.out);
+            }
             Event::Received(conn, bytes) if self.uplink.has(conn) => {
                 let messages = self.uplink.receive(self.clock, conn, bytes, &mut self.out);
                 self.forget_old_leader();
@@ -237,6 +241,12 @@ impl Hub {
     fn is_far(&self) -> bool {
         let is_late = |contact: &Contact| contact.slow || contact.pulsed_at - contact.answered_at >= UNHEARD;
         self.contact.as_ref().is_some_and(is_late) && !self.rhythm.is_throttled()
+    }
+
+    /// Whether an answer has been owed for longer than a root that hears the hub would leave it.
+    fn is_unanswered(&self) -> bool {
+        let longest = self.tuning.beat.max(ROOT_PULSE - self.tuning.beat) + ANSWER_SLACK;
+        self.is_far() || self.contact.as_ref().is_some_and(|contact| self.clock - contact.answered_at >= longest)
     }
 
     fn is_remote(&self) -> bool {
@@ -331,6 +341,7 @@ impl Hub {
             remote_until: 0,
         });
         contact.clock.hear(pulse.clock, self.clock);
+        let is_late = contact.clock.at(self.clock).saturating_sub(pulse.clock) >= UNHEARD;
         (contact.pulsed_at, contact.slow) = (self.clock, pulse.slow);
         // Left alone while it is close, since a number that does not change costs nothing to send.
         let offset = pulse.wall + (contact.clock.at(self.clock) - pulse.clock) - self.clock;
@@ -338,6 +349,10 @@ impl Hub {
 
         for (depot, time) in self.term().map(|term| term.acknowledged(pulse.applied)).unwrap_or_default() {
             self.members.entry(depot).and_modify(|member| member.acknowledge(time));
+        }
+        // A pulse that ends a silence must not call off the depots' search if the way down is still slow.
+        if let Some(contact) = self.contact.as_mut().filter(|_| is_late) {
+            contact.slow |= contact.term.as_ref().is_some_and(Term::is_unacknowledged);
         }
         (self.rhythm.recall, self.uplink.governor.is_ample) = (pulse.recall, pulse.ample);
     }

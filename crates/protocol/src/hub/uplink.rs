@@ -19,8 +19,8 @@ use crate::{Conn, Route};
 
 const OVERDUE: Millis = ROOT_PULSE + 750;
 const ROOT_SILENCE: Millis = ROOT_PULSE + 4000;
-/// A dial is replaced after this long, so that a path that returns is found soon. One that was replaced is given the
-/// longer time, in case the path is only slow.
+/// A dial is replaced after this long, so that a path that returns is found soon. Now and then one that was replaced
+/// is given the longer time, in case the path is only slow.
 const DIAL_LIFE: Millis = 2000;
 const SLOW_DIAL_LIFE: Millis = 10_000;
 /// An idle link can die unnoticed, and a few bytes make the kernels tell. They go this long after doubt begins, or as soon
@@ -68,6 +68,8 @@ struct Root {
     link: Option<Link>,
     /// A dial that was replaced, and is still trying.
     slow_dial: Option<Link>,
+    /// When another may be kept. Roots take turns, so that more of them cost no more.
+    slow_dial_at: Millis,
     /// When its last link ended. Backoff counts from here.
     failed_at: Millis,
     /// Since it last led, or held a link for long.
@@ -81,6 +83,7 @@ struct Root {
 pub(super) struct Uplink {
     roots: Vec<Root>,
     leader: Option<usize>,
+    last_leader: Option<usize>,
     /// When the last leader's link ended.
     lost_at: Millis,
     /// Since when bytes to the leader have gone unanswered. It outlasts the link, unless that was closed in plain words.
@@ -100,6 +103,7 @@ impl Uplink {
             route,
             link: None,
             slow_dial: None,
+            slow_dial_at: mono,
             failed_at: mono + turn * STAGGER,
             failures: 0,
             greeted: false,
@@ -109,6 +113,7 @@ impl Uplink {
         Uplink {
             roots,
             leader: None,
+            last_leader: None,
             lost_at: 0,
             stalled_at: None,
             handshakes: 0,
@@ -160,6 +165,9 @@ impl Uplink {
             for root in self.roots.iter_mut().filter(|root| root.is_silent) {
                 (root.is_silent, root.failures) = (false, 0);
             }
+            // The last leader most likely leads still, so it goes first if the budget is not enough for all.
+            let earliest = self.roots.iter().map(|root| root.failed_at).fold(mono, Millis::min);
+            self.last_leader.into_iter().for_each(|root| self.roots[root].failed_at = earliest - 1);
         }
         let root = &mut self.roots[root];
         root.greeted = true;
@@ -171,10 +179,12 @@ impl Uplink {
         out.send(conn, hello);
     }
 
-    pub fn closed(&mut self, mono: Millis, conn: Conn, out: &mut Outbox) {
-        // A link that ends after a silence has timed out, and that is no sign of an election.
-        if self.link().is_some_and(|link| link.conn == conn && mono - link.heard > ROOT_PULSE + RETRY) {
-            self.stalled_at = self.doubt_at();
+    pub fn closed(&mut self, mono: Millis, conn: Conn, is_unanswered: bool, out: &mut Outbox) {
+        // A link that ends after a silence, or with an answer overdue, has timed out, and that is no sign of an election.
+        if let Some(link) = self.link().filter(|link| link.conn == conn)
+            && (is_unanswered || mono - link.heard > ROOT_PULSE + RETRY)
+        {
+            self.stalled_at = self.doubt_at().map(|at| at.min(mono));
         }
         self.find(conn).into_iter().for_each(|root| self.fail(mono, root, out));
     }
@@ -229,7 +239,7 @@ impl Uplink {
             self.leader.into_iter().for_each(|old| self.fail(mono, old, out));
             (self.leader, self.stalled_at, self.roots[root].failures) = (Some(root), None, 0);
         }
-        self.handshakes = 0;
+        (self.handshakes, self.last_leader) = (0, Some(root));
         self.roots.iter_mut().for_each(|root| root.greeted = false);
         let link = self.roots[root].link.as_mut().expect("it was found by its link");
         let continues = mono - std::mem::replace(&mut link.heard, mono) <= 1;
@@ -257,15 +267,17 @@ impl Uplink {
             }
             match &self.roots[root].link {
                 Some(_) if self.leader == Some(root) => self.abandon(mono, out),
-                Some(link) if !link.is_connected() && self.roots[root].slow_dial.is_none() => {
+                Some(link) if !link.is_connected() && mono >= self.roots[root].slow_dial_at => {
+                    let next_at = link.heard + SLOW_DIAL_LIFE * self.roots.len() as Millis;
                     self.spend_unseen(mono, 2 * DIAL_BYTES - SYN_BYTES);
                     let root = &mut self.roots[root];
-                    root.is_silent = true;
+                    (root.is_silent, root.slow_dial_at) = (true, next_at);
                     (root.slow_dial, root.failed_at, root.failures) = (root.link.take(), mono, root.failures + 1);
                 }
                 Some(link) if link.is_connected() => self.check_standby(mono, root, out),
                 Some(_) => {
                     self.spend_unseen(mono, DIAL_BYTES - SYN_BYTES);
+                    self.roots[root].is_silent = true;
                     self.fail(mono, root, out);
                 }
                 None if self.can_afford_dial(mono, root) => {
