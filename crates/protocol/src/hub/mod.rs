@@ -246,7 +246,11 @@ impl Hub {
     /// Whether an answer has been owed for longer than a root that hears the hub would leave it.
     fn is_unanswered(&self) -> bool {
         let longest = self.tuning.beat.max(ROOT_PULSE - self.tuning.beat) + ANSWER_SLACK;
-        self.is_far() || self.contact.as_ref().is_some_and(|contact| self.clock - contact.answered_at >= longest)
+        let since = |contact: &Contact| {
+            contact.term.as_ref().and_then(Term::unacknowledged_since).unwrap_or(contact.answered_at)
+        };
+        let is_overdue = self.contact.as_ref().is_some_and(|contact| self.clock - since(contact) >= longest);
+        self.is_far() || (is_overdue && !self.rhythm.is_throttled())
     }
 
     fn is_remote(&self) -> bool {

@@ -25,9 +25,17 @@ pub(super) struct Term {
     seq: u64,
     /// The root's copy.
     tracks: Tracks<Cell>,
-    /// The cursors in each report that is not yet acknowledged. A root that is silent for a few seconds is given up on.
-    in_flight: VecDeque<(u64, Vec<(DepotId, Time)>)>,
+    /// A root that is silent for a few seconds is given up on, which bounds these.
+    in_flight: VecDeque<Sent>,
     honoured: u64,
+}
+
+/// A report that is not yet acknowledged.
+#[derive(Clone)]
+struct Sent {
+    seq: u64,
+    at: Millis,
+    cursors: Vec<(DepotId, Time)>,
 }
 
 impl Term {
@@ -39,10 +47,14 @@ impl Term {
         !self.in_flight.is_empty()
     }
 
+    pub fn unacknowledged_since(&self) -> Option<Millis> {
+        self.in_flight.front().map(|report| report.at)
+    }
+
     /// The cursors that are durable at the root, given the last report that it has applied.
     pub fn acknowledged(&mut self, (term, seq): (u64, u64)) -> Vec<(DepotId, Time)> {
-        let done = self.in_flight.iter().take_while(|report| term == self.number && report.0 <= seq).count();
-        self.in_flight.drain(..done).flat_map(|report| report.1).collect()
+        let done = self.in_flight.iter().take_while(|report| term == self.number && report.seq <= seq).count();
+        self.in_flight.drain(..done).flat_map(|report| report.cursors).collect()
     }
 }
 
@@ -104,8 +116,8 @@ impl Hub {
         let predicts = |cell| self.book.rule(cell).is_some_and(|rule| self.tuning.predicts(rule));
         term.tracks.advance(report.beats, &report.changes, predicts, |_, _, _| {});
         (term.seq, term.honoured) = (report.seq, report.grant);
-        term.in_flight
-            .push_back((report.seq, report.members.iter().map(|news| (news.depot, news.cursor.time)).collect()));
+        let cursors = report.members.iter().map(|news| (news.depot, news.cursor.time)).collect();
+        term.in_flight.push_back(Sent { seq: report.seq, at: self.clock, cursors });
         for news in &report.members {
             let member = self.members.get_mut(&news.depot).expect("the report was composed from it");
             member.told.direct.advance(0, &news.direct, |_| false, |_, _, _| {});
