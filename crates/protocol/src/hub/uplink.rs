@@ -43,6 +43,9 @@ const REFUSED_WAIT: Millis = 20_000;
 const URGENT_BACKOFF: Millis = 1500;
 const IDLE_BACKOFF: Millis = 15_000;
 const SLOWEST_DIALS: Millis = 4000;
+/// A root that has failed this often is down, and such roots are dialled this far apart.
+const DOWN_AFTER: u32 = 3;
+const TURN: Millis = 900;
 /// How often to look again, while the governor is holding something back.
 pub(super) const RETRY: Millis = 250;
 
@@ -384,6 +387,9 @@ impl Uplink {
                 let backoff = if *is_silent { IDLE_BACKOFF } else { (250 << failures.min(&8)).min(IDLE_BACKOFF) };
                 troubled_at.min(failed_at + backoff)
             }
+            // Roots that are down are tried in turn. When they are back, the turns stop at the leader, which saves
+            // handshakes just when all hubs need them together.
+            None if !is_silent && *failures >= DOWN_AFTER => (*failed_at).max(self.dialled_at + TURN),
             None => {
                 let unlinked = self.roots.iter().filter(|root| root.link.is_none()).count() as Millis;
                 failed_at + ((100 << failures.min(&8)) - 200).min(URGENT_BACKOFF * unlinked)
