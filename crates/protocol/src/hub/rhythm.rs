@@ -74,7 +74,8 @@ impl Hub {
     pub(super) fn note_report(&mut self, told_confirmed: Option<Millis>) {
         let next_report = (self.beat() + 1) * self.tuning.beat + GATHER;
         if self.rhythm.beat == self.beat() && told_confirmed.is_some_and(|at| next_report - at > NEARLY_STALE) {
-            self.rhythm.hurry();
+            // After an outage this is true of every depot, and they must not have a report each.
+            self.arrivals.note(self.clock);
         }
     }
 
