@@ -414,3 +414,18 @@ fn recovery_on_cellular_links() {
         }
     }
 }
+
+#[test]
+fn depots_that_resume_after_the_roots_were_away_share_a_few_reports() {
+    let mut world = cellular(calm(2, 40));
+    let roots = (0..world.control.roots.len()).map(Node::Root).collect::<Vec<_>>();
+    roots.iter().for_each(|&node| after(&mut world, Action::Kill { node }, 0));
+    world.run_for(12_000).unwrap();
+    let before = world.control.state.version();
+    roots.iter().for_each(|&node| after(&mut world, Action::Start { node }, 0));
+    world.run_for(6000).unwrap();
+    assert_all_fresh_through(&world, HOME);
+    // Up to twelve of these are ticks.
+    let commands = world.control.state.version() - before;
+    assert!(commands < 28, "{commands}");
+}
