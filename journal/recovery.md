@@ -50,3 +50,19 @@ When all three roots were killed, a leader took 5.2 s from their restart. One se
 4,000 entries, which is two or three minutes' work. Counting entries is the wrong measure, since a change of query costs a thousand
 times what a tick does. So a member now [times what it applies](../crates/group/src/replay.rs), and takes a snapshot when that comes to 0.4 s,
 or to five times what the last snapshot took. A snapshot at Coldway's size is 3 MB.
+
+The leader was then back in 1.3 s, and the recovery was *worse*. All of these are the restart at 226 s of the run above, one run each.
+The second also has a [new pool](pool.md), which lets hubs spend faster.
+
+| | Leader | Hubs linked | Handshakes a hub | Recovery: median, worst | The run's lag p99 |
+|---|---|---|---|---|---|
+| At first (0254288) | 5.2 s | 5.4 s | 3 | 15, 36 s | 9.8 s |
+| Timed snapshots (3c47e82) | 1.3 s | 4.4 s | 3 | 11, 66 s | 19 s |
+| Roots dialled in turn (0bebba8) | 1.1 s | 1.3 s | 2 | 6, 26 s | 4.1 s |
+
+- **Hubs dialled all three roots together, every 4.5 s.** Two that happened to dial sooner were given other hubs' depots, which then all had
+  to go home. Each hub also paid for three handshakes, half of what it had, at the one moment when all needed the pool. Roots that are down
+  are now dialled in turn, 0.9 s apart, and the turns stop at the leader.
+- **Each depot then had a report to itself.** A depot that is nearly stale hurries its hub, and after an outage all are. One hub sent 22
+  reports in 130 ms, and had nothing left for a minute. They are now gathered like any other crowd. The simulation had this fault all
+  along, but it breaks no promise, so nothing looked for it. A test now counts the reports.
