@@ -216,6 +216,20 @@ fn a_dead_hub_is_named_while_its_depots_wait_at_one_that_cannot_afford_to_look_t
     assert_eq!(world.shown.0.throttled, ["h0", "h1"]);
 }
 
+/// The oracle sees to it that no report is dated by the first of the pulses that waited out the pause.
+#[test]
+fn charters_that_come_unasked_do_not_pass_for_a_fresh_reading_of_the_roots_clock() {
+    for seed in 0..16 {
+        let mut world = World::new(Plan { roots: 3, seed, ..calm(1, 2) }, false).unwrap();
+        world.run_for(40_000).unwrap();
+        after(&mut world, Action::Pause { node: HOME }, 0);
+        after(&mut world, Action::Depose, 4000);
+        after(&mut world, Action::PutQuery { number: 1, seed: 2 }, 12_000);
+        after(&mut world, Action::Start { node: HOME }, 10_000);
+        assert_all_fresh_through(&world, HOME);
+    }
+}
+
 #[test]
 fn depots_go_home_however_often_it_has_failed() {
     let mut world = network(2, 2);
