@@ -17,7 +17,8 @@ use crate::admission::Testimony;
 use crate::types::{Id, LogId, Meta, Types, Vote, decode};
 use crate::{Stream, Unavailable};
 
-const VERSION: u16 = 1;
+/// It rises with the log's, since members that would apply an entry differently must not share a group.
+const VERSION: u16 = 2;
 /// The largest proposal.
 pub(crate) const MAX_BATCH: usize = 60 << 20;
 /// The largest proposal, with room for the small ones that may share its message.
@@ -98,7 +99,7 @@ mod tests {
 
     #[tokio::test]
     async fn other_versions_and_oversized_frames_are_refused_by_name() {
-        assert!(refusal(&[0, 9, 0, 0, 0, 1, 1]).await.contains("group protocol 9"));
-        assert!(refusal(&[0, 1, 255, 255, 255, 255]).await.contains("over the limit"));
+        assert!(refusal(&[0, 1, 0, 0, 0, 1, 1]).await.contains("group protocol 1"));
+        assert!(refusal(&[0, 2, 255, 255, 255, 255]).await.contains("over the limit"));
     }
 }

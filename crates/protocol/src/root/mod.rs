@@ -60,6 +60,7 @@ use crate::{Cursor, Tuning};
 
 /// The rhythm of [`Command::Tick`], which is the only time that [`State`] measures.
 pub const TICK: Millis = 500;
+/// A change to [`Command`], or to what applying one does, must raise the versions of the group's log and wire as well.
 const SNAPSHOT_VERSION: u8 = 3;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
