@@ -11,10 +11,10 @@ use tiertrack_query::{Cell, DepotId, HubId, Millis, Time, Version};
 use super::allowance::Account;
 use super::command::Mail;
 use super::{LinkId, State, TICK};
-use crate::envelope::Spending;
+use crate::envelope::{Envelope, Spending};
 use crate::message::{CohortId, Initials, Membership, RootToHub, Standing, Sync};
 use crate::shared::Shared;
-use crate::{Cursor, Tracks};
+use crate::{Cursor, Tracks, Tuning};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Depot {
@@ -132,6 +132,9 @@ const SILENT_TICKS: u64 = (15_000 / TICK) as u64;
 /// A depot that a throttled hub kept waiting may have to move again, and that takes a while too.
 const SLOWED_TICKS: u64 = (20_000 / TICK) as u64;
 
+/// Two handshakes, since the first root to answer may not lead, and what a hub always keeps back.
+const REDIAL_BYTES: i64 = 3500;
+
 /// A depot that confirmed in this lately has time for a move before it is stale.
 const CURRENT_TICKS: u64 = (2000 / TICK) as u64;
 
@@ -143,6 +146,17 @@ impl State {
         let is_slowing = |seat: &Seat| seat.throttled || self.ticks < seat.slowing_until;
         let own = depot.via.map(seat).filter(|seat| !seat.has_caught_up || !depot.handled_by.is_empty());
         !depot.released && own.into_iter().chain(depot.handled_by.iter().map(|it| seat(it.0))).any(is_slowing)
+    }
+
+    /// Under a limit tighter than the default, a hub that has lost its link may have to save up for the next, and cannot say
+    /// so. The root's copy of its account says it instead.
+    pub(super) fn note_stranded(&mut self) {
+        if self.tuning.limit_ppm < Tuning::default().limit_ppm {
+            let (now, own) = (self.tick_time(), Envelope::of_hub(self.budget()));
+            for seat in self.seats.iter_mut().filter(|it| it.link.is_none() && it.spent.room(now, own) < REDIAL_BYTES) {
+                seat.hear_throttled(true, seat.heard_at);
+            }
+        }
     }
 
     /// A throttled hub has depots waiting that it cannot afford to look up.

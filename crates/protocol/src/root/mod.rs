@@ -203,6 +203,7 @@ impl State {
                 seat.heard_at = self.ticks;
             }
         }
+        self.note_stranded();
         self.seats.iter_mut().for_each(|seat| seat.tick(self.ticks));
         self.release_doomed();
         self.review_allowances();

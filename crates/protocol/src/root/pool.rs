@@ -90,7 +90,7 @@ impl State {
     }
 
     /// Ticks stop while there is no leader, so this clock is never fast.
-    fn tick_time(&self) -> Millis {
+    pub(super) fn tick_time(&self) -> Millis {
         self.ticks as Millis * TICK
     }
 
