@@ -126,6 +126,26 @@ fn seeds_that_once_left_a_depot_stale_pass() {
     }
 }
 
+/// In each, a depot was stale for the limit's sake while its hub was not named.
+#[test]
+fn under_a_tight_limit_every_hub_that_holds_a_depot_up_is_named() {
+    for seed in [20211, 21461, 21977, 23039, 24467] {
+        let plan = Plan::random(seed);
+        let plan = Plan { tuning: Tuning { limit_ppm: 6000, ..plan.tuning }, ..plan };
+        assert!(super::trial::run(&plan, false).is_ok(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_hub_that_cannot_afford_to_redial_is_named() {
+    let tuning = Tuning { limit_ppm: 6000, ..Tuning::default() };
+    let mut world = World::new(Plan { roots: 3, tuning, ..calm(1, 2) }, false).unwrap();
+    world.run_for(10_000).unwrap();
+    after(&mut world, Action::Reset { node: HOME }, 10_000);
+    assert!(world.relays[0].process.as_ref().unwrap().status().root.is_none());
+    assert_eq!(world.shown.0.throttled, ["h0"]);
+}
+
 #[test]
 fn a_long_spell_without_a_leader_leaves_a_hub_the_budget_to_find_the_next() {
     for spell in (20_000..90_000).step_by(5000) {

@@ -95,7 +95,8 @@ impl Hub {
         if is_routine && !is_ready && self.uplink.is_idle() && std::mem::replace(&mut self.rhythm.probed, beat) < beat {
             self.uplink.send(&HubToRoot::Claim(0));
         }
-        let is_blocked = is_wanted && is_ready && !self.try_report(is_routine);
+        // A report that was refused is still late while the next beat is being gathered.
+        let is_blocked = is_ready && if is_wanted { !self.try_report(is_routine) } else { self.rhythm.is_refused };
         let is_starving = self.members.values().any(|member| member.behind) && !self.has_spare_budget();
         self.note_blockage(is_blocked || is_starving || self.uplink.is_backed_up(self.clock));
         if self.rhythm.blocked_since.is_some() {

@@ -66,8 +66,9 @@ impl Depot {
         if let Some(old) = self.via.replace(hub).filter(|&old| old != hub) {
             self.note_handler(old, 0);
         }
-        // One that has asked since may have it now.
-        self.handled_by.retain(|&(other, at)| other != hub && (age > CURRENT_TICKS || at + age >= ticks));
+        // One that has asked since may have it now. So may one that asked just before, as it reports on until its welcome.
+        let is_recent = |at: u64| at + age + CURRENT_TICKS >= ticks;
+        self.handled_by.retain(|&(other, at)| other != hub && (age > CURRENT_TICKS || is_recent(at)));
     }
 }
 
