@@ -51,7 +51,10 @@ impl Door {
             let socket = socket_for(address)?;
             socket.set_reuseaddr(true)?;
             socket.bind(address)?;
-            socket.listen(BACKLOG)
+            let listener = socket.listen(BACKLOG)?;
+            // Connections inherit this, so even their first acknowledgement can ride on the reply.
+            socket2::SockRef::from(&listener).set_tcp_quickack(false)?;
+            Ok(listener)
         };
         crate::node::outwait_predecessor(listen)
             .map(Self)

@@ -23,6 +23,8 @@ const HELLO_WITHIN: Millis = 10_000;
 /// waits for the longer time.
 const GATHER_LOOKUPS: Millis = 20;
 const LOOKUPS_EVERY: Millis = 200;
+/// Depots that have never had a charter are not recovering from anything, and a whole fleet may be starting.
+const NEWCOMERS_EVERY: Millis = 600;
 /// How often to ask again about a lost depot that has to wait for others.
 const LOST_RETRY: Millis = 5000;
 /// After the root itself was away, guests wait this long, so that their own hubs can call them back first.
@@ -279,7 +281,13 @@ impl Hub {
         }
 
         let Some(first) = strangers.iter().map(|stranger| stranger.1).min() else { return wake_at };
-        let spacing = if is_looking_up || !self.has_spare_budget() { LOOKUPS_EVERY } else { 0 };
+        let spacing = if strangers.iter().all(|(conn, _)| self.links[conn].has.is_none()) {
+            NEWCOMERS_EVERY
+        } else if is_looking_up || !self.has_spare_budget() {
+            LOOKUPS_EVERY
+        } else {
+            0
+        };
         let due = (first + GATHER_LOOKUPS).max(self.arrivals.looked_up_at + spacing);
         if due > clock || !self.uplink.is_idle() {
             return wake_at.min(due.max(clock + GATHER_LOOKUPS));

@@ -4,12 +4,13 @@
 //! The **envelope** is the hard rule, and applies to bytes rather than messages, so even one huge report cannot break it.
 //!
 //! The **pace** keeps the hub away from that wall while the pool is short too. Once half of the burst is gone, reports may
-//! use what is left only at a rate that would make it last [`LASTING`]. The less there is, the further apart they go, so
+//! use what is left only at a rate that would make it last until the next refund. The less there is, the further apart they go, so
 //! there is always something left for a recovery.
 
 use tiertrack_query::Millis;
 
 use crate::envelope::{Envelope, Spending};
+use crate::message::ROOT_PULSE;
 use crate::packets::ACK_BYTES;
 
 /// What a hub sends to finish a TLS handshake, and to close the connection later.
@@ -18,7 +19,6 @@ pub(super) const HANDSHAKE_BYTES: u64 = 1000;
 /// The same with the hello, and the acknowledgements of the sync that answers it.
 pub(super) const GREETING_BYTES: u64 = HANDSHAKE_BYTES + 8 * ACK_BYTES;
 
-const LASTING: Millis = 10_000;
 /// Kept back for what cannot wait: acknowledgements, a hello, and word that the hub is throttled.
 const RESERVE: u64 = 700;
 /// Until the root says otherwise: the least that it gives a hub under the usual limit.
@@ -75,12 +75,17 @@ impl Governor {
         (self.spent.room(now, self.envelope) - self.reserve() as i64).max(0) as u64
     }
 
-    /// Whether a report of about this size may start, this long after the last. One that will not fit in the burst starts
-    /// when most of the burst is free, and the rest of it trickles.
+    /// Whether a report of about this size may start, this long after the last.
     pub fn allows(&self, now: Millis, bytes: u64, since_last: Millis) -> bool {
+        self.is_ample || self.lasts(now, bytes, since_last, ROOT_PULSE)
+    }
+
+    /// Whether what is available would be `lasting` at this pace. What will not fit in the burst starts when most of the
+    /// burst is free, and the rest of it trickles.
+    pub fn lasts(&self, now: Millis, bytes: u64, since_last: Millis, lasting: Millis) -> bool {
         let (available, burst) = (self.available(now), self.burst());
-        let earned = available * since_last.clamp(0, LASTING) as u64 / LASTING as u64;
-        self.is_ample || available >= bytes + burst / 2 || earned >= bytes.min(burst * 3 / 4)
+        let earned = available * since_last.clamp(0, lasting) as u64 / lasting as u64;
+        available >= bytes + burst / 2 || earned >= bytes.min(burst * 3 / 4)
     }
 }
 

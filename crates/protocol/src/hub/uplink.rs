@@ -46,6 +46,8 @@ const SLOWEST_DIALS: Millis = 4000;
 /// A root that has failed this often is down, and such roots are dialled this far apart.
 const DOWN_AFTER: u32 = 3;
 const TURN: Millis = 900;
+/// With no root there are no refunds, so dials that keep failing must make the budget last this long.
+const DIALS_LAST: Millis = 15_000;
 /// How often to look again, while the governor is holding something back.
 pub(super) const RETRY: Millis = 250;
 
@@ -223,8 +225,10 @@ impl Uplink {
     }
 
     /// Tells the leader of the bytes that it could not see, so that its pool can pay for them too.
-    pub fn claim(&mut self) {
-        if self.unclaimed >= HANDSHAKE_BYTES {
+    /// That shares the next message's packet, unless the refund is needed first.
+    pub fn claim(&mut self, mono: Millis) {
+        let is_short = || self.governor.available(mono) < self.governor.burst() / 2;
+        if self.unclaimed >= HANDSHAKE_BYTES && (!self.is_idle() || is_short()) {
             let claim = HubToRoot::Claim(std::mem::take(&mut self.unclaimed));
             self.insist(&claim);
         }
@@ -320,10 +324,10 @@ impl Uplink {
         // handshakes, after a round of them that came to nothing.
         let since = mono - self.dialled_at;
         let is_paced = if is_silent {
-            since >= SLOWEST_DIALS || self.governor.allows(mono, 2 * DIAL_BYTES, since)
+            since >= SLOWEST_DIALS || self.governor.lasts(mono, 2 * DIAL_BYTES, since, DIALS_LAST)
         } else {
             let is_futile = greeted && self.handshakes > self.roots.len();
-            !is_futile || self.governor.allows(mono, GREETING_BYTES, mono - failed_at)
+            !is_futile || self.governor.lasts(mono, GREETING_BYTES, mono - failed_at, DIALS_LAST)
         };
         let is_needed = mono >= self.troubled_at();
         is_paced && if is_needed { self.available_to_dial(mono) >= self.greeting() } else { self.can_spare_dial(mono) }

@@ -35,7 +35,7 @@ const SHARES: u64 = 4;
 const PROMPT_TICKS: u64 = (2000 / TICK) as u64;
 const LATEST_TICKS: u64 = (60_000 / TICK) as u64;
 /// The least and the most headroom, as percentages of a hub's burst.
-const HEADROOM: (u64, u64) = (45, 90);
+const HEADROOM: (u64, u64) = (40, 90);
 const RECOVERY_TICKS: u64 = (5000 / TICK) as u64;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

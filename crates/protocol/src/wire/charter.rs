@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tiertrack_query::{Cell, DepotId, Feed, Fold, Layout, Measure, Recipe, Rule, Scale, SensorNo};
+use tiertrack_query::{Cell, DepotId, Feed, Fold, Layout, Measure, Recipe, Rule, Scale, Sensor, SensorNo};
 
 use super::coder::{Coder, Field};
-use super::mixer::context;
+use super::mixer::{Context, context};
 use super::table::Id;
 use crate::Charter;
 
@@ -21,6 +21,7 @@ const LOOK_AHEAD: usize = 32;
 const MOST_SEEN: usize = 512;
 /// A copy is paid for as one item, and one more for this many of its parts.
 const PARTS_PER_ITEM: usize = 16;
+const LONGEST_NUMBERED: usize = 64;
 
 /// Charters that a link to a hub remembers: those of the largest crowd that one hub is likely to serve.
 const MOST_CHARTERS: usize = 1024;
@@ -62,9 +63,9 @@ pub(super) fn code(coder: &mut Coder, old: &mut Arc<Charter>, charter: &mut Opti
     let Layout { mut version, mut sensors, mut measures, mut predicates } = Layout::clone(&layout);
     let digest = coder.raw(64, digest.into()) as u64;
     coder.int(Field::Layout, &[1], old.layout.version.into(), &mut version);
-    edited(coder, 0, &old.tokens, &mut tokens);
-    edited(coder, 1, &old.layout.sensors, &mut sensors);
-    edited(coder, 2, &old.layout.predicates, &mut predicates);
+    edited(coder, 0, &old.tokens, &mut tokens, plainly);
+    edited(coder, 1, &old.layout.sensors, &mut sensors, numbered);
+    edited(coder, 2, &old.layout.predicates, &mut predicates, plainly);
     coder.usually(context!(Field::Layout, 7), &old.revoked, &mut revoked);
     Measures::default().code(coder, &old.layout.measures, &mut measures);
 
@@ -78,6 +79,7 @@ fn edited<T: Clone + PartialEq + Serialize + DeserializeOwned>(
     part: u8,
     old: &[T],
     new: &mut Vec<T>,
+    spell: fn(&mut Coder, &mut Vec<T>),
 ) {
     let (mut next, mut fresh, mut places) = (0, Vec::new(), Vec::new());
     for item in std::mem::take(new) {
@@ -95,7 +97,7 @@ fn edited<T: Clone + PartialEq + Serialize + DeserializeOwned>(
         *place = step.map(|step| (next + step) % old.len());
         next = place.map_or(next, |place| place + 1);
     });
-    coder.usually(context!(Field::Layout), &Vec::new(), &mut fresh);
+    spell(coder, &mut fresh);
     let mut fresh = fresh.into_iter();
     let mut copy = |item: &T| {
         let size = postcard::to_stdvec(item).expect("a charter can be serialised").len();
@@ -104,10 +106,39 @@ fn edited<T: Clone + PartialEq + Serialize + DeserializeOwned>(
     new.extend(places.into_iter().map_while(|place| place.map_or_else(|| fresh.next(), |place| copy(&old[place]))));
 }
 
+fn plainly<T: Clone + PartialEq + Serialize + DeserializeOwned>(coder: &mut Coder, items: &mut Vec<T>) {
+    coder.usually(context!(Field::Layout), &Vec::new(), items);
+}
+
+/// Sensors are mostly numbered in turn. Those that are not go together, so that they can be deflated.
+fn numbered(coder: &mut Coder, sensors: &mut Vec<Sensor>) {
+    let follows = |no: usize| no > 0 && successor(&sensors[no - 1]).as_ref() == Some(&sensors[no]);
+    let mut flags: Vec<bool> = (0..sensors.len()).map(follows).collect();
+    let mut others = sensors.drain(..).zip(&flags).filter(|(_, follows)| !**follows).map(|it| it.0).collect();
+    let on = context!(Field::Layout, 5);
+    coder.list(on, &mut flags, |coder, follows| *follows = coder.is(Field::Layout, &[on], *follows));
+    plainly(coder, &mut others);
+    let mut others = others.into_iter();
+    for follows in flags {
+        let Some(sensor) = (if follows { sensors.last().and_then(successor) } else { others.next() }) else { return };
+        sensors.push(sensor);
+    }
+}
+
+/// The like of a sensor, with the next number at the end of its name. Long names have none, which bounds the work.
+fn successor(sensor: &Sensor) -> Option<Sensor> {
+    let (stem, digits) = sensor.name.split_at(sensor.name.trim_end_matches(|c: char| c.is_ascii_digit()).len());
+    let next = digits.parse::<u32>().ok().filter(|_| stem.len() + digits.len() <= LONGEST_NUMBERED)?.checked_add(1)?;
+    Some(Sensor { name: format!("{stem}{next:00$}", digits.len()), ..*sensor })
+}
+
 #[derive(Default)]
 struct Measures {
     recipes: Vec<Arc<Recipe>>,
     sets: Vec<Arc<[SensorNo]>>,
+    /// The set that last came in each situation, and whether that was right about the measure before.
+    turns: BTreeMap<Context, Arc<[SensorNo]>>,
+    was_guessed: bool,
     /// The first cell of the measure before, and hashes of its other parts.
     cell: Cell,
     last: [u64; 4],
@@ -155,7 +186,13 @@ impl Measures {
         }
         coder.int(Field::Layout, &on(1), 0, tightest);
 
-        if coder.one_of(Field::Layout, &on(2), &self.sets, sensors) {
+        // Queries that group alike go through the same sets in the same order.
+        let turn = context!(cell.group, last[2], is_kin);
+        let guess = self.turns.get(&turn);
+        let on_guess = [context!(8), context!(8, is_kin), context!(8, self.was_guessed), context!(8, cell.query)];
+        let guess = guess.filter(|&guess| coder.is(Field::Layout, &on_guess, guess == sensors));
+        self.was_guessed = guess.map(|guess| sensors.clone_from(guess)).is_some();
+        if self.was_guessed || coder.one_of(Field::Layout, &on(2), &self.sets, sensors) {
             coder.afford(sensors.len() / PARTS_PER_ITEM);
         } else {
             let (mut set, mut previous) = (sensors.to_vec(), 0);
@@ -165,6 +202,9 @@ impl Measures {
             });
             *sensors = set.into();
             remember(&mut self.sets, sensors);
+        }
+        if self.turns.len() < MOST_SEEN {
+            self.turns.insert(turn, sensors.clone());
         }
         let mut predicates = filter.to_vec();
         coder.list(context!(Field::Layout, 3), &mut predicates, |coder, predicate| {

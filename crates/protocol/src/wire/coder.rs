@@ -11,7 +11,7 @@ use std::mem::discriminant;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tiertrack_range::RangeCoder;
+use tiertrack_range::{Chance, RangeCoder};
 
 use super::mixer::{Context, Mixer, context};
 
@@ -116,7 +116,12 @@ impl<'a> Coder<'a> {
     fn bit(&mut self, field: Field, stage: Stage, node: u64, contexts: &[Context], bit: bool) -> bool {
         self.work = self.work.saturating_add(1);
         let kind = field as usize * (Stage::Digits as usize + 1) + stage as usize;
-        !self.has_failed() && self.mixer.bit(kind, node, contexts, |chance| self.range.bit(chance, bit))
+        // The likelier bit takes the low end of the range, so a frame ends with its last surprise.
+        let likelier = |range: &mut RangeCoder, chance: Chance| match chance {
+            ..0x8000 => !range.bit(chance.wrapping_neg(), !bit),
+            _ => range.bit(chance, bit),
+        };
+        !self.has_failed() && self.mixer.bit(kind, node, contexts, |chance| likelier(&mut self.range, chance))
     }
 
     /// Returns the flag, where that is handier than having it overwritten.

@@ -65,7 +65,9 @@ impl Format for DepotToHub {
             DepotToHub::Opening { session, values, silent } => {
                 coder.int(Field::Serial, &[0], 1, session);
                 model.values.spans(coder, Purpose::Opening, values);
-                coder.usually(0, &Silent::default(), silent);
+                let mut quiet = silent.0.iter().map(|(&sensor, &silence)| (sensor, Some(silence))).collect();
+                silences(coder, 0, &mut quiet);
+                silent.0 = quiet.into_iter().filter_map(|(sensor, silence)| Some((sensor, silence?))).collect();
             }
             _ => {}
         }

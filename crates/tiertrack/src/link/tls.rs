@@ -108,7 +108,6 @@ impl Listener {
 
 async fn greet(tcp: TcpStream, identity: &Identity, role: Role) -> io::Result<(Stream, Peer)> {
     tcp.set_nodelay(true)?;
-    SockRef::from(&tcp).set_tcp_quickack(false)?;
     established(timeout(HANDSHAKE_TIMEOUT, TlsAcceptor::from(identity.server(role)).accept(tcp)).await??.into())
 }
 
