@@ -205,11 +205,11 @@ impl Hub {
         self.doubt_root();
         self.uplink.tend(self.clock, &mut self.out);
         self.forget_old_leader();
+        if self.has_root() {
+            self.uplink.claim();
+        }
 
         let deadlines = [self.attend(), self.adopt_if_due(), self.close_hearings(), self.report_if_due(), self.pulse()];
-        if self.has_root() {
-            self.uplink.claim(self.clock);
-        }
         let wake_at = deadlines.into_iter().fold(self.uplink.flush(self.clock, &mut self.out), Millis::min);
         self.out.finish(wake_at.max(self.clock + 1) - self.offset)
     }

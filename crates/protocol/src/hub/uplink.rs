@@ -225,10 +225,8 @@ impl Uplink {
     }
 
     /// Tells the leader of the bytes that it could not see, so that its pool can pay for them too.
-    /// That shares the next message's packet, unless the refund is needed first.
-    pub fn claim(&mut self, mono: Millis) {
-        let is_short = || self.governor.available(mono) < self.governor.burst() / 2;
-        if self.unclaimed >= HANDSHAKE_BYTES && (!self.is_idle() || is_short()) {
+    pub fn claim(&mut self) {
+        if self.unclaimed >= HANDSHAKE_BYTES {
             let claim = HubToRoot::Claim(std::mem::take(&mut self.unclaimed));
             self.insist(&claim);
         }

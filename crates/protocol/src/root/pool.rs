@@ -26,7 +26,7 @@ const OWN_PERCENT: u64 = 60;
 const LEAST_OWN: u64 = 250;
 /// In milliseconds of the pool's budget: its burst, the part of that which only moves can use, and how much more makes
 /// it ample.
-const BURST: Millis = 30_000;
+const BURST: Millis = 24_000;
 const RESERVE: u64 = 2000;
 const AMPLE: u64 = 2000;
 /// One tick pays no more than what is left divided by this, so that the last of it is shared by weight.

@@ -59,7 +59,7 @@ impl ToDepot {
     fn pulse(&mut self, coder: &mut Coder, pulse: &mut HubPulse) {
         let HubPulse { clock, wall_offset, confirmed, hold, adrift, slow } = pulse;
         self.clock.code(coder, Field::Clock, 0, clock);
-        self.confirmed.code(coder, Field::Clock, 1, confirmed);
+        self.confirmed.code_unless_still(coder, Field::Clock, 1, confirmed);
         coder.usually(0, &self.wall_offset, wall_offset);
         self.wall_offset = *wall_offset;
         *hold = coder.is(Field::Flag, &[1], *hold);

@@ -34,9 +34,19 @@ impl Stride {
 pub(super) struct Trend {
     last: i128,
     stride: Stride,
+    /// Whether it stood still, the last few times.
+    stills: u8,
 }
 
 impl Trend {
+    /// For a number that moves only now and then, by a steady step.
+    pub fn code_unless_still(&mut self, coder: &mut Coder, field: Field, name: Context, value: &mut i64) {
+        let on = [context!(field, name, self.stills & 1), context!(field, name, self.stills & 7)];
+        let is_still = coder.is(Field::Flag, &on, i128::from(*value) == self.last);
+        self.stills = self.stills << 1 | u8::from(is_still);
+        if is_still { *value = self.last as i64 } else { self.code(coder, field, name, value) }
+    }
+
     /// `name` tells this number from others of its `field`.
     pub fn code<T>(&mut self, coder: &mut Coder, field: Field, name: Context, value: &mut T)
     where
