@@ -27,6 +27,8 @@ const STEP_ENTRIES: usize = 1200;
 const STEP_READINGS: u64 = 1_000_000;
 /// A cursor may trail the clock by this much in order to be exactly one beat after the last, which costs no bytes.
 const ROUNDING: Millis = 80;
+/// The time that a report vouches for is only a lower bound, and a round one is nearly free to send.
+const GRAIN: Millis = 25;
 
 pub(super) struct Session {
     pub conn: Conn,
@@ -169,7 +171,7 @@ impl Session {
             self.await_beat(mono);
         }
         // A step of a catch-up vouches only for the moment that it reaches.
-        let confirmed = hub_time - (to - time);
+        let confirmed = (hub_time - (to - time)).div_euclid(GRAIN) * GRAIN;
         Ok(DepotReport { cursor: self.cursor, confirmed, beats, changes, entries, silent, loan: self.loan, behind })
     }
 }
