@@ -51,14 +51,16 @@ impl Door {
             let socket = socket_for(address)?;
             socket.set_reuseaddr(true)?;
             socket.bind(address)?;
-            let listener = socket.listen(BACKLOG)?;
-            // Connections inherit this, so even their first acknowledgement can ride on the reply.
-            socket2::SockRef::from(&listener).set_tcp_quickack(false)?;
-            Ok(listener)
+            socket.listen(BACKLOG)
         };
         crate::node::outwait_predecessor(listen)
             .map(Self)
             .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))
+    }
+
+    /// Has every connection start with its acknowledgements riding on replies, even before it is accepted.
+    pub fn delay_acks(&self) -> io::Result<()> {
+        socket2::SockRef::from(&self.0).set_tcp_quickack(false)
     }
 
     /// The address, with the port that the kernel chose if it was zero.

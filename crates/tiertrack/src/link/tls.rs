@@ -77,6 +77,7 @@ impl Listener {
     /// Listens on `address` for nodes of this role.
     pub fn bind(address: SocketAddr, identity: Identity, role: Role) -> io::Result<Self> {
         let door = Door::open(address)?;
+        door.delay_acks()?;
         let address = door.address();
         let (admit, admitted) = mpsc::channel(1);
         let serve = door.serve(HANDSHAKES, move |tcp, from, pass| {
