@@ -47,11 +47,12 @@ seemed a poor trade for what one call does.
 38 depots to 75 with 225, peaked at 86 during query edits, and was 47 once the guests had gone home. A third of that is each
 link's coding counters, an eighth its layout, and a sixth its tables of keys. So a hub passes 100 MB at about 300 depots, and
 sooner under dearer queries: in the two-hour run it was nearer 0.45 MB a depot. `chaos` makes the largest hub 130 depots, and then sends it guests. Smaller counters would save
-memory at the cost of uplink, which has no room to spare, so we left them.
+memory at the cost of uplink, which has no room to spare, so we left them [at first](#a-smaller-hub).
 
-## Two hours of chaos
+## Two hours of chaos: the first run, which failed
 
-The command, the plot and the figures are in [BENCHMARKS.md](../BENCHMARKS.md#two-hours-with-faults). It ran at 6c0dd9e, so it has
+`chaos --hubs 40 --seconds 7200 --seed 701`, on 8 cores of a busy machine, is summed up in
+[BENCHMARKS.md](../BENCHMARKS.md#two-hours-with-faults). It ran at 6c0dd9e, so it has
 the heap trimmed, but still holds two sets of layouts during a query edit. It missed on the hub, the root and flatness,
 and broke promise 6. No value was wrong. Checking its record took 8 minutes on about 11 cores.
 
@@ -73,6 +74,49 @@ first thought so. But a root that had run for 84 s was as large as one that had 
 That is the workload: `chaos` replaces generated queries with its own, which evidently make more measures. It accounts for
 35 MB of the 80 by which the mean root grew between the first minutes and the end of the first hour, and for as much again during each edit. We did not measure the rest.
 Nor did we find what took the root to 744 MB after the long outage.
+
+**Why listing the byte counters took 169 s.** The lab then kept a counter for each pair of addresses, and moving depots had made
+42,000 of them. f220d84 counts a depot under its own address, which bounds them at about 1,750. In an idle namespace `nft --json list set`
+takes 0.03 s for 1,750 and 0.9 s for 42,000. We guessed that the injector's changes made a listing start again, but two changes a second
+made no difference there, so the rest of the 169 s is put down to the overloaded cores, and is not proved. The lab now reports
+`sample_gap_worst_ms`, so that a gap cannot pass unseen.
+
+## A smaller hub
+
+**Problem.** That run's hub took 0.45 MB a depot, where a fresh one took 0.26, and dearer queries could not explain it all.
+
+**Links kept the layouts of guests who had left.** Both ends of a link to a hub remember each depot's last charter, to code the next
+against. We had capped that at 256 and written that those in use cost nothing more. But a guest's stayed after it went home, and at the next
+query edit the link became its only owner: by arithmetic, up to 13 MB at a hub and forty times that at the leader, until the link dropped. We found this by
+reading, not in a profile, because our profiles were all of young processes. So "we found no leak" was too kind. A link now drops
+them at the second sync.
+
+For the rest we ran one hub under `heaptrack` in a network from `tiertrack up`, and killed the other hubs. One run each:
+
+| Peak heap, MB | 225 depots, generated queries | 300 depots, 53 more queries like those of `chaos` |
+|---|---|---|
+| 7488646 | 60.5 | not run |
+| a3f3637: a quarter of the counters for guests; no padding in tracks; a leaner review of slices; charters 48 at a time | 45.9 | 83.4 |
+| df86eb4: measures share their rules and sets of sensors; a link's guesses are 64 bits wide | not run | 69.1 |
+
+Of those 69 MB, layouts are 18, coding counters and weights 15, tables of keys 12 and tracks 9. TLS and read buffers, which we had
+suspected, are under 3. The resident heap is about 6 MB more.
+
+Smaller counters had been ruled out for their cost in uplink. That holds for a depot at home, but a guest is gone before a large table
+has learned much. In `tiertrack-lab traffic --seconds 300 --fault kill` the mean uplink went from 110.0 B/s to 110.1 with a3f3637 and 110.2
+with df86eb4, and a move's cost from 2,868 B a depot to 2,870 and 2,855.
+
+**Not done.** One copy of each distinct measure for the whole fleet: 332,000 of Coldway's 423,000 are distinct. Turning guests away
+from a full hub would bound its memory, but by slowing recovery, which matters more. So a hub's size still follows its depots.
+
+**A depot's memory is its code.** One with 163 sensors peaked at 1.3 MB of heap through a 150 s outage and query edits. Under `chaos` a depot has 13.8 MB
+of the program and libc mapped, and 2 to 3 MB of its own. The kernel's high-water mark for a few is 2 MB above any size that we sampled, and we did not find why. We could
+unmap the start-up's pages to lower the figure, but they are clean and shared, so no machine would have more memory for it.
+
+**At Coldway's size.** The first 480 s of the second two-hour run (a3f3637) had mean and peak roots of 188 and 322 MB, and hubs of 28 and 76.
+`chaos --hubs 40 --seconds 480 --seed 702027` at 30c52f2, which includes df86eb4, had 167 and 267, and 26 and 66. The fleets are the same
+but the faults are not. **That run failed**, on a machine with other work: 87 violations of progress, of which the one shown is 1.6 s of staleness under
+a hub of 92 depots that was not named as throttled, and a coverage age of 131 s, at a depot that lost its disk and its hub and waited for that hub's other depots.
 
 ## Hub losses, with fixed queries
 
