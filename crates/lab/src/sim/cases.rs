@@ -117,11 +117,13 @@ fn cellular(plan: Plan) -> World {
     world
 }
 
-/// Each broke promise 6 in a run of 100,000 seeds. Any change to the protocol gives them other timings, so the tests that
+/// Each broke promise 6 in a long run of seeds. Any change to the protocol gives them other timings, so the tests that
 /// follow pin their causes.
 #[test]
 fn seeds_that_once_left_a_depot_stale_pass() {
-    for seed in [8169, 12961, 22053, 29383, 43168, 51954, 66789, 83858, 93970, 99395, 303_185, 408_209] {
+    for seed in
+        [8169, 12961, 22053, 29383, 43168, 51954, 66789, 83858, 93970, 99395, 102_956, 120_954, 303_185, 408_209]
+    {
         assert!(super::trial::run(&Plan::random(seed), false).is_ok(), "seed {seed}");
     }
 }
@@ -156,6 +158,19 @@ fn a_long_spell_without_a_leader_leaves_a_hub_the_budget_to_find_the_next() {
         world.run_for(spell).unwrap();
         lost.into_iter().for_each(|node| after(&mut world, Action::Start { node }, 0));
         world.run_for(15_000).unwrap();
+        assert_all_fresh_through(&world, HOME);
+    }
+}
+
+#[test]
+fn a_root_that_refuses_does_not_keep_a_hub_from_dialling_one_that_was_silent() {
+    for seed in 0..8 {
+        let mut world = cellular(Plan { roots: 3, seed, ..calm(1, 2) });
+        after(&mut world, Action::Kill { node: Node::Root(2) }, 0);
+        after(&mut world, Action::Unplug { node: Node::Root(1) }, 0);
+        after(&mut world, Action::cut(HOME, None), 40_000);
+        after(&mut world, Action::Mend { node: HOME }, 10_000);
+        after(&mut world, Action::Start { node: Node::Root(1) }, 25_000);
         assert_all_fresh_through(&world, HOME);
     }
 }

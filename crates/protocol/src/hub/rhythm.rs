@@ -95,9 +95,14 @@ impl Hub {
         if is_routine && !is_ready && self.uplink.is_idle() && std::mem::replace(&mut self.rhythm.probed, beat) < beat {
             self.uplink.send(&HubToRoot::Claim(0));
         }
+        // A catch-up that was held back is late until its last step has gone.
+        let is_catching_up = self.members.values().any(|member| member.behind);
+        if let Some(late_at) = self.rhythm.late_at.as_mut().filter(|_| is_catching_up) {
+            *late_at = self.clock;
+        }
         // A report that was refused is still late while the next beat is being gathered.
         let is_blocked = is_ready && if is_wanted { !self.try_report(is_routine) } else { self.rhythm.is_refused };
-        let is_starving = self.members.values().any(|member| member.behind) && !self.has_spare_budget();
+        let is_starving = is_catching_up && !self.has_spare_budget();
         self.note_blockage(is_blocked || is_starving || self.uplink.is_backed_up(self.clock));
         if self.rhythm.blocked_since.is_some() {
             self.clock + RETRY

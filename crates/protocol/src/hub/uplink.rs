@@ -97,7 +97,9 @@ pub(super) struct Uplink {
     handshakes: usize,
     /// What dials and handshakes have cost since the last claim.
     unclaimed: u64,
+    /// When any root was last dialled, and when a silent one was. Cheap dials to one that refuses must not use up its turns.
     dialled_at: Millis,
+    tried_silence_at: Millis,
     pub governor: Governor,
 }
 
@@ -124,6 +126,7 @@ impl Uplink {
             handshakes: 0,
             unclaimed: 0,
             dialled_at: 0,
+            tried_silence_at: 0,
             governor: Governor::new(),
         }
     }
@@ -288,6 +291,9 @@ impl Uplink {
                 None if self.can_afford_dial(mono, root) => {
                     self.spend_unseen(mono, SYN_BYTES);
                     self.dialled_at = mono;
+                    if self.roots[root].is_silent {
+                        self.tried_silence_at = mono;
+                    }
                     let (conn, decoder) = (out.dial(&self.roots[root].route), Decoder::default());
                     self.roots[root].link = Some(Link { conn, heard: mono, probes: (0, mono), decoder, queue: None });
                 }
@@ -320,9 +326,11 @@ impl Uplink {
         let Root { is_silent, greeted, failed_at, .. } = self.roots[root];
         // Dials into silence are spaced as reports are, or a long outage would leave nothing to end it with. So are
         // handshakes, after a round of them that came to nothing.
-        let since = mono - self.dialled_at;
+        let since = mono - self.tried_silence_at;
         let is_paced = if is_silent {
-            since >= SLOWEST_DIALS || self.governor.lasts(mono, 2 * DIAL_BYTES, since, DIALS_LAST)
+            // The more roots there are, the more handshakes it may take to end it.
+            let weight = DIAL_BYTES * (1 + self.roots.len() as u64);
+            since >= SLOWEST_DIALS || self.governor.lasts(mono, weight, since, DIALS_LAST)
         } else {
             let is_futile = greeted && self.handshakes > self.roots.len();
             !is_futile || self.governor.lasts(mono, GREETING_BYTES, mono - failed_at, DIALS_LAST)
