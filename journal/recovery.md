@@ -33,12 +33,27 @@ alone, and it met every timer that was there to gather crowds.
 
 I had [tried closer lookups before](silent-hubs.md#recovery), and found no gain. That was on loopback, where the crowd has no stragglers.
 
-Each figure is one fault, in seconds, on a busy machine, with `--cellular` and 5 to 10 hubs. [BENCHMARKS.md](../BENCHMARKS.md) has them at full size.
+Each figure is one fault, in seconds, on a busy machine, with `--cellular` and 5 to 10 hubs.
 
 | `bench` | Before (0254288) | The first three (3d2302e) | All five (11d102e) |
 |---|---|---|---|
 | `reparent` | 2.2, 1.4 | 2.4 (a lost reset), 0.8 | 1.2, 1.9, 1.5, 1.4, 1.7, with another seed |
 | `blackhole --seed 902` | 4.2, 4.7 | 2.8, 3.1 | 2.7, 3.2, 2.6, 3.4, 1.9 |
+
+Then at Coldway's size on a quiet machine, old and new in turn, three runs each with two faults in a run. The new commit also has
+[overlapping turns](silent-hubs.md) in the search, and the new pool.
+
+    TMPDIR=/dev/shm benchmarks/run target/release 1001 \
+        'reparent --cellular --seconds 150' 'blackhole --cellular --seconds 150' 'reparent --seconds 150'   # and 1011, 1021
+
+| | Before (0254288) | After (60870b6) | |
+|---|---|---|---|
+| `reparent` | 0.44, 0.49, 0.57, 0.62, 0.58, 0.53 | 0.27, 0.31, 0.30, 0.55, 0.38, 0.34 | better in each pair |
+| `reparent --cellular` | 1.71, 2.05, 1.65, 2.71, 1.47, 1.65 | 1.39, 1.53, 1.37, 1.42, 1.40, 1.37 | better in each pair |
+| `blackhole --cellular` | 2.96, 3.78, 3.67, 2.60, 3.49, 3.90 | 2.92, 3.35, 2.63, 3.14, 2.89, 4.31 | no clear gain; it depends on the phase of the beat |
+
+**What it cost.** Share and uplink did not move. On cellular links the costliest depot's recovery took 6.0 KB rather than 4.4, which I take to be
+a second handshake.
 
 **Not built.** With no loss a recovery takes 0.8 s. The rest is TCP finding out that the last packet of a flight was lost, which took
 0.65 s each time. A small packet after each would let it find out in 0.2 s. But a lost SYN would still cost 0.4 s, so by arithmetic
@@ -58,7 +73,7 @@ The second also has a [new pool](pool.md), which lets hubs spend faster.
 |---|---|---|---|---|---|
 | At first (0254288) | 5.2 s | 5.4 s | 3 | 15, 36 s | 9.8 s |
 | Timed snapshots (3c47e82) | 1.3 s | 4.4 s | 3 | 11, 66 s | 19 s |
-| Roots dialled in turn (0bebba8) | 1.1 s | 1.3 s | 2 | 6, 26 s | 4.1 s |
+| Roots dialled in turn (about 54c495b) | 1.1 s | 1.3 s | 2 | 6, 26 s | 4.1 s |
 
 - **Hubs dialled all three roots together, every 4.5 s.** Two that happened to dial sooner were given other hubs' depots, which then all had
   to go home. Each hub also paid for three handshakes, half of what it had, at the one moment when all needed the pool. Roots that are down
