@@ -1,0 +1,81 @@
+# Stale with a path
+
+**Problem.** At 7488646, twelve seeds were known to have broken promise 6, and none had been traced. In 20,000 seeds the simulation also
+excused 58 for a double fault, 12 for a tight limit and 3 for rare pulses. Each was read with
+`tiertrack-lab sim --first S --seeds 1 --shrink --trace`, adding `--forbid GAP` for the excused ones.
+
+## Four causes
+
+| Seeds | Cause | Mend |
+|---|---|---|
+| 83858, 22053, 408209 | With no leader, a hub replaced each idle link every 15 s, at a tenth of a minute's budget each. Then the new leader hung up on it, as a root does when it leads again. Dialling that root counted as futile, and needed budget that was 30 s away. | Probe an idle link with a few bytes, and never close one unless the next can be paid for. Futile handshakes are paced, not barred. |
+| 93970, 51954 | Reports were held up on the way to the root. Only a pulse that lacks them shows that, and pulses were 4 s apart. | A pulse that goes for want of a report is followed by another in 2 s. It costs nothing when calm. |
+| 12961 | Guests went home to a hub that was seconds from the root. The answer to one visit's lookup made the next visit seem prompt. | For 10 s after a slow lookup, welcomes say `slow`. |
+| 8169, 29383, 43168, 66789, 99395 | A throttled hub could not afford to look up its guests. So the root did not know that they waited there, and did not name their old hub. | It sends their names as a 61-bit set, which may overdraw. |
+
+The twelfth, 303185, already passed at 7488646. In 51954 the hub also became throttled, and word of that was held up with its
+reports. A throttled hub never calls itself slow, so that pair of troubles is made rarer, not impossible.
+
+My first reading was that nine of them were spent dials. That was wrong for five: the dials had emptied the account,
+but the promise was broken by the missing label.
+
+## What the mends uncovered
+
+Every change moves every seed's timings, so each sweep found new ones. Two came from tests that I wrote for other causes.
+
+| Found by | Cause |
+|---|---|
+| 23265, `limit=0.6` | **Stale too soon.** Charters that came unasked passed for the answer to a lookup, so a hub that had been paused trusted a clock that was 14 s old. |
+| 120954 | A dead root refuses dials, so they are cheap and frequent. They counted as the turn of a silent root, which was never dialled again, and led. |
+| 102956; 23039 and 24467 at `limit=0.6` | A hub stopped being named too soon: before a catch-up's last step, while a refused report waited for the next beat, or because a depot reported once more to its old hub after the new one had asked for it. |
+| 227, 20149, 21236 | A link to the root that timed out was taken for an election, and the hub kept its depots for 3 s more. These were *single* faults, excused only because something harmless had happened just before. |
+| A test | A pulse that was seconds late ended the hub's doubt, and called off its depots' search. |
+| A test, and a run on 50 machines | A hub that was back from a cut dialled the other roots at the pace meant for silence. Now one answer makes it dial all, the last leader first. So does doubt of the leader. |
+
+## Double faults
+
+A depot is stale 8.4 s after its last covered report. A hub can answer a report and die before passing it on, so the
+search may begin when 4.6 s have gone.
+
+| Option | Verdict |
+|---|---|
+| Show `stale` later | **No.** A sensor that logged 1 s before the cursor may not be listed, and must be at 10 s. In a crowd some depot always has one, so the bound is 9 s, less 0.2 s for rounding and slewing. Sending the exact age would gain the worst depot about 0.4 s, by arithmetic, and risk promise 4. |
+| A standing link to a second hub | Not tried: calm uplink has no bytes to spare. |
+| **Overlap the first turns of a search** | Chosen. It costs a few first packets, and only after a fault. |
+
+- A fallback's dial is overdue after two round trips and 0.1 s. It is then made again, together with the next hub's. The
+  first fallback used to have 1.2 s to itself. Hubs are still *asked* in order, so a cohort stays together.
+- The round starts at the last hub, not at the hubs that had failed before it.
+- The first hub to connect has 1 s and its handshake's time to answer, not 3 s. Later ones keep the 3 s, or a busy root would
+  be asked everything many times.
+- A welcome's own pulse passed for the answer to the opening, so a hub that paused just then was trusted for 3.2 s.
+
+`sim --seeds 12000 --tune pulse=1 --tune beat=2000 --tune limit=2 --forbid stale-in-double-fault`, which is the default settings:
+
+| | Double faults | Violations |
+|---|---|---|
+| 7488646 | 17 | 2 |
+| Overlapping turns, and the second pulse | 4 | 0 |
+| FINALROW
+
+The 4 was partly luck: a few commits later, 36,000 seeds had 22. In 19 of those 22, every link took 0.2 to 0.4 s there and back,
+which is the slowest weather that seeds draw. Recovery from one fault hardly moved (`recovery_on_cellular_links`, median and worst):
+
+| Fault | 7488646 | 0ae143c, with others' changes too |
+|---|---|---|
+| Hub killed | 1.87, 2.24 s | 1.76, 2.21 s |
+| Hub cut off | 2.77, 4.09 s | 2.61, 3.82 s |
+| Hub paused | 3.21, 4.69 s | 3.15, 4.43 s |
+| Hub cut from the roots | 3.35, 4.96 s | 3.25, 4.64 s |
+| Leader paused | 1.89, 2.99 s | 1.85, 3.62 s |
+
+## The excuses that stay
+
+**A tight limit.** At 0.6% a hub has 8 KB a minute, and greeting three roots takes half. But the root has a copy of each
+account, so it now names a hub that has lost its link and has no room for two handshakes. With
+`sim --first 20000 --seeds 5000 --tune limit=0.6`, that and the mends for 23039 and 24467 took the excused seeds from 48 to 14,
+and violations from 8 to none. The root still cannot see what a hub spends while it is cut off.
+
+**A crash loop.** A hub could keep its last starts on disk, and wait 20 s before its fourth in a minute. Not built: it would
+delay every such recovery, and it would give hubs a disk, to save bytes that matter only in the smallest fleets. All four seeds
+of 36,000 that went over the limit had one hub and three roots.
