@@ -11,7 +11,7 @@ excused 58 for a double fault, 12 for a tight limit and 3 for rare pulses. Each 
 | 83858, 22053, 408209 | With no leader, a hub replaced each idle link every 15 s, at a tenth of a minute's budget each. Then the new leader hung up on it, as a root does when it leads again. Dialling that root counted as futile, and needed budget that was 30 s away. | Probe an idle link with a few bytes, and never close one unless the next can be paid for. Futile handshakes are paced, not barred. |
 | 93970, 51954 | Reports were held up on the way to the root. Only a pulse that lacks them shows that, and pulses were 4 s apart. | A pulse that goes for want of a report is followed by another in 2 s. It costs nothing when calm. |
 | 12961 | Guests went home to a hub that was seconds from the root. The answer to one visit's lookup made the next visit seem prompt. | For 10 s after a slow lookup, welcomes say `slow`. |
-| 8169, 29383, 43168, 66789, 99395 | A throttled hub could not afford to look up its guests. So the root did not know that they waited there, and did not name their old hub. | It sends their names as a 61-bit set, which may overdraw. |
+| 8169, 29383, 43168, 66789, 99395 | A throttled hub could not afford to look up its guests. So the root did not know that they waited there, and did not name their old hub. | It sends their names as a 113-bit set, which may overdraw. A depot that only shares a bit, and is offline, gets its hub named for 20 s too. |
 
 The twelfth, 303185, already passed at 7488646. In 51954 the hub also became throttled, and word of that was held up with its
 reports. A throttled hub never calls itself slow, so that pair of troubles is made rarer, not impossible.

@@ -146,12 +146,13 @@ pub enum HubToRoot {
 
 /// Any number of names in a few bytes: each sets one bit, which other names share.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Initials(u64);
+pub struct Initials([u8; 15]);
 
 impl Initials {
-    pub(crate) fn with(self, name: &str) -> Initials {
-        let hash = name.bytes().fold(0, |hash, byte| (hash * 10 + u32::from(byte)) % 61);
-        Initials(self.0 | 1 << hash)
+    pub(crate) fn with(mut self, name: &str) -> Initials {
+        let hash = name.bytes().fold(0, |hash, byte| (hash * 10 + usize::from(byte)) % 113);
+        self.0[hash / 8] |= 1 << (hash % 8);
+        self
     }
 
     pub(crate) fn may_have(self, name: &str) -> bool {

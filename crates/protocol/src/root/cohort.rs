@@ -25,6 +25,8 @@ pub(super) struct Depot {
     pub via: Option<HubId>,
     /// The other hubs that have had a hand in it since it was last current, and at which tick. Any may be why it is late.
     pub handled_by: Vec<(HubId, u64)>,
+    /// Until this tick it may be waiting at a throttled hub. That is only a guess, so it has to be renewed.
+    pub waiting_until: u64,
     /// A lower bound on when it last confirmed in, and the epoch of the monotonic clock that this is on.
     pub confirmed: Option<(u64, Millis)>,
     pub reset_at: Option<Time>,
@@ -45,6 +47,7 @@ impl Default for Depot {
             standing,
             via: None,
             handled_by: vec![],
+            waiting_until: 0,
             confirmed: None,
             reset_at: None,
             forgotten: vec![],
@@ -146,7 +149,8 @@ impl State {
         let seat = |hub: HubId| &self.seats[hub as usize];
         let is_slowing = |seat: &Seat| seat.throttled || self.ticks < seat.slowing_until;
         let own = depot.via.map(seat).filter(|seat| !seat.has_caught_up || !depot.handled_by.is_empty());
-        !depot.released && own.into_iter().chain(depot.handled_by.iter().map(|it| seat(it.0))).any(is_slowing)
+        let mut hubs = own.into_iter().chain(depot.handled_by.iter().map(|it| seat(it.0)));
+        !depot.released && (self.ticks < depot.waiting_until || hubs.any(is_slowing))
     }
 
     /// Under a limit tighter than the default, a hub that has lost its link may have to save up for the next, and cannot say
@@ -164,7 +168,7 @@ impl State {
     pub(super) fn note_waiting(&mut self, hub: HubId, names: Initials) {
         self.seats[hub as usize].heard_at = self.ticks;
         for (depot, _) in self.depots.iter_mut().zip(&self.catalog.depots).filter(|(_, it)| names.may_have(&it.name)) {
-            depot.note_handler(hub, self.ticks);
+            depot.waiting_until = self.ticks + SLOWED_TICKS;
         }
     }
 
