@@ -176,6 +176,18 @@ fn a_root_that_refuses_does_not_keep_a_hub_from_dialling_one_that_was_silent() {
 }
 
 #[test]
+fn a_root_that_refuses_does_not_keep_a_hub_from_one_whose_handshakes_came_to_nothing() {
+    for (seed, resets, gap) in [(42, 7, 2721), (58, 11, 2903), (67, 6, 3863), (291, 5, 3513)] {
+        let mut world = cellular(Plan { roots: 3, seed, ..calm(1, 2) });
+        after(&mut world, Action::Kill { node: Node::Root(2) }, 5000);
+        after(&mut world, Action::Pause { node: Node::Root(1) }, 0);
+        (0..resets).for_each(|_| after(&mut world, Action::Reset { node: Node::Root(0) }, gap));
+        after(&mut world, Action::Start { node: Node::Root(1) }, 25_000);
+        assert_all_fresh_through(&world, HOME);
+    }
+}
+
+#[test]
 fn a_hub_that_is_back_from_a_cut_dials_every_root_at_once() {
     for cut in (20_000..50_000).step_by(1500) {
         let mut world = cellular(Plan { roots: 3, seed: cut as u64, ..calm(1, 2) });

@@ -332,8 +332,9 @@ impl Uplink {
             let weight = DIAL_BYTES * (1 + self.roots.len() as u64);
             since >= SLOWEST_DIALS || self.governor.lasts(mono, weight, since, DIALS_LAST)
         } else {
-            let is_futile = greeted && self.handshakes > self.roots.len();
-            !is_futile || self.governor.lasts(mono, GREETING_BYTES, mono - failed_at, DIALS_LAST)
+            // The wait must end, since dials to a root that refuses can keep the budget too low for the pace.
+            let (is_futile, since) = (greeted && self.handshakes > self.roots.len(), mono - failed_at);
+            !is_futile || since >= DIALS_LAST || self.governor.lasts(mono, GREETING_BYTES, since, DIALS_LAST)
         };
         let is_needed = mono >= self.troubled_at();
         is_paced && if is_needed { self.available_to_dial(mono) >= self.greeting() } else { self.can_spare_dial(mono) }
