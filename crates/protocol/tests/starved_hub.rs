@@ -57,3 +57,22 @@ fn a_hub_that_is_refunded_at_once_is_not_throttled() {
     let heard = heard_from_hub(6200, Some(6000));
     assert!(has_lookup(&heard) && !heard.contains(&HubToRoot::Throttled(true)), "{heard:?}");
 }
+
+#[test]
+fn a_hub_stays_throttled_for_a_beat_after_a_sync_voids_its_reports() {
+    let now = |mono| Now { mono, wall: mono };
+    let roots = vec![Route { name: "r1".into(), address: "r1".into() }];
+    let mut hub = Hub::new(Config { roots, run: 0 }, now(0));
+    drop(hub.step(now(0), Event::Tick));
+    drop(hub.step(now(0), Event::Connected(ROOT)));
+    let sync = RootToHub::Sync(Box::new(Sync { budget: 260, throttled: true, ..Sync::default() }));
+    let mut encoder = Encoder::default();
+    for mono in (300..=6000).step_by(100) {
+        if mono == 300 || mono == 3900 {
+            let bytes = [&RootToHub::Pulse(RootPulse::default()), &sync].map(|it| encoder.encode(it));
+            drop(hub.step(now(mono), Event::Received(ROOT, &bytes.concat())));
+        }
+        drop(hub.step(now(mono), Event::Tick));
+        assert_eq!(hub.status().throttled, mono < 6000, "at {mono}");
+    }
+}

@@ -396,7 +396,7 @@ impl Hub {
         let in_flight = self.members.values().any(|member| member.quote.as_ref().is_some_and(|quote| quote.sent));
         let term = (!in_flight).then(|| Term::new(sync.term, sync.tracks));
         self.contact.iter_mut().for_each(|contact| contact.term = term.clone());
-        self.rhythm.hurry();
+        self.rhythm.start_again(self.clock);
         (self.book.grants, self.book.granted, self.book.honoured) = (sync.grants.into_iter().collect(), sync.grant, 0);
         self.tuning = sync.tuning;
         self.uplink.governor.set_budget(sync.budget);

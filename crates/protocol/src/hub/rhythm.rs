@@ -49,6 +49,11 @@ impl Rhythm {
         self.hurried = true;
     }
 
+    /// A sync has voided the reports in flight, which may include the one that was to make up a delay.
+    pub fn start_again(&mut self, clock: Millis) {
+        (self.hurried, self.late_at) = (true, self.late_at.and(Some(clock)));
+    }
+
     pub fn is_throttled(&self) -> bool {
         self.late_at.is_some()
     }
@@ -95,9 +100,9 @@ impl Hub {
         if is_routine && !is_ready && self.uplink.is_idle() && std::mem::replace(&mut self.rhythm.probed, beat) < beat {
             self.uplink.send(&HubToRoot::Claim(0));
         }
-        // A catch-up that was held back is late until its last step has gone.
+        // A catch-up that was held back is late until its last step has gone, and a report until it can be made again.
         let is_catching_up = self.members.values().any(|member| member.behind);
-        if let Some(late_at) = self.rhythm.late_at.as_mut().filter(|_| is_catching_up) {
+        if let Some(late_at) = self.rhythm.late_at.as_mut().filter(|_| is_catching_up || !is_ready) {
             *late_at = self.clock;
         }
         // A report that was refused is still late while the next beat is being gathered.
