@@ -121,9 +121,10 @@ fn cellular(plan: Plan) -> World {
 /// follow pin their causes.
 #[test]
 fn seeds_that_once_left_a_depot_stale_pass() {
-    for seed in
-        [6915, 8169, 12961, 22053, 29383, 43168, 51954, 66789, 83858, 93970, 99395, 102_956, 120_954, 303_185, 408_209]
-    {
+    for seed in [
+        6915, 8169, 12961, 22053, 29383, 40516, 43168, 51954, 66789, 78723, 83858, 93970, 99395, 102_956, 120_954,
+        303_185, 408_209,
+    ] {
         assert!(super::trial::run(&Plan::random(seed), false).is_ok(), "seed {seed}");
     }
 }

@@ -298,10 +298,11 @@ impl Hub {
             }
             // Charters also come unasked, and may have waited out a pause together with the first pulse.
             let is_asked_for = |name| self.links.values().any(|link| link.is_looked_up() && link.name() == name);
-            if let RootToHub::Places(places) = &message
-                && (places.is_empty() || places.iter().any(|place| is_asked_for(&place.0)))
-            {
-                contact.timing = Timing::Sure;
+            if let RootToHub::Places(places) = &message {
+                if places.is_empty() || places.iter().any(|place| is_asked_for(&place.0)) {
+                    contact.timing = Timing::Sure;
+                }
+                // The depot may have left meanwhile, and its lookup must not make the next one seem slow.
                 if contact.asked_at.take().is_some_and(|at| self.clock - at >= UNHEARD) {
                     contact.remote_until = self.clock + REMOTE;
                 }
