@@ -117,3 +117,54 @@ Every change to the judges, plans, scripts and system tests after 5704047 was re
 | The retention test spreads its readings over days | Justified: a day of them is now kept on purpose |
 | The checker excuses a log time that is ahead for ever after a wrong clock, and staleness for 30 s after `time` jumps | Justified: log time cannot go back, and a jump under true clocks is itself a violation |
 | The meter skips samples when it is late | Justified: the ceiling that is gated can only rise by that |
+
+# A third review: 7488646 to a3ee375
+
+A reader who wrote none of it went through every change to the product: the new pool, pieces and asides, smaller models
+and measures, snapshots by replay time, and the new ways of dialling.
+
+**No wrong value, lost or double-counted reading, or backward coverage was found.** The random plans have a dozen depots,
+seldom empty the pool and never have five roots, so three throwaway changes to the simulation went where they do not.
+
+| Change to the simulation | Runs | Result |
+|---|---|---|
+| `CHARTERS_AT_ONCE` 2 for 48, and `MOST_CHARTERS` 3 for 1,024, so that both are reached | 1,000 seeds early on, and 1,000 at a3ee375 | No violation |
+| The same, with every seed a flood: 3 hubs, 15 wild depots, over 130 exact queries, faults of hubs, roots and links | 132 seeds at b158e99, 150 at 072b351, 27 at a3ee375 | The worst minute used 95% of the limit. One early seed said `Throttled(false)` too soon, and passed after 06436c7 |
+| One hub, and 4 to 23 kills, pauses, resets and elections of roots, up to 5 s apart | 500 plans each with 3 and 5 roots | See "Left" |
+
+## Found and fixed
+
+| Finding | Shown by | Fix |
+|---|---|---|
+| **A dead root kept a hub from the live ones.** After a round of futile handshakes, the next waited for a well-filled budget. Dials to a root that refuses, 60 bytes every 0.9 s, ate most of the refill | One root dead, one paused, and the links of the third broken 3 to 11 times: 15 of 400 plans broke promise 6 at the default limit. Four are now a test in `sim/cases.rs` | The wait ends after 15 s. None of the 400 then took over 20 s |
+| **An older root's log was replayed under new rules.** The snapshot's version had risen, but not the log's or the group's, though there was a new message and a claim now keeps a cohort live. A root with no snapshot yet would have started, and old and new roots would have shared a group | Reading. I did not make two of them drift apart | Both versions are 2. A real root and depot now refuse folders written by a3f3637, in plain words |
+| **A healthy hub was named as throttled.** Waiting depots are named to the root by a few bits each. A dead depot that shared a bit had its hub named, and the mark lasted until it reported | 37 depots and a limit of 0.6%: named in every look for 36 s, until the run ended | The mark lapses after 20 s, and there are 113 bits for 61. It can still happen, and is a known limit |
+
+My first plan for the dead root, resets a second apart in the midst of elections, found the leader within 9 s every time.
+Drawing the number and spacing of the resets at random found the failure at once.
+
+## Left
+
+- **Ten handshakes in half a minute empty a hub's budget, and the refill buys one in 16 s.** 1 of the 500 plans with three
+  roots, and 6 with five, broke promise 6 for that. No hub was stuck: the slowest found the leader 36.5 s after a majority was up.
+- **In 8 more of those plans, the meter for one hub was over by up to 2.5%.** That meter charges 1,210 bytes for a handshake,
+  where [990 were measured](handshake-bytes.md) and the governor charges 1,000. The meter of all hubs was never over.
+- **Nothing converts old files.** A depot's note and a root's snapshot both changed format, so this release cannot take over
+  a network from 7488646. [Operations](../docs/operations.md#upgrade) now says so.
+- **The simulation has no helper threads,** so charters sent in several messages through them were checked only by reading.
+
+## Suspected, and dismissed
+
+| Suspicion | Why not |
+|---|---|
+| An aside upsets the models, or stands for much memory | It touches no model and has at most 16 bytes. Pieces count towards the limit of their frame |
+| The two ends drop different charters, or shrink their counters at different times | Each does so in the one function that both run, from fields that have already been coded |
+| Guesses cut to 64 bits lose a value | Both ends cut alike, and only the miss from a guess is sent |
+| A restarted hub counts a refund twice | Its first sync has the root's copy with earlier refunds taken off, and later ones follow that sync on the link |
+| A follower holds probes without bound | At most 16 of 4 bytes each, against its 4,096 |
+| `repr(packed)` is unsound | No `unsafe` code touches those types, and the compiler refuses references into them |
+| Snapshots by replay time lose entries | They only ask openraft for the same snapshot sooner, and as much of the log is kept |
+
+**No test got weaker.** The oracle, the meters, the plans and the excuses did not change, and cases were only added. But the
+product now names a hub as `throttled` in more situations, and each of those waives promise 6: through a catch-up, for a
+beat after every sync while it is throttled, and under a tight limit when it has no link and little budget.
