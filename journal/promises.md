@@ -217,3 +217,43 @@ Two small fixes came after those runs: a restarted node waits for its ports (bbe
 |---|---|---|---|---|---|---|
 | 7a7a49e, with the first | 7342 | 480 | 532,641 | 68%, 4.4% | 1.50% | 1.3, 5.1, 15 s |
 | b89b0be, with both | 7343 | 420 | 520,972 | 68%, 3.7% | 1.44% | 1.0, 5.3, 24 s |
+
+## The last check: one passed, and one failed
+
+The shared pool, the dial policy and the wire format then changed, so the whole check was made again at a3ee375, the last
+change to the product. First came three short trials of the set-up, none with a violation or a missed target.
+
+| Commit | `bench chaos` | Rows | Waived, excused | Recovery p50, worst |
+|---|---|---|---|---|
+| d1c9b07 | `--cellular --hubs 3 --seconds 60 --seed 9100` | 49,781 | 25%, 0 | 1.4, 7.7 s |
+| 072b351 | `--variant harsh --hubs 6 --seconds 120 --seed 9101` | 80,370 | 7%, 0 | 0.4, 4.9 s |
+| 072b351 | `--cellular --hubs 6 --seconds 120 --seed 9102` | 119,213 | 51%, 22% | 3.5, 39 s, after all roots and half the hubs were killed within 26 s |
+
+Then `bench chaos --hubs 40` for 30 minutes, on two new seeds, side by side on 11 cores each with data on tmpfs. Each was run
+once. The machine's load was 35 to 99, some of it a simulation at idle priority.
+
+| | `--variant harsh --seed 58211` | `--cellular --seed 58212` |
+|---|---|---|
+| Faults | 2,785, with 167 wrong clocks and 222 power cuts | 2,145 |
+| Readings; answers seen; rows set beside SQLite | 109,509,976; 26,249; 592,564 | 109,514,211; 25,927; 500,206 |
+| Violations of promises 1 to 5 | 0 | 0 |
+| **Violations of promise 6** | **0** | **27** |
+| **Oldest coverage**, against 120 s | 6.0 s | **120.5 s, a miss** |
+| Share: mean, worst minute, ceiling | 1.00%, 1.49%, 1.53% | 1.15%, 1.44%, 1.45% |
+| Longest gap between samples of bytes | 11.1 s, which the ceiling takes in | 1.04 s |
+| Answers that named some hub as throttled | 21% | 48% |
+| Depots' time in which that waived promise 6 | 3.2% | 9.5% |
+| …and in which they were stale | 0.013% | 0.36% |
+| Answers held to all of promise 6 | 1,525 | 1,359 |
+| Lag: median, p99, worst | 1.1, 2.6, 6.0 s | 1.4, 5.1, 53 s |
+| Recovery: median, p90, p99, worst | 0.4, 1.9, 4.6, 10.2 s | 1.1, 3.4, 14.8, 84 s |
+| Largest depot, hub, root | 22.6, 83, 271 MB | 22.6, 72, 265 MB |
+
+`throttled` now hides far less: on plain links it waived 3% of the time, where it had waived 72%. **The cellular run failed, and
+nothing below is mended.** Each of the 27 began within a second of one of the first two rows; only one example of each was kept.
+
+| When | Found | What was going on |
+|---|---|---|
+| 1,483.2 s | d1119 of h25 was stale for 0.04 s | h25 was cut off at 1,477.2 s. At 1,480.6 s h26 was killed, and the depot's log shows that it was trying that hub. This is the known limit on a second fault during a move |
+| 1,731.6 s | d0233 of h03 was stale for 0.9 s | h03 was cut off at 1,725.7 s, when the depot's coverage was already 2.5 s old. r3 had been paused for 29 s, and h24 deaf for 9 s. No other hub or root failed during the move, so that limit may not explain it. Not traced |
+| 251 to 371 s | d0849 went uncovered for 120.5 s, which is also the worst recovery | It lost its disk together with its hub h16, and came back at 288 s. It waited for d0852, of the same hub, which was away until 368 s. The contract allows that, so it is no violation. The target makes no such exception, and was left as it is |
