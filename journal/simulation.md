@@ -114,6 +114,8 @@ from just before 95706b3, and the second from the product at 489d221, where all 
 Two have become hard to catch. Both were at first "caught" by a seed that failed without any patch, and the script now checks
 for that. `no-backfill` is near the script's limit of 20,000, so a hand-written plan now catches it too.
 
+At a3ee375 all 14 were caught again: `no-backfill` after 6,074 seeds, `mark-ignores-boot` after 2,054, and the rest within 527.
+
 The miss needed a restart within a second with the clock set back a little, which two separate faults almost never made.
 It is now one fault, `Reboot`, and that also exposed the late silent sensors below.
 
@@ -128,6 +130,8 @@ It is now one fault, `Reboot`, and that also exposed the late silent sensors bel
 | e62f764 | 4 | | after [the mend](clocks.md#a-restart-hides-time) for six of those seven |
 | 5704047 | 6 | | with the stricter checks of the audit in this entry |
 | 489d221 | **11** | 9 min 43 s on 10 cores (48 ms of CPU a seed) | 230 simulated days, 130 million readings, 1.14 billion rows checked, 45,803 lost disks, 208,511 trimmed logs |
+| a3ee375 | **2** | 10 min 24 s on 10 cores | 231 simulated days, 130 million readings, 1.14 billion rows checked, 45,850 lost disks |
+| a3ee375, `--first 500000` | **1** | | 229 simulated days, 1.15 billion rows checked |
 
 No run had a wrong value, a miscount, coverage that moved back or a panic. Between the first two, what mattered
 was two changes to the simulation itself: 3 of the 21 were a stall hint that outlasted a pause, and
@@ -143,10 +147,25 @@ The run at 489d221 leaves out no query, and excuses far less, which is why its 1
 pulses, 54; early on a slow link, 20; over the limit in a crash loop, 12. Another 180,000 seeds, at four commits on the way, had
 no wrong value either. Yet one of those commits had [a wrong maximum](review.md), in a path that no seed was then large enough to take.
 
-**Still failing, at 489d221:**
+Ten of those 11 were stale depots, [since traced and mended](stale-with-a-path.md). The other was seed 71369, with no fault: a sum
+with a relative bound was near zero, with parts of both signs, and its row was held for over 10 s. The root narrowed the hubs'
+rate once, not far enough, and looked at a held cell again only every 30 s. Now it looks every 2 s.
 
-- Ten seeds: a depot with a path is stale. In 83858 and 93970 `beat` and `pulse` have their defaults and the limit is 2% or more.
-  Seeds 12961 and 22053 have `pulse=2`, and 8169, 29383, 43168, 51954, 66789 and 99395 a limit under 2%. Seed 93970 needs only a
-  slow link between a hub and a root. They are shrunk but not traced.
-- Seed 71369, with no fault: a sum with a relative bound is near zero, with parts of both signs, and its row is held for over 10 s.
-  The root narrows the hubs' rate once, not far enough, and looked at a held cell again only every 30 s. Since mended: it looks every 2 s.
+Seeds below 160,000 guided those mends, so the second run at a3ee375 is the fairer one. Neither had a wrong value, a miscount,
+coverage that moved back or a panic. The mends changed no check and no excuse.
+
+| Seeds that met a known limit | 489d221 | a3ee375 | a3ee375, from 500,000 |
+|---|---|---|---|
+| Stale in a double fault | 299 | 160 | 162 |
+| Under a tight limit | 77 | 23 | 28 |
+| With rare pulses | 54 | 33 | 26 |
+| Early on a slow link | 20 | 22 | 14 |
+| Over the limit in a crash loop | 12 | 10 | 4 |
+
+**Still failing, at a3ee375.** Each is a depot with a path that is stale. They are traced, and not mended.
+
+- 63307 and 89544, at `limit=0.6`. The depot waits at a throttled hub, and its old hub should be named. But a report of the old
+  hub's had itself waited for budget, for 3 s and for over 30 s. Ages in a report count from when it was made, so the root took the
+  depot for current, and forgot where it waits. The root needs to know how late a report is.
+- 597395, with the default `beat` and `pulse`, and one fault. A hub is cut from the root, and its kernel gives no hint of a stall. It
+  lets its depots go 5.2 s after their coverage, and the move takes too long on links of 0.2 to 0.4 s with 4% loss.

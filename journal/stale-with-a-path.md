@@ -29,6 +29,7 @@ Every change moves every seed's timings, so each sweep found new ones. Two came 
 | 120954 | A dead root refuses dials, so they are cheap and frequent. They counted as the turn of a silent root, which was never dialled again, and led. |
 | 102956; 23039 and 24467 at `limit=0.6` | A hub stopped being named too soon: before a catch-up's last step, while a refused report waited for the next beat, or because a depot reported once more to its old hub after the new one had asked for it. |
 | 227, 20149, 21236 | A link to the root that timed out was taken for an election, and the hub kept its depots for 3 s more. These were *single* faults, excused only because something harmless had happened just before. |
+| 40516, 78723 | My own bug. The lookup of a depot that had left stayed open, so the next seemed slow, and depots at a truly slow hub declined the only quick one. |
 | A test | A pulse that was seconds late ended the hub's doubt, and called off its depots' search. |
 | A test, and a run on 50 machines | A hub that was back from a cut dialled the other roots at the pace meant for silence. Now one answer makes it dial all, the last leader first. So does doubt of the leader. |
 
@@ -56,7 +57,7 @@ search may begin when 4.6 s have gone.
 |---|---|---|
 | 7488646 | 17 | 2 |
 | Overlapping turns, and the second pulse | 4 | 0 |
-| FINALROW
+| a3ee375, with all the mends | 5 | 0 |
 
 The 4 was partly luck: a few commits later, 36,000 seeds had 22. In 19 of those 22, every link took 0.2 to 0.4 s there and back,
 which is the slowest weather that seeds draw. Recovery from one fault hardly moved (`recovery_on_cellular_links`, median and worst):
@@ -68,6 +69,9 @@ which is the slowest weather that seeds draw. Recovery from one fault hardly mov
 | Hub paused | 3.21, 4.69 s | 3.15, 4.43 s |
 | Hub cut from the roots | 3.35, 4.96 s | 3.25, 4.64 s |
 | Leader paused | 1.89, 2.99 s | 1.85, 3.62 s |
+
+A reviewer then found that a refusing root could starve the paced handshakes too, which I had missed. Three seeds of 200,000
+[still fail](simulation.md#runs).
 
 ## The excuses that stay
 
