@@ -4,8 +4,8 @@
 times Coldway had never run at all.
 
 **Result.** No run with sound records showed a value out of bound, or a count that was wrong for its coverage. At
-Coldway's size, on cellular links, the storm and single failures meet their recovery targets, but **`chaos` can still break
-promise 6**, now for seconds rather than minutes. **Twenty times Coldway was a miss.** It ran, and its share was 0.56%, but the root could not keep up
+Coldway's size, on cellular links, the storm and single failures meet their recovery targets, and the last three runs broke no promise.
+Earlier runs of `chaos` did, and [a longer one on one machine](promises.md#the-last-check-one-passed-and-one-failed) still does. **Twenty times Coldway was a miss.** It ran, and its share was 0.56%, but the root could not keep up
 ([it does now](twenty-times.md)). Every checked run is in [`benchmarks/many-machines.json`](../benchmarks/many-machines.json). Each is a single run.
 
 The machines were virtual, on AMD EPYC hosts with 4 GB a core, joined by tunnels with 1,500-byte packets. The tunnels use
@@ -72,11 +72,28 @@ The same machines and links, after [the pool](pool.md) and [quicker doubt of sil
 | `chaos --seconds 300` | 489d221 | 0 | 16.6 | 1.8, 12.2, 17.5 | 1.13, 1.32 | 182 |
 | the same with `--seed 8` | 7d67317 | **38** | 34.0 | 1.8, 11.7, 20.4 | 1.11, 1.32 | 242 |
 
-**The 38 are open.** They are all of promise 6, and began in three separate seconds. In the example kept of each, the depot was
+**The 38** are all of promise 6, and began in three separate seconds. In the example kept of each, the depot was
 stale for 0.2, 0.2 and 3.4 s under a hub that was not named as throttled. At 32 s, a hub had been cut one way half a second after a
 root was. At 84 and 85 s, a root had been cut one way 5 s before. The nodes' logs were not kept, so this is not traced. My guess is
 that a failover on these links can take longer than the 6.8 s at which depots turn stale. That run is the only one at 7d67317,
 but nothing in that commit touches staleness.
+
+### A third time
+
+That guess was wrong: see [recovery.md](recovery.md). These are at a3ee375, on the same machines and links. No machine was lost.
+
+| Run | Violations | Recovery | Lag p50, p99, worst | Share | Uplink, B/s |
+|---|---|---|---|---|---|
+| `chaos --seconds 300 --seed 8` | 0 | 23.4, after all roots were killed | 1.4, 6.1, 12.4 | 1.25, 1.50 | 219 |
+| `storm --storm-seconds 1200 --seed 10` | 0 | 2.3 | 1.3, 2.5, 4.6 | 0.36, 0.85 | 123 |
+| `calm --seconds 240 --seed 9`, with faults from outside | 0 | 3.7 | 1.3, 2.5, 4.5 | not whole | **203** |
+
+- **Seed 8 is the one that the fixes were tried on**, so its pass says less than a new seed's would. `throttled` waived promise 6 for 6% of
+  the depots' time, where it had waived 69%. Each of its 13 crashes of a hub took 1.3 to 2.5 s to recover from.
+- **The faults from outside** were power loss on 42 depots twice, on two roots in turn and on all three at once (the 3.7 s); 20 s of
+  a full disk on a root and on 42 depots; and steps of an hour on 42 depots and on a root. We did not confirm that any depot's write met
+  the full disk. A first start of this run was stopped before any fault, since its nodes had had no time to get ready.
+- **That run's uplink** is, we take it, the price of 9 s with no root, in which every depot asks one hub after another.
 
 ## Twenty times Coldway
 

@@ -218,6 +218,13 @@ Two small fixes came after those runs: a restarted node waits for its ports (bbe
 | 7a7a49e, with the first | 7342 | 480 | 532,641 | 68%, 4.4% | 1.50% | 1.3, 5.1, 15 s |
 | b89b0be, with both | 7343 | 420 | 520,972 | 68%, 3.7% | 1.44% | 1.0, 5.3, 24 s |
 
+## A failure on the way
+
+`bench chaos --hubs 40 --seconds 480 --seed 702027` at 30c52f2 broke promise 6 87 times, in what looks like one event: the depots of a large hub
+were stale for 1.6 s while it was not named as throttled. Its oldest coverage was 131 s. The logs did not show the cause. Two ways for a hub to drop the
+name too soon were then found and closed: while a refused report waited for the next beat (06436c7), and when a sync voided the report that was to
+make up the delay (b5499c9). The same command at 0c477cf, which has the first, had no violation. But it was also throttled far less, so that is no proof.
+
 ## The last check: one passed, and one failed
 
 The shared pool, the dial policy and the wire format then changed, so the whole check was made again at a3ee375, the last
@@ -255,5 +262,5 @@ nothing below is mended.** Each of the 27 began within a second of one of the fi
 | When | Found | What was going on |
 |---|---|---|
 | 1,483.2 s | d1119 of h25 was stale for 0.04 s | h25 was cut off at 1,477.2 s. At 1,480.6 s h26 was killed, and the depot's log shows that it was trying that hub. This is the known limit on a second fault during a move |
-| 1,731.6 s | d0233 of h03 was stale for 0.9 s | h03 was cut off at 1,725.7 s, when the depot's coverage was already 2.5 s old. r3 had been paused for 29 s, and h24 deaf for 9 s. No other hub or root failed during the move, so that limit may not explain it. Not traced |
+| 1,731.6 s | d0233 of h03 was stale for 0.9 s | h03 was cut off at 1,725.7 s, when the depot's coverage was already 2.5 s old. r3 had been paused for 29 s, and h24 deaf for 9 s. No other hub or root failed during the move, so that limit may not explain it. Its 74 depots took 5.4 s to move at the median, where 3 is usual. The logs do not say why |
 | 251 to 371 s | d0849 went uncovered for 120.5 s, which is also the worst recovery | It lost its disk together with its hub h16, and came back at 288 s. It waited for d0852, of the same hub, which was away until 368 s. The contract allows that, so it is no violation. The target makes no such exception, and was left as it is |
