@@ -56,6 +56,15 @@ memory at the cost of uplink, which has no room to spare, so we left them [at fi
 the heap trimmed, but still holds two sets of layouts during a query edit. It missed on the hub, the root and flatness,
 and broke promise 6. No value was wrong. Checking its record took 8 minutes on about 11 cores.
 
+| Minutes | 0 to 30 | 30 to 60 | 60 to 90 | 90 to 120 |
+|---|---|---|---|---|
+| Depot, MB: mean; peak | 14.3; 18.0 | 14.6; 18.9 | 14.8; 18.2 | 14.8; 18.0 |
+| Hub, MB: mean; peak | 28; 98 | 31; 151 | 31; 151 | 32; 133 |
+| Root, MB: mean; peak | 242; 456 | 278; 498 | 269; 538 | 283; 744 |
+
+The largest hub was serving 284 depots. Some hub was throttled 98% of the time, and lag p99 was 214 s. The lab's "worst 60 s" of 4.92%
+spans 228 s, in which the share was 1.3%. Other stretches read as up to 3.2%, and each that we looked at ends in a slow listing too.
+
 **It found a fault that no shorter run had.** At 3,687 s and again at 5,075 s the schedule killed all three roots and soon
 restarted them. New processes found their ports in use, and exited: the second time, all three. A killed process closes its sockets only after its memory
 is freed, and on busy cores the restart came first. Our tests wait until a killed node is gone, so they could not meet this.
@@ -117,6 +126,28 @@ unmap the start-up's pages to lower the figure, but they are clean and shared, s
 `chaos --hubs 40 --seconds 480 --seed 702027` at 30c52f2, which includes df86eb4, had 167 and 267, and 26 and 66. The fleets are the same
 but the faults are not. **That run failed**, on a machine with other work: 87 violations of progress, of which the one shown is 1.6 s of staleness under
 a hub of 92 depots that was not named as throttled, and a coverage age of 131 s, at a depot that lost its disk and its hub and waited for that hub's other depots.
+
+## The second two hours
+
+It ran once, at a3f3637, so without df86eb4. The command and the verdict are in [BENCHMARKS.md](../BENCHMARKS.md#two-hours-with-faults):
+hubs and roots stayed under their limits, a depot reached 20.1 MB, and promise 6 was broken three times. The lab took 3.3 GB, and about 10 minutes
+on 10 cores to check its record.
+
+**Leak or workload?** Every five minutes we fetched the queries and compiled them against the fleet. Every 20 s we read each hub's `/metrics`.
+
+| Minutes | 0–10 | 10–20 | 40–50 | 60–70 | 70–80 | 90–100 | 110–120 |
+|---|---|---|---|---|---|---|---|
+| Measures in the mean layout, half way through | 303 | 311 | 361 | 311 | 349 | 376 | 385 |
+| Mean root, MB | 191 | 206 | 234 | 213 | 214 | 224 | 244 |
+| Mean hub, MB | 27.8 | 28.7 | 29.3 | 29.0 | 29.3 | 29.6 | 30.2 |
+
+When the layouts fell back to 311 measures, the root fell back to within 7 MB of what it had been 50 minutes earlier, and the hub to within 0.3. So most of the
+growth follows the queries. But `chaos` restarts roots and hubs too often to show a slow leak, and a root also keeps more settled windows as time passes.
+Depots crept up by 0.4 MB, and one passed 20.
+
+**The depot that waited.** d0860 came back from an old copy at 1,859 s and was reset only at 2,045 s, within a second of the return of d0864, a depot of
+the same hub that had been dropped since 1,842 s. The hub had no fault in those minutes, though a root was killed at 1,846 s and all three at 1,889 s. It looks like
+the wait that the contract allows after a hub's loss, taken when it was not allowed. That is a guess from the times alone, and it is not mended.
 
 ## Hub losses, with fixed queries
 
