@@ -130,7 +130,7 @@ a hub of 92 depots that was not named as throttled, and a coverage age of 131 s,
 ## The second two hours
 
 It ran once, at a3f3637, so without df86eb4. The command and the verdict are in [BENCHMARKS.md](../BENCHMARKS.md#two-hours-with-faults):
-hubs and roots stayed under their limits, a depot reached 20.1 MB, and promise 6 was broken three times. The lab took 3.3 GB, and about 10 minutes
+hubs and roots stayed under their limits, a depot reached 20.1 MB, and promise 6 was broken three times. The lab had 3.3 GB at the end, and took about 10 minutes
 on 10 cores to check its record.
 
 **Leak or workload?** Every five minutes we fetched the queries and compiled them against the fleet. Every 20 s we read each hub's `/metrics`.
