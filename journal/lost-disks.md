@@ -51,3 +51,11 @@ under its old layout, so that a window had *ended* before `reset_at`, which the 
 
 So only windows that were open at `reset_at` can be lost, unless the root's clock is behind and starts a query in the past.
 My first test paused the hub, and passed without the mend. It now cuts the hub off just before the window ends.
+
+## An open case
+
+In [the second two-hour run](../BENCHMARKS.md#two-hours-with-faults), d0860 came back from an old copy and stayed stale for 200 s, until another depot of its hub
+returned. That wait is allowed only if the hub was lost too, and it was not. A root had been killed 13 s before. One guess, not tested:
+`doom` in [`handover.rs`](../crates/protocol/src/root/handover.rs) makes an orphan of the whole cohort if its hub merely has no link or has been quiet, as a
+throttled hub can be after a change of leader. The hub can then no longer park the depot, and the cohort's absent members hold it up. Waiting a
+while for the hub would avoid that.
