@@ -57,7 +57,8 @@ impl Hub {
             *groups.entry(quote.cohort).or_default() += 1;
         }
         let is_whole = |(from, count): (&Option<CohortId>, &u32)| self.arrivals.peers.get(from) == Some(count);
-        let (lull, wait) = if groups.iter().all(is_whole) && !self.is_expecting() {
+        let are_all_in = groups.iter().all(is_whole) && !self.is_expecting();
+        let (lull, wait) = if are_all_in {
             (SHORT_LULL, LONGEST_WAIT)
         } else if groups.len() == 1 && groups.contains_key(&None) {
             (NEWCOMER_LULL, NEWCOMER_WAIT)
@@ -65,7 +66,7 @@ impl Hub {
             (LULL, LONGEST_WAIT)
         };
         // The rest of a cohort moves without values, which costs next to nothing.
-        let is_cheap = lull == SHORT_LULL && !groups.is_empty() && !self.rhythm.is_throttled();
+        let is_cheap = are_all_in && !groups.is_empty() && !self.rhythm.is_throttled();
         let spacing = if is_cheap || self.has_spare_budget() { SPACING } else { THRIFTY_SPACING };
         let due = (last + lull).min(first + wait).max(self.arrivals.flushed_at + spacing);
         if due > self.clock {
