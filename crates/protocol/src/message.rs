@@ -201,6 +201,16 @@ pub struct HubReport {
     pub ack_now: bool,
 }
 
+impl HubReport {
+    /// Says the same of every member, with ages that count from about `now` on the root's clock. A report that waited for
+    /// budget, or on the way, would otherwise make its depots seem current.
+    pub(crate) fn redate(&mut self, now: Millis) {
+        let late = u8::try_from(now.saturating_sub(self.stamp).max(0) / AGE_UNIT).unwrap_or(u8::MAX);
+        self.stamp += Millis::from(late) * AGE_UNIT;
+        self.members.iter_mut().for_each(|member| member.age = member.age.saturating_add(late));
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MemberReport {
     pub depot: DepotId,

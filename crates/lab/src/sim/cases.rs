@@ -123,8 +123,16 @@ fn cellular(plan: Plan) -> World {
 fn seeds_that_once_left_a_depot_stale_pass() {
     for seed in [
         6915, 8169, 12961, 22053, 29383, 40516, 43168, 51954, 66789, 78723, 83858, 93970, 99395, 102_956, 120_954,
-        303_185, 408_209,
+        303_185, 408_209, 597_395,
     ] {
+        assert!(super::trial::run(&Plan::random(seed), false).is_ok(), "seed {seed}");
+    }
+}
+
+/// A report that had waited for budget made a depot seem current, so the root forgot the throttled hub where it waited.
+#[test]
+fn a_late_report_does_not_clear_the_hub_that_holds_a_depot_up() {
+    for seed in [63307, 89544] {
         assert!(super::trial::run(&Plan::random(seed), false).is_ok(), "seed {seed}");
     }
 }
@@ -222,6 +230,25 @@ fn a_link_to_the_root_that_times_out_is_not_taken_for_an_election() {
     }
 }
 
+/// A guest arrives just after the cut, so what the kernel gives up on may be a lookup or a report.
+#[test]
+fn depots_are_let_go_as_soon_as_their_hubs_link_to_the_root_times_out() {
+    for phase in (0..4000).step_by(250) {
+        let plan = Plan::quiet(&[2, 1], 2, calm(1, 1).questions);
+        let weather = Weather { latency: 5, user_timeout: true, stall_hints: false, ..plan.weather };
+        let mut world = World::new(Plan { weather, ..plan }, false).unwrap();
+        world.run_for(40_000 + phase).unwrap();
+        after(&mut world, Action::cut(HOME, Some(Node::Root(0))), 0);
+        after(&mut world, Action::cut(Node::Depot(2), Some(Node::Hub(1))), 0);
+        after(&mut world, Action::Reset { node: Node::Depot(2) }, 0);
+        while world.relays[0].process.as_ref().unwrap().status().root.is_some() {
+            world.run_for(50).unwrap();
+        }
+        world.run_for(600).unwrap();
+        assert!(world.shown.0.sources[..2].iter().all(|source| source.hub == "h1"), "{phase}");
+    }
+}
+
 #[test]
 fn depots_move_before_they_are_stale_when_the_first_fallback_is_dead_too() {
     for phase in (0..2000).step_by(250) {
@@ -235,6 +262,14 @@ fn depots_move_before_they_are_stale_when_the_first_fallback_is_dead_too() {
             assert!(world.oracle.gaps.is_empty(), "{phase}");
         }
     }
+}
+
+/// Its home has yet to hear that it left, and so welcomes it without a lookup.
+#[test]
+fn a_guest_does_not_go_home_to_a_hub_that_hears_the_root_late() {
+    let plan = Plan::random(1_016_283);
+    let tuning = Tuning { beat: 2000, pulse_beats: 1, limit_ppm: 20_000, ..plan.tuning };
+    assert!(super::trial::run(&Plan { tuning, ..plan }, false).is_ok());
 }
 
 /// The answer to a lookup that was made for one visit can make the next seem prompt.

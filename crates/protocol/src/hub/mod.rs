@@ -41,7 +41,7 @@ const UNANSWERED: Millis = 2 * ROOT_PULSE + 1500;
 const UNHEARD: Millis = 1500;
 /// A round trip and a commit.
 const ANSWER_SLACK: Millis = 450;
-/// After a lookup has taken as long, the hub warns for this long the depots that have a choice. With none, it sends no
+/// After a lookup or a pulse has taken as long, the hub warns for this long the depots that have a choice. With none, it sends no
 /// reports that could show it to be slow.
 const REMOTE: Millis = 10_000;
 
@@ -89,7 +89,7 @@ struct Contact {
     applied: (u64, u64),
     /// When the root last answered anything, or owed no answer.
     answered_at: Millis,
-    /// When the oldest unanswered lookup was sent, and until when a late answer to one is remembered.
+    /// When the oldest unanswered lookup was sent, and until when a late answer or pulse is remembered.
     asked_at: Option<Millis>,
     remote_until: Millis,
 }
@@ -247,7 +247,8 @@ impl Hub {
     fn is_unanswered(&self) -> bool {
         let longest = self.tuning.beat.max(ROOT_PULSE - self.tuning.beat) + ANSWER_SLACK;
         let since = |contact: &Contact| {
-            contact.term.as_ref().and_then(Term::unacknowledged_since).unwrap_or(contact.answered_at)
+            let reported_at = contact.term.as_ref().and_then(Term::unacknowledged_since);
+            reported_at.into_iter().chain(contact.asked_at).min().unwrap_or(contact.answered_at)
         };
         let is_overdue = self.contact.as_ref().is_some_and(|contact| self.clock - since(contact) >= longest);
         self.is_far() || (is_overdue && !self.rhythm.is_throttled())
@@ -358,6 +359,7 @@ impl Hub {
         // A pulse that ends a silence must not call off the depots' search if the way down is still slow.
         if let Some(contact) = self.contact.as_mut().filter(|_| is_late) {
             contact.slow |= contact.term.as_ref().is_some_and(Term::is_unacknowledged);
+            contact.remote_until = self.clock + REMOTE;
         }
         (self.rhythm.recall, self.uplink.governor.is_ample) = (pulse.recall, pulse.ample);
     }

@@ -187,12 +187,13 @@ impl Uplink {
         out.send(conn, hello);
     }
 
+    /// A link that ends after a silence, or with an answer overdue, has timed out, and that is no sign of an election. Its
+    /// depots have already waited that long, so the doubt dates from the root's last word.
     pub fn closed(&mut self, mono: Millis, conn: Conn, is_unanswered: bool, out: &mut Outbox) {
-        // A link that ends after a silence, or with an answer overdue, has timed out, and that is no sign of an election.
         if let Some(link) = self.link().filter(|link| link.conn == conn)
             && (is_unanswered || mono - link.heard > ROOT_PULSE + RETRY)
         {
-            self.stalled_at = self.doubt_at().map(|at| at.min(mono));
+            self.stalled_at = self.doubt_at().map(|at| at.min(link.heard));
         }
         self.find(conn).into_iter().for_each(|root| self.fail(mono, root, out));
     }

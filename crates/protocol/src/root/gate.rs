@@ -292,15 +292,16 @@ impl Gate {
 
     fn take_in(&mut self, conn: Conn, decoded: Decoded, commands: &mut Vec<Command>) -> Result<(), String> {
         let Some(link) = self.links.get_mut(&conn) else { return Ok(()) };
-        for (message, size) in decoded.map_err(|error| error.to_string())? {
+        for (mut message, size) in decoded.map_err(|error| error.to_string())? {
             link.heard_this_tick += 1;
             if link.heard_this_tick > MOST_MESSAGES {
                 return Err("it is flooding".to_owned());
             }
             // While this root is behind, lateness is its own doing.
-            if let HubToRoot::Report(report) = &message {
+            if let HubToRoot::Report(report) = &mut message {
                 let ticked_at = self.tick_at - TICK;
                 link.lateness.note(ticked_at, if ticked_at < self.behind_until { ticked_at } else { report.stamp });
+                report.redate(ticked_at);
             }
             let is_report = matches!(message, HubToRoot::Report(_));
             *(if is_report { &mut self.press.traffic.report } else { &mut self.press.traffic.other }) += size as u64;
