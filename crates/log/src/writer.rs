@@ -14,7 +14,7 @@ use std::sync::Arc;
 use tiertrack_query::{Log, Reading, Time, Tip, Visitor};
 
 use crate::checkpoint::Checkpoint;
-use crate::lookup::{Index, Lookup};
+use crate::lookup::{self, Index, Lookup};
 use crate::recent::{Kept, Recent};
 use crate::segment::{Head, Segment};
 use crate::{Batch, Damage, Directory, Disk, DiskFile, Fault, MAX_BATCH, Reader, folder, frame};
@@ -267,7 +267,7 @@ impl Log for DiskLog {
             Some(last) if last.time > reading.time => {}
             last => return Ok(last.is_some_and(|last| (last.time, last.value) == (reading.time, reading.value))),
         }
-        let key = (reading.sensor, reading.time, reading.value);
+        let key = lookup::key(&reading);
         if let Some(&found) = self.primed.as_ref().and_then(|lookup| lookup.found.get(&key)) {
             return Ok(found);
         }
@@ -276,7 +276,7 @@ impl Log for DiskLog {
             return Ok(found);
         }
         *index = None;
-        Ok(index.insert(Index::around(&self.synced, reading)?).contains(reading) == Some(true))
+        Ok(index.insert(Index::around(&self.synced, reading, |_| true)?).contains(reading) == Some(true))
     }
 
     fn trim(&mut self, time: Time) -> io::Result<()> {
