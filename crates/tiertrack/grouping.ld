@@ -1,0 +1,14 @@
+/* Gathers the code that a depot never runs, so that it lies apart from the code that it does.
+ *
+ * One program holds every role. Linux reads and maps a program at least 64 KB at a time, so where the roles' functions
+ * are mixed a depot holds them all: journal/footprint.md. Each function has a section that is named after its path.
+ * Only the order of the code changes, so a pattern that is wrong or out of date costs memory and nothing else.
+ */
+SECTIONS {
+    .text.elsewhere : {
+        *(.text.*openraft* .text.*redb* .text.*tiertrack_group* .text.*sqlparser*)
+        *(.text.*tiertrack?root* .text.*tiertrack..root* .text.*tiertrack_protocol?root* .text.*tiertrack_protocol..root*)
+        *(.text.*tiertrack?hub* .text.*tiertrack..hub* .text.*tiertrack_protocol?hub* .text.*tiertrack_protocol..hub*)
+        *(.text.*reqwest* .text.*toml* .text.*rcgen* .text.*indicatif* .text.*clap_complete*)
+    }
+} INSERT AFTER .text;
