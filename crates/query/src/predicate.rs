@@ -4,6 +4,8 @@
 //! functions of `previous`. With equal neighbours merged, two conditions that hold for the same readings are equal as
 //! data. So `==` finds twins, and also tells whether a condition could ever hold.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use crate::MAX_VALUE;
@@ -19,36 +21,38 @@ pub(crate) enum Number {
 }
 
 /// The pairs of `value` and `previous`, in thousandths, for which a `WHERE` is true.
+///
+/// Every depot's layout has much the same ones, so copies share their steps.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Predicate(Steps<Steps<bool>>);
+pub struct Predicate(Arc<Steps<Steps<bool>>>);
 
 impl Predicate {
     pub(crate) fn constant(holds: bool) -> Predicate {
-        Predicate(Steps::flat(Steps::flat(holds)))
+        Predicate(Steps::flat(Steps::flat(holds)).into())
     }
 
     /// True where `from <= column < to`, and so never for NULL.
     pub(crate) fn range(column: Number, from: i64, to: i64) -> Predicate {
         let from = from.max(-MAX_VALUE);
         match column {
-            Number::Value => Predicate(Steps::pulse(-MAX_VALUE, from, to, Steps::flat)),
-            Number::Previous => Predicate(Steps::flat(Steps::pulse(NULL, from, to, |holds| holds))),
+            Number::Value => Predicate(Steps::pulse(-MAX_VALUE, from, to, Steps::flat).into()),
+            Number::Previous => Predicate(Steps::flat(Steps::pulse(NULL, from, to, |holds| holds)).into()),
         }
     }
 
     pub(crate) fn is_null(column: Number) -> Predicate {
         match column {
             Number::Value => Predicate::constant(false),
-            Number::Previous => Predicate(Steps::flat(Steps::pulse(NULL, NULL, NULL + 1, |holds| holds))),
+            Number::Previous => Predicate(Steps::flat(Steps::pulse(NULL, NULL, NULL + 1, |holds| holds)).into()),
         }
     }
 
     pub(crate) fn and(&self, other: &Predicate) -> Predicate {
-        Predicate(self.0.zip(&other.0, |a, b| a.zip(b, |a, b| *a && *b)))
+        Predicate(self.0.zip(&other.0, |a, b| a.zip(b, |a, b| *a && *b)).into())
     }
 
     pub(crate) fn or(&self, other: &Predicate) -> Predicate {
-        Predicate(self.0.zip(&other.0, |a, b| a.zip(b, |a, b| *a || *b)))
+        Predicate(self.0.zip(&other.0, |a, b| a.zip(b, |a, b| *a || *b)).into())
     }
 
     pub(crate) fn is_constant(&self, holds: bool) -> bool {

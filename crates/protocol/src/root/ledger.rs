@@ -27,7 +27,7 @@ pub(super) struct Ledger {
 pub(super) enum Page {
     Open(BTreeMap<u32, Span>),
     /// A tenth of the size. Coldway keeps nine million rows.
-    Packed(Vec<u8>),
+    Packed(Box<[u8]>),
 }
 
 impl Page {
@@ -40,7 +40,7 @@ impl Page {
 
     fn pack(spans: &BTreeMap<u32, Span>) -> Page {
         let rows: Vec<_> = spans.iter().map(|(group, span)| (group, span.low, span.width(), span.count)).collect();
-        Page::Packed(postcard::to_stdvec(&rows).expect("numbers can be serialised"))
+        Page::Packed(postcard::to_stdvec(&rows).expect("numbers can be serialised").into())
     }
 
     fn unpack(bytes: &[u8]) -> BTreeMap<u32, Span> {
