@@ -526,3 +526,45 @@ fn depots_that_resume_after_the_roots_were_away_share_a_few_reports() {
     let commands = world.control.state.version() - before;
     assert!(commands < 28, "{commands}");
 }
+
+#[track_caller]
+fn assert_the_first_depot_has_started_afresh_without_the_second(world: &World) {
+    let sources = &world.shown.0.sources;
+    assert!(!sources[0].stale && sources[0].reset_at.is_some() && sources[1].stale, "{sources:?}");
+}
+
+#[test]
+fn a_new_leader_does_not_heed_the_hello_of_a_run_that_is_over() {
+    for calls_again in [true, false] {
+        let mut world = World::new(Plan { roots: 3, ..calm(1, 3) }, false).unwrap();
+        world.run_for(40_000).unwrap();
+        let leader = Node::Root(world.control.leader.unwrap());
+        after(&mut world, Action::Unplug { node: HOME }, 1000);
+        for follower in (0..3).map(Node::Root).filter(|&root| root != leader && !calls_again) {
+            after(&mut world, Action::cut(HOME, Some(follower)), 0);
+        }
+        after(&mut world, Action::Start { node: HOME }, 40_000);
+        after(&mut world, Action::Unplug { node: Node::Depot(0) }, 0);
+        after(&mut world, Action::Unplug { node: Node::Depot(1) }, 0);
+        after(&mut world, Action::Kill { node: leader }, 2000);
+        after(&mut world, Action::Mend { node: HOME }, 4000);
+        after(&mut world, Action::Wipe { depot: 0 }, 0);
+        after(&mut world, Action::Start { node: Node::Depot(0) }, 25_000);
+        assert_the_first_depot_has_started_afresh_without_the_second(&world);
+    }
+}
+
+#[test]
+fn a_hub_that_is_between_links_is_left_to_part_a_lost_depot_from_absent_ones() {
+    let mut world = network(2, 3);
+    after(&mut world, Action::Unplug { node: Node::Depot(1) }, 0);
+    after(&mut world, Action::cut(Node::Depot(0), Some(HOME)), 0);
+    after(&mut world, Action::cut(HOME, Some(Node::Root(0))), 0);
+    // The root's restart ends its link to the hub, which cannot make another yet.
+    after(&mut world, Action::Kill { node: Node::Root(0) }, 0);
+    after(&mut world, Action::Start { node: Node::Root(0) }, 0);
+    after(&mut world, Action::Wipe { depot: 0 }, 0);
+    after(&mut world, Action::Start { node: Node::Depot(0) }, 8000);
+    after(&mut world, Action::Mend { node: Node::Root(0) }, 20_000);
+    assert_the_first_depot_has_started_afresh_without_the_second(&world);
+}

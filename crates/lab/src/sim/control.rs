@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use anyhow::{Result, ensure};
 use fastrand::Rng;
 use tiertrack_protocol::answers::Answers;
-use tiertrack_protocol::root::{Applied, Command, Gate, Selection, State};
+use tiertrack_protocol::root::{Applied, Command, Gate, Lobby, Selection, State};
 use tiertrack_protocol::{Effects, Now, SteadyClock};
 use tiertrack_query::{Millis, Time};
 
@@ -22,22 +22,12 @@ pub struct Root {
     /// A leader that has lost its majority keeps its gate for a while, though nothing that it proposes commits.
     pub gate: Option<Gate>,
     pub wake_at: Instant,
-    /// What callers have said while it did not lead.
-    pub held: Vec<Arrival>,
+    lobby: Lobby,
 }
 
 impl Root {
     pub fn start(clock: Clock, at: Instant) -> Root {
-        Root { clock, steady: SteadyClock::new(clock.now(at)), gate: None, wake_at: NEVER, held: Vec::new() }
-    }
-
-    fn hold(&mut self, arrival: &Arrival) {
-        match arrival {
-            Arrival::Closed(gone) => self.held.retain(
-                |held| !matches!(held, Arrival::Accepted(conn, _) | Arrival::Received(conn, _) if conn == gone),
-            ),
-            _ => self.held.push(arrival.clone()),
-        }
+        Root { clock, steady: SteadyClock::new(clock.now(at)), gate: None, wake_at: NEVER, lobby: Lobby::default() }
     }
 
     fn now(&mut self, at: Instant) -> Now {
@@ -83,10 +73,7 @@ impl ControlRoom {
     pub fn step(&mut self, at: Instant, number: usize, arrival: &Arrival) -> Effects {
         let root = &mut self.roots[number];
         let now = root.now(at);
-        let Some(gate) = &mut root.gate else {
-            root.hold(arrival);
-            return Effects { actions: Vec::new(), wake_at: Millis::MAX };
-        };
+        let Some(gate) = &mut root.gate else { return root.lobby.step(&self.state, arrival.event()) };
         let (commands, effects) = gate.step(now, &self.state, arrival.event());
         if self.leader == Some(number) {
             commands.into_iter().for_each(|command| self.propose(at, command, None));
@@ -137,12 +124,15 @@ impl ControlRoom {
     }
 
     /// Call once every earlier command has been applied.
-    pub fn elect(&mut self, at: Instant, number: usize) -> Result<()> {
+    pub fn elect(&mut self, at: Instant, number: usize) -> Result<Effects> {
         self.recover(at)?;
         let root = &mut self.roots[number];
-        (root.gate, root.wake_at) = (Some(Gate::new(self.rng.u64(1..), root.now(at))), at);
+        let now = root.now(at);
+        let gate = root.gate.insert(Gate::new(self.rng.u64(1..), now));
+        let (commands, effects) = root.lobby.admit(now, &self.state, gate);
         self.leader = Some(number);
-        Ok(())
+        commands.into_iter().for_each(|command| self.propose(at, command, None));
+        Ok(effects)
     }
 
     /// Carries on with the state that a restart would find, which must be the same in every way.

@@ -349,13 +349,9 @@ impl World {
         if self.control.leader.is_none() {
             let leader = running[self.rng.usize(0..running.len())];
             self.note(format_args!("r{leader} leads"));
-            self.control.elect(self.now, leader)?;
+            let effects = self.control.elect(self.now, leader)?;
+            self.perform(Node::Root(leader), effects)?;
             self.survey_paths();
-        }
-        for root in running {
-            for arrival in std::mem::take(&mut self.control.roots[root].held) {
-                self.step(Node::Root(root), arrival)?;
-            }
         }
         Ok(())
     }

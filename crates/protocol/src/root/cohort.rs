@@ -101,6 +101,10 @@ impl Seat {
         self.link = None;
     }
 
+    pub fn is_silent(&self, ticks: u64) -> bool {
+        ticks - self.heard_at >= if self.throttled { 3 } else { 1 } * SILENT_TICKS
+    }
+
     pub fn hear_throttled(&mut self, throttled: bool, ticks: u64) {
         (self.throttled, self.has_caught_up, self.heard_at) = (throttled, !throttled, ticks);
     }
@@ -220,8 +224,7 @@ impl State {
     /// Whether the cohort can be expected to answer.
     pub(super) fn is_live(&self, cohort: &Cohort) -> bool {
         let seat = cohort.hub.map(|hub| &self.seats[hub as usize]);
-        let patience = |seat: &Seat| if seat.throttled { 3 * SILENT_TICKS } else { SILENT_TICKS };
-        seat.is_some_and(|seat| seat.link.is_some() && self.ticks - seat.heard_at < patience(seat))
+        seat.is_some_and(|seat| seat.link.is_some() && !seat.is_silent(self.ticks))
     }
 
     /// Voids every report in flight, by a term that no hub has seen, and tells the hub where things stand.

@@ -203,15 +203,17 @@ impl State {
     /// Notes that a depot will never report from its cursor, once it is certain that the cursor will stay where it is.
     fn doom(&mut self, depot: DepotId) {
         if let Some(id) = self.depots[depot as usize].cohort {
-            match self.cohorts[&id].hub {
-                Some(_) if self.is_live(&self.cohorts[&id]) => {
-                    if !std::mem::replace(&mut self.depots[depot as usize].evicted, true) {
-                        self.fence(id);
-                    }
+            if let Some(hub) = self.cohorts[&id].hub {
+                if !std::mem::replace(&mut self.depots[depot as usize].evicted, true) {
+                    self.fence(id);
+                }
+                // Only its hub can part it from members that are away, so one that is between links is waited for.
+                let cohort = &self.cohorts[&id];
+                let has_others = cohort.members.iter().any(|&member| !self.depots[member as usize].evicted);
+                if self.is_live(cohort) || (has_others && !self.seats[hub as usize].is_silent(self.ticks)) {
                     return;
                 }
-                Some(hub) => self.orphan(hub),
-                None => {}
+                self.orphan(hub);
             }
         } else if self.catalog.depots[depot as usize].retired_at.is_none() {
             return; // Nothing of it is counted, so there is nothing to lose.
@@ -223,7 +225,8 @@ impl State {
     /// cohort is doomed. Their part of `latest` is then dropped, and their open windows stay as scars.
     pub(super) fn release_doomed(&mut self) {
         let waiting = |(id, entry): (DepotId, &tiertrack_query::DepotEntry)| {
-            (entry.retired_at.is_some() && !self.depots[id as usize].released).then_some(id)
+            let depot = &self.depots[id as usize];
+            (depot.evicted || (entry.retired_at.is_some() && !depot.released)).then_some(id)
         };
         for depot in (0..).zip(&self.catalog.depots).filter_map(waiting).collect::<Vec<_>>() {
             self.doom(depot);

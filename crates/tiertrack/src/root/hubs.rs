@@ -1,7 +1,4 @@
-//! The hubs' port. A root that leads runs a [`Gate`] there.
-//!
-//! One that does not lead holds each hub's link and says nothing. If it wins an election, the gate hears those calls
-//! from their beginning, so hubs need neither a timeout nor a handshake to find it.
+//! The hubs' port. A root that leads runs a [`Gate`] there, and one that does not a [`Lobby`].
 //!
 //! The leader has one batch of commands in flight at a time, which keeps them in order. What arrives
 //! meanwhile is the next batch, so batches grow with the load. This task may block on the state's lock.
@@ -20,9 +17,9 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tiertrack_group::{Leader, Question};
 use tiertrack_protocol::inquiry::{Findings, InquiryError};
-use tiertrack_protocol::root::{Command, Gate, LeaderClock};
-use tiertrack_protocol::{Conn, Effect, Effects, Peer, Traffic, Tuning};
-use tiertrack_query::{Catalog, Millis, Time};
+use tiertrack_protocol::root::{Command, Gate, LeaderClock, Lobby};
+use tiertrack_protocol::{Traffic, Tuning};
+use tiertrack_query::{Catalog, Time};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -42,8 +39,6 @@ const ROUTINE_SPACING: Duration = Duration::from_millis(25);
 /// A leader that cannot commit for this long lets its hubs go. The slowest command takes a second or two.
 const COMMIT_PATIENCE: Duration = Duration::from_secs(10);
 const BARRIER_PATIENCE: Duration = Duration::from_secs(1);
-/// A waiting hub has only said hello.
-const MOST_HELD_BYTES: usize = 4096;
 /// Threads that encode charters and syncs. Two cores are left for reports.
 const MOST_HELPERS: usize = 6;
 const SHORTEST_TOKEN: usize = 16;
@@ -82,19 +77,13 @@ impl Founding {
     }
 }
 
-/// A hub that is waiting for this root to lead.
-struct Caller {
-    peer: Peer,
-    said: Vec<u8>,
-}
-
 pub(super) struct Hubs {
     root: Root,
     links: Links,
     questions: mpsc::Receiver<Question>,
     office: std::sync::Arc<Office>,
     founding: Option<Founding>,
-    callers: BTreeMap<Conn, Caller>,
+    lobby: Lobby,
 }
 
 impl Hubs {
@@ -105,7 +94,7 @@ impl Hubs {
         office: std::sync::Arc<Office>,
         founding: Option<Founding>,
     ) -> Self {
-        Self { root, links, questions, office, founding, callers: BTreeMap::new() }
+        Self { root, links, questions, office, founding, lobby: Lobby::default() }
     }
 
     /// Ends only if the network must be founded and cannot be.
@@ -132,14 +121,13 @@ impl Hubs {
         let group = self.root.group.clone();
         let mut leaders = group.leader();
         let mut barrier = pin!(Fuse::terminated());
-        self.act(Vec::new());
         loop {
             let leads = leaders.borrow_and_update().as_ref().is_some_and(|leader| leader.is_self);
             if barrier.is_terminated() && leads {
                 barrier.set(group.barrier(BARRIER_PATIENCE).fuse());
             }
             tokio::select! {
-                arrival = self.links.next() => self.hold(arrival),
+                arrival = self.links.next() => self.links.apply(group.read(|state| self.lobby.step(&state.0, arrival.event()))),
                 _ = leaders.changed() => {}
                 // Dropping it tells the asker that this root does not lead.
                 Some(_) = self.questions.recv(), if !leads => {}
@@ -152,31 +140,6 @@ impl Hubs {
         }
     }
 
-    fn hold(&mut self, arrival: Arrival) {
-        match arrival {
-            Arrival::Accepted(conn, peer) if self.root.group.read(|state| state.0.is_revoked(peer.serial)) => {
-                self.act(vec![Effect::Close(conn)]);
-            }
-            Arrival::Accepted(conn, peer) => {
-                self.callers.insert(conn, Caller { peer, said: Vec::new() });
-            }
-            Arrival::Received(conn, bytes) => match self.callers.get_mut(&conn) {
-                Some(caller) if caller.said.len() + bytes.len() <= MOST_HELD_BYTES => caller.said.extend(bytes),
-                _ => {
-                    self.callers.remove(&conn);
-                    self.act(vec![Effect::Close(conn)]);
-                }
-            },
-            Arrival::Closed(conn) => drop(self.callers.remove(&conn)),
-            Arrival::Tick | Arrival::Connected(_) | Arrival::Stalled(..) => {}
-        }
-    }
-
-    /// A follower has no use for ticks.
-    fn act(&mut self, actions: Vec<Effect>) {
-        self.links.apply(Effects { actions, wake_at: Millis::MAX });
-    }
-
     /// Runs a gate until this root is deposed or a proposal fails, and says which.
     async fn lead(&mut self, leader: &Leader) -> String {
         let group = self.root.group.clone();
@@ -187,11 +150,9 @@ impl Hubs {
         *self.office.epoch.lock() = epoch;
 
         let (mut batch, mut inquirers) = (Batch::default(), Inquirers::new());
-        self.step(&mut gate, &Arrival::Tick, &mut batch);
-        for (conn, Caller { peer, said, .. }) in std::mem::take(&mut self.callers) {
-            self.step(&mut gate, &Arrival::Accepted(conn, peer), &mut batch);
-            self.step(&mut gate, &Arrival::Received(conn, said), &mut batch);
-        }
+        let (commands, effects) = group.read(|state| self.lobby.admit(self.root.now(), &state.0, &mut gate));
+        batch.commands = commands;
+        self.links.apply(effects);
         let commit =
             async |batch: Batch| (timeout(COMMIT_PATIENCE, group.propose(leader, &batch.commands)).await, batch.askers);
         let (mut in_flight, mut jobs) = (pin!(Fuse::terminated()), FuturesUnordered::new());
