@@ -40,6 +40,8 @@ pub enum Variant {
     Paused,
     /// blackhole: the hub is cut off from the roots only.
     FromRoots,
+    /// blackhole: a hub falls silent every few seconds, often followed by its first fallback, while queries change.
+    Barrage,
     /// thrash: the volatility moves to other depots every period.
     Hop,
     /// thrash: the volatility goes from one half of the fleet to the other every period.
@@ -87,7 +89,7 @@ impl Plan {
             (_, None)
                 | (Storm, Some(Country))
                 | (Reparent, Some(WithDepots))
-                | (Blackhole, Some(Paused | FromRoots))
+                | (Blackhole, Some(Paused | FromRoots | Barrage))
                 | (Failover, Some(Paused))
                 | (Thrash, Some(Hop | Flip))
                 | (Chaos, Some(Harsh))

@@ -97,6 +97,8 @@ struct Recovery {
     slowest: String,
     median_ms: Ms,
     ms: Ms,
+    /// The greatest age that any of its depots' coverage reached until it had recovered.
+    oldest_ms: Ms,
     /// The most uplink that any of its depots used until it had recovered.
     catch_up_bytes: u64,
 }
@@ -137,7 +139,7 @@ pub fn conclude(fleet_dir: &Path, evidence: Evidence, gated: bool, allow_lost: b
 
     let timing = &verdict.timing;
     let recoveries =
-        timing.recoveries.iter().map(|(incident, depots)| recovery(incident, depots, &fleet, &traffic, start));
+        timing.recoveries.iter().map(|(incident, depots)| recovery(incident, depots, &fleet, &traffic, &watched));
     let (drops, recoveries): (Vec<_>, Vec<_>) = recoveries.partition(|it| it.fault == Fault::Drop);
     let (steady, last) = (traffic.after(start + START_UP.min(workload.plan.length() / 2)), traffic.after(watched.end));
     let (seconds, steady_seconds) = ((last.at - start) as f64 / 1000.0, (last.at - steady.at) as f64 / 1000.0);
@@ -214,20 +216,32 @@ pub fn conclude(fleet_dir: &Path, evidence: Evidence, gated: bool, allow_lost: b
     Ok(report.violations == 0 && (!gated || report.missed_targets.is_empty()))
 }
 
-fn recovery(incident: &Incident, depots: &[(usize, Ms)], fleet: &Fleet, traffic: &Traffic, start: Ms) -> Recovery {
+fn recovery(
+    incident: &Incident,
+    depots: &[(usize, Ms)],
+    fleet: &Fleet,
+    traffic: &Traffic,
+    watched: &Watched,
+) -> Recovery {
     let Incident { moment, fault, node } = incident.clone();
     let uplink = |&(depot, ms): &(usize, Ms)| traffic.after(moment + ms).of(depot) - traffic.before(moment).of(depot);
+    let oldest = |&(depot, ms): &(usize, Ms)| {
+        let steps = watched.depots[depot].sightings.array_windows();
+        let during = steps.filter(|[_, next]| (moment..=moment + ms).contains(&next.from));
+        during.filter_map(|[seen, next]| Some(next.first - seen.source.covered_to?)).max()
+    };
     let mut depots = depots.to_vec();
     depots.sort_by_key(|entry| entry.1);
     let (slowest, ms) = depots[depots.len() - 1];
     Recovery {
-        at_s: (moment - start) as f64 / 1000.0,
+        at_s: (moment - watched.start) as f64 / 1000.0,
         fault,
         node,
         depots: depots.len(),
         slowest: fleet.depots[slowest].name.clone(),
         median_ms: depots[depots.len() / 2].1,
         ms,
+        oldest_ms: depots.iter().filter_map(oldest).max().unwrap_or(0),
         catch_up_bytes: depots.iter().map(uplink).max().unwrap_or(0),
     }
 }

@@ -18,6 +18,9 @@ const WARM_UP: Ms = 35_000;
 /// The time between one hub's or root's failure and the next, and how long each lasts.
 const EVERY: Ms = 50_000;
 const DOWN_FOR: Ms = 25_000;
+/// The same in a barrage, for each hub that it strikes.
+const BARRAGE_ROUND: Ms = 80_000;
+const BARRAGE_DOWN_FOR: Ms = 12_000;
 /// How long before its loss a disk's old copy is taken.
 pub const COPY_AGE: Ms = 20_000;
 /// The least time between two faults of one node, so that it is up again before the second.
@@ -64,6 +67,7 @@ pub fn draw(fleet: &Fleet, plan: &Plan) -> Vec<Planned> {
         (Scenario::Reparent, Some(_)) => planner.region_lost(),
         (Scenario::Blackhole, None) => planner.hub_failures(&[Fault::Cut]),
         (Scenario::Blackhole, Some(Variant::Paused)) => planner.hub_failures(&[Fault::Pause]),
+        (Scenario::Blackhole, Some(Variant::Barrage)) => planner.barrage(),
         (Scenario::Blackhole, Some(_)) => planner.hub_failures(&[Fault::CutFromRoots]),
         (Scenario::Failover, None) => planner.leader_failures(Fault::Wipe),
         (Scenario::Failover, Some(_)) => planner.leader_failures(Fault::Pause),
@@ -155,6 +159,24 @@ impl Planner<'_> {
         let hubs = self.shuffled_hubs();
         for ((from, &hub), &fault) in self.moments().into_iter().zip(hubs.iter().cycle()).zip(faults.iter().cycle()) {
             self.add(Target::Hub(hub), fault, from, DOWN_FOR);
+        }
+    }
+
+    /// Every third hub in turn is lost without a word. Half the time the hub after it, to which its depots are moving,
+    /// is lost too. The one after that stays up, so there is always a hub to be found at the third try.
+    fn barrage(&mut self) {
+        use Fault::*;
+        let mut firsts = self.shuffled_hubs();
+        firsts.retain(|hub| hub % 3 == 0 && hub + 2 < self.fleet.hubs.len());
+        let every = BARRAGE_ROUND / firsts.len().max(1) as Ms;
+        for (slot, &hub) in (WARM_UP..self.end - BARRAGE_DOWN_FOR).step_by(every as usize).zip(firsts.iter().cycle()) {
+            let from = slot + self.rng.random_range(0..4000);
+            let first = [Cut, Cut, Pause, Mute, Deaf, CutFromRoots][self.rng.random_range(0..6)];
+            self.add(Target::Hub(hub), first, from, BARRAGE_DOWN_FOR);
+            if self.rng.random_bool(0.5) {
+                let soon = from + self.rng.random_range(0..5000);
+                self.add(Target::Hub(hub + 1), Kill, soon, BARRAGE_DOWN_FOR);
+            }
         }
     }
 

@@ -16,7 +16,7 @@ use super::client::{Api, Nodes, Role};
 use super::clock::{Stopwatch, now};
 use super::edits;
 use super::evidence::Evidence;
-use super::plan::{Plan, Scenario};
+use super::plan::{Plan, Scenario, Variant};
 use crate::check::api::Frame;
 use crate::check::observer::{Client, Event};
 use crate::check::record::Watched;
@@ -89,7 +89,7 @@ pub async fn watch(
         tasks.spawn(watcher.clone().screen(screen, screens.gzip));
     }
     tasks.spawn(watcher.clone().poll());
-    if plan.scenario == Scenario::Chaos {
+    if plan.scenario == Scenario::Chaos || plan.variant == Some(Variant::Barrage) {
         tasks.spawn(edits::run(watcher.clone(), plan.clone(), queries));
     }
     load_done.await;

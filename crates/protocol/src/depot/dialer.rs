@@ -145,6 +145,7 @@ impl Dialer {
 
     pub fn connected(&mut self, mono: Millis, conn: Conn, out: &mut Outbox) {
         let Some(&Link { hub, heard: dialled, .. }) = self.links.get(&conn) else { return };
+        tracing::debug!(hub = self.hubs[hub].route.name, after_ms = mono - dialled, "connected");
         self.close_where(out, |other, link| other != conn && link.hub == hub && link.stage != Stage::Active);
         let is_twin = |link: &Link| link.hub == self.home && link.is_dialing() && link.heard == dialled;
         let has_twin = self.links.values().any(is_twin);
@@ -168,6 +169,7 @@ impl Dialer {
 
     pub fn closed(&mut self, mono: Millis, conn: Conn) {
         let Some(link) = self.links.remove(&conn) else { return };
+        tracing::debug!(hub = self.hubs[link.hub].route.name, "a link or a dial ended");
         match link.stage {
             Stage::Dialing(_) => self.hubs[link.hub].not_before = mono + FALLBACK_EVERY,
             Stage::Ready(_) | Stage::Asked => self.hubs[link.hub].back_off(mono),
@@ -240,6 +242,15 @@ impl Dialer {
         self.learn_home(&welcome.home);
         let Some(link) = self.links.get_mut(&conn) else { return };
         if link.stage != Stage::Active {
+            tracing::info!(
+                hub = self.hubs[link.hub].route.name,
+                search_ms = self.search.as_ref().map(|search| mono - search.began),
+                handshake_ms = link.handshake,
+                answer_ms = mono - link.asked,
+                of_which_at_hub_ms = welcome.waited,
+                new_charter = welcome.charter.is_some(),
+                "welcomed"
+            );
             // Either may have waited out a lost packet or a pause.
             let round_trip = (mono - link.asked).saturating_sub(welcome.waited).max(0);
             self.vigil.linked(mono, link.handshake.min(round_trip.saturating_mul(2)));
@@ -289,6 +300,8 @@ impl Dialer {
             let last = self.last.map(|hub| (hub, self.vigil.round_trip()));
             let works = self.works_until().is_some_and(|until| mono < until);
             let search = self.search.take().filter(|_| works || !self.is_choosy).unwrap_or_else(|| {
+                let hub = last.map(|last| &self.hubs[last.0].route.name);
+                tracing::info!(hub, "looking for a hub: {}", active.map_or("there is no link", |it| it.trouble(works)));
                 let mut search = Search::new(mono, self.hubs.len(), last);
                 (search.home_is_out, self.is_choosy) = (home_is_out, works);
                 search
@@ -313,6 +326,7 @@ impl Dialer {
             match link.stage {
                 Stage::Ready(at) if at.max(free_at) > mono => return at.max(free_at),
                 Stage::Ready(_) => {
+                    tracing::debug!(hub = self.hubs[link.hub].route.name, "saying hello");
                     (link.stage, link.asked) = (Stage::Asked, mono);
                     out.send(conn, link.encoder.encode(&DepotToHub::Hello { charter, guest }));
                 }
@@ -360,6 +374,7 @@ impl Dialer {
     }
 
     fn dial(&mut self, mono: Millis, hub: usize, life: Millis, out: &mut Outbox) {
+        tracing::debug!(hub = self.hubs[hub].route.name, "dialling");
         let (encoder, decoder) = Default::default();
         let link = Link {
             hub,
@@ -411,6 +426,15 @@ impl Hub {
 impl Link {
     fn is_dialing(&self) -> bool {
         matches!(self.stage, Stage::Dialing(_))
+    }
+
+    /// Why an active link is in doubt.
+    fn trouble(&self, works: bool) -> &'static str {
+        match (works, self.adrift) {
+            (true, _) => "this one is slow",
+            (_, true) => "this one has no root",
+            _ => "this one is silent",
+        }
     }
 
     fn is_waiting(&self) -> bool {

@@ -34,6 +34,7 @@ const FIRST_ANSWER_WITHIN: Millis = 1000;
 
 /// Each method that returns a dial returns how long it may take.
 pub(super) struct Search {
+    pub began: Millis,
     hubs: usize,
     /// The hub of the last link, where the round starts. Those before it were of no use last time.
     first: usize,
@@ -60,6 +61,7 @@ impl Search {
     /// Home and the first fallback are dialled together. `last` is the hub and the round trip of the last link.
     pub fn new(mono: Millis, hubs: usize, last: Option<(usize, Millis)>) -> Search {
         Search {
+            began: mono,
             hubs,
             first: last.map_or(0, |last| last.0),
             round_trip: last.map(|last| last.1),

@@ -79,6 +79,8 @@ impl Hub {
         (self.arrivals.crowd, self.arrivals.flushed_at) = (None, self.clock);
         self.rhythm.hurry();
         if !groups.is_empty() {
+            let depots: u32 = groups.values().sum();
+            tracing::info!(depots, are_all_in, gathered_ms = self.clock - first, "asking the root for depots");
             let adoptions = groups.into_iter().map(|(from, count)| self.adoption(from, count)).collect();
             self.uplink.send(&HubToRoot::Adopt(adoptions));
             self.await_sync();

@@ -229,6 +229,7 @@ impl Hub {
                 member.absorb(report, self.tuning, clock)?;
                 let is_routine = link.stage == Stage::Flowing && !was_behind;
                 if !is_routine {
+                    tracing::debug!(depot = link.peer.name, "reported out of turn");
                     self.arrivals.note(clock);
                 }
                 link.told.0 |= member.behind;
@@ -300,6 +301,7 @@ impl Hub {
             lookups.push(Lookup { name: link.peer.name.clone(), charter, lost_at: link.lost.map(|lost| lost.0) });
         }
         lookups.sort_unstable_by(|a, b| a.name.cmp(&b.name));
+        tracing::debug!(depots = lookups.len(), waited_ms = clock - first, "looking up");
         self.arrivals.looked_up_at = clock;
         self.contact.iter_mut().for_each(|contact| contact.asked_at = contact.asked_at.or(Some(clock)));
         self.uplink.send(&HubToRoot::Lookup(lookups));

@@ -379,6 +379,7 @@ impl Hub {
             return self.start_afresh();
         }
 
+        tracing::debug!(members = sync.members.len(), answers_adoption = sync.answers, "synced");
         // A sync that somebody else caused may arrive ahead of the answer to an adoption that is still in flight.
         let answered = is_first || sync.answers;
         let mut gone = Vec::new();

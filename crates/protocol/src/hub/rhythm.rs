@@ -133,6 +133,9 @@ impl Hub {
             (self.rhythm.sizes, self.rhythm.sent_at) =
                 ([self.uplink.send(&HubToRoot::Report(report)), last], self.clock);
         }
+        if has_newcomers {
+            tracing::info!(ip_bytes = self.rhythm.sizes[0], "reported the depots that the root has given");
+        }
         (self.rhythm.hurried, self.rhythm.has_newcomers) = (false, false);
         self.lend();
         if is_routine {
