@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Floor, Mark, SensorNo, Time, Version};
+use tiertrack_query::{Floor, Mark, Millis, SensorNo, Time, Version};
 
 /// Times from peers are refused beyond this (the year 10889), so that arithmetic on them cannot overflow.
 pub(crate) const END_OF_TIME: Time = 1 << 48;
@@ -24,8 +24,7 @@ pub struct Cursor {
     /// Which log this is a place in. `None` where nothing above the floor is covered yet, so that any log will do.
     pub mark: Option<Mark>,
     pub floor: Floor,
-    /// Every sensor that is not listed as silent logged just before `time`, so the depot can stay fresh for longer.
-    pub lively: bool,
+    pub leeway: Leeway,
 }
 
 impl Default for Cursor {
@@ -36,7 +35,7 @@ impl Default for Cursor {
 
 impl Cursor {
     pub const START: Cursor =
-        Cursor { time: -1, version: 0, readings: 0, newest: -1, mark: None, floor: Floor::NONE, lively: false };
+        Cursor { time: -1, version: 0, readings: 0, newest: -1, mark: None, floor: Floor::NONE, leeway: Leeway(0) };
 
     pub fn covered_to(self) -> Option<Time> {
         (self.time >= 0).then_some(self.time)
@@ -55,6 +54,34 @@ impl Cursor {
             && self.readings >= earlier.readings
             && self.floor == earlier.floor
             && self.mark.is_some()
+    }
+}
+
+/// How long a depot stays fresh after a cursor, in steps above the least.
+///
+/// A sensor must be shown as silent or stale 10 s after its last covered reading, but may not be listed if that was within
+/// 3 s of the cursor. So the depot turns stale when its quietest unlisted sensor needs it to, and no sooner: all the time
+/// until then is time in which to move to another hub.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leeway(pub u8);
+
+impl Leeway {
+    /// A sensor is listed as silent after this long.
+    pub(crate) const QUIET: Millis = 3000;
+    /// What is left of 10 s after that, less a margin for a log clock that is being slowed.
+    pub(crate) const LEAST: Millis = 6800;
+    const STEP: Millis = 250;
+    /// At 9.3 s, a screen that is a little behind still hears in time of a depot that is gone.
+    const MOST_STEPS: u8 = 10;
+
+    /// Given how long before the cursor each sensor last logged.
+    pub(crate) fn of(quiet_for: impl Iterator<Item = Millis>) -> Leeway {
+        let longest = quiet_for.filter(|&quiet| quiet <= Self::QUIET).fold(0, Millis::max);
+        Leeway((((Self::QUIET - longest) / Self::STEP) as u8).min(Self::MOST_STEPS))
+    }
+
+    pub(crate) fn fresh_for(self) -> Millis {
+        Self::LEAST + Self::STEP * Millis::from(self.0.min(Self::MOST_STEPS))
     }
 }
 
@@ -86,5 +113,19 @@ impl Silent {
                 None => self.0.remove(&sensor),
             };
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_depot_stays_fresh_until_just_before_an_unlisted_sensor_is_ten_seconds_old() {
+        for quiet in 500..=3000 {
+            let stale_at = quiet + Leeway::of([0, quiet, 3001].into_iter()).fresh_for();
+            assert!((9551..=9800).contains(&stale_at), "{quiet}: {stale_at}");
+        }
+        assert_eq!(Leeway(u8::MAX).fresh_for(), 9300);
     }
 }

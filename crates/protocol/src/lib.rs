@@ -26,7 +26,7 @@ pub mod wire;
 
 pub use charter::{Charter, Digest, Role, Token, TokenHash};
 pub use clock::SteadyClock;
-pub use cursor::{Cursor, Silence, Silent};
+pub use cursor::{Cursor, Leeway, Silence, Silent};
 pub use io::{Conn, Effect, Effects, Event, Now, Peer, Route, Traffic};
 pub use tracks::{Changes, Tracks};
 pub use tuning::{Split, Tuning, TuningError};

@@ -21,7 +21,7 @@ use crate::{Charter, Conn, Digest, Route};
 /// How long a silent link is kept at all.
 const ABANDON: Millis = 20_000;
 /// A home with no root may have been in the same outage as its depots, and has this long to find one. Otherwise they
-/// would scatter, and all come back.
+/// would scatter, and all come back. A depot that had a link as lately as this has been in no outage, and does not wait.
 const ROOTING: Millis = 1200;
 /// Fallbacks kept waiting at once, when none of them has a root.
 const MOST_ASKED: usize = 2;
@@ -116,8 +116,10 @@ impl Dialer {
     pub fn send(&mut self, mono: Millis, conn: Conn, message: &DepotToHub, out: &mut Outbox) {
         let Some(link) = self.links.get_mut(&conn) else { return };
         let bytes = link.encoder.encode(message);
-        if matches!(message, DepotToHub::Opening { .. } | DepotToHub::Report(_)) {
-            self.vigil.reported(mono, bytes.len());
+        match message {
+            DepotToHub::Opening { .. } => self.vigil.reported(mono, bytes.len(), Millis::MIN),
+            DepotToHub::Report(report) => self.vigil.reported(mono, bytes.len(), report.confirmed),
+            _ => {}
         }
         out.send(conn, bytes);
     }
@@ -208,10 +210,10 @@ impl Dialer {
         }
     }
 
-    pub fn pulsed(&mut self, mono: Millis, conn: Conn, HubPulse { adrift, slow, .. }: HubPulse) {
+    pub fn pulsed(&mut self, mono: Millis, conn: Conn, HubPulse { clock, adrift, slow, .. }: HubPulse) {
         let Some(link) = self.links.get_mut(&conn) else { return };
         if link.stage == Stage::Active {
-            self.vigil.pulsed(mono, slow);
+            self.vigil.pulsed(mono, clock, slow);
         }
         let newly_adrift = adrift && !link.adrift;
         link.adrift = adrift;
@@ -320,11 +322,15 @@ impl Dialer {
     fn ask(&mut self, mono: Millis, charter: Option<Digest>, out: &mut Outbox) -> Millis {
         let mut waiting: Vec<_> = self.links.iter_mut().filter(|(_, link)| link.is_waiting()).collect();
         waiting.sort_by_key(|(_, link)| (link.hub != self.home, self.search.as_ref().map(|it| it.rank(link.hub))));
+        // Order decides which hub is asked, but must not put off the asking.
+        let ready_at = |link: &Link| if let Stage::Ready(at) = link.stage { at } else { Millis::MAX };
+        let first_at = waiting.iter().map(|(_, link)| ready_at(link)).min().unwrap_or(mono);
+        let has_just_lost = self.last.is_some() && self.search.as_ref().is_some_and(|it| mono - it.began < ROOTING);
         let mut free_at = mono;
         for (&conn, link) in waiting {
             let guest = link.hub != self.home;
             match link.stage {
-                Stage::Ready(at) if at.max(free_at) > mono => return at.max(free_at),
+                Stage::Ready(_) if first_at.max(free_at) > mono => return first_at.max(free_at),
                 Stage::Ready(_) => {
                     tracing::debug!(hub = self.hubs[link.hub].route.name, "saying hello");
                     (link.stage, link.asked) = (Stage::Asked, mono);
@@ -332,7 +338,8 @@ impl Dialer {
                 }
                 _ => {}
             }
-            let rooting = if guest || self.last.is_some_and(|last| last != self.home) { 0 } else { ROOTING };
+            let rooting =
+                if guest || has_just_lost || self.last.is_some_and(|last| last != self.home) { 0 } else { ROOTING };
             free_at = free_at.max(link.asked + if link.adrift { rooting } else { link.patience });
         }
         Millis::MAX

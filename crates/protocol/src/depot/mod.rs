@@ -18,11 +18,11 @@ use tiertrack_query::{Floor, Log, Millis, SensorNo, Time};
 
 use self::dialer::Dialer;
 pub use self::intake::{Incoming, IntakeError, Receipt};
-use self::session::{QUIET, Session, Snapshots};
+use self::session::{Session, Snapshots};
 use crate::clock::{LogClock, PeerClock};
 use crate::io::Outbox;
 use crate::message::{DepotToHub, HubPulse, HubToDepot, Welcome};
-use crate::{Charter, Conn, Effects, Event, Now, Route};
+use crate::{Charter, Conn, Effects, Event, Leeway, Now, Route};
 
 /// A depot may report coverage this far past its last write, and after a restart logs nothing within it. With a batch
 /// every second, sealing then needs no write of its own.
@@ -305,7 +305,7 @@ impl<L: Log> Depot<L> {
     /// out the downtime, so that sensor could have been quiet for any length of time, and the depot cannot vouch for it.
     /// This ends when each sensor has spoken, or after 3 s.
     fn leans_on_earlier_boot(&self, time: Time) -> io::Result<bool> {
-        let recent = time - QUIET..=self.inherited;
+        let recent = time - Leeway::QUIET..=self.inherited;
         Ok(!recent.is_empty()
             && self.log.tip_at(time)?.last.iter().flatten().any(|last| recent.contains(&last.logged_at)))
     }

@@ -13,12 +13,8 @@ use super::witness::Witness;
 use crate::clock::PeerClock;
 use crate::message::{DepotReport, DepotToHub, HubPulse, Welcome};
 use crate::tracks::merge_into;
-use crate::{Conn, Cursor, Silence, Silent, Tracks, Tuning};
+use crate::{Conn, Cursor, Leeway, Silence, Silent, Tracks, Tuning};
 
-/// A sensor is listed as silent after this long. With the root's 6.8 s for depots, that keeps both within 10 s.
-pub(super) const QUIET: Millis = 3000;
-/// Likewise with the root's 8.4 s for depots whose sensors all read about once a second.
-const LIVELY: Millis = 1250;
 /// How soon to look again, when a report cannot yet be vouched for.
 const POSTPONE: Millis = 100;
 /// One step of a catch-up: about 45 minutes of Coldway's windows, which a hub can forward without pausing.
@@ -152,9 +148,7 @@ impl Session {
             newest: old.newest.max(step.newest.unwrap_or(-1)),
             mark: Some(log.tip_at(time)?.mark),
             floor: old.floor,
-            lively: lasts(&self.layout, &self.evaluator)
-                .filter_map(|(_, last)| last.since)
-                .all(|since| !(LIVELY + 1..=QUIET).contains(&(time - since))),
+            leeway: Leeway::of(lasts(&self.layout, &self.evaluator).filter_map(|(_, last)| Some(time - last.since?))),
         };
 
         let beat = self.tuning.beat;
@@ -183,7 +177,7 @@ fn lasts(layout: &Layout, evaluator: &Evaluator) -> impl Iterator<Item = (Sensor
 }
 
 fn silent(layout: &Layout, evaluator: &Evaluator) -> Silent {
-    let is_quiet = |last: Silence| last.since.is_none_or(|since| evaluator.time() - since > QUIET);
+    let is_quiet = |last: Silence| last.since.is_none_or(|since| evaluator.time() - since > Leeway::QUIET);
     Silent(lasts(layout, evaluator).filter(|&(_, last)| is_quiet(last)).collect())
 }
 

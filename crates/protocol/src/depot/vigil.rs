@@ -27,6 +27,8 @@ pub(super) struct Vigil {
     spread: Millis,
     /// When the first message that is still unanswered will have left.
     awaited: Option<Millis>,
+    /// The same for the last message, and a time that the hub's clock had reached by then.
+    latest: (Millis, Millis),
     slow: bool,
     rest: Millis,
     rested_at: Millis,
@@ -35,7 +37,16 @@ pub(super) struct Vigil {
 impl Vigil {
     pub fn new() -> Vigil {
         let tuning = Tuning::default();
-        Vigil { tuning, round_trip: 0, spread: 0, awaited: None, slow: false, rest: 0, rested_at: Millis::MIN }
+        Vigil {
+            tuning,
+            round_trip: 0,
+            spread: 0,
+            awaited: None,
+            latest: (0, Millis::MIN),
+            slow: false,
+            rest: 0,
+            rested_at: Millis::MIN,
+        }
     }
 
     pub fn pulse(&self) -> Millis {
@@ -58,17 +69,20 @@ impl Vigil {
         (self.tuning, self.awaited) = (tuning, None);
     }
 
-    pub fn reported(&mut self, mono: Millis, bytes: usize) {
+    pub fn reported(&mut self, mono: Millis, bytes: usize, hub_clock: Millis) {
         if self.tuning.pulse_beats == 1 {
-            self.awaited.get_or_insert(mono + (bytes / BYTES_PER_MILLI) as Millis);
+            self.latest = (mono + (bytes / BYTES_PER_MILLI) as Millis, hub_clock);
+            self.awaited.get_or_insert(self.latest.0);
         }
     }
 
-    pub fn pulsed(&mut self, mono: Millis, slow: bool) {
+    pub fn pulsed(&mut self, mono: Millis, hub_clock: Millis, slow: bool) {
         if let Some(sent) = self.awaited.take() {
             let miss = (mono - sent).clamp(0, OVERDUE) - self.round_trip;
             self.spread += (miss.abs() - self.spread) / 4;
             self.round_trip += miss / 8;
+            // A pulse that left before the last message did is no answer to that one.
+            self.awaited = (hub_clock < self.latest.1).then_some(self.latest.0);
         }
         self.slow = slow;
         if !slow && mono >= self.rested_at.saturating_add(self.rest + RESTS.0) {
@@ -106,10 +120,10 @@ mod tests {
         let mut vigil = Vigil::new();
         vigil.welcomed(Tuning { pulse_beats: 1, ..Tuning::default() });
         for (beat, answer) in (0..).zip(answers.iter().cycle().take(40)) {
-            vigil.reported(beat * 2000, 0);
-            vigil.pulsed(beat * 2000 + answer, false);
+            vigil.reported(beat * 2000, 0, 0);
+            vigil.pulsed(beat * 2000 + answer, 0, false);
         }
-        vigil.reported(80_000, 0);
+        vigil.reported(80_000, 0, 0);
         vigil.silent_at(80_000) - 80_000
     }
 
@@ -121,10 +135,21 @@ mod tests {
     }
 
     #[test]
+    fn a_late_answer_to_one_report_does_not_pass_for_the_answer_to_the_next() {
+        let mut vigil = Vigil::new();
+        vigil.reported(0, 0, 50_000);
+        vigil.reported(2000, 0, 52_000);
+        vigil.pulsed(2100, 50_075, false);
+        assert!(vigil.silent_at(2100) < 4000);
+        vigil.pulsed(2150, 52_075, false);
+        assert!(vigil.silent_at(2150) > 4000);
+    }
+
+    #[test]
     fn a_depot_that_is_slow_everywhere_looks_ever_less_often() {
         let (mut vigil, mut looks) = (Vigil::new(), 0);
         for mono in (0..3_600_000).step_by(2000) {
-            vigil.pulsed(mono, true);
+            vigil.pulsed(mono, 0, true);
             looks += u32::from(vigil.is_slow(mono));
             vigil.linked(mono, 300);
         }

@@ -4,6 +4,7 @@
 //! as for one, so the hub waits for a lull, but not for long: this wait is most of the recovery time.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use tiertrack_query::{Millis, Span, Spans};
 
@@ -17,6 +18,10 @@ use crate::tracks::merge_into;
 const SHORT_LULL: Millis = 15;
 const LULL: Millis = 300;
 const LONGEST_WAIT: Millis = 1200;
+/// The same for depots whose coverage is this old. They are soon stale, so they do not wait for those who lost a packet.
+const AT_RISK: Range<Millis> = 3000..10_000;
+const BRISK_LULL: Millis = 120;
+const BRISK_WAIT: Millis = 400;
 /// Depots that were never covered are not recovering from anything, and a whole fleet may be starting.
 const NEWCOMER_LULL: Millis = 1500;
 const NEWCOMER_WAIT: Millis = 6000;
@@ -53,8 +58,10 @@ impl Hub {
     pub(super) fn adopt_if_due(&mut self) -> Millis {
         let Some((first, last)) = self.arrivals.crowd else { return Millis::MAX };
         let mut groups: BTreeMap<Option<CohortId>, u32> = BTreeMap::new();
+        let mut is_at_risk = false;
         for quote in self.members.values().filter_map(|member| member.quote.as_ref()) {
             *groups.entry(quote.cohort).or_default() += 1;
+            is_at_risk |= self.wall_offset.is_some_and(|offset| AT_RISK.contains(&(self.clock + offset - quote.time)));
         }
         let is_whole = |(from, count): (&Option<CohortId>, &u32)| self.arrivals.peers.get(from) == Some(count);
         let are_all_in = groups.iter().all(is_whole) && !self.is_expecting();
@@ -62,6 +69,8 @@ impl Hub {
             (SHORT_LULL, LONGEST_WAIT)
         } else if groups.len() == 1 && groups.contains_key(&None) {
             (NEWCOMER_LULL, NEWCOMER_WAIT)
+        } else if is_at_risk {
+            (BRISK_LULL, BRISK_WAIT)
         } else {
             (LULL, LONGEST_WAIT)
         };
@@ -76,11 +85,21 @@ impl Hub {
             return self.clock + RETRY;
         }
 
+        // Nothing can be reported until this adoption is answered, so those of the last one go first.
+        if self.rhythm.has_newcomers {
+            self.report_if_due();
+        }
         (self.arrivals.crowd, self.arrivals.flushed_at) = (None, self.clock);
         self.rhythm.hurry();
         if !groups.is_empty() {
             let depots: u32 = groups.values().sum();
-            tracing::info!(depots, are_all_in, gathered_ms = self.clock - first, "asking the root for depots");
+            tracing::info!(
+                depots,
+                are_all_in,
+                gathered_ms = self.clock - first,
+                budget = self.uplink.governor.available(self.clock),
+                "asking the root for depots"
+            );
             let adoptions = groups.into_iter().map(|(from, count)| self.adoption(from, count)).collect();
             self.uplink.send(&HubToRoot::Adopt(adoptions));
             self.await_sync();

@@ -301,7 +301,12 @@ impl Hub {
             lookups.push(Lookup { name: link.peer.name.clone(), charter, lost_at: link.lost.map(|lost| lost.0) });
         }
         lookups.sort_unstable_by(|a, b| a.name.cmp(&b.name));
-        tracing::debug!(depots = lookups.len(), waited_ms = clock - first, "looking up");
+        tracing::debug!(
+            depots = lookups.len(),
+            waited_ms = clock - first,
+            budget = self.uplink.governor.available(clock),
+            "looking up"
+        );
         self.arrivals.looked_up_at = clock;
         self.contact.iter_mut().for_each(|contact| contact.asked_at = contact.asked_at.or(Some(clock)));
         self.uplink.send(&HubToRoot::Lookup(lookups));

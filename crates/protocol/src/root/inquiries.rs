@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tiertrack_query::{Cell, DepotId, Fold, HubId, Key, Millis};
 
 use super::State;
-use super::sight::STALE;
+use crate::Leeway;
 use crate::inquiry::{
     Findings, History, Inquiry, InquiryError, LONGEST_HISTORY, MOST_SAMPLES, Point, Question, Testimony, Unit, Units,
 };
@@ -137,7 +137,7 @@ impl State {
         let newest = depots.iter().map(|&depot| self.cursor(depot).time).max().unwrap_or(0);
         let rest = depots.split_off(LEADING_DEPOTS.min(depots.len()));
         let (behind, dropped): (Vec<_>, Vec<_>) =
-            rest.into_iter().partition(|&depot| newest - self.cursor(depot).time > STALE);
+            rest.into_iter().partition(|&depot| newest - self.cursor(depot).time > Leeway::LEAST);
         depots.extend(behind);
         !dropped.is_empty()
     }

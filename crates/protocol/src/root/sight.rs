@@ -12,10 +12,6 @@ use super::{Depot, LeaderClock, State};
 use crate::shared::Shared;
 use crate::{Cursor, Silent};
 
-/// A depot lists sensors that have been quiet for 3 s, so turning stale by 7 s keeps a quiet sensor within 10 s too.
-pub(super) const STALE: Millis = 6800;
-/// If its other sensors had all logged within 1.25 s, there is that much more time in which to ride out a fault.
-const STALE_IF_LIVELY: Millis = 8400;
 /// Ages of coverage at which a depot may not be shown as stale merely for want of proof. True clocks differ a little.
 const TOO_RECENT: std::ops::Range<Millis> = -1000..6000;
 /// About 300 MB of JSON.
@@ -93,7 +89,7 @@ impl State {
         }
 
         let is_fresh = |depot: &Depot| {
-            let limit = if depot.standing.cursor.lively { STALE_IF_LIVELY } else { STALE };
+            let limit = depot.standing.cursor.leeway.fresh_for();
             depot.standing.cursor.covered_to().is_some_and(|covered| time - covered <= limit)
                 && depot.confirmed.is_some_and(|(epoch, at)| {
                     leaders.iter().any(|it| it.epoch == epoch && it.mono.saturating_sub(at) <= limit)

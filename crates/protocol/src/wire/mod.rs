@@ -21,7 +21,7 @@ use self::mixer::Mixer;
 pub use self::queue::Queue;
 use self::sealed::Format;
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 
 /// A frame starts with its length plus [`MARKS`], unless one of these marks comes first. See [`Queue`].
 const PIECE: u8 = 0;

@@ -111,7 +111,7 @@ impl Cursors {
     }
 
     fn spell(&self, coder: &mut Coder, depot: u32, peer: &Cursors, cursor: &mut Cursor) {
-        let Cursor { time, version, readings, newest, mark, floor, lively } = cursor;
+        let Cursor { time, version, readings, newest, mark, floor, leeway } = cursor;
         let (last, seen, usual) = (self.last, self.seen, self.readings.usual);
         let on = |part: u8, hint: i64| [context!(part, seen), context!(part, seen, hint), context!(part, depot, hint)];
 
@@ -146,6 +146,6 @@ impl Cursors {
         }
         coder.int(Field::Cursor, &on(7, 0), last.version.into(), version);
         coder.usually(context!(Field::Cursor), &last.floor, floor);
-        *lively = coder.is(Field::Cursor, &[context!(u8::MAX, u8::from(last.lively), seen)], *lively);
+        coder.int(Field::Cursor, &on(u8::MAX, late.signum()), last.leeway.0.into(), &mut leeway.0);
     }
 }

@@ -7,7 +7,7 @@ use proptest::collection::{btree_map, vec};
 use proptest::option::of;
 use proptest::prelude::*;
 use tiertrack_protocol::message::*;
-use tiertrack_protocol::{Changes, Charter, Cursor, Role, Silence, Silent, Token, Tracks};
+use tiertrack_protocol::{Changes, Charter, Cursor, Leeway, Role, Silence, Silent, Token, Tracks};
 use tiertrack_query::{Cell, Feed, Floor, Fold, Key, Layout, Mark, Measure, Recipe, Rule, Scale, Sensor, Span, Spans};
 
 macro_rules! number {
@@ -70,7 +70,7 @@ fn cursor() -> BoxedStrategy<Cursor> {
         newest,
         mark,
         floor,
-        lively: time % 2 == 0,
+        leeway: Leeway(time as u8),
     });
     let steady = (0..3_u64).prop_map(|beat| {
         let (time, mark) = (beat as i64 * 2000, Some(Mark { count: beat * 80, boot: 7 }));
