@@ -97,7 +97,7 @@ struct Recovery {
     slowest: String,
     median_ms: Ms,
     ms: Ms,
-    /// The greatest age that any of its depots' coverage reached until it had recovered.
+    /// The greatest age that coverage reached until they had recovered, among its depots that were fresh.
     oldest_ms: Ms,
     /// The most uplink that any of its depots used until it had recovered.
     catch_up_bytes: u64,
@@ -228,6 +228,7 @@ fn recovery(
     let oldest = |&(depot, ms): &(usize, Ms)| {
         let steps = watched.depots[depot].sightings.array_windows();
         let during = steps.filter(|[_, next]| (moment..=moment + ms).contains(&next.from));
+        watched.depots[depot].source_at(moment).filter(|source| !source.stale)?;
         during.filter_map(|[seen, next]| Some(next.first - seen.source.covered_to?)).max()
     };
     let mut depots = depots.to_vec();

@@ -154,14 +154,18 @@ impl Dialer {
         let (mut ask_at, mut patience) = (mono, ANSWER_WITHIN);
         if let Some(search) = &mut self.search {
             patience = search.connected(mono, dialled, hub == self.home);
-            if hub != self.home {
+            if hub == self.home {
+                self.links.values_mut().for_each(|link| link.stop_waiting(mono));
+            } else if !self.links.values().any(|link| link.hub == self.home && link.is_waiting()) {
                 let (wait, redials) = search.wait_for_home(mono, dialled, has_twin);
                 if redials {
                     self.hubs[self.home].not_before = mono;
                 }
-                let mut dials = self.links.values().filter(|link| link.is_dialing() && link.hub != self.home);
-                let is_ahead = dials.any(|link| search.rank(link.hub) < search.rank(hub));
-                ask_at = (mono + wait).max(if is_ahead { search.yields_until(dialled) } else { mono });
+                ask_at += wait;
+            }
+            let mut dials = self.links.values().filter(|link| link.is_dialing() && link.hub != self.home);
+            if hub != self.home && dials.any(|link| search.rank(link.hub) < search.rank(hub)) {
+                ask_at = ask_at.max(search.yields_until(dialled));
             }
         }
         let link = self.links.get_mut(&conn).expect("it was not closed");
@@ -180,9 +184,7 @@ impl Dialer {
         if let Some(search) = &mut self.search {
             if link.hub == self.home {
                 search.home_refused(mono, self.hubs[self.home].not_before);
-                for link in self.links.values_mut().filter(|link| matches!(link.stage, Stage::Ready(_))) {
-                    link.stage = Stage::Ready(mono);
-                }
+                self.links.values_mut().for_each(|link| link.stop_waiting(mono));
             }
             let others_pending = self.links.values().any(|link| link.hub != self.home && link.stage != Stage::Active);
             if link.is_waiting() && link.hub != self.home {
@@ -433,6 +435,13 @@ impl Hub {
 impl Link {
     fn is_dialing(&self) -> bool {
         matches!(self.stage, Stage::Dialing(_))
+    }
+
+    /// Home has been heard from, one way or the other.
+    fn stop_waiting(&mut self, mono: Millis) {
+        if let Stage::Ready(at) = &mut self.stage {
+            *at = mono;
+        }
     }
 
     /// Why an active link is in doubt.

@@ -347,6 +347,7 @@ impl Gate {
             };
             messages.extend([message].into_iter().chain(charters));
         }
+        self.press.set_urgent(conn, state.is_recovering(link.hub));
         let has_gone = self.press.send(conn, pulse, now.mono < self.behind_until, messages);
         let (beat, due) = (state.tuning.beat, now.mono + ROOT_PULSE);
         // A report is late. If it is lost or slow on the way, the hub can tell only from a pulse that still lacks it.

@@ -113,6 +113,10 @@ impl State {
         self.seats[hub as usize].recovering_until = self.ticks + RECOVERY_TICKS;
     }
 
+    pub(super) fn is_recovering(&self, hub: HubId) -> bool {
+        self.ticks < self.seats[hub as usize].recovering_until
+    }
+
     pub(super) fn refund(&mut self) {
         let (now, own, mut urgent, mut routine) = (self.tick_time(), Envelope::of_hub(self.budget()), vec![], vec![]);
         let usual = HEADROOM.0 + (HEADROOM.1 - HEADROOM.0) * self.plenty() / BURST as u64;
@@ -122,7 +126,7 @@ impl State {
             let room = seat.spent.room(now, own);
             let up_to =
                 |percent| Want { hub, bytes: ((own.most(0) * percent / 100) as i64 - room).max(0) as u64, weight };
-            let is_recovering = self.ticks < seat.recovering_until;
+            let is_recovering = self.is_recovering(hub);
             if is_recovering && up_to(HEADROOM.0).bytes > 0 {
                 urgent.push(up_to(usual));
             } else {

@@ -41,10 +41,13 @@ impl Job {
     }
 }
 
+#[derive(Default)]
 struct Line {
     /// `None` while it is lent.
     encoder: Option<Encoder<RootToHub>>,
     unsent: Vec<RootToHub>,
+    /// Depots are moving to its hub, and may be seconds from stale.
+    is_urgent: bool,
     /// What the hub has spent on acknowledging, and has not been charged for.
     acknowledgements: u64,
 }
@@ -63,7 +66,11 @@ pub(super) struct Press {
 
 impl Press {
     pub fn open(&mut self, conn: Conn) {
-        self.lines.insert(conn, Line { encoder: Some(Encoder::default()), unsent: Vec::new(), acknowledgements: 0 });
+        self.lines.insert(conn, Line { encoder: Some(Encoder::default()), ..Line::default() });
+    }
+
+    pub fn set_urgent(&mut self, conn: Conn, is_urgent: bool) {
+        self.lines.entry(conn).and_modify(|line| line.is_urgent = is_urgent);
     }
 
     pub fn forget(&mut self, conn: Conn) {
@@ -101,8 +108,11 @@ impl Press {
         true
     }
 
+    /// Charters go last, since a hub without a sync sends its depots away. Among them, those for a move go first.
     pub fn next_job(&mut self) -> Option<Job> {
-        let conn = self.queue.pop_front_if(|_| self.busy < self.helpers)?;
+        let rank = |line: &Line| (line.unsent.iter().any(|it| matches!(it, RootToHub::Places(_))), !line.is_urgent);
+        let turns = (0..self.queue.len()).filter(|_| self.busy < self.helpers);
+        let conn = self.queue.remove(turns.min_by_key(|&turn| self.lines.get(&self.queue[turn]).map(rank))?)?;
         self.busy += 1;
         let mut job = self.lend(conn)?;
         // The hub can decode one piece while the next is encoded. But not if a piece might wait for long, which would part
@@ -124,7 +134,7 @@ impl Press {
         self.attend(conn);
     }
 
-    /// Sends what a link has unsent, or queues it. Charters go last, since a hub without a sync sends its depots away.
+    /// Sends what a link has unsent, or queues it.
     fn attend(&mut self, conn: Conn) {
         let Some(line) = self.lines.get(&conn).filter(|line| !line.unsent.is_empty()) else { return };
         let is_bulky = |message: &RootToHub| match message {
@@ -133,10 +143,8 @@ impl Press {
         };
         if self.helpers == 0 || !line.unsent.iter().any(is_bulky) {
             self.lend(conn).into_iter().for_each(|job| self.deliver(job.run()));
-        } else if line.unsent.iter().any(|message| matches!(message, RootToHub::Places(_))) {
-            self.queue.push_back(conn);
         } else {
-            self.queue.push_front(conn);
+            self.queue.push_back(conn);
         }
     }
 
@@ -176,6 +184,23 @@ mod tests {
             heard.extend(decoder.decode(bytes).unwrap().into_iter().map(|(message, _)| message));
         }
         assert_eq!(heard[1..], [places(0..6), places(6..12), places(12..14)]);
+    }
+
+    #[test]
+    fn a_hub_that_depots_are_moving_to_gets_its_charters_first() {
+        let mut press = Press { helpers: 1, ..Press::default() };
+        for conn in [2, 4, 6] {
+            press.open(conn);
+            press.send(conn, RootPulse::default(), false, vec![RootToHub::Places(vec![("d".into(), None)])]);
+        }
+        press.set_urgent(6, true);
+        let served = std::iter::from_fn(|| {
+            let job = press.next_job()?;
+            let conn = job.conn;
+            press.finish(job.run());
+            Some(conn)
+        });
+        assert_eq!(served.collect::<Vec<_>>(), [6, 2, 4]);
     }
 
     #[test]
