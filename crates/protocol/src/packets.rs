@@ -5,6 +5,13 @@ pub(crate) const ACK_BYTES: u64 = 52;
 const RECORD_BYTES: u64 = 22;
 const SEGMENT_BYTES: u64 = 1400;
 
+/// What a hub sends to finish a TLS handshake, and to close the connection later.
+pub(crate) const HANDSHAKE_BYTES: u64 = 1000;
+/// The same with the hello, and the acknowledgements of the sync that answers it.
+pub(crate) const GREETING_BYTES: u64 = HANDSHAKE_BYTES + 8 * ACK_BYTES;
+/// What a hub keeps back for what cannot wait: acknowledgements, a hello, and word that it is throttled.
+pub(crate) const RESERVE_BYTES: u64 = 700;
+
 /// The IP bytes that it takes to send `payload` in one write.
 pub(crate) fn ip_bytes(payload: usize) -> u64 {
     let payload = payload as u64 + RECORD_BYTES * (payload as u64).div_ceil(16_384);

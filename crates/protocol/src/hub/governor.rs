@@ -11,16 +11,8 @@ use tiertrack_query::Millis;
 
 use crate::envelope::{Envelope, Spending};
 use crate::message::ROOT_PULSE;
-use crate::packets::ACK_BYTES;
+use crate::packets::{GREETING_BYTES, RESERVE_BYTES};
 
-/// What a hub sends to finish a TLS handshake, and to close the connection later.
-pub(super) const HANDSHAKE_BYTES: u64 = 1000;
-
-/// The same with the hello, and the acknowledgements of the sync that answers it.
-pub(super) const GREETING_BYTES: u64 = HANDSHAKE_BYTES + 8 * ACK_BYTES;
-
-/// Kept back for what cannot wait: acknowledgements, a hello, and word that the hub is throttled.
-const RESERVE: u64 = 700;
 /// Until the root says otherwise: the least that it gives a hub under the usual limit.
 const FIRST_BUDGET: u64 = 260;
 
@@ -57,7 +49,7 @@ impl Governor {
     }
 
     fn reserve(&self) -> u64 {
-        RESERVE.min(self.envelope.most(0) / 3)
+        RESERVE_BYTES.min(self.envelope.most(0) / 3)
     }
 
     /// What anything that can wait must leave available.

@@ -13,6 +13,7 @@ use super::command::Mail;
 use super::{LinkId, State, TICK};
 use crate::envelope::{Envelope, Spending};
 use crate::message::{CohortId, Initials, Membership, RootToHub, Standing, Sync};
+use crate::packets::{GREETING_BYTES, RESERVE_BYTES};
 use crate::shared::Shared;
 use crate::{Cursor, Tracks, Tuning};
 
@@ -141,7 +142,7 @@ const SILENT_TICKS: u64 = (15_000 / TICK) as u64;
 const SLOWED_TICKS: u64 = (20_000 / TICK) as u64;
 
 /// Two handshakes, since the first root to answer may not lead, and what a hub always keeps back.
-const REDIAL_BYTES: i64 = 3500;
+const REDIAL_BYTES: i64 = (2 * GREETING_BYTES + RESERVE_BYTES) as i64;
 
 /// A depot that confirmed in this lately has time for a move before it is stale.
 const CURRENT_TICKS: u64 = (2000 / TICK) as u64;
