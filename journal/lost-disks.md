@@ -52,10 +52,29 @@ under its old layout, so that a window had *ended* before `reset_at`, which the 
 So only windows that were open at `reset_at` can be lost, unless the root's clock is behind and starts a query in the past.
 My first test paused the hub, and passed without the mend. It now cuts the hub off just before the window ends.
 
-## An open case
+## A depot that waited though its hub was well
 
-In [the second two-hour run](../BENCHMARKS.md#two-hours-with-faults), d0860 came back from an old copy and stayed stale for 200 s, until another depot of its hub
-returned. That wait is allowed only if the hub was lost too, and it was not. A root had been killed 13 s before. One guess, not tested:
-`doom` in [`handover.rs`](../crates/protocol/src/root/handover.rs) makes an orphan of the whole cohort if its hub merely has no link or has been quiet, as a
-throttled hub can be after a change of leader. The hub can then no longer park the depot, and the cohort's absent members hold it up. Waiting a
-while for the hub would avoid that.
+In the second two-hour run, d0860 came back from an old copy and stayed stale for 200 s, until another depot of its hub
+returned. That wait is allowed only if the hub was lost too. It was not, so something had made an orphan of its cohort.
+
+**My first guess was wrong.** I blamed `doom`, which orphaned a whole cohort if a lost depot was looked up while its hub had
+no link. But the record shows no lost depot in that cohort at the time. The logs show something else: in the millisecond in which h16
+found a new leader, it hung up on all its depots. So did h11, and no other hub. Both had been cut off from the roots a few
+minutes before, and restarted since.
+
+A root that does not lead holds each hub's hello, to answer it on winning an election. The hub had closed that idle link during
+the cut, so the root never knew. It replayed the hello of a run that was over, took it for a restart, and orphaned the living run's
+cohort. By the same sign in the logs, that happened to 6 hubs in 94 changes of leader. It cost each a full adoption, when budget was shortest.
+
+| Option | Why not, or why |
+|---|---|
+| Keep idle links alive, to notice their end | Bytes for ever, and a race remains. |
+| Number a hub's runs | A hub keeps nothing on disk that it can trust, nor a clock. |
+| Refuse runs that have been replaced | A dead run that never reached a leader would replace the living one, which could then never return. |
+| **Keep a hub's last call only, and turn it away if another run was greeted since it came** | Chosen. A follower can tell that from its own copy of the state. A mistake costs one redial. |
+
+The simulation had missed it twice over. It had its own copy of the holding code, where it now runs the real
+[`Lobby`](../crates/protocol/src/root/lobby.rs). And it excuses a lost depot whenever any other is away, which is laxer than the contract.
+
+The guess was a real bug too, as a test showed, so `doom` now waits for a hub that is between links, until it has been silent for 15 s or
+has no other members left. My first tests of both passed without the mends: the hub redialled before the election, and a cut hid the end of its link.
