@@ -2,7 +2,8 @@
 //!
 //! It is built from receipts alone. After a lost disk there are several logs that a report could have come from, and the
 //! contract lets reports from the lost one arrive late. The root's cursor is asked which it was, but is not believed:
-//! that log must carry on from everything counted so far, and give exactly the number of readings that the root shows.
+//! that log must have sent such a report, carry on from everything counted so far, and give exactly the number of readings
+//! that the root shows.
 
 use std::collections::VecDeque;
 
@@ -62,8 +63,8 @@ pub struct DepotTruth {
     versions: Vec<(Time, Version)>,
     /// The disk that was last counted from, and how far.
     counted: (usize, usize),
-    /// The cursor times that it has reported, each with when it really did.
-    reports: VecDeque<(Time, Instant)>,
+    /// The cursor times that it has reported, each with when it really did, and from which disk.
+    reports: VecDeque<(Time, Instant, usize)>,
     pub confirmed_at: Option<Instant>,
 }
 
@@ -88,7 +89,7 @@ impl DepotTruth {
     }
 
     pub fn reported(&mut self, time: Time, at: Instant) {
-        self.reports.push_back((time, at));
+        self.reports.push_back((time, at, self.disks.len() - 1));
     }
 
     pub fn log(&mut self, logged: Logged) {
@@ -200,8 +201,10 @@ impl DepotTruth {
             let boot = disk.logged[..prefix(disk)].last().map_or(0, |last| last.boot);
             cursor.mark.is_some_and(|mark| (mark.count, mark.boot) == (prefix(disk) as u64, boot))
         };
-        let number = self.disks.iter().rposition(is_named);
-        let number = number.with_context(|| format!("the covered readings are in no log: {cursor:?}"))?;
+        // A copy can hold the same readings as the disk that it replaced, and know nothing of what that one reported.
+        let mut senders = self.reports.iter().filter(|report| report.0 == to).map(|report| report.2);
+        let number = senders.rfind(|&disk| is_named(&self.disks[disk]));
+        let number = number.with_context(|| format!("the covered readings are in no log that reported: {cursor:?}"))?;
         let (last, from) = self.counted;
         let carries_on = || self.disks[number].logged.starts_with(&self.disks[last].logged[..from]);
         ensure!(number == last || carries_on(), "two logs were mixed: at {cursor:?}");
