@@ -158,6 +158,23 @@ fn a_hub_that_cannot_afford_to_redial_is_named() {
 }
 
 #[test]
+fn probes_of_followers_do_not_use_up_what_a_hub_is_saving_to_dial_the_leader() {
+    let tuning = Tuning { limit_ppm: 6000, ..Tuning::default() };
+    let mut world = World::new(Plan { roots: 3, tuning, ..calm(1, 2) }, false).unwrap();
+    world.run_for(7000).unwrap();
+    let leader = Node::Root(world.control.leader.unwrap());
+    after(&mut world, Action::cut(HOME, Some(leader)), 10_000);
+    after(&mut world, Action::Mend { node: HOME }, 30_000);
+    assert!(world.relays[0].process.as_ref().unwrap().status().root.is_some());
+}
+
+/// It restarts 8 s behind, and then waits for half a minute at a hub that is throttled.
+#[test]
+fn a_depot_corrects_its_clock_while_it_waits_for_a_welcome() {
+    assert!(super::trial::run(&Plan::random(1_024_343), false).is_ok());
+}
+
+#[test]
 fn a_long_spell_without_a_leader_leaves_a_hub_the_budget_to_find_the_next() {
     for spell in (20_000..90_000).step_by(5000) {
         let mut world = cellular(Plan { roots: 3, ..calm(1, 2) });

@@ -213,6 +213,9 @@ impl<L: Log> Depot<L> {
                 self.root_time = session.hub_clock().at(now.mono).saturating_add(offset);
                 self.clock.steer(now, self.root_time);
             }
+        } else if let Some(offset) = pulse.wall_offset.filter(|_| self.session.is_none() && !pulse.adrift) {
+            // A wait for a welcome counts towards the time that the root must insist, or the two would add up.
+            self.clock.steer(now, pulse.clock.saturating_add(offset));
         }
     }
 

@@ -123,7 +123,8 @@ impl Uplink {
         }
     }
 
-    /// Finds out whether an idle link is still there. It is never closed unless another can be paid for.
+    /// Finds out whether an idle link is still there. It is neither probed nor closed unless another can be paid for: probes
+    /// of the followers would otherwise use up what is being saved to dial the leader.
     fn check_standby(&mut self, mono: Millis, root: usize, out: &mut Outbox) {
         let (can_spare, available, greeting) =
             (self.can_spare_dial(mono), self.available_to_dial(mono), self.greeting());
@@ -134,7 +135,7 @@ impl Uplink {
             return self.fail(mono, root, out);
         }
         probes.1 = mono;
-        if probes.0 < MOST_PROBES && available >= 2 * ACK_BYTES {
+        if probes.0 < MOST_PROBES && available >= greeting + 2 * ACK_BYTES {
             probes.0 += 1;
             queue.push_aside(&HubToRoot::Claim(0));
             let (conn, bytes) = (*conn, queue.take(0));
