@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Millis, Time};
 
+use crate::wire::FILLER;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Now {
     /// Never steps, and keeps counting while the process is paused.
@@ -77,6 +79,7 @@ pub struct Traffic {
 pub(crate) struct Outbox {
     actions: Vec<Effect>,
     dialled: u64,
+    chased: Vec<Conn>,
 }
 
 impl Outbox {
@@ -95,11 +98,43 @@ impl Outbox {
         }
     }
 
+    /// Follows what this step sends with a packet that says nothing. TCP takes three round trips to miss the last packet
+    /// of a flight, and little more than one to miss any other. A crowd has recovered only when its unluckiest depot has.
+    pub fn chase(&mut self, conn: Conn) {
+        self.chased.push(conn);
+    }
+
     pub fn close(&mut self, conn: Conn) {
+        self.chased.retain(|&chased| chased != conn);
         self.actions.push(Effect::Close(conn));
     }
 
     pub fn finish(&mut self, wake_at: Millis) -> Effects {
+        self.actions.extend(self.chased.drain(..).map(|conn| Effect::Send(conn, FILLER.to_vec())));
         Effects { actions: std::mem::take(&mut self.actions), wake_at }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::message::HubToDepot;
+    use crate::wire::{Decoder, Encoder};
+
+    #[test]
+    fn a_chaser_goes_last_and_alone_and_says_nothing() {
+        let (mut out, mut encoder, mut decoder) =
+            (Outbox::default(), Encoder::default(), Decoder::<HubToDepot>::default());
+        let mut heard = Vec::new();
+        for _ in 0..2 {
+            out.send(1, encoder.encode(&HubToDepot::Hurry));
+            out.chase(1);
+            out.send(1, encoder.encode(&HubToDepot::Hurry));
+            for action in out.finish(0).actions {
+                let Effect::Send(1, bytes) = action else { panic!("{action:?}") };
+                heard.push(decoder.decode(&bytes).unwrap().len());
+            }
+        }
+        assert_eq!(heard, [2, 0, 2, 0]);
     }
 }

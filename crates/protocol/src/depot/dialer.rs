@@ -255,6 +255,9 @@ impl Dialer {
                 new_charter = welcome.charter.is_some(),
                 "welcomed"
             );
+            if self.last.is_some() {
+                out.chase(conn); // The opening and the first report.
+            }
             // Either may have waited out a lost packet or a pause.
             let round_trip = (mono - link.asked).saturating_sub(welcome.waited).max(0);
             self.vigil.linked(mono, link.handshake.min(round_trip.saturating_mul(2)));
@@ -337,6 +340,9 @@ impl Dialer {
                     tracing::debug!(hub = self.hubs[link.hub].route.name, "saying hello");
                     (link.stage, link.asked) = (Stage::Asked, mono);
                     out.send(conn, link.encoder.encode(&DepotToHub::Hello { charter, guest }));
+                    if self.last.is_some() {
+                        out.chase(conn);
+                    }
                 }
                 _ => {}
             }

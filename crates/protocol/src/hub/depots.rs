@@ -345,6 +345,10 @@ impl Hub {
     /// Tells a depot to restart from a member's cursor, or else from the place that the root gave.
     fn welcome(&mut self, conn: Conn, depot: Option<DepotId>) {
         let link = self.links.get_mut(&conn).expect("the caller found it");
+        // One that has never had a charter is not recovering from anything.
+        if link.session == 0 && link.has.is_some() {
+            self.out.chase(conn);
+        }
         (link.stage, link.depot, link.session) = (Stage::Welcomed, depot, link.session + 1);
         let member = depot.and_then(|depot| self.members.get_mut(&depot));
         let (cursor, frozen, direct, home, charter) = match (member, link.place.clone()) {

@@ -27,6 +27,8 @@ const VERSION: u8 = 5;
 const PIECE: u8 = 0;
 const ASIDE: u8 = 1;
 const MARKS: u32 = 2;
+/// An empty piece, which says nothing. It may follow any frame.
+pub(crate) const FILLER: [u8; 2] = [PIECE, MARKS as u8];
 /// The longest aside, which is all the bound that reading one needs.
 const MOST_ASIDE_BYTES: usize = 16;
 
