@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use tun_rs::{DeviceBuilder, SyncDevice};
 
+use super::clock::now;
 use super::firewall::run;
 
 /// Where `tiertrack up --spread` puts each tier.
@@ -19,6 +20,8 @@ const ROOTS: &str = "127.1.0.0/16";
 const HUBS: &str = "127.2.0.0/16";
 const DEPOTS: &str = "127.3.0.0/16";
 const MTU: u16 = 1500;
+/// A line that falls this far behind is an outage that nobody planned. It says so, and again each time that doubles.
+const LATE: Duration = Duration::from_millis(250);
 
 /// The same each way. Jitter is drawn for each packet, so packets can pass one another.
 #[derive(Clone, Copy)]
@@ -80,10 +83,16 @@ impl Line {
 
 fn deliver(device: &SyncDevice, held: &mpsc::Receiver<Held>) {
     let mut under_way = BinaryHeap::<Held>::new();
+    let mut worst = LATE;
     loop {
         let wait = under_way.peek().map_or(Duration::MAX, |next| next.0.0.saturating_duration_since(Instant::now()));
         if wait.is_zero() {
-            under_way.pop().into_iter().for_each(|Reverse((_, packet))| drop(device.send(&packet)));
+            let Some(Reverse((due, packet))) = under_way.pop() else { continue };
+            if due.elapsed() > worst {
+                eprintln!("at {}: this machine is too busy, and a packet is {:.1?} late", now(), due.elapsed());
+                worst *= 2;
+            }
+            device.send(&packet).ok();
             continue;
         }
         match held.recv_timeout(wait) {
