@@ -8,8 +8,9 @@ use tiertrack_protocol::Tuning;
 use tiertrack_protocol::answers::Answers;
 use tiertrack_query::Millis;
 
-use super::clock::Instant;
+use super::clock::{Instant, NEVER};
 use super::gap::Gap;
+use super::net::Host;
 use super::oracle::Demands;
 use super::plan::Ending;
 use super::roster::Node;
@@ -19,6 +20,8 @@ const PATIENCE: Millis = 30_000;
 /// The same, from when its hub fails, if something else happens meanwhile or has just happened.
 const FAILOVER: Millis = 15_000;
 const JUST_BEFORE: Millis = 8000;
+/// Links are seen only when a command is committed, which is about this often.
+const LOOK: Millis = 1000;
 
 #[derive(Default)]
 pub struct Progress {
@@ -29,6 +32,9 @@ pub struct Progress {
     /// When the last two faults or changes came, the later first; and by depot, when its hub last failed.
     shocks: [Option<Instant>; 2],
     failures: BTreeMap<usize, Instant>,
+    /// By hub, until when it was last down or out of the leader's reach; and by depot and hub, when they last had a link.
+    lost_until: BTreeMap<usize, Instant>,
+    linked_at: BTreeMap<(usize, usize), Instant>,
     /// By depot, until when each known gap excuses it.
     excuses: BTreeMap<(usize, Gap), Instant>,
 }
@@ -56,6 +62,12 @@ impl World {
     /// Notes which depots have a path to a working root, and through which hubs.
     pub fn survey_paths(&mut self) {
         let leader = self.control.leader.map(Node::Root);
+        for hub in 0..self.relays.len() {
+            let is_cut_off = leader.is_some_and(|root| !self.net.is_clear(Node::Hub(hub), root));
+            let is_lost = is_cut_off || self.net.host(Node::Hub(hub)) != Host::Up || !self.oracle.roster.hubs[hub];
+            let until = self.progress.lost_until.entry(hub).or_insert(-1);
+            *until = if is_lost { NEVER } else { self.now.min(*until) };
+        }
         for (depot, site) in self.sites.iter_mut().enumerate() {
             let can_log = !site.disk().full;
             for hub in 0..self.relays.len() {
@@ -78,6 +90,7 @@ impl World {
 
     pub fn demands(&mut self, answers: &Answers) -> Demands {
         self.excuse_delays(answers);
+        let may_wait = self.lost_with_their_hubs();
         let is_lasting = |&(&(depot, hub), &since): &(&(usize, usize), &Instant)| {
             self.now - since >= PATIENCE && self.sites[depot].hubs.contains(&hub)
         };
@@ -90,13 +103,12 @@ impl World {
         let promised = connected & bits(&|depot| source(depot).is_none_or(|s| !answers.throttled.contains(&s.hub)));
         let excuses = || self.progress.excuses.iter().filter(|(_, until)| self.now < **until).map(|excuse| *excuse.0);
         let mut fresh = excuses().fold(promised, |bits, (depot, _)| bits & !(1 << depot));
-        // "If its hub was lost too, it may stay stale until that hub's other depots are back."
-        let is_waiting = |depot: usize| promised != working && self.oracle.truths[depot].is_estranged();
+        let is_waiting = |depot: usize| promised != working && may_wait >> depot & 1 == 1;
         let late = promised & bits(&|depot| !is_waiting(depot) && source(depot).is_some_and(|source| source.stale));
         let met: Vec<_> = excuses().filter(|(depot, _)| late >> depot & 1 == 1).map(|excuse| excuse.1).collect();
         if fresh != working {
             // The depots that it waits for may be late only through a gap.
-            fresh &= bits(&|depot| !self.oracle.truths[depot].is_estranged());
+            fresh &= !may_wait;
         }
         self.oracle.gaps.extend(met);
         let current_rows = fresh == working && self.now - self.progress.disturbed_at >= PATIENCE;
@@ -107,6 +119,23 @@ impl World {
             is_prompt: !self.plan.slows_a_link(),
             no_holds: self.plan.ending == Ending::Calm,
         }
+    }
+
+    /// "If its hub was lost too, it may stay stale until that hub's other depots are back." Its hub is any that may have
+    /// spoken for it since its last covered report.
+    fn lost_with_their_hubs(&mut self) -> u64 {
+        let mut depots = 0;
+        for (depot, truth) in self.oracle.truths.iter().enumerate() {
+            for (&hub, &lost_until) in &self.progress.lost_until {
+                let linked_at = self.progress.linked_at.entry((depot, hub)).or_insert(-NEVER);
+                if self.net.is_linked(Node::Hub(hub), Node::Depot(depot)) {
+                    *linked_at = self.now;
+                }
+                let was_lost = truth.confirmed_at.unwrap_or(0) <= lost_until.min(*linked_at + LOOK);
+                depots |= u64::from(was_lost && truth.is_estranged()) << depot;
+            }
+        }
+        depots
     }
 
     fn excuse_delays(&mut self, answers: &Answers) {
