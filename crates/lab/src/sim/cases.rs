@@ -129,6 +129,32 @@ fn seeds_that_once_left_a_depot_stale_pass() {
     }
 }
 
+#[test]
+fn a_depot_that_misses_its_hubs_report_does_not_wait_for_the_next_beat() {
+    let mut world = network(1, 2);
+    let node = Node::Depot(0);
+    after(&mut world, Action::Cut { node, other: Some(HOME), delay: Some(1400), deaf: false, mute: true }, 0);
+    for _ in 0..400 {
+        world.run_for(50).unwrap();
+        let age = EPOCH + world.now - world.shown.0.sources[0].covered_to.unwrap();
+        assert!(age < 3900, "{age}");
+    }
+}
+
+/// In each a depot gave 3 s to a home that had died or was slow to reach, while another hub was connected.
+#[test]
+fn the_first_hub_that_is_asked_has_little_time_to_answer() {
+    for seed in [1_043_761, 1_055_935] {
+        let plan = Plan { forbidden: vec![Gap::StaleInDoubleFault], ..with_default_tuning(seed) };
+        assert!(super::trial::run(&plan, false).is_ok(), "seed {seed}");
+    }
+}
+
+fn with_default_tuning(seed: u64) -> Plan {
+    let (plan, Tuning { beat, pulse_beats, limit_ppm, .. }) = (Plan::random(seed), Tuning::default());
+    Plan { tuning: Tuning { beat, pulse_beats, limit_ppm, ..plan.tuning }, ..plan }
+}
+
 /// A report that had waited for budget made a depot seem current, so the root forgot the throttled hub where it waited.
 #[test]
 fn a_late_report_does_not_clear_the_hub_that_holds_a_depot_up() {
@@ -284,9 +310,7 @@ fn depots_move_before_they_are_stale_when_the_first_fallback_is_dead_too() {
 /// Its home has yet to hear that it left, and so welcomes it without a lookup.
 #[test]
 fn a_guest_does_not_go_home_to_a_hub_that_hears_the_root_late() {
-    let plan = Plan::random(1_016_283);
-    let tuning = Tuning { beat: 2000, pulse_beats: 1, limit_ppm: 20_000, ..plan.tuning };
-    assert!(super::trial::run(&Plan { tuning, ..plan }, false).is_ok());
+    assert!(super::trial::run(&with_default_tuning(1_016_283), false).is_ok());
 }
 
 /// The answer to a lookup that was made for one visit can make the next seem prompt.

@@ -151,9 +151,11 @@ impl Dialer {
         self.close_where(out, |other, link| other != conn && link.hub == hub && link.stage != Stage::Active);
         let is_twin = |link: &Link| link.hub == self.home && link.is_dialing() && link.heard == dialled;
         let has_twin = self.links.values().any(is_twin);
-        let (mut ask_at, mut patience) = (mono, ANSWER_WITHIN);
+        let mut ask_at = mono;
         if let Some(search) = &mut self.search {
-            patience = search.connected(mono, dialled, hub == self.home);
+            if hub != self.home {
+                search.fallback_connected(mono, mono - dialled);
+            }
             if hub == self.home {
                 self.links.values_mut().for_each(|link| link.stop_waiting(mono));
             } else if !self.links.values().any(|link| link.hub == self.home && link.is_waiting()) {
@@ -170,7 +172,7 @@ impl Dialer {
         }
         let link = self.links.get_mut(&conn).expect("it was not closed");
         (link.stage, link.heard, link.asked) = (Stage::Ready(ask_at), mono, mono);
-        (link.handshake, link.patience) = (mono - dialled, patience);
+        link.handshake = mono - dialled;
     }
 
     pub fn closed(&mut self, mono: Millis, conn: Conn) {
@@ -339,6 +341,7 @@ impl Dialer {
                 Stage::Ready(_) => {
                     tracing::debug!(hub = self.hubs[link.hub].route.name, "saying hello");
                     (link.stage, link.asked) = (Stage::Asked, mono);
+                    link.patience = self.search.as_mut().map_or(ANSWER_WITHIN, |search| search.ask(link.handshake));
                     out.send(conn, link.encoder.encode(&DepotToHub::Hello { charter, guest }));
                     if self.last.is_some() {
                         out.chase(conn);

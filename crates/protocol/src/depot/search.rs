@@ -28,8 +28,8 @@ const ROUND: Millis = 40 * FALLBACK_EVERY;
 const HEDGE: Millis = 350;
 /// The time that a hub has, once asked, before the next is tried.
 pub(super) const ANSWER_WITHIN: Millis = 3000;
-/// The first to connect has only this, and the time of its handshake. If later ones did too, a busy root would be asked everything
-/// many times over.
+/// The first to be asked has only this, and the time of a handshake. If later ones did too, a busy root would be asked
+/// everything many times over.
 const FIRST_ANSWER_WITHIN: Millis = 1000;
 
 /// Each method that returns a dial returns how long it may take.
@@ -40,7 +40,7 @@ pub(super) struct Search {
     first: usize,
     /// That link's round trip.
     round_trip: Option<Millis>,
-    has_connected: bool,
+    has_asked: bool,
     home_at: Millis,
     fallback_at: Millis,
     /// Hubs passed so far, and when the last was dialled.
@@ -65,7 +65,7 @@ impl Search {
             hubs,
             first: last.map_or(0, |last| last.0),
             round_trip: last.map(|last| last.1),
-            has_connected: false,
+            has_asked: false,
             home_at: mono,
             fallback_at: mono,
             tried: 0,
@@ -125,15 +125,23 @@ impl Search {
         Some((hub, if is_brief { BRIEF_DIAL_LIFE } else { DIAL_LIFE }))
     }
 
-    /// Returns how long a hub that has just connected has to answer, once it is asked.
-    pub fn connected(&mut self, mono: Millis, dialled: Millis, is_home: bool) -> Millis {
-        let is_first = !std::mem::replace(&mut self.has_connected, true) && self.tried <= FIRST_FEW + 1;
-        let brief = (FIRST_ANSWER_WITHIN + mono - dialled).min(ANSWER_WITHIN);
-        let patience = if is_first && self.round_trip.is_some() { brief } else { ANSWER_WITHIN };
-        if !is_home {
-            self.fallback_at = mono + patience;
-        }
+    /// The next fallback is not dialled until this one has had time to answer.
+    pub fn fallback_connected(&mut self, mono: Millis, handshake: Millis) {
+        self.fallback_at = mono + self.patience(handshake);
+    }
+
+    /// Returns how long a hub that is now asked has to answer.
+    pub fn ask(&mut self, handshake: Millis) -> Millis {
+        let patience = self.patience(handshake);
+        self.has_asked = true;
         patience
+    }
+
+    /// A path that is much slower than the last link's earns no more time, since another may be as quick as that was.
+    fn patience(&self, handshake: Millis) -> Millis {
+        let brief = |round_trip: Millis| FIRST_ANSWER_WITHIN + handshake.min(HEDGE.max(3 * round_trip));
+        let is_first = !self.has_asked && self.tried <= FIRST_FEW + 1;
+        self.round_trip.filter(|_| is_first).map_or(ANSWER_WITHIN, brief).min(ANSWER_WITHIN)
     }
 
     /// Until when a fallback that was dialled then must leave an earlier one to connect, so that a lost packet does not part

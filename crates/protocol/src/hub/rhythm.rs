@@ -11,7 +11,9 @@ use crate::message::{Home, HubToRoot, Initials};
 
 /// The longest wait for a depot's report: a round trip and one retransmission on a cellular link.
 const GATHER: Millis = 650;
-/// A depot that misses the gathering waits for the next beat, unless the root's word of it would then be this old.
+/// A depot that misses the gathering waits for the next beat, unless the root's word of it would then be this old. At the
+/// lesser age it would have no time to move if this hub failed, but only one depot in a beat is worth a report for that.
+const AT_RISK: Millis = 4000;
 const NEARLY_STALE: Millis = 5500;
 /// A hub calls itself throttled once something has waited this long, and until nothing has for a whole beat.
 const LATE: Millis = 500;
@@ -25,6 +27,8 @@ pub(super) struct Rhythm {
     beat: i64,
     /// The last beat in which it could not be, and the link was tried instead.
     probed: i64,
+    /// The last beat in which a straggler was forwarded.
+    straggled: i64,
     sent_at: Millis,
     /// A report is wanted ahead of the beat.
     hurried: bool,
@@ -78,7 +82,9 @@ impl Hub {
     /// Takes note of a depot's report, given when the last one that the root was told of was confirmed.
     pub(super) fn note_report(&mut self, told_confirmed: Option<Millis>) {
         let next_report = (self.beat() + 1) * self.tuning.beat + GATHER;
-        if self.rhythm.beat == self.beat() && told_confirmed.is_some_and(|at| next_report - at > NEARLY_STALE) {
+        let oldest = if self.rhythm.straggled < self.beat() { AT_RISK } else { NEARLY_STALE };
+        if self.rhythm.beat == self.beat() && told_confirmed.is_some_and(|at| next_report - at > oldest) {
+            self.rhythm.straggled = self.beat();
             // After an outage this is true of every depot, and they must not have a report each.
             self.arrivals.note(self.clock);
         }
