@@ -117,9 +117,9 @@ impl Press {
         let mut job = self.lend(conn)?;
         // The hub can decode one piece while the next is encoded. But not if a piece might wait for long, which would part
         // the hub's crowd of depots, nor after a sync, whose charters the hub would ask for again.
-        if let [RootToHub::Pulse(_), RootToHub::Places(places)] | [RootToHub::Places(places)] = &mut job.messages[..]
+        if let [earlier @ .., RootToHub::Places(places)] = &mut job.messages[..]
+            && !earlier.iter().any(|message| matches!(message, RootToHub::Sync(_)))
             && places.len() > PLACES_AT_ONCE
-            && self.busy == 1
             && self.queue.is_empty()
         {
             self.lines.get_mut(&conn)?.unsent.push(RootToHub::Places(places.split_off(PLACES_AT_ONCE)));
@@ -176,14 +176,14 @@ mod tests {
         let places = |names: std::ops::Range<usize>| RootToHub::Places(names.map(|n| (n.to_string(), None)).collect());
         let mut press = Press { helpers: 2, ..Press::default() };
         press.open(2);
-        press.send(2, RootPulse::default(), false, vec![places(0..14)]);
+        press.send(2, RootPulse::default(), false, vec![RootToHub::Refund(1), places(0..14)]);
         let (mut decoder, mut heard) = (Decoder::<RootToHub>::default(), Vec::new());
         while let Some(job) = press.next_job() {
             press.finish(job.run());
             let [Effect::Send(2, bytes)] = &press.out.finish(0).actions[..] else { panic!("a piece goes at once") };
             heard.extend(decoder.decode(bytes).unwrap().into_iter().map(|(message, _)| message));
         }
-        assert_eq!(heard[1..], [places(0..6), places(6..12), places(12..14)]);
+        assert_eq!(heard[2..], [places(0..6), places(6..12), places(12..14)]);
     }
 
     #[test]
