@@ -9,16 +9,21 @@
 pub fn keep_small() {
     /// A trim takes some milliseconds, and pages that are wanted again must be faulted in.
     const TRIM_EVERY: std::time::Duration = std::time::Duration::from_secs(5);
+    /// Other threads wait meanwhile, so a heap of gigabytes is trimmed less often.
+    const REST_PER_TRIM: u32 = 200;
     // SAFETY: these take no pointers.
     unsafe {
         libc::mallopt(libc::M_MMAP_THRESHOLD, 128 << 10);
         libc::mallopt(libc::M_ARENA_MAX, 4);
     }
     std::thread::spawn(|| {
+        let mut rest = TRIM_EVERY;
         loop {
-            std::thread::sleep(TRIM_EVERY);
+            std::thread::sleep(rest);
+            let started = std::time::Instant::now();
             // SAFETY: it takes no pointer, and locks each heap as it goes.
             unsafe { libc::malloc_trim(0) };
+            rest = (REST_PER_TRIM * started.elapsed()).clamp(TRIM_EVERY, 12 * TRIM_EVERY);
         }
     });
 }

@@ -105,7 +105,7 @@ impl ControlRoom {
         self.journal.push(postcard::to_stdvec(&command).expect("a command can be serialised"));
         let applied = self.state.apply(command);
         if self.rng.u32(0..Self::SNAPSHOT_ODDS) == 0 {
-            (self.snapshot, self.journal) = (self.state.snapshot(), Vec::new());
+            (self.snapshot, self.journal) = (self.state.capture()(), Vec::new());
         }
         applied
     }

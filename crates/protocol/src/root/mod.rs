@@ -65,7 +65,7 @@ pub const TICK: Millis = 500;
 /// A change to [`Command`], or to what applying one does, must raise the versions of the group's log and wire as well.
 const SNAPSHOT_VERSION: u8 = 3;
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct State {
     /// Counts the commands applied.
     version: u64,
@@ -139,6 +139,35 @@ impl State {
 
     pub fn snapshot(&self) -> Vec<u8> {
         postcard::to_extend(self, vec![SNAPSHOT_VERSION]).expect("the state can be serialised")
+    }
+
+    /// Makes the [`State::snapshot`] of this moment, later. Commands wait only for a copy of what is saved, and most of that
+    /// is shared.
+    pub fn capture(&self) -> impl FnOnce() -> Vec<u8> + Send + Sync + use<> {
+        let copy = State {
+            catalog: self.catalog.clone(),
+            tokens: self.tokens.clone(),
+            revoked: self.revoked.clone(),
+            audit: self.audit.clone(),
+            depots: self.depots.clone(),
+            seats: self.seats.clone(),
+            cohorts: self.cohorts.clone(),
+            doomed: self.doomed.clone(),
+            unsettled: self.unsettled.clone(),
+            rounds: self.rounds.clone(),
+            ledger: self.ledger.clone(),
+            holds: self.holds.clone(),
+            meter: self.meter.clone(),
+            pool: self.pool.clone(),
+            alarms: self.alarms.clone(),
+            index: Shared::default(),
+            totals: Totals::default(),
+            peaks: Peaks::default(),
+            edit: Edit::default(),
+            applied: Applied::default(),
+            ..*self
+        };
+        move || copy.snapshot()
     }
 
     pub fn restore(snapshot: &[u8]) -> Result<State, SnapshotError> {

@@ -16,9 +16,8 @@ use crate::pki::{Identity, Role};
 
 const HEADING: &[u8] = b"tiertrack backup 1\n";
 
-pub(super) fn seal(state: &State) -> Vec<u8> {
-    let state = state.snapshot();
-    [HEADING, digest(&SHA256, &state).as_ref(), &state].concat()
+pub(super) fn seal(snapshot: &[u8]) -> Vec<u8> {
+    [HEADING, digest(&SHA256, snapshot).as_ref(), snapshot].concat()
 }
 
 /// The state's bytes, and its version.

@@ -34,8 +34,7 @@ impl Machine for Replicated {
     }
 
     fn snapshot(&self) -> impl FnOnce() -> Vec<u8> + Send + Sync + 'static {
-        let copy = self.0.clone();
-        move || copy.snapshot()
+        self.0.capture()
     }
 
     fn restore(snapshot: &[u8]) -> io::Result<Self> {

@@ -76,6 +76,6 @@ pub(super) async fn backup(State(root): State<Root>, _: Admin) -> Vec<u8> {
     /// Making one takes three times the state's size.
     static ONE_AT_A_TIME: Mutex<()> = Mutex::const_new(());
     let _turn = ONE_AT_A_TIME.lock().await;
-    let copy = root.read(Clone::clone).await;
-    blocking(move || crate::root::backup::seal(&copy)).await
+    let snapshot = root.read(|state| state.capture()).await;
+    blocking(move || crate::root::backup::seal(&snapshot())).await
 }
