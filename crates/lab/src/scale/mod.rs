@@ -133,19 +133,19 @@ async fn measure(args: &Args, dir: &Path) -> Result<bool> {
     let lag = |percent: usize| tally.lags.get(tally.lags.len().saturating_sub(1) * percent / 100);
     let most = |figures: &mut dyn Iterator<Item = f64>| (figures.fold(0.0, f64::max) * 100.0).round() / 100.0;
     let results = json!({
-           "hubs": args.shape.hubs, "queries": args.shape.queries, "roots": args.roots, "screen": args.screen,
-           "found_ms": founded - began, "start_ms": start_ms, "root_start_cpu_s": most(&mut start_cpu.into_iter()),
-    "add_query_ms": add_query_ms,
-           "root_cores": most(&mut after.iter().zip(&before).map(|(new, old)| (new.seconds - old.seconds) / seconds)),
-           "root_mb": most(&mut after.iter().map(|root| root.rss_mb.round())),
-           "root_peak_mb": most(&mut after.iter().map(|root| root.peak_mb.round())),
-           "ingress_bytes_per_s": status["ingress_bytes_per_s"].as_f64().map(f64::round), "share": status["share"],
-           "lag_p50_ms": lag(50), "lag_p99_ms": lag(99), "lag_worst_ms": lag(100), "recovery_ms": tally.recoveries(),
-           "most_hubs_throttled": tally.most_throttled, "most_rows_held": tally.most_rows_behind,
-           "counts_checked": tally.counts_checked, "wrong_counts": tally.wrong_counts, "depots_behind": behind,
-           "lab_cores": most(&mut [(own_after.seconds - own_before.seconds) / seconds].into_iter()),
-           "lab_mb": own_after.rss_mb.round(),
-       });
+        "hubs": args.shape.hubs, "queries": args.shape.queries, "roots": args.roots, "screen": args.screen,
+        "found_ms": founded - began, "start_ms": start_ms, "root_start_cpu_s": most(&mut start_cpu.into_iter()),
+        "add_query_ms": add_query_ms,
+        "root_cores": most(&mut after.iter().zip(&before).map(|(new, old)| (new.seconds - old.seconds) / seconds)),
+        "root_mb": most(&mut after.iter().map(|root| root.rss_mb.round())),
+        "root_peak_mb": most(&mut after.iter().map(|root| root.peak_mb.round())),
+        "ingress_bytes_per_s": status["ingress_bytes_per_s"].as_f64().map(f64::round), "share": status["share"],
+        "lag_p50_ms": lag(50), "lag_p99_ms": lag(99), "lag_worst_ms": lag(100), "recovery_ms": tally.recoveries(),
+        "most_hubs_throttled": tally.most_throttled, "most_rows_held": tally.most_rows_behind,
+        "counts_checked": tally.counts_checked, "wrong_counts": tally.wrong_counts, "depots_behind": behind,
+        "lab_cores": most(&mut [(own_after.seconds - own_before.seconds) / seconds].into_iter()),
+        "lab_mb": own_after.rss_mb.round(),
+    });
     println!("{results}");
     Ok(tally.wrong_counts == 0 && behind == 0)
 }
