@@ -9,8 +9,8 @@ still a miss:** up to 1.13 s, against a target of 0.72 s.
 ## Measuring it on a busy machine
 
 `tiertrack-lab scale` needs about 12 cores and over 30 GB at this size. It collapsed at 800 hubs and then at 400, on a
-machine with a load of 100: the root's threads ran for 95 s and waited for 1,580. So there is still **no real-time run with
-simulated hubs at twenty times.** We considered copying one hub's messages to many, but copies would ignore their grants.
+machine with a load of 100: the root's threads ran for 95 s and waited for 1,580. It ran [only later](#where-a-recovery-goes).
+We considered copying one hub's messages to many, but copies would ignore their grants.
 
 Instead the fleet runs in virtual time, as slowly as it must, and the root's commands are recorded. Replaying them
 measures the one thread that applies them, in its own processor time. It leaves out decoding, consensus and screens.
@@ -93,6 +93,33 @@ The same commit, kind of machine and scenario. The two smaller runs had `--secon
 
 From 5 to 20, processor, memory and ingress all grow in proportion to the fleet.
 
+## Where a recovery goes
+
+With priority over the machine's other work, `scale --hubs 800 --queries 1000 --stagger 60 --screen warm_units` does run in real
+time. I logged each step at the root through eight hub losses (`--seed 43`, a little after b5caf67), which took 0.43 to 0.78 s.
+
+| Step | ms |
+|---|---|
+| The crash, until the next hub looks up all 38 depots | 30 to 45 |
+| Their charters, 33 KB, are encoded | 75 to 145 |
+| The hub decodes them, welcomes the depots and hears their openings. The harness does all this on one thread | 115 to 300 |
+| The adoption, its sync and the first report | 40 to 150 |
+| The next frame of the stream. They are 200 ms apart, and one of 30,000 sources takes up to 70 ms to make | 50 to 220 |
+
+**So my guess of a crowd in two parts was wrong**, at least here: every crowd moved whole. Most of the time grows with the number of
+*queries*, of which this fleet has 1,000 to Coldway's 300, and not with the number of hubs. What does grow with hubs is that commands wait:
+most ticks took 60 to 110 ms, and one in every 6.5 s about 180.
+
+| Tried | What it showed | Kept |
+|---|---|---|
+| Charters in pieces, so that the two ends overlap | It was built already, but happened in two losses of eight. A refund ahead of them, or any other job, turned it off | Yes, without those conditions |
+| A snapshot copied the totals and peaks, which it does not save | Without them the copy takes 12 to 63 ms. The slow tick stayed: it comes half a second later, when a review touches every cohort and each copies its shared accounts | Yes |
+| Trimming the heap every 5 s | It took 17 to 123 ms at this size | Now less often when it is slow |
+| A fifth of the effort for reviews in a large fleet | 76 slow ticks in 80 s against 98, but the machine's load went from 53 to 135 between the runs | No: not shown to help |
+
+Four runs on the shared machine had worst recoveries of 6.1, 1.5, 0.8 and 1.5 s, the last of them with the last three changes. That is mostly
+a measure of the other work. In the first the root had no priority over the harness's 400 threads, and lag p99 was 3.6 s; in the others it was 2.3.
+
 ## Wrong guesses
 
 - **Counting peaks gave wrong answers for twenty minutes.** After a query edit, a depot's part was added to a maximum a
@@ -106,8 +133,7 @@ From 5 to 20, processor, memory and ingress all grow in proportion to the fleet.
 ## Still poor
 
 - **Recovery.** Seven of eleven losses were within 1.5 times Coldway's worst, and the median is 1.46 times its median. Three
-  took about a second. The extra is about the 500 ms that a hub leaves between adoptions, so a crowd that arrives in two
-  parts is our guess. We did not establish it.
+  took about a second. We guessed at a crowd that arrives in two parts, but [saw none](#where-a-recovery-goes) with simulated hubs.
 - **A query edit still stalls a large root.** With `scale --hubs 200 --queries 1000 --add-query` it was answered after 1.6 s
   (3.1 s before), ended the stream, and every depot was covered again after 5.1 s. Each layout that it touches is still
   copied and hashed whole, under the lock. It was not tried at twenty times.
