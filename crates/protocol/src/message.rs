@@ -160,7 +160,7 @@ impl Initials {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Lookup {
     pub name: String,
     /// The charter that the hub has for it.

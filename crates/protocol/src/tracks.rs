@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Allowance, Key, MeasureNo, Rule, Span, Spans};
+use tiertrack_query::{Allowance, Key, MeasureNo, Rule, Scale, Span, Spans};
 
 use crate::Split;
 use crate::shared::Shared;
@@ -158,7 +158,9 @@ impl<I: Ord + Copy> Tracks<I> {
             if split == Split::Everything || !shown.is_some_and(|shown| shown.contains(truth) && fits(shown)) {
                 // A relative allowance is smaller for the widened interval than for the truth, so ask twice.
                 let widest = widen(truth, rule.scale.room(allowance, truth), shown);
-                changes.push((key, Some(widen(truth, rule.scale.room(allowance, widest), shown))));
+                let span = widen(truth, rule.scale.room(allowance, widest), shown);
+                let is_roundable = rule.fold.is_extreme() && rule.scale == Scale::Flat && truth.width() == 0;
+                changes.push((key, Some(if is_roundable { rounded(span, shown) } else { span })));
             }
         }
         changes.extend(tracks.map(|&(gone, _)| (gone, None)));
@@ -268,9 +270,25 @@ fn widen(truth: Span, width: i128, before: Option<Span>) -> Span {
     Span { low: truth.low - below, high: truth.high + padding - below, count: truth.count }
 }
 
+/// The largest of 100, 200, 500, 1,000 and so on that is at most five sixths of `width`. On a finer grid, a value is so
+/// often round by chance that rounding it would save nothing.
+pub(crate) fn grid(width: i128) -> Option<i128> {
+    let most = Some(width / 6 * 5).filter(|&most| most >= 100)?;
+    let power = 10_i128.pow(most.ilog10());
+    Some([5, 2].into_iter().find(|&digit| digit <= most / power).unwrap_or(1) * power)
+}
+
+/// Shifts `span` until its middle is on its [`grid`], which makes it cheaper to send. That is less than half its width,
+/// so the old middle stays inside. A tie goes to the side that it came from.
+fn rounded(span: Span, before: Option<Span>) -> Span {
+    let Some(grid) = grid(span.width()) else { return span };
+    let (middle, rose) = (span.low + span.width() / 2, before.is_some_and(|before| before.high < span.high));
+    span.plus(Span::exact((middle + grid / 2 - i128::from(rose)).div_euclid(grid) * grid - middle))
+}
+
 #[cfg(test)]
 mod tests {
-    use tiertrack_query::{Fold, Scale};
+    use tiertrack_query::Fold;
 
     use super::*;
 
@@ -289,6 +307,19 @@ mod tests {
     }
 
     proptest::proptest! {
+        #[test]
+        fn a_maximum_is_sent_round_and_still_contains_the_truth(width in 0..5000_u64, values: Vec<i16>) {
+            let (key, rule) = (Key { id: 0, window: None }, Rule { fold: Fold::Max, scale: Scale::Flat, every: None });
+            let mut tracks = Tracks::default();
+            for truth in values.into_iter().map(|value| Span::exact(value.into())) {
+                let changes = tracks.drifted(Split::Even, 1, &[(key, truth)].into(), |_| (rule, width));
+                tracks.advance(1, &changes, |_| false, |_, _, _| {});
+                let shown = tracks.get(key).unwrap();
+                assert!(shown.contains(truth) && shown.width() <= width.into());
+                assert!(width < 120 || shown.middle() % 100 == 0);
+            }
+        }
+
         /// A peer's changes may be in any order, and name a key twice.
         #[test]
         fn changes_act_as_they_would_on_a_map(reports: Vec<Vec<(u8, Option<i8>)>>) {

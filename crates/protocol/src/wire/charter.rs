@@ -12,6 +12,7 @@ use tiertrack_query::{Cell, DepotId, Feed, Fold, Layout, Measure, Recipe, Rule, 
 
 use super::coder::{Coder, Field};
 use super::mixer::{Context, context};
+use super::name;
 use super::table::Id;
 use crate::Charter;
 
@@ -21,7 +22,6 @@ const LOOK_AHEAD: usize = 32;
 const MOST_SEEN: usize = 512;
 /// A copy is paid for as one item, and one more for this many of its parts.
 const PARTS_PER_ITEM: usize = 16;
-const LONGEST_NUMBERED: usize = 64;
 
 /// Charters that a link to a hub remembers: those of the largest crowd that one hub is likely to serve.
 const MOST_CHARTERS: usize = 1024;
@@ -125,11 +125,9 @@ fn numbered(coder: &mut Coder, sensors: &mut Vec<Sensor>) {
     }
 }
 
-/// The like of a sensor, with the next number at the end of its name. Long names have none, which bounds the work.
+/// The like of a sensor, with the next number at the end of its name.
 fn successor(sensor: &Sensor) -> Option<Sensor> {
-    let (stem, digits) = sensor.name.split_at(sensor.name.trim_end_matches(|c: char| c.is_ascii_digit()).len());
-    let next = digits.parse::<u32>().ok().filter(|_| stem.len() + digits.len() <= LONGEST_NUMBERED)?.checked_add(1)?;
-    Some(Sensor { name: format!("{stem}{next:00$}", digits.len()), ..*sensor })
+    Some(Sensor { name: name::stepped(&sensor.name, 1)?, ..*sensor })
 }
 
 #[derive(Default)]

@@ -48,6 +48,7 @@ pub(super) enum Field {
     Count,
     Zeros,
     FirstValue,
+    Rest,
     Value,
     Amount,
     Layout,

@@ -9,6 +9,7 @@ mod charter;
 mod coder;
 mod down;
 mod mixer;
+mod name;
 mod queue;
 mod slot;
 mod sync;
@@ -21,7 +22,7 @@ use self::mixer::Mixer;
 pub use self::queue::Queue;
 use self::sealed::Format;
 
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 
 /// A frame starts with its length plus [`MARKS`], unless one of these marks comes first. See [`Queue`].
 const PIECE: u8 = 0;

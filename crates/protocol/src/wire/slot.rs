@@ -8,6 +8,7 @@ use tiertrack_query::{Span, Time};
 
 use super::coder::{Coder, Field};
 use super::mixer::{Context, context};
+use crate::tracks::grid;
 
 /// Values are in thousandths, and a relative bound on a large sum is coarser still.
 const MOST_ZEROS: u8 = 6;
@@ -114,6 +115,8 @@ pub(super) struct Slot {
     entry: (i64, i64),
     zeros: u8,
     rounder: u8,
+    /// It has had a middle that was not on the grid of its width, so its sender does not round it.
+    is_off_grid: bool,
     /// Its last two misses, roughly.
     misses: [i8; 2],
     /// Whether it last moved against its partner.
@@ -187,37 +190,31 @@ impl Slot {
             [state, context!(state, count != 0, counted), context!(state, self.family), context!(state, self.name)];
         coder.int(Field::Count, &contexts, count.into(), &mut shape.count);
         self.code_width(coder, run, purpose, state, &mut shape);
-        let unit = self.code_unit(coder, run, state, shape);
+        let grid = self.code_grid(coder, state, shape);
+        let unit = grid.unwrap_or_else(|| self.code_unit(coder, run, state, shape));
+        let zeros = if grid.is_some() { u8::MAX } else { self.zeros };
 
         let (mut units, guessed) = (shape.middle / unit, guess / unit);
         let miss = if self.is_known {
-            let room = context!(state, self.zeros, open.width / unit, open.count);
+            let room = context!(state, zeros, open.width / unit, open.count);
             let sign = if self.is_contrary { -1 } else { 1 };
             let echo = partner.map_or(i128::MAX, |partner| i128::from(partner.rise) * sign / unit);
             let twin = partner.map(|partner| i128::from(partner.middle) * sign / unit);
             let twin = twin.map_or(i128::MAX, |twin| twin.wrapping_sub(guessed));
             let contexts = [
-                context!(state, self.zeros, magnitude(open.width / unit), self.misses[0].signum()),
+                context!(state, zeros, magnitude(open.width / unit), self.misses[0].signum()),
                 context!(room, self.misses[0].signum(), self.misses[1].signum(), guessed == 0),
-                context!(state, self.zeros, echo, open.count != 0),
-                context!(state, self.zeros, twin.clamp(-40, 40), open.count != 0),
+                context!(state, zeros, echo, open.count != 0),
+                context!(state, zeros, twin.clamp(-40, 40), open.count != 0),
                 context!(state, self.name, echo.signum(), partner.is_some()),
-                context!(state, self.name, if self.zeros == 0 { guessed } else { self.misses[0].into() }),
+                context!(state, self.name, if zeros == 0 { guessed } else { self.misses[0].into() }),
+                // Values that were equal are likely to be twins, and to move as one.
+                context!(state, run.name, run.clock, guess, unit),
             ];
             coder.int(Field::Value, &contexts, guessed, &mut units)
         } else {
-            let like = context!(state, self.zeros, shape.count.min(3));
-            let each = run.previous.middle / unit / i128::from(run.previous.count.max(1));
-            let contexts = [
-                like,
-                context!(like, magnitude(shape.width), magnitude(shape.count.into())),
-                context!(like, magnitude(each), each < 0),
-                context!(like, run.widths, run.previous.middle < 0),
-                context!(like, run.name),
-                context!(like, self.family),
-                context!(like, run.previous.middle),
-            ];
-            coder.int(Field::FirstValue, &contexts, 0, &mut units)
+            units = self.code_first(coder, run, context!(state, zeros), shape, unit);
+            units
         };
         shape.middle = units.wrapping_mul(unit);
         if units != 0 {
@@ -244,9 +241,44 @@ impl Slot {
         }
         let Shape { middle, width, count } = self.open.shape();
         let room = width / unit / i128::from(count.max(1));
-        self.kind = short(context!(window.is_some(), count > 0, self.zeros, magnitude(room), middle == 0));
+        self.kind = short(context!(window.is_some(), count > 0, zeros, magnitude(room), middle == 0));
         self.is_known = true;
         moved
+    }
+
+    /// Codes a slot's first middle, and returns it in `unit`s. Neighbours repeat each other's values on different grids,
+    /// so whole powers of ten go first, and then the rest.
+    fn code_first(&self, coder: &mut Coder, run: &Run, on: Context, shape: Shape, unit: i128) -> i128 {
+        let parts = match unit / 10_i128.pow(unit.ilog10()) {
+            1 => 1,
+            digit => 10 / digit,
+        };
+        let (mut whole, mut rest) = ((shape.middle / unit).div_euclid(parts), (shape.middle / unit).rem_euclid(parts));
+        let like = context!(on, shape.count.min(3));
+        let previous = (run.previous.middle / unit).div_euclid(parts);
+        let each = previous / i128::from(run.previous.count.max(1));
+        let contexts = [
+            like,
+            context!(like, magnitude(shape.width), magnitude(shape.count.into())),
+            context!(like, magnitude(each), each < 0),
+            context!(like, run.widths, run.previous.middle < 0),
+            context!(like, run.name),
+            context!(like, self.family),
+            context!(like, previous),
+        ];
+        coder.int(Field::FirstValue, &contexts, 0, &mut whole);
+        if parts > 1 {
+            coder.int(Field::Rest, &[context!(parts), context!(parts, run.name, whole)], 0, &mut rest);
+        }
+        whole.wrapping_mul(parts).wrapping_add(rest)
+    }
+
+    /// The grid of its width, if the middle is on that.
+    fn code_grid(&mut self, coder: &mut Coder, state: Context, shape: Shape) -> Option<i128> {
+        let grid = grid(shape.width).filter(|_| shape.count == 0 && !self.is_off_grid)?;
+        let contexts = [context!(state, u8::MAX), context!(state, u8::MAX, shape.width)];
+        self.is_off_grid = coder.is(Field::Zeros, &contexts, shape.middle % grid != 0);
+        (!self.is_off_grid).then_some(grid)
     }
 
     /// A mean's width is in proportion to its count, and neighbours tend to be resized together.

@@ -104,7 +104,7 @@ impl Cursors {
         Cursor {
             time: last.time.wrapping_add(time),
             readings: last.readings.wrapping_add_signed(readings),
-            newest: last.newest.wrapping_add(time),
+            newest: if last.newest < 0 { last.newest } else { last.newest.wrapping_add(time) },
             mark: last.mark.map(|mark| Mark { count: mark.count.wrapping_add_signed(readings), ..mark }),
             ..last
         }
@@ -129,6 +129,9 @@ impl Cursors {
         let expected = i128::from(guess.readings) + batches * i128::from(usual) / 2;
         coder.int(Field::Cursor, &on(2, (seconds == 9).into()), expected, readings);
         let expected = match seconds {
+            // The first readings of all are most likely fresh.
+            _ if last.newest < 0 && *readings > 0 => i128::from(*time),
+            _ if last.newest < 0 => i128::from(last.newest),
             9 => i128::from(guess.newest) + i128::from(late),
             _ => i128::from(guess.newest) + batches * i128::from(self.time.usual) / 2,
         };

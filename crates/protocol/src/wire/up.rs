@@ -9,8 +9,8 @@ use super::mixer::context;
 use super::slot::Purpose;
 use super::table::{Sort, Table};
 use super::trend::{Cursors, Trend};
-use super::{Format, Message};
-use crate::message::{Adoption, DepotReport, DepotToHub, HubReport, HubToRoot, MemberReport};
+use super::{Format, Message, name};
+use crate::message::{Adoption, DepotReport, DepotToHub, HubReport, HubToRoot, Lookup, MemberReport};
 use crate::{Silence, Silent};
 
 /// Slots take about 200 bytes. A Coldway depot uses 300 and a hub 1,100, with 80 more for each member. Keys beyond
@@ -108,12 +108,14 @@ pub struct FromHub {
     stamp: Trend,
     cells: Table<Cell>,
     members: BTreeMap<DepotId, Member>,
+    /// The last name that was looked up.
+    name: String,
 }
 
 impl Default for FromHub {
     fn default() -> FromHub {
-        let (stamp, members) = Default::default();
-        FromHub { reports: 0, term: 0, seq: 0, grant: 0, stamp, cells: Table::new(Sort::Main, 0), members }
+        let (stamp, members, name) = Default::default();
+        FromHub { reports: 0, term: 0, seq: 0, grant: 0, stamp, cells: Table::new(Sort::Main, 0), members, name }
     }
 }
 
@@ -130,18 +132,31 @@ impl Format for HubToRoot {
     }
 
     fn code(&mut self, coder: &mut Coder, model: &mut FromHub) {
-        if !coder.variant([Self::blank(), HubToRoot::Adopt(Vec::new())], self) {
+        if !coder.variant([Self::blank(), HubToRoot::Adopt(Vec::new()), HubToRoot::Lookup(Vec::new())], self) {
             return;
         }
         match self {
             HubToRoot::Report(report) => model.report(coder, report),
             HubToRoot::Adopt(adoptions) => coder.list(context!(Sort::Adopted, 9), adoptions, adoption),
+            HubToRoot::Lookup(lookups) => model.lookups(coder, lookups),
             _ => {}
         }
     }
 }
 
 impl FromHub {
+    fn lookups(&mut self, coder: &mut Coder, lookups: &mut Vec<Lookup>) {
+        let on = |part: u8| context!(Field::Depot, part);
+        coder.list(on(0), lookups, |coder, Lookup { name, charter, lost_at }| {
+            name::code(coder, &self.name, name);
+            self.name.clone_from(name);
+            if coder.is(Field::Flag, &[on(1)], charter.is_some()) {
+                *charter = Some(coder.raw(64, charter.unwrap_or(0).into()) as u64);
+            }
+            coder.usually(on(2), &None, lost_at);
+        });
+    }
+
     fn report(&mut self, coder: &mut Coder, report: &mut HubReport) {
         let HubReport { term, seq, stamp, beats, members, changes, entries, parked, grant, ack_now } = report;
         let is_new_term = coder.int(Field::Serial, &[0], self.term.into(), term) != 0;
@@ -219,7 +234,7 @@ fn silences(coder: &mut Coder, time: Time, changes: &mut Vec<(SensorNo, Option<S
     let on = |part: u8| context!(Field::Present, part);
     let (mut last_sensor, mut last_time, mut last_kind) = (0, time, 0);
     coder.list(on(0), changes, |coder, (sensor, silence)| {
-        coder.int(Field::NewKey, &[on(1)], last_sensor.into(), sensor);
+        coder.int(Field::NewKey, &[context!(on(1), last_kind == 0)], last_sensor.into(), sensor);
         let (awake, never) = (None, Some(Silence { since: None }));
         let likely = [awake, never, Some(Silence { since: Some(last_time) })];
         if !coder.one_of(Field::Present, &[on(2), context!(on(2), last_kind)], &likely, silence) {

@@ -112,8 +112,14 @@ pub fn hub_to_root() -> impl Strategy<Value = HubToRoot> {
     );
     let adoption = (of(number!(u64)), vec((number!(u32), number!(i64)), 0..3), of(spans(cell())))
         .prop_map(|(from, depots, values)| Adoption { from, depots, values });
+    let lookup = ("d?[019]{0,11}", of(number!(u64)), of(number!(i64))).prop_map(|(name, charter, lost_at)| Lookup {
+        name,
+        charter,
+        lost_at,
+    });
     prop_oneof![
         6 => report,
+        1 => vec(lookup, 0..6).prop_map(HubToRoot::Lookup),
         1 => vec(adoption, 0..3).prop_map(HubToRoot::Adopt),
         1 => any::<bool>().prop_map(HubToRoot::Throttled)
     ]
