@@ -58,6 +58,7 @@ pub fn check(
             case.check_fresh(seen, found);
         }
     }
+    case.check_silences_shown(found);
     case.check_rows_current(found);
     case.check_closing(found);
 }
@@ -150,6 +151,18 @@ impl Case<'_> {
         }
     }
 
+    /// A depot whose log time is ahead can be shown in one state until after it is back. It must be stale in between.
+    fn check_silences_shown(&self, found: &mut Violations) {
+        let (name, sightings) = (self.name, &self.watched.depots[self.depot].sightings);
+        for gap in &self.silences {
+            let overdue = gap.start + STALE_AFTER + LOG_TIME_SLACK..gap.end;
+            let Some(answer) = self.watched.answers.iter().find(|it| overdue.contains(&it.moment)) else { continue };
+            if !sightings.iter().any(|seen| seen.source.stale && (seen.from..=seen.until).contains(&answer.moment)) {
+                found.add(Kind::HiddenStale, answer.moment, || format!("{name} is gone since {}", gap.start));
+            }
+        }
+    }
+
     /// Once every depot is owed progress, no row may be over 10 s behind.
     fn check_rows_current(&self, found: &mut Violations) {
         let reaches = &self.watched.depots[self.depot].reaches;
@@ -181,7 +194,7 @@ impl Case<'_> {
 }
 
 /// "If its hub was lost too, it may stay stale until that hub's other depots are back."
-fn lost_with_hub(depot: usize, history: &History, watched: &Watched, faults: &Faults) -> Option<Range<Ms>> {
+pub(super) fn lost_with_hub(depot: usize, history: &History, watched: &Watched, faults: &Faults) -> Option<Range<Ms>> {
     let lost_at = history.lost_at?;
     let outages = |node| faults.of(node).filter(|outage| outage.fault != Fault::Clock);
     let back_at = outages(Node::Depot(depot)).find(|outage| outage.to >= lost_at)?.to;

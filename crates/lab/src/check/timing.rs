@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use super::faults::{Fault, Faults, Node, Outage, clear_of};
 use super::history::History;
 use super::record::{Reach, Watched};
+use super::sources::lost_with_hub;
 use super::{GRACE, Ms};
 
 /// A depot has recovered once its slowest row is this near to the present.
@@ -44,8 +45,10 @@ pub struct Timing {
     pub lag: Lags,
     /// The same, over the depots that no fault but an everyday drop affected in the whole run.
     pub lag_elsewhere: Lags,
-    /// The oldest that the slowest row ever was, for a depot that was owed progress.
-    pub coverage_age: Ms,
+    /// The oldest that the slowest row ever was, for a depot that had lost its disk with its hub, while it may wait.
+    pub coverage_age_lost_with_hub: Ms,
+    /// The same at any other time when a depot was owed progress, throttled or not.
+    pub coverage_age_otherwise: Ms,
     /// For each incident, each depot that it affected and how long that took to recover.
     pub recoveries: BTreeMap<Incident, Vec<(usize, Ms)>>,
 }
@@ -77,20 +80,33 @@ impl Timing {
                 }
             }
         }
-        for (place, reach) in reaches.iter().enumerate() {
-            let until = reaches.get(place + 1).map_or(never, |next| next.at);
-            if counts(until - GRACE, until) {
-                timing.coverage_age = timing.coverage_age.max(until - reach.to);
-            }
+        // Coverage is oldest just before it advances, or just before a fault ends what the depot is owed.
+        let advances = reaches.iter().zip(reaches.iter().skip(1).map(|next| next.at).chain([never]));
+        let faults_begin = faults.outages.iter().map(|(_, outage)| outage.from - 1).filter(|&at| at < never);
+        let reach_at = |at: Ms| Some((reaches[..reaches.partition_point(|reach| reach.at <= at)].last()?, at));
+        let may_wait = lost_with_hub(depot, history, watched, faults);
+        for (reach, at) in advances.chain(faults_begin.filter_map(reach_at)).filter(|&(_, at)| counts(at - GRACE, at)) {
+            let oldest = if clear_of(may_wait.as_slice(), at - GRACE, at) {
+                &mut timing.coverage_age_otherwise
+            } else {
+                &mut timing.coverage_age_lost_with_hub
+            };
+            *oldest = (at - reach.to).max(*oldest);
         }
         timing
+    }
+
+    /// The oldest that the slowest row ever was, for a depot that had had a path for 30 s, whatever its excuse.
+    pub fn coverage_age(&self) -> Ms {
+        self.coverage_age_lost_with_hub.max(self.coverage_age_otherwise)
     }
 
     pub(super) fn merge(&mut self, other: Timing) {
         for (ours, theirs) in [(&mut self.lag, other.lag), (&mut self.lag_elsewhere, other.lag_elsewhere)] {
             theirs.0.into_iter().for_each(|(lag, readings)| ours.add(lag, readings));
         }
-        self.coverage_age = self.coverage_age.max(other.coverage_age);
+        self.coverage_age_lost_with_hub = self.coverage_age_lost_with_hub.max(other.coverage_age_lost_with_hub);
+        self.coverage_age_otherwise = self.coverage_age_otherwise.max(other.coverage_age_otherwise);
         for (incident, depots) in other.recoveries {
             self.recoveries.entry(incident).or_default().extend(depots);
         }

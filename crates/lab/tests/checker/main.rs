@@ -5,6 +5,7 @@ mod honest;
 use std::sync::LazyLock;
 
 use honest::{Run, at};
+use tiertrack_lab::check::Ms;
 use tiertrack_lab::check::api::Row;
 use tiertrack_lab::check::faults::{Fault, Outage};
 use tiertrack_lab::check::history::Reading;
@@ -137,6 +138,45 @@ fn rejects_hidden_staleness() {
     assert_eq!(found(hide_silence), [HiddenStale]);
 }
 
+/// Gives the answer of one second a new `time`, and shows no depot as stale and no sensor as silent in it.
+fn all_current(run: &mut Run, second: usize, time: Ms) {
+    let frame = &mut run.frames[second];
+    frame.time = time;
+    frame.sources.iter_mut().for_each(|source| (source.stale, source.silent) = (false, Default::default()));
+    frame.answers.iter_mut().flat_map(|answer| &mut answer.rows).for_each(|row| row.stale_sources = 0);
+}
+
+#[test]
+fn rejects_stale_or_silent_that_is_a_millisecond_late_in_one_answer() {
+    let late = |second, time| found(|run| all_current(run, second, time));
+    // d2 is covered to 39 s, and its sensors last logged 990 ms before that.
+    assert_eq!(late(48, at(48) + 10), []);
+    assert_eq!(late(48, at(48) + 11), [HiddenStale]);
+    // t3 last logged 10 ms after 69 s, while its depot stays current.
+    assert_eq!(late(79, at(79) + 10), []);
+    assert_eq!(late(79, at(79) + 11), [HiddenStale]);
+
+    let with_sensors_listed = |time| {
+        let mut run = HONEST.clone();
+        all_current(&mut run, 49, time);
+        run.frames[49].sources[1].silent.extend(["t2", "u2"].map(|sensor| (sensor.into(), Some(at(38) + 10))));
+        run.judge().violations.to_string().contains("d2 is not stale")
+    };
+    assert_eq!([at(49), at(49) + 1].map(with_sensors_listed), [false, true]);
+}
+
+#[test]
+fn rejects_a_depot_that_is_never_stale_because_its_log_time_is_ahead() {
+    let hidden = |cut_until| {
+        let mut run = HONEST.clone();
+        let ahead = run.frames[140].sources[0].clone();
+        run.frames[110..140].iter_mut().for_each(|frame| frame.sources[0] = ahead.clone());
+        run.outages.push(Outage { node: "d1".into(), fault: Fault::Cut, from: at(110), to: at(cut_until) });
+        run.judge().violations.counts().contains_key(&HiddenStale)
+    };
+    assert_eq!([120, 130].map(hidden), [false, true]);
+}
+
 #[test]
 fn rejects_a_depot_shown_as_current_while_nothing_can_come_from_it() {
     assert_eq!(found(|run| run.outages[0].from = at(20)), [HiddenStale]);
@@ -243,6 +283,31 @@ fn throttling_excuses_only_its_own_hubs_depots_and_is_counted() {
     assert_eq!((verdict.violations.total(), verdict.answers_while_well), (0, 0));
     // Progress is owed from 30 s to 151 s, but for 32 s to d4. d2 is stale from 46 s to 61 s.
     assert_eq!(verdict.excuses, Excuses { owed: 4 * 122 - 32, waived: 2 * 122, used: 16, used_by_home: 0 });
+}
+
+#[test]
+fn the_age_of_coverage_counts_a_wait_that_ends_in_another_fault() {
+    let mut run = HONEST.clone();
+    run.outages[0].from = at(58);
+    assert_eq!(run.judge().timing.coverage_age(), 18_999, "d2 is covered to 39 s until it is cut off");
+}
+
+#[test]
+fn a_wait_that_the_contract_allows_is_told_apart_and_still_counts_in_the_age_of_coverage() {
+    let ages = |others: &[(&str, Ms)]| {
+        let mut run = HONEST.clone();
+        let waiting = run.frames[99].sources[3].clone();
+        run.frames[100..145].iter_mut().for_each(|frame| frame.sources[3] = waiting.clone());
+        let kill =
+            |&(node, to): &(&str, Ms)| Outage { node: node.into(), fault: Fault::Kill, from: at(95), to: at(to) };
+        run.outages.extend(others.iter().map(kill));
+        let timing = run.judge().timing;
+        assert_eq!(timing.coverage_age(), 51_005, "d4 is covered to 94 s until 145 s");
+        (timing.coverage_age_lost_with_hub, timing.coverage_age_otherwise)
+    };
+    assert_eq!(ages(&[("h2", 97), ("d3", 140)]), (51_005, 8005));
+    assert_eq!(ages(&[("d3", 140)]).1, 51_005, "its hub was not lost");
+    assert_eq!(ages(&[("h2", 97), ("d3", 110)]).1, 51_005, "d3 has been back for over 30 s");
 }
 
 #[test]

@@ -1,8 +1,11 @@
 //! Stale depots, silent sensors, and the hub that a depot is shown under.
 
+use std::thread::sleep;
+use std::time::Duration;
+
 use serde_json::{Value, json};
 
-use super::{covering, list, rows, source};
+use super::{covering, list, log, rows, source, start};
 use crate::common::{Flow, Network, Sensors, now};
 
 fn row<'a>(snapshot: &'a Value, region: &str) -> &'a Value {
@@ -56,6 +59,38 @@ fn a_silent_sensor_is_listed_by_ten_seconds_and_marks_only_the_rows_that_it_can_
 
     sensors.set("t1", 4.0);
     network.await_source("d1", "has no silent sensor", |source| source["silent"] == json!({}));
+}
+
+/// The sensors stop half a second apart, and then all news does. So some were quiet, but too briefly to be listed.
+#[test]
+fn no_sensor_passes_for_current_after_ten_seconds_however_quiet_it_was_when_its_depot_was_last_heard() {
+    const DEPOTS: usize = 12;
+    let lines = |line: fn(usize) -> String| (0..DEPOTS).map(line).collect::<String>();
+    let network = start(
+        &format!("depot,hub\n{}", lines(|n| format!("d{n},h1\n"))),
+        &format!("sensor,depot\n{}", lines(|n| format!("s{n},d{n}\n"))),
+        "[total]\nsql = 'SELECT sum(value) FROM latest'\nwithin = 0\n",
+    );
+    let read = |n: usize| log(&network, &format!("d{n}"), &[(&format!("s{n}"), now(), 1.0)]);
+    let mut logged: Vec<_> = (0..DEPOTS).map(|n| vec![read(n)]).collect();
+    covering(&network, now());
+    for stopped in 0..DEPOTS {
+        logged.iter_mut().enumerate().skip(stopped).for_each(|(n, times)| times.push(read(n)));
+        sleep(Duration::from_millis(500));
+    }
+    network.pause("h1");
+
+    let is_stale = |snapshot: &Value, n: usize| {
+        let depot = source(snapshot, &format!("d{n}"));
+        let (stale, covered) = (depot["stale"] == true, age(snapshot, &depot["covered_to"]));
+        assert!(if stale { covered >= 5750 } else { covered <= 10_000 }, "{depot} at an age of {covered} ms");
+        let last = logged[n].iter().rfind(|&&time| Some(time) <= depot["covered_to"].as_i64());
+        let quiet = age(snapshot, &json!(last));
+        assert!(stale || quiet <= 10_000 || depot["silent"] != json!({}), "{depot}, whose sensor is {quiet} ms old");
+        stale
+    };
+    network
+        .await_snapshot("all are stale", |snapshot| (0..DEPOTS).filter(|&n| is_stale(snapshot, n)).count() == DEPOTS);
 }
 
 #[test]
