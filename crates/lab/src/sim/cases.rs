@@ -72,6 +72,17 @@ fn depots_leave_a_slow_hub_and_go_home_only_when_it_is_quick_again() {
     }
 }
 
+/// The oracle sees to it that nobody is stale once there has been a hub to move to for 30 s.
+#[test]
+fn a_search_for_a_quicker_hub_asks_one_that_comes_after_a_dead_one() {
+    for spell in [5000, 20_000, 50_000] {
+        let mut world = network(3, 2);
+        (1..3).for_each(|hub| after(&mut world, Action::Unplug { node: Node::Hub(hub) }, 0));
+        after(&mut world, Action::Cut { node: HOME, other: None, delay: Some(3000), deaf: false, mute: false }, spell);
+        after(&mut world, Action::Start { node: Node::Hub(2) }, 90_000);
+    }
+}
+
 #[test]
 fn a_depot_whose_own_link_is_slow_stays_where_it_is() {
     let mut world = network(3, 1);

@@ -292,7 +292,10 @@ impl Dialer {
 
     /// Opens, asks and closes whatever is due, and returns when to call again.
     pub fn tick(&mut self, mono: Millis, charter: Option<Digest>, out: &mut Outbox) -> Millis {
-        if self.vigil.is_slow(mono) && self.search.as_ref().is_some_and(Search::has_been_round) {
+        // The last hub of a round must have its say too, or one that follows a dead hub would never be asked.
+        let has_tried_all = self.search.as_ref().is_some_and(Search::has_been_round)
+            && !self.links.values().any(|link| link.may_yet_welcome(mono));
+        if self.vigil.is_slow(mono) && has_tried_all {
             self.vigil.rest(mono);
         }
         let active = self.links.values().find(|link| link.stage == Stage::Active);
@@ -464,6 +467,10 @@ impl Link {
 
     fn is_waiting(&self) -> bool {
         matches!(self.stage, Stage::Ready(_) | Stage::Asked)
+    }
+
+    fn may_yet_welcome(&self, mono: Millis) -> bool {
+        self.is_waiting() && !self.adrift && mono < self.asked + self.patience
     }
 
     fn expires_at(&self, pulse: Millis) -> Millis {
