@@ -103,6 +103,8 @@ impl SteadyClock {
 pub(crate) struct LogClock {
     offset: Millis,
     steered_at: Millis,
+    /// What it has to lose from then on. That goes evenly, since a step back would make a quiet sensor seem recent.
+    excess: Millis,
     /// Since when the root has disagreed, with no support from our own wall clock.
     doubt_since: Option<Millis>,
     /// The wall clock was behind the log itself, so its opinion counts for nothing.
@@ -124,25 +126,29 @@ impl LogClock {
     pub fn new(now: Now, last_logged: Option<Time>) -> LogClock {
         let start = now.wall.max(last_logged.unwrap_or(0));
         let wall_is_wrong = last_logged.is_none_or(|last| last > now.wall + Self::LONGEST_LEAP);
-        LogClock { offset: start - now.mono, steered_at: now.mono, doubt_since: None, wall_is_wrong }
+        LogClock { offset: start - now.mono, steered_at: now.mono, excess: 0, doubt_since: None, wall_is_wrong }
     }
 
     pub fn at(self, now: Now) -> Time {
-        now.mono + self.offset
+        now.mono + self.offset - self.excess.min((now.mono - self.steered_at) / Self::SLEW)
+    }
+
+    fn restart(&mut self, now: Now, time: Time) {
+        (self.offset, self.steered_at, self.excess) = (time - now.mono, now.mono, 0);
     }
 
     /// Moves on to a time that is already covered. Waiting for it would stop log time, and hide silent sensors.
     pub fn reach(&mut self, now: Now, covered: Time) {
         // Just after a restart, the lease is covered a little ahead of true time, and that is waited for.
         if covered - self.at(now) > Self::AGREE {
-            self.offset = covered - now.mono;
+            self.restart(now, covered);
         }
     }
 
     /// Sets the clock of a log that holds nothing yet, and so is free to go back.
     pub fn set(&mut self, now: Now, root: Time) {
         let agreed = (0..Self::DELAY).contains(&(now.wall - root));
-        self.offset = if agreed { now.wall } else { root } - now.mono;
+        self.restart(now, if agreed { now.wall } else { root });
         self.wall_is_wrong = !agreed;
     }
 
@@ -151,8 +157,7 @@ impl LogClock {
         let (log, lead) = (self.at(now), now.wall - root);
         let earliest = if (0..Self::AGREE).contains(&lead) { now.wall } else { root };
         let latest = if (0..Self::DELAY).contains(&lead) { now.wall } else { root };
-        let slew = (now.mono - self.steered_at).min(Self::PATIENCE) / Self::SLEW;
-        self.steered_at = now.mono;
+        self.restart(now, log);
 
         let supported = lead.abs() < Self::AGREE || (earliest - Self::AGREE..=latest).contains(&log);
         if supported {
@@ -161,7 +166,7 @@ impl LogClock {
             return;
         }
         if log > latest {
-            self.offset -= (log - latest).min(slew);
+            self.excess = (log - latest).min(Self::PATIENCE / Self::SLEW);
         } else if supported || self.wall_is_wrong || earliest - log <= Self::LONGEST_LEAP {
             self.offset += (earliest - log).max(0);
         } else {

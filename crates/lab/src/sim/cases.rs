@@ -211,6 +211,26 @@ fn a_depot_corrects_its_clock_while_it_waits_for_a_welcome() {
     assert!(super::trial::run(&Plan::random(1_024_343), false).is_ok());
 }
 
+/// Its link is back for one report, just after a sensor's last reading. The oracle times that sensor by the true clock.
+#[test]
+fn a_clock_that_is_being_slowed_does_not_hide_a_quiet_sensor() {
+    let (node, covered_to) = (Node::Depot(0), |world: &World| world.shown.0.sources[0].covered_to);
+    for quiet in (0..3000).step_by(250) {
+        let mut world = World::new(Plan { true_clocks: false, ..calm(1, 1) }, false).unwrap();
+        world.run_for(10_000).unwrap();
+        after(&mut world, Action::Reboot { depot: 0, error: HOUR }, 40_000);
+        after(&mut world, Action::cut(node, None), 14_000);
+        after(&mut world, Action::Silence { depot: 0, millis: 60_000 }, quiet);
+        let before = covered_to(&world);
+        after(&mut world, Action::Reset { node }, 0);
+        after(&mut world, Action::Mend { node }, 0);
+        while covered_to(&world) == before {
+            world.run_for(20).unwrap();
+        }
+        after(&mut world, Action::cut(node, None), 12_000);
+    }
+}
+
 #[test]
 fn a_long_spell_without_a_leader_leaves_a_hub_the_budget_to_find_the_next() {
     for spell in (20_000..90_000).step_by(5000) {
