@@ -7,7 +7,7 @@ are from the commit at which they were taken. Current ones are in [BENCHMARKS.md
 - [Foundations](foundations.md): disposable hubs, held rows, the beat, TCP, Raft
 - [Send intervals, and name places in the log](intervals-and-cursors.md)
 - [Moving depots between hubs](reparenting.md), and [leaving one that is silent or slow](silent-hubs.md)
-- [Where a recovery's time goes](recovery.md)
+- [Where a recovery's time goes](recovery.md), and [the margin of a move](margin-of-a-move.md)
 - [Stale with a path](stale-with-a-path.md): the simulation's last failing seeds, and double faults
 - [Maxima over `latest`: merged, or kept per depot?](extremes.md)
 - [A depot that loses its disk](lost-disks.md)
