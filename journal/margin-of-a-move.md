@@ -18,16 +18,16 @@ On cellular links, from the logs of `barrage` and `chaos` with 40 hubs:
 | The crowd waits for those who lost a packet | up to 1.2 | 6.6 |
 | Adoption, report, and the next frame | up to 0.3 | 6.9 |
 
-So the common case was far from the 8.4 s at which a depot was stale. **I had guessed at lost packets or a spent budget.** Neither gave
-a long wait in the traces. **A change of query did:** the answer to an adoption queued behind all 40 hubs' new charters, and took
-1.7 s instead of 0.05. That would explain the waves, but the failed run has no trace to prove it.
+So the common case was far from the 8.4 s at which a depot was stale. **I had guessed at lost packets or a spent budget.** Each cost about
+half a second at a time. **A change of query cost more:** one adoption took 1.7 s instead of 0.05. For 0.6 s the root was applying the change, and
+by the code the answer then queued behind all 40 hubs' new charters. That would explain the waves, but the failed run has no trace to prove it.
 
 ## What changed
 
 | Change | Why |
 |---|---|
 | A cursor carries a [leeway](../crates/protocol/src/cursor.rs) in steps of 250 ms, not one bit | The contract's real bound is 10 s after the quietest unlisted sensor's reading. With a reading a second that is 8.8 to 9.3 s, not 8.4. A reading that is 1.3 s old now costs 0.5 s of that, where it meant 6.8. This was [once rejected](stale-with-a-path.md#double-faults) for gaining the *worst* depot little. But the late depot is a random one. |
-| The root encodes a recovering hub's charters first | The 1.7 s above |
+| The root encodes a recovering hub's charters first | The queue above. In the next run that adoption took 0.3 s, which is one sample. |
 | A crowd whose coverage is over 3 s old waits 0.4 s at most, and is reported before the next adoption | It is then safe from the loss of its new hub, too |
 | Each message of a move is chased by an empty packet | TCP misses a flight's last packet after three round trips, and any other after one. A late welcome also cost a further round trip, to fetch a better clock. The wire format already had an empty frame. |
 | No wait for a home that has connected, or that has no root and was only just lost | 0.75 and 1.2 s, seen in traces |
