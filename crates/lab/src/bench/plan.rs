@@ -29,6 +29,7 @@ pub enum Scenario {
     Chaos,
 }
 
+// A record holds a variant by its place here, so new ones go last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Variant {
@@ -40,14 +41,14 @@ pub enum Variant {
     Paused,
     /// blackhole: the hub is cut off from the roots only.
     FromRoots,
-    /// blackhole: a hub falls silent every few seconds, often followed by its first fallback, while queries change.
-    Barrage,
     /// thrash: the volatility moves to other depots every period.
     Hop,
     /// thrash: the volatility goes from one half of the fleet to the other every period.
     Flip,
     /// chaos: clocks are stepped and power is cut as well. Needs root, libfaketime and xfsprogs, on one machine.
     Harsh,
+    /// blackhole: a hub falls silent every few seconds, often followed by its first fallback, while queries change.
+    Barrage,
 }
 
 #[derive(Args, Clone, Debug, Serialize, Deserialize)]
