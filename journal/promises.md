@@ -69,6 +69,34 @@ sources, and the simulation's judge, were not read. No target, seed or schedule 
 Listing the documents' promises afresh found three with no test: an unsure root ends its streams, it leaves the answers out of
 its metrics, and the lab exits non-zero on a violation. Each now has one, and the system already kept them.
 
+### A fourth reading: from d1c9b07 on
+
+By a reader who had written none of it, and had read neither the implementation nor the simulation. No target, seed or schedule was eased.
+
+| Change | As strict? |
+|---|---|
+| Three new tests (ddbba21) | Yes. It only adds assertions |
+| Byte sampling (a3f3637), read again | Yes. Only the way in which `nft` is found differs |
+| `oldest_ms`, and the cellular line saying when it is late (8babcb5, 054fa27, 80d7566) | Yes. They only print, and a late line excuses nothing |
+| `blackhole --variant barrage` (8babcb5) | Yes, it has the scenario's target. But a record holds its variant by number, and this one was put in the middle. An older `harsh` record was then judged against the readings of `flip`, and showed 137,896 false wrong values. **Moved to the end**, and that record has none again |
+
+`stale` may now come as late as 9.3 s, so little room is left. The judge holds `stale` and `silent` to 10 s in every answer, and a doctored
+record now shows that 1 ms more fails. A new test stops twelve sensors half a second apart and then pauses their hub. In one run, looking
+every 100 ms, it saw depots pass for current at up to 6.6 to 9.1 s, and no unlisted sensor older than 9.42 s.
+
+The reading also found two more gaps in the judge. Nobody else has read these mends.
+
+| A system that… | Passed because | Now |
+|---|---|---|
+| never shows a cut-off depot as stale while its log time is ahead | Only the last sight of each state was set beside the cut, and that may come after its end | It must be stale in the first answer 10.25 s into the cut |
+| leaves a depot uncovered for long, until its next fault | The age of coverage was taken only when coverage advanced | It is also taken just before each fault. Judged again, seed 58211 has 9.2 s where it had 6.0; both records at a3ee375 keep their violations, 0 and 27 |
+
+**What the 120 s is for.** That target is the lab's own (c7e3976), and neither the contract's nor a user's. A system could keep promise 6 by
+calling every hub `throttled`, so the target bounds what that may excuse. It was not aimed at a depot that loses its disk with its hub, which the contract
+lets wait for as long as a sibling is away, and the lab's everyday drops last up to 300 s. So a system that keeps the contract can miss it.
+It stays as it is, and the last line now gives the two parts beside it. Seed 58212's miss was all of that kind: 120.5 s in such a wait,
+and 21.0 s otherwise. The judge takes "its hub was lost too" widely: any fault of that hub within 30 s, a pause or a cut included.
+
 ## The contract, sentence by sentence
 
 The 31 tests in `tests/system/contract` found nothing wrong. Two failed at first through my own guesses: the name of
