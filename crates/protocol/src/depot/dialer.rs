@@ -131,8 +131,7 @@ impl Dialer {
             Ok(messages) => messages.into_iter().map(|(message, _)| message).collect(),
             Err(error) => {
                 tracing::error!(hub = self.hubs[link.hub].route.name, %error, "closing the link");
-                out.close(conn);
-                self.closed(mono, conn);
+                self.hang_up(mono, conn, out);
                 Vec::new()
             }
         }
@@ -237,10 +236,14 @@ impl Dialer {
             self.active().and_then(hub_of) != hub_of(conn) && self.works_until().is_some_and(|until| mono < until);
         let declines = has_choice && (welcome.pulse.slow || !self.vigil.is_prompt(self.waited(mono, conn)));
         if declines {
-            out.close(conn);
-            self.closed(mono, conn);
+            self.hang_up(mono, conn, out);
         }
         declines
+    }
+
+    pub fn hang_up(&mut self, mono: Millis, conn: Conn, out: &mut Outbox) {
+        out.close(conn);
+        self.closed(mono, conn);
     }
 
     pub fn welcomed(&mut self, mono: Millis, conn: Conn, welcome: &Welcome, out: &mut Outbox) {

@@ -37,6 +37,9 @@ const UNVOUCHED: Millis = 8000;
 /// How often to see whether the log can be trimmed.
 const TRIM_EVERY: Millis = 60_000;
 const NOTE_VERSION: u8 = 3;
+/// A hub that still has a root has heard of a new sensor by then. A layout that lacks it any later comes from a root that
+/// was restored from a backup, and has to be taken.
+const NEWS_SPREADS: Millis = 30_000;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -74,6 +77,8 @@ pub struct Depot<L> {
     /// `None` until the root has been reached.
     note: Option<Note>,
     sensors: std::collections::HashMap<String, SensorNo>,
+    /// When it started, or last learned of more.
+    sensors_at: Millis,
     clock: LogClock,
     /// Nothing more may be logged at or before this.
     sealed: Time,
@@ -101,6 +106,7 @@ impl<L: Log> Depot<L> {
             longest_for: config.longest_for,
             note: None,
             sensors: Default::default(),
+            sensors_at: now.mono,
             clock: LogClock::new(now, log.last_time()),
             sealed: log.last_time().map_or(-1, |last| last + LEASE),
             inherited: log.last_time().unwrap_or(-1),
@@ -188,6 +194,9 @@ impl<L: Log> Depot<L> {
 
     fn hear(&mut self, now: Now, conn: Conn, message: HubToDepot) -> io::Result<()> {
         match message {
+            HubToDepot::Welcome(welcome) if self.lacks_sensors(now, &welcome) => {
+                self.dialer.hang_up(now.mono, conn, &mut self.out);
+            }
             HubToDepot::Welcome(welcome) if self.dialer.declines(now.mono, conn, &welcome, &mut self.out) => {}
             HubToDepot::Welcome(welcome) => self.welcomed(now, conn, *welcome)?,
             HubToDepot::Pulse(pulse) => self.pulsed(now, conn, pulse),
@@ -219,6 +228,13 @@ impl<L: Log> Depot<L> {
         }
     }
 
+    /// Whether a hub has yet to hear of sensors that another hub brought. Readings of theirs may be in the log already, and
+    /// a report under its layout would cover them without counting them.
+    fn lacks_sensors(&self, now: Now, welcome: &Welcome) -> bool {
+        now.mono < self.sensors_at + NEWS_SPREADS
+            && welcome.charter.as_ref().is_some_and(|charter| charter.layout.sensors.len() < self.sensors.len())
+    }
+
     fn welcomed(&mut self, now: Now, conn: Conn, welcome: Welcome) -> io::Result<()> {
         let hub = self.session.take().filter(|session| session.conn == conn).map(|session| session.hub_clock());
         let is_timely = hub.is_some() || self.dialer.waited(now.mono, conn).saturating_sub(welcome.waited) <= TIMELY;
@@ -247,6 +263,9 @@ impl<L: Log> Depot<L> {
                 logged_at: note.floor.logged_at.max(start.floor.logged_at),
                 time: note.floor.time.max(start.floor.time),
             });
+            if charter.layout.sensors.len() > self.sensors.len() {
+                self.sensors_at = now.mono;
+            }
             self.save_note(Note { charter: charter.clone(), floor })?;
             let time = if self.log.last_time().is_some() { start.time } else { self.clock.at(now) - LEASE };
             self.seal(time.max(start.time).max(0))?;
