@@ -18,7 +18,7 @@ are from the commit at which they were taken. Current ones are in [BENCHMARKS.md
 - [Holding the 2% limit without slowing recovery](governor.md)
 - [Sharing the limit when faults never stop](pool.md)
 - [The wire encoding](wire-encoding.md)
-- [What a connection costs](handshake-bytes.md)
+- [What a connection costs](handshake-bytes.md), and [a start](first-minute.md)
 
 **Queries**
 - [The root compiles them](who-compiles.md), and [how quickly](compiling-layouts.md)

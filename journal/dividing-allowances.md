@@ -106,4 +106,4 @@ acknowledgements of charters. With `extremes=merged` the tool puts that minute a
 miss this figure than hold rows.
 
 Sending a new hub its first grants at once, rather than with the next pulse, was tried too, in case its first beats went up
-exactly. It gave 0.832% on the same seed, and is not kept.
+exactly. It gave 0.832% on the same seed, and is not kept. [Rounding first values](first-minute.md) later met the target.

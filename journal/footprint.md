@@ -159,3 +159,64 @@ An earlier run agrees. `bench reparent --hubs 4 --seed 21 --seconds 3900` was, a
 smaller heap for the root: a hub killed every 50 s for 65 minutes, on a busy machine. It had no violation, and the worst
 recovery was 0.79 s. From the second tenth of the run to the last, the largest depot went from 17.8 to 18.0 MB, a hub from
 41.3 to 42.1, and the root, which keeps the settled windows, from 67.1 to 72.7. One depot peaked at 22.3 MB.
+
+## A depot's peak, found
+
+**Problem.** A depot had reached 22.6 MB in half an hour of `chaos` and 20.1 MB in two hours, and we did not know why.
+
+**The 22.6 MB was not the release profile.** Those runs were built with 16 codegen units to save time, which adds 3 MB of code.
+
+**The rest of the peak was a batch sent twice.** In the two-hour run the high-water mark jumped by 2 MB between 825 and 911 s, about when the
+largest depots would first have filled a segment. To tell a duplicate from a conflict, the log indexed every reading of the segment, at 24 bytes each,
+and let go at the next append, too soon for any sample to see. We sent a depot 60,000 readings, and then the last 116 again. Its high-water mark
+rose by 1,616 KB. A [lookup](../crates/log/src/lookup.rs) now keeps only the readings that it was asked about, and the rise is 44 KB.
+We had suspected backlogs, recovery of the log and the allocator.
+
+**Most of the remainder is still code.** `/proc/PID/pagemap` showed 9.3 of 13.4 MB of it mapped, in long runs. The compiler orders generic
+functions by name, so the root's lie among the depot's, and one touch maps 64 KB.
+
+| One depot in `bench calm --hubs 1`, 12 s after launch | High-water mark, KB |
+|---|---|
+| b9b0116 | 14,928 |
+| **[A linker script](../crates/tiertrack/grouping.ld) moves 4.8 MB of other roles' code aside; relocations are packed** | 12,736 |
+| The same with `-C symbol-mangling-version=v0`, whose names give away 6.8 MB | 11,972 |
+
+We left the last, since it needs `rustflags`, which any `RUSTFLAGS` silently replaces. A program without relocations would save a little
+more, but loses its random address. A second program for depots would be one more thing to deploy.
+
+**Layouts now share their predicates**, which were a copy for each depot. `benchmarks/soak BIN OUT chaos --hubs 40 --seconds 240 --seed 300`,
+at 627bc98 with all three changes, had peaks of 14.6 MB for a depot, 71 for a hub and 252 for a root, and no violation. We did not measure the predicates alone.
+
+## The root's growth is its queries
+
+`chaos` cannot show a leak, because it restarts a root every few minutes, and cannot be flat, because it swaps cheap queries for dear ones.
+So we took each question by itself.
+
+**Does anything stay behind?** On `tiertrack up` with 3 hubs and 3 roots, a throwaway script added 50 queries like those of `chaos` and deleted
+them again, while it killed 10 hubs and wiped 10 depots. Then it waited 15 s and read `RssAnon`, and so on for 20 rounds. The roots, one hub
+and one depot were never restarted. Two hours of `chaos` make about 360 edits.
+
+| Edits so far | 0 | 100 | 200 | 400 | 600 | 1,000 | 1,400 | 2,000 |
+|---|---|---|---|---|---|---|---|---|
+| Leader, MB | 15.2 | 23.5 | 25.0 | 25.4 | 30.4 | 29.3 | 28.0 | 28.1 |
+| A follower | 10.5 | 13.7 | 14.8 | 15.8 | 16.0 | 16.2 | 15.1 | 15.8 |
+| Hub | 12.0 | 20.9 | 21.8 | 24.3 | 25.1 | 26.5 | 24.7 | 22.5 |
+| Depot | 1.69 | 1.90 | 1.93 | 1.96 | 1.95 | 1.98 | 1.96 | 1.96 |
+
+All four level off. A lone root under `heaptrack` had 12.1 MB in use after 200 edits, and in another run 12.1 MB after 1,000, so its rise in between (33.3 to 38.3 MB
+resident, with the profiler's own) is not live data. Two things did grow: links' tables of keys, from 0.27 to 0.59 MB, and the audit log, to 0.23 MB. A key
+of a deleted query is dropped within 8,192 beats, and the audit log keeps 100,000 entries. Twenty minutes cannot show a leak that goes by the clock.
+
+**What does grow?** We started roots under `heaptrack` from copies of a disk of the third two-hour run (b5caf67, seed 903511):
+
+| Heap in use, MB | Minute 33 | Minute 47 | MINUTE |
+|---|---|---|---|
+| Layouts | 56.6 | 53.3 | LAY |
+| Cohorts' and depots' intervals, and accounts | 14.0 | 13.2 | COH |
+| The group's log and its cache | 10.4 | 11.3 | LOG |
+| Catalog and index | 6.2 | 6.1 | CAT |
+| Settled windows | 0.3 | 0.4 | LED |
+| All | 91.9 | 88.8 | ALL |
+
+A measure costs about 100 bytes, and one query of `chaos` can add a dozen to each of 1,500 layouts. Only the settled windows grow with time,
+until a query has 10,000. So a root's size follows its queries, up and down, and we did not try to make it flat under a workload that is not.
