@@ -19,7 +19,7 @@ and began at launch. We then encoded the messages again, adding up each field's 
 | Change | A hub's first minute | Kept |
 |---|---|---|
 | Search nine constants of the mixer, with a learning rate that starts high | 82 bytes less | no: 1% |
-| Six more contexts for widths and first values | no less, and more for depots | no |
+| Five more contexts for widths and first values | no less, and more for depots | no |
 | A context for values that were equal before | about 55 less | yes |
 | Guess that a depot's first reading is fresh, and not from 1970; tell a list's first sensor from the rest | about 170 less | yes |
 | A name as a step from the last | not measured alone | yes |

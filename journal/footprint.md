@@ -172,7 +172,7 @@ and let go at the next append, too soon for any sample to see. We sent a depot 6
 rose by 1,616 KB. A [lookup](../crates/log/src/lookup.rs) now keeps only the readings that it was asked about, and the rise is 44 KB.
 We had suspected backlogs, recovery of the log and the allocator.
 
-**Most of the remainder is still code.** `/proc/PID/pagemap` showed 9.3 of 13.4 MB of it mapped, in long runs. The compiler orders generic
+**Most of the remainder is still code.** `/proc/PID/pagemap` showed 9.5 of 13.4 MB of it mapped, in long runs. The compiler orders generic
 functions by name, so the root's lie among the depot's, and one touch maps 64 KB.
 
 | One depot in `bench calm --hubs 1`, 12 s after launch | High-water mark, KB |
@@ -187,7 +187,7 @@ more, but loses its random address. A second program for depots would be one mor
 **Layouts now share their predicates**, which were a copy for each depot. `benchmarks/soak BIN OUT chaos --hubs 40 --seconds 240 --seed 300`,
 at 627bc98 with all three changes, had peaks of 14.6 MB for a depot, 71 for a hub and 252 for a root, and no violation. We did not measure the predicates alone.
 
-## The root's growth is its queries
+## The root's growth is not a leak that we can find
 
 `chaos` cannot show a leak, because it restarts a root every few minutes, and cannot be flat, because it swaps cheap queries for dear ones.
 So we took each question by itself.
@@ -209,14 +209,14 @@ of a deleted query is dropped within 8,192 beats, and the audit log keeps 100,00
 
 **What does grow?** We started roots under `heaptrack` from copies of a disk of the third two-hour run (b5caf67, seed 903511):
 
-| Heap in use, MB | Minute 33 | Minute 47 | MINUTE |
+| Heap in use, MB | Minute 33 | Minute 47 | Minute 56 |
 |---|---|---|---|
-| Layouts | 56.6 | 53.3 | LAY |
-| Cohorts' and depots' intervals, and accounts | 14.0 | 13.2 | COH |
-| The group's log and its cache | 10.4 | 11.3 | LOG |
-| Catalog and index | 6.2 | 6.1 | CAT |
-| Settled windows | 0.3 | 0.4 | LED |
-| All | 91.9 | 88.8 | ALL |
+| Layouts | 56.6 | 53.3 | 54.1 |
+| Cohorts' and depots' intervals, and accounts | 14.0 | 13.2 | 13.3 |
+| The group's log and its cache | 10.4 | 11.3 | 4.5 |
+| Catalog and index | 6.2 | 6.1 | 6.0 |
+| Settled windows | 0.3 | 0.4 | 0.4 |
+| All | 91.9 | 88.8 | 83.0 |
 
-A measure costs about 100 bytes, and one query of `chaos` can add a dozen to each of 1,500 layouts. Only the settled windows grow with time,
-until a query has 10,000. So a root's size follows its queries, up and down, and we did not try to make it flat under a workload that is not.
+Layouts are three fifths of it, and the total fell over these minutes. A measure costs about 100 bytes, and one query of `chaos` can add a dozen to each of 1,500 layouts. Only the settled windows grow with time,
+until a query has 10,000. With [the layouts of the second run](#the-second-two-hours), that says a root's size follows its queries, up and down, and we did not try to make it flat under a workload that is not.
