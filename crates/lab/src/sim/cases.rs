@@ -453,6 +453,34 @@ fn a_depot_does_not_report_under_a_layout_that_lacks_a_sensor_it_has_learned_of(
     }
 }
 
+/// The old hub wakes long afterwards to a pulse from before the change, and so takes itself to be up to date.
+#[test]
+fn a_hub_that_wakes_with_a_layout_that_lacks_a_sensor_is_refused_too() {
+    let seed = seed_of(|it| it.every == Some(10_000) && it.condition.is_none() && it.bound == Bound::Absolute(0.0));
+    let questions = BTreeMap::from([("q0".to_owned(), Question::random(&mut Rng::with_seed(seed)))]);
+    for phase in (0..8000).step_by(500) {
+        let mut world = World::new(Plan { questions: questions.clone(), ..calm(2, 2) }, false).unwrap();
+        world.run_for(40_000).unwrap();
+        let (depot, root) = (Node::Depot(0), Some(Node::Root(0)));
+        // On waking, the hub parks whichever depot has been away longest.
+        after(&mut world, Action::Unplug { node: Node::Depot(1) }, 2500);
+        after(&mut world, Action::Reset { node: depot }, 0);
+        after(&mut world, Action::Pause { node: depot }, 1000);
+        after(&mut world, Action::Pause { node: HOME }, 4500);
+        after(&mut world, Action::Cut { node: HOME, other: root, delay: Some(50_000), deaf: true, mute: false }, 0);
+        after(&mut world, Action::AddSensor { depot: 0 }, 0);
+        after(&mut world, Action::Start { node: depot }, 0);
+        while world.sites[0].process.as_ref().unwrap().charter().unwrap().layout.version == 0 {
+            world.run_for(1).unwrap();
+        }
+        after(&mut world, Action::Unplug { node: Node::Hub(1) }, 35_000 + phase);
+        after(&mut world, Action::Start { node: HOME }, 3000);
+        after(&mut world, Action::Start { node: Node::Depot(1) }, 0);
+        after(&mut world, Action::Mend { node: HOME }, 40_000);
+        world.look(true).unwrap();
+    }
+}
+
 /// Each restarts a depot with its clock set back, so that log time leaves out the downtime.
 #[test]
 fn a_restart_does_not_hide_a_quiet_sensor() {

@@ -37,8 +37,8 @@ const UNVOUCHED: Millis = 8000;
 /// How often to see whether the log can be trimmed.
 const TRIM_EVERY: Millis = 60_000;
 const NOTE_VERSION: u8 = 3;
-/// A hub that still has a root has heard of a new sensor by then. A layout that lacks it any later comes from a root that
-/// was restored from a backup, and has to be taken.
+/// This long after a hub offers a layout that lacks a sensor, it has heard of that sensor or knows that it has no root. One
+/// that is offered any later comes from a root that was restored from a backup, and has to be taken.
 const NEWS_SPREADS: Millis = 30_000;
 
 #[derive(Clone, Debug)]
@@ -77,8 +77,9 @@ pub struct Depot<L> {
     /// `None` until the root has been reached.
     note: Option<Note>,
     sensors: std::collections::HashMap<String, SensorNo>,
-    /// When it started, or last learned of more.
-    sensors_at: Millis,
+    /// When a welcome first lacked some of them, if all since have too. A hub may wake from a pause with old news, so the
+    /// time since they were added proves nothing.
+    lacked_at: Option<Millis>,
     clock: LogClock,
     /// Nothing more may be logged at or before this.
     sealed: Time,
@@ -106,7 +107,7 @@ impl<L: Log> Depot<L> {
             longest_for: config.longest_for,
             note: None,
             sensors: Default::default(),
-            sensors_at: now.mono,
+            lacked_at: None,
             clock: LogClock::new(now, log.last_time()),
             sealed: log.last_time().map_or(-1, |last| last + LEASE),
             inherited: log.last_time().unwrap_or(-1),
@@ -230,9 +231,10 @@ impl<L: Log> Depot<L> {
 
     /// Whether a hub has yet to hear of sensors that another hub brought. Readings of theirs may be in the log already, and
     /// a report under its layout would cover them without counting them.
-    fn lacks_sensors(&self, now: Now, welcome: &Welcome) -> bool {
-        now.mono < self.sensors_at + NEWS_SPREADS
-            && welcome.charter.as_ref().is_some_and(|charter| charter.layout.sensors.len() < self.sensors.len())
+    fn lacks_sensors(&mut self, now: Now, welcome: &Welcome) -> bool {
+        let lacks = welcome.charter.as_ref().is_some_and(|charter| charter.layout.sensors.len() < self.sensors.len());
+        self.lacked_at = lacks.then(|| self.lacked_at.unwrap_or(now.mono));
+        self.lacked_at.is_some_and(|at| now.mono < at + NEWS_SPREADS)
     }
 
     fn welcomed(&mut self, now: Now, conn: Conn, welcome: Welcome) -> io::Result<()> {
@@ -263,9 +265,6 @@ impl<L: Log> Depot<L> {
                 logged_at: note.floor.logged_at.max(start.floor.logged_at),
                 time: note.floor.time.max(start.floor.time),
             });
-            if charter.layout.sensors.len() > self.sensors.len() {
-                self.sensors_at = now.mono;
-            }
             self.save_note(Note { charter: charter.clone(), floor })?;
             let time = if self.log.last_time().is_some() { start.time } else { self.clock.at(now) - LEASE };
             self.seal(time.max(start.time).max(0))?;
