@@ -433,24 +433,7 @@ fn a_week_offline_is_caught_up_in_steps_and_counted_exactly() {
 /// The depot learns of a sensor at one hub, logs it, and falls back to its old hub, which was cut off meanwhile.
 #[test]
 fn a_depot_does_not_report_under_a_layout_that_lacks_a_sensor_it_has_learned_of() {
-    let seed = seed_of(|it| it.every == Some(10_000) && it.condition.is_none() && it.bound == Bound::Absolute(0.0));
-    let questions = BTreeMap::from([("q0".to_owned(), Question::random(&mut Rng::with_seed(seed)))]);
-    for phase in (0..4000).step_by(250) {
-        let mut world = World::new(Plan { questions: questions.clone(), ..calm(2, 1) }, false).unwrap();
-        world.run_for(40_000 + phase).unwrap();
-        let (depot, root) = (Node::Depot(0), Some(Node::Root(0)));
-        after(&mut world, Action::Cut { node: HOME, other: root, delay: Some(4000), deaf: true, mute: false }, 0);
-        after(&mut world, Action::AddSensor { depot: 0 }, 0);
-        after(&mut world, Action::cut(depot, Some(HOME)), 0);
-        after(&mut world, Action::Reset { node: depot }, 0);
-        while world.sites[0].process.as_ref().unwrap().charter().unwrap().layout.version == 0 {
-            world.run_for(1).unwrap();
-        }
-        after(&mut world, Action::Unplug { node: Node::Hub(1) }, 1100);
-        after(&mut world, Action::Mend { node: depot }, 0);
-        after(&mut world, Action::Reset { node: depot }, 40_000);
-        world.look(true).unwrap();
-    }
+    assert!(super::trial::run(&with_default_tuning(1_405_924), false).is_ok());
 }
 
 /// The old hub wakes long afterwards to a pulse from before the change, and so takes itself to be up to date.
