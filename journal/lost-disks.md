@@ -74,7 +74,9 @@ cohort. By the same sign in the logs, that happened to 6 hubs in 94 changes of l
 | **Keep a hub's last call only, and turn it away if another run was greeted since it came** | Chosen. A follower can tell that from its own copy of the state. A mistake costs one redial. |
 
 The simulation had missed it twice over. It had its own copy of the holding code, where it now runs the real
-[`Lobby`](../crates/protocol/src/root/lobby.rs). And it excuses a lost depot whenever any other is away, which is laxer than the contract.
+[`Lobby`](../crates/protocol/src/root/lobby.rs). And it excused a lost depot whenever any other was away. Now a hub that may have spoken
+for it must also have been down, or out of the leader's reach, since its last covered report. That found nothing more. But it is a weak
+net: with `doom` made to orphan every cohort at once, a hand-written plan failed, and none of 1,000 seeds did.
 
 The guess was a real bug too, as a test showed, so `doom` now waits for a hub that is between links, until it has been silent for 15 s or
 has no other members left. My first tests of both passed without the mends: the hub redialled before the election, and a cut hid the end of its link.

@@ -20,7 +20,7 @@ committed command, which is at least twice a simulated second.
 | Outages of hours as a leap, in which only sensors run | Simulating every redial | An hour would cost as much as twenty seeds. A few cuts do last up to half an hour. |
 
 The oracle takes two hints from the root's cursor: which disk a report came from, and under which catalog version. It
-checks the first against the counted readings. `--shrink` drops the faults that a violation does not need; most bugs below
+checks the first against the counted readings, and against the reports that each disk really sent. `--shrink` drops the faults that a violation does not need; most bugs below
 came down to between one and six.
 
 ## Bugs found
@@ -162,10 +162,17 @@ coverage that moved back or a panic. The mends changed no check and no excuse.
 | Early on a slow link | 20 | 22 | 14 |
 | Over the limit in a crash loop | 12 | 10 | 4 |
 
-**Still failing, at a3ee375.** Each is a depot with a path that is stale. They are traced, and not mended.
+**Failing at a3ee375.** Each is a depot with a path that is stale. They are [since mended](stale-with-a-path.md#the-last-three-and-what-fresh-seeds-found).
 
 - 63307 and 89544, at `limit=0.6`. The depot waits at a throttled hub, and its old hub should be named. But a report of the old
   hub's had itself waited for budget, for 3 s and for over 30 s. Ages in a report count from when it was made, so the root took the
   depot for current, and forgot where it waits. The root needs to know how late a report is.
 - 597395, with the default `beat` and `pulse`, and one fault. A hub is cut from the root, and its kernel gives no hint of a stall. It
   lets its depots go 5.2 s after their coverage, and the move takes too long on links of 0.2 to 0.4 s with 4% loss.
+
+**A false alarm.** With the default settings, seed 1070755 said that a depot had logged into covered time. It had been restored from a
+copy with the very same readings, and had not yet connected, so the contract allows that. The oracle had credited the lost disk's last
+report to the copy. It now credits a report only to a disk that sent it.
+
+**A row held with no fault**, in 1241167 (default settings) and 1513987, is left as a violation. Lost packets made a depot move, and
+an average was held as it did. That breaks our own rule, not the contract, since a held row states its older coverage.

@@ -71,9 +71,53 @@ which is the slowest weather that seeds draw. Recovery from one fault hardly mov
 | Leader paused | 1.89, 2.99 s | 1.85, 3.62 s |
 
 A reviewer then found that a refusing root could starve the paced handshakes too, which I had missed. Three seeds of 200,000
-[still fail](simulation.md#runs).
+still failed then.
+
+## The last three, and what fresh seeds found
+
+| Seeds | Cause | Mend |
+|---|---|---|
+| 63307, 89544 | Ages in a report count from when it was made. One that had waited for budget made a depot seem current, so the root forgot the throttled hub where it waited. | The gate moves a report's stamp up to its arrival, and adds as much to each age. No format changed. |
+| 597395 | A link to the root timed out, after 2.5 s, and the hub then gave an election 0.75 s more. If it timed out on a lookup, 3 s more. | Let the depots go at once. |
+
+That was not enough for 597395. My next, unrelated change gave it other timings, with three lost packets in one move, and it failed
+again. It passes since depots [stay fresh for longer](margin-of-a-move.md).
+
+**Three in 200,000 had flattered us.** Seeds draw their settings, and few get the defaults. With those fixed, as in the command
+above, 3 of the next 20,000 failed. So each sweep since took new seeds, and I read what the excuses covered too. A seed marked * needs those settings.
+
+| Seeds | Cause | Mend |
+|---|---|---|
+| 1405924* | **A reading was covered but not counted.** A depot learned of a new sensor at one hub, logged it, and fell back to a hub that had not heard of it. | It refuses a layout that lacks a sensor it knows. Only for 30 s, since a root that is restored from a backup lacks it for good. I counted those from when it learned, and a reviewer showed that a longer pause of the old hub defeats that. They count from the first refusal. |
+| 1242578* | **A quiet sensor was not listed at 10 s.** A log clock that was ahead lost 0.6 s in one step, after a long time without a hub. | It loses time evenly. A reviewer found the same by reading. |
+| 1147688, 1217510* | A search for a quicker hub ended when its last hub had been *dialled*. One that came after a dead hub was never asked. | The round ends when that hub has had time to answer. |
+| 1016283* | A guest went home to a hub that heard the root 3 s late, still took it for a member, and so welcomed it at once. | A late pulse makes welcomes say `slow`, as a late lookup does. |
+| 1012112*, 1042228* | A depot that lost a packet missed its hub's report, and was 4 s old at the root by the next. | A beat's first straggler is forwarded at once. |
+| 1043761*, 1055935* | The brief wait went to the first hub to connect, but home is asked first, and had the full 3 s. | It goes to the first that is asked. |
+| 1021534, 1028095 | At `limit=0.6`, probes of two followers took the budget's whole refill, so the leader was never dialled. | No probe unless a dial can be paid for too. |
+| 1024343 | A depot with a slow clock waited 30 s for a welcome, and only then began its 12 s of doubt in the root's time. | The wait counts. |
+
+Stragglers cost reports. In 600 s a hub of 38 depots sent 300 with no loss, 325 at 1% and 408 at 4%, on round trips of 150 ms.
+
+| Default settings, the same 40,000 seeds from 1,040,000 | Double faults | Stale with no excuse |
+|---|---|---|
+| eec4bd2, the last three mended | 23 | 1 |
+| With the longer freshness and quicker moves of d4f81ef | 10 | 0 |
+| With stragglers and the first ask, too | 9 | 0 |
+
+So the last two mends closed their own seeds, and did not measurably change the total. I read all 13 seeds of the last two rows. Every
+one has the slowest weather, and in most a second hub fails while the depot is moving to it. Each dead hub takes up to a beat to notice, so
+that gap stays while a depot reports through one hub at a time. **No excuse could be removed.**
+
+| Not done | Why |
+|---|---|
+| The root answers every report, so that a hub knows 2 s sooner that it is cut off | By arithmetic the acknowledgements add 0.05% of raw volume, which `thrash` does not have to spare. |
+| Cap the rest between searches for a quicker hub, which doubles up to 5 minutes | In hand-written plans, a depot that had put up with a slow hub for 100 s or more could then miss the 30 s; after 50 s or less none did. But when the *root* is overloaded every hub seems slow, and the doubling is what keeps 1,500 depots from searching for ever. It is a known limit. |
 
 ## The excuses that stay
+
+The contract allows none of them. A tight limit and rare pulses arise only with settings of our own, and `stale` before 6 s
+[cannot be had](clocks.md#what-cannot-be-had) on a link that is always slow.
 
 **A tight limit.** At 0.6% a hub has 8 KB a minute, and greeting three roots takes half. But the root has a copy of each
 account, so it now names a hub that has lost its link and has no room for two handshakes. With
