@@ -168,3 +168,55 @@ Drawing the number and spacing of the resets at random found the failure at once
 **No test got weaker.** The oracle, the meters, the plans and the excuses did not change, and cases were only added. But the
 product now names a hub as `throttled` in more situations, and each of those waives promise 6: through a catch-up, for a
 beat after every sync while it is throttled, and under a tight limit when it has no link and little budget.
+
+# A fourth review: b9b0116 to 2556761
+
+Another reader who wrote none of it went through every change to the product: leeway, the lobby, the more patient `doom`,
+the log's index, two wire versions, rounded extremes and the linker's options.
+
+## Found and fixed
+
+| Finding | Shown by | Fix |
+|---|---|---|
+| **Readings of a new sensor could be covered and not counted.** A depot refused a layout that lacked a sensor for 30 s after learning of it. A hub that is paused for longer wakes to an old pulse, and takes itself to be up to date | `a_hub_that_wakes_with_a_layout_that_lacks_a_sensor_is_refused_too` | The 30 s count from the first such offer |
+| **A quiet sensor passed for current after 10 s.** A log clock that was ahead lost its 5% in one step at each pulse, 600 ms after an outage. The graded leeway had used up the slack that mostly hid this | `a_clock_that_is_being_slowed_does_not_hide_a_quiet_sensor` | It loses time evenly |
+| **The build failed where the system's linker is gold.** `build.rs` looked only for a linker that was named to Cargo | That script in an empty crate, with a `cc` that adds `-fuse-ld=gold` | Each option is first tried on a small program. lld and GNU ld take both, and gold neither. mold, macOS and aarch64 were not tried |
+
+My first three plans for the paused hub passed, and only their traces showed that they never reached the case. In two the
+hub read a depot's bytes before the root's, and so knew that it was adrift. In the third it parked its only depot on waking.
+**A timer that starts at an event proves nothing about a peer that may have been paused.**
+
+## Left
+
+- The refusal of an old layout still rests on time. It fails if a hub offers one, no other welcomes the depot for 30 s, and a
+  hub that has just woken offers one again. Closing that needs a way to tell a restored root from old news.
+- With a log clock that is ahead, a sensor's true age at `stale` can by arithmetic reach 10.04 s: 9.8 s, 158 ms of slowing and
+  80 ms by which a cursor may be rounded. Every delay on the path counts against that, and no run has shown it.
+- Seed 4,000,892 was 1% over the limit at e0d06a0: a hub spent its budget on dials, restarted once, and greeted three roots.
+  It passes at 2556761, but nothing was done about the cause.
+
+## Suspected, and dismissed
+
+| Suspicion | Why not |
+|---|---|
+| Leeway hides a sensor | It travels in the same report as the silences, and quiet time plus leeway is at most 9.8 s, by both clocks. A stream's events each carry their own `time` |
+| Dating a report by its arrival makes a depot fresher | Stamp and ages rise together. An age that saturates is still 51 s |
+| A lost depot is released while its cursor can move | It is doomed only in an orphan or in no cohort, and adoption clears both marks. The wait ends when its hub has been silent for 15 s, or 45 s if throttled |
+| The lobby turns a living hub away for good | Only that one call. A hello that it wrongly heeds orphans a cohort, which is always safe |
+| A filtered index calls a logged reading new | It is asked only about the readings that it was built for, and the writer's own is unfiltered |
+| A rounded maximum loses the truth | It moves by at most five twelfths of its width, and only around an exact value |
+| The two ends of the wire disagree | Every new context is made of fields already coded. Stepped names are at most 64 bytes, and the version rose both times |
+| Stragglers, or a report ahead of an adoption, break the limit | Both go through the governor's queue. Chasers are only on depots' links |
+
+## Did any test get weaker?
+
+No. `CORES=5 crates/lab/planted/run` caught all 14 planted bugs at 96a272a, the slowest after 6,074 seeds.
+
+| Change | Verdict |
+|---|---|
+| A covered report is credited only to a disk that sent it | The old rule was wrong: it held a copy that had never connected to what the lost disk had reported. The new one also refuses a cursor that no disk reported |
+| A lost disk excuses a wait only if its hub was lost too | Stricter: the excused depots are a subset of the old ones |
+| The simulation's followers use the product's lobby, and its snapshots `capture` | Stricter: more of the product runs |
+| The judge looks for `stale` inside each silence, and at the age of coverage before each fault | Stricter, and the gate is on the same maximum |
+| Scripts: `stale` at 27 s for 26, some tenths of a KB, and a woken hub that redials | They follow from leeway and the wire, and each still shows what it is about |
+| The first plan for a layout that lacks a sensor gave way to a seed | Justified: its author found that it passed without the fix. The plan above does fail without its own |
