@@ -94,6 +94,8 @@ pub struct Welcome {
     pub charter: Option<Arc<Charter>>,
     pub home: Home,
     pub tuning: Tuning,
+    /// As in the hub's last [`Sync`].
+    pub lineage: u64,
     /// How long ago the hello came. The rest of the depot's wait was spent on the way, and `pulse` is no older than that.
     pub waited: Millis,
     pub pulse: HubPulse,
@@ -253,6 +255,8 @@ pub struct Sync {
     /// It is the answer to an adoption.
     pub answers: bool,
     pub tuning: Tuning,
+    /// It changes when the roots are restored from a backup or start anew. Only then can a layout lose sensors.
+    pub lineage: u64,
     pub members: BTreeMap<DepotId, Membership>,
     pub tracks: Tracks<Cell>,
     pub grant: u64,

@@ -36,10 +36,7 @@ const TIMELY: Millis = 450;
 const UNVOUCHED: Millis = 8000;
 /// How often to see whether the log can be trimmed.
 const TRIM_EVERY: Millis = 60_000;
-const NOTE_VERSION: u8 = 3;
-/// This long after a hub offers a layout that lacks a sensor, it has heard of that sensor or knows that it has no root. One
-/// that is offered any later comes from a root that was restored from a backup, and has to be taken.
-const NEWS_SPREADS: Millis = 30_000;
+const NOTE_VERSION: u8 = 4;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -58,6 +55,7 @@ pub struct Config {
 struct Note {
     charter: Arc<Charter>,
     floor: Floor,
+    lineage: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -77,9 +75,6 @@ pub struct Depot<L> {
     /// `None` until the root has been reached.
     note: Option<Note>,
     sensors: std::collections::HashMap<String, SensorNo>,
-    /// When a welcome first lacked some of them, if all since have too. A hub may wake from a pause with old news, so the
-    /// time since they were added proves nothing.
-    lacked_at: Option<Millis>,
     clock: LogClock,
     /// Nothing more may be logged at or before this.
     sealed: Time,
@@ -107,7 +102,6 @@ impl<L: Log> Depot<L> {
             longest_for: config.longest_for,
             note: None,
             sensors: Default::default(),
-            lacked_at: None,
             clock: LogClock::new(now, log.last_time()),
             sealed: log.last_time().map_or(-1, |last| last + LEASE),
             inherited: log.last_time().unwrap_or(-1),
@@ -195,7 +189,7 @@ impl<L: Log> Depot<L> {
 
     fn hear(&mut self, now: Now, conn: Conn, message: HubToDepot) -> io::Result<()> {
         match message {
-            HubToDepot::Welcome(welcome) if self.lacks_sensors(now, &welcome) => {
+            HubToDepot::Welcome(welcome) if self.lacks_sensors(&welcome) => {
                 self.dialer.hang_up(now.mono, conn, &mut self.out);
             }
             HubToDepot::Welcome(welcome) if self.dialer.declines(now.mono, conn, &welcome, &mut self.out) => {}
@@ -231,10 +225,11 @@ impl<L: Log> Depot<L> {
 
     /// Whether a hub has yet to hear of sensors that another hub brought. Readings of theirs may be in the log already, and
     /// a report under its layout would cover them without counting them.
-    fn lacks_sensors(&mut self, now: Now, welcome: &Welcome) -> bool {
-        let lacks = welcome.charter.as_ref().is_some_and(|charter| charter.layout.sensors.len() < self.sensors.len());
-        self.lacked_at = lacks.then(|| self.lacked_at.unwrap_or(now.mono));
-        self.lacked_at.is_some_and(|at| now.mono < at + NEWS_SPREADS)
+    ///
+    /// Roots that were restored from a backup may never hear of them, so their word has to be taken.
+    fn lacks_sensors(&self, welcome: &Welcome) -> bool {
+        self.note.as_ref().is_some_and(|note| note.lineage == welcome.lineage)
+            && welcome.charter.as_ref().is_some_and(|charter| charter.layout.sensors.len() < self.sensors.len())
     }
 
     fn welcomed(&mut self, now: Now, conn: Conn, welcome: Welcome) -> io::Result<()> {
@@ -265,7 +260,7 @@ impl<L: Log> Depot<L> {
                 logged_at: note.floor.logged_at.max(start.floor.logged_at),
                 time: note.floor.time.max(start.floor.time),
             });
-            self.save_note(Note { charter: charter.clone(), floor })?;
+            self.save_note(Note { charter: charter.clone(), floor, lineage: welcome.lineage })?;
             let time = if self.log.last_time().is_some() { start.time } else { self.clock.at(now) - LEASE };
             self.seal(time.max(start.time).max(0))?;
         }

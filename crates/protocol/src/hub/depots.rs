@@ -366,10 +366,10 @@ impl Hub {
             (None, None) => unreachable!("a depot is welcomed as a member or from a place"),
         };
         let charter = Some(charter).filter(|charter| link.has.replace(charter.digest) != Some(charter.digest));
-        let (session, tuning, waited) = (link.session, self.tuning, self.clock - link.hello_at);
+        let (session, tuning, lineage, waited) = (link.session, self.tuning, self.lineage, self.clock - link.hello_at);
         let mut pulse = self.make_pulse(conn);
         pulse.slow |= self.is_remote();
-        let welcome = Welcome { session, cursor, frozen, direct, charter, home, tuning, waited, pulse };
+        let welcome = Welcome { session, cursor, frozen, direct, charter, home, tuning, lineage, waited, pulse };
         self.send(conn, &HubToDepot::Welcome(Box::new(welcome)));
     }
 

@@ -101,6 +101,7 @@ pub struct Hub {
     /// The hub's clock in this step.
     clock: Millis,
     tuning: Tuning,
+    lineage: u64,
     wall_offset: Option<Millis>,
     revoked: BTreeSet<u64>,
 
@@ -131,6 +132,7 @@ impl Hub {
             offset: clock - now.mono,
             clock,
             tuning: Tuning::default(),
+            lineage: 0,
             wall_offset: None,
             revoked: BTreeSet::new(),
             uplink: Uplink::new(config.roots, clock),
@@ -402,7 +404,7 @@ impl Hub {
         self.contact.iter_mut().for_each(|contact| contact.term = term.clone());
         self.rhythm.start_again(self.clock);
         (self.book.grants, self.book.granted, self.book.honoured) = (sync.grants.into_iter().collect(), sync.grant, 0);
-        self.tuning = sync.tuning;
+        (self.tuning, self.lineage) = (sync.tuning, sync.lineage);
         self.uplink.governor.set_budget(sync.budget);
         for &(age, bytes) in sync.spent.iter().filter(|_| !self.inherited) {
             self.uplink.governor.spend(self.clock - age, bytes);

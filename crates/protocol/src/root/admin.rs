@@ -52,6 +52,7 @@ impl State {
     pub(super) fn found(&mut self, catalog: Catalog, tuning: Tuning, admin: TokenHash, time: Time) {
         if !self.is_founded() {
             (self.founded_at, self.catalog, self.tuning) = (Some(time), catalog.into(), tuning);
+            self.lineage = time as u64;
             let token = Token { hash: admin, role: Role::Admin };
             self.tokens.insert("admin".to_owned(), TokenEntry { token, created_at: time });
             self.reindex(self.catalog.layouts());

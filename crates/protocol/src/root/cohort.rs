@@ -264,6 +264,7 @@ impl State {
             term,
             answers,
             tuning: self.tuning,
+            lineage: self.lineage,
             members: cohort.members.iter().map(membership).collect(),
             tracks: cohort.tracks.clone(),
             grant: cohort.granted,

@@ -63,7 +63,7 @@ use crate::{Cursor, Tuning};
 /// The rhythm of [`Command::Tick`], which is the only time that [`State`] measures.
 pub const TICK: Millis = 500;
 /// A change to [`Command`], or to what applying one does, must raise the versions of the group's log and wire as well.
-const SNAPSHOT_VERSION: u8 = 3;
+const SNAPSHOT_VERSION: u8 = 4;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct State {
@@ -71,6 +71,7 @@ pub struct State {
     version: u64,
     ticks: u64,
     founded_at: Option<Time>,
+    lineage: u64,
     tuning: Tuning,
     catalog: Shared<Catalog>,
     tokens: BTreeMap<String, TokenEntry>,
@@ -179,6 +180,11 @@ impl State {
         state.index = Index::new(&state.catalog, &state.tokens, &state.revoked).into();
         state.recount();
         Ok(state)
+    }
+
+    /// Marks a state from a backup as having parted from the history that followed it. `lineage` is random.
+    pub fn branch(&mut self, lineage: u64) {
+        self.lineage = lineage;
     }
 
     pub fn is_founded(&self) -> bool {

@@ -22,7 +22,7 @@ use self::mixer::Mixer;
 pub use self::queue::Queue;
 use self::sealed::Format;
 
-const VERSION: u8 = 6;
+const VERSION: u8 = 7;
 
 /// A frame starts with its length plus [`MARKS`], unless one of these marks comes first. See [`Queue`].
 const PIECE: u8 = 0;

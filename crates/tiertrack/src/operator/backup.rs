@@ -20,7 +20,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let mut backup = Vec::new();
     args.client.connect()?.stream("/api/v1/backup")?.read_to_end(&mut backup)?;
-    let (_, version) = open(&backup).context("the backup that arrived cannot be used")?;
+    let version = open(&backup).context("the backup that arrived cannot be used")?.version();
     let file = args.file.display();
     files::replace(&args.file, &backup, Readers::Owner).with_context(|| format!("cannot write {file}"))?;
     println!("saved version {version} in {file} ({} bytes)", backup.len());

@@ -20,12 +20,11 @@ pub(super) fn seal(snapshot: &[u8]) -> Vec<u8> {
     [HEADING, digest(&SHA256, snapshot).as_ref(), snapshot].concat()
 }
 
-/// The state's bytes, and its version.
-pub(crate) fn open(backup: &[u8]) -> anyhow::Result<(&[u8], u64)> {
+pub(crate) fn open(backup: &[u8]) -> anyhow::Result<State> {
     let parts = backup.strip_prefix(HEADING).and_then(<[u8]>::split_first_chunk::<32>);
     let (checksum, state) = parts.context("it is not a backup in format 1, the one that this program reads")?;
     ensure!(digest(&SHA256, state).as_ref() == checksum, "it is damaged or incomplete");
-    Ok((state, State::restore(state)?.version()))
+    Ok(State::restore(state)?)
 }
 
 #[derive(clap::Args, Debug)]
@@ -47,9 +46,11 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     Identity::load(&args.tls, Role::Root, &args.name)?;
     let unusable = || format!("cannot use {}", args.file.display());
     let backup = fs::read(&args.file).with_context(unusable)?;
-    let (state, version) = open(&backup).with_context(unusable)?;
+    let mut state = open(&backup).with_context(unusable)?;
+    state.branch(rand::random());
+    let (version, state) = (state.version(), state.snapshot());
     let witness = super::witness(&args.tls);
-    node::block_on(async { Ok(tiertrack_group::restore(&args.name, &args.data, &witness, state).await?) })?;
+    node::block_on(async { Ok(tiertrack_group::restore(&args.name, &args.data, &witness, &state).await?) })?;
     println!("restored version {version}; start {} as usual, then the other roots on empty disks", args.name);
     Ok(())
 }
