@@ -169,7 +169,7 @@ Drawing the number and spacing of the resets at random found the failure at once
 product now names a hub as `throttled` in more situations, and each of those waives promise 6: through a catch-up, for a
 beat after every sync while it is throttled, and under a tight limit when it has no link and little budget.
 
-# A fourth review: b9b0116 to 2556761
+# A fourth review: b9b0116 to 77d72e5
 
 Another reader who wrote none of it went through every change to the product: leeway, the lobby, the more patient `doom`,
 the log's index, two wire versions, rounded extremes and the linker's options.
@@ -178,7 +178,7 @@ the log's index, two wire versions, rounded extremes and the linker's options.
 
 | Finding | Shown by | Fix |
 |---|---|---|
-| **Readings of a new sensor could be covered and not counted.** A depot refused a layout that lacked a sensor for 30 s after learning of it. A hub that is paused for longer wakes to an old pulse, and takes itself to be up to date | `a_hub_that_wakes_with_a_layout_that_lacks_a_sensor_is_refused_too` | The 30 s count from the first such offer |
+| **Readings of a new sensor could be covered and not counted.** A depot refused a layout that lacked a sensor for 30 s after learning of it. A hub that is paused for longer wakes to an old pulse, and takes itself to be up to date | `a_hub_that_wakes_with_a_layout_that_lacks_a_sensor_is_refused_too` | I made the 30 s count from the first such offer, which a second pause could still outlast. Since 77d72e5 there is no timer: the layout is refused unless the roots' lineage has changed |
 | **A quiet sensor passed for current after 10 s.** A log clock that was ahead lost its 5% in one step at each pulse, 600 ms after an outage. The graded leeway had used up the slack that mostly hid this | `a_clock_that_is_being_slowed_does_not_hide_a_quiet_sensor` | It loses time evenly |
 | **The build failed where the system's linker is gold.** `build.rs` looked only for a linker that was named to Cargo | That script in an empty crate, with a `cc` that adds `-fuse-ld=gold` | Each option is first tried on a small program. lld and GNU ld take both, and gold neither. mold, macOS and aarch64 were not tried |
 
@@ -188,8 +188,7 @@ hub read a depot's bytes before the root's, and so knew that it was adrift. In t
 
 ## Left
 
-- The refusal of an old layout still rests on time. It fails if a hub offers one, no other welcomes the depot for 30 s, and a
-  hub that has just woken offers one again. Closing that needs a way to tell a restored root from old news.
+- I only read 77d72e5, and found it sound. It adds no test of a root that is restored to a fleet with fewer sensors.
 - With a log clock that is ahead, a sensor's true age at `stale` can by arithmetic reach 10.04 s: 9.8 s, 158 ms of slowing and
   80 ms by which a cursor may be rounded. Every delay on the path counts against that, and no run has shown it.
 - Seed 4,000,892 was 1% over the limit at e0d06a0: a hub spent its budget on dials, restarted once, and greeted three roots.
