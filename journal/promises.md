@@ -292,3 +292,40 @@ nothing below is mended.** Each of the 27 began within a second of one of the fi
 | 1,483.2 s | d1119 of h25 was stale for 0.04 s | h25 was cut off at 1,477.2 s. At 1,480.6 s h26 was killed, and the depot's log shows that it was trying that hub. This is the known limit on a second fault during a move |
 | 1,731.6 s | d0233 of h03 was stale for 0.9 s | h03 was cut off at 1,725.7 s, when the depot's coverage was already 2.5 s old. r3 had been paused for 29 s, and h24 deaf for 9 s. No other hub or root failed during the move, so that limit may not explain it. Its 74 depots took 5.4 s to move at the median, where 3 is usual. The logs do not say why |
 | 251 to 371 s | d0849 went uncovered for 120.5 s, which is also the worst recovery | It lost its disk together with its hub h16, and came back at 288 s. It waited for d0852, of the same hub, which was away until 368 s. The contract allows that, so it is no violation. The target makes no such exception, and was left as it is |
+
+## The check repeated: no violation, and one missed target
+
+Moves, staleness, lost disks and the wire format changed after that, so the check was made again at 53220f7, whose product is that of 77d72e5.
+`bench chaos --hubs 40` for 30 minutes on two new seeds, with the plain release profile and data on tmpfs. Each was run once. They ran side by side, on 9 and 13
+cores, and a two-hour run had the other 10. The machine's load was 15 to 108.
+
+| | `--variant harsh --seed 73105` | `--cellular --seed 73104` |
+|---|---|---|
+| Outcome | **Failed**, on a target | Passed |
+| Faults | 2,448, with 179 wrong clocks and 219 power cuts | 2,214 |
+| Readings; answers seen; rows set beside SQLite | 109,513,061; 25,871; 543,935 | 109,510,685; 26,409; 523,619 |
+| **Violations**, of any promise | **0** | **0** |
+| **Oldest coverage**, against 120 s | **140.4 s, a miss** | 87.4 s |
+| …in a wait after a disk was lost with its hub; otherwise | 41.7; **140.4 s** | 87.4; 14.8 s |
+| Share: mean, worst minute, ceiling | 1.11%, 1.43%, 1.46% | 1.11%, 1.42%, 1.44% |
+| Longest gap between samples of bytes | 1.8 s | 1.04 s |
+| Answers that named some hub as throttled | 42% | 41% |
+| Depots' time in which that waived promise 6 | 11.4% | 7.7% |
+| …and in which they were stale | 1.6% | 0.08% |
+| Answers held to all of promise 6 | 1,458 | 1,475 |
+| Lag: median, p99, worst | 1.2, 10.7, 32 s | 1.4, 3.9, 38 s |
+| Recovery: median, p90, p99, worst | 0.6, 3.3, 24, 51 s | 1.0, 2.9, 10.9, 69 s |
+| Furthest that a held row was behind a source | 217 s | 9 s |
+| Largest depot, hub, root | 15.9, 81, 273 MB | 15.4, 77, 257 MB |
+
+**The miss is not the wait for a sibling. It is throttling, which is what the target is there to bound,** and it is not mended. All three
+roots lost power at 1,496 s and again at 1,569 s. From 1,510 to 1,690 s, 18 to 38 hubs were named as throttled at each look, one every 10 s.
+
+| When | Found | What was going on |
+|---|---|---|
+| 1,611.4 s | d1027 of h21 was uncovered for 140.4 s. No other depot was over 120 s | Its own link was down from 1,472.8 to 1,580.4 s, which the figure includes. It then took 31.0 s to be covered, 1 s more than the grace, with h21 and 25 other hubs throttled |
+| to 1,755.2 s | A held row was over 60 s behind for 38 depots, and 95 s at most. Those looked at were under h11, and no longer stale | r1 was muted at 1,672 s, and h11 lost power at 1,712.9 s. It is within the target, and is the worst recovery too. Why the row was held for so long was not traced |
+
+The harsh run is worse than the one at a3ee375: lag p99 was 2.6 s there, and depots were stale under a throttled hub for 0.013% of their time.
+The seeds differ, and this one cut the power of all roots four times. So one run of each does not show whether the system got worse.
+The cellular run had none of the brief staleness in moves that failed the last one. Its line said once that it was late, by 257 ms.
