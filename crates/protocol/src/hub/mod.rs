@@ -371,12 +371,14 @@ impl Hub {
         let Some(contact) = &mut self.contact else { return };
         let is_first = !std::mem::replace(&mut contact.synced, true);
 
-        // The root can hold only cursors that this hub sent it, unless it was restored from a backup.
+        // The root can hold only cursors that this hub sent it, unless it was restored from a backup. Even if they are all
+        // the same then, they may rest on layouts that it has never had.
+        let has_branched = sync.lineage != self.lineage && !self.members.is_empty();
         let is_ours = |(depot, membership): (&DepotId, &crate::message::Membership)| {
             let time = membership.standing.cursor.time;
             self.members.get(depot).is_some_and(|member| (member.acknowledged..=member.cursor.time).contains(&time))
         };
-        if !sync.members.iter().all(is_ours) {
+        if has_branched || !sync.members.iter().all(is_ours) {
             tracing::warn!("the root's copy of this hub's cohort is not one that it sent; starting afresh");
             return self.start_afresh();
         }
