@@ -132,8 +132,9 @@ It is now one fault, `Reboot`, and that also exposed the late silent sensors bel
 | 489d221 | **11** | 9 min 43 s on 10 cores (48 ms of CPU a seed) | 230 simulated days, 130 million readings, 1.14 billion rows checked, 45,803 lost disks, 208,511 trimmed logs |
 | a3ee375 | **2** | 10 min 24 s on 10 cores | 231 simulated days, 130 million readings, 1.14 billion rows checked, 45,850 lost disks |
 | a3ee375, `--first 500000` | **1** | | 229 simulated days, 1.15 billion rows checked |
+| 53220f7, `--first 7000000` | **1** | 3 min 40 s on 22 cores | 228 simulated days, 130 million readings, 1.15 billion rows checked, 45,406 lost disks |
 
-No run had a wrong value, a miscount, coverage that moved back or a panic. Between the first two, what mattered
+No run in this table had a wrong value, a miscount, coverage that moved back or a panic. Between the first two, what mattered
 was two changes to the simulation itself: 3 of the 21 were a stall hint that outlasted a pause, and
 10 were "stale too soon" where the root had no proof of freshness, mostly after its own clock had gone back.
 
@@ -154,13 +155,13 @@ rate once, not far enough, and looked at a held cell again only every 30 s. Now 
 Seeds below 160,000 guided those mends, so the second run at a3ee375 is the fairer one. Neither had a wrong value, a miscount,
 coverage that moved back or a panic. The mends changed no check and no excuse.
 
-| Seeds that met a known limit | 489d221 | a3ee375 | a3ee375, from 500,000 |
-|---|---|---|---|
-| Stale in a double fault | 299 | 160 | 162 |
-| Under a tight limit | 77 | 23 | 28 |
-| With rare pulses | 54 | 33 | 26 |
-| Early on a slow link | 20 | 22 | 14 |
-| Over the limit in a crash loop | 12 | 10 | 4 |
+| Seeds that met a known limit | 489d221 | a3ee375 | a3ee375, from 500,000 | 53220f7, from 7,000,000 |
+|---|---|---|---|---|
+| Stale in a double fault | 299 | 160 | 162 | 74 |
+| Under a tight limit | 77 | 23 | 28 | 18 |
+| With rare pulses | 54 | 33 | 26 | 21 |
+| Early on a slow link | 20 | 22 | 14 | 4 |
+| Over the limit in a crash loop | 12 | 10 | 4 | 2 |
 
 **Failing at a3ee375.** Each is a depot with a path that is stale. They are [since mended](stale-with-a-path.md#the-last-three-and-what-fresh-seeds-found).
 
@@ -176,3 +177,10 @@ report to the copy. It now credits a report only to a disk that sent it.
 
 **A row held with no fault**, in 1241167 (default settings) and 1513987, is left as a violation. Lost packets made a depot move, and
 an average was held as it did. That breaks our own rule, not the contract, since a held row states its older coverage.
+
+**Still failing, at 53220f7.** That run was made once, on seeds that no mend had seen. Seed 7056251 has `pulse=2`. A guest's hub is paused
+just as it dials home, over a path that takes 2 to 4 s on the way up. Home's welcome wins, the old hub wakes, and the adoption has to start
+again. The depot is stale with its coverage 17 s old, and never tries a third hub that is well. It is traced, and not mended.
+
+One in 100,000 is not a bound. Other sweeps just before this one found [two wrong answers](stale-with-a-path.md#the-last-three-and-what-fresh-seeds-found),
+each in a single seed, which all the runs in the table had missed.
