@@ -88,7 +88,7 @@ above, 3 of the next 20,000 failed. So each sweep since took new seeds, and I re
 
 | Seeds | Cause | Mend |
 |---|---|---|
-| 1405924* | **A reading was covered but not counted.** A depot learned of a new sensor at one hub, logged it, and fell back to a hub that had not heard of it. | It refuses a layout that lacks a sensor it knows. A root that is restored from a backup lacks it for good, so at first I refused for 30 s only. A pause of the old hub defeated that timer, and two pauses the next. Now a welcome says which restore the root comes from. |
+| 1405924* | **A reading was covered but not counted.** A depot learned of a new sensor at one hub, logged it, and fell back to a hub that had not heard of it. | It refuses a layout that lacks a sensor it knows. A root that is restored from a backup lacks it for good, so at first I refused for 30 s only. A pause of the old hub defeated that timer, and two pauses the next. Now a welcome says which restore the root comes from. The test of that found an older bug: a hub whose cursors matched the backup kept its newer layouts, and the root refused its reports for ever. It now starts afresh. |
 | 1242578* | **A quiet sensor was not listed at 10 s.** A log clock that was ahead lost 0.6 s in one step, after a long time without a hub. | It loses time evenly. A reviewer found the same by reading. |
 | 1147688, 1217510* | A search for a quicker hub ended when its last hub had been *dialled*. One that came after a dead hub was never asked. | The round ends when that hub has had time to answer. |
 | 1016283* | A guest went home to a hub that heard the root 3 s late, still took it for a member, and so welcomed it at once. | A late pulse makes welcomes say `slow`, as a late lookup does. |
