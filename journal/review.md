@@ -4,7 +4,7 @@ One reader who wrote none of it went through the protocol, the root group and th
 a time, and looked for what the simulation and the benchmarks do not do. Their fleets are small or tidy, their faults are
 a few dozen, and their kernels notice a dead path. Each suspicion was then tried on real processes (`tiertrack up
 --no-sensors`, with TCP proxies that delay or swallow) or as a hand-written plan in
-[`sim/cases.rs`](../crates/lab/src/sim/cases.rs). Those plans all failed before their fixes:
+[`sim/cases`](../crates/lab/src/sim/cases). Those plans all failed before their fixes:
 `cargo test -p tiertrack-lab --lib cases`.
 
 **No wrong value, lost reading or backward coverage was found.** Every finding is about progress or the traffic limit.
@@ -136,7 +136,7 @@ seldom empty the pool and never have five roots, so three throwaway changes to t
 
 | Finding | Shown by | Fix |
 |---|---|---|
-| **A dead root kept a hub from the live ones.** After a round of futile handshakes, the next waited for a well-filled budget. Dials to a root that refuses, 60 bytes every 0.9 s, ate most of the refill | One root dead, one paused, and the links of the third broken 3 to 11 times: 15 of 400 plans broke promise 6 at the default limit. Four are now a test in `sim/cases.rs` | The wait ends after 15 s. None of the 400 then took over 20 s |
+| **A dead root kept a hub from the live ones.** After a round of futile handshakes, the next waited for a well-filled budget. Dials to a root that refuses, 60 bytes every 0.9 s, ate most of the refill | One root dead, one paused, and the links of the third broken 3 to 11 times: 15 of 400 plans broke promise 6 at the default limit. Four are now a test in `sim/cases` | The wait ends after 15 s. None of the 400 then took over 20 s |
 | **An older root's log was replayed under new rules.** The snapshot's version had risen, but not the log's or the group's, though there was a new message and a claim now keeps a cohort live. A root with no snapshot yet would have started, and old and new roots would have shared a group | Reading. I did not make two of them drift apart | Both versions are 2. A real root and depot now refuse folders written by a3f3637, in plain words |
 | **A healthy hub was named as throttled.** Waiting depots are named to the root by a few bits each. A dead depot that shared a bit had its hub named, and the mark lasted until it reported | 37 depots and a limit of 0.6%: named in every look for 36 s, until the run ended | The mark lapses after 20 s, and there are 113 bits for 61. It can still happen, and is a known limit |
 
