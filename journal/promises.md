@@ -329,3 +329,7 @@ roots lost power at 1,496 s and again at 1,569 s. From 1,510 to 1,690 s, 18 to 3
 The harsh run is worse than the one at a3ee375: lag p99 was 2.6 s there, and depots were stale under a throttled hub for 0.013% of their time.
 The seeds differ, and this one cut the power of all roots four times. So one run of each does not show whether the system got worse.
 The cellular run had none of the brief staleness in moves that failed the last one. Its line said once that it was late, by 257 ms.
+
+**The two-hour run beside them failed** (b5caf67, seed 903511): three violations of promise 6, and coverage 312 s old.
+[BENCHMARKS.md](../BENCHMARKS.md#two-hours-with-faults) has what is known. Hubs were throttled in 74% of its answers at a mean share of 1.25%, so both runs
+point at the [third of the limit that goes unused](pool.md#where-the-unused-third-was), and at what a change of leader costs.
