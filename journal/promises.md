@@ -333,3 +333,7 @@ The cellular run had none of the brief staleness in moves that failed the last o
 **The two-hour run beside them failed** (b5caf67, seed 903511): three violations of promise 6, and coverage 312 s old.
 [BENCHMARKS.md](../BENCHMARKS.md#two-hours-with-faults) has what is known. Hubs were throttled in 74% of its answers at a mean share of 1.25%, so both runs
 point at the [third of the limit that goes unused](pool.md#where-the-unused-third-was), and at what a change of leader costs.
+
+**After the last fix**, which concerns restores only, `bench chaos --hubs 40 --seed 84127` ran once more for 30 minutes, at a79cdbd. It passed: no violation,
+lag p99 4.4 s, worst recovery 42 s, oldest coverage 91 s, and a worst minute of 1.43%. `throttled` waived 8.9%. Its build had 16 codegen units, so a depot reached 19.2 MB.
+It does not make up for the two failures above.
