@@ -11,11 +11,10 @@ use tiertrack_query::{Cell, DepotId, HubId, Millis, Time, Version};
 use super::allowance::Account;
 use super::command::Mail;
 use super::{LinkId, State, TICK};
-use crate::envelope::{Envelope, Spending};
-use crate::message::{CohortId, Initials, Membership, RootToHub, Standing, Sync};
-use crate::packets::{GREETING_BYTES, RESERVE_BYTES};
+use crate::envelope::Spending;
+use crate::message::{CohortId, Membership, RootToHub, Standing, Sync};
 use crate::shared::Shared;
-use crate::{Cursor, Tracks, Tuning};
+use crate::{Cursor, Tracks};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Depot {
@@ -58,24 +57,6 @@ impl Default for Depot {
     }
 }
 
-impl Depot {
-    /// A hub has asked about it, or adopted it.
-    pub fn note_handler(&mut self, hub: HubId, ticks: u64) {
-        self.handled_by.retain(|handler| handler.0 != hub);
-        self.handled_by.push((hub, ticks));
-    }
-
-    /// A report of it has come through `hub`, of when it confirmed in `age` ticks ago.
-    pub fn note_report(&mut self, hub: HubId, ticks: u64, age: u64) {
-        if let Some(old) = self.via.replace(hub).filter(|&old| old != hub) {
-            self.note_handler(old, 0);
-        }
-        // One that has asked since may have it now. So may one that asked just before, as it reports on until its welcome.
-        let is_recent = |at: u64| at + age + CURRENT_TICKS >= ticks;
-        self.handled_by.retain(|&(other, at)| other != hub && (age > CURRENT_TICKS || is_recent(at)));
-    }
-}
-
 /// What the root knows of a hub by name.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Seat {
@@ -91,8 +72,8 @@ pub(super) struct Seat {
     pub recovering_until: u64,
     pub throttled: bool,
     /// Until when depots may be late because it was throttled; and whether it has said since that it is not.
-    slowing_until: u64,
-    has_caught_up: bool,
+    pub slowing_until: u64,
+    pub has_caught_up: bool,
     /// The root's copy of its account.
     pub spent: Spending,
 }
@@ -104,19 +85,6 @@ impl Seat {
 
     pub fn is_silent(&self, ticks: u64) -> bool {
         ticks - self.heard_at >= if self.throttled { 3 } else { 1 } * SILENT_TICKS
-    }
-
-    pub fn hear_throttled(&mut self, throttled: bool, ticks: u64) {
-        (self.throttled, self.has_caught_up, self.heard_at) = (throttled, !throttled, ticks);
-    }
-
-    /// A throttled hub may be slow to find a new leader too, so it is named for a while after its link ends.
-    /// One that is paused or cut off keeps its link, and never says that it has stopped being throttled.
-    pub fn tick(&mut self, ticks: u64) {
-        self.throttled &= ticks - self.heard_at < if self.link.is_some() { 10 } else { 3 } * SILENT_TICKS;
-        if self.throttled {
-            self.slowing_until = ticks + SLOWED_TICKS;
-        }
     }
 }
 
@@ -136,47 +104,9 @@ pub(super) struct Cohort {
 }
 
 /// A hub that has said nothing for this long is not waited for.
-const SILENT_TICKS: u64 = (15_000 / TICK) as u64;
-
-/// A depot that a throttled hub kept waiting may have to move again, and that takes a while too.
-const SLOWED_TICKS: u64 = (20_000 / TICK) as u64;
-
-/// Two handshakes, since the first root to answer may not lead, and what a hub always keeps back.
-const REDIAL_BYTES: i64 = (2 * GREETING_BYTES + RESERVE_BYTES) as i64;
-
-/// A depot that confirmed in this lately has time for a move before it is stale.
-const CURRENT_TICKS: u64 = (2000 / TICK) as u64;
+pub(super) const SILENT_TICKS: u64 = (15_000 / TICK) as u64;
 
 impl State {
-    /// Whether a depot may be late because a hub is throttled, or lately was. One that has caught up has passed on all
-    /// that it had, so a depot that is late under it and has tried no other is simply away.
-    pub(super) fn is_slowed(&self, depot: &Depot) -> bool {
-        let seat = |hub: HubId| &self.seats[hub as usize];
-        let is_slowing = |seat: &Seat| seat.throttled || self.ticks < seat.slowing_until;
-        let own = depot.via.map(seat).filter(|seat| !seat.has_caught_up || !depot.handled_by.is_empty());
-        let mut hubs = own.into_iter().chain(depot.handled_by.iter().map(|it| seat(it.0)));
-        !depot.released && (self.ticks < depot.waiting_until || hubs.any(is_slowing))
-    }
-
-    /// Under a limit tighter than the default, a hub that has lost its link may have to save up for the next, and cannot say
-    /// so. The root's copy of its account says it instead.
-    pub(super) fn note_stranded(&mut self) {
-        if self.tuning.limit_ppm < Tuning::default().limit_ppm {
-            let (now, own) = (self.tick_time(), Envelope::of_hub(self.budget()));
-            for seat in self.seats.iter_mut().filter(|it| it.link.is_none() && it.spent.room(now, own) < REDIAL_BYTES) {
-                seat.hear_throttled(true, seat.heard_at);
-            }
-        }
-    }
-
-    /// A throttled hub has depots waiting that it cannot afford to look up.
-    pub(super) fn note_waiting(&mut self, hub: HubId, names: Initials) {
-        self.seats[hub as usize].heard_at = self.ticks;
-        for (depot, _) in self.depots.iter_mut().zip(&self.catalog.depots).filter(|(_, it)| names.may_have(&it.name)) {
-            depot.waiting_until = self.ticks + SLOWED_TICKS;
-        }
-    }
-
     pub(super) fn greet(&mut self, hub: HubId, link: LinkId, run: u64) {
         if self.catalog.hubs[hub as usize].retired {
             return self.applied.mail.push((link, Mail::Close));

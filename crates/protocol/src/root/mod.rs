@@ -8,6 +8,14 @@
 //! hub bytes -> Gate::step -> Command -> (replicate) -> State::apply -> Applied -> Gate::applied -> hub bytes
 //!                                                      State::answers -> operators
 //! ```
+//!
+//! | Subject | Modules |
+//! |---|---|
+//! | The leader's links, which are not replicated | `gate`, `lobby`, `press`, `inquiries` |
+//! | What commands do, and so whether answers are right | `command`, `admin`, `cohort`, `report`, `handover`, `ledger`, `rows`, `alarms` |
+//! | What is derived, and not saved | `index`, `totals`, `peaks` |
+//! | Sharing out error and bytes, and so whether answers are on time | `allowance`, `rounds`, `meter`, `pool` |
+//! | Making an answer | `sight`, `view`, `throttling` |
 
 mod admin;
 mod alarms;
@@ -28,6 +36,7 @@ mod report;
 mod rounds;
 mod rows;
 mod sight;
+mod throttling;
 mod totals;
 mod view;
 
@@ -143,7 +152,7 @@ impl State {
     }
 
     /// Makes the [`State::snapshot`] of this moment, later. Commands wait only for a copy of what is saved, and most of that
-    /// is shared.
+    /// is shared. Only `Copy` fields can come from `..*self`, so one that is added and not listed here does not compile.
     pub fn capture(&self) -> impl FnOnce() -> Vec<u8> + Send + Sync + use<> {
         let copy = State {
             catalog: self.catalog.clone(),

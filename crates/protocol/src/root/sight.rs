@@ -54,7 +54,6 @@ pub(super) struct Glimpse {
     pub silent: Silent,
     pub stale: bool,
     pub via: Option<HubId>,
-    pub slowed: bool,
     pub reset_at: Option<Time>,
     pub released: bool,
 }
@@ -100,7 +99,6 @@ impl State {
             silent: depot.standing.silent.clone(),
             stale: !is_fresh(depot),
             via: depot.via,
-            slowed: self.is_slowed(depot),
             reset_at: depot.reset_at,
             released: depot.released,
         };
@@ -109,14 +107,16 @@ impl State {
             let open = self.totals.of_query(query).collect();
             Sheet { query, windows, pages, open }
         };
+        let depots: Vec<_> = self.depots.iter().map(glimpse).collect();
+        let stale = (0..).zip(&depots).filter(|(_, depot)| depot.stale).map(|(id, _)| id);
         Ok(Sight {
             version: self.version,
             time,
             catalog: self.catalog.clone(),
             index: self.index.clone(),
             holds: self.holds.clone(),
-            throttled: self.seats.iter().map(|seat| seat.throttled).collect(),
-            depots: self.depots.iter().map(glimpse).collect(),
+            throttled: self.throttled(stale),
+            depots,
             sheets: queries.iter().zip(windows).map(sheet).collect(),
         })
     }

@@ -51,11 +51,12 @@ impl Sight {
             let depots = (0..).zip(&self.depots).filter(move |(_, depot)| depot.released == released);
             depots.map(|(id, _)| self.source(id)).collect()
         };
+        let throttled = self.catalog.hubs.iter().zip(&self.throttled).filter(|hub| *hub.1);
         let view = View::new(self);
         Answers {
             version: self.version,
             time: self.time,
-            throttled: self.throttled(),
+            throttled: throttled.map(|(hub, _)| hub.name.clone()).collect(),
             sources: sources(false),
             retired: sources(true),
             answers: self.sheets.iter().map(|sheet| view.answer(sheet)).collect(),
@@ -75,16 +76,6 @@ impl Sight {
     fn is_mute(&self, id: DepotId) -> bool {
         let (depot, silent) = (&self.depots[id as usize], self.depots[id as usize].silent.0.len());
         depot.stale || (silent > 0 && silent == self.catalog.depots[id as usize].sensors.len())
-    }
-
-    /// A depot that has moved to a throttled hub is still shown under its old one, so that one is named too, for as
-    /// long as the depot is stale because of it.
-    fn throttled(&self) -> Vec<String> {
-        let mut slowed = self.throttled.clone();
-        for (depot, entry) in self.depots.iter().zip(&self.catalog.depots).filter(|(depot, _)| depot.stale) {
-            slowed[depot.via.unwrap_or(entry.home) as usize] |= depot.slowed;
-        }
-        self.catalog.hubs.iter().zip(slowed).filter(|hub| hub.1).map(|(hub, _)| hub.name.clone()).collect()
     }
 
     fn source(&self, id: DepotId) -> Source {
