@@ -53,7 +53,7 @@ impl Door {
             socket.bind(address)?;
             socket.listen(BACKLOG)
         };
-        crate::node::outwait_predecessor(listen)
+        crate::predecessor::outwait(listen)
             .map(Self)
             .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))
     }

@@ -16,6 +16,7 @@ pub mod link;
 pub mod node;
 pub mod operator;
 pub mod pki;
+mod predecessor;
 pub mod relay;
 pub mod root;
 pub mod sensors;

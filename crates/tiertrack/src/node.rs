@@ -3,7 +3,6 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
@@ -69,19 +68,6 @@ pub fn raise_file_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!("cannot raise the limit on open files: {error}");
-    }
-}
-
-/// Takes a port or a lock, trying for 5 s if it is held. A process that was killed keeps them until the kernel has freed
-/// its memory, and a restart can outrun that. Blocks.
-pub(crate) fn outwait_predecessor<T>(mut take: impl FnMut() -> io::Result<T>) -> io::Result<T> {
-    let deadline = Instant::now() + Duration::from_secs(5);
-    let is_held = |error: &io::Error| matches!(error.kind(), io::ErrorKind::AddrInUse | io::ErrorKind::ResourceBusy);
-    loop {
-        match take() {
-            Err(error) if is_held(&error) && Instant::now() < deadline => std::thread::sleep(Duration::from_millis(20)),
-            outcome => return outcome,
-        }
     }
 }
 

@@ -59,7 +59,7 @@ pub fn run(Args { node, hubs, retention, mqtt }: Args) -> anyhow::Result<()> {
         retention: retention.as_millis().try_into().unwrap_or(Millis::MAX),
         longest_for: tiertrack_query::LONGEST_FOR,
     };
-    let log = node::outwait_predecessor(|| DiskLog::open(&node.data));
+    let log = crate::predecessor::outwait(|| DiskLog::open(&node.data));
     let depot = log.and_then(|log| Depot::new(config, log, link::now()));
     let depot = depot.with_context(|| format!("cannot open the log in {}", node.data.display()))?;
 
