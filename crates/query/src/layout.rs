@@ -102,7 +102,7 @@ pub struct Measure {
     pub tightest: Allowance,
     /// In order, never empty. The feeds of a windowed measure all have the same `born`.
     pub feeds: SmallVec<[Feed; 1]>,
-    /// The sensors that can contribute, in order, retired ones included.
+    /// The sensors that can contribute, in the root's order, retired ones included.
     pub sensors: Arc<[SensorNo]>,
     /// Which readings count: one predicate for each of `sensors`, or a single one that they all share.
     pub filter: SmallVec<[PredicateNo; 4]>,

@@ -83,11 +83,11 @@ impl<L: Log> Depot<L> {
         let mut spread = Spread::new(&note.charter.layout);
 
         for (index, item) in batch.into_iter().enumerate() {
-            let named = item.and_then(|Incoming { sensor, time, value }| match self.sensors.get(sensor) {
+            let named = item.and_then(|Incoming { sensor, time, value }| match self.sensor(sensor) {
                 None => Err("this depot has no such sensor".to_owned()),
                 Some(_) if value.unsigned_abs() > MAX_VALUE as u64 => Err("the value is outside ±1e9".to_owned()),
                 Some(_) if time < 0 => Err("the time is before 1970".to_owned()),
-                Some(&sensor) => Ok(Reading { sensor, time, value }),
+                Some(sensor) => Ok(Reading { sensor, time, value }),
             });
             let reading = match named {
                 Ok(reading) => reading,
@@ -105,7 +105,7 @@ impl<L: Log> Depot<L> {
                     continue;
                 }
                 format!("not newer than this sensor's last reading, at {last}")
-            } else if note.charter.layout.sensors[usize::from(sensor)].retired.is_some() {
+            } else if self.numbering.layout.sensors[usize::from(sensor)].retired.is_some() {
                 "this sensor is retired".to_owned()
             } else if time <= note.floor.time {
                 format!("not newer than the newest reading covered before this disk was lost, at {}", note.floor.time)

@@ -5,6 +5,7 @@
 
 mod dialer;
 mod intake;
+mod numbering;
 mod search;
 mod session;
 mod vigil;
@@ -14,10 +15,11 @@ use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Floor, Log, Millis, SensorNo, Time};
+use tiertrack_query::{Floor, Layout, Log, Millis, SensorNo, Time};
 
 use self::dialer::Dialer;
 pub use self::intake::{Incoming, IntakeError, Receipt};
+use self::numbering::Numbering;
 use self::session::{Session, Snapshots};
 use crate::clock::{LogClock, PeerClock};
 use crate::io::Outbox;
@@ -36,7 +38,9 @@ const TIMELY: Millis = 450;
 const UNVOUCHED: Millis = 8000;
 /// How often to see whether the log can be trimmed.
 const TRIM_EVERY: Millis = 60_000;
-const NOTE_VERSION: u8 = 4;
+const NOTE_VERSION: u8 = 5;
+/// This one ended before `names`.
+const OLDER_NOTE_VERSION: u8 = 4;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -56,6 +60,14 @@ struct Note {
     charter: Arc<Charter>,
     floor: Floor,
     lineage: u64,
+    /// The log's sensors in order, or none if they are just the charter's.
+    names: Vec<String>,
+}
+
+impl Note {
+    fn numbering(&self) -> io::Result<Numbering> {
+        Numbering::new(&self.charter.layout, self.names.iter())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -74,7 +86,7 @@ pub struct Depot<L> {
     longest_for: Millis,
     /// `None` until the root has been reached.
     note: Option<Note>,
-    sensors: std::collections::HashMap<String, SensorNo>,
+    numbering: Arc<Numbering>,
     clock: LogClock,
     /// Nothing more may be logged at or before this.
     sealed: Time,
@@ -96,12 +108,12 @@ impl<L: Log> Depot<L> {
     pub fn new(config: Config, log: L, now: Now) -> io::Result<Depot<L>> {
         // A note without a log is what is left of a lost disk.
         let note = log.note().filter(|_| log.last_time().is_some()).map(read_note).transpose()?;
-        let mut depot = Depot {
+        let numbering = note.as_ref().map(Note::numbering).transpose()?.unwrap_or_default();
+        Ok(Depot {
             boot: config.boot,
             retention: config.retention,
             longest_for: config.longest_for,
-            note: None,
-            sensors: Default::default(),
+            numbering: numbering.into(),
             clock: LogClock::new(now, log.last_time()),
             sealed: log.last_time().map_or(-1, |last| last + LEASE),
             inherited: log.last_time().unwrap_or(-1),
@@ -113,12 +125,9 @@ impl<L: Log> Depot<L> {
             session: None,
             snapshots: Snapshots::default(),
             out: Outbox::default(),
+            note,
             log,
-        };
-        if let Some(note) = note {
-            depot.adopt_note(note);
-        }
-        Ok(depot)
+        })
     }
 
     /// How long to wait after a start before taking readings, so that their log times are true. At most 1.2 s.
@@ -131,9 +140,18 @@ impl<L: Log> Depot<L> {
         self.note.is_some()
     }
 
-    /// Its layout has the sensors' names.
     pub fn charter(&self) -> Option<&Arc<Charter>> {
         self.note.as_ref().map(|note| &note.charter)
+    }
+
+    /// The charter's layout, with sensors numbered as they are in the log.
+    pub fn layout(&self) -> Option<&Arc<Layout>> {
+        self.is_admitted().then_some(&self.numbering.layout)
+    }
+
+    /// A sensor's number in the log.
+    pub fn sensor(&self, name: &str) -> Option<SensorNo> {
+        self.numbering.of_name(name)
     }
 
     pub fn log(&self) -> &L {
@@ -228,8 +246,9 @@ impl<L: Log> Depot<L> {
     ///
     /// Roots that were restored from a backup may never hear of them, so their word has to be taken.
     fn lacks_sensors(&self, welcome: &Welcome) -> bool {
-        self.note.as_ref().is_some_and(|note| note.lineage == welcome.lineage)
-            && welcome.charter.as_ref().is_some_and(|charter| charter.layout.sensors.len() < self.sensors.len())
+        self.note.as_ref().zip(welcome.charter.as_ref()).is_some_and(|(note, charter)| {
+            note.lineage == welcome.lineage && charter.layout.sensors.len() < note.charter.layout.sensors.len()
+        })
     }
 
     fn welcomed(&mut self, now: Now, conn: Conn, welcome: Welcome) -> io::Result<()> {
@@ -260,7 +279,7 @@ impl<L: Log> Depot<L> {
                 logged_at: note.floor.logged_at.max(start.floor.logged_at),
                 time: note.floor.time.max(start.floor.time),
             });
-            self.save_note(Note { charter: charter.clone(), floor, lineage: welcome.lineage })?;
+            self.save_note(charter, floor, welcome.lineage)?;
             let time = if self.log.last_time().is_some() { start.time } else { self.clock.at(now) - LEASE };
             self.seal(time.max(start.time).max(0))?;
         }
@@ -270,8 +289,8 @@ impl<L: Log> Depot<L> {
             return Ok(());
         }
 
-        let evaluator = self.snapshots.rewind(&self.log, &charter.layout, cursor)?;
-        let (session, opening) = Session::open(conn, hub, &welcome, charter.layout.clone(), evaluator);
+        let evaluator = self.snapshots.rewind(&self.log, &self.numbering.layout, cursor)?;
+        let (session, opening) = Session::open(conn, hub, &welcome, self.numbering.clone(), evaluator);
         self.session = Some(session);
         // A clock that waited out a pause would make a new report look old. The opening fetches a better one.
         self.pulsed(now, conn, HubPulse { hold: welcome.pulse.hold || !is_timely, ..welcome.pulse });
@@ -344,17 +363,15 @@ impl<L: Log> Depot<L> {
         Ok(())
     }
 
-    fn save_note(&mut self, note: Note) -> io::Result<()> {
+    fn save_note(&mut self, charter: Arc<Charter>, floor: Floor, lineage: u64) -> io::Result<()> {
+        let numbering = Numbering::new(&charter.layout, self.numbering.names())?;
+        let differs = numbering.layout.sensors != charter.layout.sensors;
+        let note = Note { charter, floor, lineage, names: numbering.names().filter(|_| differs).cloned().collect() };
         if self.note.as_ref() != Some(&note) {
             self.log.save_note(&postcard::to_stdvec(&(NOTE_VERSION, &note)).expect("a note can be serialised"))?;
-            self.adopt_note(note);
+            (self.note, self.numbering) = (Some(note), numbering.into());
         }
         Ok(())
-    }
-
-    fn adopt_note(&mut self, note: Note) {
-        self.sensors = note.charter.layout.sensors.iter().zip(0..).map(|(s, no)| (s.name.clone(), no)).collect();
-        self.note = Some(note);
     }
 
     fn trim_if_due(&mut self, now: Now) {
@@ -375,18 +392,33 @@ impl<L: Log> Depot<L> {
     }
 }
 
-/// The layout in a log's note, which names the log's sensors.
-pub fn layout_in_note(bytes: &[u8]) -> io::Result<Arc<tiertrack_query::Layout>> {
-    Ok(read_note(bytes)?.charter.layout.clone())
+/// The layout in a log's note, with sensors numbered as they are in the log.
+pub fn layout_in_note(bytes: &[u8]) -> io::Result<Arc<Layout>> {
+    Ok(read_note(bytes)?.numbering()?.layout)
 }
 
 fn read_note(bytes: &[u8]) -> io::Result<Note> {
     let invalid = |message: String| io::Error::new(io::ErrorKind::InvalidData, message);
+    let parse = |note: &[u8]| postcard::from_bytes(note).map_err(|e| invalid(format!("the log's note: {e}")));
     match bytes.split_first() {
-        Some((&NOTE_VERSION, note)) => postcard::from_bytes(note).map_err(|e| invalid(format!("the log's note: {e}"))),
+        Some((&NOTE_VERSION, note)) => parse(note),
+        // An empty list is one zero.
+        Some((&OLDER_NOTE_VERSION, note)) => parse(&[note, &[0]].concat()),
         other => Err(invalid(format!(
             "the log's note has format {:?} and this release reads {NOTE_VERSION}; run the release that wrote it",
             other.map(|(version, _)| version)
         ))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_note_of_the_older_format_is_read() {
+        let (charter, floor) = (Arc::<Charter>::default(), Floor { logged_at: 5, time: 6 });
+        let bytes = postcard::to_stdvec(&(OLDER_NOTE_VERSION, &charter, floor, 7_u64)).unwrap();
+        assert_eq!(read_note(&bytes).unwrap(), Note { charter, floor, lineage: 7, names: vec![] });
     }
 }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use tiertrack_query::{Allowance, Evaluator, Floor, Layout, Log, MeasureNo, Millis, SensorNo, Time, Version};
 
+use super::numbering::Numbering;
 use super::witness::Witness;
 use crate::clock::PeerClock;
 use crate::message::{DepotReport, DepotToHub, HubPulse, Welcome};
@@ -29,7 +30,7 @@ const GRAIN: Millis = 25;
 pub(super) struct Session {
     pub conn: Conn,
     tuning: Tuning,
-    layout: Arc<Layout>,
+    numbering: Arc<Numbering>,
     hub: PeerClock,
     cursor: Cursor,
     evaluator: Evaluator,
@@ -49,15 +50,16 @@ impl Session {
         conn: Conn,
         hub: PeerClock,
         welcome: &Welcome,
-        layout: Arc<Layout>,
+        numbering: Arc<Numbering>,
         evaluator: Evaluator,
     ) -> (Session, DepotToHub) {
+        let layout = &numbering.layout;
         let (cursor, mut values) = (welcome.cursor, evaluator.open(welcome.cursor.version));
         let is_direct =
             |no: MeasureNo| layout.measures.get(no as usize).is_some_and(|m| welcome.tuning.is_direct(m.rule));
         values.retain(|key, _| !is_direct(key.id));
         let direct = welcome.direct.iter().filter(|(key, _)| is_direct(key.id));
-        let silent = silent(&layout, &evaluator);
+        let silent = silent(&numbering, &evaluator);
         let session = Session {
             conn,
             tuning: welcome.tuning,
@@ -70,7 +72,7 @@ impl Session {
             next_beat: welcome.pulse.clock,
             hold: false,
             witness: Witness::default(),
-            layout,
+            numbering,
             evaluator,
         };
         (session, DepotToHub::Opening { session: welcome.session, values, silent })
@@ -95,7 +97,7 @@ impl Session {
     }
 
     pub fn testify(&mut self, log: &dyn Log) -> io::Result<Option<DepotToHub>> {
-        self.witness.work(log, &self.layout, &self.evaluator)
+        self.witness.work(log, &self.numbering, &self.evaluator)
     }
 
     /// Tries again shortly.
@@ -131,9 +133,9 @@ impl Session {
 
     /// Moves towards `to`, but not past what is `sealed`.
     pub fn report(&mut self, mono: Millis, log: &dyn Log, to: Time, sealed: Time) -> io::Result<DepotReport> {
-        let (old, measures) = (self.cursor, &self.layout.measures);
+        let (old, measures) = (self.cursor, &self.numbering.layout.measures);
         let mut entries = Default::default();
-        if self.layout.version > old.version {
+        if self.numbering.layout.version > old.version {
             entries = self.evaluator.backfill(log, old.version)?;
         }
         let step = self.evaluator.advance(log, to.min(sealed), STEP_ENTRIES, STEP_READINGS)?;
@@ -143,12 +145,14 @@ impl Session {
         let time = self.evaluator.time();
         self.cursor = Cursor {
             time,
-            version: old.version.max(self.layout.version),
+            version: old.version.max(self.numbering.layout.version),
             readings: old.readings + step.counted,
             newest: old.newest.max(step.newest.unwrap_or(-1)),
             mark: Some(log.tip_at(time)?.mark),
             floor: old.floor,
-            leeway: Leeway::of(lasts(&self.layout, &self.evaluator).filter_map(|(_, last)| Some(time - last.since?))),
+            leeway: Leeway::of(
+                lasts(&self.numbering, &self.evaluator).filter_map(|(_, last)| Some(time - last.since?)),
+            ),
         };
 
         let beat = self.tuning.beat;
@@ -156,7 +160,7 @@ impl Session {
         let terms = |no: MeasureNo| (measures[no as usize].rule, self.slices[no as usize]);
         let changes = self.tracks.drifted(self.tuning.split, beats, &self.evaluator.open(self.cursor.version), terms);
         self.tracks.advance(beats, &changes, |no| self.tuning.predicts(measures[no as usize].rule), |_, _, _| {});
-        let silent = self.silent.changes_to(&silent(&self.layout, &self.evaluator));
+        let silent = self.silent.changes_to(&silent(&self.numbering, &self.evaluator));
         self.silent.apply(&silent);
 
         let (behind, hub_time) = (time < to, self.hub.at(mono));
@@ -170,15 +174,16 @@ impl Session {
     }
 }
 
-/// When each working sensor last logged.
-fn lasts(layout: &Layout, evaluator: &Evaluator) -> impl Iterator<Item = (SensorNo, Silence)> {
-    let working = layout.sensors.iter().zip(0..).filter(|(sensor, _)| sensor.retired.is_none());
-    working.map(|(_, no)| (no, Silence { since: evaluator.last(no).map(|last| last.logged_at) }))
+/// When each working sensor last logged, by the root's number for it.
+fn lasts(numbering: &Numbering, evaluator: &Evaluator) -> impl Iterator<Item = (SensorNo, Silence)> {
+    let working = numbering.layout.sensors.iter().zip(0..).filter(|(sensor, _)| sensor.retired.is_none());
+    let since = |no| evaluator.last(no).map(|last| last.logged_at);
+    working.filter_map(move |(_, no)| Some((numbering.at_root(no)?, Silence { since: since(no) })))
 }
 
-fn silent(layout: &Layout, evaluator: &Evaluator) -> Silent {
+fn silent(numbering: &Numbering, evaluator: &Evaluator) -> Silent {
     let is_quiet = |last: Silence| last.since.is_none_or(|since| evaluator.time() - since > Leeway::QUIET);
-    Silent(lasts(layout, evaluator).filter(|&(_, last)| is_quiet(last)).collect())
+    Silent(lasts(numbering, evaluator).filter(|&(_, last)| is_quiet(last)).collect())
 }
 
 /// The evaluator at recent cursors. The next welcome will almost always name one of them, and then a move to another
@@ -195,7 +200,8 @@ impl Snapshots {
     const MOST: usize = 12;
 
     pub fn keep(&mut self, session: &Session) {
-        let Session { layout, evaluator, cursor: Cursor { floor, version, .. }, .. } = session;
+        let Session { numbering, evaluator, cursor: Cursor { floor, version, .. }, .. } = session;
+        let layout = &numbering.layout;
         if !self.are_of(layout, *floor) {
             self.kept.clear();
         }

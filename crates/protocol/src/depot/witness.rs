@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::ControlFlow;
 
-use tiertrack_query::{Evaluator, Layout, Log, Time};
+use tiertrack_query::{Evaluator, Log, Time};
 
+use super::numbering::Numbering;
 use crate::inquiry::{MOST_SAMPLES, Question, Sample};
 use crate::message::DepotToHub;
 
@@ -37,19 +38,24 @@ impl Witness {
     }
 
     /// Does one piece of work, and returns the answer if that finishes one.
-    pub fn work(&mut self, log: &dyn Log, layout: &Layout, evaluator: &Evaluator) -> io::Result<Option<DepotToHub>> {
+    pub fn work(
+        &mut self,
+        log: &dyn Log,
+        numbering: &Numbering,
+        evaluator: &Evaluator,
+    ) -> io::Result<Option<DepotToHub>> {
         let Some(mut task) = self.0.pop_front() else { return Ok(None) };
-        let question = task.question;
+        let (question, layout) = (task.question, &numbering.layout);
         let mut samples: Vec<Sample> = match question {
             Question::Units { cell, .. } => {
                 let measure = (0..).zip(&layout.measures).find(|(_, m)| m.feeds.iter().any(|feed| feed.cell == cell));
                 let sensors = measure.map(|(no, _)| evaluator.contributors(no, layout.version)).unwrap_or_default();
-                let lasts = sensors.into_iter().filter_map(|sensor| Some((sensor, evaluator.last(sensor)?)));
+                let lasts = sensors.into_iter().filter_map(|no| numbering.at_root(no).zip(evaluator.last(no)));
                 lasts
                     .map(|(sensor, last)| Sample { sensor, time: last.time, least: last.value, greatest: last.value })
                     .collect()
             }
-            Question::History { .. } if task.read_piece(log)? => task.samples.values().copied().collect(),
+            Question::History { .. } if task.read_piece(log, numbering)? => task.samples.values().copied().collect(),
             Question::History { .. } => {
                 self.0.push_back(task);
                 return Ok(None);
@@ -62,9 +68,10 @@ impl Witness {
 
 impl Task {
     /// Returns whether that was the last piece.
-    fn read_piece(&mut self, log: &dyn Log) -> io::Result<bool> {
+    fn read_piece(&mut self, log: &dyn Log, numbering: &Numbering) -> io::Result<bool> {
         let Question::History { sensor, from, to, points } = self.question else { return Ok(true) };
-        let Some(last) = log.tip().last.get(usize::from(sensor)).copied().flatten() else { return Ok(true) };
+        let Some(no) = numbering.in_log(sensor) else { return Ok(true) };
+        let Some(last) = log.tip().last.get(usize::from(no)).copied().flatten() else { return Ok(true) };
         let stretch = to.saturating_sub(from).max(0) / Time::from(points.clamp(1, MOST_SAMPLES)) + 1;
         let (mut read, mut is_done) = (0, true);
         log.replay(self.read_to.unwrap_or_else(|| log.before(from)), last.logged_at, &mut |logged_at, batch| {
@@ -73,7 +80,7 @@ impl Task {
                 return ControlFlow::Break(());
             }
             (read, self.read_to) = (read + batch.len(), Some(logged_at));
-            for reading in batch.iter().map(|item| item.reading).filter(|r| r.sensor == sensor && r.time >= from) {
+            for reading in batch.iter().map(|item| item.reading).filter(|r| r.sensor == no && r.time >= from) {
                 if reading.time > to {
                     return ControlFlow::Break(());
                 }

@@ -3,7 +3,6 @@
 //! It waits for the disk but never for a client: it is handed only batches that are authorised, complete and parsed.
 //! Between any two of them it attends to the link and the clock, so a report is late by one batch at most.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -12,7 +11,7 @@ use arc_swap::ArcSwapOption;
 use tiertrack_log::{DiskLog, Lookup, Reader};
 use tiertrack_protocol::Charter;
 use tiertrack_protocol::depot::{Depot, IntakeError, Receipt};
-use tiertrack_query::{Layout, Reading, SensorNo, Time};
+use tiertrack_query::{Layout, Reading, Time};
 use tokio::sync::{mpsc, oneshot};
 
 use super::chores::Chores;
@@ -27,7 +26,6 @@ type Call = Box<dyn FnOnce(&mut Keeper) + Send>;
 
 pub struct Keeper {
     depot: Depot<DiskLog>,
-    sensors: HashMap<String, SensorNo>,
     calls: mpsc::Receiver<Call>,
     shown: Arc<Shown>,
     metrics: Metrics,
@@ -56,7 +54,7 @@ impl Keeper {
         let shown = Arc::<Shown>::default();
         let handle =
             Handle { calls: sender, shown: shown.clone(), chores: Chores::default(), metrics: metrics.clone().into() };
-        let mut keeper = Keeper { depot, sensors: HashMap::new(), calls, shown, metrics };
+        let mut keeper = Keeper { depot, calls, shown, metrics };
         keeper.show();
         (keeper, handle)
     }
@@ -93,8 +91,6 @@ impl Keeper {
         self.metrics.confirmed.set(status.confirmed.unwrap_or(0) / 1000);
         let shown = self.shown.charter.load().as_ref().map(|charter| charter.digest);
         if let Some(charter) = self.depot.charter().filter(|charter| Some(charter.digest) != shown) {
-            self.sensors =
-                charter.layout.sensors.iter().map(|sensor| sensor.name.clone()).zip(0..=SensorNo::MAX).collect();
             self.shown.charter.store(Some(charter.clone()));
         }
     }
@@ -102,7 +98,7 @@ impl Keeper {
     /// The search through history that logging this batch would need, if any.
     fn lookup(&self, batch: &Batch) -> Option<Lookup> {
         self.depot.log().lookup(batch.iter().flatten().filter_map(|incoming| {
-            Some(Reading { sensor: *self.sensors.get(incoming.sensor)?, time: incoming.time, value: incoming.value })
+            Some(Reading { sensor: self.depot.sensor(incoming.sensor)?, time: incoming.time, value: incoming.value })
         }))
     }
 
@@ -163,7 +159,7 @@ impl Handle {
     /// The log as it is now, with a layout that names every sensor in it.
     pub async fn reader(&self) -> Result<(Reader, Arc<Layout>), IntakeError> {
         self.call(|Keeper { depot, .. }| {
-            Ok((depot.log().reader(), depot.charter().ok_or(IntakeError::NotAdmitted)?.layout.clone()))
+            Ok((depot.log().reader(), depot.layout().ok_or(IntakeError::NotAdmitted)?.clone()))
         })
         .await
     }

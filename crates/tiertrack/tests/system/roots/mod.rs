@@ -1,5 +1,6 @@
 //! Three roots lose leaders, disks and each other, while readings pour in and every root is watched.
 
+mod forgotten_sensors;
 mod watch;
 
 use std::collections::BTreeMap;
@@ -9,9 +10,7 @@ use std::net::TcpListener;
 use std::path::Path;
 
 use self::watch::Watch;
-use crate::common::{
-    Flow, Network, RUNTIME, Relay, SENSORS, events, eventually, refusal, succeeded, until, write_fleet,
-};
+use crate::common::{Flow, Network, RUNTIME, Relay, events, eventually, refusal, succeeded, until, write_fleet};
 
 const ROOTS: [&str; 3] = ["r1", "r2", "r3"];
 
@@ -285,22 +284,4 @@ fn a_backup_founds_the_group_again_and_depots_make_up_the_rest() {
     network.kill("r2");
     assert_eq!(network.await_value("total", network.log("d2", "t2", 100.0)), Some(112.0));
     network.await_source("d1", "counts each reading once", |source| source["readings"] == 2);
-}
-
-/// It would refuse such a layout from a hub that was merely behind.
-#[test]
-fn a_depot_takes_a_restored_roots_layout_though_it_lacks_a_sensor() {
-    let mut network = Network::start();
-    network.await_value("total", network.log("d3", "t3", 1.0));
-    succeeded(network.cli("r1", &["backup", "saved"]));
-    fs::write(network.path("fleet/sensors.csv"), format!("{SENSORS}t4,d3,temperature\n")).unwrap();
-    succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
-    network.await_source("d3", "knows the sensor", |source| source["silent"].get("t4").is_some());
-
-    network.wipe("r1");
-    let (data, tls) = (network.node("r1").data.to_str().unwrap(), network.node("r1").tls.to_str().unwrap());
-    succeeded(network.cli("r1", &["restore", "saved", "--name", "r1", "--data", data, "--tls", tls]));
-    network.restart("r1");
-    network.await_ready("r1");
-    assert_eq!(network.await_value("total", network.log("d3", "t3", 2.0)), Some(2.0));
 }

@@ -1,0 +1,69 @@
+//! The numbers that sensors have in this depot's log.
+//!
+//! They are the root's, until the roots are restored from a backup or start anew. Those have forgotten some sensors, and
+//! will give their numbers to others. The log cannot be rewritten, so a name keeps its number there for good, and each
+//! layout is translated by name. No sensor can then inherit another's readings.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+
+use tiertrack_query::{Layout, Sensor, SensorNo};
+
+#[derive(Default)]
+pub(super) struct Numbering {
+    /// The root's layout in the log's numbers. A sensor that the root has forgotten is in it as long retired.
+    pub layout: Arc<Layout>,
+    by_name: HashMap<String, SensorNo>,
+    /// The root's number for each of the log's.
+    at_root: Vec<Option<SensorNo>>,
+}
+
+impl Numbering {
+    /// `logged` names the sensors that have numbers already, in order. The rest of the root's come after them.
+    pub fn new<'a>(of_root: &'a Arc<Layout>, logged: impl Iterator<Item = &'a String>) -> io::Result<Numbering> {
+        let (mut by_name, mut sensors) = (HashMap::new(), Vec::new());
+        for name in logged.chain(of_root.sensors.iter().map(|sensor| &sensor.name)) {
+            if !by_name.contains_key(name) {
+                let no = SensorNo::try_from(sensors.len()).ok().filter(|&no| no < SensorNo::MAX);
+                by_name.insert(name.clone(), no.ok_or_else(|| malformed("more sensors than the log can number"))?);
+                sensors.push(Sensor { name: name.clone(), added: 0, retired: Some(0) });
+            }
+        }
+        let in_log: Vec<SensorNo> = of_root.sensors.iter().map(|sensor| by_name[&sensor.name]).collect();
+        let mut at_root = vec![None; sensors.len()];
+        for ((sensor, &no), theirs) in of_root.sensors.iter().zip(&in_log).zip(0..=SensorNo::MAX) {
+            (sensors[usize::from(no)], at_root[usize::from(no)]) = (sensor.clone(), Some(theirs));
+        }
+        if sensors == of_root.sensors {
+            return Ok(Numbering { layout: of_root.clone(), by_name, at_root });
+        }
+        let mut layout = Layout { sensors, ..Layout::clone(of_root) };
+        for measure in &mut layout.measures {
+            let members: Option<_> = measure.sensors.iter().map(|&no| in_log.get(usize::from(no)).copied()).collect();
+            measure.sensors = members.ok_or_else(|| malformed("a measure of a sensor that it lacks"))?;
+        }
+        Ok(Numbering { layout: layout.into(), by_name, at_root })
+    }
+
+    /// In the log's order.
+    pub fn names(&self) -> impl Iterator<Item = &String> {
+        self.layout.sensors.iter().map(|sensor| &sensor.name)
+    }
+
+    pub fn of_name(&self, name: &str) -> Option<SensorNo> {
+        self.by_name.get(name).copied()
+    }
+
+    pub fn at_root(&self, in_log: SensorNo) -> Option<SensorNo> {
+        *self.at_root.get(usize::from(in_log))?
+    }
+
+    pub fn in_log(&self, at_root: SensorNo) -> Option<SensorNo> {
+        (0..SensorNo::MAX).zip(&self.at_root).find(|(_, theirs)| **theirs == Some(at_root)).map(|(no, _)| no)
+    }
+}
+
+fn malformed(what: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("the layout has {what}"))
+}

@@ -1,0 +1,97 @@
+//! A root is restored from before some sensors were added.
+
+use std::fs;
+use std::io::read_to_string;
+
+use serde_json::{Value, json};
+
+use crate::common::{Network, SENSORS, now, succeeded, until};
+
+/// Makes these the added sensors of `d3`, and waits until that depot knows the last of them.
+fn apply(network: &Network, added: &[&str]) {
+    let lines: String = added.iter().map(|name| format!("{name},d3,temperature\n")).collect();
+    fs::write(network.path("fleet/sensors.csv"), format!("{SENSORS}{lines}")).unwrap();
+    succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
+    let from_the_future = json!([{"sensor": added.last(), "time": now() + 3_600_000, "value": 0}]);
+    until("d3 knows the sensor", || {
+        network
+            .api("d3")
+            .post("/api/v1/readings", &from_the_future)
+            .unwrap()
+            .to_string()
+            .contains("ahead of the depot's clock")
+    });
+}
+
+fn restore(network: &mut Network) {
+    network.wipe("r1");
+    let (data, tls) = (network.node("r1").data.to_str().unwrap(), network.node("r1").tls.to_str().unwrap());
+    succeeded(network.cli("r1", &["restore", "saved", "--name", "r1", "--data", data, "--tls", tls]));
+    network.restart("r1");
+    network.await_ready("r1");
+}
+
+/// It would refuse such a layout from a hub that was merely behind.
+#[test]
+fn a_depot_takes_a_restored_roots_layout_though_it_lacks_a_sensor() {
+    let mut network = Network::start();
+    network.await_value("total", network.log("d3", "t3", 1.0));
+    succeeded(network.cli("r1", &["backup", "saved"]));
+    apply(&network, &["t4"]);
+    network.await_source("d3", "knows the sensor", |source| source["silent"].get("t4").is_some());
+
+    restore(&mut network);
+    assert_eq!(network.await_value("total", network.log("d3", "t3", 2.0)), Some(2.0));
+}
+
+#[test]
+fn a_sensor_that_is_added_after_a_restore_inherits_no_readings_of_a_forgotten_one() {
+    let mut network = Network::start();
+    network.await_value("total", network.log("d3", "t3", 1.0));
+    succeeded(network.cli("r1", &["backup", "saved"]));
+    apply(&network, &["t4"]);
+    let t4_logged_at = network.log("d3", "t4", 50.0);
+    assert_eq!(network.await_value("total", t4_logged_at), Some(51.0));
+
+    restore(&mut network);
+    assert_eq!(network.await_value("total", network.log("d3", "t3", 2.0)), Some(2.0));
+    network.kill("d3");
+    network.restart("d3");
+    network.await_ready("d3");
+    // The root gives it the number that t4 had.
+    apply(&network, &["t5"]);
+    assert_eq!(network.await_value("total", network.log("d3", "t3", 3.0)), Some(3.0));
+    network.await_source("d3", "has never heard t5", |source| source["silent"].get("t5") == Some(&Value::Null));
+    assert_eq!(network.await_value("total", network.log("d3", "t5", 400.0)), Some(403.0));
+
+    apply(&network, &["t5", "t4"]);
+    assert_eq!(network.await_value("total", network.log("d3", "t3", 4.0)), Some(454.0));
+    network.await_source("d3", "last heard t4 before the restore", |source| source["silent"]["t4"] == t4_logged_at);
+    let root = network.api("r1");
+    let units = root.get("/api/v1/units?query=total").unwrap();
+    assert_eq!([0, 1, 2].map(|place| &units["units"][place]["sensor"]), ["t5", "t4", "t3"]);
+    let history =
+        root.get(&format!("/api/v1/history?sensor=t4&from={}&to={}&points=1", now() - 3_600_000, now())).unwrap();
+    assert_eq!(history["points"][0]["max"], 50.0);
+    let log = read_to_string(network.api("d3").stream("/api/v1/readings?sensor=t4").unwrap()).unwrap();
+    assert!(log.lines().count() == 2 && log.ends_with(",50\n"), "{log}");
+}
+
+#[test]
+fn a_forgotten_sensor_misses_no_window_if_it_is_added_again_before_the_hubs_are_back() {
+    let mut network = Network::start();
+    network.await_value("total", network.log("d3", "t3", 1.0));
+    succeeded(network.cli("r1", &["backup", "saved"]));
+    apply(&network, &["t4"]);
+    network.await_value("total", network.log("d3", "t4", 50.0));
+
+    ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
+    restore(&mut network);
+    apply(&network, &["t5", "t4"]);
+    let logged_at = network.log("d3", "t4", 60.0);
+    ["h1", "h2"].into_iter().for_each(|hub| network.restart(hub));
+    assert_eq!(network.await_value("total", logged_at), Some(61.0));
+    let windows = network.api("r1").get("/api/v1/answers?query=readings&from=0").unwrap();
+    let counts = windows["answers"][0]["rows"].as_array().unwrap().iter().map(|row| row["value"].as_f64().unwrap());
+    assert_eq!(counts.sum::<f64>(), 3.0);
+}

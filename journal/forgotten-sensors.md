@@ -1,0 +1,20 @@
+# Sensors that a restored root has forgotten
+
+**Problem.** A depot's log holds sensors' numbers, which the root gives out and never reuses. But a root that is restored from a
+backup has forgotten the numbers that it gave since. This was found by reading, and then shown on real processes: add `t4` after
+the backup, log 50 for it, restore, and add `t5`. The sum over `latest` was 53 where the truth was 3. Adding forgotten sensors
+again in another order would have swapped their readings. The simulation never restores a root from a backup, so it could not find this.
+
+| Option | Why not |
+|---|---|
+| Refuse a layout that gives a used number to another name | Never wrong, but the depot is stale for good, perhaps a year after the restore |
+| Treat it as a lost disk | Drops readings that are logged and not yet covered, and the log still shows them under the wrong name |
+| Have the restored root skip some numbers | It cannot know how many, and a sensor that is added again would lose its readings |
+| **Keep the log's own numbers, and translate each layout by name** | Chosen. Only this one was built |
+
+The depot's note now lists the log's names when they are not the layout's. Its format is 5, and 4 is still read. Nothing changes
+on the wire, and until a restore the depot uses the root's layout itself. `cargo test -p tiertrack --test system forgotten_sensors` checks
+values, silent sensors, drill-down and the log's export.
+
+**Left as it is.** While the roots do not know a sensor, its readings are covered without being in any window, and adding it again does not
+amend the windows that have ended. [Applying the fleet before the hubs are back](../docs/operations.md) avoids that, and is tested.
