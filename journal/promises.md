@@ -84,12 +84,14 @@ By a reader who had written none of it, and had read neither the implementation 
 record now shows that 1 ms more fails. A new test stops twelve sensors half a second apart and then pauses their hub. In one run, looking
 every 100 ms, it saw depots pass for current at up to 6.6 to 9.1 s, and no unlisted sensor older than 9.42 s.
 
-The reading also found two more gaps in the judge. Nobody else has read these mends.
+The reading also found two more gaps in the judge.
 
 | A system that… | Passed because | Now |
 |---|---|---|
 | never shows a cut-off depot as stale while its log time is ahead | Only the last sight of each state was set beside the cut, and that may come after its end | It must be stale in the first answer 10.25 s into the cut |
 | leaves a depot uncovered for long, until its next fault | The age of coverage was taken only when coverage advanced | It is also taken just before each fault. Judged again, seed 58211 has 9.2 s where it had 6.0; both records at a3ee375 keep their violations, 0 and 27 |
+
+Another reader found both mends (095c53c) and the test of a restore (915f6f5) as strict as before and right by the contract, and saw each test fail with its mend taken out; but only the *first* answer 10.25 s into a cut is judged, and a doctored depot that turned current again for the rest of its cut drew no further violation.
 
 **What the 120 s is for.** That target is the lab's own (c7e3976), and neither the contract's nor a user's. A system could keep promise 6 by
 calling every hub `throttled`, so the target bounds what that may excuse. It was not aimed at a depot that loses its disk with its hub, which the contract
