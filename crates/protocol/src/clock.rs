@@ -129,6 +129,11 @@ impl LogClock {
         LogClock { offset: start - now.mono, steered_at: now.mono, excess: 0, doubt_since: None, wall_is_wrong }
     }
 
+    /// The most true time in which this much log time can pass.
+    pub const fn longest(log_time: Millis) -> Millis {
+        log_time + log_time / (Self::SLEW - 1) + 1
+    }
+
     pub fn at(self, now: Now) -> Time {
         now.mono + self.offset - self.excess.min((now.mono - self.steered_at) / Self::SLEW)
     }

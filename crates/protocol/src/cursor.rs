@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Floor, Mark, Millis, SensorNo, Time, Version};
 
+use crate::clock::LogClock;
+
 /// Times from peers are refused beyond this (the year 10889), so that arithmetic on them cannot overflow.
 pub(crate) const END_OF_TIME: Time = 1 << 48;
 
@@ -68,10 +70,12 @@ pub struct Leeway(pub u8);
 impl Leeway {
     /// A sensor is listed as silent after this long.
     pub(crate) const QUIET: Millis = 3000;
-    /// What is left of 10 s after that, less a margin for a log clock that is being slowed.
-    pub(crate) const LEAST: Millis = 6800;
+    /// A cursor may trail the clock by this much in order to be exactly one beat after the last, which costs no bytes.
+    pub(crate) const ROUNDING: Millis = 80;
+    /// What is left of 10 s after both, even if the log clock is being slowed.
+    pub(crate) const LEAST: Millis = 10_000 - LogClock::longest(Self::QUIET + Self::ROUNDING);
     const STEP: Millis = 250;
-    /// At 9.3 s, a screen that is a little behind still hears in time of a depot that is gone.
+    /// At about 9.3 s, a screen that is a little behind still hears in time of a depot that is gone.
     const MOST_STEPS: u8 = 10;
 
     /// Given how long before the cursor each sensor last logged.
@@ -123,9 +127,11 @@ mod tests {
     #[test]
     fn a_depot_stays_fresh_until_just_before_an_unlisted_sensor_is_ten_seconds_old() {
         for quiet in 500..=3000 {
-            let stale_at = quiet + Leeway::of([0, quiet, 3001].into_iter()).fresh_for();
-            assert!((9551..=9800).contains(&stale_at), "{quiet}: {stale_at}");
+            // The cursor trails the moment of the report, and a log clock that is ahead loses one part in twenty.
+            let true_age = (quiet + Leeway::ROUNDING) as f64 / 0.95;
+            let stale_at = true_age + Leeway::of([0, quiet, 3001].into_iter()).fresh_for() as f64;
+            assert!((9600.0..=10_000.0).contains(&stale_at), "{quiet}: {stale_at}");
         }
-        assert_eq!(Leeway(u8::MAX).fresh_for(), 9300);
+        assert!(Leeway(u8::MAX).fresh_for() <= 9300);
     }
 }

@@ -22,8 +22,6 @@ const POSTPONE: Millis = 100;
 const STEP_ENTRIES: usize = 1200;
 /// And a few tenths of a second of work, so that the depot keeps taking readings.
 const STEP_READINGS: u64 = 1_000_000;
-/// A cursor may trail the clock by this much in order to be exactly one beat after the last, which costs no bytes.
-const ROUNDING: Millis = 80;
 /// The time that a report vouches for is only a lower bound, and a round one is nearly free to send.
 const GRAIN: Millis = 25;
 
@@ -116,10 +114,10 @@ impl Session {
     /// The log time to seal and report next.
     pub fn next_time(&self, log_time: Time) -> Time {
         let regular = self.cursor.time + self.tuning.beat;
-        if (log_time - ROUNDING..=log_time).contains(&regular) {
+        if (log_time - Leeway::ROUNDING..=log_time).contains(&regular) {
             return regular;
         }
-        (log_time - ROUNDING / 4).max(self.cursor.time + 1)
+        (log_time - Leeway::ROUNDING / 4).max(self.cursor.time + 1)
     }
 
     pub fn reported(&self) -> Time {
