@@ -263,9 +263,7 @@ impl Dialer {
             if self.last.is_some() {
                 out.chase(conn); // The opening and the first report.
             }
-            // Either may have waited out a lost packet or a pause.
-            let round_trip = (mono - link.asked).saturating_sub(welcome.waited).max(0);
-            self.vigil.linked(mono, link.handshake.min(round_trip.saturating_mul(2)));
+            self.vigil.linked(mono, link.handshake, (mono - link.asked).saturating_sub(welcome.waited).max(0));
         }
         self.vigil.welcomed(welcome.tuning);
         (link.stage, link.adrift, self.search) = (Stage::Active, false, None);

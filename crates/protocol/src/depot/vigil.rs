@@ -30,6 +30,8 @@ pub(super) struct Vigil {
     /// The same for the last message, and a time that the hub's clock had reached by then.
     latest: (Millis, Millis),
     slow: bool,
+    /// When a welcome came by a path that took seconds. The hub needs several reports to see that for itself.
+    suspect_since: Option<Millis>,
     rest: Millis,
     rested_at: Millis,
 }
@@ -44,6 +46,7 @@ impl Vigil {
             awaited: None,
             latest: (0, Millis::MIN),
             slow: false,
+            suspect_since: None,
             rest: 0,
             rested_at: Millis::MIN,
         }
@@ -57,11 +60,14 @@ impl Vigil {
         self.round_trip
     }
 
-    /// Turns to a new link, whose handshake of two round trips took this long.
-    pub fn linked(&mut self, mono: Millis, handshake: Millis) {
+    /// Turns to a new link, whose handshake of two round trips took this long, and whose hello and welcome took one.
+    pub fn linked(&mut self, mono: Millis, handshake: Millis, round_trip: Millis) {
         if self.is_slow(mono) {
             self.rest(mono);
         }
+        self.suspect_since = (round_trip > PROMPT).then_some(mono);
+        // Either may have waited out a lost packet or a pause.
+        let handshake = handshake.min(round_trip.saturating_mul(2));
         (self.round_trip, self.spread) = (handshake / 2, handshake / 8);
     }
 
@@ -84,8 +90,9 @@ impl Vigil {
             // A pulse that left before the last message did is no answer to that one.
             self.awaited = (hub_clock < self.latest.1).then_some(self.latest.0);
         }
-        self.slow = slow;
-        if !slow && mono >= self.rested_at.saturating_add(self.rest + RESTS.0) {
+        self.suspect_since.take_if(|since| (1..=PROMPT).contains(&(mono - *since)));
+        self.slow = slow || self.suspect_since.is_some();
+        if !self.slow && mono >= self.rested_at.saturating_add(self.rest + RESTS.0) {
             self.rest = 0;
         }
     }
@@ -108,7 +115,7 @@ impl Vigil {
 
     pub fn rest(&mut self, mono: Millis) {
         self.rest = (self.rest * 2).clamp(RESTS.0, RESTS.1);
-        self.rested_at = mono + self.rest;
+        (self.rested_at, self.suspect_since) = (mono + self.rest, None);
     }
 }
 
@@ -151,7 +158,7 @@ mod tests {
         for mono in (0..3_600_000).step_by(2000) {
             vigil.pulsed(mono, 0, true);
             looks += u32::from(vigil.is_slow(mono));
-            vigil.linked(mono, 300);
+            vigil.linked(mono, 300, 150);
         }
         assert!((12..20).contains(&looks), "{looks}");
     }

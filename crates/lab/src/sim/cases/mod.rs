@@ -6,7 +6,7 @@ mod answers;
 use std::collections::BTreeMap;
 
 use fastrand::Rng;
-use tiertrack_protocol::Tuning;
+use tiertrack_protocol::{Now, Tuning};
 
 use super::action::Action;
 use super::clock::{EPOCH, HOUR};
@@ -158,6 +158,26 @@ fn the_first_hub_that_is_asked_has_little_time_to_answer() {
     for seed in [1_043_761, 1_055_935] {
         let plan = Plan { forbidden: vec![Gap::StaleInDoubleFault], ..with_default_tuning(seed) };
         assert!(super::trial::run(&plan, false).is_ok(), "seed {seed}");
+    }
+}
+
+/// With `pulse=2` no answer is overdue, and the hub needs several reports to see that they are late.
+#[test]
+fn a_depot_that_is_welcomed_over_a_slow_path_goes_on_looking() {
+    for phase in (0..4000).step_by(500) {
+        let tuning = Tuning { pulse_beats: 2, ..Tuning::default() };
+        let mut world = World::new(Plan { tuning, ..calm(3, 1) }, false).unwrap();
+        world.run_for(40_000 + phase).unwrap();
+        let (node, slow) = (Node::Depot(0), Node::Hub(1));
+        after(&mut world, Action::Cut { node, other: Some(slow), delay: Some(3000), deaf: false, mute: true }, 0);
+        after(&mut world, Action::Kill { node: Node::Hub(2) }, 0);
+        after(&mut world, Action::Kill { node: HOME }, 0);
+        let hub = |world: &World| world.sites[0].process.as_ref().unwrap().status(Now { mono: 0, wall: 0 }).hub;
+        while hub(&world) != Some(slow.to_string()) {
+            world.run_for(10).unwrap();
+        }
+        after(&mut world, Action::Start { node: Node::Hub(2) }, 3000);
+        assert_eq!(hub(&world), Some(Node::Hub(2).to_string()), "{phase}");
     }
 }
 
