@@ -156,6 +156,8 @@ impl<I: Ord + Copy> Tracks<I> {
             let shown = tracks.next_if(|(other, _)| *other == key).map(|(_, track)| track.after(beats)).or(absent);
             let fits = |shown: Span| shown.width() <= rule.scale.room(allowance, shown).max(truth.width());
             if split == Split::Everything || !shown.is_some_and(|shown| shown.contains(truth) && fits(shown)) {
+                let is_futile = shown.is_some_and(|shown| is_leaping(rule, allowance, shown, truth));
+                let allowance = if is_futile { 0 } else { allowance };
                 // A relative allowance is smaller for the widened interval than for the truth, so ask twice.
                 let widest = widen(truth, rule.scale.room(allowance, truth), shown);
                 let span = widen(truth, rule.scale.room(allowance, widest), shown);
@@ -258,6 +260,19 @@ pub(crate) fn is_sane<I>(key: Key<I>, span: Span, rule: Rule, limit: i128) -> bo
     };
     let counts = if rule.fold == tiertrack_query::Fold::Mean { 0..(limit >> 40) as i64 } else { 0..1 };
     window && -limit <= span.low && span.low <= span.high && span.high <= limit && counts.contains(&span.count)
+}
+
+/// Whether a scaled value is better sent exact, because it moves in leaps that no interval would have spared.
+///
+/// Width is not free. If its hub dies while one depot is away, the root is left with all of it until that depot is back. The
+/// row's bound shrinks with its count or its size, and the row is then held for as long. So a value stays exact for as long
+/// as it only leaps, and becomes so on a leap that changes its bound by more than the eighth that the root never grants.
+fn is_leaping(rule: Rule, allowance: Allowance, shown: Span, truth: Span) -> bool {
+    let room = |span: Span| rule.scale.room(allowance, Span { count: span.count, ..Span::exact(span.middle()) });
+    let can_shrink = rule.scale != Scale::Flat && rule.every.is_none() && !rule.fold.is_extreme();
+    can_shrink
+        && (shown.count != truth.count || (truth.middle() - shown.middle()).abs() > room(truth))
+        && (shown.width() == 0 || (room(truth) - room(shown)).abs() > room(shown) / 8)
 }
 
 /// Pads `truth` evenly to `width`. An odd unit goes to the side that it came from, which silences a flapping sensor.

@@ -12,10 +12,10 @@ use crate::message::{AGE_UNIT, HubReport, MemberReport};
 use crate::tracks::merge_into;
 use crate::{Tracks, Tuning};
 
-/// A member is parked once it has been away this long, or the longer time if budget is short. Parking is never urgent,
-/// so there is only one in a while.
+/// A member is parked once it has been away this long, or the longer time if budget is short. Until then, this hub's death
+/// would leave all its width with that member, and could hold rows. Parking is never urgent, so there is only one in a while.
 const ABSENT: Millis = 8000;
-const LONG_ABSENT: Millis = 120_000;
+const LONG_ABSENT: Millis = 40_000;
 const PARK_EVERY: Millis = 10_000;
 
 /// The stream of reports since the last sync.

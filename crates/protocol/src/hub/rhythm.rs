@@ -157,7 +157,11 @@ impl Hub {
 
     fn note_blockage(&mut self, is_blocked: bool) {
         self.rhythm.blocked_since = is_blocked.then(|| self.rhythm.blocked_since.unwrap_or(self.clock));
-        let is_late = self.rhythm.blocked_since.is_some_and(|since| self.clock - since >= LATE);
+        // After a spell without a root, depots may be stale before the usual wait is over.
+        let is_short = self.uplink.is_idle() || self.uplink.is_backed_up(self.clock);
+        let is_nearly_stale = !self.members.is_empty() && self.clock - self.rhythm.sent_at >= NEARLY_STALE;
+        let patience = if is_short && is_nearly_stale { 0 } else { LATE };
+        let is_late = self.rhythm.blocked_since.is_some_and(|since| self.clock - since >= patience);
         if is_late && self.rhythm.late_at.replace(self.clock).is_none() {
             self.uplink.insist(&HubToRoot::Throttled(true));
         }

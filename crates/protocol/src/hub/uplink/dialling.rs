@@ -27,6 +27,9 @@ const MOST_PROBES: u32 = 16;
 /// it is older than the trouble, and after the longer time if not.
 const OLD_STANDBY: Millis = PROBE_EVERY;
 const NEW_STANDBY: Millis = 4 * PROBE_EVERY;
+/// A link to a follower waits no longer than this for budget to spare. A hub that lacks it when that root is elected loses
+/// five seconds in finding out, and has to pay for it then.
+const STANDBY_WAIT: Millis = 20_000;
 /// What a dial costs if it is refused, and the most that it can without ever connecting.
 const SYN_BYTES: u64 = 60;
 const DIAL_BYTES: u64 = 350;
@@ -158,7 +161,8 @@ impl Uplink {
             let (is_futile, since) = (greeted && self.handshakes > self.roots.len(), mono - failed_at);
             !is_futile || since >= DIALS_LAST || self.governor.lasts(mono, GREETING_BYTES, since, DIALS_LAST)
         };
-        let is_needed = mono >= self.troubled_at();
+        let is_overdue = mono - failed_at >= STANDBY_WAIT && self.available_to_dial(mono) >= GREETING_BYTES;
+        let is_needed = is_overdue || mono >= self.troubled_at();
         is_paced && if is_needed { self.available_to_dial(mono) >= self.greeting() } else { self.can_spare_dial(mono) }
     }
 

@@ -1,0 +1,91 @@
+//! Plans in which saving bytes could cost progress: width that holds a row, and a hub that is short of budget.
+
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+
+use tiertrack_protocol::Tuning;
+
+use super::{HOME, after, calm};
+use crate::sim::action::Action;
+use crate::sim::plan::Plan;
+use crate::sim::question::{Aggregate, Bound, Column, Condition, Question};
+use crate::sim::roster::Node;
+use crate::sim::sensors::Temper;
+use crate::sim::world::World;
+
+/// Two hubs and three roots, with sensors that all have this temper.
+fn network(depots: usize, limit_ppm: u64, temper: Temper, questions: impl IntoIterator<Item = Question>) -> World {
+    let questions: BTreeMap<_, _> = questions.into_iter().zip(0..).map(|(it, no)| (format!("q{no}"), it)).collect();
+    let tuning = Tuning { limit_ppm, ..Tuning::default() };
+    let mut world = World::new(Plan { roots: 3, tuning, questions, ..calm(2, depots) }, false).unwrap();
+    (0..depots).for_each(|depot| after(&mut world, Action::SetTemper { depot, temper }, 0));
+    world.run_for(60_000).unwrap();
+    world
+}
+
+fn latest(aggregate: Aggregate, condition: Option<Condition>, bound: Bound) -> Question {
+    Question { aggregate, every: None, held_for: None, condition, group_by: Vec::new(), bound }
+}
+
+/// Exact sums for each depot, which all change at every beat.
+fn dear() -> impl Iterator<Item = Question> {
+    let conditions = (-2..=6).flat_map(|low| (low + 1..=6).map(move |high| Condition::Between(low, high)));
+    let sum = |it| Question { group_by: vec![Column::Depot], ..latest(Aggregate::Sum, Some(it), Bound::Absolute(0.0)) };
+    conditions.map(sum)
+}
+
+/// The dead hub's width stays with the absent depot, while the number of open doors, and so each bound, comes and goes.
+#[test]
+fn a_row_whose_bound_shrinks_is_not_held_by_a_depot_that_was_away_when_its_hub_died() {
+    for phase in (0..16_000).step_by(2000) {
+        let open = || Some(Condition::Value(Ordering::Equal, 1));
+        let questions = [Aggregate::Sum, Aggregate::Avg].map(|it| latest(it, open(), Bound::Percent(1.0)));
+        let mut world = network(8, 20_000, Temper::Door, questions);
+        world.run_for(phase).unwrap();
+        after(&mut world, Action::Unplug { node: Node::Depot(0) }, 3000);
+        after(&mut world, Action::Kill { node: HOME }, 5000);
+        for _ in 0..60 {
+            world.run_for(1000).unwrap();
+            assert!(world.shown.0.answers.iter().flat_map(|answer| &answer.rows).all(|row| !row.held), "{phase}");
+        }
+    }
+}
+
+#[test]
+fn a_throttled_hub_parks_an_absent_depot_within_a_minute() {
+    let mut world = network(60, 10_000, Temper::Walk, dear());
+    after(&mut world, Action::Unplug { node: Node::Depot(0) }, 60_000);
+    let status = world.relays[0].process.as_ref().unwrap().status();
+    assert!(status.throttled && status.members == 59, "{status:?}");
+}
+
+#[test]
+fn a_throttled_hub_links_up_again_with_a_follower_that_has_restarted() {
+    let mut world = network(60, 10_000, Temper::Walk, dear());
+    let node = Node::Root((world.control.leader.unwrap() + 1) % 3);
+    after(&mut world, Action::Kill { node }, 5000);
+    after(&mut world, Action::Start { node }, 30_000);
+    assert!(world.shown.0.throttled == ["h0"] && world.net.is_linked(HOME, node));
+}
+
+/// Its depots are nearly stale by the time that it finds a root, and its handshakes have used up its budget.
+#[test]
+fn a_hub_that_is_back_and_cannot_afford_a_report_says_so_at_once() {
+    let mut were_short = 0;
+    for resets in 1..8 {
+        let mut world = network(30, 14_000, Temper::Walk, dear());
+        let status = |world: &World| world.relays[0].process.as_ref().unwrap().status();
+        let (roots, before) = ((0..3).map(Node::Root), world.shown.0.sources[0].covered_to);
+        roots.clone().for_each(|node| after(&mut world, Action::Pause { node }, 0));
+        (0..resets).for_each(|_| after(&mut world, Action::Reset { node: HOME }, 6000 / resets));
+        assert!(!status(&world).throttled);
+        roots.for_each(|node| after(&mut world, Action::Start { node }, 0));
+        while status(&world).root.is_none() {
+            world.run_for(10).unwrap();
+        }
+        world.run_for(300).unwrap();
+        assert!(status(&world).throttled || world.shown.0.sources[0].covered_to > before, "{resets}");
+        were_short += u32::from(status(&world).throttled);
+    }
+    assert!(were_short > 0);
+}
