@@ -11,7 +11,7 @@ use tiertrack_query::{Cell, DepotId, Fold, Key, MeasureNo, Span, Spans, Time};
 
 use super::cohort::Cohort;
 use super::command::Mail;
-use super::ledger::clamp;
+use super::ledger::clamped;
 use super::rows::merge_parts;
 use super::{LinkId, State};
 use crate::charter::by_cell;
@@ -144,7 +144,7 @@ impl State {
         for (key, span) in moved {
             let Some(fold) = self.rule(key.id).map(|rule| rule.fold) else { continue };
             let merged = merge_parts(fold, self.cohorts[&to].tracks.get(key), Some(span));
-            self.set_part(to, key, merged.map(|span| Span { low: clamp(span.low), high: clamp(span.high), ..span }));
+            self.set_part(to, key, merged.map(clamped));
             if subtracted {
                 let rest = subtract(fold, self.cohorts[&from].tracks.get(key), span);
                 self.set_part(from, key, rest);
@@ -292,7 +292,7 @@ fn subtract(fold: Fold, part: Option<Span>, gone: Span) -> Option<Span> {
     if !fold.is_extreme() {
         let rest = part.unwrap_or_default().minus(gone);
         let is_empty = fold == Fold::Mean && rest.count == 0;
-        return (!is_empty).then_some(Span { low: clamp(rest.low), high: clamp(rest.high), ..rest });
+        return (!is_empty).then_some(clamped(rest));
     }
     // Only a window's maximum is merged. It never falls, so what was true of the row stays true.
     part

@@ -12,8 +12,13 @@ use tiertrack_query::{Cell, Fold, Key, Millis, QueryId, Span, Time};
 use super::State;
 use crate::shared::Shared;
 
-const KEPT_WINDOWS: i64 = 10_000;
+pub(super) const KEPT_WINDOWS: i64 = 10_000;
 const KEPT_TIME: Millis = 400 * 86_400_000;
+
+/// How long windows of this length are kept, at least.
+pub fn kept_for(every: Millis) -> Millis {
+    (KEPT_WINDOWS * every).min(KEPT_TIME)
+}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Ledger {
@@ -56,7 +61,7 @@ impl Ledger {
 
     /// The start of the oldest window that is kept.
     pub fn horizon(&self, every: Millis) -> Time {
-        ((self.today - (KEPT_WINDOWS * every).min(KEPT_TIME)).div_euclid(every) - 1).max(0) * every
+        ((self.today - kept_for(every)).div_euclid(every) - 1).max(0) * every
     }
 
     pub fn first_window(&self, query: QueryId) -> Option<Time> {
@@ -77,8 +82,7 @@ impl Ledger {
             *page = Page::Open(Page::unpack(bytes));
         }
         if let Page::Open(spans) = page {
-            let bounded = |span: Span| Span { low: clamp(span.low), high: clamp(span.high), ..span };
-            spans.entry(cell.group).and_modify(|old| *old = bounded(fold.merge(*old, span))).or_insert(span);
+            spans.entry(cell.group).and_modify(|old| *old = clamped(fold.merge(*old, span))).or_insert(span);
         }
     }
 
@@ -88,8 +92,9 @@ impl Ledger {
 }
 
 /// Honest sums never get near the limit, so this only stops a liar from causing an overflow.
-pub(super) fn clamp(value: i128) -> i128 {
-    value.clamp(-Span::LIMIT, Span::LIMIT)
+pub(super) fn clamped(span: Span) -> Span {
+    let [low, high] = [span.low, span.high].map(|end| end.clamp(-Span::LIMIT, Span::LIMIT));
+    Span { low, high, ..span }
 }
 
 impl State {

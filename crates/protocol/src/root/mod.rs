@@ -53,6 +53,7 @@ pub use self::command::{Applied, Change, Command, LinkId, Outcome};
 pub use self::gate::{Gate, LeaderClock};
 use self::index::Index;
 use self::ledger::Ledger;
+pub use self::ledger::kept_for;
 pub use self::lobby::Lobby;
 use self::meter::Meter;
 use self::peaks::Peaks;

@@ -6,7 +6,7 @@
 use tiertrack_query::{Catalog, Cell, HubId, Key, Millis, Query, QueryId, Span, Time};
 
 use super::index::Index;
-use super::ledger::Page;
+use super::ledger::{KEPT_WINDOWS, Page};
 use super::rows::Holds;
 use super::{Depot, LeaderClock, State};
 use crate::shared::Shared;
@@ -136,7 +136,7 @@ impl State {
         let recent = current - 2 * every;
         let first = match selection.from {
             None => recent,
-            Some(from) if from >= horizon.max(current - 10_000 * every) => {
+            Some(from) if from >= horizon.max(current - KEPT_WINDOWS * every) => {
                 (from.min(time + every) + every - 1) / every * every
             }
             // From the beginning, but not thousands of empty windows from before there was any data.
@@ -144,7 +144,7 @@ impl State {
                 let founded = self.founded_at.unwrap_or(time).div_euclid(every) * every;
                 let oldest = self.ledger.first_window(id).unwrap_or(recent).min(recent).min(founded);
                 // The horizon is 1970 until depots have agreed on the date, and an unset clock can put a reading there.
-                oldest.max((from.max(0) + every - 1) / every * every).max(current - 10_002 * every)
+                oldest.max((from.max(0) + every - 1) / every * every).max(current - (KEPT_WINDOWS + 2) * every)
             }
         };
         let first = first.max(horizon).max(query.since.unwrap_or(0));

@@ -7,6 +7,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::from_value;
 use tiertrack_protocol::answers::{Answer, Answers, Row};
 use tiertrack_protocol::inquiry::History;
+use tiertrack_protocol::root::kept_for;
 use tiertrack_query::{Millis, Time};
 
 use super::text::spinner;
@@ -17,9 +18,6 @@ use crate::utc::{self, rfc3339};
 
 /// About 4 MB of JSON a request, so that a year's export does not tie up the root.
 const ROWS_A_PAGE: usize = 20_000;
-/// The root keeps windows for 400 days or 10,000 windows, whichever is shorter.
-const KEPT_DAYS: Millis = 400;
-const KEPT_WINDOWS: Millis = 10_000;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -69,7 +67,7 @@ fn windows(root: &Client, query: &str, period: &Period) -> anyhow::Result<()> {
     let (now, recent) = fetch("")?;
     let page = every * (ROWS_A_PAGE / recent.rows.len().max(1)).max(1) as Millis;
     let (mut from, end) = (period.from.unwrap_or(0), period.to.unwrap_or(Time::MAX).min(now - every + 1));
-    let start = from.max(now - (KEPT_DAYS * 86_400_000).min(KEPT_WINDOWS * every));
+    let start = from.max(now - kept_for(every));
 
     let mut csv = csv::Writer::from_writer(io::stdout().lock());
     let columns = recent.rows.first().into_iter().flat_map(|row| row.group.keys().map(String::as_str));
