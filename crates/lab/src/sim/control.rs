@@ -73,7 +73,9 @@ impl ControlRoom {
     pub fn step(&mut self, at: Instant, number: usize, arrival: &Arrival) -> Effects {
         let root = &mut self.roots[number];
         let now = root.now(at);
-        let Some(gate) = &mut root.gate else { return root.lobby.step(&self.state, arrival.event()) };
+        let Some(gate) = &mut root.gate else {
+            return root.lobby.step(arrival.event(), |hub| self.state.credentials(hub));
+        };
         let (commands, effects) = gate.step(now, &self.state, arrival.event());
         if self.leader == Some(number) {
             commands.into_iter().for_each(|command| self.propose(at, command, None));

@@ -18,6 +18,12 @@ use crate::{Conn, Effects, Event, Now, Peer};
 /// A waiting hub only says hello, and probes.
 const MOST_BYTES: usize = 4096;
 
+/// What the state has on a hub at the moment when it calls.
+pub struct Credentials {
+    is_revoked: bool,
+    run: Option<u64>,
+}
+
 struct Caller {
     peer: Peer,
     said: Vec<u8>,
@@ -43,16 +49,18 @@ pub struct Lobby {
 }
 
 impl Lobby {
-    /// It never asks for a tick.
-    pub fn step(&mut self, state: &State, event: Event) -> Effects {
+    /// It never asks for a tick. Only a new link needs `check`, so nothing else waits for the state.
+    pub fn step(&mut self, event: Event, check: impl FnOnce(&Peer) -> Credentials) -> Effects {
         match event {
-            Event::Accepted(conn, peer) if state.is_revoked(peer.serial) => self.out.close(conn),
-            Event::Accepted(conn, peer) => {
-                for (older, _) in self.callers.extract_if(.., |_, caller| caller.peer.name == peer.name) {
-                    self.out.close(older);
+            Event::Accepted(conn, peer) => match check(&peer) {
+                Credentials { is_revoked: true, .. } => self.out.close(conn),
+                Credentials { run: known_run, .. } => {
+                    for (older, _) in self.callers.extract_if(.., |_, caller| caller.peer.name == peer.name) {
+                        self.out.close(older);
+                    }
+                    self.callers.insert(conn, Caller { known_run, peer, said: Vec::new() });
                 }
-                self.callers.insert(conn, Caller { known_run: state.run_of(&peer.name), peer, said: Vec::new() });
-            }
+            },
             Event::Received(conn, bytes) => match self.callers.get_mut(&conn) {
                 Some(caller) if caller.said.len() + bytes.len() <= MOST_BYTES => caller.said.extend(bytes),
                 _ => {
@@ -86,6 +94,10 @@ impl Lobby {
 }
 
 impl State {
+    pub fn credentials(&self, hub: &Peer) -> Credentials {
+        Credentials { is_revoked: self.is_revoked(hub.serial), run: self.run_of(&hub.name) }
+    }
+
     /// The run that speaks for a hub's cohort.
     fn run_of(&self, hub: &str) -> Option<u64> {
         let seat = self.seats.get(*self.index.hubs.get(hub)? as usize)?;

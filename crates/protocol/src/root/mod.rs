@@ -54,7 +54,7 @@ pub use self::gate::{Gate, LeaderClock};
 use self::index::Index;
 use self::ledger::Ledger;
 pub use self::ledger::kept_for;
-pub use self::lobby::Lobby;
+pub use self::lobby::{Credentials, Lobby};
 use self::meter::Meter;
 use self::peaks::Peaks;
 use self::pool::Pool;

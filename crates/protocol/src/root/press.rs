@@ -5,7 +5,7 @@
 //! that are still waiting for a helper. A hub thus hears from its root however long the queue is, and a pulse promises
 //! nothing about the messages before it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use crate::io::Outbox;
 use crate::message::{RootPulse, RootToHub};
@@ -41,6 +41,15 @@ impl Job {
     }
 }
 
+/// A place in the queue for helpers. Charters go last, since a hub without a sync sends its depots away. Among them, those
+/// for a move go first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Turn {
+    has_places: bool,
+    can_wait: bool,
+    ticket: u64,
+}
+
 #[derive(Default)]
 struct Line {
     /// `None` while it is lent.
@@ -48,6 +57,7 @@ struct Line {
     unsent: Vec<RootToHub>,
     /// Depots are moving to its hub, and may be seconds from stale.
     is_urgent: bool,
+    turn: Option<Turn>,
     /// What the hub has spent on acknowledging, and has not been charged for.
     acknowledgements: u64,
 }
@@ -59,7 +69,8 @@ pub(super) struct Press {
     busy: usize,
     lines: BTreeMap<Conn, Line>,
     /// The links that have their encoders, and something unsent.
-    queue: VecDeque<Conn>,
+    queue: BTreeMap<Turn, Conn>,
+    tickets: u64,
     pub traffic: Traffic,
     pub out: Outbox,
 }
@@ -71,11 +82,13 @@ impl Press {
 
     pub fn set_urgent(&mut self, conn: Conn, is_urgent: bool) {
         self.lines.entry(conn).and_modify(|line| line.is_urgent = is_urgent);
+        self.requeue(conn);
     }
 
     pub fn forget(&mut self, conn: Conn) {
-        self.lines.remove(&conn);
-        self.queue.retain(|&queued| queued != conn);
+        if let Some(turn) = self.lines.remove(&conn).and_then(|line| line.turn) {
+            self.queue.remove(&turn);
+        }
     }
 
     pub fn take_acknowledgements(&mut self, conn: Conn) -> u64 {
@@ -102,17 +115,16 @@ impl Press {
         // An empty answer, since a hub gives up on a root that pulses but never answers.
         messages.extend((was_queued || is_behind).then(|| RootToHub::Places(Vec::new())));
         self.deliver(Job { conn, encoder, messages, bytes: Vec::new(), rebalance: 0 }.run());
-        if !was_queued {
-            self.attend(conn);
+        if was_queued {
+            self.requeue(conn)
+        } else {
+            self.attend(conn)
         }
         true
     }
 
-    /// Charters go last, since a hub without a sync sends its depots away. Among them, those for a move go first.
     pub fn next_job(&mut self) -> Option<Job> {
-        let rank = |line: &Line| (line.unsent.iter().any(|it| matches!(it, RootToHub::Places(_))), !line.is_urgent);
-        let turns = (0..self.queue.len()).filter(|_| self.busy < self.helpers);
-        let conn = self.queue.remove(turns.min_by_key(|&turn| self.lines.get(&self.queue[turn]).map(rank))?)?;
+        let conn = self.queue.first_entry().filter(|_| self.busy < self.helpers)?.remove();
         self.busy += 1;
         let mut job = self.lend(conn)?;
         // The hub can decode one piece while the next is encoded. But not if a piece might wait for long, which would part
@@ -144,12 +156,28 @@ impl Press {
         if self.helpers == 0 || !line.unsent.iter().any(is_bulky) {
             self.lend(conn).into_iter().for_each(|job| self.deliver(job.run()));
         } else {
-            self.queue.push_back(conn);
+            self.tickets += 1;
+            self.enqueue(conn, self.tickets);
+        }
+    }
+
+    fn enqueue(&mut self, conn: Conn, ticket: u64) {
+        let Some(line) = self.lines.get_mut(&conn) else { return };
+        let has_places = line.unsent.iter().any(|message| matches!(message, RootToHub::Places(_)));
+        self.queue.insert(*line.turn.insert(Turn { has_places, can_wait: !line.is_urgent, ticket }), conn);
+    }
+
+    /// Moves a link that is in the queue to where it now belongs.
+    fn requeue(&mut self, conn: Conn) {
+        if let Some(turn) = self.lines.get(&conn).and_then(|line| line.turn) {
+            self.queue.remove(&turn);
+            self.enqueue(conn, turn.ticket);
         }
     }
 
     fn lend(&mut self, conn: Conn) -> Option<Job> {
         let line = self.lines.get_mut(&conn)?;
+        line.turn = None;
         let (encoder, messages) = (line.encoder.take()?, std::mem::take(&mut line.unsent));
         Some(Job { conn, encoder, messages, bytes: Vec::new(), rebalance: 0 })
     }

@@ -127,7 +127,9 @@ impl Hubs {
                 barrier.set(group.barrier(BARRIER_PATIENCE).fuse());
             }
             tokio::select! {
-                arrival = self.links.next() => self.links.apply(group.read(|state| self.lobby.step(&state.0, arrival.event()))),
+                arrival = self.links.next() => {
+                    self.links.apply(self.lobby.step(arrival.event(), |hub| group.read(|state| state.0.credentials(hub))));
+                }
                 _ = leaders.changed() => {}
                 // Dropping it tells the asker that this root does not lead.
                 Some(_) = self.questions.recv(), if !leads => {}
