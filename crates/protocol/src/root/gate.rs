@@ -342,7 +342,10 @@ impl Gate {
             Vec::from_iter((link.refund > 0).then(|| RootToHub::Refund(std::mem::take(&mut link.refund))));
         for mut message in std::mem::take(&mut link.waiting) {
             let charters = match &mut message {
-                RootToHub::Sync(sync) => state.new_charters(sync, &mut link.charters),
+                RootToHub::Sync(sync) => {
+                    link.decoder.note(sync);
+                    state.new_charters(sync, &mut link.charters)
+                }
                 _ => Vec::new(),
             };
             messages.extend([message].into_iter().chain(charters));

@@ -21,8 +21,9 @@ use self::coder::Coder;
 use self::mixer::Mixer;
 pub use self::queue::Queue;
 use self::sealed::Format;
+use crate::message::{HubToRoot, Sync};
 
-const VERSION: u8 = 7;
+const VERSION: u8 = 8;
 
 /// A frame starts with its length plus [`MARKS`], unless one of these marks comes first. See [`Queue`].
 const PIECE: u8 = 0;
@@ -49,7 +50,7 @@ pub trait Message: Format {}
 mod sealed {
     pub trait Format: Clone + serde::Serialize + serde::de::DeserializeOwned {
         /// What one direction of a link remembers, beside its counters.
-        type Model: Default + Send + Sync;
+        type Model: Default + Send + std::marker::Sync;
         /// The largest frame, and the most list items in one.
         const MOST_BYTES: usize;
         const MOST_ITEMS: usize;
@@ -98,6 +99,20 @@ impl<M: Message> Encoder<M> {
         let mut coder = Coder::writer(mixer);
         message.clone().code(&mut coder, model);
         coder.finish()
+    }
+}
+
+impl Encoder<HubToRoot> {
+    /// Call with each sync that the link brings. The reports of its term are then coded against it.
+    pub fn note(&mut self, sync: &Sync) {
+        self.memory.iter_mut().for_each(|memory| memory.model.note(sync));
+    }
+}
+
+impl Decoder<HubToRoot> {
+    /// Call with each sync before it is sent on the link. A report that rests on any other is malformed.
+    pub fn note(&mut self, sync: &Sync) {
+        self.memory.iter_mut().for_each(|memory| memory.model.note(sync));
     }
 }
 

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 
 use super::{ASIDE, Encoder, MOST_ASIDE_BYTES, Message, PIECE, put_frame};
+use crate::message::{HubToRoot, Sync};
 
 /// A mark and the longest length.
 const MOST_HEADER_BYTES: usize = 5;
@@ -63,5 +64,12 @@ impl<M: Message> Queue<M> {
             self.bodies.pop_front();
         }
         bytes
+    }
+}
+
+impl Queue<HubToRoot> {
+    /// See [`Encoder::note`].
+    pub fn note(&mut self, sync: &Sync) {
+        self.encoder.note(sync);
     }
 }

@@ -12,6 +12,7 @@ use crate::tracks::grid;
 
 /// Values are in thousandths, and a relative bound on a large sum is coarser still.
 const MOST_ZEROS: u8 = 6;
+const WHOLE_ZEROS: u8 = 3;
 /// This many middles in a row must be rounder than expected before more zeros are.
 const STREAK: u8 = 3;
 
@@ -128,6 +129,28 @@ impl Slot {
         Slot { name: short(name), family: short(family), ..Slot::default() }
     }
 
+    /// Takes `span` as its last value, as if the link had carried it.
+    pub fn recall(&mut self, run: &Run, window: Option<Time>, span: Span) {
+        let shape = Shape::of(span);
+        (self.open, self.window, self.has_ended) = (Sketch::of(shape), window, false);
+        if !self.is_known {
+            let grid = grid(shape.width).filter(|_| shape.count == 0);
+            let zeros = zeros_of(shape.middle).min(WHOLE_ZEROS);
+            // A single zero is often a coincidence.
+            self.zeros = if zeros >= 2 && shape.middle != 0 { zeros } else { 0 };
+            (self.sent_at, self.is_off_grid) = (run.clock, grid.is_some_and(|grid| shape.middle % grid != 0));
+            self.classify(grid.filter(|_| !self.is_off_grid), window);
+        }
+    }
+
+    fn classify(&mut self, grid: Option<i128>, window: Option<Time>) {
+        let (zeros, unit) = grid.map_or((self.zeros, 10_i128.pow(self.zeros.into())), |grid| (u8::MAX, grid));
+        let Shape { middle, width, count } = self.open.shape();
+        let room = width / unit / i128::from(count.max(1));
+        self.kind = short(context!(window.is_some(), count > 0, zeros, magnitude(room), middle == 0));
+        self.is_known = true;
+    }
+
     pub fn is_windowed(&self) -> bool {
         self.window.is_some()
     }
@@ -239,10 +262,7 @@ impl Slot {
             self.misses = [if self.is_known { miss.clamp(-9, 9) as i8 } else { 0 }, self.misses[0]];
             (self.open, self.window, self.has_ended, self.sent_at) = (Sketch::of(shape), window, false, run.clock);
         }
-        let Shape { middle, width, count } = self.open.shape();
-        let room = width / unit / i128::from(count.max(1));
-        self.kind = short(context!(window.is_some(), count > 0, zeros, magnitude(room), middle == 0));
-        self.is_known = true;
+        self.classify(grid, window);
         moved
     }
 
@@ -319,7 +339,7 @@ impl Slot {
 
     /// Codes a power of ten that divides the middle.
     fn code_unit(&mut self, coder: &mut Coder, run: &mut Run, state: Context, shape: Shape) -> i128 {
-        let has = (1..=MOST_ZEROS).take_while(|&zeros| shape.middle % 10_i128.pow(zeros.into()) == 0).count() as u8;
+        let has = zeros_of(shape.middle);
         let expected = if self.is_known { self.zeros } else { run.zeros };
         let is_open = !self.is_known || self.rounder >= STREAK || self.open.shape().middle == 0;
         let mut zeros = match has {
@@ -337,6 +357,10 @@ impl Slot {
         (self.zeros, run.zeros) = (zeros.min(MOST_ZEROS), zeros.min(MOST_ZEROS));
         10_i128.pow(self.zeros.into())
     }
+}
+
+fn zeros_of(middle: i128) -> u8 {
+    (1..=MOST_ZEROS).take_while(|&zeros| middle % 10_i128.pow(zeros.into()) == 0).count() as u8
 }
 
 /// The best-stirred half of a hash, which is plenty to tell slots apart.

@@ -13,7 +13,7 @@ use tiertrack_query::{Cell, Key, MeasureNo, Span, Spans};
 use super::coder::{Coder, Field};
 use super::mixer::{Context, context};
 use super::slot::{Move, Purpose, Run, Slot, magnitude};
-use crate::Changes;
+use crate::{Changes, Tracks};
 
 /// A slot that has not moved for this many beats (two hours or so) is dropped, since its query may be gone.
 const IDLE_BEATS: u32 = 4096;
@@ -123,6 +123,21 @@ impl<I: Id> Table<I> {
         }
     }
 
+    /// Makes `tracks` the last values of their keys, as if the link had just carried them.
+    pub fn recall(&mut self, tracks: &Tracks<I>) {
+        let ids = tracks.iter().map(|(key, _)| key.id);
+        let mut newcomers: Vec<I> = ids.filter(|id| self.find(id).is_none()).collect();
+        newcomers.dedup();
+        self.add(&newcomers);
+        for (key, span) in tracks.iter() {
+            self.find(&key.id).into_iter().for_each(|at| self.rows[at].slot.recall(&self.run, key.window, span));
+        }
+    }
+
+    fn find(&self, id: &I) -> Option<usize> {
+        self.rows.binary_search_by_key(id, |row| row.id).ok()
+    }
+
     pub fn spans(&mut self, coder: &mut Coder, purpose: Purpose, spans: &mut Spans<I>) {
         let mut changes = std::mem::take(spans).into_iter().map(|(key, span)| (key, Some(span))).collect();
         self.code(coder, purpose, &mut changes);
@@ -205,7 +220,7 @@ impl<I: Id> Table<I> {
 
     /// Codes the ids that have no slot yet, gives them one, and returns them.
     fn admit(&mut self, coder: &mut Coder, on: Context, changes: &Changes<I>) -> Vec<I> {
-        let is_new = |id: &I| self.rows.binary_search_by_key(id, |row| row.id).is_err();
+        let is_new = |id: &I| self.find(id).is_none();
         let mut newcomers: Vec<I> = changes.iter().map(|change| change.0.id).filter(is_new).collect();
         newcomers.dedup();
         let mut previous = I::default();
@@ -216,7 +231,14 @@ impl<I: Id> Table<I> {
         let is_paid = coder.afford(newcomers.len() * ITEMS_PER_SLOT);
         if !is_paid || !newcomers.is_sorted_by(|a, b| a < b) || !newcomers.iter().all(is_new) {
             coder.fail();
-        } else if !newcomers.is_empty() {
+        } else {
+            self.add(&newcomers);
+        }
+        newcomers
+    }
+
+    fn add(&mut self, newcomers: &[I]) {
+        if !newcomers.is_empty() {
             // Sorting visits every row anyway, and doubling would waste a quarter of a hub's tables.
             self.rows.reserve_exact(newcomers.len());
             self.rows.extend(newcomers.iter().map(|&id| {
@@ -226,7 +248,6 @@ impl<I: Id> Table<I> {
             }));
             self.rows.sort_by_key(|row| row.id);
         }
-        newcomers
     }
 }
 

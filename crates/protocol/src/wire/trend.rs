@@ -1,6 +1,6 @@
 //! Clocks, counters and cursors: numbers that mostly rise by what they rose by before.
 
-use tiertrack_query::Mark;
+use tiertrack_query::{Mark, Millis};
 
 use super::coder::{Coder, Field};
 use super::mixer::{Context, context};
@@ -74,6 +74,14 @@ impl Cursors {
     /// A start for a depot that has not been mentioned yet, given one that has.
     pub fn like(other: &Cursors) -> Cursors {
         Cursors { last: other.last, time: other.time, ..Cursors::default() }
+    }
+
+    /// Carries on from `cursor`, whatever came last.
+    pub fn recall(&mut self, cursor: Cursor, beat: Millis) {
+        if self.seen == 0 {
+            (self.time.usual, self.seen) = (beat, 1);
+        }
+        self.last = cursor;
     }
 
     /// `peer` is the history of the cursor before this one in the same message.

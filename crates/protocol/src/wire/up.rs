@@ -1,6 +1,6 @@
 //! Messages on their way up the tree, where bytes cost most.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use tiertrack_query::{Cell, DepotId, MeasureNo, SensorNo, Time};
 
@@ -10,7 +10,7 @@ use super::slot::Purpose;
 use super::table::{Sort, Table};
 use super::trend::{Cursors, Trend};
 use super::{Format, Message, name};
-use crate::message::{Adoption, DepotReport, DepotToHub, HubReport, HubToRoot, Lookup, MemberReport};
+use crate::message::{Adoption, DepotReport, DepotToHub, HubReport, HubToRoot, Lookup, MemberReport, Membership, Sync};
 use crate::{Silence, Silent};
 
 /// Slots take about 200 bytes. A Coldway depot uses 300 and a hub 1,100, with 80 more for each member. Keys beyond
@@ -21,6 +21,10 @@ const MEMBER_SLOTS: usize = 131_072;
 const MOST_MEMBERS: usize = 4096;
 /// A member that has had no news in this many reports has probably left.
 const MEMBER_IDLE: u64 = 1024;
+
+/// Syncs that are kept until a report follows one. With no reports between them they share nearly all their memory. A report
+/// that so many more have passed on its way closes the link.
+const MOST_SYNCS: usize = 64;
 
 /// Guests come in crowds, and most leave before a full table of counters has learned enough to pay for its memory.
 const GUEST_COUNTERS: usize = 1 << 12;
@@ -100,6 +104,13 @@ struct Member {
     seen_in: u64,
 }
 
+impl Member {
+    /// One that starts as the member with these cursors and this age ended.
+    fn new(depot: DepotId, like: &Cursors, age: u8) -> Member {
+        Member { cursors: Cursors::like(like), age, direct: Table::new(Sort::Direct, depot), seen_in: 0 }
+    }
+}
+
 pub struct FromHub {
     reports: u64,
     term: u64,
@@ -110,12 +121,14 @@ pub struct FromHub {
     members: BTreeMap<DepotId, Member>,
     /// The last name that was looked up.
     name: String,
+    /// The syncs that have gone the other way since the last report's.
+    syncs: VecDeque<Sync>,
 }
 
 impl Default for FromHub {
     fn default() -> FromHub {
-        let (stamp, members, name) = Default::default();
-        FromHub { reports: 0, term: 0, seq: 0, grant: 0, stamp, cells: Table::new(Sort::Main, 0), members, name }
+        let (stamp, members, name, syncs) = Default::default();
+        FromHub { reports: 0, term: 0, seq: 0, grant: 0, stamp, cells: Table::new(Sort::Main, 0), members, name, syncs }
     }
 }
 
@@ -145,6 +158,35 @@ impl Format for HubToRoot {
 }
 
 impl FromHub {
+    pub(super) fn note(&mut self, sync: &Sync) {
+        if self.syncs.len() >= MOST_SYNCS {
+            self.syncs.pop_front();
+        }
+        let Sync { term, tuning, members, tracks, .. } = sync;
+        let (members, tracks) = (members.clone(), tracks.clone());
+        self.syncs.push_back(Sync { term: *term, tuning: *tuning, members, tracks, ..Sync::default() });
+    }
+
+    /// A term's first report says how things differ from its sync, so that is the best guess at all of them. It
+    /// also corrects what the model has learned from reports that were void.
+    fn start_term(&mut self, coder: &mut Coder, term: u64) {
+        let place = self.syncs.iter().position(|sync| sync.term == term);
+        if !coder.is(Field::Flag, &[context!(Field::Serial, 1)], place.is_some()) {
+            return;
+        }
+        let Some(sync) = place.and_then(|place| self.syncs.drain(..=place).next_back()) else { return coder.fail() };
+        self.cells.recall(&sync.tracks);
+        let mut known = std::mem::take(&mut self.members);
+        // A depot that was never covered is better guessed from its neighbour.
+        let covered = sync.members.iter().filter(|(_, member)| member.standing.cursor.covered_to().is_some());
+        for (&depot, Membership { standing, .. }) in covered.take(MOST_MEMBERS) {
+            let mut member = known.remove(&depot).unwrap_or_else(|| Member::new(depot, &Cursors::default(), 0));
+            member.cursors.recall(standing.cursor, sync.tuning.beat);
+            member.direct.recall(&standing.direct);
+            self.members.insert(depot, Member { seen_in: self.reports, ..member });
+        }
+    }
+
     fn lookups(&mut self, coder: &mut Coder, lookups: &mut Vec<Lookup>) {
         let on = |part: u8| context!(Field::Depot, part);
         coder.list(on(0), lookups, |coder, Lookup { name, charter, lost_at }| {
@@ -160,6 +202,9 @@ impl FromHub {
     fn report(&mut self, coder: &mut Coder, report: &mut HubReport) {
         let HubReport { term, seq, stamp, beats, members, changes, entries, parked, grant, ack_now } = report;
         let is_new_term = coder.int(Field::Serial, &[0], self.term.into(), term) != 0;
+        if is_new_term {
+            self.start_term(coder, *term);
+        }
         coder.int(Field::Serial, &[1], if is_new_term { 1 } else { i128::from(self.seq) + 1 }, seq);
         coder.int(Field::Serial, &[2], self.grant.into(), grant);
         coder.int(Field::Serial, &[3], 1, beats);
@@ -202,10 +247,7 @@ impl FromHub {
         if self.members.len() >= MOST_MEMBERS && !self.members.contains_key(depot) {
             self.members.pop_last();
         }
-        let member = self.members.entry(*depot).or_insert_with(|| {
-            let (cursors, direct) = (Cursors::like(&previous.1), Table::new(Sort::Direct, *depot));
-            Member { cursors, age: previous.2, direct, seen_in: 0 }
-        });
+        let member = self.members.entry(*depot).or_insert_with(|| Member::new(*depot, &previous.1, previous.2));
         member.cursors.code(coder, *depot, &previous.1, cursor);
         let contexts = [context!(previous.0 == 0), context!(previous.2, member.age), context!(*depot, previous.2)];
         coder.int(Field::Age, &contexts, previous.2.into(), age);

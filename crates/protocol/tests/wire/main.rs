@@ -7,9 +7,9 @@ use std::fmt::Debug;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
-use tiertrack_protocol::message::{DepotReport, DepotToHub, HubReport, HubToRoot, MemberReport};
+use tiertrack_protocol::message::{DepotReport, DepotToHub, HubReport, HubToRoot, MemberReport, Sync};
 use tiertrack_protocol::wire::{Decoder, Encoder, Message, Queue, WireError};
-use tiertrack_query::{Key, Span};
+use tiertrack_query::{Cell, Key, Span};
 
 fn encode<M: Message>(messages: &[M]) -> Vec<u8> {
     let mut encoder = Encoder::default();
@@ -23,6 +23,12 @@ fn round_trip<M: Message + Debug + PartialEq>(messages: &[M], chunk: usize) {
         bytes.chunks(chunk).flat_map(|part| decoder.decode(part).unwrap()).unzip();
     assert_eq!(read, messages);
     assert_eq!(1 + sizes.iter().sum::<usize>(), bytes.len());
+}
+
+fn greeted() -> (Encoder<HubToRoot>, Decoder<HubToRoot>) {
+    let (mut encoder, mut decoder) = (Encoder::default(), Decoder::default());
+    decoder.decode(&encoder.encode(&HubToRoot::Hello { run: 1 })).unwrap();
+    (encoder, decoder)
 }
 
 type Damage = Vec<(Index, u8)>;
@@ -50,6 +56,24 @@ proptest! {
     #[test]
     fn hub_to_root(messages in vec(messages::hub_to_root(), 1..20), chunk in 1..300_usize, damage in damage()) {
         check(&messages, chunk, damage);
+    }
+
+    /// The root has sent more syncs than the hub has heard.
+    #[test]
+    fn reports_after_syncs(steps in vec((messages::sync(), any::<bool>(), messages::hub_to_root()), 1..12)) {
+        let (mut encoder, mut decoder) = greeted();
+        let mut unheard = std::collections::VecDeque::new();
+        for (term, (sync, is_heard, mut message)) in (1..).zip(steps) {
+            decoder.note(&Sync { term, ..sync.clone() });
+            unheard.push_back(Sync { term, ..sync });
+            if let Some(sync) = unheard.pop_front_if(|_| is_heard) {
+                encoder.note(&sync);
+                if let HubToRoot::Report(report) = &mut message {
+                    report.term = sync.term;
+                }
+            }
+            assert_eq!(decoder.decode(&encoder.encode(&message)).unwrap()[0].0, message);
+        }
     }
 
     #[test]
@@ -117,6 +141,23 @@ fn both_ends_forget_the_same_keys_and_members() {
         &[report(0..5000), report(0..5000)].into_iter().chain(quiet).chain([report(0..50)]).collect::<Vec<_>>(),
         99,
     );
+}
+
+#[test]
+fn a_report_rests_on_its_sync_and_is_refused_without_it() {
+    let spans = |rise| {
+        let key = |group| Key { id: Cell { query: 1, group }, window: None };
+        (0..100).map(move |group| (key(group), Span::exact(i128::from(group).pow(5) % 99_991 + rise)))
+    };
+    let sync = Sync { term: 7, tracks: spans(0).collect(), ..Sync::default() };
+    let changes = spans(1).map(|(key, span)| (key, Some(span))).collect();
+    let report = HubToRoot::Report(HubReport { term: 7, changes, ..HubReport::default() });
+    let (mut encoder, mut decoder) = greeted();
+    encoder.note(&sync);
+    let bytes = encoder.encode(&report);
+    assert!(4 * bytes.len() < greeted().0.encode(&report).len());
+    decoder.note(&Sync { term: 8, ..sync });
+    assert_eq!(decoder.decode(&bytes), Err(WireError::Malformed));
 }
 
 #[test]

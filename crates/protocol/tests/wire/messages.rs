@@ -198,15 +198,17 @@ pub fn to_hub() -> impl Strategy<Value = Vec<RootToHub>> {
             ..Place::default()
         });
         let places = vec(("d[0-9]{0,40}", of(place)), 0..4).prop_map(RootToHub::Places);
-        vec(prop_oneof![pulse, grants, places, sync()], 1..12)
+        vec(prop_oneof![pulse, grants, places, sync().prop_map(|sync| RootToHub::Sync(Box::new(sync)))], 1..12)
     })
 }
 
 /// Few keys and few values, so that one sync has much in common with the next.
-fn sync() -> impl Strategy<Value = RootToHub> {
+pub fn sync() -> impl Strategy<Value = Sync> {
     fn tracks<I: Ord + std::fmt::Debug>(id: fn(u32) -> I) -> impl Strategy<Value = Tracks<I>> {
-        let track = move |(no, value)| (Key { id: id(no), window: None }, Span::exact(value));
-        vec((0..4_u32, 0..2_i128), 0..6).prop_map(move |tracks| tracks.into_iter().map(track).collect())
+        let track = move |(no, window, span)| (Key { id: id(no), window }, span);
+        let span = prop_oneof![3 => (0..2_i128).prop_map(Span::exact), 1 => span()];
+        vec((0..4_u32, prop::option::weighted(0.2, number!(i64)), span), 0..6)
+            .prop_map(move |tracks| tracks.into_iter().map(track).collect())
     }
     let member = (0..3_u32, cursor(), tracks(|no| no), any::<[bool; 3]>());
     let member = member.prop_map(|(depot, cursor, direct, [evicted, is_new, charter_follows])| {
@@ -217,7 +219,7 @@ fn sync() -> impl Strategy<Value = RootToHub> {
     (number!(u64), vec(member, 0..4), tracks(|group| Cell { query: 1, group }), grants).prop_map(
         |(term, members, tracks, grants)| {
             let (members, grants) = (members.into_iter().collect(), grants.into_iter().collect());
-            RootToHub::Sync(Box::new(Sync { term, members, tracks, grants, ..Sync::default() }))
+            Sync { term, members, tracks, grants, ..Sync::default() }
         },
     )
 }

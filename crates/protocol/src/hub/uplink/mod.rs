@@ -185,7 +185,14 @@ impl Uplink {
         let continues = mono - std::mem::replace(&mut link.heard, mono) <= 1;
         self.governor.spend(mono, ack_bytes(bytes.len(), continues));
         match link.decoder.decode(bytes) {
-            Ok(messages) => messages.into_iter().map(|(message, _)| message).collect(),
+            Ok(messages) => {
+                for (message, _) in &messages {
+                    if let (RootToHub::Sync(sync), Some(queue)) = (message, &mut link.queue) {
+                        queue.note(sync);
+                    }
+                }
+                messages.into_iter().map(|(message, _)| message).collect()
+            }
             Err(error) => {
                 tracing::error!(root = self.leader(), %error, "closing the link");
                 self.fail(mono, root, out);
