@@ -64,3 +64,5 @@ its start-up, against a target of 120. So the default is every second beat, and 
   writer pads. Deflated data was first charged at 16 bytes an item, which by our arithmetic let a small frame become a gigabyte of lists.
 - `cargo +nightly fuzz run -s none wire` made 860,412 runs in 3 minutes, without a sanitiser, and found nothing. It also checks
   that whatever a decoder accepts can be sent on unchanged.
+- That target fell behind the format: once lengths started at 2, it cut every body in the wrong place. Mended at ae5f41d, it made 568,223 runs in
+  150 s (libFuzzer with `-max_len=600`, no sanitiser) and found nothing.
