@@ -323,6 +323,18 @@ pub struct RootPulse {
     pub slow: bool,
     /// The pool has plenty left, so whatever the hub sends will soon be refunded.
     pub ample: bool,
+    pub strain: Strain,
     /// Members whose homes are ready to have them back.
     pub recall: Vec<(Home, Vec<DepotId>)>,
+}
+
+/// What a hub must give up, because hubs together are near the limit. Each includes the last.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Strain {
+    #[default]
+    Easy,
+    /// What can wait for the beat must.
+    Thrifty,
+    /// Every other beat goes unreported. The hub is then throttled, but its depots are not stale.
+    Halved,
 }

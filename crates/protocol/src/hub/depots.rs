@@ -227,7 +227,10 @@ impl Hub {
                 let (was_behind, told_confirmed) = (member.behind, member.told_confirmed);
                 link.lateness.note(clock, if report.behind { clock } else { report.confirmed });
                 member.absorb(report, self.tuning, clock)?;
-                let is_routine = link.stage == Stage::Flowing && !was_behind;
+                // One that was welcomed again only for a new charter has missed nothing.
+                let can_wait =
+                    self.rhythm.is_thrifty() && link.session > 1 && told_confirmed.is_some() && !member.behind;
+                let is_routine = (link.stage == Stage::Flowing || can_wait) && !was_behind;
                 if !is_routine {
                     tracing::debug!(depot = link.peer.name, "reported out of turn");
                     self.arrivals.note(clock);
@@ -402,7 +405,7 @@ impl Hub {
     /// they said last is from before the old leader failed, so waiting for the beat would be most of the recovery.
     pub(super) fn hurry_depots(&mut self) {
         let (beat, into_beat) = (self.tuning.beat, self.clock % self.tuning.beat);
-        if !(ELECTION..beat - ELECTION).contains(&into_beat) || self.rhythm.is_throttled() {
+        if !(ELECTION..beat - ELECTION).contains(&into_beat) || self.rhythm.is_throttled() || self.rhythm.is_thrifty() {
             return;
         }
         let flowing = self.links.iter().filter(|(_, link)| link.stage == Stage::Flowing && !link.told.0);

@@ -67,9 +67,9 @@ impl Governor {
         (self.spent.room(now, self.envelope) - self.reserve() as i64).max(0) as u64
     }
 
-    /// Whether a report of about this size may start, this long after the last.
+    /// Whether a report of this size may start, this long after the last.
     pub fn allows(&self, now: Millis, bytes: u64, since_last: Millis) -> bool {
-        self.is_ample || self.lasts(now, bytes, since_last, ROOT_PULSE)
+        self.lasts(now, bytes, since_last, ROOT_PULSE)
     }
 
     /// Whether what is available would be `lasting` at this pace. What will not fit in the burst starts when most of the

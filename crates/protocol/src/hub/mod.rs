@@ -107,7 +107,7 @@ pub struct Hub {
 
     uplink: Uplink,
     contact: Option<Contact>,
-    /// When a root was last there, and when the hub was last adrift.
+    /// When a root was last there, and when the hub was last adrift, or near enough that its neighbours may have been.
     rooted_at: Millis,
     drifted_at: Millis,
     /// Whether the spending of earlier runs has been counted.
@@ -176,7 +176,7 @@ impl Hub {
         if self.has_root() {
             self.rooted_at = self.clock;
         }
-        if self.is_adrift() {
+        if self.is_adrift() || self.clock - self.rooted_at >= LEADERLESS / 2 {
             self.drifted_at = self.clock;
         }
         match event {
@@ -326,7 +326,7 @@ impl Hub {
             RootToHub::Grants { number, grants, urgent } => {
                 self.book.granted = number;
                 self.book.grants.extend(grants);
-                if urgent {
+                if urgent && !self.rhythm.is_thrifty() {
                     self.rhythm.hurry();
                 }
             }
@@ -363,7 +363,8 @@ impl Hub {
             contact.slow |= contact.term.as_ref().is_some_and(Term::is_unacknowledged);
             contact.remote_until = self.clock + REMOTE;
         }
-        (self.rhythm.recall, self.uplink.governor.is_ample) = (pulse.recall, pulse.ample);
+        (self.rhythm.recall, self.rhythm.strain) = (pulse.recall, pulse.strain);
+        self.uplink.governor.is_ample = pulse.ample;
     }
 
     /// Rolls back to what the root holds.
@@ -387,11 +388,17 @@ impl Hub {
         // A sync that somebody else caused may arrive ahead of the answer to an adoption that is still in flight.
         let answered = is_first || sync.answers;
         let mut gone = Vec::new();
+        // Most syncs follow a change of query or a parking, and leave the hub with nothing new to say.
+        let was_void = self.term().is_some_and(|term| term.is_unacknowledged());
+        let mut has_news = answered || was_void;
         for (&depot, member) in &mut self.members {
             if let Some(membership) = sync.members.remove(&depot) {
                 member.acknowledge(membership.standing.cursor.time);
                 self.rhythm.has_newcomers |= membership.is_new;
-                (member.told, member.told_confirmed) = (membership.standing, None);
+                let is_as_told = member.told.cursor == membership.standing.cursor && !is_first && !was_void;
+                has_news |= !is_as_told || membership.evicted;
+                (member.told, member.told_confirmed) =
+                    (membership.standing, member.told_confirmed.filter(|_| is_as_told));
                 (member.quote, member.wanted, member.parking) = (None, membership.charter, false);
                 member.is_promised = membership.charter_follows;
                 member.leaving |= membership.evicted;
@@ -399,12 +406,13 @@ impl Hub {
                 gone.push(depot);
             }
         }
+        has_news |= gone.iter().any(|depot| !self.members[depot].parking);
         gone.into_iter().for_each(|depot| self.dismiss(depot));
 
         let in_flight = self.members.values().any(|member| member.quote.as_ref().is_some_and(|quote| quote.sent));
         let term = (!in_flight).then(|| Term::new(sync.term, sync.tracks));
         self.contact.iter_mut().for_each(|contact| contact.term = term.clone());
-        self.rhythm.start_again(self.clock);
+        self.rhythm.start_again(self.clock, has_news);
         (self.book.grants, self.book.granted, self.book.honoured) = (sync.grants.into_iter().collect(), sync.grant, 0);
         (self.tuning, self.lineage) = (sync.tuning, sync.lineage);
         self.uplink.governor.set_budget(sync.budget);

@@ -7,7 +7,7 @@ use tiertrack_query::{DepotId, Millis};
 
 use super::Hub;
 use super::uplink::RETRY;
-use crate::message::{Home, HubToRoot, Initials};
+use crate::message::{Home, HubToRoot, Initials, Strain};
 
 /// The longest wait for a depot's report: a round trip and one retransmission on a cellular link.
 const GATHER: Millis = 650;
@@ -34,9 +34,9 @@ pub(super) struct Rhythm {
     hurried: bool,
     /// Depots have been adopted, and the root has had no report of them yet.
     pub has_newcomers: bool,
-    /// The IP bytes of the last two reports. Encoding cannot be undone, so the next is taken to be like the smaller: one
-    /// large report says nothing of the next.
-    sizes: [u64; 2],
+    /// The IP bytes of the report that the governor has refused. Another is drafted only once that much could go.
+    draft_bytes: u64,
+    pub strain: Strain,
     /// The governor is holding a report back.
     is_refused: bool,
     /// Since when the governor has been holding something back, and when that last went on for too long.
@@ -54,8 +54,12 @@ impl Rhythm {
     }
 
     /// A sync has voided the reports in flight, which may include the one that was to make up a delay.
-    pub fn start_again(&mut self, clock: Millis) {
-        (self.hurried, self.late_at) = (true, self.late_at.and(Some(clock)));
+    pub fn start_again(&mut self, clock: Millis, has_news: bool) {
+        (self.hurried, self.late_at) = (self.hurried || has_news, self.late_at.and(Some(clock)));
+    }
+
+    pub fn is_thrifty(&self) -> bool {
+        self.strain >= Strain::Thrifty
     }
 
     pub fn is_throttled(&self) -> bool {
@@ -81,6 +85,9 @@ impl Hub {
 
     /// Takes note of a depot's report, given when the last one that the root was told of was confirmed.
     pub(super) fn note_report(&mut self, told_confirmed: Option<Millis>) {
+        if self.rhythm.strain == Strain::Halved {
+            return;
+        }
         let next_report = (self.beat() + 1) * self.tuning.beat + GATHER;
         let oldest = if self.rhythm.straggled < self.beat() { AT_RISK } else { NEARLY_STALE };
         if self.rhythm.beat == self.beat() && told_confirmed.is_some_and(|at| next_report - at > oldest) {
@@ -98,7 +105,8 @@ impl Hub {
         let (beat, period) = (self.beat(), self.tuning.beat);
         let gathered_at = beat * period + GATHER.min(period / 2);
         let is_routine = beat > self.rhythm.beat && (self.clock >= gathered_at || self.has_gathered());
-        let is_wanted = is_routine || self.rhythm.hurried;
+        let is_resting = self.rhythm.strain == Strain::Halved && !self.rhythm.hurried;
+        let is_wanted = self.rhythm.hurried || (is_routine && !(is_resting && beat == self.rhythm.beat + 1));
         let is_outdated = self.members.values().any(|member| member.wanted != member.charter.digest);
         let is_ready = self.term().is_some() && !is_outdated && !self.awaits_clock();
 
@@ -114,33 +122,17 @@ impl Hub {
         // A report that was refused is still late while the next beat is being gathered.
         let is_blocked = is_ready && if is_wanted { !self.try_report(is_routine) } else { self.rhythm.is_refused };
         let is_starving = is_catching_up && !self.has_spare_budget();
-        self.note_blockage(is_blocked || is_starving || self.uplink.is_backed_up(self.clock));
-        if self.rhythm.blocked_since.is_some() {
-            self.clock + RETRY
-        } else if beat > self.rhythm.beat && self.clock < gathered_at {
-            gathered_at
-        } else {
-            (beat + 1) * period
-        }
+        let is_halved = self.rhythm.strain == Strain::Halved && !self.members.is_empty();
+        self.note_blockage(is_blocked || is_starving || is_halved || self.uplink.is_backed_up(self.clock));
+        let next = if beat > self.rhythm.beat && self.clock < gathered_at { gathered_at } else { (beat + 1) * period };
+        if self.rhythm.blocked_since.is_some() { next.min(self.clock + RETRY) } else { next }
     }
 
     /// Returns false if the governor holds it back.
     fn try_report(&mut self, is_routine: bool) -> bool {
-        let Rhythm { sizes: [last, before], sent_at, has_newcomers, .. } = self.rhythm;
-        // Depots that have just moved here are shown under their old hub until it goes, and the pool has a reserve for it.
-        let is_paid = has_newcomers || self.uplink.governor.allows(self.clock, last.min(before), self.clock - sent_at);
-        self.rhythm.is_refused = !is_paid || !self.uplink.is_idle();
+        self.rhythm.is_refused = !self.uplink.is_idle() || !self.send_report(is_routine);
         if self.rhythm.is_refused {
             return false;
-        }
-        let beats = if is_routine { self.beat() - self.rhythm.beat } else { 0 };
-        if let Some(report) = self.compose(beats.try_into().unwrap_or(u32::MAX)) {
-            self.take_as_sent(&report);
-            (self.rhythm.sizes, self.rhythm.sent_at) =
-                ([self.uplink.send(&HubToRoot::Report(report)), last], self.clock);
-        }
-        if has_newcomers {
-            tracing::info!(ip_bytes = self.rhythm.sizes[0], "reported the depots that the root has given");
         }
         (self.rhythm.hurried, self.rhythm.has_newcomers) = (false, false);
         self.lend();
@@ -152,6 +144,31 @@ impl Hub {
             }
             std::mem::take(&mut self.rhythm.recall).iter().for_each(|(home, depots)| self.send_home(home, depots));
         }
+        true
+    }
+
+    /// A report that cannot be paid for is thrown away rather than queued. One that trickled out would be old when it
+    /// arrived, would keep lookups waiting, and would be wasted by any sync in between.
+    fn send_report(&mut self, is_routine: bool) -> bool {
+        let Rhythm { draft_bytes, sent_at, has_newcomers, .. } = self.rhythm;
+        let (governor, since_last) = (&self.uplink.governor, self.clock - sent_at);
+        // Depots that have just moved here are shown under their old hub until it goes, and the pool has a reserve for it.
+        let is_paid = has_newcomers || governor.is_ample;
+        if !is_paid && !governor.allows(self.clock, draft_bytes, since_last) {
+            return false;
+        }
+        let beats = if is_routine { self.beat() - self.rhythm.beat } else { 0 };
+        let Some(report) = self.compose(beats.try_into().unwrap_or(u32::MAX)) else { return true };
+        let message = HubToRoot::Report(report.clone());
+        let sent =
+            if is_paid { Ok(self.uplink.send(&message)) } else { self.uplink.offer(self.clock, &message, since_last) };
+        self.rhythm.draft_bytes = sent.err().unwrap_or(0);
+        let Ok(ip_bytes) = sent else { return false };
+        if has_newcomers {
+            tracing::info!(ip_bytes, "reported the depots that the root has given");
+        }
+        self.take_as_sent(&report);
+        self.rhythm.sent_at = self.clock;
         true
     }
 

@@ -13,6 +13,7 @@ use tiertrack_query::{DepotId, HubId, Millis};
 use super::command::Mail;
 use super::inquiries::Case;
 use super::press::{Job, Press};
+use super::thrift::Thrift;
 use super::{Applied, Command, LinkId, State, TICK};
 use crate::clock::Lateness;
 use crate::inquiry::{Findings, Inquiry, InquiryError, PATIENCE};
@@ -78,6 +79,7 @@ pub struct Gate {
     behind_until: Millis,
     /// Estimated IP bytes from each hub since the last tick.
     ingress: BTreeMap<HubId, u64>,
+    thrift: Thrift,
     cases: BTreeMap<u64, Case>,
     last_case: u64,
     press: Press,
@@ -86,9 +88,9 @@ pub struct Gate {
 impl Gate {
     /// `epoch` is random, and not zero.
     pub fn new(epoch: u64, now: Now) -> Gate {
-        let (links, ingress, cases, press) = Default::default();
+        let (links, ingress, thrift, cases, press) = Default::default();
         let (lull, behind_until) = (Millis::MIN..Millis::MIN, Millis::MIN);
-        Gate { epoch, links, tick_at: now.mono, lull, behind_until, ingress, cases, last_case: 0, press }
+        Gate { epoch, links, tick_at: now.mono, lull, behind_until, ingress, thrift, cases, last_case: 0, press }
     }
 
     /// Leaves slow encoding to this many other threads. Call [`Gate::next_job`] whenever anything else has been called.
@@ -243,6 +245,7 @@ impl Gate {
             }
         }
         if applied.ticked {
+            self.thrift.tick(state);
             let overdue = self.links.iter().filter(|(_, link)| link.pulse_at.is_some_and(|at| at <= now.mono));
             due.extend(overdue.map(|(&conn, _)| conn));
         }
@@ -330,14 +333,9 @@ impl Gate {
     fn flush(&mut self, now: Now, state: &State, conn: Conn) {
         let Some(link) = self.links.get_mut(&conn) else { return };
         let (applied, slow) = (link.applied, link.lateness.is_slow(now.mono));
-        let pulse = RootPulse {
-            clock: now.mono,
-            wall: now.wall,
-            applied,
-            slow,
-            ample: state.is_ample(),
-            recall: state.recall(link.hub),
-        };
+        let (ample, strain) = (state.is_ample(), self.thrift.strain(state, link.hub));
+        let pulse =
+            RootPulse { clock: now.mono, wall: now.wall, applied, slow, ample, strain, recall: state.recall(link.hub) };
         let mut messages =
             Vec::from_iter((link.refund > 0).then(|| RootToHub::Refund(std::mem::take(&mut link.refund))));
         for mut message in std::mem::take(&mut link.waiting) {

@@ -56,6 +56,12 @@ impl State {
         sensors * RAW_BYTES * self.tuning.limit_ppm / 1_000_000
     }
 
+    /// Of the limit, in the last minute.
+    pub(super) fn used_percent(&self) -> u64 {
+        let minute: u64 = self.meter.0.iter().flat_map(|bucket| bucket.hubs.values()).sum();
+        minute * 100 / (60 * self.limit()).max(1)
+    }
+
     /// Enters bytes that a hub has sent. Its account takes them to be as recent as any in their bucket could be.
     pub(super) fn charge_hub(&mut self, hub: HubId, bytes: u64) {
         let Some(seat) = self.seats.get_mut(hub as usize) else { return };

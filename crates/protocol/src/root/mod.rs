@@ -14,7 +14,7 @@
 //! | The leader's links, which are not replicated | `gate`, `lobby`, `press`, `inquiries` |
 //! | What commands do, and so whether answers are right | `command`, `admin`, `cohort`, `report`, `handover`, `ledger`, `rows`, `alarms` |
 //! | What is derived, and not saved | `index`, `totals`, `peaks` |
-//! | Sharing out error and bytes, and so whether answers are on time | `allowance`, `rounds`, `meter`, `pool` |
+//! | Sharing out error and bytes, and so whether answers are on time | `allowance`, `rounds`, `meter`, `pool`, `thrift` |
 //! | Making an answer | `sight`, `view`, `throttling` |
 
 mod admin;
@@ -36,6 +36,7 @@ mod report;
 mod rounds;
 mod rows;
 mod sight;
+mod thrift;
 mod throttling;
 mod totals;
 mod view;

@@ -10,6 +10,8 @@
 //! to the next when it is not. Hubs thus run short only when the whole network does. The pool then serves depots that are
 //! moving between hubs first, and most of the rest goes to the hubs that have kept most depots waiting longest.
 
+use std::cmp::Reverse;
+
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{HubId, Millis};
 
@@ -31,11 +33,15 @@ const RESERVE: u64 = 2000;
 const AMPLE: u64 = 2000;
 /// One tick pays no more than what is left divided by this, so that the last of it is shared by weight.
 const SHARES: u64 = 4;
+/// The same for overdue hubs, which thus get two fifths of a dry pool however many moves there are.
+const OVERDUE_SHARES: u64 = 6;
 /// A hub weighs more as its last report ages, between these limits.
 const PROMPT_TICKS: u64 = (2000 / TICK) as u64;
 const LATEST_TICKS: u64 = (60_000 / TICK) as u64;
 /// The least and the most headroom, as percentages of a hub's burst.
 const HEADROOM: (u64, u64) = (40, 90);
+/// A throttled hub that has not reported for this long is saving up, and not just resting for a beat.
+const OVERDUE_TICKS: u64 = (4500 / TICK) as u64;
 const RECOVERY_TICKS: u64 = (5000 / TICK) as u64;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -53,9 +59,9 @@ struct Want {
 
 impl Pool {
     /// Cuts one tick's wants down to what is paid.
-    fn pay(&mut self, now: Millis, bytes_per_s: u64, urgent: &mut [Want], routine: &mut [Want]) {
+    fn pay(&mut self, now: Millis, bytes_per_s: u64, [urgent, overdue, routine]: &mut [Vec<Want>; 3]) {
         let room = self.room(now, bytes_per_s);
-        let first = divide(room / SHARES, urgent);
+        let first = divide(room / SHARES, urgent) + take_turns(room / OVERDUE_SHARES, overdue);
         let spare = (room - first).saturating_sub(bytes_per_s * RESERVE / 1000);
         self.paid.add(now, first + divide(spare / SHARES, routine));
     }
@@ -74,6 +80,17 @@ fn divide(room: u64, wants: &mut [Want]) -> u64 {
     for want in wants {
         want.bytes = want.bytes.min((times(left, want.weight) / u128::from(weights)) as u64);
         (left, weights) = (left - want.bytes, weights - want.weight);
+    }
+    room - left
+}
+
+/// Gives `room` to the weightiest first, since half a report is of no use to anyone. Returns what was used.
+fn take_turns(room: u64, wants: &mut [Want]) -> u64 {
+    wants.sort_by_key(|want| Reverse(want.weight));
+    let mut left = room;
+    for want in wants {
+        want.bytes = want.bytes.min(left);
+        left -= want.bytes;
     }
     room - left
 }
@@ -118,7 +135,9 @@ impl State {
     }
 
     pub(super) fn refund(&mut self) {
-        let (now, own, mut urgent, mut routine) = (self.tick_time(), Envelope::of_hub(self.budget()), vec![], vec![]);
+        let (now, own) = (self.tick_time(), Envelope::of_hub(self.budget()));
+        let mut wants: [Vec<Want>; 3] = Default::default();
+        let [urgent, overdue, routine] = &mut wants;
         let usual = HEADROOM.0 + (HEADROOM.1 - HEADROOM.0) * self.plenty() / BURST as u64;
         for (hub, seat) in (0..).zip(&self.seats).filter(|(_, seat)| seat.link.is_some()) {
             let depots = seat.cohort.map_or(0, |id| self.cohorts[&id].members.len() as u64);
@@ -129,12 +148,14 @@ impl State {
             let is_recovering = self.is_recovering(hub);
             if is_recovering && up_to(HEADROOM.0).bytes > 0 {
                 urgent.push(up_to(usual));
+            } else if seat.throttled && depots > 0 && self.ticks - seat.reported_at > OVERDUE_TICKS {
+                overdue.push(up_to(HEADROOM.1));
             } else {
-                routine.push(up_to(if seat.throttled || is_recovering { HEADROOM.1 } else { usual }));
+                routine.push(up_to(if is_recovering { HEADROOM.1 } else { usual }));
             }
         }
-        self.pool.pay(now, self.pool_budget(), &mut urgent, &mut routine);
-        for Want { hub, bytes, .. } in urgent.into_iter().chain(routine).filter(|want| want.bytes > 0) {
+        self.pool.pay(now, self.pool_budget(), &mut wants);
+        for Want { hub, bytes, .. } in wants.into_iter().flatten().filter(|want| want.bytes > 0) {
             self.seats[hub as usize].spent.refund(bytes);
             self.applied.mail.extend(self.seats[hub as usize].link.map(|link| (link, Mail::Refund(bytes))));
         }
@@ -152,11 +173,11 @@ mod tests {
         let want = |hub, bytes, weight| Want { hub, bytes, weight };
         let (mut pool, mut ticks, mut hubs) = (Pool::default(), Vec::new(), [0; 4]);
         for tick in 1..=10 * MINUTE {
-            let mut urgent = [want(0, if tick % MINUTE == 0 { 5000 } else { 0 }, 1)];
-            let mut routine = [want(1, 1 << 30, 1), want(2, 1 << 30, 3), want(3, 10, 1)];
-            pool.pay(tick as Millis * TICK, 10_000, &mut urgent, &mut routine);
-            urgent.iter().chain(&routine).for_each(|paid| hubs[paid.hub as usize] += paid.bytes);
-            ticks.push(urgent.iter().chain(&routine).map(|paid| paid.bytes).sum::<u64>());
+            let urgent = vec![want(0, if tick % MINUTE == 0 { 5000 } else { 0 }, 1)];
+            let mut wants = [urgent, vec![], vec![want(1, 1 << 30, 1), want(2, 1 << 30, 3), want(3, 10, 1)]];
+            pool.pay(tick as Millis * TICK, 10_000, &mut wants);
+            wants.iter().flatten().for_each(|paid| hubs[paid.hub as usize] += paid.bytes);
+            ticks.push(wants.iter().flatten().map(|paid| paid.bytes).sum::<u64>());
         }
         assert!(
             ticks.windows(MINUTE + (ROOT_PULSE / TICK) as usize).all(|minute| minute.iter().sum::<u64>() <= 600_000)
@@ -164,5 +185,17 @@ mod tests {
         assert_eq!(hubs[0], 50_000);
         assert!(hubs[2].abs_diff(3 * hubs[1]) < hubs[2] / 100, "{hubs:?}");
         assert!(hubs[3] >= 9000 && hubs.iter().sum::<u64>() >= 5_200_000, "{hubs:?}");
+    }
+
+    #[test]
+    fn endless_moves_leave_a_share_for_overdue_hubs_and_it_goes_to_one_at_a_time() {
+        let want = |hub, weight| Want { hub, bytes: 1 << 30, weight };
+        let (mut pool, mut hubs) = (Pool::default(), [0; 4]);
+        for tick in 1..=2 * MINUTE {
+            let mut wants = [vec![want(0, 1)], vec![want(1, 2), want(2, 3)], vec![want(3, 1)]];
+            pool.pay(tick as Millis * TICK, 10_000, &mut wants);
+            wants.iter().flatten().for_each(|paid| hubs[paid.hub as usize] += paid.bytes);
+        }
+        assert!(hubs[1] == 0 && 3 * hubs[2] > hubs.iter().sum(), "{hubs:?}");
     }
 }

@@ -13,7 +13,7 @@ use super::table::{Id, Sort, Table};
 use super::trend::Trend;
 use super::{Format, Message, charter};
 use crate::Charter;
-use crate::message::{HubPulse, HubToDepot, RootPulse, RootToHub, Welcome};
+use crate::message::{HubPulse, HubToDepot, RootPulse, RootToHub, Strain, Welcome};
 
 #[derive(Default)]
 pub struct ToDepot {
@@ -108,13 +108,14 @@ impl Format for RootToHub {
             return;
         }
         match self {
-            RootToHub::Pulse(RootPulse { clock, wall, applied: (term, seq), slow, ample, recall }) => {
+            RootToHub::Pulse(RootPulse { clock, wall, applied: (term, seq), slow, ample, strain, recall }) => {
                 model.clock.code(coder, Field::Clock, 0, clock);
                 coder.int(Field::Clock, &[1], i128::from(*clock) + model.wall_offset, wall);
                 coder.int(Field::Serial, &[0], model.term.into(), term);
                 model.seq.code(coder, Field::Serial, 1, seq);
                 *slow = coder.is(Field::Flag, &[2], *slow);
                 *ample = coder.is(Field::Flag, &[3], *ample);
+                coder.one_of(Field::Flag, &[4], &[Strain::Easy, Strain::Thrifty, Strain::Halved], strain);
                 coder.usually(0, &Vec::new(), recall);
                 (model.wall_offset, model.term) = (i128::from(*wall) - i128::from(*clock), *term);
             }

@@ -101,6 +101,7 @@ fn miss(chance: Chance, bit: bool) -> i32 {
 
 type Weights = [[i32; GRADES]; MOST_CONTEXTS];
 
+#[derive(Clone)]
 pub(super) struct Mixer {
     counters: Vec<Counter>,
     /// One set for each kind of decision, as departures from an even mix.

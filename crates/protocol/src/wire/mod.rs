@@ -23,7 +23,7 @@ pub use self::queue::Queue;
 use self::sealed::Format;
 use crate::message::{HubToRoot, Sync};
 
-const VERSION: u8 = 8;
+const VERSION: u8 = 9;
 
 /// A frame starts with its length plus [`MARKS`], unless one of these marks comes first. See [`Queue`].
 const PIECE: u8 = 0;

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use super::{ASIDE, Encoder, MOST_ASIDE_BYTES, Message, PIECE, put_frame};
+use super::{ASIDE, Encoder, MOST_ASIDE_BYTES, Memory, Message, PIECE, put_frame};
 use crate::message::{HubToRoot, Sync};
 
 /// A mark and the longest length.
@@ -33,6 +33,21 @@ impl<M: Message> Queue<M> {
         let size = body.len();
         self.bodies.push_back(body);
         size
+    }
+
+    /// The same if the size `fits`. If not, all is as if it had never been offered, at the cost of a copy of the model.
+    pub fn offer(&mut self, message: &M, fits: impl FnOnce(usize) -> bool) -> Result<usize, usize>
+    where
+        M::Model: Clone,
+    {
+        let before = self.encoder.memory.as_ref().map(|it| Memory { mixer: it.mixer.clone(), model: it.model.clone() });
+        let size = self.push(message);
+        if fits(size) {
+            return Ok(size);
+        }
+        self.bodies.pop_back();
+        self.encoder.memory = before.map(Box::new);
+        Err(size)
     }
 
     /// For a message of a few bytes. It goes with the next [`Queue::take`], whatever the room.

@@ -73,6 +73,7 @@ pub(super) enum Sort {
     Parked,
 }
 
+#[derive(Clone)]
 struct Row<I> {
     id: I,
     /// Whether it was in each of the last lists of changes, the latest lowest.
@@ -88,6 +89,7 @@ struct Mover<I> {
     moved: Move,
 }
 
+#[derive(Clone)]
 pub(super) struct Table<I> {
     /// Says which of the link's other tables it is like.
     sort: Context,

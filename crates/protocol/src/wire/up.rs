@@ -96,6 +96,7 @@ impl FromDepot {
     }
 }
 
+#[derive(Clone)]
 struct Member {
     cursors: Cursors,
     age: u8,
@@ -111,6 +112,7 @@ impl Member {
     }
 }
 
+#[derive(Clone)]
 pub struct FromHub {
     reports: u64,
     term: u64,

@@ -184,9 +184,10 @@ pub fn to_depot() -> impl Strategy<Value = Vec<HubToDepot>> {
 pub fn to_hub() -> impl Strategy<Value = Vec<RootToHub>> {
     vec(measure(), 0..6).prop_flat_map(|measures| {
         let recall = vec((Just(Home::default()), vec(number!(u32), 0..3)), 0..2);
-        let pulse = (number!(i64), number!(i64), (number!(u64), number!(u64)), any::<[bool; 2]>(), recall).prop_map(
-            |(clock, wall, applied, [slow, ample], recall)| {
-                RootToHub::Pulse(RootPulse { clock, wall, applied, slow, ample, recall })
+        let pulse = (number!(i64), number!(i64), (number!(u64), number!(u64)), any::<[bool; 4]>(), recall).prop_map(
+            |(clock, wall, applied, [slow, ample, a, b], recall)| {
+                let strain = [Strain::Easy, Strain::Thrifty, Strain::Halved][usize::from(a) + usize::from(b)];
+                RootToHub::Pulse(RootPulse { clock, wall, applied, slow, ample, strain, recall })
             },
         );
         let grants = (number!(u64), vec((cell(), number!(u64)), 0..5), any::<bool>())

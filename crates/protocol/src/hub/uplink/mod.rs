@@ -12,7 +12,7 @@ use self::dialling::STAGGER;
 use super::governor::Governor;
 use crate::io::Outbox;
 use crate::message::{HubToRoot, ROOT_PULSE, RootToHub};
-use crate::packets::{ACK_BYTES, HANDSHAKE_BYTES, ack_bytes, ip_bytes};
+use crate::packets::{ACK_BYTES, HANDSHAKE_BYTES, ack_bytes, ip_bytes, is_continuation};
 use crate::wire::{Decoder, Queue};
 use crate::{Conn, Route};
 
@@ -154,6 +154,17 @@ impl Uplink {
         self.queue().map_or(0, |queue| ip_bytes(queue.push(message)))
     }
 
+    /// The same for a report, unless the governor would hold it back this long after the last.
+    pub fn offer(&mut self, mono: Millis, report: &HubToRoot, since_last: Millis) -> Result<u64, u64> {
+        let Some(queue) = self.leader.and_then(|root| self.roots[root].link.as_mut()?.queue.as_mut()) else {
+            return Ok(0);
+        };
+        queue
+            .offer(report, |size| self.governor.allows(mono, ip_bytes(size), since_last))
+            .map(ip_bytes)
+            .map_err(ip_bytes)
+    }
+
     /// Sends a rare, short message with the next flush, ahead of all that waits and even if the budget is spent.
     pub fn insist(&mut self, message: &HubToRoot) {
         self.queue().into_iter().for_each(|queue| queue.push_aside(message));
@@ -182,8 +193,8 @@ impl Uplink {
         (self.handshakes, self.last_leader) = (0, Some(root));
         self.roots.iter_mut().for_each(|root| root.greeted = false);
         let link = self.roots[root].link.as_mut().expect("it was found by its link");
-        let continues = mono - std::mem::replace(&mut link.heard, mono) <= 1;
-        self.governor.spend(mono, ack_bytes(bytes.len(), continues));
+        let gap = mono - std::mem::replace(&mut link.heard, mono);
+        self.governor.spend(mono, ack_bytes(bytes.len(), is_continuation(bytes.len(), gap)));
         match link.decoder.decode(bytes) {
             Ok(messages) => {
                 for (message, _) in &messages {
