@@ -7,6 +7,7 @@ use tiertrack_protocol::message::{DepotToHub, HubToDepot, HubToRoot, RootToHub};
 use tiertrack_protocol::wire::{Decoder, Message};
 use tiertrack_protocol::{Conn, Effect};
 
+use super::net::Arrival;
 use super::roster::Node;
 
 /// The decoders for one kind of stream, by sender.
@@ -45,14 +46,29 @@ pub struct Tracer {
     hubs_down: Tap<HubToDepot>,
     hubs_up: Tap<HubToRoot>,
     roots: Tap<RootToHub>,
+    /// The same stream as it reaches a hub, whose reports are coded against the syncs in it.
+    arrivals: Tap<RootToHub>,
 }
 
 impl Tracer {
+    pub fn hear(&mut self, node: Node, arrival: &Arrival) {
+        let (Node::Hub(_), Arrival::Received(conn, bytes)) = (node, arrival) else { return };
+        let Some(reports) = self.hubs_up.0.get_mut(&(node, *conn)) else { return };
+        for message in self.arrivals.read(node, &Effect::Send(*conn, bytes.clone())) {
+            if let RootToHub::Sync(sync) = message {
+                reports.note(&sync);
+            }
+        }
+    }
+
     pub fn describe(&mut self, node: Node, effect: &Effect) -> Vec<String> {
         fn lines(conn: Conn, messages: Vec<impl Debug>) -> Vec<String> {
             messages.iter().map(|message| format!("#{conn} sends {message:?}")).collect()
         }
         let (Effect::Dial(conn, _) | Effect::Send(conn, _) | Effect::Close(conn)) = *effect;
+        if !matches!(effect, Effect::Send(..)) {
+            self.arrivals.read(node, effect);
+        }
         let sent = match node {
             Node::Depot(_) => lines(conn, self.depots.read(node, effect)),
             Node::Hub(_) if conn % 2 == 0 => lines(conn, self.hubs_down.read(node, effect)),
@@ -64,5 +80,16 @@ impl Tracer {
             Effect::Close(_) => vec![format!("#{conn} closes")],
             Effect::Send(..) => sent,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::sim::plan::Plan;
+    use crate::sim::trial;
+
+    #[test]
+    fn a_trace_can_read_all_that_is_sent() {
+        assert!((1..=4).all(|seed| trial::run(&Plan::random(seed), true).is_ok()));
     }
 }

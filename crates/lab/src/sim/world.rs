@@ -244,6 +244,7 @@ impl World {
         if !matches!(arrival, Arrival::Tick | Arrival::Received(..)) {
             self.note(format_args!("{node} {arrival:?}"));
         }
+        self.tracer.iter_mut().for_each(|tracer| tracer.hear(node, &arrival));
         let now = self.clock(node).to_owned().now(self.now);
         let effects = match node {
             Node::Root(root) => self.control.step(self.now, root, &arrival),

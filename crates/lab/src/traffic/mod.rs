@@ -98,7 +98,7 @@ mod tests {
             tune,
             bounds: 1.0,
             fault: None,
-            parts: false,
+            parts: true,
             record: None,
         };
         run::run(&args, tuning(settings).unwrap()).unwrap()

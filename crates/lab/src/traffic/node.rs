@@ -104,6 +104,9 @@ impl Node {
                 effects
             }
         };
+        if let Some(taps) = &mut self.taps {
+            actions.iter().for_each(|effect| taps.overhear(&self.machine, effect));
+        }
         self.wake_at = wake_at;
         self.effects.extend(actions.into_iter().map(|effect| (at, effect)));
     }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use tiertrack_protocol::message::{DepotToHub, HubToDepot, HubToRoot, RootToHub};
 use tiertrack_protocol::wire::{Decoder, Encoder, Message};
-use tiertrack_protocol::{Conn, Cursor};
+use tiertrack_protocol::{Conn, Cursor, Effect};
 
 use super::node::Machine;
 
@@ -75,7 +75,8 @@ impl<M: Dissect> Default for Tap<M> {
 }
 
 impl<M: Dissect> Tap<M> {
-    fn hear(&mut self, bytes: &[u8], parts: &mut Parts) {
+    fn hear(&mut self, bytes: &[u8], parts: &mut Parts) -> Vec<M> {
+        let mut messages = Vec::new();
         for (message, size) in self.decoder.decode(bytes).expect("nodes speak their own protocol") {
             let kind: String = format!("{message:?}").chars().take_while(char::is_ascii_alphabetic).collect();
             let name = format!("{}: {kind}", M::LINK);
@@ -88,7 +89,9 @@ impl<M: Dissect> Tap<M> {
                 }
             }
             add(parts, name, (1, size as i64));
+            messages.push(message);
         }
+        messages
     }
 }
 
@@ -97,7 +100,7 @@ pub fn add(parts: &mut Parts, name: String, (messages, bytes): (i64, i64)) {
     *sum = (sum.0 + messages, sum.1 + bytes);
 }
 
-/// Listens to all that one node receives.
+/// Listens to all that a depot or hub receives, and to what a hub sends up, which is coded against the syncs that it has had.
 #[derive(Default)]
 pub struct Taps {
     pub parts: Parts,
@@ -110,10 +113,26 @@ pub struct Taps {
 impl Taps {
     pub fn hear(&mut self, machine: &Machine, conn: Conn, bytes: &[u8]) {
         match machine {
-            Machine::Depot(..) => self.to_depot.entry(conn).or_default().hear(bytes, &mut self.parts),
-            Machine::Hub(_) if conn % 2 == 1 => self.to_hub.entry(conn).or_default().hear(bytes, &mut self.parts),
-            Machine::Hub(_) => self.from_depots.entry(conn).or_default().hear(bytes, &mut self.parts),
-            Machine::Root(..) => self.from_hubs.entry(conn).or_default().hear(bytes, &mut self.parts),
+            Machine::Depot(..) => drop(self.to_depot.entry(conn).or_default().hear(bytes, &mut self.parts)),
+            Machine::Hub(_) if conn % 2 == 1 => {
+                let up = self.from_hubs.entry(conn).or_default();
+                for message in self.to_hub.entry(conn).or_default().hear(bytes, &mut self.parts) {
+                    if let RootToHub::Sync(sync) = message {
+                        up.decoder.note(&sync);
+                        up.without.iter_mut().for_each(|encoder| encoder.note(&sync));
+                    }
+                }
+            }
+            Machine::Hub(_) => drop(self.from_depots.entry(conn).or_default().hear(bytes, &mut self.parts)),
+            Machine::Root(..) => {}
+        }
+    }
+
+    pub fn overhear(&mut self, machine: &Machine, effect: &Effect) {
+        if let (Machine::Hub(_), Effect::Send(conn, bytes)) = (machine, effect)
+            && conn % 2 == 1
+        {
+            self.from_hubs.entry(*conn).or_default().hear(bytes, &mut self.parts);
         }
     }
 }
