@@ -144,6 +144,9 @@ pub enum HubToRoot {
     },
     /// Depots are waiting at this hub, which cannot afford to look them up.
     Waiting(Initials),
+    /// The hub has its members' charters from before this link, and this is their joint digest. Answered
+    /// with [`RootToHub::Held`].
+    Holding(Digest),
 }
 
 /// Any number of names in a few bytes: each sets one bit, which other names share.
@@ -245,6 +248,8 @@ pub enum RootToHub {
         question: Question,
         depots: Vec<DepotId>,
     },
+    /// Those of the charters that the hub is holding which the root has too. The next ones come as changes to these.
+    Held(Vec<(DepotId, Arc<Charter>)>),
 }
 
 /// The root's whole copy of a cohort, in a term never used before. It voids every report in flight, and the hub carries

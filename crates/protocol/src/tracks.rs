@@ -24,7 +24,7 @@ pub struct Tracks<I>(Shared<Vec<(Key<I>, Track)>>);
 /// An interval that moves in a straight line. Most stand still.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Track {
-    origin: Span,
+    pub origin: Span,
     /// Beats since `origin`. Counted only for predicted keys.
     age: u32,
     slope: Slope,
@@ -52,8 +52,24 @@ impl Slope {
     }
 }
 
+/// All of a [`Track`] but its origin.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Motion {
+    pub age: u32,
+    pub value: i64,
+    pub count: i32,
+}
+
 impl Track {
-    fn still(span: Span) -> Track {
+    pub fn new(origin: Span, Motion { age, value, count }: Motion) -> Track {
+        Track { origin, age, slope: Slope { value, count } }
+    }
+
+    pub fn motion(self) -> Motion {
+        Motion { age: self.age, value: self.slope.value, count: self.slope.count }
+    }
+
+    pub fn still(span: Span) -> Track {
         Track { origin: span, age: 0, slope: Slope::default() }
     }
 

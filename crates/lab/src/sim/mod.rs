@@ -24,7 +24,7 @@ mod rows;
 mod script;
 mod sensors;
 mod site;
-mod tap;
+pub(crate) mod tap;
 mod trial;
 mod truth;
 mod world;

@@ -313,6 +313,7 @@ impl Hub {
         }
         match message {
             RootToHub::Refund(bytes) => self.uplink.governor.refund(bytes),
+            RootToHub::Held(_) => {}
             RootToHub::Refused => self.uplink.refused(self.clock, &mut self.out),
             RootToHub::Pulse(pulse) => self.hear_pulse(conn, pulse),
             RootToHub::Ask { id, question, depots } => self.open_hearing(id, question, depots),
@@ -423,6 +424,11 @@ impl Hub {
         if is_first {
             self.rhythm.resume(self.clock, sync.throttled);
             self.hurry_depots();
+            let adopted = self.members.values().filter(|member| member.is_adopted());
+            let charters: Vec<_> = adopted.map(|member| member.charter.clone()).collect();
+            if !charters.is_empty() {
+                self.uplink.hold(charters);
+            }
         }
         self.revoked = sync.revoked.into_iter().collect();
         self.review_links(is_first);

@@ -64,6 +64,8 @@ struct Link {
     refund: u64,
     /// What the last sync gave as each member's charter.
     charters: BTreeMap<DepotId, Digest>,
+    /// The joint digest of the charters that the hub has from before, until that has been answered.
+    holding: Option<Digest>,
     heard_this_tick: u32,
 }
 
@@ -152,6 +154,7 @@ impl Gate {
                         waiting,
                         refund: 0,
                         charters: BTreeMap::new(),
+                        holding: None,
                         heard_this_tick,
                     };
                     self.links.insert(conn, link);
@@ -308,12 +311,13 @@ impl Gate {
             }
             let is_report = matches!(message, HubToRoot::Report(_));
             *(if is_report { &mut self.press.traffic.report } else { &mut self.press.traffic.other }) += size as u64;
-            let (hub, link) = (link.hub, LinkId { epoch: self.epoch, conn });
+            let (hub, id) = (link.hub, LinkId { epoch: self.epoch, conn });
             match message {
                 HubToRoot::Tell { id, testimony } => {
                     self.cases.entry(id).and_modify(|case| case.hear(hub, testimony));
                 }
-                message => commands.push(Command::Heard { hub, link, message, bytes: size as u32 }),
+                HubToRoot::Holding(digest) => link.holding = Some(digest),
+                message => commands.push(Command::Heard { hub, link: id, message, bytes: size as u32 }),
             }
         }
         Ok(())
@@ -338,6 +342,7 @@ impl Gate {
             RootPulse { clock: now.mono, wall: now.wall, applied, slow, ample, strain, recall: state.recall(link.hub) };
         let mut messages =
             Vec::from_iter((link.refund > 0).then(|| RootToHub::Refund(std::mem::take(&mut link.refund))));
+        messages.extend(link.holding.take().map(|holding| state.held_charters(holding, &link.charters)));
         for mut message in std::mem::take(&mut link.waiting) {
             let charters = match &mut message {
                 RootToHub::Sync(sync) => {

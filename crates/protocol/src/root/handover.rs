@@ -14,7 +14,7 @@ use super::command::Mail;
 use super::ledger::clamped;
 use super::rows::merge_parts;
 use super::{LinkId, State};
-use crate::charter::by_cell;
+use crate::charter::{by_cell, joint_digest};
 use crate::message::{Adoption, CohortId, Home, Lookup, Place, RootToHub, Sync};
 use crate::{Cursor, Digest, Silence, Silent};
 
@@ -85,6 +85,14 @@ impl State {
             }
         }
         places.chunks(CHARTERS_AT_ONCE).map(|piece| RootToHub::Places(piece.to_vec())).collect()
+    }
+
+    /// The charters that the root still has, of those in the `last` sync on a link, if they are what the hub is `holding`.
+    pub(super) fn held_charters(&self, holding: Digest, last: &BTreeMap<DepotId, Digest>) -> RootToHub {
+        let is_agreed = joint_digest(last.values().copied()) == holding;
+        let present =
+            last.keys().filter(|_| is_agreed).map(|&depot| (depot, self.index.charters[depot as usize].clone()));
+        RootToHub::Held(present.filter(|(depot, charter)| charter.digest == last[depot]).collect())
     }
 
     pub(super) fn home(&self, depot: DepotId) -> Home {

@@ -223,7 +223,7 @@ impl State {
         match (message, seat.cohort.filter(|_| seat.link == Some(link))) {
             (HubToRoot::Hello { run }, _) => self.greet(hub, link, run),
             (_, None) => self.applied.mail.push((link, Mail::Close)),
-            (HubToRoot::Tell { .. }, _) => {} // The gate keeps these.
+            (HubToRoot::Tell { .. } | HubToRoot::Holding(_), _) => {} // The gate keeps these.
             (HubToRoot::Throttled(throttled), _) => seat.hear_throttled(throttled, self.ticks),
             (HubToRoot::Waiting(names), _) => self.note_waiting(hub, names),
             (HubToRoot::Claim(bytes), _) => {

@@ -8,13 +8,13 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tiertrack_query::{Cell, DepotId, Feed, Fold, Layout, Measure, Recipe, Rule, Scale, Sensor, SensorNo};
+use tiertrack_query::{Cell, DepotId, Feed, Fold, Layout, Measure, Predicate, Recipe, Rule, Scale, Sensor, SensorNo};
 
 use super::coder::{Coder, Field};
 use super::mixer::{Context, context};
 use super::name;
 use super::table::Id;
-use crate::Charter;
+use crate::{Charter, Digest};
 
 /// How far ahead among the old measures to look for the next new one.
 const LOOK_AHEAD: usize = 32;
@@ -35,17 +35,51 @@ pub(super) struct Charters {
     /// With whether it was carried since the last sync, in which case its depot may be about to join.
     by_depot: BTreeMap<DepotId, (Arc<Charter>, bool)>,
     latest: Arc<Charter>,
+    common: Common,
+    /// At the hub, the charters that it has told the root it holds, until the root has answered.
+    pub offered: BTreeMap<Digest, Arc<Charter>>,
+}
+
+/// What one new query brings to many charters alike.
+#[derive(Default)]
+pub(super) struct Common {
+    recipes: Vec<Arc<Recipe>>,
+    predicates: Vec<Predicate>,
 }
 
 impl Charters {
-    pub fn code(&mut self, coder: &mut Coder, depot: DepotId, charter: &mut Option<Arc<Charter>>) {
+    pub fn code(&mut self, coder: &mut Coder, depot: DepotId, digest: Digest, charter: &mut Option<Arc<Charter>>) {
         if let Some((last, _)) = self.by_depot.remove(&depot) {
             self.latest = last;
         } else if self.by_depot.len() >= MOST_CHARTERS {
             self.by_depot.pop_last();
         }
-        code(coder, &mut self.latest, charter);
+        code(coder, &mut self.common, &mut self.latest, digest, charter);
         self.by_depot.insert(depot, (self.latest.clone(), true));
+    }
+
+    /// Names charters that both ends have from before this link, so that the next can be coded against them. Only digests
+    /// are sent, and a reader that lacks one fails. `digest` guesses a depot's.
+    pub fn agree(
+        &mut self,
+        coder: &mut Coder,
+        held: &mut Vec<(DepotId, Arc<Charter>)>,
+        digest: impl Fn(DepotId) -> Digest,
+    ) {
+        let (offered, on, mut previous) = (std::mem::take(&mut self.offered), context!(Field::Layout, 8), 0);
+        coder.list(on, held, |coder, (depot, charter)| {
+            coder.int(Field::Depot, &[on], previous.into(), depot);
+            previous = *depot;
+            let mut named = charter.digest;
+            coder.digest(on, digest(*depot), &mut named);
+            if coder.is_reading() {
+                let Some(found) = offered.get(&named) else { return coder.fail() };
+                charter.clone_from(found);
+            }
+            if self.by_depot.len() < MOST_CHARTERS {
+                self.by_depot.insert(*depot, (charter.clone(), true));
+            }
+        });
     }
 
     /// Call at each sync.
@@ -54,20 +88,35 @@ impl Charters {
     }
 }
 
-/// Afterwards `old` is the newest.
-pub(super) fn code(coder: &mut Coder, old: &mut Arc<Charter>, charter: &mut Option<Arc<Charter>>) {
+/// Afterwards `old` is the newest. `expected` is a guess at its digest.
+pub(super) fn code(
+    coder: &mut Coder,
+    common: &mut Common,
+    old: &mut Arc<Charter>,
+    expected: Digest,
+    charter: &mut Option<Arc<Charter>>,
+) {
     if !coder.is(Field::Layout, &[0], charter.is_some()) {
         return;
     }
-    let Charter { digest, layout, mut tokens, mut revoked } = charter.as_deref().cloned().unwrap_or_default();
+    let Charter { mut digest, layout, mut tokens, mut revoked } = charter.as_deref().cloned().unwrap_or_default();
     let Layout { mut version, mut sensors, mut measures, mut predicates } = Layout::clone(&layout);
-    let digest = coder.raw(64, digest.into()) as u64;
+    coder.digest(context!(Field::Layout, 9), expected, &mut digest);
     coder.int(Field::Layout, &[1], old.layout.version.into(), &mut version);
     edited(coder, 0, &old.tokens, &mut tokens, plainly);
     edited(coder, 1, &old.layout.sensors, &mut sensors, numbered);
-    edited(coder, 2, &old.layout.predicates, &mut predicates, plainly);
+    edited(coder, 2, &old.layout.predicates, &mut predicates, |coder, fresh| {
+        coder.usually(context!(Field::Layout, 6), &common.predicates, fresh);
+        if !fresh.is_empty() {
+            common.predicates.clone_from(fresh);
+        }
+    });
     coder.usually(context!(Field::Layout, 7), &old.revoked, &mut revoked);
-    Measures::default().code(coder, &old.layout.measures, &mut measures);
+    let recipes =
+        Some(std::mem::take(&mut common.recipes)).filter(|recipes| recipes.len() < MOST_SEEN).unwrap_or_default();
+    let mut speller = Measures { recipes, ..Measures::default() };
+    speller.code(coder, &old.layout.measures, &mut measures);
+    common.recipes = speller.recipes;
 
     let layout = Arc::new(Layout { version, sensors, measures, predicates });
     *old = charter.get_or_insert_with(|| Arc::new(Charter { digest, layout, tokens, revoked })).clone();
@@ -79,7 +128,7 @@ fn edited<T: Clone + PartialEq + Serialize + DeserializeOwned>(
     part: u8,
     old: &[T],
     new: &mut Vec<T>,
-    spell: fn(&mut Coder, &mut Vec<T>),
+    spell: impl FnOnce(&mut Coder, &mut Vec<T>),
 ) {
     let (mut next, mut fresh, mut places) = (0, Vec::new(), Vec::new());
     for item in std::mem::take(new) {
@@ -237,7 +286,7 @@ mod tests {
         let (mut charters, mut mixer) = (Charters::default(), Mixer::new(64));
         let [guest, member] = [0, 1].map(|depot| {
             let charter = Arc::new(Charter::default());
-            charters.code(&mut Coder::writer(&mut mixer), depot, &mut Some(charter.clone()));
+            charters.code(&mut Coder::writer(&mut mixer), depot, 0, &mut Some(charter.clone()));
             Arc::downgrade(&charter)
         });
         for is_kept in [true, false] {

@@ -135,6 +135,12 @@ impl<'a> Coder<'a> {
         (0..bits).rev().fold(0, |read, place| read << 1 | u128::from(self.range.bit(1 << 15, value >> place & 1 == 1)))
     }
 
+    /// A hash, which is either as expected or random.
+    pub(super) fn digest(&mut self, on: Context, expected: u64, digest: &mut u64) {
+        let is_expected = self.is(Field::Flag, &[on], *digest == expected);
+        *digest = if is_expected { expected } else { self.raw(64, (*digest).into()) as u64 };
+    }
+
     /// Codes how far `value` is from `guess`, and returns that.
     pub(super) fn int<T>(&mut self, field: Field, contexts: &[Context], guess: i128, value: &mut T) -> i128
     where

@@ -1,10 +1,11 @@
 //! Messages on their way down the tree. They cost depots their cellular bytes, and hubs their acknowledgements.
 
+use std::mem::take;
 use std::sync::Arc;
 
 use tiertrack_query::{Allowance, Millis};
 
-use super::charter::Charters;
+use super::charter::{Charters, Common};
 use super::coder::{Coder, Field};
 use super::mixer::context;
 use super::slot::Purpose;
@@ -68,12 +69,12 @@ impl ToDepot {
     }
 
     fn welcome(&mut self, coder: &mut Coder, welcome: &mut Welcome) {
-        let (mut charter, mut pulse) = (welcome.charter.take(), std::mem::take(&mut welcome.pulse));
-        let mut direct = std::mem::take(&mut welcome.direct);
+        let (mut charter, mut pulse) = (welcome.charter.take(), take(&mut welcome.pulse));
+        let mut direct = take(&mut welcome.direct);
         coder.plain(welcome);
         Table::new(Sort::Direct, 0).spans(coder, Purpose::Change, &mut direct);
         self.pulse(coder, &mut pulse);
-        charter::code(coder, &mut self.charter, &mut charter);
+        charter::code(coder, &mut Common::default(), &mut self.charter, 0, &mut charter);
         (welcome.charter, welcome.direct, welcome.pulse, self.loan) = (charter, direct, pulse, 0);
     }
 }
@@ -85,7 +86,7 @@ pub struct ToHub {
     term: u64,
     seq: Trend,
     grant: u64,
-    charters: Charters,
+    pub(super) charters: Charters,
     sync: LastSync,
 }
 
@@ -103,8 +104,16 @@ impl Format for RootToHub {
 
     fn code(&mut self, coder: &mut Coder, model: &mut ToHub) {
         let grants = RootToHub::Grants { number: 0, grants: Vec::new(), urgent: false };
-        if !coder.variant([Self::blank(), grants, RootToHub::Places(Vec::new()), RootToHub::Sync(Box::default())], self)
-        {
+        if !coder.variant(
+            [
+                Self::blank(),
+                grants,
+                RootToHub::Places(Vec::new()),
+                RootToHub::Sync(Box::default()),
+                RootToHub::Held(Vec::new()),
+            ],
+            self,
+        ) {
             return;
         }
         match self {
@@ -124,21 +133,24 @@ impl Format for RootToHub {
                 model.grant = *number;
                 *urgent = coder.is(Field::Flag, &[1], *urgent);
                 amounts(coder, grants);
+                model.sync.regrant(grants);
             }
             RootToHub::Sync(sync) => {
                 model.sync.code(coder, sync);
                 model.charters.forget_all_but(|depot| sync.members.contains_key(&depot));
             }
+            RootToHub::Held(held) => model.charters.agree(coder, held, |depot| model.sync.digest(depot)),
             RootToHub::Places(places) => {
                 let found = places.iter_mut().filter_map(|(_, place)| place.as_mut());
-                let bulky = found.map(|place| (place.charter.take(), std::mem::take(&mut place.direct)));
+                let bulky = found.map(|place| (place.charter.take(), take(&mut place.direct), take(&mut place.digest)));
                 let mut bulky = bulky.collect::<Vec<_>>().into_iter();
                 coder.plain(places);
                 for place in places.iter_mut().filter_map(|(_, place)| place.as_mut()) {
-                    (place.charter, place.direct) = bulky.next().unwrap_or_default();
+                    (place.charter, place.direct, place.digest) = bulky.next().unwrap_or_default();
+                    coder.digest(context!(Field::Layout, 10), model.sync.digest(place.depot), &mut place.digest);
                     Table::new(Sort::Direct, place.depot).spans(coder, Purpose::Change, &mut place.direct);
                     model.sync.expect(place);
-                    model.charters.code(coder, place.depot, &mut place.charter);
+                    model.charters.code(coder, place.depot, place.digest, &mut place.charter);
                 }
             }
             _ => {}
@@ -147,7 +159,7 @@ impl Format for RootToHub {
 }
 
 /// Grants or slices. Few different amounts occur, and neighbours are often alike.
-fn amounts<I: Id>(coder: &mut Coder, amounts: &mut Vec<(I, Allowance)>) {
+pub(super) fn amounts<I: Id>(coder: &mut Coder, amounts: &mut Vec<(I, Allowance)>) {
     let mut previous = (I::default(), 0);
     coder.list(context!(Field::Amount), amounts, |coder, (id, amount)| {
         id.code(coder, context!(Field::Amount), previous.0);

@@ -17,13 +17,16 @@ mod table;
 mod trend;
 mod up;
 
+use std::sync::Arc;
+
 use self::coder::Coder;
 use self::mixer::Mixer;
 pub use self::queue::Queue;
 use self::sealed::Format;
-use crate::message::{HubToRoot, Sync};
+use crate::Charter;
+use crate::message::{HubToRoot, RootToHub, Sync};
 
-const VERSION: u8 = 9;
+const VERSION: u8 = 10;
 
 /// A frame starts with its length plus [`MARKS`], unless one of these marks comes first. See [`Queue`].
 const PIECE: u8 = 0;
@@ -113,6 +116,15 @@ impl Decoder<HubToRoot> {
     /// Call with each sync before it is sent on the link. A report that rests on any other is malformed.
     pub fn note(&mut self, sync: &Sync) {
         self.memory.iter_mut().for_each(|memory| memory.model.note(sync));
+    }
+}
+
+impl Decoder<RootToHub> {
+    /// Call on sending [`HubToRoot::Holding`], with the charters that it stands for.
+    pub fn offer(&mut self, charters: impl IntoIterator<Item = Arc<Charter>>) {
+        if let Some(memory) = &mut self.memory {
+            memory.model.charters.offered = charters.into_iter().map(|charter| (charter.digest, charter)).collect();
+        }
     }
 }
 

@@ -1,76 +1,188 @@
 //! Syncs, coded against the one before.
 //!
 //! A sync is the root's whole copy of a cohort, 10 to 30 KB, and every move or change of query causes one. The hub's
-//! acknowledgements of them count as ingress. But most intervals are where they were, so only the rest are sent.
+//! acknowledgements of them count as ingress. But most intervals are where they were, and the rest are near, so they are
+//! coded as a report would be. Intervals with nothing before them are only deflated: a new leader has every hub's to
+//! send, and nothing is reported until it has.
 
 use std::collections::BTreeMap;
 use std::mem::take;
 
-use tiertrack_query::{Allowance, Cell, DepotId, MeasureNo};
+use tiertrack_query::{Allowance, Cell, DepotId, Key};
 
-use super::coder::Coder;
-use crate::Tracks;
-use crate::message::{Place, Sync};
+use super::coder::{Coder, Field};
+use super::down::amounts;
+use super::mixer::context;
+use super::slot::Purpose;
+use super::table::{Id, Sort, Table};
+use super::trend::Cursors;
+use super::up::silences;
+use crate::message::{Membership, Place, Standing, Sync};
+use crate::tracks::{Motion, Track};
+use crate::{Changes, Cursor, Digest, Tracks};
 
 /// Depots that are remembered from one sync to the next for having been looked up.
 const MOST_DEPOTS: usize = 4096;
-
-/// The rows that differ between two maps. `None` is one that has gone.
-type Patch<K, V> = Vec<(K, Option<V>)>;
 
 #[derive(Default)]
 pub(super) struct LastSync {
     tracks: Tracks<Cell>,
     grants: BTreeMap<Cell, Allowance>,
-    direct: BTreeMap<DepotId, Tracks<MeasureNo>>,
+    depots: BTreeMap<DepotId, (Standing, Digest)>,
 }
 
 impl LastSync {
     /// A depot that has been looked up is likely to be in the next sync, just as it was.
     pub fn expect(&mut self, place: &Place) {
-        if !place.direct.is_empty() && self.direct.len() < MOST_DEPOTS {
-            self.direct.insert(place.depot, place.direct.clone().into_iter().collect());
+        if place.cursor != Cursor::START && self.depots.len() < MOST_DEPOTS {
+            let direct = place.direct.clone().into_iter().collect();
+            self.depots.insert(place.depot, (Standing { direct, ..Standing::at(place.cursor) }, place.digest));
         }
+    }
+
+    pub fn regrant(&mut self, grants: &[(Cell, Allowance)]) {
+        for (cell, grant) in grants {
+            self.grants.entry(*cell).and_modify(|old| *old = *grant);
+        }
+    }
+
+    /// The charter that a depot was last said to have.
+    pub fn digest(&self, depot: DepotId) -> Digest {
+        self.depots.get(&depot).map_or(0, |depot| depot.1)
     }
 
     pub fn code(&mut self, coder: &mut Coder, sync: &mut Sync) {
-        let (tracks, grants) = (take(&mut sync.tracks), take(&mut sync.grants));
-        let direct: Vec<_> = sync.members.values_mut().map(|member| take(&mut member.standing.direct)).collect();
+        let (mut tracks, mut grants, members) =
+            (take(&mut sync.tracks), take(&mut sync.grants), take(&mut sync.members));
         coder.plain(sync);
-
-        let direct_of = |depot: &DepotId| self.direct.get(depot).map(Tracks::rows).unwrap_or_default();
-        let (old_direct, old_tracks) = (sync.members.keys().map(direct_of).collect::<Vec<_>>(), self.tracks.rows());
-        let direct: Vec<_> = old_direct.iter().zip(direct).map(|(old, new)| diff(old, new.rows())).collect();
-        let mut patches = (direct, diff(&old_tracks, tracks.rows()), diff(&self.grants, grants));
-        coder.plain(&mut patches);
-
-        let (direct, tracks, grants) = patches;
-        for ((member, old), changes) in sync.members.values_mut().zip(old_direct).zip(direct) {
-            member.standing.direct = Tracks::from(patch(coder, old, changes));
+        sync.members = self.members(coder, members);
+        if self.tracks.len() == 0 {
+            coder.plain(&mut tracks);
+        } else {
+            moved(coder, Table::new(Sort::Main, 0), &self.tracks, &mut tracks);
         }
-        sync.tracks = Tracks::from(patch(coder, old_tracks, tracks));
-        sync.grants = patch(coder, take(&mut self.grants), grants);
-        let direct = sync.members.iter().map(|(&depot, member)| (depot, member.standing.direct.clone())).collect();
-        *self = LastSync { tracks: sync.tracks.clone(), grants: sync.grants.clone(), direct };
+        self.grants(coder, &mut grants);
+        let depots = sync.members.iter().map(|(&depot, member)| (depot, (member.standing.clone(), member.charter)));
+        *self = LastSync { tracks: tracks.clone(), grants: grants.clone(), depots: depots.collect() };
+        (sync.tracks, sync.grants) = (tracks, grants);
+    }
+
+    fn members(&mut self, coder: &mut Coder, members: BTreeMap<DepotId, Membership>) -> BTreeMap<DepotId, Membership> {
+        let mut members: Vec<_> = members.into_iter().map(Some).collect();
+        let (mut previous, mut peer, mut strangers) = (0, Cursors::default(), Vec::new());
+        let on = |part: u8| [context!(Field::Depot, part)];
+        coder.list(on(0)[0], &mut members, |coder, member| {
+            let (depot, member) = member.get_or_insert_with(|| (0, blank()));
+            let Membership { standing, charter, charter_follows, evicted, is_new } = member;
+            let next = self.depots.range(previous..).next().map_or(previous, |(&next, _)| next);
+            coder.int(Field::Depot, &on(1), next.into(), depot);
+            for (part, flag) in (2..).zip([&mut *charter_follows, evicted, is_new]) {
+                *flag = coder.is(Field::Flag, &on(part), *flag);
+            }
+            let known = self.depots.remove(depot);
+            let mut cursors =
+                known.as_ref().map_or(Cursors::like(&peer), |(old, _)| Cursors::beside(old.cursor, &peer));
+            cursors.code(coder, *depot, &peer, &mut standing.cursor);
+            (previous, peer) = (*depot, cursors);
+
+            let (old, digest) = known.unwrap_or((Standing::at(Cursor::START), 0));
+            coder.digest(context!(on(5)[0], digest == 0, *charter_follows), digest, charter);
+            let mut changes = if coder.is_reading() { Vec::new() } else { old.silent.changes_to(&standing.silent) };
+            silences(coder, standing.cursor.time, &mut changes);
+            coder.afford(old.silent.0.len());
+            standing.silent = old.silent;
+            standing.silent.apply(&changes);
+            if old.direct.len() == 0 {
+                strangers.push((*depot, take(&mut standing.direct)));
+            } else {
+                moved(coder, Table::new(Sort::Direct, *depot), &old.direct, &mut standing.direct);
+            }
+        });
+        let mut members: BTreeMap<_, _> = members.into_iter().flatten().collect();
+        coder.usually(on(6)[0], &Vec::new(), &mut strangers);
+        for (depot, direct) in strangers {
+            members.entry(depot).and_modify(|member| member.standing.direct = direct);
+        }
+        members
+    }
+
+    fn grants(&mut self, coder: &mut Coder, grants: &mut BTreeMap<Cell, Allowance>) {
+        let mut old = take(&mut self.grants);
+        if coder.is_reading() {
+            grants.clone_from(&old);
+        }
+        let gone = old.keys().filter(|cell| !grants.contains_key(cell)).map(|&cell| (cell, 0));
+        let changed = grants.iter().filter(|(cell, grant)| old.get(cell) != Some(grant));
+        let [mut gone, mut changed] = [gone.collect(), changed.map(|(&cell, &grant)| (cell, grant)).collect()];
+        amounts(coder, &mut gone);
+        amounts(coder, &mut changed);
+        coder.afford(old.len());
+        gone.iter().for_each(|(cell, _)| _ = old.remove(cell));
+        old.extend(changed);
+        *grants = old;
     }
 }
 
-fn diff<K: Ord + Copy, V: PartialEq>(old: &BTreeMap<K, V>, new: BTreeMap<K, V>) -> Patch<K, V> {
-    let mut patch: Patch<K, V> = old.keys().filter(|key| !new.contains_key(key)).map(|&key| (key, None)).collect();
-    patch.extend(new.into_iter().filter(|(key, row)| old.get(key) != Some(row)).map(|(key, row)| (key, Some(row))));
-    patch
+fn blank() -> Membership {
+    let standing = Standing::at(Cursor::START);
+    Membership { standing, charter: 0, charter_follows: false, evicted: false, is_new: false }
 }
 
-/// The rows that are carried over are paid for too, or short frames could stand for any amount of memory.
-fn patch<K: Ord, V>(coder: &mut Coder, mut rows: BTreeMap<K, V>, patch: Patch<K, V>) -> BTreeMap<K, V> {
-    if !coder.afford(rows.len()) {
-        return BTreeMap::new();
+/// Codes the intervals that have a new origin, and then the motion of those in windows.
+fn moved<I: Id>(coder: &mut Coder, mut table: Table<I>, old: &Tracks<I>, new: &mut Tracks<I>) {
+    // What is carried over is paid for too, or short frames could stand for any amount of memory.
+    if !coder.afford(old.len()) {
+        return;
     }
-    for (key, row) in patch {
-        match row {
-            Some(row) => rows.insert(key, row),
-            None => rows.remove(&key),
-        };
+    if coder.is_reading() {
+        new.clone_from(old);
     }
-    rows
+    if coder.is(Field::Flag, &[context!(Field::Moved)], new == old) {
+        return;
+    }
+    let (mut rows, given) = (old.rows(), new.rows());
+    let origin = |rows: &BTreeMap<Key<I>, Track>, key| rows.get(&key).map(|track| track.origin);
+    let keys = rows.keys().chain(given.keys().filter(|key| !rows.contains_key(key)));
+    let mut changes: Changes<I> = keys.map(|&key| (key, origin(&given, key))).collect();
+    changes.retain(|&(key, span)| span != origin(&rows, key));
+    changes.sort_unstable_by_key(|change| change.0);
+    table.recall(old);
+    table.code(coder, Purpose::Change, &mut changes);
+    for &(key, span) in &changes {
+        match span {
+            Some(origin) => rows.entry(key).or_insert(Track::still(origin)).origin = origin,
+            None => _ = rows.remove(&key),
+        }
+    }
+    let mut beats = 0;
+    for (key, track) in &mut rows {
+        let is_restarted = changes.binary_search_by_key(key, |change| change.0).is_ok();
+        let mut new = given.get(key).map(|track| track.motion()).unwrap_or_default();
+        motion(coder, (key.window.is_some(), is_restarted), &mut beats, track.motion(), &mut new);
+        *track = Track::new(track.origin, new);
+    }
+    *new = rows.into();
+}
+
+/// Intervals that are predicted have all aged by the same number of `beats`, unless they have a new origin.
+fn motion(
+    coder: &mut Coder,
+    (is_windowed, is_restarted): (bool, bool),
+    beats: &mut u32,
+    last: Motion,
+    new: &mut Motion,
+) {
+    let state = context!(is_windowed, is_restarted, last.age > 0, last.value != 0, last.count != 0);
+    let age = if is_restarted || last.age == 0 { 0 } else { last.age.wrapping_add(*beats) };
+    let guess = Motion { age, ..last };
+    if coder.is(Field::Moved, &[state], *new == guess) {
+        *new = guess;
+    } else {
+        coder.int(Field::Age, &[state, context!(state, *beats)], guess.age.into(), &mut new.age);
+        coder.int(Field::Amount, &[state], guess.value.into(), &mut new.value);
+        coder.int(Field::Count, &[state], guess.count.into(), &mut new.count);
+    }
+    if !is_restarted && new.age != last.age {
+        *beats = new.age.wrapping_sub(last.age);
+    }
 }

@@ -76,6 +76,12 @@ impl Cursors {
         Cursors { last: other.last, time: other.time, ..Cursors::default() }
     }
 
+    /// For a depot that was at `last`, and has probably moved as far since as `other` just did.
+    pub fn beside(last: Cursor, other: &Cursors) -> Cursors {
+        let stride = |Stride { last, .. }| Stride { usual: last, last };
+        Cursors { last, time: stride(other.time), readings: stride(other.readings), seen: 4, history: 0 }
+    }
+
     /// Carries on from `cursor`, whatever came last.
     pub fn recall(&mut self, cursor: Cursor, beat: Millis) {
         if self.seen == 0 {

@@ -274,7 +274,7 @@ fn adoption(coder: &mut Coder, Adoption { from, depots, values }: &mut Adoption)
 }
 
 /// Sensors tend to fall silent together, a few seconds before the cursor's `time`.
-fn silences(coder: &mut Coder, time: Time, changes: &mut Vec<(SensorNo, Option<Silence>)>) {
+pub(super) fn silences(coder: &mut Coder, time: Time, changes: &mut Vec<(SensorNo, Option<Silence>)>) {
     let on = |part: u8| context!(Field::Present, part);
     let (mut last_sensor, mut last_time, mut last_kind) = (0, time, 0);
     coder.list(on(0), changes, |coder, (sensor, silence)| {

@@ -3,12 +3,16 @@
 mod messages;
 
 use std::fmt::Debug;
+use std::sync::Arc;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
-use tiertrack_protocol::message::{DepotReport, DepotToHub, HubReport, HubToRoot, MemberReport, Sync};
+use tiertrack_protocol::message::{
+    DepotReport, DepotToHub, HubReport, HubToRoot, MemberReport, Place, RootPulse, RootToHub, Sync,
+};
 use tiertrack_protocol::wire::{Decoder, Encoder, Message, Queue, WireError};
+use tiertrack_protocol::{Charter, Role, Token};
 use tiertrack_query::{Cell, Key, Span};
 
 fn encode<M: Message>(messages: &[M]) -> Vec<u8> {
@@ -158,6 +162,27 @@ fn a_report_rests_on_its_sync_and_is_refused_without_it() {
     assert!(4 * bytes.len() < greeted().0.encode(&report).len());
     decoder.note(&Sync { term: 8, ..sync });
     assert_eq!(decoder.decode(&bytes), Err(WireError::Malformed));
+}
+
+#[test]
+fn a_charter_rests_on_one_from_an_earlier_link_only_if_the_reader_has_that() {
+    let charter = |tokens: std::ops::Range<u8>| {
+        let hash = |n: u8| std::array::from_fn(|at| (u64::from(n) * 32 + at as u64 + 9).pow(5).to_le_bytes()[1]);
+        let tokens = tokens.map(|n| Token { hash: hash(n), role: Role::View }).collect();
+        Arc::new(Charter::new(Arc::default(), tokens, Arc::default()))
+    };
+    let (old, new, pulse) = (charter(0..40), charter(0..41), RootToHub::Pulse(RootPulse::default()));
+    let place = Place { depot: 3, digest: new.digest, charter: Some(new.clone()), ..Place::default() };
+    let places = RootToHub::Places(vec![("d3".into(), Some(place))]);
+    let messages = [pulse, RootToHub::Held(vec![(3, old.clone())]), places];
+    let bytes = encode(&messages);
+    assert!(4 * bytes.len() < encode(&messages[2..]).len());
+    for (offered, expected) in [(old, Ok(messages[1..].to_vec())), (new, Err(WireError::Malformed))] {
+        let (mut decoder, (first, rest)) = (Decoder::default(), bytes.split_at(encode(&messages[..1]).len()));
+        decoder.decode(first).unwrap();
+        decoder.offer([offered]);
+        assert_eq!(decoder.decode(rest).map(|read| read.into_iter().map(|it| it.0).collect()), expected);
+    }
 }
 
 #[test]

@@ -211,10 +211,11 @@ pub fn sync() -> impl Strategy<Value = Sync> {
         vec((0..4_u32, prop::option::weighted(0.2, number!(i64)), span), 0..6)
             .prop_map(move |tracks| tracks.into_iter().map(track).collect())
     }
-    let member = (0..3_u32, cursor(), tracks(|no| no), any::<[bool; 3]>());
-    let member = member.prop_map(|(depot, cursor, direct, [evicted, is_new, charter_follows])| {
-        let standing = Standing { cursor, direct, silent: Default::default() };
-        (depot, Membership { standing, charter: 0, evicted, is_new, charter_follows })
+    let member =
+        (0..3_u32, cursor(), tracks(|no| no), any::<[bool; 3]>(), (0..2_u64, btree_map(0..3_u16, silence(), 0..3)));
+    let member = member.prop_map(|(depot, cursor, direct, [evicted, is_new, charter_follows], (charter, silent))| {
+        let standing = Standing { cursor, direct, silent: Silent(silent) };
+        (depot, Membership { standing, charter, evicted, is_new, charter_follows })
     });
     let grants = vec((0..3_u32, 0..2_u64).prop_map(|(group, grant)| (Cell { query: 0, group }, grant)), 0..4);
     (number!(u64), vec(member, 0..4), tracks(|group| Cell { query: 1, group }), grants).prop_map(

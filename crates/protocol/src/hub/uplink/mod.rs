@@ -6,15 +6,18 @@
 
 mod dialling;
 
+use std::sync::Arc;
+
 use tiertrack_query::Millis;
 
 use self::dialling::STAGGER;
 use super::governor::Governor;
+use crate::charter::joint_digest;
 use crate::io::Outbox;
 use crate::message::{HubToRoot, ROOT_PULSE, RootToHub};
 use crate::packets::{ACK_BYTES, HANDSHAKE_BYTES, ack_bytes, ip_bytes, is_continuation};
 use crate::wire::{Decoder, Queue};
-use crate::{Conn, Route};
+use crate::{Charter, Conn, Route};
 
 const OVERDUE: Millis = ROOT_PULSE + 750;
 /// How often to look again, while the governor is holding something back.
@@ -168,6 +171,14 @@ impl Uplink {
     /// Sends a rare, short message with the next flush, ahead of all that waits and even if the budget is spent.
     pub fn insist(&mut self, message: &HubToRoot) {
         self.queue().into_iter().for_each(|queue| queue.push_aside(message));
+    }
+
+    /// Tells a new leader which charters it need not send whole.
+    pub fn hold(&mut self, charters: Vec<Arc<Charter>>) {
+        self.insist(&HubToRoot::Holding(joint_digest(charters.iter().map(|charter| charter.digest))));
+        if let Some(link) = self.leader.and_then(|root| self.roots[root].link.as_mut()) {
+            link.decoder.offer(charters);
+        }
     }
 
     /// Tells the leader of the bytes that it could not see, so that its pool can pay for them too.
