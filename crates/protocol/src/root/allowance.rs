@@ -259,27 +259,29 @@ impl State {
         }
         let room = |span| query.rule.scale.room(query.allowance, span);
         let level = |key: Key<Cell>| {
-            // What the live cohorts could use at the full rate, what the others do use, and what all would deserve.
-            let (mut could_use, mut stuck, mut deserved, mut bloated) = (0, 0, 0, false);
+            // What each live cohort uses and could use at the full rate, what the others use, and what all would deserve.
+            let (mut uses, mut stuck, mut deserved, mut bloated) = (Vec::new(), 0, 0, false);
             let parts =
                 holders.keys().flatten().map(|id| &self.cohorts[id]).map(|c| (c.tracks.get(key), self.is_live(c)));
             for (span, is_live) in parts.chain([(self.ledger.get(key), false)]) {
                 let span = span.unwrap_or_default();
                 let too_wide = span.width() > room(span) * TOP_LEVEL / SIXTEENTHS + 1;
                 if is_live && !too_wide {
-                    could_use += room(span)
+                    uses.push((span.width(), room(span)))
                 } else {
                     stuck += span.width()
                 }
                 (deserved, bloated) = (deserved + room(span), bloated || too_wide);
             }
             let total = room(self.row(key, query.rule.fold).unwrap_or_default());
-            let level = (total - stuck).max(0) * SIXTEENTHS / could_use.max(1);
+            // A cohort that is told to narrow may be throttled, so its width is not given to others until it has.
+            let used = |level| uses.iter().map(|&(width, room)| width.max(room * level / SIXTEENTHS)).sum::<i128>();
+            let level = || (0..SIXTEENTHS).rfind(|&level| stuck + used(level) <= total).unwrap_or(0);
             if deserved * (SIXTEENTHS - 1) > total * SIXTEENTHS {
                 // Parts of both signs. Their sum can shrink much faster than any of them, so leave slack.
-                if level >= SIXTEENTHS / 2 { SIXTEENTHS / 4 } else { 0 }
+                if level() >= SIXTEENTHS / 2 { SIXTEENTHS / 4 } else { 0 }
             } else if bloated {
-                (level - 1).clamp(0, TOP_LEVEL)
+                (level() - 1).max(0)
             } else {
                 TOP_LEVEL
             }

@@ -34,6 +34,10 @@ fn dear() -> impl Iterator<Item = Question> {
     conditions.map(sum)
 }
 
+fn has_held_row(world: &World) -> bool {
+    world.shown.0.answers.iter().flat_map(|answer| &answer.rows).any(|row| row.held)
+}
+
 /// The dead hub's width stays with the absent depot, while the number of open doors, and so each bound, comes and goes.
 #[test]
 fn a_row_whose_bound_shrinks_is_not_held_by_a_depot_that_was_away_when_its_hub_died() {
@@ -46,7 +50,26 @@ fn a_row_whose_bound_shrinks_is_not_held_by_a_depot_that_was_away_when_its_hub_d
         after(&mut world, Action::Kill { node: HOME }, 5000);
         for _ in 0..60 {
             world.run_for(1000).unwrap();
-            assert!(world.shown.0.answers.iter().flat_map(|answer| &answer.rows).all(|row| !row.held), "{phase}");
+            assert!(!has_held_row(&world), "{phase}");
+        }
+    }
+}
+
+/// The first hub's depots move to the second, but for one. The third seems well for 15 s, but cannot narrow.
+#[test]
+fn width_that_one_hub_has_yet_to_give_up_is_not_granted_to_another() {
+    for phase in (0..4000).step_by(500) {
+        let questions = BTreeMap::from([("q0".to_owned(), latest(Aggregate::Avg, None, Bound::Absolute(1.0)))]);
+        let mut world = World::new(Plan::quiet(&[12, 0, 12], 2, questions), false).unwrap();
+        (0..24).for_each(|depot| after(&mut world, Action::SetTemper { depot, temper: Temper::Walk }, 0));
+        world.run_for(40_000 + phase).unwrap();
+        after(&mut world, Action::Unplug { node: Node::Depot(0) }, 0);
+        after(&mut world, Action::Pause { node: Node::Hub(2) }, 0);
+        (12..24).for_each(|depot| after(&mut world, Action::Pause { node: Node::Depot(depot) }, 0));
+        after(&mut world, Action::Kill { node: HOME }, 0);
+        for _ in 0..14 {
+            world.run_for(1000).unwrap();
+            assert!(!has_held_row(&world), "{phase}");
         }
     }
 }
