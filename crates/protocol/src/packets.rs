@@ -8,8 +8,9 @@ const RECORD_BYTES: u64 = 22;
 const SEGMENT_BYTES: u64 = 1400;
 const LEAST_ACK_DELAY: Millis = 40;
 
-/// What a hub sends to finish a TLS handshake, and to close the connection later.
-pub(crate) const HANDSHAKE_BYTES: u64 = 1000;
+/// What a hub sends to finish a TLS handshake, and to close the connection later. That is 990 bytes if no packet is
+/// lost. A hub in trouble spends nearly all its budget on handshakes, so the limit's own margin would not cover resent ones.
+pub(crate) const HANDSHAKE_BYTES: u64 = 1150;
 /// The same with the hello, and the acknowledgements of the sync that answers it.
 pub(crate) const GREETING_BYTES: u64 = HANDSHAKE_BYTES + 8 * ACK_BYTES;
 /// What a hub keeps back for what cannot wait: acknowledgements, a hello, and word that it is throttled.

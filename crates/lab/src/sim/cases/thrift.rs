@@ -112,3 +112,15 @@ fn a_hub_that_is_back_and_cannot_afford_a_report_says_so_at_once() {
     }
     assert!(were_short > 0);
 }
+
+/// The simulated handshake is a fifth dearer than one without loss. The oracle holds the hub to its part of the limit.
+#[test]
+fn a_hub_whose_links_keep_breaking_stays_within_its_budget() {
+    for seed in 0..12 {
+        let mut world = World::new(Plan { roots: 3, seed, ..calm(1, 2) }, false).unwrap();
+        world.run_for(65_000).unwrap();
+        let gap = 1000 + 150 * seed as i64;
+        (0..57_999 / gap).for_each(|_| after(&mut world, Action::Reset { node: HOME }, gap));
+        world.run_for(20_000).unwrap();
+    }
+}
