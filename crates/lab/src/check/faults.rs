@@ -118,9 +118,19 @@ impl Faults {
         self.outages.iter().filter(move |entry| entry.0 == node).map(|entry| &entry.1)
     }
 
-    /// When nothing that the depot sent could arrive.
+    /// When nothing that the depot sent could arrive. Faults that overlap or touch make one silence.
     pub fn silences(&self, depot: usize) -> Vec<Range<Ms>> {
-        self.of(Node::Depot(depot)).filter(|outage| outage.fault.silences()).map(|it| it.from..it.to).collect()
+        let mut silences: Vec<_> =
+            self.of(Node::Depot(depot)).filter(|outage| outage.fault.silences()).map(|it| it.from..it.to).collect();
+        silences.sort_by_key(|silence| silence.start);
+        silences.dedup_by(|later, earlier| {
+            let joins = later.start <= earlier.end;
+            if joins {
+                earlier.end = earlier.end.max(later.end);
+            }
+            joins
+        });
+        silences
     }
 
     /// When the depot's clock, or that of a root, was wrong.

@@ -106,7 +106,7 @@ pub fn judge(
     for (snapshot, truths) in watched.snapshots.iter().zip(truth.finish()) {
         rows::check_values(&questions, snapshot, &truths, &mut verdict.violations);
     }
-    verdict.answers_while_well = rows::check_settling(&questions, watched, faults, &mut verdict.violations);
+    verdict.answers_while_well = rows::check_while_well(&questions, watched, faults, &mut verdict.violations);
     sources::check_answering(watched, faults, &mut verdict.violations);
     match watched.snapshots.last() {
         Some(last) if watched.closed => rows::check_settled(&questions, last, watched.end, &mut verdict.violations),

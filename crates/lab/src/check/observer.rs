@@ -13,7 +13,7 @@ use super::api::Frame;
 use super::fleet::Fleet;
 use super::questions::{Definition, Question};
 use super::record::{Answered, Key, Reach, Sighting, Timeline, Watched};
-use super::rows::is_overdue;
+use super::rows::{check_closes_alike, is_overdue};
 use super::view::{Context, Standing, View};
 use super::violation::Kind;
 use super::{GRACE, LOG_TIME_SLACK, Ms};
@@ -83,6 +83,8 @@ pub struct Observer {
     names: BTreeMap<String, Standing>,
     requests: HashMap<Client, Request>,
     newest: Arc<View>,
+    /// For each depot, the stale sighting that some client showed last.
+    last_stale: Vec<Option<usize>>,
     next_even: Ms,
     /// A token bucket for eventful snapshots, kept as the time at which it will be full again.
     eventful_debt: Ms,
@@ -97,6 +99,7 @@ impl Observer {
             questions: Question::compile_all(&fleet, &definitions)?,
             put_at: vec![None; definitions.len()],
             record: Watched { definitions, depots, ..Watched::default() },
+            last_stale: vec![None; fleet.depots.len()],
             fleet,
             names,
             requests: HashMap::new(),
@@ -180,6 +183,10 @@ impl Observer {
             pairs.filter(|(now, was)| (now.hub, now.stale, now.reset_at) != (was.hub, was.stale, was.reset_at)).count()
                 > 1
         };
+        let Watched { snapshots, closed, end, violations, .. } = &mut self.record;
+        if let Some(kept) = snapshots.last().filter(|_| closing && *closed) {
+            check_closes_alike(&self.questions, kept, &view.snapshot(), *end, violations);
+        }
         if !self.record.closed && (closing || self.due(moment, first, eventful)) {
             self.record.snapshots.push(view.snapshot());
             self.record.closed = closing;
@@ -232,16 +239,26 @@ impl Observer {
         due.find(|(key, row)| is_overdue(&self.questions, key, row, &view.sources, view.time)).map(|(key, _)| *key)
     }
 
-    /// Records each state of each source once, however many clients see it.
+    /// Records each state of each source once, however many clients see it. But a current state is recorded again once
+    /// any client has seen the depot stale, or a wrong answer could hide between two right ones in the same state.
     fn note_sources(&mut self, view: &View, showing: &mut Vec<usize>) {
         showing.resize(view.sources.len(), usize::MAX);
-        for ((source, timeline), shown) in view.sources.iter().zip(&mut self.record.depots).zip(showing) {
+        let depots = self.record.depots.iter_mut().zip(&mut self.last_stale);
+        for ((source, (timeline, last_stale)), shown) in view.sources.iter().zip(depots).zip(showing) {
             let sightings = &mut timeline.sightings;
             if sightings.get(*shown).is_none_or(|seen| seen.source != *source) {
                 let mut recent = (0..sightings.len()).rev().take(4);
                 *shown = recent.find(|&place| sightings[place].source == *source).unwrap_or(sightings.len());
             }
             let View { time, moment, .. } = *view;
+            if source.stale {
+                *last_stale = Some(*shown);
+            } else if let Some((seen, stale)) = sightings.get(*shown).zip(last_stale.map(|place| &sightings[place]))
+                && seen.until < stale.until.min(moment)
+                && stale.from <= moment
+            {
+                *shown = sightings.len();
+            }
             match sightings.get_mut(*shown) {
                 Some(seen) => {
                     (seen.first, seen.last) = (seen.first.min(time), seen.last.max(time));

@@ -1,11 +1,11 @@
 //! Sets the rows of a kept snapshot beside their truth.
 
-use super::faults::{Faults, clear_of};
+use super::faults::{Fault, Faults, clear_of};
 use super::questions::{Aggregate, Question, Within};
 use super::record::{Answered, Key, Row, Snapshot, Source, Watched};
 use super::truth::Piece;
 use super::violation::{Kind, Violations};
-use super::{GRACE, Ms, STALE_AFTER};
+use super::{GRACE, LOG_TIME_SLACK, Ms, STALE_AFTER};
 
 /// The contract's tolerance for comparing with SQLite.
 const TOLERANCE: f64 = 1e-6;
@@ -93,8 +93,33 @@ pub fn check_settled(questions: &[Question], closing: &Snapshot, load_end: Ms, f
     }
 }
 
-/// Nor may one be in any answer for which all was well. Returns how many such answers there were.
-pub fn check_settling(questions: &[Question], watched: &Watched, faults: &Faults, found: &mut Violations) -> usize {
+/// Only one root's closing snapshot is kept. Another's must be settled too, and be exact wherever that one is.
+pub fn check_closes_alike(questions: &[Question], kept: &Snapshot, other: &Snapshot, end: Ms, found: &mut Violations) {
+    check_settled(questions, other, end, found);
+    for (key, row) in other.rows.iter().filter(|(_, row)| row.settled) {
+        let Ok(place) = kept.rows.binary_search_by_key(key, |entry| entry.0) else { continue };
+        let (question, exact) = (&questions[key.query as usize], &kept.rows[place].1);
+        let same_readings = |&depot: &u32| {
+            let (theirs, ours) = (&kept.sources[depot as usize], &other.sources[depot as usize]);
+            theirs.readings == ours.readings
+        };
+        let same_data =
+            exact.coverage == row.coverage && question.groups[key.group as usize].depots.iter().all(same_readings);
+        let alike = match (exact.value, row.value) {
+            (Some(exact), Some(value)) => (exact - value).abs() <= 2.0 * TOLERANCE,
+            (exact, value) => exact == value,
+        };
+        if exact.settled && same_data && !alike {
+            let name = || question.describe(key.group, key.window);
+            found.add(Kind::Bound, other.moment, || {
+                format!("{} is settled at {:?} and at {:?}", name(), exact.value, row.value)
+            });
+        }
+    }
+}
+
+/// In any answer for which all was well, no row may be overdue, or held for over 10 s. Returns how many there were.
+pub fn check_while_well(questions: &[Question], watched: &Watched, faults: &Faults, found: &mut Violations) -> usize {
     let jumps = watched.jumps();
     let all_is_well = |answer: &&Answered| {
         answer.throttled.is_empty()
@@ -105,6 +130,13 @@ pub fn check_settling(questions: &[Question], watched: &Watched, faults: &Faults
     for (time, key) in answers.iter().filter_map(|answer| Some((answer.moment, answer.unsettled?))) {
         let name = || questions[key.query as usize].describe(key.group, key.window);
         found.add(Kind::Progress, time, || format!("all is well, but {} is not settled", name()));
+    }
+    // Each depot's own check goes by the best that any client saw, so it misses one stream that stays behind. After a
+    // wrong clock, though, a source may be ahead, and a row far behind it may still be current.
+    let wrong_clocks = faults.outages.iter().filter(|(_, outage)| outage.fault == Fault::Clock);
+    let true_until = wrong_clocks.map(|(_, outage)| outage.from).min().unwrap_or(Ms::MAX);
+    for answer in answers.iter().filter(|it| it.moment < true_until && it.held_by > STALE_AFTER + LOG_TIME_SLACK) {
+        found.add(Kind::Progress, answer.moment, || format!("all is well, but a row is held by {} ms", answer.held_by));
     }
     answers.len()
 }

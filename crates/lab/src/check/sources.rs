@@ -72,6 +72,11 @@ pub fn check_lost(fleet: &Fleet, depot: usize, history: &History, watched: &Watc
     }
 }
 
+/// The part of a silence in which the depot must be shown as stale.
+fn overdue(silence: &Range<Ms>) -> Range<Ms> {
+    silence.start + STALE_AFTER + LOG_TIME_SLACK..silence.end
+}
+
 fn check_count(name: &str, history: &History, Sighting { source, from, .. }: &Sighting, found: &mut Violations) {
     let acknowledged = history.readings_to(source.covered_to);
     if source.readings != acknowledged {
@@ -124,9 +129,9 @@ impl Case<'_> {
         }
     }
 
-    fn check_fresh(&self, Sighting { source, last, until, .. }: &Sighting, found: &mut Violations) {
+    fn check_fresh(&self, Sighting { source, last, from, until, .. }: &Sighting, found: &mut Violations) {
         let name = self.name;
-        let long_gone = |gap: &&Range<Ms>| (gap.start + STALE_AFTER + LOG_TIME_SLACK..gap.end).contains(until);
+        let long_gone = |gap: &&Range<Ms>| overdue(gap).contains(from) || overdue(gap).contains(until);
         if let Some(gap) = self.silences.iter().find(long_gone) {
             found.add(Kind::HiddenStale, *until, || format!("{name} is gone since {}, but {source:?}", gap.start));
         }
@@ -151,13 +156,16 @@ impl Case<'_> {
         }
     }
 
-    /// A depot whose log time is ahead can be shown in one state until after it is back. It must be stale in between.
+    /// A depot whose log time is ahead can be shown in one state until after it is back. It must be stale in every
+    /// answer in between.
     fn check_silences_shown(&self, found: &mut Violations) {
         let (name, sightings) = (self.name, &self.watched.depots[self.depot].sightings);
+        let stale: Vec<_> = sightings.iter().filter(|seen| seen.source.stale).collect();
         for gap in &self.silences {
-            let overdue = gap.start + STALE_AFTER + LOG_TIME_SLACK..gap.end;
-            let Some(answer) = self.watched.answers.iter().find(|it| overdue.contains(&it.moment)) else { continue };
-            if !sightings.iter().any(|seen| seen.source.stale && (seen.from..=seen.until).contains(&answer.moment)) {
+            let overdue = overdue(gap);
+            let hides =
+                |answer: &&Answered| !stale.iter().any(|seen| (seen.from..=seen.until).contains(&answer.moment));
+            for answer in self.watched.answers.iter().filter(|it| overdue.contains(&it.moment)).filter(hides) {
                 found.add(Kind::HiddenStale, answer.moment, || format!("{name} is gone since {}", gap.start));
             }
         }

@@ -43,6 +43,8 @@ pub const fn at(second: Ms) -> Ms {
 pub struct Run {
     /// One for each second. The last is the closing snapshot.
     pub frames: Vec<Frame>,
+    /// What a second root says in one stream, each frame just after the first root's of that `time`. None at first.
+    pub second_root: Vec<Frame>,
     pub sent: Vec<Sent>,
     pub outages: Vec<Outage>,
 }
@@ -196,7 +198,12 @@ impl Run {
         let sent: Vec<_> = (0..fleet.depots.len()).map(|depot| sent(&fleet, depot)).collect();
         let frames = (0..=SECONDS + 1).map(|second| frame(&fleet, &sent, second, second > SECONDS)).collect();
         let outage = |node: &str, fault, from, to| Outage { node: node.into(), fault, from: at(from), to: at(to) };
-        Run { frames, sent, outages: vec![outage("d2", Fault::Cut, 40, 60), outage("d4", Fault::Wipe, 95, 97)] }
+        Run {
+            frames,
+            second_root: Vec::new(),
+            sent,
+            outages: vec![outage("d2", Fault::Cut, 40, 60), outage("d4", Fault::Wipe, 95, 97)],
+        }
     }
 
     /// Every tenth frame, and the last, is the snapshot of a new request; the others are changes in its stream.
@@ -212,6 +219,13 @@ impl Run {
                 observer.observe(Event::Asking { client, at: frame.time, from: closing.then_some(START) }).unwrap();
             }
             observer.observe(Event::Received { client, at: frame.time + 5, frame: frame.clone() }).unwrap();
+            if let Some(place) = self.second_root.iter().position(|other| other.time == frame.time) {
+                let (client, at, frame) = (0, frame.time + 5, self.second_root[place].clone());
+                if place == 0 || closing {
+                    observer.observe(Event::Asking { client, at, from: closing.then_some(START) }).unwrap();
+                }
+                observer.observe(Event::Received { client, at, frame }).unwrap();
+            }
         }
         let faults = Faults::new(&fleet, &["r1".into()], START, self.outages.clone()).unwrap();
         judge(&fleet, &observer.finish(), &faults, |depot| self.sent[depot].clone()).unwrap()

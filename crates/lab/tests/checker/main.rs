@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use honest::{Run, at};
 use tiertrack_lab::check::Ms;
-use tiertrack_lab::check::api::Row;
+use tiertrack_lab::check::api::{Row, Source};
 use tiertrack_lab::check::faults::{Fault, Outage};
 use tiertrack_lab::check::history::Reading;
 use tiertrack_lab::check::throttling::Excuses;
@@ -168,13 +168,81 @@ fn rejects_stale_or_silent_that_is_a_millisecond_late_in_one_answer() {
 #[test]
 fn rejects_a_depot_that_is_never_stale_because_its_log_time_is_ahead() {
     let hidden = |cut_until| {
-        let mut run = HONEST.clone();
-        let ahead = run.frames[140].sources[0].clone();
-        run.frames[110..140].iter_mut().for_each(|frame| frame.sources[0] = ahead.clone());
-        run.outages.push(Outage { node: "d1".into(), fault: Fault::Cut, from: at(110), to: at(cut_until) });
+        let run = ahead_and_cut_off(&[(110, cut_until)], |_| false);
         run.judge().violations.counts().contains_key(&HiddenStale)
     };
     assert_eq!([120, 130].map(hidden), [false, true]);
+}
+
+/// A run in which d1's log time is ahead, so that its state is the same from 110 s to 140 s, and it is silenced for
+/// each of `cuts`. It is shown as stale in the seconds for which `stale` holds.
+fn ahead_and_cut_off(cuts: &[(Ms, Ms)], stale: impl Fn(usize) -> bool) -> Run {
+    let mut run = HONEST.clone();
+    let ahead = run.frames[140].sources[0].clone();
+    for (second, frame) in run.frames.iter_mut().enumerate().take(140).skip(110) {
+        frame.sources[0] = ahead.clone();
+        frame.sources[0].stale = stale(second);
+    }
+    let cut = |&(from, to)| Outage { node: "d1".into(), fault: Fault::Cut, from: at(from), to: at(to) };
+    run.outages.extend(cuts.iter().map(cut));
+    run
+}
+
+fn hides_the_cut(run: &Run) -> bool {
+    run.judge().violations.to_string().contains("d1 is gone since")
+}
+
+#[test]
+fn rejects_a_depot_that_turns_current_again_while_it_is_cut_off() {
+    let hidden = |stale: fn(usize) -> bool| hides_the_cut(&ahead_and_cut_off(&[(110, 135)], stale));
+    assert!(!hidden(|second| (120..135).contains(&second)));
+    assert!(hidden(|second| (120..123).contains(&second)), "for the rest of the cut");
+    assert!(hidden(|second| (120..135).contains(&second) && second != 127), "in one answer");
+}
+
+#[test]
+fn rejects_a_cut_that_only_one_root_shows() {
+    let mut run = ahead_and_cut_off(&[(110, 135)], |second| (120..135).contains(&second));
+    run.second_root = run.frames[105..145].to_vec();
+    assert!(!hides_the_cut(&run));
+    run.second_root.iter_mut().for_each(|frame| frame.sources[0].stale = false);
+    assert!(hides_the_cut(&run));
+}
+
+#[test]
+fn rejects_a_depot_shown_as_current_through_two_short_cuts_that_make_a_long_one() {
+    let hidden = |second_from| hides_the_cut(&ahead_and_cut_off(&[(110, 118), (second_from, 126)], |_| false));
+    assert_eq!([117, 118, 119].map(hidden), [true, true, false]);
+}
+
+#[test]
+fn rejects_a_row_that_stays_behind_in_one_stream_while_all_is_well() {
+    let held_until = |end: usize| {
+        found(|run| {
+            run.second_root = run.frames[130..=end].to_vec();
+            let mut held = run.frames[130].answers[2].clone();
+            let coverage = |source: &Source| (source.depot.clone(), source.covered_to);
+            held.rows[0].coverage = run.frames[130].sources.iter().map(coverage).collect();
+            for frame in &mut run.second_root {
+                held.rows[0].stale_sources = if frame.time > at(139) { 4 } else { 0 };
+                frame.answers[2] = held.clone();
+            }
+        })
+    };
+    assert_eq!([139, 141].map(held_until), [vec![], vec![Progress]]);
+}
+
+#[test]
+fn rejects_an_old_window_that_is_wrong_or_unsettled_at_a_second_root() {
+    let closing_with = |doctor: fn(&mut Row)| {
+        found(|run| {
+            run.second_root = vec![run.frames[LAST].clone()];
+            doctor(&mut run.second_root[0].answers[3].rows[0]);
+        })
+    };
+    assert_eq!(closing_with(|_| {}), []);
+    assert_eq!(closing_with(|row| shift(row, 1.0)), [Bound]);
+    assert_eq!(closing_with(|row| row.settled = false), [Progress]);
 }
 
 #[test]
