@@ -33,6 +33,9 @@ by the code the answer then queued behind all 40 hubs' new charters. That would 
 | No wait for a home that has connected, or that has no root and was only just lost | 0.75 and 1.2 s, seen in traces |
 | A pulse from before the last report is no answer to it | It called off a search, and cost 3 s in the simulation |
 
+A review found that the least leeway, 6.8 s, could hide a sensor until it was 10.04 s old: a log clock that is being slowed stretches 3 s of quiet by 158 ms, and a
+cursor may trail the report by 80 ms. The leeway is now worked out from those two, and every step of it is 43 ms shorter. No run had shown the fault.
+
 ## Figures
 
 Old (8babcb5) and new (80d7566) ran side by side, so they met the same load. Times are in seconds.

@@ -30,6 +30,38 @@ lost disk or a retirement releases a cohort in which everybody is doomed.
 readings. The first design therefore let everybody use only half, always. Since the root now answers an adoption before
 any report follows it, it lowers the rate then, for the cells concerned and only as far as it must.
 
+## Rows that were held for minutes
+
+**Problem.** The harsh half-hour run (seed 73105) had a row 217 s behind a source, and the two-hour run (seed 903511) one 168 s behind.
+A held row set the worst recovery. We listed every hold in both records, with the rows in the kept snapshots and the faults around them.
+
+**The two headline figures were not the length of a hold.** The first hold was seen for 27 ms. The figure is how far a row is behind
+a *source*, so it takes in the whole absence of a depot that returns during the hold. Of the spells in which a row fell over 12 s behind, the longest were 84 s and 83 s.
+Every held row in the snapshots had a bound that scales: a mean, or a percentage. There were two causes.
+
+**A dead hub's width stays with an absent depot, and the bound shrinks.** d0701 went offline at 1,503.8 s, and its hub lost power 21 s later
+while nearly all hubs were throttled, and so by the code had not parked it. The root then knows only the hub's interval less the exact values of those that left, so all of
+its width remained: 0.26, on a sum of about 15 that is wanted to 1%. Whenever that sum was under 13 the row was held. The last hold
+ended at 1,755 s, the second in which d0701 came back. The width saved nothing, since that sum moves in whole units.
+
+| Option | Verdict |
+|---|---|
+| Narrow the orphan at the root | Cannot be done. Only the dead hub and the absent depot knew the value |
+| Grant less to every mean whose count can change | Slow ones would pay in every beat, and bytes are what throttles hubs |
+| The root keeps each row's lowest recent bound | State for every cell, and a round of grants whenever it moves. Not built |
+| **A scaled value that moves in leaps is [sent exact](../crates/protocol/src/tracks.rs)** | Chosen. It needs no state, and an interval would have been broken at each leap anyway |
+| **A hub that is short of budget parks after 40 s, not 120** | Chosen. It would not have saved d0701. A shorter wait would also park the many depots that are cut off for seconds |
+
+`traffic --seconds 200` gave a mean share of 0.325% before and 0.324% after, and 0.362% both times with `--profile thrash`. Those fleets have few
+such queries, and **we did not measure the cost on ones that have many.** A row whose bound shrinks slowly can still be held until the depot is back.
+
+**One hub was granted what another had yet to give up.** Sixteen rows of one region were held together for 8 s, though their counts were constant.
+After an adoption the root lowers the rate for all, and it worked out the new rate as if everybody narrowed at once. But the adopter hears first,
+and a throttled third hub may not report for many seconds. The record cannot show that. We saw it in simulation, by printing the parts of each held mean whose count had
+not changed: 4 in 3,000 seeds, each with a cohort still above the new rate. The rate now counts what each live cohort really uses.
+
+A hold can still last as long as a throttled hub takes to report, if the bound shrinks under that hub's interval.
+
 ## Noticing that a hub is gone
 
 | Failure | Noticed by | After |

@@ -178,9 +178,9 @@ report to the copy. It now credits a report only to a disk that sent it.
 **A row held with no fault**, in 1241167 (default settings) and 1513987, is left as a violation. Lost packets made a depot move, and
 an average was held as it did. That breaks our own rule, not the contract, since a held row states its older coverage.
 
-**Still failing, at 53220f7.** That run was made once, on seeds that no mend had seen. Seed 7056251 has `pulse=2`. A guest's hub is paused
+**Failing at 53220f7.** That run was made once, on seeds that no mend had seen. Seed 7056251 has `pulse=2`. A guest's hub is paused
 just as it dials home, over a path that takes 2 to 4 s on the way up. Home's welcome wins, the old hub wakes, and the adoption has to start
-again. The depot is stale with its coverage 17 s old, and never tries a third hub that is well. It is traced, and not mended.
+again. The depot is stale with its coverage 17 s old, and never tries a third hub that is well. It was [mended later](stale-with-a-path.md#the-three-of-the-two-hour-run).
 
 One in 100,000 is not a bound. Other sweeps just before this one found [two wrong answers](stale-with-a-path.md#the-last-three-and-what-fresh-seeds-found),
 each in a single seed, which all the runs in the table had missed.

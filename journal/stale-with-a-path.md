@@ -114,6 +114,43 @@ that gap stays while a depot reports through one hub at a time. **No excuse coul
 | The root answers every report, so that a hub knows 2 s sooner that it is cut off | By arithmetic the acknowledgements add 0.05% of raw volume, which `thrash` does not have to spare. |
 | Cap the rest between searches for a quicker hub, which doubles up to 5 minutes | In hand-written plans, a depot that had put up with a slow hub for 100 s or more could then miss the 30 s; after 50 s or less none did. But when the *root* is overloaded every hub seems slow, and the doubling is what keeps 1,500 depots from searching for ever. It is a known limit. |
 
+## The three of the two-hour run
+
+The run at b5caf67 (seed 903511) broke promise 6 three times, and its record names two. We traced those from the record and the nodes' logs.
+No later commit had touched either cause.
+
+**d1249: a hub too poor to keep a spare link.** The depot was stale for 7.2 s, but its hub was named as throttled for all but the first 75 ms.
+
+| When | What |
+|---|---|
+| 55 s before | r3 was restarted. h31 was short of budget, and a link to a follower waited for budget to spare, so by the timing below it had none |
+| 0 | The leader was paused. r3 led 0.9 s later, and the hubs that had a link to it moved at once |
+| 4.8 s | h31 gave up on the old leader and dialled r3. Most hubs were in the same state, and took 2 to 6 s |
+| 5.7 s | d1249 turned stale, at an age of 6.9 s. The hub had not yet reported, and was waiting its usual 0.5 s before saying that it was throttled |
+
+A link to a follower now waits 20 s at most, since the handshake has to be paid for at the next election anyway. And a hub whose last report is 5.5 s old says at once
+that it is throttled. My first version said so with no depots at all, which an older test caught.
+
+**d0062: a change of queries on a starved machine. This is not mended.** A hub reports nothing from such a change until it has all its new charters. h01 had 131 depots, and
+its reports were 6.6 s apart. The depot had the least leeway, and was stale for 0.2 s at most. Over twenty hubs were late in answering their depots in those seconds,
+and the run had 140 spells of 4 s in which ten or more were, so the processors were far overloaded. To see how much that matters, we ran 3 hubs with `--skew 4`, all
+nodes and sensors on **one** core, and added six queries, each just before a beat:
+
+| | Oldest coverage under the largest hub |
+|---|---|
+| The core to themselves | 2.1 to 2.2 s |
+| Six busy loops beside them | 3.1 to 3.2 s |
+
+The real mend is to go on reporting under the old charters. But a change renumbers the values that the root keeps for each depot, so the root would need both numberings.
+Holding welcomes back until the report has gone would help a little, but a crowded hub would then hold every old and new layout at once. We built neither.
+
+**Seed 7056251** took the first hub to welcome it, over a path that took 3 s, and stopped looking: with `pulse=2` no answer was overdue, and a hub calls a link slow only
+after several reports. But the depot has just timed its own hello. It now goes on looking after a slow welcome, unless a prompt pulse follows.
+
+**Seed 8014060** went 0.2% over a hub's own part of the limit, with nine handshakes in a minute. The hub counted 1,000 bytes for each, which is what we
+[measured](handshake-bytes.md) without loss, and the simulation counts 1,210. We left the simulation alone, and the hub now counts 1,150. Of 960 hand-made plans that break a hub's links again
+and again, 494 went over before and 2 after. Both of those end in a restart, as seed 4000892 did: the new run cannot know what the old one spent on dials that no leader saw.
+
 ## The excuses that stay
 
 The contract allows none of them. A tight limit and rare pulses arise only with settings of our own, and `stale` before 6 s
