@@ -99,6 +99,16 @@ proptest! {
     }
 
     #[test]
+    fn a_message_that_is_turned_down_leaves_no_trace(offers in vec((messages::hub_to_root(), any::<bool>()), 1..9)) {
+        let hello = HubToRoot::Hello { run: 1 };
+        let ((mut offered, _), (mut pushed, _)) = (Queue::open(&hello), Queue::open(&hello));
+        for (message, fits) in &offers {
+            assert_eq!(offered.offer(message, |_| *fits).ok(), fits.then(|| pushed.push(message)));
+        }
+        assert_eq!(offered.take(usize::MAX), pushed.take(usize::MAX));
+    }
+
+    #[test]
     fn hub_to_depot(messages in messages::to_depot(), chunk in 1..300_usize, damage in damage()) {
         check(&messages, chunk, damage);
     }

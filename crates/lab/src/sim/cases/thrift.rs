@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use tiertrack_protocol::Tuning;
 
-use super::{HOME, after, calm};
+use super::{HOME, after, assert_all_fresh_through, calm};
 use crate::sim::action::Action;
 use crate::sim::plan::Plan;
 use crate::sim::question::{Aggregate, Bound, Column, Condition, Question};
@@ -15,9 +15,19 @@ use crate::sim::world::World;
 
 /// Two hubs and three roots, with sensors that all have this temper.
 fn network(depots: usize, limit_ppm: u64, temper: Temper, questions: impl IntoIterator<Item = Question>) -> World {
+    network_of(2, depots, limit_ppm, temper, questions)
+}
+
+fn network_of(
+    hubs: usize,
+    depots: usize,
+    limit_ppm: u64,
+    temper: Temper,
+    questions: impl IntoIterator<Item = Question>,
+) -> World {
     let questions: BTreeMap<_, _> = questions.into_iter().zip(0..).map(|(it, no)| (format!("q{no}"), it)).collect();
     let tuning = Tuning { limit_ppm, ..Tuning::default() };
-    let mut world = World::new(Plan { roots: 3, tuning, questions, ..calm(2, depots) }, false).unwrap();
+    let mut world = World::new(Plan { roots: 3, tuning, questions, ..calm(hubs, depots) }, false).unwrap();
     (0..depots).for_each(|depot| after(&mut world, Action::SetTemper { depot, temper }, 0));
     world.run_for(60_000).unwrap();
     world
@@ -122,5 +132,37 @@ fn a_hub_whose_links_keep_breaking_stays_within_its_budget() {
         let gap = 1000 + 150 * seed as i64;
         (0..57_999 / gap).for_each(|_| after(&mut world, Action::Reset { node: HOME }, gap));
         world.run_for(20_000).unwrap();
+    }
+}
+
+/// It needs seven tenths of the limit. The oracle sees to it that the limit holds.
+#[test]
+fn a_busy_hub_gives_way_only_while_leaders_are_changing_and_keeps_its_depots_fresh() {
+    let mut world = network_of(1, 60, 16_800, Temper::Walk, dear());
+    let throttled_seconds = |world: &mut World, seconds| {
+        let second = |_: &u32| {
+            world.run_for(1000).unwrap();
+            assert_all_fresh_through(world, HOME);
+            !world.shown.0.throttled.is_empty()
+        };
+        (0..seconds).filter(second).count()
+    };
+    let before = throttled_seconds(&mut world, 120);
+    after(&mut world, Action::Depose, 10_000);
+    let (wary, later) = (throttled_seconds(&mut world, 180), throttled_seconds(&mut world, 120));
+    assert!(before <= 12 && wary >= 45 && later <= 12, "{before} {wary} {later}");
+}
+
+/// The other hub is back with the root first, and is asked to take them all.
+#[test]
+fn depots_stay_at_home_when_their_hub_is_a_second_later_than_another_in_finding_the_root() {
+    let (mut world, root) = (super::network(2, 8), Node::Root(0));
+    after(&mut world, Action::Kill { node: root }, 1500);
+    after(&mut world, Action::Start { node: root }, 0);
+    after(&mut world, Action::Cut { node: HOME, other: Some(root), delay: Some(400), deaf: false, mute: false }, 2500);
+    after(&mut world, Action::Mend { node: HOME }, 0);
+    for _ in 0..10 {
+        world.run_for(1000).unwrap();
+        assert!(world.shown.0.sources.iter().all(|source| source.hub == HOME.to_string()));
     }
 }
