@@ -76,3 +76,25 @@ fn a_hub_stays_throttled_for_a_beat_after_a_sync_voids_its_reports() {
         assert_eq!(hub.status().throttled, mono < 6000, "at {mono}");
     }
 }
+
+#[test]
+fn a_hub_claims_again_what_was_refunded_on_a_link_that_was_lost() {
+    let now = |mono| Now { mono, wall: mono };
+    let roots = vec![Route { name: "r1".into(), address: "r1".into() }];
+    let (mut hub, mut claimed) = (Hub::new(Config { roots, run: 0 }, now(0)), 0);
+    for (mono, conn, spent) in [(0, ROOT, 5000), (1000, ROOT + 2, 0)] {
+        let (mut encoder, mut decoder) = (Encoder::default(), Decoder::default());
+        let sync = RootToHub::Sync(Box::new(Sync { budget: 260, spent: vec![(0, spent)], ..Sync::default() }));
+        let bytes = [RootToHub::Pulse(RootPulse::default()), sync].map(|it| encoder.encode(&it)).concat();
+        claimed = 0;
+        for event in [Event::Tick, Event::Connected(conn), Event::Received(conn, &bytes), Event::Closed(conn)] {
+            for action in hub.step(now(mono), event).actions {
+                let Effect::Send(_, bytes) = action else { continue };
+                for (message, _) in decoder.decode(&bytes).unwrap() {
+                    claimed += if let HubToRoot::Claim(bytes) = message { bytes } else { 0 };
+                }
+            }
+        }
+    }
+    assert!((6000..8000).contains(&claimed), "{claimed}");
+}

@@ -43,6 +43,13 @@ impl Governor {
         self.spent.refund(bytes);
     }
 
+    /// How much more room the root's `copy` of this account has than the account itself.
+    pub fn shortfall(&self, now: Millis, copy: &[(Millis, u64)]) -> u64 {
+        let mut copied = Spending::default();
+        copy.iter().for_each(|&(age, bytes)| copied.add(now.saturating_sub(age), bytes));
+        (copied.room(now, self.envelope) - self.spent.room(now, self.envelope)).max(0) as u64
+    }
+
     /// The most that is ever available.
     pub fn burst(&self) -> u64 {
         self.envelope.most(0) - self.reserve()

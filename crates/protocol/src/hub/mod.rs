@@ -422,6 +422,7 @@ impl Hub {
         }
         self.inherited = true;
         if is_first {
+            self.uplink.reconcile(self.clock, &sync.spent);
             self.rhythm.resume(self.clock, sync.throttled);
             self.hurry_depots();
             let adopted = self.members.values().filter(|member| member.is_adopted());

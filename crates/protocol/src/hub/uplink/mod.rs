@@ -15,7 +15,7 @@ use super::governor::Governor;
 use crate::charter::joint_digest;
 use crate::io::Outbox;
 use crate::message::{HubToRoot, ROOT_PULSE, RootToHub};
-use crate::packets::{ACK_BYTES, HANDSHAKE_BYTES, ack_bytes, ip_bytes, is_continuation};
+use crate::packets::{ACK_BYTES, GREETING_BYTES, HANDSHAKE_BYTES, ack_bytes, ip_bytes, is_continuation};
 use crate::wire::{Decoder, Queue};
 use crate::{Charter, Conn, Route};
 
@@ -187,6 +187,13 @@ impl Uplink {
             let claim = HubToRoot::Claim(std::mem::take(&mut self.unclaimed));
             self.insist(&claim);
         }
+    }
+
+    /// Refunds and claims are lost with their link. The root would then think that this hub had room, and not pay it. It has
+    /// yet to count the acknowledgements of the sync that brought this `copy`.
+    pub fn reconcile(&mut self, mono: Millis, copy: &[(Millis, u64)]) {
+        let unknown = self.governor.shortfall(mono, copy).saturating_sub(GREETING_BYTES - HANDSHAKE_BYTES);
+        self.unclaimed = self.unclaimed.max(unknown);
     }
 
     fn spend_unseen(&mut self, mono: Millis, bytes: u64) {
