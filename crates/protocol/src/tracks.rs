@@ -78,8 +78,10 @@ impl Track {
             return self.origin;
         }
         let grown = |slope: i128| slope * i128::from(self.age.saturating_add(beats)) / Slope::BEATS;
-        self.origin
-            .plus(Span { count: grown(self.slope.count.into()) as i64, ..Span::exact(grown(self.slope.value.into())) })
+        // A decoder calls this on a sync that nobody has checked.
+        let (Span { low, high, count }, rise) = (self.origin, grown(self.slope.value.into()));
+        let count = count.wrapping_add(grown(self.slope.count.into()) as i64);
+        Span { low: low.saturating_add(rise), high: high.saturating_add(rise), count }
     }
 }
 

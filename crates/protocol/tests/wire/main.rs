@@ -80,6 +80,41 @@ proptest! {
         }
     }
 
+    /// Syncs and reports cross on the way, the hub skips terms, and it throws drafts away.
+    #[test]
+    fn both_ends_agree_however_syncs_and_reports_interleave(
+        steps in vec((0..6_u8, messages::sync(), messages::report_after_sync()), 1..60),
+        noise in vec(any::<u8>(), 1..99),
+    ) {
+        let (mut queue, hello) = Queue::open(&HubToRoot::Hello { run: 1 });
+        let (mut at_root, mut down, mut at_hub) = (Decoder::default(), Encoder::default(), Decoder::default());
+        at_root.decode(&hello).unwrap();
+        let (mut unheard, mut term, mut sent, mut read) = (std::collections::VecDeque::new(), 0, vec![], vec![]);
+        for (next_term, (step, sync, report)) in (1..).zip(steps) {
+            match step {
+                0 => {
+                    let sync = Box::new(Sync { term: next_term, ..sync });
+                    at_root.note(&sync);
+                    unheard.push_back(down.encode(&RootToHub::Sync(sync)));
+                }
+                1 => for (message, _) in at_hub.decode(&unheard.pop_front().unwrap_or_default()).unwrap() {
+                    let RootToHub::Sync(sync) = message else { panic!("only syncs were sent") };
+                    queue.note(&sync);
+                    term = sync.term;
+                },
+                2 => read.extend(at_root.decode(&queue.take(40)).unwrap()),
+                _ => {
+                    let report = HubToRoot::Report(HubReport { term, ..report });
+                    sent.extend(queue.offer(&report, |_| step > 3).is_ok().then_some(report));
+                }
+            }
+        }
+        read.extend(at_root.decode(&queue.take(usize::MAX)).unwrap());
+        assert_eq!(read.into_iter().map(|(message, _)| message).collect::<Vec<_>>(), sent);
+        let frame = [&[noise.len() as u8 + 2], &noise[..]].concat();
+        let _ = (at_root.decode(&frame), at_hub.decode(&frame));
+    }
+
     #[test]
     fn asides_pass_messages_that_go_in_pieces(messages in vec(messages::hub_to_root(), 1..9), room in 6..99_usize) {
         let (mut queue, first) = Queue::open(&messages[0]);

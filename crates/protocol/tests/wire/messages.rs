@@ -6,6 +6,8 @@ use std::sync::Arc;
 use proptest::collection::{btree_map, vec};
 use proptest::option::of;
 use proptest::prelude::*;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tiertrack_protocol::message::*;
 use tiertrack_protocol::{Changes, Charter, Cursor, Leeway, Role, Silence, Silent, Token, Tracks};
 use tiertrack_query::{Cell, Feed, Floor, Fold, Key, Layout, Mark, Measure, Recipe, Rule, Scale, Sensor, Span, Spans};
@@ -205,11 +207,13 @@ pub fn to_hub() -> impl Strategy<Value = Vec<RootToHub>> {
 
 /// Few keys and few values, so that one sync has much in common with the next.
 pub fn sync() -> impl Strategy<Value = Sync> {
-    fn tracks<I: Ord + std::fmt::Debug>(id: fn(u32) -> I) -> impl Strategy<Value = Tracks<I>> {
-        let track = move |(no, window, span)| (Key { id: id(no), window }, span);
+    /// Only a peer's bytes can give an interval any age and slope.
+    fn tracks<I: Id + Serialize + DeserializeOwned>(id: fn(u32) -> I) -> impl Strategy<Value = Tracks<I>> {
+        let key = (0..4_u32, prop::option::weighted(0.2, number!(i64)));
         let span = prop_oneof![3 => (0..2_i128).prop_map(Span::exact), 1 => span()];
-        vec((0..4_u32, prop::option::weighted(0.2, number!(i64)), span), 0..6)
-            .prop_map(move |tracks| tracks.into_iter().map(track).collect())
+        let motion = prop_oneof![Just((0, 0, 0)), (number!(u32), number!(i64), number!(i32))];
+        btree_map(key.prop_map(move |(no, window)| Key { id: id(no), window }), (span, motion), 0..6)
+            .prop_map(|tracks| postcard::from_bytes(&postcard::to_stdvec(&tracks).unwrap()).unwrap())
     }
     let member =
         (0..3_u32, cursor(), tracks(|no| no), any::<[bool; 3]>(), (0..2_u64, btree_map(0..3_u16, silence(), 0..3)));
@@ -224,4 +228,15 @@ pub fn sync() -> impl Strategy<Value = Sync> {
             Sync { term, members, tracks, grants, ..Sync::default() }
         },
     )
+}
+
+/// A report about the same few depots and keys as [`sync`], so that it is coded against what that left.
+pub fn report_after_sync() -> impl Strategy<Value = HubReport> {
+    let measure = || (0..4_u32).boxed();
+    let cell = || (0..4_u32).prop_map(|group| Cell { query: 1, group }).boxed();
+    let member = (0..3_u32, cursor(), number!(u8), changes(measure()), silences())
+        .prop_map(|(depot, cursor, age, direct, silent)| MemberReport { depot, cursor, age, direct, silent });
+    (number!(u32), vec(member, 0..4), changes(cell()), spans(cell())).prop_map(|(beats, members, changes, entries)| {
+        HubReport { beats, members, changes, entries, ..HubReport::default() }
+    })
 }
