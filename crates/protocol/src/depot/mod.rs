@@ -290,7 +290,7 @@ impl<L: Log> Depot<L> {
         }
 
         let evaluator = self.snapshots.rewind(&self.log, &self.numbering.layout, cursor)?;
-        let (session, opening) = Session::open(conn, hub, &welcome, self.numbering.clone(), evaluator);
+        let (session, opening) = Session::open(conn, hub, &welcome, self.numbering.clone(), evaluator, &self.log)?;
         self.session = Some(session);
         // A clock that waited out a pause would make a new report look old. The opening fetches a better one.
         self.pulsed(now, conn, HubPulse { hold: welcome.pulse.hold || !is_timely, ..welcome.pulse });

@@ -50,9 +50,11 @@ impl Session {
         welcome: &Welcome,
         numbering: Arc<Numbering>,
         evaluator: Evaluator,
-    ) -> (Session, DepotToHub) {
+        log: &dyn Log,
+    ) -> io::Result<(Session, DepotToHub)> {
         let layout = &numbering.layout;
-        let (cursor, mut values) = (welcome.cursor, evaluator.open(welcome.cursor.version));
+        // The root may subtract these from another hub's part, so they must be just what went into that.
+        let (cursor, mut values) = (welcome.cursor, evaluator.opened_under(log, welcome.cursor.version)?);
         let is_direct =
             |no: MeasureNo| layout.measures.get(no as usize).is_some_and(|m| welcome.tuning.is_direct(m.rule));
         values.retain(|key, _| !is_direct(key.id));
@@ -73,7 +75,7 @@ impl Session {
             numbering,
             evaluator,
         };
-        (session, DepotToHub::Opening { session: welcome.session, values, silent })
+        Ok((session, DepotToHub::Opening { session: welcome.session, values, silent }))
     }
 
     pub fn hub_clock(&self) -> PeerClock {

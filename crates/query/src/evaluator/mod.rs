@@ -115,6 +115,22 @@ impl Evaluator {
         over_latest.chain(self.windows.open(&self.plan)).collect()
     }
 
+    /// What [`Evaluator::open`] gave here under the layout of `version`, which lacked the sensors that were added since.
+    /// Such a sensor has readings already only if a restored root had forgotten it.
+    pub fn opened_under(&self, log: &dyn Log, version: Version) -> io::Result<Spans<MeasureNo>> {
+        let sensors = &self.plan.layout.sensors;
+        if !sensors.iter().zip(0..=SensorNo::MAX).any(|(it, no)| it.added > version && self.last(no).is_some()) {
+            return Ok(self.open(version));
+        }
+        let mut layout = Layout::clone(&self.plan.layout);
+        for measure in &mut layout.measures {
+            let known = measure.members().filter(|&(no, _)| sensors[usize::from(no)].added <= version);
+            let (members, filter): (Vec<_>, _) = known.unzip();
+            (measure.sensors, measure.filter) = (members.into(), filter);
+        }
+        Ok(Evaluator::at(log, layout.into(), self.floor, self.time)?.open(version))
+    }
+
     /// A sensor's last reading above the floor.
     pub fn last(&self, sensor: SensorNo) -> Option<Logged> {
         self.latest.last(sensor)

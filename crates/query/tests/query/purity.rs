@@ -140,6 +140,21 @@ fn a_silent_sensor_counts_and_keeps_its_proof_until_it_is_retired() {
 }
 
 #[test]
+fn an_opening_leaves_out_a_sensor_that_was_added_after_its_version() {
+    let mut log = MemoryLog::new();
+    warm(&mut log, &[0, 1], 0..5);
+    let queries = ["latest", "readings"].map(|table| (table.into(), exact(&format!("SELECT avg(value) FROM {table}"))));
+    let mut catalog = Catalog::found(&fleet(&DEPOTS, &SENSORS[..1]), &queries.into()).unwrap();
+    let at =
+        |catalog: &Catalog| Evaluator::at(&log, Arc::new(catalog.compiler().layout(0)), Floor::NONE, 5000).unwrap();
+    let told = at(&catalog).open(0);
+    catalog.apply(&fleet(&DEPOTS, &SENSORS), 0).unwrap();
+    let counts = |version| at(&catalog).opened_under(&log, version).unwrap().into_values().map(|span| span.count);
+    assert_eq!(at(&catalog).opened_under(&log, 0).unwrap(), told);
+    assert!(counts(0).eq([1, 5]) && counts(1).eq([2, 10]));
+}
+
+#[test]
 fn a_step_stops_at_its_limit() {
     let mut log = MemoryLog::new();
     warm(&mut log, &[0, 1], 1..100);

@@ -7,11 +7,16 @@ use serde_json::{Value, json};
 
 use crate::common::{Network, SENSORS, now, succeeded, until};
 
-/// Makes these the added sensors of `d3`, and waits until that depot knows the last of them.
-fn apply(network: &Network, added: &[&str]) {
-    let lines: String = added.iter().map(|name| format!("{name},d3,temperature\n")).collect();
+/// Makes these the only added sensors.
+fn add(network: &Network, depot: &str, added: &[&str]) {
+    let lines: String = added.iter().map(|name| format!("{name},{depot},temperature\n")).collect();
     fs::write(network.path("fleet/sensors.csv"), format!("{SENSORS}{lines}")).unwrap();
     succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
+}
+
+/// The same for `d3`, and then waits until that depot knows the last of them.
+fn apply(network: &Network, added: &[&str]) {
+    add(network, "d3", added);
     let from_the_future = json!([{"sensor": added.last(), "time": now() + 3_600_000, "value": 0}]);
     until("d3 knows the sensor", || {
         network
@@ -94,4 +99,28 @@ fn a_forgotten_sensor_misses_no_window_if_it_is_added_again_before_the_hubs_are_
     let windows = network.api("r1").get("/api/v1/answers?query=readings&from=0").unwrap();
     let counts = windows["answers"][0]["rows"].as_array().unwrap().iter().map(|row| row["value"].as_f64().unwrap());
     assert_eq!(counts.sum::<f64>(), 3.0);
+}
+
+/// The root takes what `d1` says that it had from the dead hub's part, which never had `t4` in it, and which `d2` keeps alive.
+#[test]
+fn a_forgotten_sensor_that_is_added_again_is_not_subtracted_when_its_depot_moves() {
+    let mut network = Network::start();
+    network.log("d2", "t2", 10.0);
+    network.await_value("total", network.log("d1", "t1", 1.0));
+    succeeded(network.cli("r1", &["backup", "saved"]));
+    add(&network, "d1", &["t4"]);
+    network.await_source("d1", "knows the sensor", |source| source["silent"].get("t4").is_some());
+    assert_eq!(network.await_value("total", network.log("d1", "t4", 50.0)), Some(61.0));
+
+    restore(&mut network);
+    assert_eq!(network.await_value("total", network.log("d1", "t1", 2.0)), Some(12.0));
+    network.await_snapshot("d1 and d2 are at home", |all| [0, 1].iter().all(|&no| all["sources"][no]["hub"] == "h1"));
+    network.pause("d1");
+    ["d2", "h1"].into_iter().for_each(|node| network.kill(node));
+    add(&network, "d1", &["t4"]);
+    network.resume("d1");
+    network.await_source("d1", "has moved", |source| source["hub"] == "h2");
+    let logged_at = network.log("d1", "t4", 60.0);
+    network.await_source("d1", "is covered", |source| source["covered_to"].as_i64() >= Some(logged_at));
+    assert_eq!(network.await_value("total", 0), Some(72.0));
 }
