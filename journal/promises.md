@@ -93,6 +93,24 @@ The reading also found two more gaps in the judge.
 
 Another reader found both mends (095c53c) and the test of a restore (915f6f5) as strict as before and right by the contract, and saw each test fail with its mend taken out; but only the *first* answer 10.25 s into a cut is judged, and a doctored depot that turned current again for the rest of its cut drew no further violation.
 
+### The first, or the best, instead of every one
+
+That gap had four relatives. ccca792 closes all five, and each has a doctored record that the judge before it accepted.
+
+| A system that… | Passed because | Now |
+|---|---|---|
+| shows a cut-off depot as current again, with its log time ahead | Only the first overdue answer was judged. And one state was recorded once, so a wrong answer could hide between two right ones | Every overdue answer is judged, and a current state is recorded anew once anybody has seen the depot stale |
+| shows that cut at one root only | One stale sight spoke for all clients | The same mend |
+| shows it as current through two short faults that touch | Each fault began its own 10 s | They make one silence |
+| holds a row back in one stream, while all is well | Rows were judged by the best that any client saw | No answer may then hold a row for over 10.25 s. This lapses once any clock has been wrong, since a source may be ahead |
+| has an old window wrong or unsettled at one root | Only the first closing snapshot was looked into | The others must be settled too, and to the same values |
+
+A second reader found the change only stricter, and right by the contract. Judged again, the records of seeds 73104 and 73105 still have no violation;
+but that cannot apply the two mends that act while a run is watched.
+
+**Still open.** The record does not say which client got an answer. So a stream that sent its snapshot and then only keep-alives would pass
+`bench chaos` for as long as other requests were answered. Only the tests of the stream itself would see it.
+
 **What the 120 s is for.** That target is the lab's own (c7e3976), and neither the contract's nor a user's. A system could keep promise 6 by
 calling every hub `throttled`, so the target bounds what that may excuse. It was not aimed at a depot that loses its disk with its hub, which the contract
 lets wait for as long as a sibling is away, and the lab's everyday drops last up to 300 s. So a system that keeps the contract can miss it.
