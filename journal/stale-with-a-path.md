@@ -151,6 +151,14 @@ after several reports. But the depot has just timed its own hello. It now goes o
 [measured](handshake-bytes.md) without loss, and the simulation counts 1,210. We left the simulation alone, and the hub now counts 1,150. Of 960 hand-made plans that break a hub's links again
 and again, 494 went over before and 2 after. Both of those end in a restart, as seed 4000892 did: the new run cannot know what the old one spent on dials that no leader saw.
 
+**Fresh seeds after these mends.** `sim --first 9000000 --seeds 100000` at aad80d1 had no wrong value, and **two violations, neither mended.** Excuses were
+met by 77 seeds for a double fault, 20 for a tight limit, 14 for rare pulses, 5 for a slow link and 4 for a crash loop.
+
+| Seed | What happened | Why it stays |
+|---|---|---|
+| 9013533 | A guest was being called home over a path with a round trip of 1.38 s. A lost packet made its own hub seem silent just then, so it took the welcome. The first adoption was refused, and it was stale 7 s later | The slow-welcome rule starts at 1.4 s. A lower threshold would send more depots searching on cellular links, and we had no time to measure that |
+| 9079619 | A depot whose clock was an hour ahead logged a reading from the future, and lost its disk. A query was then added, and the window of that reading is held | Nobody has that reading any more, so the row cannot be proved |
+
 ## The excuses that stay
 
 The contract allows none of them. A tight limit and rare pulses arise only with settings of our own, and `stale` before 6 s
