@@ -2,8 +2,9 @@
 //!
 //! Messages carry absolute values, and the encoding is lossless, so nothing here can make an answer wrong. It is small
 //! because both ends keep the same model of what the connection has carried, and spend bits only on what that model
-//! fails to guess. The model dies with the connection, so there is nothing to resynchronise. `docs/formats/wire.md`
-//! draws the bytes.
+//! fails to guess. The model dies with the connection, so there is nothing to resynchronise. It takes in only two things
+//! from outside its own stream: the syncs that went the other way, named by term, and charters, named by digest. A reader
+//! that lacks what is named fails. `docs/formats/wire.md` draws the bytes.
 
 mod charter;
 mod coder;

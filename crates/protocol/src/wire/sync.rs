@@ -128,7 +128,8 @@ fn blank() -> Membership {
     Membership { standing, charter: 0, charter_follows: false, evicted: false, is_new: false }
 }
 
-/// Codes the intervals that have a new origin, and then the motion of those in windows.
+/// Codes the intervals that have a new origin, and then how each is moving. A reader starts from `old`, so
+/// that it has no changes but those that it reads.
 fn moved<I: Id>(coder: &mut Coder, mut table: Table<I>, old: &Tracks<I>, new: &mut Tracks<I>) {
     // What is carried over is paid for too, or short frames could stand for any amount of memory.
     if !coder.afford(old.len()) {

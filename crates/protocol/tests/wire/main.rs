@@ -62,6 +62,21 @@ proptest! {
         check(&messages, chunk, damage);
     }
 
+    #[test]
+    fn damage_after_a_sync(sync in messages::sync(), mut message in messages::hub_to_root(), damage in damage()) {
+        if let HubToRoot::Report(report) = &mut message {
+            report.term = sync.term;
+        }
+        for (place, byte) in damage {
+            let (mut encoder, mut decoder) = greeted();
+            encoder.note(&sync);
+            decoder.note(&sync);
+            let mut bytes = encoder.encode(&message);
+            *place.get_mut(&mut bytes) = byte;
+            let _ = decoder.decode(&bytes);
+        }
+    }
+
     /// The root has sent more syncs than the hub has heard.
     #[test]
     fn reports_after_syncs(steps in vec((messages::sync(), any::<bool>(), messages::hub_to_root()), 1..12)) {
