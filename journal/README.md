@@ -17,6 +17,7 @@ are from the commit at which they were taken. Current ones are in [BENCHMARKS.md
 - [Dividing allowances](dividing-allowances.md)
 - [Holding the 2% limit without slowing recovery](governor.md)
 - [Sharing the limit when faults never stop](pool.md)
+- [Running short gently](running-short.md)
 - [The wire encoding](wire-encoding.md)
 - [What a connection costs](handshake-bytes.md), and [a start](first-minute.md)
 

@@ -23,14 +23,15 @@ pub async fn run(watcher: Arc<Watcher>, plan: Plan, mut originals: Vec<String>) 
     let mut edited = VecDeque::new();
     let mut at = 0;
     for serial in 0.. {
-        at += rng.random_range(10_000..30_000);
+        let is_early = serial < plan.more_queries;
+        at += if is_early { 100 } else { rng.random_range(10_000..30_000) };
         if at >= plan.restore_at() {
             return;
         }
         watcher.clock.reach(at).await;
-        let old = match rng.random_range(0..4) {
-            0 => originals.pop(),
-            1 | 2 if edited.len() > LEFT_ALONE => edited.pop_front(),
+        let old = match (!is_early).then(|| rng.random_range(0..4)) {
+            Some(0) => originals.pop(),
+            Some(1 | 2) if edited.len() > LEFT_ALONE => edited.pop_front(),
             _ => None,
         };
         let deleted = old.is_some() && rng.random_bool(0.5);

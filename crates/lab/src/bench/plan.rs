@@ -67,6 +67,10 @@ pub struct Plan {
     /// The period of thrash's variants, in seconds.
     #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..))]
     pub period: u32,
+    /// Where queries change, this many are first added at once. After two hours of chaos, there are about 45.
+    #[arg(long, default_value_t = 0)]
+    #[serde(skip)]
+    pub more_queries: usize,
 }
 
 /// Each use of the seed has its own stream, so that a change to one leaves the others as they were.

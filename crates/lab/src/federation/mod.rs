@@ -143,7 +143,15 @@ async fn measure(args: &Args, dir: &Path) -> Result<Value> {
 fn workload(args: &Args, fleet_dir: &Path, fleet: &Arc<Fleet>) -> Result<Arc<Workload>> {
     let outage_seconds = args.outage.map_or(0, |_| args.outage_seconds);
     let seconds = Some(args.seconds + outage_seconds + ((WARM_UP - GRACE) / 1000) as u32);
-    let plan = Plan { scenario: Scenario::Calm, variant: None, seed: args.seed, seconds, storm_seconds: 1, period: 1 };
+    let plan = Plan {
+        scenario: Scenario::Calm,
+        variant: None,
+        seed: args.seed,
+        seconds,
+        storm_seconds: 1,
+        period: 1,
+        more_queries: 0,
+    };
     let mut workload = Workload::new(fleet_dir, fleet.clone(), plan, now() + 500)?;
     let from = WARM_UP + CALM_BEFORE;
     let planned = |target, fault| Planned { target, fault, during: from..from + Ms::from(outage_seconds) * 1000 };

@@ -62,6 +62,10 @@ impl State {
         minute * 100 / (60 * self.limit()).max(1)
     }
 
+    pub(super) fn sent_in_minute(&self, hub: HubId) -> u64 {
+        self.meter.0.iter().filter_map(|bucket| bucket.hubs.get(&hub)).sum()
+    }
+
     /// Enters bytes that a hub has sent. Its account takes them to be as recent as any in their bucket could be.
     pub(super) fn charge_hub(&mut self, hub: HubId, bytes: u64) {
         let Some(seat) = self.seats.get_mut(hub as usize) else { return };

@@ -8,7 +8,7 @@
 //! What a hub holds unspent is lost to the others. So the root keeps a copy of each account, and refunds only enough to
 //! leave the hub some **headroom**: nearly its whole burst while the pool is full, and just enough to go on from one refund
 //! to the next when it is not. Hubs thus run short only when the whole network does. The pool then serves depots that are
-//! moving between hubs first, and most of the rest goes to the hubs that have kept most depots waiting longest.
+//! moving between hubs, and beside them the **overdue** hub that has kept most depots waiting longest. Routine comes last.
 
 use std::cmp::Reverse;
 
