@@ -11,13 +11,6 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::Millis;
 
-use crate::message::ROOT_PULSE;
-
-/// A hub's gift to the pool counts only if it arrives within the first time. The hub dates it ahead by the second, so that
-/// it is in the hub's account for as long as what it stands for would have been in the pool's.
-pub(crate) const GIFT_WITHIN: Millis = 2000;
-pub(crate) const GIFT_AHEAD: Millis = GIFT_WITHIN + ROOT_PULSE;
-
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Envelope {
     pub bytes_per_s: u64,
@@ -45,7 +38,7 @@ impl Envelope {
 pub(crate) struct Spending(VecDeque<(Millis, u64)>);
 
 impl Spending {
-    const KEPT: Millis = 61_000 + GIFT_AHEAD;
+    const KEPT: Millis = 65_000;
 
     pub fn add(&mut self, at: Millis, bytes: u64) {
         let bytes = bytes.min(1 << 40);

@@ -147,11 +147,6 @@ pub enum HubToRoot {
     /// The hub has its members' charters from before this link, and this is their joint digest. Answered
     /// with [`RootToHub::Held`].
     Holding(Digest),
-    /// The hub has charged itself for bytes that it did not send, so the pool may forget as many. `stamp` is as in a report.
-    Gift {
-        bytes: u32,
-        stamp: Millis,
-    },
 }
 
 /// Any number of names in a few bytes: each sets one bit, which other names share.

@@ -9,15 +9,12 @@
 
 use tiertrack_query::Millis;
 
-use crate::envelope::{Envelope, GIFT_AHEAD, Spending};
+use crate::envelope::{Envelope, Spending};
 use crate::message::ROOT_PULSE;
 use crate::packets::{GREETING_BYTES, RESERVE_BYTES};
 
 /// Until the root says otherwise: the least that it gives a hub under the usual limit.
 const FIRST_BUDGET: u64 = 260;
-/// A gift leaves enough for a handshake with each of three roots.
-const KEPT_BYTES: u64 = 2 * GREETING_BYTES;
-const LEAST_GIFT: u64 = 1500;
 
 pub(super) struct Governor {
     envelope: Envelope,
@@ -51,12 +48,6 @@ impl Governor {
         let mut copied = Spending::default();
         copy.iter().for_each(|&(age, bytes)| copied.add(now.saturating_sub(age), bytes));
         (copied.room(now, self.envelope) - self.spent.room(now, self.envelope)).max(0) as u64
-    }
-
-    /// Charges the account for what it can do without, if that is worth a packet.
-    pub fn give(&mut self, now: Millis) -> Option<u64> {
-        let spare = self.available(now).checked_sub(KEPT_BYTES.max(self.burst() / 3))?;
-        (spare >= LEAST_GIFT).then(|| self.spend(now + GIFT_AHEAD, spare)).map(|()| spare)
     }
 
     /// The most that is ever available.

@@ -212,7 +212,6 @@ impl Hub {
         }
 
         let deadlines = [self.attend(), self.adopt_if_due(), self.close_hearings(), self.report_if_due(), self.pulse()];
-        self.give_to_pool();
         let wake_at = deadlines.into_iter().fold(self.uplink.flush(self.clock, &mut self.out), Millis::min);
         self.out.finish(wake_at.max(self.clock + 1) - self.offset)
     }

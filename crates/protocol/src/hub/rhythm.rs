@@ -172,20 +172,6 @@ impl Hub {
         true
     }
 
-    /// Budgets are equal, and some hubs have few depots or none. What those do not use is otherwise lost.
-    pub(super) fn give_to_pool(&mut self) {
-        let is_needed = self.rhythm.is_thrifty() && !self.uplink.governor.is_ample;
-        let is_spare = self.uplink.is_idle() && !self.rhythm.is_refused && !self.is_expecting() && !self.is_adrift();
-        if is_needed
-            && is_spare
-            && self.term().is_some()
-            && let Some(stamp) = self.contact.as_ref().map(|contact| contact.clock.at(self.clock))
-            && let Some(bytes) = self.uplink.governor.give(self.clock)
-        {
-            self.uplink.insist(&HubToRoot::Gift { bytes: bytes.try_into().unwrap_or(u32::MAX), stamp });
-        }
-    }
-
     fn note_blockage(&mut self, is_blocked: bool) {
         self.rhythm.blocked_since = is_blocked.then(|| self.rhythm.blocked_since.unwrap_or(self.clock));
         // After a spell without a root, depots may be stale before the usual wait is over.

@@ -16,7 +16,6 @@ use super::press::{Job, Press};
 use super::thrift::Thrift;
 use super::{Applied, Command, LinkId, State, TICK};
 use crate::clock::Lateness;
-use crate::envelope::GIFT_WITHIN;
 use crate::inquiry::{Findings, Inquiry, InquiryError, PATIENCE};
 use crate::message::{HubToRoot, ROOT_PULSE, RootPulse, RootToHub};
 use crate::packets::ip_bytes;
@@ -309,11 +308,6 @@ impl Gate {
                 let ticked_at = self.tick_at - TICK;
                 link.lateness.note(ticked_at, if ticked_at < self.behind_until { ticked_at } else { report.stamp });
                 report.redate(ticked_at);
-            }
-            if let HubToRoot::Gift { bytes, stamp } = message
-                && (self.tick_at - TICK).saturating_sub(stamp) > GIFT_WITHIN - TICK
-            {
-                message = HubToRoot::Claim(bytes.into());
             }
             let is_report = matches!(message, HubToRoot::Report(_));
             *(if is_report { &mut self.press.traffic.report } else { &mut self.press.traffic.other }) += size as u64;

@@ -230,7 +230,6 @@ impl State {
                 seat.heard_at = self.ticks;
                 self.charge_hub(hub, bytes.min(60 * self.budget()));
             }
-            (HubToRoot::Gift { bytes, .. }, _) => self.take_gift(hub, bytes.into()),
             (HubToRoot::Lookup(lookups), Some(cohort)) => self.look_up(cohort, link, lookups),
             (HubToRoot::Adopt(adoptions), Some(cohort)) => self.adopt_all(cohort, adoptions),
             (HubToRoot::Report(report), Some(cohort)) => self.take_report(cohort, link, report, bytes),

@@ -17,7 +17,7 @@ use tiertrack_query::{HubId, Millis};
 
 use super::command::Mail;
 use super::{State, TICK};
-use crate::envelope::{Envelope, GIFT_AHEAD, Spending};
+use crate::envelope::{Envelope, Spending};
 use crate::message::ROOT_PULSE;
 
 /// Hubs can only estimate what the kernel adds, so this percentage of the limit is given out.
@@ -123,12 +123,6 @@ impl State {
     /// What is in a hub's own account, as ages and bytes.
     pub(super) fn spent(&self, hub: HubId) -> Vec<(Millis, u64)> {
         self.seats[hub as usize].spent.recent(self.tick_time(), Envelope::of_hub(self.budget())).collect()
-    }
-
-    pub(super) fn take_gift(&mut self, hub: HubId, bytes: u64) {
-        let (at, bytes) = (self.tick_time() + GIFT_AHEAD, bytes.min(60 * self.budget()));
-        self.seats[hub as usize].spent.add(at, bytes);
-        self.pool.paid.refund(bytes);
     }
 
     /// Depots are moving to this hub.
