@@ -26,8 +26,8 @@ const GRANTED_PERCENT: u64 = 95;
 const OWN_PERCENT: u64 = 60;
 /// Under a tight limit a hub still gets this many bytes a second, if there are so many, since it must find a root unaided.
 const LEAST_OWN: u64 = 250;
-/// In milliseconds of the pool's budget: its burst, the part of that which only moves can use, and how much more makes
-/// it ample.
+/// In milliseconds of the pool's budget: its burst, the part of that which only moves and overdue hubs can use, and how
+/// much more makes it ample.
 const BURST: Millis = 24_000;
 const RESERVE: u64 = 2000;
 const AMPLE: u64 = 2000;
