@@ -19,6 +19,7 @@ are from the commit at which they were taken. Current ones are in [BENCHMARKS.md
 - [Sharing the limit when faults never stop](pool.md)
 - [Running short gently](running-short.md)
 - [The wire encoding](wire-encoding.md)
+- [What a new link knows already](cold-links.md)
 - [What a connection costs](handshake-bytes.md), and [a start](first-minute.md)
 
 **Queries**

@@ -147,7 +147,7 @@ Bytes count from launch and seconds from the load, so a machine that starts the 
 - A hub's own burst fell from about 14 KB to 9. A larger recovery waits for a refund, which takes up to half a second.
 - The worst recoveries follow a second change of leader within a minute, when the pool is already empty.
 - The pool's minute stands still while there is no leader, since only ticks are safe to count.
-- A new leader costs about 200 KB in all, because every link's models start cold and charters are then sent whole. Starting
-  the models from the sync would save most of the reports' part. It is not built.
+- A new leader cost about 200 KB in all, because every link's models started cold and charters were then sent whole.
+  [Both are mended since](cold-links.md).
 - A stale depot's last hub is named as `throttled` if the hub that it waits at is. I had hoped to remove that. But a depot
   can be stale, for a throttled hub's sake, at the moment when it moves, so the label is what keeps promise 6 then.
