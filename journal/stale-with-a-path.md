@@ -156,7 +156,7 @@ met by 77 seeds for a double fault, 20 for a tight limit, 14 for rare pulses, 5 
 
 | Seed | What happened | Why it stays |
 |---|---|---|
-| 9013533 | A guest was being called home over a path with a round trip of 1.38 s. A lost packet made its own hub seem silent just then, so it took the welcome. The first adoption was refused, and it was stale 7 s later | The slow-welcome rule starts at 1.4 s. A lower threshold would send more depots searching on cellular links, and we had no time to measure that |
+| 9013533 | A guest was being called home over a path with a round trip of 1.38 s. A lost packet made its own hub seem silent just then, so it took the welcome. The first adoption was refused, and it was stale 7 s later | The slow-welcome rule starts at 1.4 s. Starting it at 1 s passed this seed, but caught welcomes that had only lost a packet, and 597395 failed again. Asking for a slow handshake too missed this seed, whose handshake took 0.87 s. Neither is kept |
 | 9079619 | A depot whose clock was an hour ahead logged a reading from the future, and lost its disk. A query was then added, and the window of that reading is held | Nobody has that reading any more, so the row cannot be proved |
 
 ## The excuses that stay

@@ -100,6 +100,6 @@ mod tests {
     #[tokio::test]
     async fn other_versions_and_oversized_frames_are_refused_by_name() {
         assert!(refusal(&[0, 1, 0, 0, 0, 1, 1]).await.contains("group protocol 1"));
-        assert!(refusal(&[0, 3, 255, 255, 255, 255]).await.contains("over the limit"));
+        assert!(refusal(&[0, 4, 255, 255, 255, 255]).await.contains("over the limit"));
     }
 }
