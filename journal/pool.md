@@ -144,6 +144,8 @@ Bytes count from launch and seconds from the load, so a machine that starts the 
 
 ## What it costs, and what is left
 
+[Later work](running-short.md) mended most of the second and fourth of these.
+
 - A hub's own burst fell from about 14 KB to 9. A larger recovery waits for a refund, which takes up to half a second.
 - The worst recoveries follow a second change of leader within a minute, when the pool is already empty.
 - The pool's minute stands still while there is no leader, since only ticks are safe to count.
