@@ -108,6 +108,8 @@ That gap had four relatives. ccca792 closes all five, and each has a doctored re
 A second reader found the change only stricter, and right by the contract. Judged again, the records of seeds 73104 and 73105 still have no violation;
 but that cannot apply the two mends that act while a run is watched.
 
+The one other change to the fault test, `--more-queries` (e70ffa2), eases nothing: without the option the same edits are drawn in the same order.
+
 **Still open.** The record does not say which client got an answer. So a stream that sent its snapshot and then only keep-alives would pass
 `bench chaos` for as long as other requests were answered. Only the tests of the stream itself would see it.
 
