@@ -359,3 +359,41 @@ point at the [third of the limit that goes unused](pool.md#where-the-unused-thir
 **After the last fix**, which concerns restores only, `bench chaos --hubs 40 --seed 84127` ran once more for 30 minutes, at a79cdbd. It passed: no violation,
 lag p99 4.4 s, worst recovery 42 s, oldest coverage 91 s, and a worst minute of 1.43%. `throttled` waived 8.9%. Its build had 16 codegen units, so a depot reached 19.2 MB.
 It does not make up for the two failures above.
+
+## The check at cdfb673: both passed
+
+What [a new link costs](cold-links.md) and [how hubs run short](running-short.md) changed after that, and the judge became
+[stricter](#the-first-or-the-best-instead-of-every-one). One trial of that judge came first: `--variant harsh --hubs 3 --seconds 180 --seed 9103` at b1d179e
+set 67,740 rows beside SQLite, with no violation and no missed target.
+
+Then `bench chaos --hubs 40 --seconds 1800` ran on two new seeds, with the plain release profile and data on tmpfs. Each was run once. They ran side by side, on 9 and 13
+cores, and a two-hour run had the other 10. The machine's load was 25 to 149.
+
+| | `--variant harsh --seed 61873` | `--cellular --seed 61874` |
+|---|---|---|
+| **Violations; missed targets** | **0; 0** | **0; 0** |
+| Faults | 2,465, with 168 wrong clocks and 235 power cuts | 2,431 |
+| Readings; answers seen; rows set beside SQLite | 109,499,537; 26,004; 545,085 | 109,513,305; 25,956; 589,683 |
+| Oldest coverage, against 120 s | 4.9 s | 6.5 s |
+| Share: mean, worst minute, ceiling | 0.88%, 1.23%, 1.23% | 0.91%, 1.19%, 1.20% |
+| Longest gap between samples of bytes | 3.1 s | 1.3 s |
+| Answers that named some hub as throttled | 12% | 9% |
+| Depots' time in which that waived promise 6 | 0.57% | 0.46% |
+| …and in which they were stale | 0 | 0 |
+| Answers held to all of promise 6 | 1,511 | 1,491 |
+| Lag: median, p99, worst | 1.1, 2.6, 4.9 s | 1.4, 2.8, 6.3 s |
+| Recovery: median, p90, p99, worst | 0.3, 1.9, 3.6, 14.3 s | 1.0, 2.4, 4.2, 7.8 s |
+| Held rows | None | 2 at most, for 1 row-second in all; 69 s behind a source at worst |
+| Largest depot, hub, root | 15.4, 79, 264 MB | 16.2, 78, 275 MB |
+
+Both worst recoveries were of one depot that had lost its disk. The harsh run cut the power of all three roots three times, the last two 46 s apart.
+Two such cuts, 73 s apart, were what failed seed 73105. That seed was not run again, so this is evidence of a mend and not a proof.
+The cellular line said once that it was late, by 266 ms.
+
+**What these runs do not show.**
+
+- Some depot is nearly always away, so only 6% of answers were held to the second half of promise 6.
+- No hub was named for 90 s on end, so the check that a throttled hub has used its part never applied. And a hub that
+  skips beats after a change of leader is named while it needs only seven tenths of the limit. That stretches the contract's "used up their part".
+- Two hours gather more dear queries than half an hour does, and [that is harder](running-short.md).
+- `bench chaos` never restores a root from a backup, which is where the last two wrong answers were.
