@@ -60,3 +60,6 @@ It is not done while the roots are steady. A fleet that simply needs 1.4% would 
 
 Demand in this run is still more than can be sent. Handshakes are a sixth of it, and a restart of all roots costs each hub three. Recovery in the minutes after a change of leader is up to a beat
 slower than it need be, if no other change follows.
+
+**`flood` got worse.** Its oldest coverage went from 16 s to 19 s, in three runs each, against a target of 30. Hubs now take turns and wait until a whole
+report fits, which is the likely cause. We did not separate the two.
