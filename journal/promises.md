@@ -397,3 +397,6 @@ The cellular line said once that it was late, by 266 ms.
   skips beats after a change of leader is named while it needs only seven tenths of the limit. That stretches the contract's "used up their part".
 - Two hours gather more dear queries than half an hour does, and [that is harder](running-short.md).
 - `bench chaos` never restores a root from a backup, which is where the last two wrong answers were.
+
+**The two-hour run beside them failed** (9682abd, seed 417709): 338 violations of promise 6, no wrong value and no missed target. The eight that its record names
+began while these two runs were loading the machine, or just after. None is traced. [BENCHMARKS.md](../BENCHMARKS.md#two-hours-with-faults) has what is known.
