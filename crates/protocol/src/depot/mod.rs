@@ -379,7 +379,9 @@ impl<L: Log> Depot<L> {
             return;
         }
         self.trim_at = now.mono + TRIM_EVERY;
-        if let Some((evaluator, version)) = self.snapshots.at_or_before(self.confirmed) {
+        // An older layout cannot say what this one's windows need.
+        let confirmed = self.snapshots.at_or_before(self.confirmed);
+        if let Some((evaluator, version)) = confirmed.filter(|(evaluator, _)| evaluator.is_of(&self.numbering.layout)) {
             // Every clock must agree that a reading is old. The root's decides where a new query's windows start.
             let expired = self.clock.at(now).min(now.wall).min(self.root_time).saturating_sub(self.retention);
             // A query that is yet to be added may start with a window that a reading from the future is already in.

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
-use tiertrack_query::{Allowance, Evaluator, Floor, Layout, Log, MeasureNo, Millis, SensorNo, Time, Version};
+use tiertrack_query::{Allowance, Evaluator, Layout, Log, MeasureNo, Millis, SensorNo, Time, Version};
 
 use super::numbering::Numbering;
 use super::witness::Witness;
@@ -40,6 +40,7 @@ pub(super) struct Session {
     /// On the hub's clock. The first report, and each step of a catch-up, is due at once.
     next_beat: Millis,
     hold: bool,
+    has_reported: bool,
     pub witness: Witness,
 }
 
@@ -71,6 +72,7 @@ impl Session {
             slices: layout.measures.iter().map(|measure| welcome.tuning.own_slice(measure)).collect(),
             next_beat: welcome.pulse.clock,
             hold: false,
+            has_reported: false,
             witness: Witness::default(),
             numbering,
             evaluator,
@@ -113,8 +115,12 @@ impl Session {
         (!self.hold).then(|| mono + self.next_beat - self.hub.at(mono))
     }
 
-    /// The log time to seal and report next.
+    /// The log time to seal and report next. A step of just one beat is the cheapest to send, so it is rounded back to
+    /// that, or to leave room for that next time. The first report ends an outage and is off the beat, so it covers all it can.
     pub fn next_time(&self, log_time: Time) -> Time {
+        if !self.has_reported {
+            return log_time.max(self.cursor.time + 1);
+        }
         let regular = self.cursor.time + self.tuning.beat;
         if (log_time - Leeway::ROUNDING..=log_time).contains(&regular) {
             return regular;
@@ -164,7 +170,7 @@ impl Session {
         self.silent.apply(&silent);
 
         let (behind, hub_time) = (time < to, self.hub.at(mono));
-        self.hold = behind;
+        (self.hold, self.has_reported) = (behind, true);
         if !behind {
             self.await_beat(mono);
         }
@@ -187,10 +193,9 @@ fn silent(numbering: &Numbering, evaluator: &Evaluator) -> Silent {
 }
 
 /// The evaluator at recent cursors. The next welcome will almost always name one of them, and then a move to another
-/// hub reads nothing from disk.
+/// hub reads nothing from disk, and a new layout only what it adds.
 #[derive(Default)]
 pub(super) struct Snapshots {
-    of: Option<(Arc<Layout>, Floor)>,
     /// Each with its cursor's version.
     kept: VecDeque<(Evaluator, Version)>,
 }
@@ -199,18 +204,12 @@ impl Snapshots {
     /// The root confirms within five beats or so. Beyond this many, the oldest stays and the next ones go.
     const MOST: usize = 12;
 
-    pub fn keep(&mut self, session: &Session) {
-        let Session { numbering, evaluator, cursor: Cursor { floor, version, .. }, .. } = session;
-        let layout = &numbering.layout;
-        if !self.are_of(layout, *floor) {
-            self.kept.clear();
-        }
-        self.of = Some((layout.clone(), *floor));
-        self.kept.retain(|kept| kept.0.time() < evaluator.time());
+    pub fn keep(&mut self, Session { evaluator, cursor, .. }: &Session) {
+        self.kept.retain(|(kept, _)| kept.time() < evaluator.time() && kept.floor() == evaluator.floor());
         if self.kept.len() == Self::MOST {
             self.kept.remove(1);
         }
-        self.kept.push_back((evaluator.clone(), *version));
+        self.kept.push_back((evaluator.clone(), cursor.version));
     }
 
     pub fn forget_before(&mut self, confirmed: Time) {
@@ -225,12 +224,8 @@ impl Snapshots {
 
     pub fn rewind(&self, log: &dyn Log, layout: &Arc<Layout>, cursor: Cursor) -> io::Result<Evaluator> {
         match self.at_or_before(cursor.time) {
-            Some((kept, _)) if kept.time() == cursor.time && self.are_of(layout, cursor.floor) => Ok(kept.clone()),
+            Some((kept, _)) if (kept.time(), kept.floor()) == (cursor.time, cursor.floor) => kept.under(log, layout),
             _ => Evaluator::at(log, layout.clone(), cursor.floor, cursor.time),
         }
-    }
-
-    fn are_of(&self, layout: &Arc<Layout>, floor: Floor) -> bool {
-        self.of.as_ref().is_some_and(|of| of.1 == floor && (Arc::ptr_eq(&of.0, layout) || of.0 == *layout))
     }
 }

@@ -32,11 +32,18 @@ fn proves(time: Time, last: Logged, watch: &Watch) -> bool {
 }
 
 impl Latest {
-    pub fn at(log: &dyn Log, plan: &Plan, floor: Floor, time: Time) -> io::Result<Latest> {
+    /// The runs that are `known` are not searched for.
+    pub fn at(
+        log: &dyn Log,
+        plan: &Plan,
+        floor: Floor,
+        time: Time,
+        known: impl Fn(&Watch) -> Option<Option<Time>>,
+    ) -> io::Result<Latest> {
         let last: Vec<_> = log.tip_at(time)?.last.into_iter().map(|last| admitted(last, floor)).collect();
         let mut previous = vec![None; plan.layout.sensors.len()];
-        let mut runs = vec![None; plan.watches.len()];
-        let mut searching = vec![true; plan.watches.len()];
+        let (mut runs, mut searching): (Vec<_>, Vec<_>) =
+            plan.watches.iter().map(known).map(|run| (run.flatten(), run.is_none())).unzip();
 
         let wanted =
             (0..=SensorNo::MAX).zip(&last).zip(&plan.needs_previous).filter_map(|((sensor, last), &needed)| {
@@ -62,6 +69,14 @@ impl Latest {
             go_on
         })?;
         Ok(Latest { last, previous, runs })
+    }
+
+    /// The run of one of `new`'s watches, if `plan` has the same watch.
+    pub fn run(&self, plan: &Plan, new: &Plan, watch: &Watch) -> Option<Option<Time>> {
+        let is_same = |old: &Watch| {
+            old.held_for == watch.held_for && plan.predicate(old.predicate) == new.predicate(watch.predicate)
+        };
+        plan.watches_of(watch.sensor).find(|(_, old)| is_same(old)).map(|(index, _)| self.runs[index])
     }
 
     #[inline]

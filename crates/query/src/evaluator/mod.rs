@@ -1,8 +1,8 @@
 //! Evaluates a layout over a log, incrementally.
 //!
 //! Everything here is a pure function of the log, the layout and the floor. However an evaluator got to a log time,
-//! in one step or many or by [`Evaluator::at`], it gives the same values: that is what lets a depot tell a new hub
-//! exactly what it had told the old one.
+//! in one step or many, by [`Evaluator::at`] or from another layout, it gives the same values: that is what lets a depot
+//! tell a new hub exactly what it had told the old one.
 
 mod latest;
 mod plan;
@@ -51,8 +51,31 @@ impl Evaluator {
         let plan = Plan::new(layout)?;
         let firsts = first_open(&plan, time);
         let windows = gather(log, &plan, floor, &firsts, time)?;
-        let latest = Latest::at(log, &plan, floor, time)?;
+        let latest = Latest::at(log, &plan, floor, time, |_| None)?;
         Ok(Evaluator { plan: Arc::new(plan), floor, time, latest, windows })
+    }
+
+    /// What [`Evaluator::at`] would give here under `layout`. It reads the log only for what this layout did not compute,
+    /// so a new query does not send every depot back through the hour that its open windows cover.
+    pub fn under(&self, log: &dyn Log, layout: &Arc<Layout>) -> io::Result<Evaluator> {
+        if self.is_of(layout) {
+            return Ok(self.clone());
+        }
+        let (plan, floor, time) = (Plan::new(layout.clone())?, self.floor, self.time);
+        let carried = self.windows.carried(&self.plan, &plan, |sensor| self.last(sensor).is_some());
+        let firsts = first_open(&plan, time).into_iter().zip(&carried);
+        let firsts: Vec<_> = firsts.map(|(first, carried)| if carried.is_some() { NEVER } else { first }).collect();
+        let windows = gather(log, &plan, floor, &firsts, time)?.with(carried);
+        let latest = Latest::at(log, &plan, floor, time, |watch| self.latest.run(&self.plan, &plan, watch))?;
+        Ok(Evaluator { plan: Arc::new(plan), floor, time, latest, windows })
+    }
+
+    pub fn is_of(&self, layout: &Arc<Layout>) -> bool {
+        Arc::ptr_eq(&self.plan.layout, layout) || self.plan.layout == *layout
+    }
+
+    pub fn floor(&self) -> Floor {
+        self.floor
     }
 
     pub fn time(&self) -> Time {
@@ -128,7 +151,7 @@ impl Evaluator {
             let (members, filter): (Vec<_>, _) = known.unzip();
             (measure.sensors, measure.filter) = (members.into(), filter);
         }
-        Ok(Evaluator::at(log, layout.into(), self.floor, self.time)?.open(version))
+        Ok(self.under(log, &layout.into())?.open(version))
     }
 
     /// A sensor's last reading above the floor.

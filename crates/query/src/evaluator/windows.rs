@@ -4,12 +4,14 @@
 
 use std::collections::BTreeMap;
 
-use super::plan::Plan;
-use crate::{Fold, Key, MeasureNo, Reading, Span, Spans, Time};
+use foldhash::HashMap;
+
+use super::plan::{Plan, Rhythm};
+use crate::{Fold, Key, MeasureNo, Predicate, Reading, SensorNo, Span, Spans, Time};
 
 /// A [`Span`] that is exact, and knows whether anything is in it.
 #[derive(Clone, Copy, Debug, Default)]
-struct Total {
+pub(super) struct Total {
     value: i128,
     readings: i64,
 }
@@ -27,13 +29,40 @@ impl Total {
     }
 }
 
-/// By rhythm, the totals of each window by slot. Readings are at most a minute ahead, so few windows are open.
+/// The totals of one rhythm's windows, by slot. Readings are at most a minute ahead, so few windows are open.
+type Open = BTreeMap<Time, Vec<Total>>;
+
+/// By rhythm.
 #[derive(Clone, Debug)]
-pub(super) struct Windows(Vec<BTreeMap<Time, Vec<Total>>>);
+pub(super) struct Windows(Vec<Open>);
 
 impl Windows {
     pub fn new(plan: &Plan) -> Windows {
         Windows(vec![BTreeMap::new(); plan.rhythms.len()])
+    }
+
+    /// For each rhythm of `new`, its windows if they can all be had from these, which are of `old`. Two totals are equal
+    /// if they fold the same readings alike, and a sensor that has not been `heard` is in neither.
+    pub fn carried(&self, old: &Plan, new: &Plan, heard: impl Fn(SensorNo) -> bool) -> Vec<Option<Open>> {
+        let carry = |rhythm: &Rhythm| {
+            let is_same = |(it, _): &(&Rhythm, _)| (it.every, it.since) == (rhythm.every, rhythm.since);
+            let (was, open) = old.rhythms.iter().zip(&self.0).find(is_same)?;
+            let slots: HashMap<_, _> = was.measures.iter().map(|&no| function(old, no, &heard)).zip(0..).collect();
+            let slot = |&no: &MeasureNo| match function(new, no, &heard) {
+                (_, members) if members.is_empty() => Some(None),
+                function => slots.get(&function).copied().map(Some),
+            };
+            let slots: Vec<Option<usize>> = rhythm.measures.iter().map(slot).collect::<Option<_>>()?;
+            let moved =
+                |totals: &[Total]| slots.iter().map(|slot| slot.map_or(Total::default(), |it| totals[it])).collect();
+            Some(open.iter().map(|(&start, totals)| (start, moved(totals))).collect())
+        };
+        new.rhythms.iter().map(carry).collect()
+    }
+
+    /// Replaces the rhythms that are given.
+    pub fn with(self, carried: Vec<Option<Open>>) -> Windows {
+        Windows(self.0.into_iter().zip(carried).map(|(own, carried)| carried.unwrap_or(own)).collect())
     }
 
     /// Adds a reading to its window in each rhythm, unless that window starts before the rhythm's entry in `firsts`.
@@ -74,6 +103,13 @@ impl Windows {
         });
         of_rhythm.map(|(key, _, span)| (key, span))
     }
+}
+
+/// All that decides a measure's total in a given window.
+fn function(plan: &Plan, no: MeasureNo, heard: impl Fn(SensorNo) -> bool) -> (Fold, Vec<(SensorNo, &Predicate)>) {
+    let measure = &plan.layout.measures[no as usize];
+    let members = measure.members().filter(|&(sensor, _)| heard(sensor));
+    (measure.rule.fold, members.map(|(sensor, predicate)| (sensor, plan.predicate(predicate))).collect())
 }
 
 fn spans(

@@ -47,6 +47,27 @@ fn longest_for(layout: &Layout) -> Millis {
 
 proptest! {
     #[test]
+    fn a_change_of_layout_gives_what_a_fresh_start_would(
+        fleets in [random::fleet(), random::fleet()],
+        is_same_fleet in any::<bool>(),
+        queries in vec((random::query(), 0..4), 1..16),
+        history in random::history(),
+        floor in random::floor(),
+        times in [random::time(), random::time()],
+    ) {
+        let without = |lot| queries.iter().filter(|it| it.1 != lot).map(|it| it.0.text.clone()).collect::<Vec<_>>();
+        let old = layout(&fleets[0], &without(0), 0);
+        let new = layout(&fleets[usize::from(!is_same_fleet)], &without(1), 0);
+        let (log, changed_at, later) = (history.log(), times[0].min(times[1]), times[0].max(times[1]) + 1);
+        let mut walker = Evaluator::at(&log, old, floor, 0)?;
+        walker.advance(&log, changed_at, usize::MAX, u64::MAX)?;
+        let [changed, fresh] = [walker.under(&log, &new)?, Evaluator::at(&log, new.clone(), floor, changed_at)?].map(|mut it| {
+            (it.open(new.version), it.advance(&log, later, usize::MAX, u64::MAX).unwrap(), it.open(new.version))
+        });
+        prop_assert_eq!(changed, fresh);
+    }
+
+    #[test]
     fn a_query_added_over_a_trimmed_log_gives_the_same_values(
         fleet in random::fleet(),
         queries in texts(),
@@ -152,6 +173,26 @@ fn an_opening_leaves_out_a_sensor_that_was_added_after_its_version() {
     let counts = |version| at(&catalog).opened_under(&log, version).unwrap().into_values().map(|span| span.count);
     assert_eq!(at(&catalog).opened_under(&log, 0).unwrap(), told);
     assert!(counts(0).eq([1, 5]) && counts(1).eq([2, 10]));
+}
+
+#[test]
+fn a_new_query_or_sensor_does_not_read_the_open_hour_again() {
+    let mut log = MemoryLog::new();
+    warm(&mut log, &[0], 0..3_500);
+    let hourly = QueryText { every: Some("1h".into()), ..exact("SELECT sum(value) FROM readings") };
+    let queries = [("a".into(), warm_for_a_minute()), ("b".into(), hourly.clone())];
+    let mut catalog = Catalog::found(&fleet(&DEPOTS, &SENSORS[..1]), &queries.into()).unwrap();
+    let old = Evaluator::at(&log, Arc::new(catalog.compiler().layout(0)), Floor::NONE, 3_500_000).unwrap();
+    catalog.put_query("c", &hourly, 3_500_000).unwrap();
+    catalog.apply(&fleet(&DEPOTS, &SENSORS), 3_500_000).unwrap();
+    let layout = Arc::new(catalog.compiler().layout(0));
+    let fresh = |log| Evaluator::at(log, layout.clone(), Floor::NONE, 3_500_000).unwrap().open(layout.version);
+
+    // Whatever was read from before this would be missed.
+    let mut trimmed = log.clone();
+    trimmed.trim(3_495_000).unwrap();
+    assert_ne!(fresh(&trimmed), fresh(&log));
+    assert_eq!(old.under(&trimmed, &layout).unwrap().open(layout.version), fresh(&log));
 }
 
 #[test]
