@@ -50,6 +50,15 @@ impl Recent {
         (self.after <= Some(time)).then(|| self.batches.range(start..))
     }
 
+    /// The log time of the whole log's first batch with a reading at or after `reading_time`, if that is recent.
+    pub fn first_with(&self, present: &Tip, reading_time: Time) -> Option<Time> {
+        let reaches = |batch: &&Kept| batch.readings.iter().any(|it| it.reading.time >= reading_time);
+        let first = self.batches.iter().find(reaches)?.logged_at;
+        // Each sensor's times rise, so the tip speaks for all that came before.
+        let earlier = self.tip_at(present, first - 1)?;
+        earlier.last.iter().flatten().all(|last| last.time < reading_time).then_some(first)
+    }
+
     /// Rewinds the present tip to `time`, if that is recent.
     pub fn tip_at(&self, present: &Tip, time: Time) -> Option<Tip> {
         let later = self.since(time)?;

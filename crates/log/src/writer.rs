@@ -252,6 +252,9 @@ impl Log for DiskLog {
         if let Some(first) = found.get(&reading_time) {
             return first - 1;
         }
+        if let Some(first) = self.recent.first_with(self.tip(), reading_time) {
+            return first - 1;
+        }
         // An earlier answer is always right, and the replay that follows it reports whatever went wrong here.
         let Ok(first) = self.synced.first_with(reading_time) else { return -1 };
         let Some(first) = first else { return self.last_time().unwrap_or(-1) };

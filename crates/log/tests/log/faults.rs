@@ -180,6 +180,7 @@ fn recent_history_reads_no_file_and_opening_reads_few() {
     disk.state().reads = 0;
     assert_eq!(log.tip_at(4900).unwrap().mark.count, 4900);
     assert_eq!(replayed(&log, 4900, 4950).unwrap().len(), 50);
+    assert_eq!(log.before(4900), 4899);
     assert_eq!(disk.state().reads, 0);
     open(&disk).unwrap();
     assert!(disk.state().reads <= 4);
