@@ -18,7 +18,7 @@ use crate::types::{Id, LogId, Meta, Types, Vote, decode};
 use crate::{Stream, Unavailable};
 
 /// It rises with the log's, since members that would apply an entry differently must not share a group.
-const VERSION: u16 = 4;
+const VERSION: u16 = 5;
 /// The largest proposal.
 pub(crate) const MAX_BATCH: usize = 60 << 20;
 /// The largest proposal, with room for the small ones that may share its message.
@@ -100,6 +100,6 @@ mod tests {
     #[tokio::test]
     async fn other_versions_and_oversized_frames_are_refused_by_name() {
         assert!(refusal(&[0, 1, 0, 0, 0, 1, 1]).await.contains("group protocol 1"));
-        assert!(refusal(&[0, 4, 255, 255, 255, 255]).await.contains("over the limit"));
+        assert!(refusal(&[0, 5, 255, 255, 255, 255]).await.contains("over the limit"));
     }
 }

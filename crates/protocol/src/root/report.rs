@@ -52,10 +52,12 @@ impl State {
             depot.standing.silent.apply(&member.silent);
             depot.note_report(hub, self.ticks, (Millis::from(member.age) * AGE_UNIT / TICK) as u64);
             self.seats[hub as usize].reported_at = self.ticks;
-            let confirmed = report.stamp.saturating_sub(i64::from(member.age) * AGE_UNIT);
-            let earlier =
-                depot.confirmed.filter(|earlier| earlier.0 == link.epoch).map_or(i64::MIN, |earlier| earlier.1);
-            depot.confirmed = Some((link.epoch, confirmed.max(earlier)));
+            // A hub that has yet to hear from a depot must not wipe out what an earlier leader knew of it.
+            if member.age < u8::MAX {
+                let confirmed = report.stamp.saturating_sub(i64::from(member.age) * AGE_UNIT);
+                let earlier = depot.confirmed.filter(|it| it.0 == link.epoch).map_or(i64::MIN, |it| it.1);
+                depot.confirmed = Some((link.epoch, confirmed.max(earlier)));
+            }
         }
         self.honour(id, report.grant);
 

@@ -187,6 +187,12 @@ fn with_default_tuning(seed: u64) -> Plan {
     Plan { tuning: Tuning { beat, pulse_beats, limit_ppm, ..plan.tuning }, ..plan }
 }
 
+/// A new leader was told of a depot by a hub that had not yet heard from it, and forgot when it had last confirmed in.
+#[test]
+fn a_move_just_after_a_change_of_leader_does_not_make_a_depot_stale_early() {
+    assert!(super::trial::run(&Plan::random(12_038_949), false).is_ok());
+}
+
 /// A report that had waited for budget made a depot seem current, so the root forgot the throttled hub where it waited.
 #[test]
 fn a_late_report_does_not_clear_the_hub_that_holds_a_depot_up() {
