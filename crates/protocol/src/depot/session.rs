@@ -224,7 +224,13 @@ impl Snapshots {
 
     pub fn rewind(&self, log: &dyn Log, layout: &Arc<Layout>, cursor: Cursor) -> io::Result<Evaluator> {
         match self.at_or_before(cursor.time) {
-            Some((kept, _)) if (kept.time(), kept.floor()) == (cursor.time, cursor.floor) => kept.under(log, layout),
+            Some((kept, _)) if kept.floor() == cursor.floor => {
+                let mut evaluator = kept.under(log, layout)?;
+                if evaluator.time() < cursor.time {
+                    evaluator.advance(log, cursor.time, usize::MAX, u64::MAX)?;
+                }
+                Ok(evaluator)
+            }
             _ => Evaluator::at(log, layout.clone(), cursor.floor, cursor.time),
         }
     }
