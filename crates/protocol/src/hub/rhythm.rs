@@ -159,15 +159,15 @@ impl Hub {
         }
         let beats = if is_routine { self.beat() - self.rhythm.beat } else { 0 };
         let Some(report) = self.compose(beats.try_into().unwrap_or(u32::MAX)) else { return true };
-        let message = HubToRoot::Report(report.clone());
+        let message = HubToRoot::Report(report);
         let sent =
             if is_paid { Ok(self.uplink.send(&message)) } else { self.uplink.offer(self.clock, &message, since_last) };
         self.rhythm.draft_bytes = sent.err().unwrap_or(0);
-        let Ok(ip_bytes) = sent else { return false };
+        let (Ok(ip_bytes), HubToRoot::Report(report)) = (sent, &message) else { return false };
         if has_newcomers {
             tracing::info!(ip_bytes, "reported the depots that the root has given");
         }
-        self.take_as_sent(&report);
+        self.take_as_sent(report);
         self.rhythm.sent_at = self.clock;
         true
     }

@@ -159,7 +159,7 @@ impl Uplink {
 
     /// The same for a report, unless the governor would hold it back this long after the last.
     pub fn offer(&mut self, mono: Millis, report: &HubToRoot, since_last: Millis) -> Result<u64, u64> {
-        let Some(queue) = self.leader.and_then(|root| self.roots[root].link.as_mut()?.queue.as_mut()) else {
+        let Some(queue) = link_to(&mut self.roots, self.leader).and_then(|link| link.queue.as_mut()) else {
             return Ok(0);
         };
         queue
@@ -176,7 +176,7 @@ impl Uplink {
     /// Tells a new leader which charters it need not send whole.
     pub fn hold(&mut self, charters: Vec<Arc<Charter>>) {
         self.insist(&HubToRoot::Holding(joint_digest(charters.iter().map(|charter| charter.digest))));
-        if let Some(link) = self.leader.and_then(|root| self.roots[root].link.as_mut()) {
+        if let Some(link) = link_to(&mut self.roots, self.leader) {
             link.decoder.offer(charters);
         }
     }
@@ -268,10 +268,14 @@ impl Uplink {
     }
 
     fn queue(&mut self) -> Option<&mut Queue<HubToRoot>> {
-        self.roots[self.leader?].link.as_mut()?.queue.as_mut()
+        link_to(&mut self.roots, self.leader)?.queue.as_mut()
     }
 
     fn find(&self, conn: Conn) -> Option<usize> {
         self.roots.iter().position(|root| root.link.as_ref().is_some_and(|link| link.conn == conn))
     }
+}
+
+fn link_to(roots: &mut [Root], leader: Option<usize>) -> Option<&mut Link> {
+    roots[leader?].link.as_mut()
 }
