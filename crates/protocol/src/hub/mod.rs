@@ -87,8 +87,10 @@ struct Contact {
     synced: bool,
     /// The last report that it has acknowledged.
     applied: (u64, u64),
-    /// When the root last answered anything, or owed no answer.
+    /// Since when the root has owed an answer.
     answered_at: Millis,
+    /// A sync has voided reports that were overdue, and no later one has been acknowledged.
+    far_until: Millis,
     /// When the oldest unanswered lookup was sent, and until when a late answer or pulse is remembered.
     asked_at: Option<Millis>,
     remote_until: Millis,
@@ -241,7 +243,9 @@ impl Hub {
 
     /// Whether reports are slow to reach the root, and not by this hub's own choice.
     fn is_far(&self) -> bool {
-        let is_late = |contact: &Contact| contact.slow || contact.pulsed_at - contact.answered_at >= UNHEARD;
+        let is_late = |contact: &Contact| {
+            contact.slow || contact.pulsed_at - contact.answered_at >= UNHEARD || self.clock < contact.far_until
+        };
         self.contact.as_ref().is_some_and(is_late) && !self.rhythm.is_throttled()
     }
 
@@ -291,12 +295,13 @@ impl Hub {
     }
 
     fn hear_root(&mut self, conn: Conn, message: RootToHub) {
+        // The first depot to leave a slow hub causes a sync, which must not call the others back.
+        let hides_delay = matches!(&message, RootToHub::Sync(sync) if !sync.answers) && self.is_far();
         if let Some(contact) = &mut self.contact {
-            let is_answer = match &message {
-                RootToHub::Pulse(pulse) => std::mem::replace(&mut contact.applied, pulse.applied) != pulse.applied,
-                other => matches!(other, RootToHub::Sync(_) | RootToHub::Places(_)),
-            };
-            if is_answer {
+            if hides_delay && contact.term.as_ref().is_some_and(Term::has_backlog) {
+                contact.far_until = self.clock + ROOT_PULSE;
+            }
+            if matches!(message, RootToHub::Sync(_) | RootToHub::Places(_)) {
                 contact.answered_at = self.clock;
             }
             // Charters also come unasked, and may have waited out a pause together with the first pulse.
@@ -346,6 +351,7 @@ impl Hub {
             synced: false,
             applied: (0, 0),
             answered_at: self.clock,
+            far_until: 0,
             asked_at: None,
             remote_until: 0,
         });
@@ -358,6 +364,17 @@ impl Hub {
 
         for (depot, time) in self.term().map(|term| term.acknowledged(pulse.applied)).unwrap_or_default() {
             self.members.entry(depot).and_modify(|member| member.acknowledge(time));
+        }
+        // One report may always be on its way, and the root says so if each is slow. But it cannot know of several that are stuck.
+        if let Some(contact) = self.contact.as_mut().filter(|contact| contact.applied != pulse.applied) {
+            let owed_since = contact
+                .term
+                .as_ref()
+                .filter(|term| term.has_backlog())
+                .and_then(Term::unacknowledged_since)
+                .unwrap_or(self.clock);
+            contact.answered_at = contact.answered_at.max(owed_since);
+            (contact.applied, contact.far_until) = (pulse.applied, 0);
         }
         // A pulse that ends a silence must not call off the depots' search if the way down is still slow.
         if let Some(contact) = self.contact.as_mut().filter(|_| is_late) {

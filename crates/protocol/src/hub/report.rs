@@ -47,6 +47,10 @@ impl Term {
         !self.in_flight.is_empty()
     }
 
+    pub fn has_backlog(&self) -> bool {
+        self.in_flight.len() > 1
+    }
+
     pub fn unacknowledged_since(&self) -> Option<Millis> {
         self.in_flight.front().map(|report| report.at)
     }

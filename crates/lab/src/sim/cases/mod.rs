@@ -193,6 +193,12 @@ fn a_move_just_after_a_change_of_leader_does_not_make_a_depot_stale_early() {
     assert!(super::trial::run(&Plan::random(12_038_949), false).is_ok());
 }
 
+/// The pulse that lacked three reports acknowledged the one before them, and passed for an answer.
+#[test]
+fn a_pulse_that_acknowledges_only_an_older_report_shows_the_way_up_to_be_slow() {
+    assert!(super::trial::run(&Plan::random(13_028_804), false).is_ok());
+}
+
 /// A report that had waited for budget made a depot seem current, so the root forgot the throttled hub where it waited.
 #[test]
 fn a_late_report_does_not_clear_the_hub_that_holds_a_depot_up() {
