@@ -44,7 +44,7 @@ are from the commit at which they were taken. Current ones are in [BENCHMARKS.md
 - [The simulation](simulation.md)
 - [A checker that shares nothing with the system](checker.md), and [what it first found](bench-findings.md)
 - [Checking every promise from outside](promises.md)
-- [A second reading of the protocol](review.md), and [one library for each job](libraries.md)
+- [Reviews of the protocol](review.md), and [one library for each job](libraries.md)
 - [The generated workload](generated-workload.md), and [starting 1,541 processes](starting-a-network.md)
 - [The baseline](baseline.md)
 - [On many machines](many-machines.md)

@@ -1,4 +1,4 @@
-//! The daemons and tools of tiertrack: everything that touches a socket, a disk or a clock.
+//! The daemons and tools of tiertrack: where the state machines meet sockets, disks and clocks.
 //!
 //! What a node decides is in `tiertrack-protocol`. This crate only carries those decisions out.
 

@@ -89,7 +89,7 @@ struct Contact {
     applied: (u64, u64),
     /// Since when the root has owed an answer.
     answered_at: Millis,
-    /// A sync has voided reports that were overdue, and no later one has been acknowledged.
+    /// Until when the way up still counts as slow, since a sync voided overdue reports. Any new acknowledgement ends it.
     far_until: Millis,
     /// When the oldest unanswered lookup was sent, and until when a late answer or pulse is remembered.
     asked_at: Option<Millis>,

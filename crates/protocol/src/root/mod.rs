@@ -6,7 +6,7 @@
 //!
 //! ```text
 //! hub bytes -> Gate::step -> Command -> (replicate) -> State::apply -> Applied -> Gate::applied -> hub bytes
-//!                                                      State::answers -> operators
+//!                                                      State::sight -> Sight::answers -> operators
 //! ```
 //!
 //! | Subject | Modules |
