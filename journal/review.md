@@ -261,3 +261,15 @@ no test but the simulation. With motion in them, three tests panicked at once. T
 
 The test that moved to `roots/forgotten_sensors.rs` is as strict as in 915f6f5. It has the same steps and assertions and one more wait, and
 it still fails when the depot ignores the lineage.
+
+# A sixth review: 99f086e, d94d9aa and 9f020d5
+
+**One depot could silence the control room.** Since d94d9aa, a report with no usable age kept the earlier leader's clock. A root that
+has restarted does not know that clock, and answers 503 while such a depot's coverage is recent. So a depot with a stolen key, which
+kept reporting and never confirmed in, held a lone root at 503 for all 60 s of the test. An honest depot does not do that, so no run of faults
+had shown it. A report that moves the cursor now always names the present leader.
+`cargo test -p tiertrack --test system never_confirms` failed before and passes now.
+
+**By reading only, and left.** Since 9f020d5, a hub with two reports outstanding calls itself slow even while older ones are being acknowledged.
+A root whose commits steadily take over 2 s, with room in its queue, can therefore set depots searching. They move only to a hub that
+welcomes them within 1.4 s, and rest ever longer between searches.

@@ -47,13 +47,15 @@ impl State {
             self.enter(key, span);
         }
         for member in &report.members {
+            let has_moved = member.cursor != self.cursor(member.depot);
             self.move_depot(member.depot, member.cursor, &member.direct);
             let depot = &mut self.depots[member.depot as usize];
             depot.standing.silent.apply(&member.silent);
             depot.note_report(hub, self.ticks, (Millis::from(member.age) * AGE_UNIT / TICK) as u64);
             self.seats[hub as usize].reported_at = self.ticks;
-            // A hub that has yet to hear from a depot must not wipe out what an earlier leader knew of it.
-            if member.age < u8::MAX {
+            // A hub that has yet to hear from a depot must not wipe out what an earlier leader knew of it. But new coverage
+            // must come with this leader's clock, or a depot could keep a restarted root from ever judging it.
+            if member.age < u8::MAX || has_moved {
                 let confirmed = report.stamp.saturating_sub(i64::from(member.age) * AGE_UNIT);
                 let earlier = depot.confirmed.filter(|it| it.0 == link.epoch).map_or(i64::MIN, |it| it.1);
                 depot.confirmed = Some((link.epoch, confirmed.max(earlier)));

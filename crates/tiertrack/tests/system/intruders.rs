@@ -248,3 +248,30 @@ fn absurd_values_crash_nothing() {
         assert_carries_on(&network, "d1", "t1");
     }
 }
+
+#[test]
+fn a_depot_that_reports_but_never_confirms_in_does_not_silence_a_restarted_root() {
+    let mut network = Network::start();
+    network.await_source("d2", "is current", |source| source["stale"] == false);
+    let mut liar = Intruder::replace(&mut network, "d2", "h1");
+    let Welcome { session, cursor, charter, .. } = *liar.join().unwrap();
+    let (version, mark) = (charter.unwrap().layout.version, cursor.mark.or(Some(Mark::default())));
+    liar.say(&DepotToHub::Opening { session, values: Default::default(), silent: Default::default() }).unwrap();
+
+    // A root answers 503 while a depot is recently covered, and confirmed in only by a clock that it does not know.
+    let mut lie_until_believed = |network: &Network| {
+        let began = now();
+        until("the root shows d2 as covered, and as stale", || {
+            let cursor = Cursor { time: now(), version, mark, ..cursor };
+            liar.say(&DepotToHub::Report(DepotReport { cursor, confirmed: 0, ..DepotReport::default() })).unwrap();
+            std::thread::sleep(Duration::from_millis(500));
+            let is_believed = |source: &serde_json::Value| {
+                source["depot"] == "d2" && source["covered_to"].as_i64() >= Some(began) && source["stale"] == true
+            };
+            network.snapshot().is_some_and(|snapshot| snapshot["sources"].as_array().unwrap().iter().any(is_believed))
+        });
+    };
+    lie_until_believed(&network);
+    network.restart("r1");
+    lie_until_believed(&network);
+}
