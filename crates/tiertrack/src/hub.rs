@@ -11,8 +11,9 @@ use prometheus_client::registry::Registry;
 use tiertrack_protocol::Traffic;
 use tiertrack_protocol::hub::{Config, Hub, Status};
 
+use crate::clock;
 use crate::http::{self, Server};
-use crate::link::{self, Links, Listener, Remote};
+use crate::link::{Links, Listener, Remote};
 use crate::node::{self, NodeArgs};
 use crate::pki::Role;
 
@@ -49,7 +50,7 @@ pub fn run(Args { node, listen, roots }: Args) -> anyhow::Result<()> {
         let config = Config { roots: roots.into_iter().map(Into::into).collect(), run: rand::random() };
         tokio::select! {
             () = stop => Ok(()),
-            () = drive(Hub::new(config, link::now()), links, meters) => Ok(()),
+            () = drive(Hub::new(config, clock::now()), links, meters) => Ok(()),
         }
     })
 }
@@ -58,7 +59,7 @@ async fn drive(mut hub: Hub, mut links: Links, meters: Meters) {
     let mut root = None;
     loop {
         let arrival = links.next().await;
-        links.apply(hub.step(link::now(), arrival.event()));
+        links.apply(hub.step(clock::now(), arrival.event()));
         links.shun(hub.revoked());
         let status = hub.status();
         meters.show(&status, hub.traffic());

@@ -4,6 +4,7 @@
 
 pub mod check;
 pub mod client;
+pub mod clock;
 pub mod depot;
 pub mod door;
 pub mod files;

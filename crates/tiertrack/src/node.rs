@@ -1,7 +1,7 @@
 //! What every daemon shares: its common options, its runtime, logging and the signals that stop it.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::path::PathBuf;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -9,6 +9,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
+use crate::http::HttpArgs;
 use crate::link::Dialer;
 use crate::pki::{self, Identity, Role};
 
@@ -36,20 +37,6 @@ impl NodeArgs {
     pub fn dialer(&self, role: Role) -> Result<Dialer, pki::Error> {
         Ok(Dialer { identity: Identity::load(&self.tls, role, &self.name)?, from: self.dial_from })
     }
-}
-
-/// Where and how a node serves its API.
-#[derive(clap::Args, Clone, Debug)]
-pub struct HttpArgs {
-    /// The address of the HTTP API.
-    #[arg(long = "http", value_name = "IP:PORT", default_value = "127.0.0.1:8470")]
-    pub address: SocketAddr,
-    /// Serve the API over TLS, with this PEM certificate chain.
-    #[arg(long = "http-cert", value_name = "FILE", requires = "key")]
-    pub cert: Option<PathBuf>,
-    /// The PEM private key of --http-cert.
-    #[arg(long = "http-key", value_name = "FILE", requires = "cert")]
-    pub key: Option<PathBuf>,
 }
 
 /// Logs to standard error. `TIERTRACK_LOG` sets the levels, such as `debug` or `info,tiertrack::link=trace`.

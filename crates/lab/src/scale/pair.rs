@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::select_all;
-use tiertrack::link::{self, Arrival, Dialer, Links};
+use tiertrack::clock;
+use tiertrack::link::{Arrival, Dialer, Links};
 use tiertrack::pki::Role;
 use tiertrack::sensors::DepotTrace;
 use tiertrack_protocol::depot::{self, Depot, Incoming};
@@ -77,7 +78,7 @@ impl Pair {
     pub fn add_depot(&mut self, home: usize, trace: DepotTrace, diary: Arc<Diary>) -> usize {
         let ring = self.hubs[home..].iter().chain(&self.hubs[..home]);
         let hubs = ring.map(|hub| hub.route.clone()).collect();
-        let (config, now) = (depot::Config { hubs, boot: rand::random(), retention: 0, longest_for: 0 }, link::now());
+        let (config, now) = (depot::Config { hubs, boot: rand::random(), retention: 0, longest_for: 0 }, clock::now());
         let machine = Depot::new(config, MemoryLog::new(), now).expect("an empty log has no note to misread");
         let read_at = now.mono + rand::random_range(0..PHASES) * 1000 / PHASES;
         self.depots.push(DepotSite { machine, trace, diary, wake_at: 0, read_at, is_cut: false });
@@ -94,7 +95,7 @@ impl Pair {
                 tokio::task::coop::consume_budget().await;
             }
             let wake_at = self.depots.iter().map(|depot| depot.wake_at).fold(wake_at, Millis::min);
-            let wait = Duration::from_millis((wake_at - link::now().mono).max(0) as u64);
+            let wait = Duration::from_millis((wake_at - clock::now().mono).max(0) as u64);
             let uplinks = self.hubs.iter_mut().enumerate().map(|(hub, site)| {
                 Box::pin(async move {
                     let Some((_, links)) = &mut site.running else { return std::future::pending().await };
@@ -122,7 +123,7 @@ impl Pair {
             Order::Restart(hub) => {
                 let config = hub::Config { roots: self.roots.clone(), run: rand::random() };
                 let links = Links::new(Some((self.hubs[hub].dialer.clone(), Role::Root)), None);
-                self.hubs[hub].running = Some((Hub::new(config, link::now()), links));
+                self.hubs[hub].running = Some((Hub::new(config, clock::now()), links));
             }
             Order::Cut(depot) => {
                 self.depots[depot].is_cut = true;
@@ -141,7 +142,7 @@ impl Pair {
     /// Logs the readings and queues the ticks that are due. Returns when readings are next due.
     fn wake_depots(&mut self) -> Millis {
         let mut read_at = Millis::MAX;
-        let mono = link::now().mono;
+        let mono = clock::now().mono;
         for (number, depot) in self.depots.iter_mut().enumerate() {
             if depot.read_at <= mono {
                 depot.read_at += ((mono - depot.read_at) / 1000 + 1) * 1000;
@@ -158,13 +159,13 @@ impl Pair {
     fn deliver(&mut self, node: Node, arrival: &Arrival) {
         let actions = match node {
             Node::Depot(depot) => {
-                let effects = self.depots[depot].machine.step(link::now(), arrival.event());
+                let effects = self.depots[depot].machine.step(clock::now(), arrival.event());
                 self.depots[depot].wake_at = effects.wake_at;
                 effects.actions
             }
             Node::Hub(hub) => {
                 let Some((machine, links)) = &mut self.hubs[hub].running else { return };
-                let Effects { actions, wake_at } = machine.step(link::now(), arrival.event());
+                let Effects { actions, wake_at } = machine.step(clock::now(), arrival.event());
                 // A machine numbers the links that it dials with odd numbers.
                 let (actions, downward) = actions.into_iter().partition(|action| {
                     let (Effect::Dial(conn, _) | Effect::Send(conn, _) | Effect::Close(conn)) = action;
@@ -213,7 +214,7 @@ impl DepotSite {
         if !self.machine.is_admitted() {
             return;
         }
-        let now = link::now();
+        let now = clock::now();
         let samples = self.trace.step(now.wall);
         let batch = samples.iter().map(|sample| {
             Ok(Incoming { sensor: &sample.sensor, time: sample.time, value: (sample.value * 1000.0).round() as i64 })

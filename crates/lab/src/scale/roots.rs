@@ -10,8 +10,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures_util::TryStreamExt;
 use reqwest::RequestBuilder;
+use tiertrack::clock;
 use tiertrack::launch::{Folder, Node, Plan, Ports, Site};
-use tiertrack::link::{self, Dialer};
+use tiertrack::link::Dialer;
 use tiertrack::pki::{Identity, Role};
 use tiertrack_protocol::Route;
 use tiertrack_query::Fleet;
@@ -107,7 +108,7 @@ pub async fn follow(request: RequestBuilder, tally: Arc<Mutex<Tally>>) {
         let mut lines = tokio_util::io::StreamReader::new(reply.bytes_stream().map_err(std::io::Error::other)).lines();
         while let Some(line) = lines.next_line().await? {
             if let Some(json) = line.strip_prefix("data: ") {
-                let at = link::now().wall;
+                let at = clock::now().wall;
                 let frame = serde_json::from_str(json)?;
                 lock(&tally).observe(frame, at);
             }

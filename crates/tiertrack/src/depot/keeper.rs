@@ -17,7 +17,8 @@ use tokio::sync::{mpsc, oneshot};
 use super::chores::Chores;
 use super::metrics::Metrics;
 use super::parse::Batch;
-use crate::link::{self, Links};
+use crate::clock;
+use crate::link::Links;
 
 /// Callers beyond this wait in turn. Each connection has one call at most.
 const QUEUE: usize = 16;
@@ -63,18 +64,18 @@ impl Keeper {
     pub async fn run(mut self, mut links: Links) {
         // Calls wait out the warm-up: a client would rather be answered a second late than refused.
         let mut warm_up =
-            std::pin::pin!(tokio::time::sleep(Duration::from_millis(self.depot.warm_up(link::now()) as u64)));
+            std::pin::pin!(tokio::time::sleep(Duration::from_millis(self.depot.warm_up(clock::now()) as u64)));
         loop {
             self.depot.charter().into_iter().for_each(|charter| links.shun(&*charter.revoked));
             let warm = self.shown.warm.load(Relaxed);
             tokio::select! {
-                arrival = links.next() => links.apply(self.depot.step(link::now(), arrival.event())),
+                arrival = links.next() => links.apply(self.depot.step(clock::now(), arrival.event())),
                 () = &mut warm_up, if !warm => self.shown.warm.store(true, Relaxed),
                 call = self.calls.recv(), if warm => {
                     let Some(call) = call else { return };
                     call(&mut self);
                     // A tick that is due comes before the next call. One that is not does no harm.
-                    links.apply(self.depot.step(link::now(), tiertrack_protocol::Event::Tick));
+                    links.apply(self.depot.step(clock::now(), tiertrack_protocol::Event::Tick));
                 }
             }
             self.show();
@@ -84,7 +85,7 @@ impl Keeper {
     }
 
     fn show(&mut self) {
-        let now = link::now();
+        let now = clock::now();
         let status = self.depot.status(now);
         self.shown.clock.store(status.log_time - now.mono, Relaxed);
         self.metrics.connected.set(status.hub.is_some().into());
@@ -104,7 +105,7 @@ impl Keeper {
 
     fn ingest(&mut self, batch: &Batch) -> Result<Receipt, IntakeError> {
         let started = Instant::now();
-        let outcome = self.depot.ingest(link::now(), batch.iter().map(|item| item.map_err(|flaw| flaw.to_string())));
+        let outcome = self.depot.ingest(clock::now(), batch.iter().map(|item| item.map_err(|flaw| flaw.to_string())));
         self.metrics.ingest.observe(started.elapsed().as_secs_f64());
         match &outcome {
             Ok(receipt) => {
@@ -133,7 +134,7 @@ impl Handle {
     }
 
     pub fn log_time(&self) -> Time {
-        link::now().mono + self.shown.clock.load(Relaxed)
+        clock::now().mono + self.shown.clock.load(Relaxed)
     }
 
     /// Logs a batch. `held` travels with it, so that whatever accounts for its memory lasts as long as it does.

@@ -30,8 +30,9 @@ use tiertrack_query::Millis;
 use self::keeper::Keeper;
 use self::metrics::Metrics;
 use self::mqtt::{Broker, Shelf};
+use crate::clock;
 use crate::http::{self, Server};
-use crate::link::{self, Links, Remote};
+use crate::link::{Links, Remote};
 use crate::node::{self, NodeArgs};
 use crate::pki::Role;
 
@@ -60,7 +61,7 @@ pub fn run(Args { node, hubs, retention, mqtt }: Args) -> anyhow::Result<()> {
         longest_for: tiertrack_query::LONGEST_FOR,
     };
     let log = crate::predecessor::outwait(|| DiskLog::open(&node.data));
-    let depot = log.and_then(|log| Depot::new(config, log, link::now()));
+    let depot = log.and_then(|log| Depot::new(config, log, clock::now()));
     let depot = depot.with_context(|| format!("cannot open the log in {}", node.data.display()))?;
 
     node::block_on(async {

@@ -14,7 +14,7 @@ pub use bearer::{Bearer, hash_token, new_token};
 pub use error::ApiError;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::registry::Registry;
-pub use server::Server;
+pub use server::{HttpArgs, Server};
 
 pub(crate) const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 

@@ -5,6 +5,7 @@
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,7 +27,6 @@ use tower_http::timeout::TimeoutBody;
 use super::bearer::TokenSeen;
 use super::error;
 use crate::door::{Door, Pass};
-use crate::node::HttpArgs;
 use crate::pki::{provider, read_certificates, read_pem};
 
 const SEATS: usize = 1024;
@@ -37,6 +37,20 @@ const GREETING: Duration = Duration::from_secs(10);
 const IDLE: Duration = Duration::from_secs(300);
 /// How long a client may stall while sending a body, or while we send it one.
 const STALL: Duration = Duration::from_secs(30);
+
+/// Where and how a node serves its API.
+#[derive(clap::Args, Clone, Debug)]
+pub struct HttpArgs {
+    /// The address of the HTTP API.
+    #[arg(long = "http", value_name = "IP:PORT", default_value = "127.0.0.1:8470")]
+    pub address: SocketAddr,
+    /// Serve the API over TLS, with this PEM certificate chain.
+    #[arg(long = "http-cert", value_name = "FILE", requires = "key")]
+    pub cert: Option<PathBuf>,
+    /// The PEM private key of --http-cert.
+    #[arg(long = "http-key", value_name = "FILE", requires = "cert")]
+    pub key: Option<PathBuf>,
+}
 
 /// A bound API port.
 pub struct Server {

@@ -3,7 +3,7 @@
 //! ```text
 //! loop {
 //!     let arrival = links.next().await;
-//!     links.apply(machine.step(link::now(), arrival.event()));
+//!     links.apply(machine.step(clock::now(), arrival.event()));
 //! }
 //! ```
 //!
@@ -22,8 +22,7 @@ use std::time::Duration;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use rustix::time::{ClockId, clock_gettime};
-use tiertrack_protocol::{Conn, Effect, Effects, Event, Now, Peer, Route};
+use tiertrack_protocol::{Conn, Effect, Effects, Event, Peer, Route};
 use tiertrack_query::Millis;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
@@ -32,6 +31,7 @@ use tokio_util::task::AbortOnDropHandle;
 use self::pump::{News, Outgoing, Pump};
 pub use self::remote::Remote;
 pub use self::tls::{Dialer, Listener, Stream};
+use crate::clock::now;
 use crate::pki::Role;
 
 /// Unsent bytes on one link, beyond which it is closed. A root sends a hub some 20 KB for each of its depots, and one
@@ -42,15 +42,6 @@ const LINKS_PER_CHILD: usize = 4;
 /// Failed dials are logged at most this often.
 const COMPLAINT_GAP: Millis = 30_000;
 const REVOKED: &str = "its certificate is revoked";
-
-/// Both clocks. The monotonic one goes on through a suspend, so that a sleep can never make old news look fresh.
-pub fn now() -> Now {
-    let millis = |clock| {
-        let time = clock_gettime(clock);
-        time.tv_sec * 1000 + time.tv_nsec / 1_000_000
-    };
-    Now { mono: millis(ClockId::Boottime), wall: millis(ClockId::Realtime) }
-}
 
 /// An [`Event`] that owns its bytes.
 #[derive(Debug)]

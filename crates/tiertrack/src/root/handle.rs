@@ -16,8 +16,8 @@ use tiertrack_query::Time;
 
 use super::feed::Feed;
 use super::leaders::Leaders;
+use crate::clock;
 use crate::http::ApiError;
-use crate::link;
 
 /// Long enough to sit out an election, and short enough for a client to try another root in good time.
 const PATIENCE: Duration = Duration::from_millis(1500);
@@ -67,18 +67,18 @@ pub struct Root {
 
 impl Root {
     pub(super) fn new(name: String, group: Group<Replicated>) -> Self {
-        let clock = Arc::new(Mutex::new(SteadyClock::new(link::now())));
+        let clock = Arc::new(Mutex::new(SteadyClock::new(clock::now())));
         Self { name: name.into(), group, feed: Arc::default(), clock, leaders: Arc::default() }
     }
 
     /// What hubs are told.
     pub fn now(&self) -> Now {
-        self.clock.lock().read(link::now())
+        self.clock.lock().read(clock::now())
     }
 
     /// What operators are told.
     pub fn time(&self) -> Time {
-        self.clock.lock().shown(link::now())
+        self.clock.lock().shown(clock::now())
     }
 
     /// What to judge confirmations by.

@@ -25,8 +25,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Root;
 use super::handle::{Errand, blocking};
+use crate::clock;
 use crate::http::hash_token;
-use crate::link::{self, Arrival, Links};
+use crate::link::{Arrival, Links};
 
 /// The weight of the commands that may wait for the next batch. Beyond that the links are not read, and TCP holds hubs back.
 /// Pulses wait for two batches, and the commands of a fleet that is starting take some milliseconds each.
@@ -54,7 +55,7 @@ pub(super) struct Office {
 impl Office {
     /// The leader's clock, for a read barrier to carry back.
     pub fn stamp(&self) -> Vec<u8> {
-        let clock = LeaderClock { epoch: *self.epoch.lock(), mono: link::now().mono };
+        let clock = LeaderClock { epoch: *self.epoch.lock(), mono: clock::now().mono };
         postcard::to_stdvec(&clock).expect("two numbers can be serialised")
     }
 }
@@ -234,7 +235,7 @@ impl Hubs {
         }
         let (commands, effects) = gate.receive(&chunks);
         // Waiting bytes always win against the links' own tick, and pulses go out only on ticks.
-        let tick = (effects.wake_at <= link::now().mono).then_some(Arrival::Tick);
+        let tick = (effects.wake_at <= clock::now().mono).then_some(Arrival::Tick);
         batch.commands.extend(commands);
         self.links.apply(effects);
         next.iter().chain(&tick).for_each(|arrival| self.step(gate, arrival, batch));

@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use super::{DepotTrace, Profile, Sample, Traces};
-use crate::link::now;
+use crate::clock::now;
 
 const SECOND: Millis = 1_000;
 /// Half an hour, which is 2.3 MB for a depot of 40 sensors. Beyond that the oldest readings are dropped.

@@ -8,8 +8,7 @@ use axum::routing::post;
 use axum::{Json, Router};
 use serde_json::{Value, json};
 use tiertrack::client::Client;
-use tiertrack::http::{self, ApiError, Bearer, Server};
-use tiertrack::node::HttpArgs;
+use tiertrack::http::{self, ApiError, Bearer, HttpArgs, Server};
 use tiertrack::operator::ClientArgs;
 
 use crate::common::{PATIENCE, RUNTIME, refusal};

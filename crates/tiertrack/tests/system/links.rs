@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use tiertrack::link::{self, Arrival, Links, Remote, Stream};
+use tiertrack::clock;
+use tiertrack::link::{Arrival, Links, Remote, Stream};
 use tiertrack::pki::Role;
 use tiertrack_protocol::{Conn, Effect, Effects, Route};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -46,10 +47,10 @@ async fn next(links: &mut Links) -> Arrival {
 async fn a_tick_comes_at_the_start_and_then_no_sooner_than_asked() {
     let mut links = Links::new(None, None);
     assert!(matches!(next(&mut links).await, Arrival::Tick));
-    let wake_at = link::now().mono + 50;
+    let wake_at = clock::now().mono + 50;
     links.apply(Effects { actions: Vec::new(), wake_at });
     assert!(matches!(next(&mut links).await, Arrival::Tick));
-    assert!(link::now().mono >= wake_at);
+    assert!(clock::now().mono >= wake_at);
 }
 
 #[tokio::test]
