@@ -44,9 +44,9 @@ impl Fault {
         matches!(self, Fault::Kill | Fault::Wipe | Fault::OldCopy | Fault::PowerLoss)
     }
 
-    /// Whether nothing from the node can arrive anywhere.
+    /// Whether nothing from the node can reach a root.
     fn silences(self) -> bool {
-        self.kills() || matches!(self, Fault::Drop | Fault::Cut | Fault::Mute | Fault::Pause)
+        self.kills() || matches!(self, Fault::Drop | Fault::Cut | Fault::Mute | Fault::CutFromRoots | Fault::Pause)
     }
 }
 
@@ -118,10 +118,10 @@ impl Faults {
         self.outages.iter().filter(move |entry| entry.0 == node).map(|entry| &entry.1)
     }
 
-    /// When nothing that the depot sent could arrive. Faults that overlap or touch make one silence.
-    pub fn silences(&self, depot: usize) -> Vec<Range<Ms>> {
+    /// When nothing that a depot or hub sent could arrive. Faults that overlap or touch make one silence.
+    pub fn silences(&self, node: Node) -> Vec<Range<Ms>> {
         let mut silences: Vec<_> =
-            self.of(Node::Depot(depot)).filter(|outage| outage.fault.silences()).map(|it| it.from..it.to).collect();
+            self.of(node).filter(|outage| outage.fault.silences()).map(|it| it.from..it.to).collect();
         silences.sort_by_key(|silence| silence.start);
         silences.dedup_by(|later, earlier| {
             let joins = later.start <= earlier.end;

@@ -47,7 +47,7 @@ pub fn check(
     }
     let wrong_clocks = faults.wrong_clocks(Some(depot));
     let excused = watched.jumps().into_iter().chain(lost_with_hub(depot, history, watched, faults)).collect();
-    let (name, silences) = (&fleet.depots[depot].name, faults.silences(depot));
+    let (name, silences) = (&fleet.depots[depot].name, faults.silences(Node::Depot(depot)));
     let case = Case { fleet, depot, name, history, watched, faults, logged, silences, wrong_clocks, excused };
     for seen in &watched.depots[depot].sightings {
         check_count(name, history, seen, found);
@@ -58,6 +58,7 @@ pub fn check(
             case.check_fresh(seen, found);
         }
     }
+    case.check_hubs(found);
     case.check_silences_shown(found);
     case.check_rows_current(found);
     case.check_closing(found);
@@ -152,6 +153,20 @@ impl Case<'_> {
                         found.add(Kind::WronglyStale, *until, evidence);
                     }
                 }
+            }
+        }
+    }
+
+    /// What was logged after a hub fell silent cannot have come through it. `hub` decides what `throttled` excuses.
+    fn check_hubs(&self, found: &mut Violations) {
+        let mut silences = HashMap::new();
+        for Sighting { source, from, .. } in &self.watched.depots[self.depot].sightings {
+            let Some((hub, to)) = source.hub.map(|hub| hub as usize).zip(source.covered_to) else { continue };
+            let silences = silences.entry(hub).or_insert_with(|| self.faults.silences(Node::Hub(hub)));
+            let bars = |gap: &Range<Ms>| gap.start < to - LOG_TIME_SLACK && from + LOG_TIME_SLACK < gap.end;
+            if silences.iter().any(bars) && !may_be_mistimed(&self.wrong_clocks, *from, true) {
+                let (name, hub) = (self.name, &self.fleet.hubs[hub]);
+                found.add(Kind::Coverage, *from, || format!("{name} cannot have come through {hub}: {source:?}"));
             }
         }
     }

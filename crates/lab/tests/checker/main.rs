@@ -327,6 +327,17 @@ fn rejects_a_hub_that_is_unknown_or_not_given() {
 }
 
 #[test]
+fn rejects_a_hub_that_the_data_cannot_have_come_through() {
+    let without_h1 = |to| {
+        found(|run| {
+            run.outages.push(Outage { node: "h1".into(), fault: Fault::CutFromRoots, from: at(120), to: at(to) })
+        })
+    };
+    // The answer at 122 s is the first to cover anything that was logged after the cut.
+    assert_eq!([122, 123].map(without_h1), [vec![], vec![Coverage]]);
+}
+
+#[test]
 fn a_wrong_clock_excuses_wrong_times_while_it_lasts_and_never_staleness() {
     assert_eq!(found(|run| run.outages[0].fault = Fault::Clock), [Progress]);
     let logged_early = |second| {
