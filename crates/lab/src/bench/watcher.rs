@@ -19,7 +19,7 @@ use super::evidence::Evidence;
 use super::plan::{Plan, Scenario, Variant};
 use crate::check::api::Frame;
 use crate::check::observer::{Client, Event};
-use crate::check::record::Watched;
+use crate::check::record::{Form, Watched};
 use crate::check::{Ms, Observer};
 
 const STREAM: &str = "/api/v1/answers/stream";
@@ -119,13 +119,21 @@ impl Watcher {
         client
     }
 
-    async fn received(&self, client: Client, json: &str) {
+    async fn received(&self, client: Client, root: usize, form: Form, json: &str) {
         let at = now();
         self.tell(match tokio::task::block_in_place(|| serde_json::from_str(json)) {
-            Ok(frame) => Event::Received { client, at, frame },
+            Ok(frame) => Event::Received { client, root, form, at, frame },
             Err(error) => Event::Unreadable { at, error: error.to_string() },
         })
         .await;
+    }
+
+    /// Passes on the status of a root's refusal. A request that got no status at all is a matter of progress only.
+    async fn unless_refused<T>(&self, root: usize, outcome: reqwest::Result<T>) -> reqwest::Result<T> {
+        if let Some(status) = outcome.as_ref().err().and_then(reqwest::Error::status) {
+            self.tell(Event::Refused { at: now(), root, status: status.as_u16() }).await;
+        }
+        outcome
     }
 
     async fn follow(self: Arc<Self>, root: usize) {
@@ -143,7 +151,8 @@ impl Watcher {
     /// Ends when the stream does. An event is used only once its blank line has come, so a torn one never is.
     async fn read_stream(&self, root: usize, client: Client) -> Result<()> {
         let request = self.roots[root].open(Method::GET, &self.path(STREAM, None));
-        let reply = timeout(QUIET, request.send()).await??.error_for_status()?;
+        let reply = timeout(QUIET, request.send()).await??.error_for_status();
+        let reply = self.unless_refused(root, reply).await?;
         let mut lines = tokio_util::io::StreamReader::new(reply.bytes_stream().map_err(std::io::Error::other)).lines();
         let (mut kind, mut data) = (String::new(), String::new());
         while let Some(line) = timeout(QUIET, lines.next_line()).await?? {
@@ -153,8 +162,10 @@ impl Watcher {
                 Some(("data", text)) => data.push_str(text),
                 None if line.is_empty() => {
                     let (kind, data) = (std::mem::take(&mut kind), std::mem::take(&mut data));
-                    if kind == "snapshot" || kind == "change" {
-                        self.received(client, &data).await;
+                    match kind.as_str() {
+                        "snapshot" => self.received(client, root, Form::Snapshot, &data).await,
+                        "change" => self.received(client, root, Form::Change, &data).await,
+                        _ => {}
                     }
                 }
                 _ => {}
@@ -191,10 +202,11 @@ impl Watcher {
     }
 
     async fn snapshot(&self, turn: usize, from: Option<Ms>) -> Option<String> {
-        let client = self.asking(from).await;
-        let json = self.roots[turn % self.roots.len()].get(&self.path("/api/v1/answers", from)).await.ok();
+        let (client, root) = (self.asking(from).await, turn % self.roots.len());
+        let reply = self.roots[root].get(&self.path("/api/v1/answers", from)).await;
+        let json = self.unless_refused(root, reply).await.ok();
         if let Some(json) = &json {
-            self.received(client, json).await;
+            self.received(client, root, Form::Reply, json).await;
         }
         self.tell(Event::Closed { client }).await;
         json

@@ -72,6 +72,8 @@ pub struct Faults {
     pathless: Vec<Vec<Range<Ms>>>,
     /// When no majority of roots was working.
     rootless: Vec<Range<Ms>>,
+    /// For each root, when it was not part of a working majority.
+    pub roots_out: Vec<Vec<Range<Ms>>>,
 }
 
 impl Faults {
@@ -93,7 +95,12 @@ impl Faults {
                 pathless[*depot].push(outage.from..outage.to);
             }
         }
-        Ok(Faults { outages, pathless, rootless })
+        let out = |root: &String| {
+            let own = real().filter(|(_, outage)| outage.node == *root).map(|(_, outage)| outage.from..outage.to);
+            own.chain(rootless.iter().cloned()).collect()
+        };
+        let roots_out = roots.iter().map(out).collect();
+        Ok(Faults { outages, pathless, rootless, roots_out })
     }
 
     /// Whether the depot had a path all the time from `from` to `to`.

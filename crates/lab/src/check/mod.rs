@@ -8,6 +8,7 @@
 //! 2. Afterwards, [`judge`] sets that record beside what the depots acknowledged and the list of faults. That is when
 //!    counts, silent sensors, progress and the value of every kept row are checked, with SQLite as the truth.
 
+mod answering;
 pub mod api;
 pub mod faults;
 pub mod fleet;
@@ -107,7 +108,7 @@ pub fn judge(
         rows::check_values(&questions, snapshot, &truths, &mut verdict.violations);
     }
     verdict.answers_while_well = rows::check_while_well(&questions, watched, faults, &mut verdict.violations);
-    sources::check_answering(watched, faults, &mut verdict.violations);
+    answering::check(watched, faults, &mut verdict.violations);
     match watched.snapshots.last() {
         Some(last) if watched.closed => rows::check_settled(&questions, last, watched.end, &mut verdict.violations),
         _ => verdict.violations.add(Kind::Progress, watched.end, || "no closing answer came".into()),

@@ -12,7 +12,7 @@ use anyhow::Result;
 use super::api::Frame;
 use super::fleet::Fleet;
 use super::questions::{Definition, Question};
-use super::record::{Answered, Key, Reach, Sighting, Timeline, Watched};
+use super::record::{Answered, Form, Key, Reach, Sighting, Timeline, Watched};
 use super::rows::{check_closes_alike, is_overdue};
 use super::view::{Context, Standing, View};
 use super::violation::Kind;
@@ -23,6 +23,8 @@ const SNAPSHOTS: Ms = 30;
 /// How many of the latter may be taken in quick succession, and how quick.
 const BURST: Ms = 8;
 const BURST_GAP: Ms = 900;
+/// The only refusal that the contract allows a root.
+const UNSURE: u16 = 503;
 
 /// Tells one request from another.
 pub type Client = u64;
@@ -36,8 +38,16 @@ pub enum Event {
     },
     Received {
         client: Client,
+        root: usize,
+        form: Form,
         at: Ms,
         frame: Frame,
+    },
+    /// A request for answers got this HTTP status instead.
+    Refused {
+        at: Ms,
+        root: usize,
+        status: u16,
     },
     Unreadable {
         at: Ms,
@@ -124,11 +134,15 @@ impl Observer {
                 let (names, floor) = (self.names.clone(), self.newest.clone());
                 self.requests.insert(client, Request { asked: at, from, names, floor, showing: Vec::new() });
             }
-            Event::Received { client, at, frame } => {
+            Event::Received { client, root, form, at, frame } => {
                 if let Some(mut request) = self.requests.remove(&client) {
-                    self.receive(&mut request, at, &frame);
+                    self.receive(&mut request, root, form, at, &frame);
                     self.requests.insert(client, request);
                 }
+            }
+            Event::Refused { status: UNSURE, .. } => {}
+            Event::Refused { at, root, status } => {
+                self.record.violations.add(Kind::Malformed, at, || format!("root {} answered {status}", root + 1));
             }
             Event::Unreadable { at, error } => self.record.violations.add(Kind::Malformed, at, || error),
             Event::Unanswered { at, root } => {
@@ -151,14 +165,23 @@ impl Observer {
         Ok(())
     }
 
-    pub fn finish(self) -> Watched {
+    /// A query goes unchecked while it is changing, so none may be left in that state.
+    pub fn finish(mut self) -> Watched {
+        for (name, _) in self.names.iter().filter(|(_, standing)| matches!(standing, Standing::Changing)) {
+            self.record
+                .violations
+                .add(Kind::Progress, self.record.end, || format!("no root took the change of {name}"));
+        }
         self.record
     }
 
-    fn receive(&mut self, request: &mut Request, at: Ms, frame: &Frame) {
+    fn receive(&mut self, request: &mut Request, root: usize, form: Form, at: Ms, frame: &Frame) {
         let first = request.showing.is_empty();
         let cx = Context { fleet: &self.fleet, questions: &self.questions, names: &request.names };
         let found = &mut self.record.violations;
+        if first == (form == Form::Change) {
+            found.add(Kind::Malformed, at, || format!("root {} sent a {form:?} out of turn", root + 1));
+        }
         let mut view = if first { View::default() } else { View::clone(&request.floor) };
         // A change may have waited in its stream, but not for ever: a stream whose `time` stood still would hide staleness.
         let possible = request.asked.max(at - GRACE) - LOG_TIME_SLACK..=at + LOG_TIME_SLACK;
@@ -175,7 +198,8 @@ impl Observer {
         self.note_sources(&view, &mut request.showing);
         let (held_rows, held_by) = self.note_reach(&view, at);
         let (time, throttled, unsettled) = (view.time, view.throttled.clone(), self.unsettled(&view));
-        self.record.answers.push(Answered { received: at, time, moment, throttled, held_rows, held_by, unsettled });
+        let answer = Answered { root, form, received: at, time, moment, throttled, held_rows, held_by, unsettled };
+        self.record.answers.push(answer);
 
         let closing = request.from.is_some();
         let eventful = held_rows > 0 || {

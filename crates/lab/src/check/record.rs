@@ -30,8 +30,19 @@ pub struct Watched {
     pub violations: Violations,
 }
 
+/// How an answer came: as the reply to a request, or as one of a stream's two events.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Form {
+    Reply,
+    Snapshot,
+    Change,
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct Answered {
+    /// Its place among the roots that were watched.
+    pub root: usize,
+    pub form: Form,
     pub received: Ms,
     /// By the root's clock.
     pub time: Ms,

@@ -229,20 +229,3 @@ pub(super) fn lost_with_hub(depot: usize, history: &History, watched: &Watched, 
     let around_then = absences.filter(|outage| outage.from < back_at.max(failure.from) + GRACE);
     Some(lost_at..around_then.map(|outage| outage.to).max()?)
 }
-
-/// Checks that working roots keep answering, and with the right time.
-pub fn check_answering(watched: &Watched, faults: &Faults, found: &mut Violations) {
-    let received = watched.answers.iter().map(|answer| answer.received);
-    let times: Vec<Ms> = [watched.start].into_iter().chain(received).chain([watched.end]).collect();
-    for &[from, to] in times.array_windows() {
-        if (from + STALE_AFTER + 1..=to).any(|until| faults.roots_work(until - STALE_AFTER - GRACE, until)) {
-            found.add(Kind::Progress, from, || format!("no root answered for {} ms", to - from));
-        }
-    }
-    let wrong_clocks = faults.wrong_clocks(None);
-    for &Answered { received, time, moment, .. } in &watched.answers {
-        if time != moment && clear_of(&wrong_clocks, received - GRACE, received) {
-            found.add(Kind::Clock, received, || format!("an answer's `time` is off by {} ms", time - received));
-        }
-    }
-}

@@ -16,6 +16,7 @@ use tiertrack_lab::check::fleet::Fleet;
 use tiertrack_lab::check::history::{Batch, Loss, Reading, Sent};
 use tiertrack_lab::check::observer::Event;
 use tiertrack_lab::check::questions::{Definition, Within};
+use tiertrack_lab::check::record::Form;
 use tiertrack_lab::check::{Ms, Observer, Verdict, judge};
 
 pub const START: Ms = 1_800_000_000_000;
@@ -206,29 +207,47 @@ impl Run {
         }
     }
 
-    /// Every tenth frame, and the last, is the snapshot of a new request; the others are changes in its stream.
     pub fn judge(&self) -> Verdict {
+        self.judge_events(1, |_| {})
+    }
+
+    /// Judges the run as if that many roots had sent every frame, after `doctor` has been at what clients got.
+    pub fn judge_events(&self, roots: usize, doctor: impl FnOnce(&mut Vec<Event>)) -> Verdict {
         let fleet = Arc::new(fleet());
         let mut observer = Observer::new(fleet.clone(), definitions()).unwrap();
         observer.begin(START, at(SECONDS));
-        let mut client = 0;
-        for (place, frame) in self.frames.iter().enumerate() {
-            let closing = frame.time > at(SECONDS);
-            if place % 10 == 0 || closing {
-                client += 1;
-                observer.observe(Event::Asking { client, at: frame.time, from: closing.then_some(START) }).unwrap();
+        let mut events = self.events(roots);
+        doctor(&mut events);
+        events.into_iter().for_each(|event| observer.observe(event).unwrap());
+        let roots: Vec<_> = (1..=roots).map(|number| format!("r{number}")).collect();
+        let faults = Faults::new(&fleet, &roots, START, self.outages.clone()).unwrap();
+        judge(&fleet, &observer.finish(), &faults, |depot| self.sent[depot].clone()).unwrap()
+    }
+
+    /// Every tenth frame is a reply and the snapshot of a new stream, and the last is a reply. The rest are changes.
+    fn events(&self, roots: usize) -> Vec<Event> {
+        let mut events = Vec::new();
+        let mut send = |client: usize, root, form, frame: &Frame| {
+            let (client, from) = (client as u64, (frame.time > at(SECONDS)).then_some(START));
+            if form != Form::Change {
+                events.push(Event::Asking { client, at: frame.time, from });
             }
-            observer.observe(Event::Received { client, at: frame.time + 5, frame: frame.clone() }).unwrap();
+            events.push(Event::Received { client, root, form, at: frame.time + 5, frame: frame.clone() });
+        };
+        for (place, frame) in self.frames.iter().enumerate() {
+            let forms = |opens: bool| match (frame.time > at(SECONDS), opens) {
+                (true, _) => &[Form::Reply][..],
+                (false, true) => &[Form::Reply, Form::Snapshot],
+                (false, false) => &[Form::Change],
+            };
+            for root in 0..roots {
+                forms(place % 10 == 0).iter().for_each(|&form| send(root, root, form, frame));
+            }
             if let Some(place) = self.second_root.iter().position(|other| other.time == frame.time) {
-                let (client, at, frame) = (0, frame.time + 5, self.second_root[place].clone());
-                if place == 0 || closing {
-                    observer.observe(Event::Asking { client, at, from: closing.then_some(START) }).unwrap();
-                }
-                observer.observe(Event::Received { client, at, frame }).unwrap();
+                forms(place == 0).iter().for_each(|&form| send(roots, roots, form, &self.second_root[place]));
             }
         }
-        let faults = Faults::new(&fleet, &["r1".into()], START, self.outages.clone()).unwrap();
-        judge(&fleet, &observer.finish(), &faults, |depot| self.sent[depot].clone()).unwrap()
+        events
     }
 
     /// The rows of one query in the frames of some seconds.

@@ -2,6 +2,7 @@
 
 mod honest;
 
+use std::ops::Range;
 use std::sync::LazyLock;
 
 use honest::{Run, at};
@@ -9,6 +10,8 @@ use tiertrack_lab::check::Ms;
 use tiertrack_lab::check::api::{Row, Source};
 use tiertrack_lab::check::faults::{Fault, Outage};
 use tiertrack_lab::check::history::Reading;
+use tiertrack_lab::check::observer::Event;
+use tiertrack_lab::check::record::Form;
 use tiertrack_lab::check::throttling::Excuses;
 use tiertrack_lab::check::violation::Kind::{self, *};
 
@@ -309,6 +312,76 @@ fn rejects_a_silence_of_the_roots_even_if_it_ends_in_their_failure() {
         run.outages.push(Outage { node: "r1".into(), fault: Fault::Kill, from: at(135), to: at(139) });
     };
     assert!(found(silence).contains(&Progress));
+}
+
+/// The kinds of violation in what three roots' clients got, after `doctor` has been at it.
+fn found_in_events(run: &Run, doctor: impl FnOnce(&mut Vec<Event>)) -> Vec<Kind> {
+    let violations = run.judge_events(3, doctor).violations;
+    print!("{violations}");
+    violations.counts().into_keys().collect()
+}
+
+/// The same, if r2 sends nothing in one form during some seconds.
+fn found_without(run: &Run, missing: Form, seconds: Range<Ms>) -> Vec<Kind> {
+    let during = at(seconds.start)..at(seconds.end);
+    found_in_events(run, |events| {
+        events.retain(
+            |it| !matches!(it, Event::Received { root: 1, form, at, .. } if *form == missing && during.contains(at)),
+        );
+    })
+}
+
+#[test]
+fn rejects_a_stream_that_carries_only_keep_alives_while_other_requests_are_answered() {
+    assert_eq!(found_without(&HONEST, Form::Change, 0..151), [Progress]);
+    assert_eq!([112, 113].map(|until| found_without(&HONEST, Form::Change, 103..until)), [vec![], vec![Progress]]);
+}
+
+#[test]
+fn rejects_a_root_that_streams_but_gives_no_reply() {
+    assert_eq!([120, 130].map(|until| found_without(&HONEST, Form::Reply, 100..until)), [vec![], vec![Progress]]);
+}
+
+#[test]
+fn a_silent_root_is_excused_only_by_its_own_fault_or_a_lost_majority() {
+    let with = |fault, nodes: &[&str]| {
+        let mut run = HONEST.clone();
+        run.outages.extend(nodes.iter().map(|&node| Outage { node: node.into(), fault, from: at(100), to: at(110) }));
+        found_without(&run, Form::Change, 101..130)
+    };
+    assert_eq!(with(Fault::Pause, &["r2"]), []);
+    assert_eq!(with(Fault::Pause, &["r1", "r3"]), []);
+    assert_eq!(with(Fault::Pause, &["r1"]), [Progress]);
+    assert_eq!(with(Fault::Clock, &["r2"]), [Progress]);
+}
+
+#[test]
+fn rejects_a_stream_whose_events_are_misnamed() {
+    for (right, wrong) in [(Form::Snapshot, Form::Change), (Form::Change, Form::Snapshot)] {
+        let misname = |events: &mut Vec<Event>| {
+            let mut forms = events.iter_mut().filter_map(|event| match event {
+                Event::Received { form, .. } => Some(form),
+                _ => None,
+            });
+            *forms.find(|form| **form == right).unwrap() = wrong;
+        };
+        assert_eq!(found_in_events(&HONEST, misname), [Malformed]);
+    }
+}
+
+#[test]
+fn rejects_any_refusal_but_503() {
+    let refused =
+        |status| found_in_events(&HONEST, |events| events.push(Event::Refused { at: at(9), root: 0, status }));
+    assert_eq!([503, 500, 401].map(refused), [vec![], vec![Malformed], vec![Malformed]]);
+}
+
+#[test]
+fn rejects_a_change_of_queries_that_no_root_ever_takes() {
+    assert_eq!(
+        found_in_events(&HONEST, |events| events.insert(0, Event::Changing { name: "warm".into() })),
+        [Progress]
+    );
 }
 
 #[test]

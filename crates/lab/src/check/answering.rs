@@ -1,0 +1,45 @@
+//! Checks that working roots keep answering, and with the right time.
+//!
+//! Every other check looks at the answers that came, so a root or a stream that says nothing would pass them all.
+
+use super::faults::{Faults, clear_of};
+use super::record::{Answered, Form, Watched};
+use super::violation::{Kind, Violations};
+use super::{GRACE, Ms, STALE_AFTER};
+
+/// How long one working root may go without an answer in each form. Roots take turns to be asked for a reply.
+const PATIENCE: [(Form, Ms); 2] = [(Form::Change, STALE_AFTER), (Form::Reply, GRACE)];
+
+pub fn check(watched: &Watched, faults: &Faults, found: &mut Violations) {
+    for [from, to] in silences(watched, |_| true, STALE_AFTER, |from, to| faults.roots_work(from, to)) {
+        found.add(Kind::Progress, from, || format!("no root answered for {} ms", to - from));
+    }
+    for (root, out) in faults.roots_out.iter().enumerate() {
+        for (form, patience) in PATIENCE {
+            let counts = |answer: &Answered| (answer.root, answer.form) == (root, form);
+            for [from, to] in silences(watched, counts, patience, |from, to| clear_of(out, from, to)) {
+                found.add(Kind::Progress, from, || format!("root {} sent no {form:?} for {} ms", root + 1, to - from));
+            }
+        }
+    }
+    let wrong_clocks = faults.wrong_clocks(None);
+    for &Answered { received, time, moment, .. } in &watched.answers {
+        if time != moment && clear_of(&wrong_clocks, received - GRACE, received) {
+            found.add(Kind::Clock, received, || format!("an answer's `time` is off by {} ms", time - received));
+        }
+    }
+}
+
+/// The gaps between answers that count, if they went on for over `patience` after the sender had worked for 30 s.
+fn silences(
+    watched: &Watched,
+    counts: impl Fn(&Answered) -> bool,
+    patience: Ms,
+    works: impl Fn(Ms, Ms) -> bool,
+) -> Vec<[Ms; 2]> {
+    let received = watched.answers.iter().filter(|answer| counts(answer)).map(|answer| answer.received);
+    let times: Vec<Ms> = [watched.start].into_iter().chain(received).chain([watched.end]).collect();
+    let too_long =
+        |&[from, to]: &[Ms; 2]| (from + patience + 1..=to).any(|until| works(until - patience - GRACE, until));
+    times.array_windows().copied().filter(too_long).collect()
+}
