@@ -1,9 +1,12 @@
 //! Which rows there are, and what they hold.
 
+use std::thread::sleep;
+use std::time::Duration;
+
 use serde_json::{Value, json};
 
 use super::{answer, covering, list, log, rows, source, start};
-use crate::common::{DEPOTS, Network, SENSORS, now, refusal};
+use crate::common::{DEPOTS, Network, SENSORS, events, now, refusal};
 
 /// Each row's group and value, in an order that does not depend on the root's.
 fn values(snapshot: &Value, query: &str) -> Vec<(Value, Option<f64>)> {
@@ -113,6 +116,26 @@ fn a_query_with_five_thousand_groups_is_answered() {
     let values = values(&snapshot, "each");
     assert_eq!(values.len(), 5000);
     assert!(values.iter().filter(|(_, value)| value.is_some()).eq([&(json!({"sensor": "s4999"}), Some(4.0))]));
+}
+
+/// Every beat changes megabytes of rows, so a screen that stops reading soon fills its socket.
+#[test]
+fn a_screen_that_reads_slowly_gets_fewer_changes_and_misses_nothing() {
+    let sensors: String = (0..5000).map(|n| format!("s{n},d{}\n", n % 3 + 1)).collect();
+    let each = |name| query(name, &format!("SELECT sensor, {name}(value) FROM latest GROUP BY sensor"), "0");
+    let network = start(DEPOTS, &format!("sensor,depot\n{sensors}"), &["min", "max"].map(each).concat());
+    let stream = network.api("r1").stream("/api/v1/answers/stream").unwrap();
+    sleep(Duration::from_secs(12));
+    network.log("d2", "s4999", 4.0);
+    sleep(Duration::from_secs(6));
+
+    let mut times = Vec::new();
+    let has_reading = events(stream).take(600).any(|(_, change)| {
+        times.push(change["time"].as_i64().unwrap());
+        list(&change["answers"]).iter().flat_map(|answer| list(&answer["rows"])).any(|row| row["value"] == 4)
+    });
+    assert!(has_reading);
+    assert!(times.windows(2).any(|pair| pair[1] - pair[0] > 3000), "no changes were merged: {times:?}");
 }
 
 #[test]

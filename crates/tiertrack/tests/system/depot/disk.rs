@@ -1,5 +1,6 @@
 //! A depot's disk: how much of it is used, and what happens when it is full, empty, torn or damaged.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::process::{Command, Output};
 
@@ -87,6 +88,32 @@ fn a_torn_tail_is_cut_off_but_damage_stops_the_depot() {
         let complaint = String::from_utf8(output.stderr).unwrap();
         assert!(!output.status.success() && complaint.contains("0000000000.log, offset "), "{complaint}");
     }
+}
+
+#[test]
+fn a_folder_of_another_format_is_left_as_it_is_so_that_an_upgrade_can_be_undone() {
+    let mut network = Network::start();
+    network.log("d1", "t1", 4.0);
+    let csv = export(&network, "");
+    network.kill("d1");
+    let (command, data) = (network.node("d1").command.clone(), network.node("d1").data.clone());
+    let contents = || -> BTreeMap<_, _> {
+        let paths = fs::read_dir(&data).unwrap().map(|entry| entry.unwrap().path());
+        paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+    };
+    for file in ["note", "0000000000.log"].map(|name| data.join(name)) {
+        let ours = fs::read(&file).unwrap();
+        fs::write(&file, [&ours[..4], &[99], &ours[5..]].concat()).unwrap();
+        let before = contents();
+        let output = Command::new(&command[0]).args(&command[1..]).output().unwrap();
+        let complaint = String::from_utf8(output.stderr).unwrap();
+        assert!(!output.status.success() && complaint.contains("version 99"), "{complaint}");
+        assert_eq!(contents(), before);
+        fs::write(&file, ours).unwrap();
+    }
+    network.restart("d1");
+    network.await_ready("d1");
+    assert_eq!(export(&network, ""), csv);
 }
 
 #[test]
