@@ -26,6 +26,7 @@ are from the commit at which they were taken. Current ones are in [BENCHMARKS.md
 - [The root compiles them](who-compiles.md), and [how quickly](compiling-layouts.md)
 - [A `WHERE` as a step function](where-as-step-functions.md)
 - [`for` and `previous` are rebuilt from the log](held-for.md)
+- [What a change of queries costs a depot](changing-queries.md)
 
 **Depots**
 - [The log](depot-log.md), and [its compression](log-compression.md)

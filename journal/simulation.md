@@ -134,6 +134,8 @@ It is now one fault, `Reboot`, and that also exposed the late silent sensors bel
 | a3ee375, `--first 500000` | **1** | | 229 simulated days, 1.15 billion rows checked |
 | 53220f7, `--first 7000000` | **1** | 3 min 40 s on 22 cores | 228 simulated days, 130 million readings, 1.15 billion rows checked, 45,406 lost disks |
 | cdfb673, `--first 12000000` | **2** | 2 min 52 s on 22 cores | 229 simulated days, 130 million readings, 1.12 billion rows checked, 45,135 lost disks |
+| b3d690c, `--first 13000000` | **2** | 3 min 27 s on 22 cores | 232 simulated days, 131 million readings, 1.15 billion rows checked, 45,187 lost disks |
+| 9f020d5, `--first 14000000` | 0 | 3 min 46 s on 22 cores | |
 
 No run in this table had a wrong value, a miscount, coverage that moved back or a panic. Between the first two, what mattered
 was two changes to the simulation itself: 3 of the 21 were a stall hint that outlasted a pause, and
@@ -186,5 +188,5 @@ again. The depot is stale with its coverage 17 s old, and never tries a third hu
 One in 100,000 is not a bound. Other sweeps just before this one found [two wrong answers](stale-with-a-path.md#the-last-three-and-what-fresh-seeds-found),
 each in a single seed, which all the runs in the table had missed.
 
-Neither of the two at cdfb673 is mended. Seed 12037509 adds a windowed query while the root's clock is 40 s behind, after a depot lost its disk, which is a
-known limit. In 12038949, with `pulse=2` and `limit=0.6`, a depot moved just after the leader was paused, and was shown as stale when 5.8 s old. That is not traced further.
+Of the two at cdfb673 and the two at b3d690c, [one each is mended](stale-with-a-path.md#four-more-seeds). The other two still fail, so a sweep that finds
+nothing has only been lucky with its seeds.

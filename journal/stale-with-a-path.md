@@ -70,7 +70,7 @@ which is the slowest weather that seeds draw. Recovery from one fault hardly mov
 | Hub cut from the roots | 3.35, 4.96 s | 3.25, 4.64 s |
 | Leader paused | 1.89, 2.99 s | 1.85, 3.62 s |
 
-A reviewer then found that a refusing root could starve the paced handshakes too, which I had missed. Three seeds of 200,000
+A second reading then found that a refusing root could starve the paced handshakes too, which I had missed. Three seeds of 200,000
 still failed then.
 
 ## The last three, and what fresh seeds found
@@ -89,7 +89,7 @@ above, 3 of the next 20,000 failed. So each sweep since took new seeds, and I re
 | Seeds | Cause | Mend |
 |---|---|---|
 | 1405924* | **A reading was covered but not counted.** A depot learned of a new sensor at one hub, logged it, and fell back to a hub that had not heard of it. | It refuses a layout that lacks a sensor it knows. A root that is restored from a backup lacks it for good, so at first I refused for 30 s only. A pause of the old hub defeated that timer, and two pauses the next. Now a welcome says which restore the root comes from. The test of that found an older bug: a hub whose cursors matched the backup kept its newer layouts, and the root refused its reports for ever. It now starts afresh. |
-| 1242578* | **A quiet sensor was not listed at 10 s.** A log clock that was ahead lost 0.6 s in one step, after a long time without a hub. | It loses time evenly. A reviewer found the same by reading. |
+| 1242578* | **A quiet sensor was not listed at 10 s.** A log clock that was ahead lost 0.6 s in one step, after a long time without a hub. | It loses time evenly. A second reading found the same. |
 | 1147688, 1217510* | A search for a quicker hub ended when its last hub had been *dialled*. One that came after a dead hub was never asked. | The round ends when that hub has had time to answer. |
 | 1016283* | A guest went home to a hub that heard the root 3 s late, still took it for a member, and so welcomed it at once. | A late pulse makes welcomes say `slow`, as a late lookup does. |
 | 1012112*, 1042228* | A depot that lost a packet missed its hub's report, and was 4 s old at the root by the next. | A beat's first straggler is forwarded at once. |
@@ -143,6 +143,7 @@ nodes and sensors on **one** core, and added six queries, each just before a bea
 
 The real mend is to go on reporting under the old charters. But a change renumbers the values that the root keeps for each depot, so the root would need both numberings.
 Holding welcomes back until the report has gone would help a little, but a crowded hub would then hold every old and new layout at once. We built neither.
+What starved the machine was most likely [the change itself](changing-queries.md), which we found only a run later.
 
 **Seed 7056251** took the first hub to welcome it, over a path that took 3 s, and stopped looking: with `pulse=2` no answer was overdue, and a hub calls a link slow only
 after several reports. But the depot has just timed its own hello. It now goes on looking after a slow welcome, unless a prompt pulse follows.
@@ -158,6 +159,19 @@ met by 77 seeds for a double fault, 20 for a tight limit, 14 for rare pulses, 5 
 |---|---|---|
 | 9013533 | A guest was being called home over a path with a round trip of 1.38 s. A lost packet made its own hub seem silent just then, so it took the welcome. The first adoption was refused, and it was stale 7 s later | The slow-welcome rule starts at 1.4 s. Starting it at 1 s passed this seed, but caught welcomes that had only lost a packet, and 597395 failed again. Asking for a slow handshake too missed this seed, whose handshake took 0.87 s. Neither is kept |
 | 9079619 | A depot whose clock was an hour ahead logged a reading from the future, and lost its disk. A query was then added, and the window of that reading is held | Nobody has that reading any more, so the row cannot be proved |
+
+## Four more seeds
+
+| Seed | Cause | Outcome |
+|---|---|---|
+| 12038949 | **Stale at 5.8 s.** A depot moved just after a change of leader, and its first report was lost. Its new hub told the root of it with no age, and that replaced what the old leader had known | Mended: such a report leaves the old word alone. My first version did so even when the cursor moved, and so let [one lying depot silence a restarted root](review.md#a-sixth-review-99f086e-d94d9aa-and-9f020d5) |
+| 13028804 | A hub's way up was blocked. The next pulse lacked three reports, but acknowledged the one before them, and so passed for an answer. With that mended, the first depot to leave caused a sync, which passed for one too, and called the others back | Mended, for two or more reports that are stuck. Counting a single one failed seed 1055935, where a hub was only slow. It changed nothing that we could measure: 7 and 8 double faults in 20,000 seeds |
+| 13061945 | A lone hub, restarted amid slow links to the roots, had spent its budget on dials | Not mended. It is of the known limits on handshakes |
+| 12037509 | A windowed query came while the root's clock was 40 s behind, and a depot's disk was lost. Its first windows lay in the past, and are held for good | Not mended: see below |
+
+For the last, we tried starting the query after the readings that the root knew to be lost. That missed the seed, whose loss comes to light only later. Then we let
+the root give way when most depots were well past its time. That broke the check on `since`, which the contract holds to the next window to start, in that case and
+in two tests of a query that commits late. By the root's own clock the two promises conflict, so we keep the one whose breach is only a late row.
 
 ## The excuses that stay
 
