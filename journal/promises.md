@@ -110,8 +110,7 @@ but that cannot apply the two mends that act while a run is watched.
 
 The one other change to the fault test, `--more-queries` (e70ffa2), eases nothing: without the option the same edits are drawn in the same order.
 
-**Still open.** The record does not say which client got an answer. So a stream that sent its snapshot and then only keep-alives would pass
-`bench chaos` for as long as other requests were answered. Only the tests of the stream itself would see it.
+That left a stream of nothing but keep-alives, which [is now rejected](#what-was-never-sent).
 
 **What the 120 s is for.** That target is the lab's own (c7e3976), and neither the contract's nor a user's. A system could keep promise 6 by
 calling every hub `throttled`, so the target bounds what that may excuse. It was not aimed at a depot that loses its disk with its hub, which the contract
@@ -400,3 +399,54 @@ The cellular line said once that it was late, by 266 ms.
 
 **The two-hour run beside them failed** (9682abd, seed 417709): 338 violations of promise 6, no wrong value and no missed target. The eight that its record names
 began while these two runs were loading the machine, or just after. None is traced. [BENCHMARKS.md](../BENCHMARKS.md#two-hours-with-faults) has what is known.
+
+## What was never sent
+
+One more reading of the judge asked what a system could leave *unsaid*. Each of these has a doctored record (369311a, 59e5510), and a second
+reader found that the changes only add rules.
+
+| A system that… | Passed because | Now |
+|---|---|---|
+| streams a snapshot and then only keep-alives, or has one root that is mute until the close | Any answer from any root would do | A root that has worked for 30 s must stream a change in every 10 s, and reply in every 30 s |
+| refuses with 500 or 401, or misnames its events | Refusals were dropped, and the two names not told apart | Only 503 will do, and a stream is one `snapshot` and then `change`s |
+| never takes a change of queries | The lab asked for ever, and left that query unchecked meanwhile | It must be taken by the close |
+| shows a depot under a dead hub, and so borrows its `throttled` | Any known name would do | What was logged after a hub fell silent cannot have come through it. This lapses once the depot's or a root's clock has been wrong |
+
+A trial, `--variant harsh --hubs 3 --seconds 420 --seed 9104` with the product at 9f020d5, passed. Two promises in the documents had no test: a slow
+screen misses nothing, and a depot's folder of another format is left alone. Both now have one, and were kept. The same promise for a root's
+folder is not checked from outside, since no document gives that format.
+
+## The check at 095f1ff: both failed
+
+`bench chaos --hubs 40 --seconds 1800` ran twice at 9f020d5, and twice more after the last fix. Each was run once, in pairs on 9 and 13 cores, beside a
+two-hour run and compilers at low priority. The machine's load was 23 to 66. All seeds are new but 73105, which [had failed](#the-check-repeated-no-violation-and-one-missed-target).
+The second pair had the stricter judge. The first pair's records allow only its rule on hubs, and pass that.
+
+| | 9f020d5, `harsh`, 582917 | 9f020d5, `--cellular`, 640453 | 095f1ff, `harsh`, 73105 | 095f1ff, `--cellular`, 770219 |
+|---|---|---|---|---|
+| Outcome | Passed | Passed | **Failed**, on share | **Failed**, on promise 6 |
+| Faults; rows set beside SQLite | 2,446; 564,269 | 2,009; 524,551 | 2,448; 531,555 | 2,214; 514,018 |
+| Violations of promises 1 to 5; of 6 | 0; 0 | 0; 0 | 0; 0 | 0; **23** |
+| Share: mean, worst minute, ceiling | 0.91, 1.72, 1.78% | 0.85, 1.11, 1.12% | 0.91, **2.07, 2.13%** | 0.96, 1.28, 1.30% |
+| Longest gap between samples of bytes | 44 s | 1.07 s | 55 s | 1.04 s |
+| Oldest coverage, against 120 s | 5.7 s | 33.7 s, after a disk was lost with its hub | 8.0 s | 8.4 s |
+| Time in which `throttled` waived promise 6 | 0.76% | 0 | 2.1% | 1.0% |
+| Lag: median, p99, worst | 1.2, 2.9, 5.7 s | 1.4, 2.8, 6.6 s | 1.2, 2.9, 8.0 s | 1.4, 3.0, 8.3 s |
+| Recovery: median, p99, worst | 0.3, 4.7, 8.9 s | 0.9, 4.3, 30.8 s | 0.3, 6.8, 19.8 s | 1.0, 4.5, 20.6 s |
+
+No run showed a wrong value, a miscount or a step backward, or a depot that was stale under the excuse of `throttled`. **Neither failure is mended.**
+
+**The 23 are one event.** r3 was killed at 1,639.0 s, and the hubs that I looked at lost their root. h35 went deaf 0.8 s later, just before r1 took the lead. It has 23 depots.
+The one whose violation was kept gave up on it after 1.9 s, and was welcomed by h36 0.65 s later. h36 had reported 23 new depots 3.0 s after the fault.
+That depot was shown as stale in one answer, 0.26 s after that, with coverage 6.1 s old. This is the [known limit](../docs/api.md#known-limits) on a hub that fails just after another
+fault. I did not trace why it was stale at 6.1 s, which the contract allows, when `docs/api.md` gives 6.75 s as the earliest.
+
+**Seed 73105 no longer starves a depot:** the oldest coverage was 8 s, where it had been 140. **But the run does not show that the 2% limit was kept.** The lab
+took 188 samples of bytes instead of 1,830, 6.9 s apart at the median, and its "worst minute" is the 90 s from 1,521 to 1,611 s. Why it was so slow is not traced; only
+`harsh` runs have shown it of late. A long gap holds too few bytes and the one before it too many (0.16% after 4.6%), so counters are read at the *end* of a slow listing, and
+stamped with its start. Moving each to the next stamp, and drawing straight lines between them, gives a worst minute of 1.17%. That is an estimate, and the run stays failed.
+
+It is also **a hole in the judge, which is still open.** With stamps that early, the ceiling is no strict bound when gaps are long, so seed 582917's 1.78% is no
+proof either. A sample should carry the times before and after its listing, and a run with long gaps should fail for that reason. The limit under `harsh` was last shown at cdfb673, with gaps of 3.1 s at most.
+
+**Planted bugs.** `CORES=6 crates/lab/planted/run` caught all 14 at 095f1ff: `no-backfill` after 6,074 seeds, `trim-open-windows` after 2,365, `mark-ignores-boot` after 2,054, and the rest within 154.
