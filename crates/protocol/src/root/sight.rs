@@ -12,8 +12,8 @@ use super::{Depot, LeaderClock, State};
 use crate::shared::Shared;
 use crate::{Cursor, Silent};
 
-/// Ages of coverage at which a depot may not be shown as stale merely for want of proof. True clocks differ a little.
-const TOO_RECENT: std::ops::Range<Millis> = -1000..6000;
+/// How far ahead of a root the coverage of a depot with a true clock may be.
+const SKEW: Millis = 1000;
 /// About 300 MB of JSON.
 const MOST_ROWS: usize = 2_000_000;
 
@@ -122,10 +122,12 @@ impl State {
     }
 
     /// False while a depot is too recently covered to be called stale, but confirmed in by a clock that is not among
-    /// `leaders`, so that it cannot be called fresh either. Its next report ends that, and so do a few seconds.
+    /// `leaders`, so that it cannot be called fresh either. Its next report ends that, and so does its turning stale at
+    /// every other root. Answering sooner would take away the time that it has to move in.
     pub fn can_judge(&self, time: Time, leaders: &[LeaderClock]) -> bool {
         !self.depots.iter().any(|depot| {
-            depot.standing.cursor.covered_to().is_some_and(|covered| TOO_RECENT.contains(&(time - covered)))
+            let cursor = depot.standing.cursor;
+            cursor.covered_to().is_some_and(|covered| (-SKEW..=cursor.leeway.fresh_for()).contains(&(time - covered)))
                 && depot.confirmed.is_some_and(|(epoch, _)| leaders.iter().all(|leader| leader.epoch != epoch))
         })
     }
