@@ -93,6 +93,17 @@ fn no_sensor_passes_for_current_after_ten_seconds_however_quiet_it_was_when_its_
         .await_snapshot("all are stale", |snapshot| (0..DEPOTS).filter(|&n| is_stale(snapshot, n)).count() == DEPOTS);
 }
 
+/// No sensor has read, so a root that had been running would wait over 9 s.
+#[test]
+fn a_restarted_root_shows_a_depot_as_stale_no_sooner_than_the_others_would() {
+    let mut network = Network::start();
+    covering(&network, now());
+    ["d1", "h1"].into_iter().for_each(|name| network.kill(name));
+    network.restart("r1");
+    let snapshot = network.await_snapshot("d1 is stale", |it| source(it, "d1")["stale"] == true);
+    assert!(age(&snapshot, &source(&snapshot, "d1")["covered_to"]) > 9000, "{snapshot}");
+}
+
 #[test]
 fn a_sensor_that_never_read_is_listed_with_null() {
     let network = Network::start();
