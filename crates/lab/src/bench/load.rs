@@ -78,7 +78,7 @@ async fn meter(
         // On a busy machine a listing can take over a second. Making up each missed one would put off the run's end.
         if clock.elapsed() / 1000 <= second || second == last {
             let (at, counts) = (clock.start + clock.elapsed(), block_in_place(|| firewall.counts())?);
-            traffic.sample(at, counts, &network.nodes.nodes, &workload.fleet);
+            traffic.sample(at..clock.start + clock.elapsed(), counts, &network.nodes.nodes, &workload.fleet);
         }
         if second % USAGE_EVERY == 0 || second == last {
             let at = clock.start + second * 1000;

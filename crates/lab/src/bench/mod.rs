@@ -139,6 +139,8 @@ async fn measure(args: &Args, dir: &Path, fleet_dir: &Path) -> Result<Evidence> 
     let observer = Observer::new(fleet.clone(), Definition::load_all(fleet_dir)?)?;
     let launched = now();
     let mut network = Network::up(dir, args.roots.unwrap_or(plan.roots()), &args.tune).await?;
+    // Until it knows the depots, it counts each pair of addresses. Rigging stops every hub, so every depot dials them all.
+    let firewall = Arc::new(Namespace::new(&network.nodes)?);
     if plan.variant == Some(Variant::Harsh) {
         let depots: Vec<_> = schedule::rigged_depots(&fleet).collect();
         let is_rigged = |name| fleet.depot(name).is_none_or(|depot| depots.contains(&depot));
@@ -152,7 +154,7 @@ async fn measure(args: &Args, dir: &Path, fleet_dir: &Path) -> Result<Evidence> 
     let load = Load {
         workload: Arc::new(Workload::new(fleet_dir, fleet, plan.clone(), start)?),
         network: network.clone(),
-        firewall: Arc::new(Namespace::new(&network.nodes)?),
+        firewall,
         depots: network.nodes.of(Role::Depot).map(|depot| network.nodes.api(depot)).collect(),
         with_faults: true,
         launched,

@@ -17,6 +17,8 @@ const MINUTE: Ms = 60_000 - 50;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Sample {
     pub at: Ms,
+    /// The counters were read some time from `at` to this.
+    read_by: Ms,
     /// From hubs to roots.
     pub ingress: u64,
     /// The same for each hub, if the firewall can tell them apart.
@@ -45,10 +47,16 @@ impl Traffic {
         Traffic(vec![Sample { at: launched, ..Sample::default() }])
     }
 
-    pub fn sample(&mut self, at: Ms, counts: Vec<(Flow, u64)>, nodes: &[Node], fleet: &Fleet) {
+    pub fn sample(
+        &mut self,
+        Range { start: at, end: read_by }: Range<Ms>,
+        counts: Vec<(Flow, u64)>,
+        nodes: &[Node],
+        fleet: &Fleet,
+    ) {
         let depots: Vec<_> = nodes.iter().map(|node| fleet.depot(&node.name)).collect();
         let uplink = vec![0; depots.iter().flatten().max().map_or(0, |last| last + 1)];
-        let mut sample = Sample { at, uplink, ..Sample::default() };
+        let mut sample = Sample { at, read_by, uplink, ..Sample::default() };
         for (flow, bytes) in counts {
             match flow {
                 Flow::Ingress(node) => {
@@ -72,8 +80,9 @@ impl Traffic {
     /// Adds up the machines of a run, at the times of the one with the most samples.
     pub fn combine(machines: &[Traffic]) -> Option<Traffic> {
         let total_at = |at: Ms| {
-            let mut total = Sample { at, ..Sample::default() };
+            let mut total = Sample { at, read_by: at, ..Sample::default() };
             for sample in machines.iter().map(|machine| machine.before(at + 500)) {
+                total.read_by = total.read_by.max(sample.read_by);
                 total.ingress += sample.ingress;
                 total.by_hub.extend(&sample.by_hub);
                 total.between_roots += sample.between_roots;
@@ -108,7 +117,7 @@ impl Traffic {
     ///
     /// The start-up has no samples in it, so of the minutes that begin there only those in its first second are bounded.
     pub fn ceiling(&self) -> f64 {
-        let bytes = |[first, next]: &[Sample; 2]| self.after(next.at + MINUTE).ingress - first.ingress;
+        let bytes = |[first, next]: &[Sample; 2]| self.after(next.read_by + MINUTE).ingress - first.ingress;
         let start_up = self.after(self.0[0].at + 1000 + MINUTE).ingress;
         self.0[1..].array_windows().map(bytes).fold(start_up, u64::max) as f64
     }
@@ -135,6 +144,7 @@ mod tests {
     fn traffic(samples: &[(Ms, u64)]) -> Traffic {
         let sample = |&(second, ingress): &(Ms, u64)| Sample {
             at: second * 1000,
+            read_by: second * 1000,
             ingress,
             by_hub: [(0, ingress)].into(),
             ..Sample::default()
@@ -148,6 +158,15 @@ mod tests {
         let traffic = traffic(&[(-1, 0), (0, 0), (5, 100), (60, 100), (61, 100), (65, 200), (130, 200)]);
         assert_eq!(traffic.ceiling(), 200.0);
         assert_eq!(traffic.longest_gap(), 65_000);
+    }
+
+    #[test]
+    fn a_slow_listing_cannot_hide_two_bursts_in_one_minute() {
+        // The listing that began at 1 s may have read a burst that came at 29 s.
+        let mut traffic = traffic(&[(-1, 0), (0, 0), (1, 100), (30, 100), (61, 100), (80, 200), (150, 200)]);
+        assert_eq!(traffic.ceiling(), 100.0);
+        traffic.0[2].read_by = 30_000;
+        assert_eq!(traffic.ceiling(), 200.0);
     }
 
     #[test]
