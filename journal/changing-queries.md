@@ -41,7 +41,8 @@ Another trims the log away first, so that any reading of it shows.
 | Before (cdfb673), ms | 4.1 to 5.1 | 9.0 to 9.4 | 14 to 20 | 20 to 23 | 27 to 29 |
 | After (9f020d5), ms | 1.9 to 2.6 | 1.6 to 2.8 | 1.7 to 2.8 | 2.1 to 3.2 | 1.8 to 3.3 |
 
-For 1,500 depots, the last column is 43 core-seconds against 4. [The two hours, run again](../BENCHMARKS.md#two-hours-with-faults).
+For 1,500 depots, the last column is 43 core-seconds against 4. [The two hours, run again](../BENCHMARKS.md#two-hours-with-faults) on the same seed, had no violation,
+and the worst recovery fell from 37 s to 13. That is one run, with three smaller mends in it too.
 
 A second reading found two more ways into the log, which are closed too. A query whose first window had just begun made the log scan its last segment for that
 window's start. And a cursor that had no snapshot was rebuilt from nothing, instead of from the snapshot before it.

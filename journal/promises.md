@@ -398,7 +398,7 @@ The cellular line said once that it was late, by 266 ms.
 - `bench chaos` never restores a root from a backup, which is where the last two wrong answers were.
 
 **The two-hour run beside them failed** (9682abd, seed 417709): 338 violations of promise 6, no wrong value and no missed target. The eight that its record names
-began while these two runs were loading the machine, or just after. None is traced. [BENCHMARKS.md](../BENCHMARKS.md#two-hours-with-faults) has what is known.
+began while these two runs were loading the machine, or just after. [The cause](changing-queries.md) was found later.
 
 ## What was never sent
 

@@ -58,7 +58,7 @@ It is not done while the roots are steady. A fleet that simply needs 1.4% would 
 
 ## What is left
 
-[Two hours](../BENCHMARKS.md#two-hours-with-faults) with the design of row 4 had a lag p99 of 4.7 s and a worst recovery of 37 s. **But it broke promise 6 338 times,** and we do not know why.
+[Two hours](../BENCHMARKS.md#two-hours-with-faults) with the design of row 4 had a lag p99 of 4.7 s and a worst recovery of 37 s. **But it broke promise 6 338 times,** for [another reason](changing-queries.md), it turned out.
 
 Demand in this run is still more than can be sent. Handshakes are a sixth of it, and a restart of all roots costs each hub three. Recovery in the minutes after a change of leader is up to a beat
 slower than it need be, if no other change follows.

@@ -136,6 +136,7 @@ It is now one fault, `Reboot`, and that also exposed the late silent sensors bel
 | cdfb673, `--first 12000000` | **2** | 2 min 52 s on 22 cores | 229 simulated days, 130 million readings, 1.12 billion rows checked, 45,135 lost disks |
 | b3d690c, `--first 13000000` | **2** | 3 min 27 s on 22 cores | 232 simulated days, 131 million readings, 1.15 billion rows checked, 45,187 lost disks |
 | 9f020d5, `--first 14000000` | 0 | 3 min 46 s on 22 cores | |
+| cdfa194, `--first 15000000 --seeds 30000` | 0 | | |
 
 No run in this table had a wrong value, a miscount, coverage that moved back or a panic. Between the first two, what mattered
 was two changes to the simulation itself: 3 of the 21 were a stall hint that outlasted a pause, and
