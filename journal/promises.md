@@ -434,7 +434,7 @@ The second pair had the stricter judge. The first pair's records allow only its 
 | Lag: median, p99, worst | 1.2, 2.9, 5.7 s | 1.4, 2.8, 6.6 s | 1.2, 2.9, 8.0 s | 1.4, 3.0, 8.3 s |
 | Recovery: median, p99, worst | 0.3, 4.7, 8.9 s | 0.9, 4.3, 30.8 s | 0.3, 6.8, 19.8 s | 1.0, 4.5, 20.6 s |
 
-No run showed a wrong value, a miscount or a step backward, or a depot that was stale under the excuse of `throttled`. **Neither failure is mended.**
+No run showed a wrong value, a miscount or a step backward, or a depot that was stale under the excuse of `throttled`. Both were [traced afterwards](#the-check-at-d81c153-both-passed).
 
 **The 23 are one event.** r3 was killed at 1,639.0 s, and the hubs that I looked at lost their root. h35 went deaf 0.8 s later, just before r1 took the lead. It has 23 depots.
 The one whose violation was kept gave up on it after 1.9 s, and was welcomed by h36 0.65 s later. h36 had reported 23 new depots 3.0 s after the fault.
@@ -446,7 +446,31 @@ took 188 samples of bytes instead of 1,830, 6.9 s apart at the median, and its "
 `harsh` runs have shown it of late. A long gap holds too few bytes and the one before it too many (0.16% after 4.6%), so counters are read at the *end* of a slow listing, and
 stamped with its start. Moving each to the next stamp, and drawing straight lines between them, gives a worst minute of 1.17%. That is an estimate, and the run stays failed.
 
-It is also **a hole in the judge, which is still open.** With stamps that early, the ceiling is no strict bound when gaps are long, so seed 582917's 1.78% is no
+It is also **a hole in the judge.** With stamps that early, the ceiling is no strict bound when gaps are long, so seed 582917's 1.78% is no
 proof either. A sample should carry the times before and after its listing, and a run with long gaps should fail for that reason. The limit under `harsh` was last shown at cdfb673, with gaps of 3.1 s at most.
 
 **Planted bugs.** `CORES=6 crates/lab/planted/run` caught all 14 at 095f1ff: `no-backfill` after 6,074 seeds, `trim-open-windows` after 2,365, `mark-ignores-boot` after 2,054, and the rest within 154.
+
+## The check at d81c153: both passed
+
+**The 23 were a bug, and not the known limit.** r3 had been restarted 1.1 s before, and a restarted root cannot read the last leader's clock. It returned 503 only until
+a depot's coverage was 6 s old, and then showed it as stale for want of proof, where the other roots wait up to 9.3 s. That fits the 6.1 s and the single answer, though we did not
+confirm which root gave it. It now waits as long as they do. A new test failed before that and passes after. The price is up to 3 s more of 503 from that root.
+
+**The slow samples were the lab's own doing.** `harsh` stops every hub to give it a clock and a disk, so every depot dials all forty. The firewall did not yet know
+the depots, and so kept a counter for each pair: about 100,000, where 4,700 is usual. `nft` took 2 s to list them, and far longer at times, probably by starting again at each new cut.
+Since cdfa194 the firewall is told first, and the ceiling allows for how long a listing took. A second reader found that at least as strict.
+
+Each run below was made once, side by side on 11 cores each, with the stricter judge but **without that mend to the lab**. The cellular seed is the one that had failed.
+
+| | `harsh`, 318467 | `--cellular`, 770219 |
+|---|---|---|
+| Violations; missed targets | 0; 0 | 0; 0 |
+| Faults; rows set beside SQLite | 2,646; 574,743 | 2,214; 509,555 |
+| Share: mean, worst minute, ceiling | 0.83, 1.40, 1.58% | 0.96, 1.29, 1.31% |
+| Longest gap between samples of bytes | **30 s, so the ceiling is no proof** | 1.03 s |
+| Lag: median, p99 | 1.1, 2.6 s | 1.4, 3.0 s |
+| Recovery: median, worst | 0.3, 8.5 s | 1.0, 6.5 s |
+
+To trace the slow samples we added a passive counter to the `harsh` run's firewall, and listed its rules by hand. With the mended lab, two minutes of `harsh` at 40 hubs on seed 73105
+had gaps of 1.03 s at most, a ceiling of 1.27% and no violation. **That seed's full half-hour has not been run again.**
