@@ -12,6 +12,8 @@ use super::State;
 pub const ALARM_MEMORY: Millis = 7 * 86_400_000;
 
 /// What an alarm is about. The gravest sorts first.
+///
+/// A new kind needs a variant here, a line in [`Trouble::describe`], and a sign in the daemon's `alarms::signs`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Trouble {
     /// The whole of the row's interval is past its limit.
@@ -28,6 +30,41 @@ pub enum Trouble {
 pub struct RowName {
     pub query: String,
     pub group: BTreeMap<String, String>,
+}
+
+/// How a trouble is shown in the API and sent to Alertmanager.
+pub struct Description<'a> {
+    /// Its `kind` in the API.
+    pub kind: &'static str,
+    pub alert_name: &'static str,
+    pub severity: &'static str,
+    /// Follows the subject's name, to make a sentence.
+    pub summary: &'static str,
+    pub subject: Subject<'a>,
+}
+
+/// The row that an alarm is about, or the name of the node.
+#[derive(Clone, Copy)]
+pub enum Subject<'a> {
+    Row(&'a RowName),
+    Depot(&'a str),
+    Hub(&'a str),
+    Root(&'a str),
+}
+
+impl Trouble {
+    pub fn describe(&self) -> Description<'_> {
+        use Subject::*;
+        let (kind, alert_name, severity, summary, subject) = match self {
+            Self::Breached(row) => ("breached", "TiertrackBreached", "critical", "is past its limit", Row(row)),
+            Self::PossiblyBreached(row) => {
+                ("possibly_breached", "TiertrackPossiblyBreached", "warning", "may be past its limit", Row(row))
+            }
+            Self::Stale(depot) => ("stale", "TiertrackDepotStale", "warning", "is stale", Depot(depot)),
+            Self::Silent(depot) => ("silent", "TiertrackSensorsSilent", "warning", "has silent sensors", Depot(depot)),
+        };
+        Description { kind, alert_name, severity, summary, subject }
+    }
 }
 
 /// The latest time that a trouble raised an alarm.

@@ -47,7 +47,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{Catalog, Cell, DepotId, HubId, Millis, Time};
 
 pub use self::admin::TokenEntry;
-pub use self::alarms::{ALARM_MEMORY, Alarms, Episode, RowName, Trouble, Verdicts};
+pub use self::alarms::{ALARM_MEMORY, Alarms, Description, Episode, RowName, Subject, Trouble, Verdicts};
 use self::cohort::{Cohort, Depot, Seat};
 use self::command::Mail;
 pub use self::command::{Applied, Change, Command, LinkId, Outcome};

@@ -8,17 +8,15 @@ import { html } from "../vendor/htm-preact.js";
 import { Badge, Card, More, Table } from "./parts.js";
 
 const MOST_LISTED = 200;
-const KINDS = {
-  breached: ["breached", "bad"],
-  possibly_breached: ["possibly", "warn"],
-  stale: ["stale", "bad"],
-  silent: ["silent", "warn"],
-};
+const WARNINGS = ["possibly_breached", "silent", "hub_throttled"];
 
-const Kind = ({ alarm }) => html`<${Badge} tone=${KINDS[alarm.kind][1]}>${KINDS[alarm.kind][0]}<//>`;
+const tone = ({ kind }) => (WARNINGS.includes(kind) ? "warn" : "bad");
+const title = ({ kind }) => (kind === "possibly_breached" ? "possibly" : kind.replaceAll("_", " "));
+const Kind = ({ alarm }) => html`<${Badge} tone=${tone(alarm)}>${title(alarm)}<//>`;
 
-function subject({ depot, query, group }) {
+function subject({ depot, hub, root, query, group }) {
   if (depot !== undefined) return [`depot ${depot}`, href({ view: "network", depot })];
+  if (query === undefined) return [hub !== undefined ? `hub ${hub}` : `root ${root}`, href({ view: "network" })];
   const name = Object.keys(group).length ? `${query} · ${groupName(group)}` : query;
   return [name, href({ view: "answers", query, group: groupKey(group) })];
 }
@@ -36,7 +34,7 @@ export function AlarmList() {
   const line = (alarm) => {
     const [name, address] = subject(alarm);
     return html`
-      <a class="alarm ${KINDS[alarm.kind][1]}" key=${alarm.kind + address} href=${address}>
+      <a class="alarm ${tone(alarm)}" key=${alarm.kind + name} href=${address}>
         <b>${name}</b>
         <span><${Kind} alarm=${alarm} /></span>
         <span class="dim">${alarm.reason}${lacksData(alarm) && "; cannot clear until its data is current"}</span>
@@ -58,7 +56,7 @@ export function Alarms() {
   const line = (alarm) => {
     const [name, address] = subject(alarm);
     return html`
-      <tr key=${alarm.kind + address}>
+      <tr key=${alarm.kind + name + alarm.raised_at}>
         <td><a href=${address}>${name}</a></td>
         <td><${Kind} alarm=${alarm} /></td>
         <td class="dim wide">${alarm.reason}</td>

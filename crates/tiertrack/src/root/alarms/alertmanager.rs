@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use reqwest::Url;
 use serde_json::{Value, json};
-use tiertrack_protocol::root::{ALARM_MEMORY, Alarms, Episode, Trouble};
+use tiertrack_protocol::root::{ALARM_MEMORY, Alarms, Description, Episode, Subject, Trouble};
 use tiertrack_query::{Millis, Time};
 use tokio::time::sleep;
 
@@ -97,27 +97,23 @@ fn due(alarms: &Alarms, delivered: &Alarms, repeat: bool, now: Time) -> Vec<Valu
 }
 
 fn alert(trouble: &Trouble, episode: &Episode, now: Time) -> Value {
-    let (name, severity, is) = match trouble {
-        Trouble::Breached(_) => ("TiertrackBreached", "critical", "is past its limit"),
-        Trouble::PossiblyBreached(_) => ("TiertrackPossiblyBreached", "warning", "may be past its limit"),
-        Trouble::Stale(_) => ("TiertrackDepotStale", "warning", "is stale"),
-        Trouble::Silent(_) => ("TiertrackSensorsSilent", "warning", "has silent sensors"),
+    let Description { alert_name, severity, summary, subject, .. } = trouble.describe();
+    let mut labels: BTreeMap<_, _> = OUR_LABELS.map(String::from).into_iter().zip([alert_name, severity]).collect();
+    let (label, name) = match subject {
+        Subject::Row(row) => ("query", row.query.as_str()),
+        Subject::Depot(name) => ("depot", name),
+        Subject::Hub(name) => ("hub", name),
+        Subject::Root(name) => ("root", name),
     };
-    let mut labels: BTreeMap<String, &str> = OUR_LABELS.map(String::from).into_iter().zip([name, severity]).collect();
-    let subject = match trouble {
-        Trouble::Breached(row) | Trouble::PossiblyBreached(row) => {
-            labels.insert("query".into(), &row.query);
-            labels.extend(row.group.iter().map(|(column, value)| (label_name(column, &OUR_LABELS), value.as_str())));
-            row.group.values().fold(row.query.clone(), |subject, value| format!("{subject} {value}"))
-        }
-        Trouble::Stale(depot) | Trouble::Silent(depot) => {
-            labels.insert("depot".into(), depot);
-            depot.clone()
-        }
-    };
+    labels.insert(label.into(), name);
+    let mut name = name.to_owned();
+    if let Subject::Row(row) = subject {
+        labels.extend(row.group.iter().map(|(column, value)| (label_name(column, &OUR_LABELS), value.as_str())));
+        name = row.group.values().fold(name, |name, value| format!("{name} {value}"));
+    }
     json!({
         "labels": labels,
-        "annotations": {"summary": format!("{subject} {is}"), "description": episode.reason},
+        "annotations": {"summary": format!("{name} {summary}"), "description": episode.reason},
         "startsAt": rfc3339(episode.raised_at),
         "endsAt": rfc3339(episode.cleared_at.unwrap_or(now + ALARM_MEMORY)),
     })

@@ -7,7 +7,7 @@ use std::mem::discriminant;
 use axum::Json;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
-use tiertrack_protocol::root::{Alarms, Episode, Trouble};
+use tiertrack_protocol::root::{Alarms, Description, Episode, Subject, Trouble};
 use utoipa::ToSchema;
 
 use super::{Refusal, Viewer};
@@ -23,9 +23,9 @@ pub(crate) struct AlarmList {
     pub cleared: Vec<Alarm>,
 }
 
-#[derive(Serialize, Deserialize, ToSchema)]
+#[derive(Default, Serialize, Deserialize, ToSchema)]
 pub(crate) struct Alarm {
-    /// `breached` or `possibly_breached`, with `query` and `group`; or `stale` or `silent`, with `depot`.
+    /// Such as `breached` or `stale`. Its subject is a `query` and `group`, a `depot`, a `hub` or a `root`.
     pub kind: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub query: Option<String>,
@@ -33,6 +33,10 @@ pub(crate) struct Alarm {
     pub group: Option<BTreeMap<String, String>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub depot: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hub: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub root: Option<String>,
     pub raised_at: i64,
     pub cleared_at: Option<i64>,
     /// What was seen when it was raised.
@@ -40,15 +44,15 @@ pub(crate) struct Alarm {
 }
 
 fn describe((trouble, episode): (&Trouble, &Episode)) -> Alarm {
-    let (kind, row, depot) = match trouble.clone() {
-        Trouble::Breached(row) => ("breached", Some(row), None),
-        Trouble::PossiblyBreached(row) => ("possibly_breached", Some(row), None),
-        Trouble::Stale(depot) => ("stale", None, Some(depot)),
-        Trouble::Silent(depot) => ("silent", None, Some(depot)),
-    };
-    let (query, group) = row.map(|row| (row.query, row.group)).unzip();
+    let Description { kind, subject, .. } = trouble.describe();
     let Episode { raised_at, cleared_at, reason } = episode.clone();
-    Alarm { kind: kind.into(), query, group, depot, raised_at, cleared_at, reason }
+    let alarm = Alarm { kind: kind.into(), raised_at, cleared_at, reason, ..Alarm::default() };
+    match subject {
+        Subject::Row(row) => Alarm { query: Some(row.query.clone()), group: Some(row.group.clone()), ..alarm },
+        Subject::Depot(name) => Alarm { depot: Some(name.into()), ..alarm },
+        Subject::Hub(name) => Alarm { hub: Some(name.into()), ..alarm },
+        Subject::Root(name) => Alarm { root: Some(name.into()), ..alarm },
+    }
 }
 
 fn select(alarms: &Alarms) -> AlarmList {
