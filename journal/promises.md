@@ -51,6 +51,11 @@ Left as they were, on purpose:
 So each rigged node gets ext4 in a file, which is shut down without a flush. A trial showed that a synced line survived that
 and an unsynced one did not; the nodes' logs showed the stepped times. The runs are [below](#runs-with-clock-steps-and-power-cuts).
 
+**Correction: no `harsh` run on this page stepped a clock that mattered.** libfaketime works by replacing calls to the C library. The
+timestamps in the logs came through it, and they were all that we checked. The protocol's clock was read by rustix, which calls the kernel
+directly. The checker also relaxed its rules during steps that had not happened. These runs show power cuts, and nothing about clocks.
+The daemons now read wall time through the C library, and show what they read as `tiertrack_wall_clock_seconds`.
+
 ### A third reading: every change to a fault test from d849e5c to d1c9b07
 
 Again by someone who had written none of them, and had not read the implementation. Tests that live inside the product's
@@ -175,6 +180,8 @@ the cause to be a listing of the kernel's table made while it grew. Counts are n
 That run also showed that the first eight examples of a violation can all have one cause, so they are now a second apart.
 
 ## Runs with clock steps and power cuts
+
+The clock steps [did not take effect](#clock-steps-and-power-cuts-on-real-processes) in any of these runs.
 
 `bench chaos --variant harsh`, with 4 hubs but for the last, on a machine with a load of about 100. Excused is the share of depots' time, when
 owed progress, in which they were stale under a throttled hub. With the limit lifted, share is no target.

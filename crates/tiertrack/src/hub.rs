@@ -36,7 +36,7 @@ pub fn run(Args { node, listen, roots }: Args) -> anyhow::Result<()> {
     node::block_on(async {
         let stop = node::stop_signal()?;
         let dialer = node.dialer(Role::Hub)?;
-        let mut registry = http::registry();
+        let mut registry = http::node_registry();
         let depots = Listener::bind(listen, dialer.identity.clone(), Role::Depot)?;
         let links = Links::new(Some((dialer, Role::Root)), Some(depots));
         links.register(&mut registry);

@@ -67,7 +67,7 @@ pub fn run(Args { node, hubs, retention, mqtt }: Args) -> anyhow::Result<()> {
     node::block_on(async {
         let stop = node::stop_signal()?;
         let links = Links::new(Some((dialer, Role::Hub)), None);
-        let mut registry = http::registry();
+        let mut registry = http::node_registry();
         links.register(&mut registry);
         let (keeper, handle) = Keeper::new(depot, Metrics::register(&mut registry));
 

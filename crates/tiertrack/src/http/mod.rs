@@ -23,6 +23,13 @@ pub fn registry() -> Registry {
     Registry::with_prefix("tiertrack")
 }
 
+/// A registry with the metrics that every node has.
+pub fn node_registry() -> Registry {
+    let mut registry = registry();
+    registry.register_collector(Box::new(crate::clock::WallClockMetric));
+    registry
+}
+
 /// `/-/healthy`, `/-/ready` and `/metrics`. They need no token, so they must hold no readings or answers.
 pub fn operations(registry: Registry, is_ready: impl Fn() -> bool + Clone + Send + Sync + 'static) -> Router {
     let registry = Arc::new(registry);

@@ -136,7 +136,7 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
     });
     let root = Root::new(args.node.name, group.clone());
 
-    let mut registry = http::registry();
+    let mut registry = http::node_registry();
     links.register(&mut registry);
     peers.register(&mut registry);
     metrics::register(&mut registry, root.clone(), office.clone());
