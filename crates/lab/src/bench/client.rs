@@ -82,6 +82,12 @@ impl Api {
         self.open(method, path).timeout(TIMEOUT)
     }
 
+    /// One of the node's own figures. With a token, a root would first wait until it was sure of the answers.
+    pub async fn metric(&self, name: &str) -> Option<f64> {
+        let reply = self.client.get(format!("{}/metrics", self.url)).timeout(TIMEOUT).send().await.ok()?;
+        reply.text().await.ok()?.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok())
+    }
+
     pub async fn get(&self, path: &str) -> reqwest::Result<String> {
         self.call(Method::GET, path).send().await?.error_for_status()?.text().await
     }

@@ -108,6 +108,10 @@ impl Network {
         look(&lock(&self.pids))
     }
 
+    pub fn pid(&self, node: usize) -> Option<i32> {
+        lock(&self.pids)[node]
+    }
+
     pub fn signal(&self, node: usize, signal: Signal) {
         let mut pids = lock(&self.pids);
         if let Some(pid) = pids[node].and_then(Pid::from_raw) {
@@ -158,7 +162,7 @@ impl Network {
         Ok(if copy.exists() { std::fs::rename(copy, data) } else { std::fs::create_dir(data) }?)
     }
 
-    fn copy_path(&self, node: usize) -> PathBuf {
+    pub fn copy_path(&self, node: usize) -> PathBuf {
         self.nodes.nodes[node].data.with_added_extension("copy")
     }
 

@@ -44,9 +44,19 @@ impl Fault {
         matches!(self, Fault::Kill | Fault::Wipe | Fault::OldCopy | Fault::PowerLoss)
     }
 
+    /// Whether the node's process does not run meanwhile.
+    pub fn stops(self) -> bool {
+        self.kills() || self == Fault::Pause
+    }
+
+    /// Whether it is made by dropping packets.
+    pub fn cuts(self) -> bool {
+        matches!(self, Fault::Drop | Fault::Cut | Fault::Mute | Fault::Deaf | Fault::CutFromRoots)
+    }
+
     /// Whether nothing from the node can reach a root.
     fn silences(self) -> bool {
-        self.kills() || matches!(self, Fault::Drop | Fault::Cut | Fault::Mute | Fault::CutFromRoots | Fault::Pause)
+        self.stops() || self.cuts() && self != Fault::Deaf
     }
 }
 

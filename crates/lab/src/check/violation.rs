@@ -40,6 +40,8 @@ pub enum Kind {
     Malformed,
     /// A node died that nobody killed.
     Crash,
+    /// A fault was injected and did not take effect, so the run shows less than it claims.
+    Ineffective,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

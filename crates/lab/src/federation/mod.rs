@@ -121,6 +121,7 @@ async fn measure(args: &Args, dir: &Path) -> Result<Value> {
     let observer = Observer { system, workload: workload.clone(), questions };
     let heard = observer.listen().await?;
     let evidence = loading.await??;
+    anyhow::ensure!(evidence.violations.total() == 0, "the faults went wrong:\n{}", evidence.violations);
     drop(network);
     eprintln!("the network has stopped, and its answers are being judged");
     let seen = tokio::task::block_in_place(|| observer.judge(heard))?;

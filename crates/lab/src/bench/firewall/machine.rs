@@ -4,9 +4,12 @@
 //! with that id, and the mark finds the node for every packet after, both ways. Roots' traffic is told by its port.
 //! Loopback is left alone, so a link is counted and cut only if it crosses between machines.
 
-use anyhow::Result;
+use std::collections::BTreeMap;
 
-use super::{Cuts, Firewall, Flow, TABLE, counters, install, replace, run};
+use anyhow::Result;
+use serde_json::Value;
+
+use super::{Cuts, Firewall, Flow, TABLE, counters, install, members, replace, run};
 use crate::bench::client::{Nodes, Role};
 
 /// The group id of the first node. No system gives out ids near it.
@@ -21,12 +24,15 @@ const RULES: &str = "
     set mute { type mark; }
     set deaf { type mark; }
     set upstream { type mark; }
+    set dropped { type mark; flags dynamic; size 65535; }
     chain sending {
         type filter hook output priority 0;
         oif lo accept
         tcp sport != @api_ports ct mark set meta skgid map @marks
         ct mark >= FIRST_GROUP add @by_node { ct mark COUNT }
+        ct mark @mute add @dropped { ct mark COUNT }
         ct mark @mute drop
+        ct direction original ct mark @upstream add @dropped { ct mark COUNT }
         ct direction original ct mark @upstream drop
     }
     chain arriving {
@@ -35,13 +41,20 @@ const RULES: &str = "
         ct mark >= FIRST_GROUP add @by_node { ct mark COUNT }
         tcp dport @root_ports add @by_port { tcp dport COUNT }
         ct direction reply ct mark >= FIRST_GROUP tcp sport @root_ports add @by_port { tcp sport COUNT }
+        ct mark @deaf add @dropped { ct mark COUNT }
         ct mark @deaf drop
+        ct direction reply ct mark @upstream add @dropped { ct mark COUNT }
         ct direction reply ct mark @upstream drop
     }
 ";
 
 pub fn group(node: usize) -> u32 {
     FIRST_GROUP + node as u32
+}
+
+/// The node of a mark as nft lists it.
+fn owner(mark: &Value) -> Option<usize> {
+    Some(mark.as_u64()?.checked_sub(u64::from(FIRST_GROUP))? as usize)
 }
 
 /// The rules stand until this is dropped.
@@ -76,12 +89,20 @@ impl Firewall for Machine {
     }
 
     fn counts(&self) -> Result<Vec<(Flow, u64)>> {
-        let by_node = counters("by_node", |mark| Some((mark.as_u64()? - u64::from(FIRST_GROUP)) as usize))?;
+        let by_node = counters("by_node", owner)?;
         let uplinks = by_node.into_iter().filter(|(node, _)| self.roles.get(*node) == Some(&Role::Depot));
         let by_port = counters("by_port", |port| {
             Some(if self.hub_ports.contains(&port.to_string()) { Flow::Ingress(None) } else { Flow::BetweenRoots })
         })?;
         Ok(uplinks.map(|(node, bytes)| (Flow::Uplink(node), bytes)).chain(by_port).collect())
+    }
+
+    fn dropped(&self) -> Result<BTreeMap<usize, u64>> {
+        Ok(counters("dropped", owner)?.into_iter().collect())
+    }
+
+    fn in_force(&self) -> Result<Cuts> {
+        Ok(Cuts { from: members("mute", owner)?, to: members("deaf", owner)?, upstream: members("upstream", owner)? })
     }
 }
 

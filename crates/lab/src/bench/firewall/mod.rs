@@ -6,12 +6,14 @@
 pub mod machine;
 pub mod namespace;
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::io::Write;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
+
+use crate::check::faults::Fault;
 
 const TABLE: &str = "inet tiertrack_lab";
 
@@ -22,15 +24,38 @@ pub trait Firewall: Send + Sync {
 
     /// The bytes so far. A flow may be listed in several parts.
     fn counts(&self) -> Result<Vec<(Flow, u64)>>;
+
+    /// For each node that has ever been cut, the bytes that its cuts have dropped.
+    fn dropped(&self) -> Result<BTreeMap<usize, u64>>;
+
+    /// The cuts, as the kernel lists them.
+    fn in_force(&self) -> Result<Cuts>;
 }
 
 /// Whose packets are dropped.
-#[derive(Default, PartialEq)]
+#[derive(Clone, Default, PartialEq)]
 pub struct Cuts {
     pub from: Vec<usize>,
     pub to: Vec<usize>,
     /// Hubs whose packets to and from the roots are dropped.
     pub upstream: Vec<usize>,
+}
+
+impl Cuts {
+    /// The cuts that these faults of these nodes make.
+    pub fn of(faults: impl Iterator<Item = (usize, Fault)> + Clone) -> Cuts {
+        let with = |kinds: &[Fault]| faults.clone().filter(|it| kinds.contains(&it.1)).map(|it| it.0).collect();
+        Cuts {
+            from: with(&[Fault::Drop, Fault::Cut, Fault::Mute]),
+            to: with(&[Fault::Drop, Fault::Cut, Fault::Deaf]),
+            upstream: with(&[Fault::CutFromRoots]),
+        }
+    }
+
+    pub fn include(&self, other: &Cuts) -> bool {
+        let sets = [(&self.from, &other.from), (&self.to, &other.to), (&self.upstream, &other.upstream)];
+        sets.iter().all(|(ours, theirs)| theirs.iter().all(|node| ours.contains(node)))
+    }
 }
 
 pub enum Flow {
@@ -61,9 +86,22 @@ fn replace(sets: &[(&str, Vec<String>)]) -> Result<()> {
     run("nft", "-f -", &script).map(drop)
 }
 
+fn elements(set: &str) -> Result<Vec<Value>> {
+    let mut listing: Value = serde_json::from_slice(&run("nft", &format!("--json list set {TABLE} {set}"), "")?)?;
+    Ok(listing
+        .pointer_mut("/nftables/1/set/elem")
+        .and_then(Value::as_array_mut)
+        .map(std::mem::take)
+        .unwrap_or_default())
+}
+
+/// The keys of a set without counters.
+fn members<Key>(set: &str, key: impl Fn(&Value) -> Option<Key>) -> Result<Vec<Key>> {
+    elements(set)?.iter().map(key).collect::<Option<_>>().context("nft listed a set in an unknown form")
+}
+
 /// The keys of a set with counters, and their bytes.
 fn counters<Key>(set: &str, key: impl Fn(&Value) -> Option<Key>) -> Result<Vec<(Key, u64)>> {
-    let listing: Value = serde_json::from_slice(&run("nft", &format!("--json list set {TABLE} {set}"), "")?)?;
     let read = |element: &Value| {
         // An element that was added an instant ago lists no use.
         let quota = &element["elem"]["quota"];
@@ -71,10 +109,10 @@ fn counters<Key>(set: &str, key: impl Fn(&Value) -> Option<Key>) -> Result<Vec<(
         let power = ["bytes", "kbytes", "mbytes"].iter().position(|known| *known == unit)?;
         Some((key(&element["elem"]["val"])?, quota["used"].as_u64().unwrap_or(0) << (10 * power)))
     };
-    let elements = listing["nftables"][1]["set"]["elem"].as_array().into_iter().flatten();
+    let elements = elements(set)?;
     // While the kernel is growing the table, a listing can hold an element twice.
     let mut seen = HashSet::new();
-    let elements = elements.filter(|element| seen.insert(element["elem"]["val"].to_string()));
+    let elements = elements.iter().filter(|element| seen.insert(element["elem"]["val"].to_string()));
     elements.map(read).collect::<Option<_>>().context("nft listed its counters in an unknown form")
 }
 

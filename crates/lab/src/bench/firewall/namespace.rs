@@ -6,14 +6,15 @@
 //! dead link is still charged. A depot's bytes are counted under its own address twice over, whichever hub it talks to:
 //! a count for each pair grew to 42,000 in a long run, too many to list every second.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::net::Ipv4Addr;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
 use anyhow::{Context, Result};
+use serde_json::Value;
 
-use super::{Cuts, Firewall, Flow, counters, install, replace, run};
+use super::{Cuts, Firewall, Flow, counters, install, members, replace, run};
 use crate::bench::client::{Nodes, Role};
 
 /// Set in the process that runs inside the namespace.
@@ -25,6 +26,7 @@ const RULES: &str = "
     set mute { type ipv4_addr; }
     set deaf { type ipv4_addr; }
     set cut { type ipv4_addr . ipv4_addr; }
+    set dropped { type ipv4_addr; flags dynamic; size 65535; }
     chain sending {
         type filter hook output priority 0;
         ip saddr 127.0.0.1 accept
@@ -37,6 +39,10 @@ const RULES: &str = "
         type filter hook input priority 0;
         ip saddr 127.0.0.1 accept
         ip daddr 127.0.0.1 accept
+        ip saddr @mute add @dropped { ip saddr COUNT }
+        ip daddr @deaf add @dropped { ip daddr COUNT }
+        ip saddr . ip daddr @cut add @dropped { ip daddr COUNT }
+        ip daddr . ip saddr @cut add @dropped { ip saddr COUNT }
         ip saddr @mute drop
         ip daddr @deaf drop
         ip saddr . ip daddr @cut drop
@@ -75,21 +81,27 @@ impl Namespace {
         replace(&[("depots", nodes.of(Role::Depot).map(|depot| depot.host.clone()).collect())])?;
         nodes.nodes.iter().map(|node| Ok((node.host.parse()?, node.role))).collect::<Result<_>>().map(Namespace)
     }
+
+    /// Finds the node of an address as nft lists it.
+    fn owner(&self) -> impl Fn(&Value) -> Option<usize> {
+        let owners: HashMap<_, _> = self.0.iter().zip(0..).map(|(&(ip, _), node)| (ip, node)).collect();
+        move |address| owners.get(&address.as_str()?.parse::<Ipv4Addr>().ok()?).copied()
+    }
 }
 
 impl Firewall for Namespace {
     fn apply(&self, cuts: &Cuts) -> Result<()> {
         let addresses = |nodes: &[usize]| nodes.iter().map(|&node| self.0[node].0.to_string()).collect();
         let roots = self.0.iter().filter(|node| node.1 == Role::Root);
-        let pairs = roots.flat_map(|root| cuts.upstream.iter().map(|&hub| format!("{} . {}", self.0[hub].0, root.0)));
+        let pairs = roots.flat_map(|root| cuts.upstream.iter().map(|&hub| format!("{} . {}", root.0, self.0[hub].0)));
         replace(&[("mute", addresses(&cuts.from)), ("deaf", addresses(&cuts.to)), ("cut", pairs.collect())])
     }
 
     fn counts(&self) -> Result<Vec<(Flow, u64)>> {
-        let owners: HashMap<_, _> = self.0.iter().zip(0..).map(|(&(ip, role), node)| (ip, (role, node))).collect();
+        let owner = self.owner();
         let sent = counters("sent", |pair| {
-            let owner = |end: usize| owners.get(&pair["concat"][end].as_str()?.parse::<Ipv4Addr>().ok()?).copied();
-            owner(0).zip(owner(1))
+            let end = |end: usize| owner(&pair["concat"][end]).map(|node| (self.0[node].1, node));
+            end(0).zip(end(1))
         })?;
         let flow = |(ends, bytes)| match ends {
             ((Role::Hub, hub), (Role::Root, _)) => Some((Flow::Ingress(Some(hub)), bytes)),
@@ -98,5 +110,15 @@ impl Firewall for Namespace {
             _ => None,
         };
         Ok(sent.into_iter().filter_map(flow).collect())
+    }
+
+    fn dropped(&self) -> Result<BTreeMap<usize, u64>> {
+        Ok(counters("dropped", self.owner())?.into_iter().collect())
+    }
+
+    fn in_force(&self) -> Result<Cuts> {
+        let owner = self.owner();
+        let upstream = members("cut", |pair| owner(&pair["concat"][1]))?;
+        Ok(Cuts { from: members("mute", &owner)?, to: members("deaf", &owner)?, upstream })
     }
 }

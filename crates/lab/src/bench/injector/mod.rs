@@ -1,16 +1,23 @@
 //! Carries out a schedule of faults, and writes down when each really began and ended.
+//!
+//! Each fault must also [prove](proof) that it took effect. One that cannot is a violation, and fails the run.
+
+mod proof;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use rand::seq::IndexedRandom;
 use rustix::process::Signal;
 use serde_json::Value;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::task::block_in_place;
 
+use self::proof::{Canary, ClockProbe, Contents, Drops};
 use super::client::Role;
 use super::clock::{Stopwatch, now};
 use super::feeder::Feed;
@@ -39,6 +46,21 @@ enum Step {
     End,
 }
 
+/// A fault that is in force, with what is needed to prove it.
+#[derive(Default)]
+struct Active {
+    node: usize,
+    from: Option<Ms>,
+    /// The process that was running when it began.
+    pid: Option<i32>,
+    /// How many of the node's bytes had been dropped by then.
+    dropped: u64,
+    /// Whether the node was dead or paused for some of the time.
+    was_stopped: bool,
+    clock: Option<ClockProbe>,
+    canary: Option<Canary>,
+}
+
 pub struct Injector<'a> {
     pub fleet: &'a Fleet,
     pub plan: &'a Plan,
@@ -59,12 +81,21 @@ impl Injector<'_> {
             steps.entry(during.start).or_default().push((id, Step::Begin));
             steps.entry(during.end).or_default().push((id, Step::End));
         }
-        // For each fault in force, its node and when it began.
-        let mut active: BTreeMap<usize, (usize, Option<Ms>)> = BTreeMap::new();
-        let (mut outages, mut in_force) = (Vec::new(), Cuts::default());
+        let mut active: BTreeMap<usize, Active> = BTreeMap::new();
+        let (mut outages, mut in_force, mut drops) = (Vec::new(), Cuts::default(), Drops::default());
         let mut found = Violations::default();
         for (at, steps) in steps {
             self.clock.reach(at).await;
+            // Proofs come first, so that the time they take is not charged to the recovery.
+            let ending = steps.iter().filter(|(_, step)| matches!(step, Step::End));
+            let ending: Vec<_> = ending.filter_map(|(id, _)| Some((schedule[*id].fault, active.get(id)?))).collect();
+            if ending.iter().any(|(fault, _)| fault.cuts()) {
+                drops = block_in_place(|| Drops::read(self.firewall))?;
+            }
+            for (fault, it) in ending {
+                self.require(block_in_place(|| prove(fault, it, &drops)), it.node, fault, &mut found);
+            }
+
             let to = now();
             for (id, step) in steps {
                 let Planned { target, fault, .. } = schedule[id];
@@ -80,27 +111,41 @@ impl Injector<'_> {
                             }
                             continue;
                         };
-                        self.begin(id, target, node, fault).await?;
-                        active.insert(id, (node, None));
+                        active.insert(
+                            id,
+                            Active { dropped: drops.of(node), ..self.begin(id, target, node, fault).await? },
+                        );
                     }
                     Step::End => {
-                        let Some((node, from)) = active.remove(&id) else { continue };
-                        block_in_place(|| self.end(node, fault))?;
-                        let node = self.network.nodes.nodes[node].name.clone();
-                        outages.push(Outage { node, fault, from: from.unwrap_or(to), to });
+                        let Some(it) = active.remove(&id) else { continue };
+                        block_in_place(|| self.end(fault, &it, &mut found))?;
+                        let node = self.network.nodes.nodes[it.node].name.clone();
+                        outages.push(Outage { node, fault, from: it.from.unwrap_or(to), to });
                     }
                 }
             }
-            let cuts = cuts(active.iter().map(|(&id, &(node, _))| (node, schedule[id].fault)));
+            let faults = active.iter().map(|(&id, it)| (it.node, schedule[id].fault));
+            let stopped: Vec<_> = faults.clone().filter(|it| it.1.stops()).map(|it| it.0).collect();
+            let cuts = Cuts::of(faults);
             if cuts != in_force {
                 block_in_place(|| self.firewall.apply(&cuts))?;
                 in_force = cuts;
             }
             let begun = now();
-            active.values_mut().for_each(|(_, from)| *from = from.or(Some(begun)));
+            for it in active.values_mut() {
+                it.from = it.from.or(Some(begun));
+                it.was_stopped |= stopped.contains(&it.node);
+            }
         }
         outages.sort_by_key(|outage| outage.from);
         Ok((outages, found))
+    }
+
+    fn require(&self, proof: Result<()>, node: usize, fault: Fault, found: &mut Violations) {
+        if let Err(flaw) = proof {
+            let name = &self.network.nodes.nodes[node].name;
+            found.add(Kind::Ineffective, now(), || format!("{fault:?} of {name} did not take effect: {flaw:#}"));
+        }
     }
 
     async fn node(&self, target: Target) -> Option<usize> {
@@ -156,17 +201,20 @@ impl Injector<'_> {
         block_in_place(|| self.network.copy_disk(node))
     }
 
-    async fn begin(&self, id: usize, target: Target, node: usize, fault: Fault) -> Result<()> {
-        let mut detail = String::new();
+    async fn begin(&self, id: usize, target: Target, node: usize, fault: Fault) -> Result<Active> {
+        let mut active = Active { node, pid: proof::running(self.network.pid(node)), ..Active::default() };
+        let (nodes, mut detail) = (&self.network.nodes, String::new());
         match fault {
             Fault::Clock => {
                 let seconds = CLOCK_ERRORS.choose(&mut self.plan.dice(Dice::Steps, id)).expect("there are some");
                 self.network.rig(node)?.set_clock(*seconds)?;
+                active.clock = Some(ClockProbe::start(nodes.api(&nodes.nodes[node]).1, (seconds * 1000.0) as Ms));
                 detail = format!(" {seconds:+} s");
             }
             // The node goes first, so that it never sees its disk fail. Dying syncs nothing.
             Fault::PowerLoss => {
                 self.network.signal(node, Signal::KILL);
+                active.canary = Some(Canary::write(&nodes.nodes[node].data)?);
                 block_in_place(|| self.network.rig(node)?.cut_power())?;
             }
             Fault::Pause => self.network.signal(node, Signal::STOP),
@@ -185,26 +233,43 @@ impl Injector<'_> {
                 self.network.nodes.nodes[node].name
             );
         }
-        Ok(())
+        Ok(active)
     }
 
-    fn end(&self, node: usize, fault: Fault) -> Result<()> {
+    /// What became of a disk can be seen only here, between putting it back and starting its node.
+    fn end(&self, fault: Fault, active: &Active, found: &mut Violations) -> Result<()> {
+        let (node, data) = (active.node, &self.network.nodes.nodes[active.node].data);
         match fault {
             Fault::Pause => self.network.signal(node, Signal::CONT),
             Fault::Clock => self.network.rig(node)?.set_clock(0.0)?,
             Fault::PowerLoss => self.network.rig(node)?.restore_power()?,
-            Fault::Wipe | Fault::OldCopy => self.network.lose_disk(node)?,
+            Fault::Wipe | Fault::OldCopy => {
+                let copy = self.network.copy_path(node);
+                let is_right = copy.exists() == (fault == Fault::OldCopy);
+                let proof = is_right.then_some(()).context("the copy of its disk is missing, or should not be there");
+                let contents = Contents::of(&copy)?;
+                self.network.lose_disk(node)?;
+                self.require(proof.and_then(|()| contents.are_in(data)), node, fault, found);
+            }
             _ => {}
+        }
+        if let Some(canary) = &active.canary {
+            self.require(canary.is_lost(), node, fault, found);
         }
         if fault.kills() { self.network.start(node) } else { Ok(()) }
     }
 }
 
-fn cuts(active: impl Iterator<Item = (usize, Fault)> + Clone) -> Cuts {
-    let with = |faults: &[Fault]| active.clone().filter(|it| faults.contains(&it.1)).map(|it| it.0).collect();
-    Cuts {
-        from: with(&[Fault::Drop, Fault::Cut, Fault::Mute]),
-        to: with(&[Fault::Drop, Fault::Cut, Fault::Deaf]),
-        upstream: with(&[Fault::CutFromRoots]),
+/// Looks for a fault's effect while it is still in force. A new kind of fault does not compile until it has a proof.
+fn prove(fault: Fault, active: &Active, drops: &Drops) -> Result<()> {
+    match fault {
+        Fault::Drop | Fault::Cut | Fault::Mute | Fault::Deaf | Fault::CutFromRoots => {
+            let ran = active.from.filter(|_| !active.was_stopped).map_or(0, |from| now() - from);
+            drops.prove(active.node, fault, active.dropped, ran)
+        }
+        Fault::Pause => proof::paused(active.pid),
+        Fault::Kill | Fault::Wipe | Fault::OldCopy | Fault::PowerLoss => proof::dead(active.pid),
+        Fault::Clock => active.clock.as_ref().context("its clock was not set")?.saw_it(),
+        Fault::FullDisk => bail!("the lab cannot fill a disk"),
     }
 }
