@@ -6,18 +6,18 @@ are from the commit at which they were taken. Current ones are in [BENCHMARKS.md
 **The protocol**
 - [Foundations](foundations.md): disposable hubs, held rows, the beat, TCP, Raft
 - [Send intervals, and name places in the log](intervals-and-cursors.md)
-- [Moving depots between hubs](reparenting.md), and [leaving one that is silent or slow](silent-hubs.md)
-- [Where a recovery's time goes](recovery.md), and [the margin of a move](margin-of-a-move.md)
-- [Stale with a path](stale-with-a-path.md): the simulation's last failing seeds, and double faults
+- [Moving depots between hubs](reparenting.md), and [leaving one that is silent or slow](replaced/silent-hubs.md)
+- [Where a recovery's time goes](replaced/recovery.md), and [the margin of a move](replaced/margin-of-a-move.md)
+- [Stale with a path](replaced/stale-with-a-path.md): the simulation's last failing seeds, and double faults
 - [Maxima over `latest`: merged, or kept per depot?](extremes.md)
 - [A depot that loses its disk](lost-disks.md)
 - [Time](clocks.md)
 
 **Bytes**
 - [Dividing allowances](dividing-allowances.md)
-- [Holding the 2% limit without slowing recovery](governor.md)
-- [Sharing the limit when faults never stop](pool.md)
-- [Running short gently](running-short.md)
+- [Holding the 2% limit without slowing recovery](replaced/governor.md)
+- [Sharing the limit when faults never stop](replaced/pool.md)
+- [Running short gently](replaced/running-short.md)
 - [The wire encoding](wire-encoding.md)
 - [What a new link knows already](cold-links.md)
 - [What a connection costs](handshake-bytes.md), and [a start](first-minute.md)
@@ -43,11 +43,11 @@ are from the commit at which they were taken. Current ones are in [BENCHMARKS.md
 
 **Checking and measuring**
 - [The simulation](simulation.md)
-- [A checker that shares nothing with the system](checker.md), and [what it first found](bench-findings.md)
-- [Checking every promise from outside](promises.md)
-- [Reviews of the protocol](review.md), and [one library for each job](libraries.md)
+- [A checker that shares nothing with the system](checker.md), and [what it first found](runs/bench-findings.md)
+- [Checking every promise from outside](runs/promises.md)
+- [Reviews of the protocol](runs/review.md), and [one library for each job](libraries.md)
 - [The generated workload](generated-workload.md), and [starting 1,541 processes](starting-a-network.md)
-- [The baseline](baseline.md)
-- [On many machines](many-machines.md)
+- [The baseline](runs/baseline.md)
+- [On many machines](runs/many-machines.md)
 - [Twenty times Coldway](twenty-times.md)
 - [Against Prometheus federation](prometheus.md)

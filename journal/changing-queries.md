@@ -5,7 +5,7 @@ stale for up to 4.4 s.
 
 ## Finding it
 
-Our first guess was [the new thrift](running-short.md), since those hubs were not named as throttled while others were. The second was a crowded machine.
+Our first guess was [the new thrift](replaced/running-short.md), since those hubs were not named as throttled while others were. The second was a crowded machine.
 The logs fitted neither well: in four of the eight episodes, a depot found its hub *silent* when no fault had touched that hub. So we counted such
 complaints by the clock on the wall, instead of by the time into the run:
 

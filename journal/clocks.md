@@ -19,7 +19,7 @@ while its log clock is being slowed by 5%.
 
 That left a fault only 4.8 s after a beat, and in `bench chaos --hubs 40` on a busy machine two faults made depots stale for
 0.4 and 1.4 s although they had a path. So a cursor now says, in one bit, whether every unlisted sensor logged within
-1.25 s. It nearly always has, and the depot then stays fresh until 8.4 s. That bit has since become [a finer measure](margin-of-a-move.md).
+1.25 s. It nearly always has, and the depot then stays fresh until 8.4 s. That bit has since become [a finer measure](replaced/margin-of-a-move.md).
 
 ### Stale too soon
 

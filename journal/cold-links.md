@@ -1,6 +1,6 @@
 # What a new link knows already
 
-**Problem.** Under `bench chaos` hubs were [throttled much of the time](pool.md), and most of all after a change of leader. A link's
+**Problem.** Under `bench chaos` hubs were [throttled much of the time](replaced/pool.md), and most of all after a change of leader. A link's
 models started empty, although both ends had just agreed on nearly every value in a sync.
 
 **Method.** With a throwaway patch, hubs recorded every message that they sent or heard in `tiertrack-lab bench chaos --hubs 40 --seed 2027

@@ -61,7 +61,7 @@ is three packets: the report (74 bytes of IP, TCP and TLS), the hub's answer (74
 3.5 KB: 1.75 for the handshake, 1.0 for the charter, and the rest for first values and the beats before the load begins.
 
 - No order of the three saves one. Linux holds an acknowledgement for 200 ms at most, and the next packet is 2 s away.
-- Answering every second beat would save 19 B/s, but a paused hub is then [found 2 s later](silent-hubs.md).
+- Answering every second beat would save 19 B/s, but a paused hub is then [found 2 s later](replaced/silent-hubs.md).
 - TCP's timestamps are 12 bytes a packet, so 18 B/s by arithmetic. We know no way for an unprivileged process to decline them.
   `net.ipv4.tcp_timestamps=0` on hubs' machines would; we did not measure it, and the lab does not set it.
 - A perfect guess of a tenth of the charter would save 0.3 B/s.

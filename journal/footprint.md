@@ -16,7 +16,7 @@ charged for two thirds of all the code, the SQL parser's included. Smaller cache
 We took the last. It is as small as LTO, and does not optimise the whole program again on one core after every change.
 Either build of `tiertrack` took 11 processor-minutes. Our own crates stay at level 3, and we then put `ring`,
 `serde_json` and the checker's SQLite back there too, as a precaution. In three `calm --hubs 40` runs each, a depot
-took 0.10 to 0.13% of a core afterwards and 0.10 to 0.12% at the [baseline](baseline.md), and 14.7 MB against 17.2.
+took 0.10 to 0.13% of a core afterwards and 0.10 to 0.12% at the [baseline](runs/baseline.md), and 14.7 MB against 17.2.
 
 **Not done.** Stripping changes nothing here, because debugging information is never mapped.
 

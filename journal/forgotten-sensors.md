@@ -16,7 +16,7 @@ The depot's note now lists the log's names when they are not the layout's. Its f
 on the wire, and until a restore the depot uses the root's layout itself. `cargo test -p tiertrack --test system forgotten_sensors` checks
 values, silent sensors, drill-down and the log's export.
 
-That left [one more wrong answer](review.md#a-fifth-review-31f7bd0-to-3d2ab76), when a forgotten sensor was added again and its depot then moved.
+That left [one more wrong answer](runs/review.md#a-fifth-review-31f7bd0-to-3d2ab76), when a forgotten sensor was added again and its depot then moved.
 
 **Left as it is.** While the roots do not know a sensor, its readings are covered without being in any window, and adding it again does not
 amend the windows that have ended. [Applying the fleet before the hubs are back](../docs/operations.md) avoids that, and is tested.

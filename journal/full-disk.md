@@ -1,6 +1,6 @@
 # A root with a full disk
 
-**Problem.** On [many machines](many-machines.md), a root exited when its disk filled. openraft stops at any storage error.
+**Problem.** On [many machines](runs/many-machines.md), a root exited when its disk filled. openraft stops at any storage error.
 A lone root then showed nothing, not even why, and needed a person twice: to make room, and to start it.
 
 | Option | Why not |

@@ -23,7 +23,7 @@ trimmed settings; it would save somewhat more.
 | `close_notify` and FIN, both ways | 232 in 4 packets | 128 in 2 |
 | **A reset** | **52 in 1** | **0** |
 
-So links end with a reset, unless the last message still has to leave or [the process has crashed](recovery.md). TLS sends `close_notify` so that truncation can
+So links end with a reset, unless the last message still has to leave or [the process has crashed](replaced/recovery.md). TLS sends `close_notify` so that truncation can
 be detected, but the protocol must survive losing any tail of a stream anyway.
 
 **Not taken.** Raw public keys would drop most of the two certificates, but every hub would need every depot's key before

@@ -86,4 +86,4 @@ That fresh try was at first skipped if home had *refused* a dial, since a refusa
 refuse too, as a router or a proxy does, and a region then came back scattered over whichever fallbacks its depots were
 dialling. A refusal now counts only if it came after the fallback was dialled.
 
-A paused hub's kernel goes on acknowledging, so only its missing pulse gives it away. [That was the slow case](silent-hubs.md).
+A paused hub's kernel goes on acknowledging, so only its missing pulse gives it away. [That was the slow case](replaced/silent-hubs.md).

@@ -2,7 +2,7 @@
 
 **Problem.** The root had only ever met Coldway. The aim is twenty times that, with 1,000 queries, lag p99 within 3 s and
 recovery within 1.5 times Coldway's. **This entry does not show that.** It meets the aim at five times with 300 queries,
-misses it at ten, and could not run twenty. Twenty was run later, [on many machines](many-machines.md).
+misses it at ten, and could not run twenty. Twenty was run later, [on many machines](runs/many-machines.md).
 
 **Method.** `tiertrack-lab scale` starts real roots. Hubs and depots are the real state machines in one process. Hubs
 dial the roots over real TLS; depots' logs are in memory and their links are queues with no delay. A hub crashes every

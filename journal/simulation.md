@@ -150,9 +150,9 @@ two held rows, seeds [42027](lost-disks.md#a-query-that-the-depot-never-heard-of
 The run at 489d221 leaves out no query, and excuses far less, which is why its 11 cannot be set against the 6. It met the
 [known limits](../docs/api.md#known-limits) in this many seeds: stale in a double fault, 299; under a tight limit, 77; with rare
 pulses, 54; early on a slow link, 20; over the limit in a crash loop, 12. Another 180,000 seeds, at four commits on the way, had
-no wrong value either. Yet one of those commits had [a wrong maximum](review.md), in a path that no seed was then large enough to take.
+no wrong value either. Yet one of those commits had [a wrong maximum](runs/review.md), in a path that no seed was then large enough to take.
 
-Ten of those 11 were stale depots, [since traced and mended](stale-with-a-path.md). The other was seed 71369, with no fault: a sum
+Ten of those 11 were stale depots, [since traced and mended](replaced/stale-with-a-path.md). The other was seed 71369, with no fault: a sum
 with a relative bound was near zero, with parts of both signs, and its row was held for over 10 s. The root narrowed the hubs'
 rate once, not far enough, and looked at a held cell again only every 30 s. Now it looks every 2 s.
 
@@ -167,7 +167,7 @@ coverage that moved back or a panic. The mends changed no check and no excuse.
 | Early on a slow link | 20 | 22 | 14 | 4 |
 | Over the limit in a crash loop | 12 | 10 | 4 | 2 |
 
-**Failing at a3ee375.** Each is a depot with a path that is stale. They are [since mended](stale-with-a-path.md#the-last-three-and-what-fresh-seeds-found).
+**Failing at a3ee375.** Each is a depot with a path that is stale. They are [since mended](replaced/stale-with-a-path.md#the-last-three-and-what-fresh-seeds-found).
 
 - 63307 and 89544, at `limit=0.6`. The depot waits at a throttled hub, and its old hub should be named. But a report of the old
   hub's had itself waited for budget, for 3 s and for over 30 s. Ages in a report count from when it was made, so the root took the
@@ -184,10 +184,10 @@ an average was held as it did. That breaks our own rule, not the contract, since
 
 **Failing at 53220f7.** That run was made once, on seeds that no mend had seen. Seed 7056251 has `pulse=2`. A guest's hub is paused
 just as it dials home, over a path that takes 2 to 4 s on the way up. Home's welcome wins, the old hub wakes, and the adoption has to start
-again. The depot is stale with its coverage 17 s old, and never tries a third hub that is well. It was [mended later](stale-with-a-path.md#the-three-of-the-two-hour-run).
+again. The depot is stale with its coverage 17 s old, and never tries a third hub that is well. It was [mended later](replaced/stale-with-a-path.md#the-three-of-the-two-hour-run).
 
-One in 100,000 is not a bound. Other sweeps just before this one found [two wrong answers](stale-with-a-path.md#the-last-three-and-what-fresh-seeds-found),
+One in 100,000 is not a bound. Other sweeps just before this one found [two wrong answers](replaced/stale-with-a-path.md#the-last-three-and-what-fresh-seeds-found),
 each in a single seed, which all the runs in the table had missed.
 
-Of the two at cdfb673 and the two at b3d690c, [one each is mended](stale-with-a-path.md#four-more-seeds). The other two still fail, so a sweep that finds
+Of the two at cdfb673 and the two at b3d690c, [one each is mended](replaced/stale-with-a-path.md#four-more-seeds). The other two still fail, so a sweep that finds
 nothing has only been lucky with its seeds.

@@ -1,6 +1,6 @@
 # Twenty times Coldway
 
-**Problem.** At 30,000 depots, 800 hubs and 1,000 queries [the root fell behind](many-machines.md#twenty-times-coldway):
+**Problem.** At 30,000 depots, 800 hubs and 1,000 queries [the root fell behind](runs/many-machines.md#twenty-times-coldway):
 lag p99 was 33 s, and recovery took up to 275 s.
 
 **Result.** In ten minutes of real processes, lag p99 is 2.2 s, share is 0.51%, and there is no violation. **Recovery is

@@ -473,7 +473,7 @@ fn depots_stay_fresh_when_the_root_comes_to_believe_a_step() {
     assert!(world.shown.0.time > EPOCH + HOUR && world.oracle.gaps.is_empty());
 }
 
-/// Prints the figures of journal/silent-hubs.md, for a region on lossy links with a round trip of 150 ms.
+/// Prints the figures of journal/replaced/silent-hubs.md, for a region on lossy links with a round trip of 150 ms.
 #[test]
 #[ignore = "a measurement"]
 fn recovery_on_cellular_links() {

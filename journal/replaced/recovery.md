@@ -16,7 +16,7 @@ through a TUN device, which delays and drops them. It agrees well with the real 
 It did not break the promise, but a log of every message showed what had nearly done so. **My guess, that elections were slow after
 a one-way cut, was wrong:** they took 0.9 to 1.0 s. Hubs that had lately been cut off had no link to the winner, and took 3 to 9 s
 to dial it. The others had one, and then sat on their reports for 5 to 10 s with several times the budget that those needed.
-See [the simulation](simulation.md) and [the pool](pool.md) for what was done about each.
+See [the simulation](../simulation.md) and [the pool](pool.md) for what was done about each.
 
 ## A hub's crash, message by message
 
@@ -63,7 +63,7 @@ the gain is about 0.25 s, for three more packets in every connection.
 
 When all three roots were killed, a leader took 5.2 s from their restart. One second is the election. The rest was replaying up to
 4,000 entries, which is two or three minutes' work. Counting entries is the wrong measure, since a change of query costs a thousand
-times what a tick does. So a member now [times what it applies](../crates/group/src/replay.rs), and takes a snapshot when that comes to 0.4 s,
+times what a tick does. So a member now [times what it applies](../../crates/group/src/replay.rs), and takes a snapshot when that comes to 0.4 s,
 or to five times what the last snapshot took. A snapshot at Coldway's size is 3 MB.
 
 The leader was then back in 1.3 s, and the recovery was *worse*. All of these are the restart at 226 s of the run above, one run each.

@@ -1,7 +1,7 @@
 # Checking every promise from outside
 
 **Problem.** The simulation and most tests were written knowing how the system works. So the list in
-[PROMISES.md](../PROMISES.md), the tests in `tests/system/contract`, and the runs below were made from the documents
+[PROMISES.md](../../PROMISES.md), the tests in `tests/system/contract`, and the runs below were made from the documents
 alone, without reading the implementation.
 
 ## What the judge could miss
@@ -359,8 +359,8 @@ The seeds differ, and this one cut the power of all roots four times. So one run
 The cellular run had none of the brief staleness in moves that failed the last one. Its line said once that it was late, by 257 ms.
 
 **The two-hour run beside them failed** (b5caf67, seed 903511): three violations of promise 6, and coverage 312 s old.
-[BENCHMARKS.md](../BENCHMARKS.md#two-hours-with-faults) has what is known. Hubs were throttled in 74% of its answers at a mean share of 1.25%, so both runs
-point at the [third of the limit that goes unused](pool.md#where-the-unused-third-was), and at what a change of leader costs.
+[BENCHMARKS.md](../../BENCHMARKS.md#two-hours-with-faults) has what is known. Hubs were throttled in 74% of its answers at a mean share of 1.25%, so both runs
+point at the [third of the limit that goes unused](../replaced/pool.md#where-the-unused-third-was), and at what a change of leader costs.
 
 **After the last fix**, which concerns restores only, `bench chaos --hubs 40 --seed 84127` ran once more for 30 minutes, at a79cdbd. It passed: no violation,
 lag p99 4.4 s, worst recovery 42 s, oldest coverage 91 s, and a worst minute of 1.43%. `throttled` waived 8.9%. Its build had 16 codegen units, so a depot reached 19.2 MB.
@@ -368,7 +368,7 @@ It does not make up for the two failures above.
 
 ## The check at cdfb673: both passed
 
-What [a new link costs](cold-links.md) and [how hubs run short](running-short.md) changed after that, and the judge became
+What [a new link costs](../cold-links.md) and [how hubs run short](../replaced/running-short.md) changed after that, and the judge became
 [stricter](#the-first-or-the-best-instead-of-every-one). One trial of that judge came first: `--variant harsh --hubs 3 --seconds 180 --seed 9103` at b1d179e
 set 67,740 rows beside SQLite, with no violation and no missed target.
 
@@ -401,11 +401,11 @@ The cellular line said once that it was late, by 266 ms.
 - Some depot is nearly always away, so only 6% of answers were held to the second half of promise 6.
 - No hub was named for 90 s on end, so the check that a throttled hub has used its part never applied. And a hub that
   skips beats after a change of leader is named while it needs only seven tenths of the limit. That stretches the contract's "used up their part".
-- Two hours gather more dear queries than half an hour does, and [that is harder](running-short.md).
+- Two hours gather more dear queries than half an hour does, and [that is harder](../replaced/running-short.md).
 - `bench chaos` never restores a root from a backup, which is where the last two wrong answers were.
 
 **The two-hour run beside them failed** (9682abd, seed 417709): 338 violations of promise 6, no wrong value and no missed target. The eight that its record names
-began while these two runs were loading the machine, or just after. [The cause](changing-queries.md) was found later.
+began while these two runs were loading the machine, or just after. [The cause](../changing-queries.md) was found later.
 
 ## What was never sent
 
@@ -445,7 +445,7 @@ No run showed a wrong value, a miscount or a step backward, or a depot that was 
 
 **The 23 are one event.** r3 was killed at 1,639.0 s, and the hubs that I looked at lost their root. h35 went deaf 0.8 s later, just before r1 took the lead. It has 23 depots.
 The one whose violation was kept gave up on it after 1.9 s, and was welcomed by h36 0.65 s later. h36 had reported 23 new depots 3.0 s after the fault.
-That depot was shown as stale in one answer, 0.26 s after that, with coverage 6.1 s old. This is the [known limit](../docs/api.md#known-limits) on a hub that fails just after another
+That depot was shown as stale in one answer, 0.26 s after that, with coverage 6.1 s old. This is the [known limit](../../docs/api.md#known-limits) on a hub that fails just after another
 fault. I did not trace why it was stale at 6.1 s, which the contract allows, when `docs/api.md` gives 6.75 s as the earliest.
 
 **Seed 73105 no longer starves a depot:** the oldest coverage was 8 s, where it had been 140. **But the run does not show that the 2% limit was kept.** The lab

@@ -16,14 +16,14 @@ None had a violation. **Differences of a second or two are within what the machi
 | 1. No needless reports; drafts; recalls put off | 23 s | 12, 54 s | 62% | 12% | 1.28% |
 | 2. Hubs skip every other beat near the limit | 21 s | 8.7, 52 s | 85% | 9.6% | 1.25% |
 | 3. A share for overdue hubs; guests wait; recalls on time again | 15 s | 8.5, 28 s | 78% | 4.6% | 1.23% |
-| 4. Reports [coded against their sync](cold-links.md) | 6.5 s | 3.8, 25 s | 49% | 0.33% | 1.13% |
+| 4. Reports [coded against their sync](../cold-links.md) | 6.5 s | 3.8, 25 s | 49% | 0.33% | 1.13% |
 | …without the skipping | 8.4 s | 5.0, 15 s | 31% | 1.5% | 1.21% |
 | 5. Lost refunds claimed again; smaller syncs and charters | 5.3 s | 3.9, 9.8 s | 41% | 0.14% | 1.10% |
 | …with gifts to the pool (3b96061, removed) | 5.7 s | 3.9, 11 s | 44% | 0.29% | 1.12% |
 | **6. Skipping starts later, and only where a hub has used its own part** (kept) | 6.7 s | 3.4, 11 s | 31% | 0.30% | 1.14% |
 
 The first and the fourth steps, which send less, did most. The rest share a shortage better. Rows 4 and 5 also have the mends to
-[held rows](reparenting.md#rows-that-were-held-for-minutes) and to standby links that were made meanwhile.
+[held rows](../reparenting.md#rows-that-were-held-for-minutes) and to standby links that were made meanwhile.
 
 ## What was wrong
 
@@ -58,7 +58,7 @@ It is not done while the roots are steady. A fleet that simply needs 1.4% would 
 
 ## What is left
 
-[Two hours](../BENCHMARKS.md#two-hours-with-faults) with the design of row 4 had a lag p99 of 4.7 s and a worst recovery of 37 s. **But it broke promise 6 338 times,** for [another reason](changing-queries.md), it turned out.
+[Two hours](../../BENCHMARKS.md#two-hours-with-faults) with the design of row 4 had a lag p99 of 4.7 s and a worst recovery of 37 s. **But it broke promise 6 338 times,** for [another reason](../changing-queries.md), it turned out.
 
 Demand in this run is still more than can be sent. Handshakes are a sixth of it, and a restart of all roots costs each hub three. Recovery in the minutes after a change of leader is up to a beat
 slower than it need be, if no other change follows.

@@ -143,13 +143,13 @@ nodes and sensors on **one** core, and added six queries, each just before a bea
 
 The real mend is to go on reporting under the old charters. But a change renumbers the values that the root keeps for each depot, so the root would need both numberings.
 Holding welcomes back until the report has gone would help a little, but a crowded hub would then hold every old and new layout at once. We built neither.
-What starved the machine was most likely [the change itself](changing-queries.md), which we found only a run later.
+What starved the machine was most likely [the change itself](../changing-queries.md), which we found only a run later.
 
 **Seed 7056251** took the first hub to welcome it, over a path that took 3 s, and stopped looking: with `pulse=2` no answer was overdue, and a hub calls a link slow only
 after several reports. But the depot has just timed its own hello. It now goes on looking after a slow welcome, unless a prompt pulse follows.
 
 **Seed 8014060** went 0.2% over a hub's own part of the limit, with nine handshakes in a minute. The hub counted 1,000 bytes for each, which is what we
-[measured](handshake-bytes.md) without loss, and the simulation counts 1,210. We left the simulation alone, and the hub now counts 1,150. Of 960 hand-made plans that break a hub's links again
+[measured](../handshake-bytes.md) without loss, and the simulation counts 1,210. We left the simulation alone, and the hub now counts 1,150. Of 960 hand-made plans that break a hub's links again
 and again, 494 went over before and 2 after. Both of those end in a restart, as seed 4000892 did: the new run cannot know what the old one spent on dials that no leader saw.
 
 **Fresh seeds after these mends.** `sim --first 9000000 --seeds 100000` at aad80d1 had no wrong value, and **two violations, neither mended.** Excuses were
@@ -164,7 +164,7 @@ met by 77 seeds for a double fault, 20 for a tight limit, 14 for rare pulses, 5 
 
 | Seed | Cause | Outcome |
 |---|---|---|
-| 12038949 | **Stale at 5.8 s.** A depot moved just after a change of leader, and its first report was lost. Its new hub told the root of it with no age, and that replaced what the old leader had known | Mended: such a report leaves the old word alone. My first version did so even when the cursor moved, and so let [one lying depot silence a restarted root](review.md#a-sixth-review-99f086e-d94d9aa-and-9f020d5) |
+| 12038949 | **Stale at 5.8 s.** A depot moved just after a change of leader, and its first report was lost. Its new hub told the root of it with no age, and that replaced what the old leader had known | Mended: such a report leaves the old word alone. My first version did so even when the cursor moved, and so let [one lying depot silence a restarted root](../runs/review.md#a-sixth-review-99f086e-d94d9aa-and-9f020d5) |
 | 13028804 | A hub's way up was blocked. The next pulse lacked three reports, but acknowledged the one before them, and so passed for an answer. With that mended, the first depot to leave caused a sync, which passed for one too, and called the others back | Mended, for two or more reports that are stuck. Counting a single one failed seed 1055935, where a hub was only slow. It changed nothing that we could measure: 7 and 8 double faults in 20,000 seeds |
 | 13061945 | A lone hub, restarted amid slow links to the roots, had spent its budget on dials | Not mended. It is of the known limits on handshakes |
 | 12037509 | A windowed query came while the root's clock was 40 s behind, and a depot's disk was lost. Its first windows lay in the past, and are held for good | Not mended: see below |
@@ -176,7 +176,7 @@ in two tests of a query that commits late. By the root's own clock the two promi
 ## The excuses that stay
 
 The contract allows none of them. A tight limit and rare pulses arise only with settings of our own, and `stale` before 6 s
-[cannot be had](clocks.md#what-cannot-be-had) on a link that is always slow.
+[cannot be had](../clocks.md#what-cannot-be-had) on a link that is always slow.
 
 **A tight limit.** At 0.6% a hub has 8 KB a minute, and greeting three roots takes half. But the root has a copy of each
 account, so it now names a hub that has lost its link and has no room for two handshakes. With

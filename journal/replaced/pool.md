@@ -1,6 +1,6 @@
 # Sharing the limit when faults never stop
 
-**Problem.** Thirty minutes of `bench chaos` at Coldway size [broke promise 6](promises.md) 1,345 times. Hubs were throttled in
+**Problem.** Thirty minutes of `bench chaos` at Coldway size [broke promise 6](../runs/promises.md) 1,345 times. Hubs were throttled in
 91% of answers and depots waited for minutes, while the worst minute used 1.46% of the 2% allowed.
 
 ## Where the bytes went
@@ -39,7 +39,7 @@ priority over it, so **part of the last row's gain is not the design's.** The fi
 | Steady payments once the pool is half spent | 0 | 1.8 s, 11 s | 1.26% |
 
 With `--hubs 4 --seed 113 --seconds 260`, which had failed, lag p99 went 107, 96, 56 and 23 s over four of those tries.
-The last 40-hub run also showed wrong minima, from an unrelated change: see [review.md](review.md).
+The last 40-hub run also showed wrong minima, from an unrelated change: see [review.md](../runs/review.md).
 
 **I expected the pool alone to do it. It made things worse:** hubs sent less than before, and were silent for 25 s at a time. A sliding
 minute has an echo. An account that is spent in a burst is empty for a minute, and then comes free in a burst. So nothing
@@ -59,12 +59,12 @@ for 37 s. A hub now says so *before* anything that may have to wait, by a high g
 before it, has a price: in every calm run some hub is now named for about 20 s, probably at the start, though lag is unharmed.
 
 Guessing ordinary reports' sizes from recent ones was meant to stop needless slowing. The one run with it had lag p99 of 18 s
-against 11 s without, so it is not shown to help. [Two half-hour runs](promises.md#thirty-minutes-twice-passed) with it gave 12 s.
+against 11 s without, so it is not shown to help. [Two half-hour runs](../runs/promises.md#thirty-minutes-twice-passed) with it gave 12 s.
 
 ## Saying `throttled` only when something waits
 
 The guess named hubs in every calm run. It was needed only because nothing could pass a message that was half sent. Now a long
-message goes in pieces, and a short [aside](../docs/formats/wire.md) can go between them. A hub says that it is throttled once
+message goes in pieces, and a short [aside](../../docs/formats/wire.md) can go between them. A hub says that it is throttled once
 something has really waited half a second, and takes that back after a beat with no wait. The guess and the 15 s of lingering
 went. A report's size is now simply taken to be that of the smaller of the last two.
 
@@ -150,6 +150,6 @@ Bytes count from launch and seconds from the load, so a machine that starts the 
 - The worst recoveries follow a second change of leader within a minute, when the pool is already empty.
 - The pool's minute stands still while there is no leader, since only ticks are safe to count.
 - A new leader cost about 200 KB in all, because every link's models started cold and charters were then sent whole.
-  [Both are mended since](cold-links.md).
+  [Both are mended since](../cold-links.md).
 - A stale depot's last hub is named as `throttled` if the hub that it waits at is. I had hoped to remove that. But a depot
   can be stale, for a throttled hub's sake, at the moment when it moves, so the label is what keeps promise 6 then.

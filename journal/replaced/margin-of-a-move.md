@@ -1,6 +1,6 @@
 # The margin of a move
 
-**Problem.** A 30-minute `chaos --cellular` [broke promise 6](promises.md#the-last-check-one-passed-and-one-failed) twice, each time as
+**Problem.** A 30-minute `chaos --cellular` [broke promise 6](../runs/promises.md#the-last-check-one-passed-and-one-failed) twice, each time as
 depots left a hub that had been cut off. The logs said nothing of moves. The record showed that in the worse case 74 depots were
 published in three waves, 1.1 and 1.5 s apart, and that only the last two depots were stale. That machine had a load of 55 on 32 cores.
 
@@ -26,7 +26,7 @@ by the code the answer then queued behind all 40 hubs' new charters. That would 
 
 | Change | Why |
 |---|---|
-| A cursor carries a [leeway](../crates/protocol/src/cursor.rs) in steps of 250 ms, not one bit | The contract's real bound is 10 s after the quietest unlisted sensor's reading. With a reading a second that is 8.8 to 9.3 s, not 8.4. A reading that is 1.3 s old now costs 0.5 s of that, where it meant 6.8. This was [once rejected](stale-with-a-path.md#double-faults) for gaining the *worst* depot little. But the late depot is a random one. |
+| A cursor carries a [leeway](../../crates/protocol/src/cursor.rs) in steps of 250 ms, not one bit | The contract's real bound is 10 s after the quietest unlisted sensor's reading. With a reading a second that is 8.8 to 9.3 s, not 8.4. A reading that is 1.3 s old now costs 0.5 s of that, where it meant 6.8. This was [once rejected](stale-with-a-path.md#double-faults) for gaining the *worst* depot little. But the late depot is a random one. |
 | The root encodes a recovering hub's charters first | The queue above. In the next run that adoption took 0.3 s, which is one sample. |
 | A crowd whose coverage is over 3 s old waits 0.4 s at most, and is reported before the next adoption | It is then safe from the loss of its new hub, too |
 | Each message of a move is chased by an empty packet | TCP misses a flight's last packet after three round trips, and any other after one. A late welcome also cost a further round trip, to fetch a better clock. The wire format already had an empty frame. |

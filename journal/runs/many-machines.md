@@ -6,7 +6,7 @@ times Coldway had never run at all.
 **Result.** No run with sound records showed a value out of bound, or a count that was wrong for its coverage. At
 Coldway's size, on cellular links, the storm and single failures meet their recovery targets, and the last three runs broke no promise.
 Earlier runs of `chaos` did, and [a longer one on one machine](promises.md#the-last-check-one-passed-and-one-failed) still does. **Twenty times Coldway was a miss.** It ran, and its share was 0.56%, but the root could not keep up
-([it does now](twenty-times.md)). Every checked run is in [`benchmarks/many-machines.json`](../benchmarks/many-machines.json). Each is a single run.
+([it does now](../twenty-times.md)). Every checked run is in [`benchmarks/many-machines.json`](../../benchmarks/many-machines.json). Each is a single run.
 
 The machines were virtual, on AMD EPYC hosts with 4 GB a core, joined by tunnels with 1,500-byte packets. The tunnels use
 the machines' own cores, and processors differ by up to a factor of two. Nine machines were lost without warning.
@@ -15,7 +15,7 @@ the machines' own cores, and processors differ by up to a factor of two. Nine ma
 
 Three roots (2 cores each), ten machines of four hubs, 36 of about 42 depots (1 core each), and a watcher. Depots' links
 had a round trip of 135 to 165 ms and lost 1% each way. Hubs were 20 ms from the roots. To do the same, follow
-[the lab's guide](../docs/lab.md#many-machines) with `--seed 7`, and put this on each end of a depot's link:
+[the lab's guide](../../docs/lab.md#many-machines) with `--seed 7`, and put this on each end of a depot's link:
 
 ```bash
 tc qdisc add dev eth0 root netem delay 75ms 8ms loss 1%
@@ -51,7 +51,7 @@ A is 3bc80f7 with 19c51df and df9cb84. † One or two machines' records were los
   on each root in turn and on all three at once (the 6.4 s); a 30 s pause of 42 depots (`kill -STOP`); steps of an hour
   each way (`date -s`) on 42 depots and on the leader; full disks (`fallocate`); and one-way cuts from hubs to depots,
   roots to hubs and depots to hubs, each mended within 2.6 s. The one violation is that **a root exits when its disk is
-  full**. The others took over in 2.6 s, and it [now waits for room](full-disk.md). Power loss also took the roots' byte counts.
+  full**. The others took over in 2.6 s, and it [now waits for room](../full-disk.md). Power loss also took the roots' byte counts.
 - **A running node ignores a clock step.** A depot that *restarts* an hour fast stays counted and fresh, but its log time
   is then an hour ahead, and slews back by only 5%. We did not restart a root with a wrong clock.
 - **`chaos` is too much for the budget on these links.** With a hub failing every 7 s, some hub was throttled in 90% of
@@ -61,7 +61,7 @@ A is 3bc80f7 with 19c51df and df9cb84. † One or two machines' records were los
 
 ### Again, with the pool
 
-The same machines and links, after [the pool](pool.md) and [quicker doubt of silent hubs](silent-hubs.md). No machine was lost.
+The same machines and links, after [the pool](../replaced/pool.md) and [quicker doubt of silent hubs](../replaced/silent-hubs.md). No machine was lost.
 
 | Run | Commit | Violations | Recovery | Lag p50, p99, worst | Share | Uplink, B/s |
 |---|---|---|---|---|---|---|
@@ -80,7 +80,7 @@ but nothing in that commit touches staleness.
 
 ### A third time
 
-That guess was wrong: see [recovery.md](recovery.md). These are at a3ee375, on the same machines and links. No machine was lost.
+That guess was wrong: see [recovery.md](../replaced/recovery.md). These are at a3ee375, on the same machines and links. No machine was lost.
 
 | Run | Violations | Recovery | Lag p50, p99, worst | Share | Uplink, B/s |
 |---|---|---|---|---|---|

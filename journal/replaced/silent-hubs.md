@@ -40,7 +40,7 @@ After a change of leader, most of the time was the wait for the next beat, so a 
 
 This machine's kernel cannot delay packets, so cellular links were only simulated: 38 depots, a round trip of 150 ms on
 *every* link, 1% loss, and 40 phases of the beat. Each cell is the median and the worst. The simulation's handshake is one round
-trip, not two, and its elections take 0.3 to 2.5 s. The paused leader that took 12.4 s [on 50 machines](many-machines.md) was
+trip, not two, and its elections take 0.3 to 2.5 s. The paused leader that took 12.4 s [on 50 machines](../runs/many-machines.md) was
 not run there again.
 
     cargo test --release -p tiertrack-lab --lib cellular -- --ignored --nocapture

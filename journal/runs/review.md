@@ -4,7 +4,7 @@ One reader who wrote none of it went through the protocol, the root group and th
 a time, and looked for what the simulation and the benchmarks do not do. Their fleets are small or tidy, their faults are
 a few dozen, and their kernels notice a dead path. Each suspicion was then tried on real processes (`tiertrack up
 --no-sensors`, with TCP proxies that delay or swallow) or as a hand-written plan in
-[`sim/cases`](../crates/lab/src/sim/cases). Those plans all failed before their fixes:
+[`sim/cases`](../../crates/lab/src/sim/cases). Those plans all failed before their fixes:
 `cargo test -p tiertrack-lab --lib cases`.
 
 **No wrong value, lost reading or backward coverage was found.** Every finding is about progress or the traffic limit.
@@ -148,9 +148,9 @@ Drawing the number and spacing of the resets at random found the failure at once
 - **Ten handshakes in half a minute empty a hub's budget, and the refill buys one in 16 s.** 1 of the 500 plans with three
   roots, and 6 with five, broke promise 6 for that. No hub was stuck: the slowest found the leader 36.5 s after a majority was up.
 - **In 8 more of those plans, the meter for one hub was over by up to 2.6%.** That meter charges 1,210 bytes for a handshake,
-  where [990 were measured](handshake-bytes.md) and the governor charges 1,000. Each run ended there, with the meter of all hubs not over.
+  where [990 were measured](../handshake-bytes.md) and the governor charges 1,000. Each run ended there, with the meter of all hubs not over.
 - **Nothing converts old files.** A depot's note and a root's snapshot both changed format, so this release cannot take over
-  a network from 7488646. [Operations](../docs/operations.md#upgrade) now says so.
+  a network from 7488646. [Operations](../../docs/operations.md#upgrade) now says so.
 - **The simulation has no helper threads,** so charters sent in several messages through them were checked only by reading.
 
 ## Suspected, and dismissed
