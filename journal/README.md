@@ -46,7 +46,7 @@ are from the commit at which they were taken. Current ones are in [BENCHMARKS.md
 - [A checker that shares nothing with the system](checker.md), and [what it first found](runs/bench-findings.md)
 - [Checking every promise from outside](runs/promises.md)
 - [Reviews of the protocol](runs/review.md), and [one library for each job](libraries.md)
-- [The generated workload](generated-workload.md), and [starting 1,541 processes](starting-a-network.md)
+- [The generated workload](generated-workload.md), and [the hard workload](hard-workload.md), and [starting 1,541 processes](starting-a-network.md)
 - [The baseline](runs/baseline.md)
 - [On many machines](runs/many-machines.md)
 - [Twenty times Coldway](twenty-times.md)

@@ -1,7 +1,7 @@
 //! `tiertrack-lab bench`: starts a real network, loads it, injects faults, and has [`crate::check`] judge it.
 //!
 //! The system is a black box here. The lab starts it with `tiertrack up`, speaks its HTTP API, signals its processes
-//! and drops its packets. The only code shared with it is the model that makes up sensor values.
+//! and drops its packets. The only code shared with it is the model that makes up the fleet and its readings.
 
 mod cellular;
 pub(crate) mod client;
@@ -30,6 +30,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tiertrack::generate::{self, Shape};
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::client::Role;
@@ -66,6 +67,15 @@ pub struct Args {
     /// Multiply every query's bound. [default: 1; flood 0]
     #[arg(long)]
     bound_scale: Option<f64>,
+    /// Which labels, queries and sensors the fleet has.
+    #[arg(long, value_enum, default_value_t)]
+    workload: generate::Workload,
+    /// Run another build's `tiertrack`, on this build's workload. [default: the one beside this program]
+    #[arg(long, value_name = "FILE")]
+    program: Option<PathBuf>,
+    /// Run without an archive. No run has one yet.
+    #[arg(long)]
+    no_archive: bool,
     /// A protocol option for the roots. May be repeated.
     #[arg(long, value_name = "KEY=VALUE")]
     tune: Vec<String>,
@@ -91,7 +101,7 @@ pub fn run(args: Args) -> Result<bool> {
     let dir = args.keep.as_deref().unwrap_or(scratch.path());
     ensure!(!dir.join("data").exists(), "{} holds an earlier run", dir.display());
     let fleet_dir = dir.join("fleet");
-    generate(&args, &fleet_dir)?;
+    write_fleet(&args, &fleet_dir)?;
 
     let evidence = until_signalled(measure(&args, dir, &fleet_dir))?;
     if args.keep.is_some() {
@@ -103,12 +113,10 @@ pub fn run(args: Args) -> Result<bool> {
     report::conclude(&fleet_dir, evidence, !args.no_gates, false)
 }
 
-fn generate(args: &Args, dir: &Path) -> Result<()> {
+fn write_fleet(args: &Args, dir: &Path) -> Result<()> {
     let skew = args.skew.unwrap_or(if args.plan.scenario == Scenario::Chaos { 0.5 } else { 0.0 });
-    let mut generate = network::tiertrack()?;
-    generate.arg("generate").arg(dir).args([format!("--hubs={}", args.hubs), format!("--seed={}", args.plan.seed)]);
-    let output = generate.arg(format!("--skew={skew}")).output()?;
-    ensure!(output.status.success(), "`tiertrack generate` failed: {}", String::from_utf8_lossy(&output.stderr));
+    ensure!(args.hubs > 0 && (0.0..=4.0).contains(&skew), "use at least one hub, and a skew from 0 to 4");
+    Shape { skew, workload: args.workload, ..Shape::new(args.hubs, args.plan.seed) }.write(dir)?;
 
     if let Some(scale) = args.bound_scale.or((args.plan.scenario == Scenario::Flood).then_some(0.0)) {
         let rescale =
@@ -137,8 +145,9 @@ pub(crate) fn until_signalled<T>(work: impl Future<Output = Result<T>>) -> Resul
 async fn measure(args: &Args, dir: &Path, fleet_dir: &Path) -> Result<Evidence> {
     let (plan, fleet) = (&args.plan, Arc::new(Fleet::load(fleet_dir)?));
     let observer = Observer::new(fleet.clone(), Definition::load_all(fleet_dir)?)?;
+    let program = args.program.clone().map_or_else(network::own_program, Ok)?;
     let launched = now();
-    let mut network = Network::up(dir, args.roots.unwrap_or(plan.roots()), &args.tune).await?;
+    let mut network = Network::up(&program, dir, args.roots.unwrap_or(plan.roots()), &args.tune).await?;
     // Until it knows the depots, it counts each pair of addresses. Rigging stops every hub, so every depot dials them all.
     let firewall = Arc::new(Namespace::new(&network.nodes)?);
     if plan.variant == Some(Variant::Harsh) {

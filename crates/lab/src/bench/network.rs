@@ -19,10 +19,10 @@ const LOG: &str = "up.log";
 const START_WITHIN: Duration = Duration::from_secs(300);
 
 /// The `tiertrack` that was built with this program.
-pub fn tiertrack() -> Result<Command> {
+pub fn own_program() -> Result<PathBuf> {
     let program = std::env::current_exe()?.with_file_name("tiertrack");
     ensure!(program.exists(), "{} is missing; build the whole workspace", program.display());
-    Ok(Command::new(program))
+    Ok(program)
 }
 
 pub struct Network {
@@ -41,8 +41,8 @@ struct Children(Mutex<Vec<Child>>);
 
 impl Network {
     /// Returns once every node is ready.
-    pub async fn up(dir: &Path, roots: usize, tune: &[String]) -> Result<Network> {
-        let mut up = tiertrack()?;
+    pub async fn up(program: &Path, dir: &Path, roots: usize, tune: &[String]) -> Result<Network> {
+        let mut up = Command::new(program);
         up.arg("up").arg("--fleet").arg(dir.join("fleet")).arg("--data").arg(dir.join("data"));
         up.args(["--no-sensors", "--spread", "--roots", &roots.to_string()]);
         up.args(tune.iter().flat_map(|setting| ["--tune", setting]));

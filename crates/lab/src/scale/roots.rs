@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::net::{IpAddr, Ipv4Addr};
 use std::path::Path;
-use std::process::{Child, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -19,7 +19,7 @@ use tiertrack_query::Fleet;
 use tokio::io::AsyncBufReadExt;
 
 use super::tally::{Tally, lock};
-use crate::bench::network::tiertrack;
+use crate::bench::network::own_program;
 use crate::bench::usage::{self, Process};
 
 const RETRY: Duration = Duration::from_millis(100);
@@ -48,13 +48,15 @@ impl Roots {
         let (plan, folder) = (Plan { sites, tune: tune.to_vec(), alertmanagers: Vec::new() }, Folder::new(dir)?);
         folder.provision(&plan, fleet_dir)?;
 
-        let nodes = plan.nodes(tiertrack()?.get_program().as_ref(), &folder, &folder);
+        let nodes = plan.nodes(&own_program()?, &folder, &folder);
         let client = tiertrack::client::builder().build()?;
         let mut roots = Roots { nodes, children: Vec::new(), token: folder.token()?, client, _ports: ports };
         for root in &roots.nodes[..count] {
             std::fs::create_dir_all(root.log.parent().context("a log has no folder")?)?;
             let log = File::create(&root.log)?;
-            roots.children.push(tiertrack()?.args(&root.command[1..]).stdin(Stdio::null()).stderr(log).spawn()?);
+            roots
+                .children
+                .push(Command::new(own_program()?).args(&root.command[1..]).stdin(Stdio::null()).stderr(log).spawn()?);
         }
         Ok(roots)
     }

@@ -1,5 +1,6 @@
 //! `tiertrack generate`: a made-up fleet in Coldway's proportions, the same for the same seed.
 
+pub(crate) mod hard;
 mod queries;
 
 use std::fs;
@@ -10,6 +11,7 @@ use clap::builder::RangedU64ValueParser as Range;
 use rand::{Rng, SeedableRng};
 use rand_distr::StandardNormal;
 use rand_pcg::Pcg64Mcg;
+use serde::{Deserialize, Serialize};
 use tiertrack_query::{Fleet, FleetDepot, FleetHub, FleetSensor, Queries};
 
 /// Product lines with their set points in °C, commonest first.
@@ -52,6 +54,24 @@ pub fn run(Args { dir, shape }: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Which labels, queries and sensors a fleet has.
+#[derive(clap::ValueEnum, Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Workload {
+    /// Quiet probes, and queries that share most of their cells.
+    #[default]
+    Standard,
+    /// Probes that jitter, loading peaks, and queries that share little and cut across hubs.
+    Hard,
+}
+
+impl Workload {
+    /// The workload that a fleet was generated for. Any other fleet gets the standard one.
+    pub fn of(fleet: &Fleet) -> Workload {
+        if fleet.sensor_labels.iter().any(|label| label == hard::PROBE) { Workload::Hard } else { Workload::Standard }
+    }
+}
+
 /// Everything that decides a generated fleet.
 #[derive(clap::Args, Clone, Copy, Debug)]
 pub struct Shape {
@@ -70,6 +90,9 @@ pub struct Shape {
     /// Makes every bound zero.
     #[arg(long)]
     pub exact: bool,
+    /// Which labels and queries to write. Simulated sensors follow the fleet.
+    #[arg(long, value_enum, default_value_t)]
+    pub workload: Workload,
 }
 
 fn skew(text: &str) -> Result<f64, &'static str> {
@@ -79,7 +102,7 @@ fn skew(text: &str) -> Result<f64, &'static str> {
 impl Shape {
     /// Even hubs, and Coldway's number of queries with their usual bounds.
     pub fn new(hubs: usize, seed: u64) -> Shape {
-        Shape { hubs, seed, queries: QUERIES, skew: 0.0, exact: false }
+        Shape { hubs, seed, queries: QUERIES, skew: 0.0, exact: false, workload: Workload::Standard }
     }
 
     fn depots(&self) -> usize {
@@ -111,12 +134,18 @@ impl Shape {
             }
             fleet.hubs.push(FleetHub { name: hub, address: None });
         }
+        if self.workload == Workload::Hard {
+            hard::add_labels(&mut fleet, &mut rng);
+        }
         fleet
     }
 
-    /// The queries depend on the seed but not on the fleet, so fleets of different sizes can be compared.
+    /// The queries do not depend on the fleet, so fleets of different sizes can be compared.
     pub fn queries(&self) -> Queries {
-        queries::draw(&mut Pcg64Mcg::seed_from_u64(!self.seed), self.queries, self.exact)
+        match self.workload {
+            Workload::Standard => queries::draw(&mut Pcg64Mcg::seed_from_u64(!self.seed), self.queries, self.exact),
+            Workload::Hard => hard::queries(self.queries, self.exact),
+        }
     }
 
     /// Writes the fleet folder, replacing any that is there.

@@ -14,6 +14,7 @@ use super::plan::members;
 use super::ports::Ports;
 use super::supervisor::Supervisor;
 use super::{Folder, Network, Plan, Site};
+use crate::generate::Workload;
 use crate::node;
 use crate::pki::Role;
 use crate::sensors::{self, Profile, Traces};
@@ -36,6 +37,9 @@ pub struct Args {
     /// The seed of the simulated sensors.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
+    /// How the simulated sensors behave. The default is the workload that the fleet was generated for.
+    #[arg(long, value_enum)]
+    pub workload: Option<Workload>,
     /// A protocol option for the roots. May be repeated.
     #[arg(long, value_name = "KEY=VALUE")]
     pub tune: Vec<String>,
@@ -118,7 +122,11 @@ impl Launch {
         }
         let traces = match args.no_sensors {
             true => None,
-            false => Some(Traces::new(&tiertrack_query::load(&folder.fleet())?.0, args.seed, Profile::Calm)),
+            false => {
+                let (fleet, _) = tiertrack_query::load(&folder.fleet())?;
+                let workload = args.workload.unwrap_or(Workload::of(&fleet));
+                Some(Traces::of_workload(workload, &fleet, args.seed, Profile::Calm))
+            }
         };
         Ok(Self {
             supervisor: Supervisor::new(nodes),

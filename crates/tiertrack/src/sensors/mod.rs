@@ -20,7 +20,8 @@ use serde::Serialize;
 use tiertrack_query::{Fleet, Time};
 
 pub use self::feeder::feed;
-use self::model::{Model, Mood};
+use self::model::{Dock, Model, Mood, Probe};
+use crate::generate::{Workload, hard};
 
 /// Coldway has 60,000 sensors, of which 300 thrash.
 const SENSORS_PER_VOLATILE: usize = 200;
@@ -78,6 +79,8 @@ pub struct DepotTrace {
     depot: String,
     /// In the fleet's order.
     sensors: Vec<Simulated>,
+    /// Only the hard workload has deliveries.
+    dock: Option<Dock>,
     cast: Cast,
     profile: Profile,
     rng: Pcg64Mcg,
@@ -109,22 +112,31 @@ struct Ranks {
 }
 
 impl Traces {
-    /// Sensors are modelled by their `kind` and `product_line` labels. Without those, they are fridges.
+    /// The traces of the workload that the fleet was generated for.
     pub fn new(fleet: &Fleet, seed: u64, profile: Profile) -> Traces {
+        Traces::of_workload(Workload::of(fleet), fleet, seed, profile)
+    }
+
+    /// Sensors are modelled by their `kind`, `product_line` and `probe` labels. Without those, they are fridges.
+    pub fn of_workload(workload: Workload, fleet: &Fleet, seed: u64, profile: Profile) -> Traces {
+        let is_hard = workload == Workload::Hard;
         let mut rng = Pcg64Mcg::seed_from_u64(seed);
         let trace = |depot: &tiertrack_query::FleetDepot| {
-            let (depot, rng) = (depot.name.clone(), Pcg64Mcg::from_rng(&mut rng));
-            DepotTrace { depot, sensors: Vec::new(), cast: Cast::default(), profile, rng, steps: 0 }
+            let (depot, mut rng) = (depot.name.clone(), Pcg64Mcg::from_rng(&mut rng));
+            let dock = is_hard.then(|| Dock::new(&mut rng));
+            DepotTrace { depot, sensors: Vec::new(), dock, cast: Cast::default(), profile, rng, steps: 0 }
         };
         let mut depots: Vec<_> = fleet.depots.iter().map(trace).collect();
 
         let places: HashMap<_, _> =
             fleet.depots.iter().enumerate().map(|(place, depot)| (&depot.name, place)).collect();
-        let columns = ["kind", "product_line"].map(|name| fleet.sensor_labels.iter().position(|label| label == name));
+        let columns = ["kind", "product_line", hard::PROBE]
+            .map(|name| fleet.sensor_labels.iter().position(|label| label == name));
         for sensor in &fleet.sensors {
-            let [kind, line] = columns.map(|column| column.map_or("", |column| &sensor.labels[column]));
+            let [kind, line, make] = columns.map(|column| column.map_or("", |column| &sensor.labels[column]));
             let depot = &mut depots[places[&sensor.depot]];
-            let model = Model::new(kind, line, &mut depot.rng);
+            let probe = if is_hard { Probe::named(make) } else { Probe::STANDARD };
+            let model = Model::new(kind, line, probe, &mut depot.rng);
             depot.sensors.push(Simulated { name: sensor.name.as_str().into(), model, ranks: None });
         }
 
@@ -167,7 +179,8 @@ impl DepotTrace {
 
     /// Moves on one second, and stamps each sensor's reading with `time`.
     pub fn step(&mut self, time: Time) -> Vec<Sample> {
-        let DepotTrace { sensors, cast, profile, rng, steps, .. } = self;
+        let DepotTrace { sensors, dock, cast, profile, rng, steps, .. } = self;
+        let activity = dock.as_mut().map_or(1.0, |dock| dock.step(rng));
         let second = *steps;
         *steps += 1;
         let period = |period_s: u32| (second / u64::from(period_s.max(1))) as usize;
@@ -184,7 +197,7 @@ impl DepotTrace {
         let sample = |Simulated { name, model, ranks }: &mut Simulated| {
             let mood =
                 if *profile == Profile::Flood || ranks.is_some_and(is_volatile) { Mood::Random } else { Mood::Calm };
-            Sample { sensor: name.clone(), time, value: model.step(second, mood, rng) }
+            Sample { sensor: name.clone(), time, value: model.step(second, mood, activity, rng) }
         };
         sensors.iter_mut().map(sample).collect()
     }
