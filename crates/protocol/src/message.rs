@@ -12,6 +12,9 @@ use crate::{Changes, Charter, Cursor, Digest, Silence, Silent, Tracks, Tuning};
 /// The depots that one run of one hub speaks for, or one parked depot. Never reused.
 pub type CohortId = u64;
 
+/// Random, and new at every start of a depot. It tells a depot from a running copy of its disk.
+pub type ProcessId = u32;
+
 /// How often the leader speaks. Each time costs the hub an acknowledgement.
 pub(crate) const ROOT_PULSE: Millis = 4000;
 
@@ -24,6 +27,7 @@ pub enum DepotToHub {
     Hello {
         charter: Option<Digest>,
         guest: bool,
+        process: ProcessId,
     },
     /// Answers a welcome: the depot's exact state at that cursor, but for what the welcome gave. Reports carry on from it.
     /// Answered with a pulse.
@@ -79,6 +83,8 @@ pub enum HubToDepot {
         id: u64,
         question: Question,
     },
+    /// Another process is reporting under this depot's name. The link is then closed.
+    Copy,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -172,6 +178,26 @@ pub struct Lookup {
     pub charter: Option<Digest>,
     /// The depot says that the cursor at this time is not in its log.
     pub lost_at: Option<Time>,
+    /// `None` if the hub wants only the charter of a member.
+    pub applicant: Option<Applicant>,
+}
+
+/// A process that has said hello to a hub, and asks to speak for a depot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Applicant {
+    pub process: ProcessId,
+    /// The depot is the hub's member, and the process that was reporting has no link to it any more.
+    pub is_alone: bool,
+}
+
+/// The root's answer to an [`Applicant`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    Admitted,
+    /// Another process has reported lately, and may still be running. Ask again.
+    Wait,
+    /// Both have been running at once, and the other keeps its place.
+    Copy,
 }
 
 /// Moves depots out of one cohort and into the sender's, at the cursors that the root already has.
@@ -304,6 +330,8 @@ impl Standing {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Place {
+    /// If the lookup had an applicant. Unless that is admitted, the other fields say nothing.
+    pub verdict: Option<(ProcessId, Verdict)>,
     pub depot: DepotId,
     pub cohort: Option<CohortId>,
     /// How many depots are in that cohort, or with no cohort, have the same home. They may be about to arrive too.

@@ -23,7 +23,7 @@ fn heard_from_hub(spent: u64, refund: Option<u64>) -> Vec<HubToRoot> {
     step(0, Event::Tick);
     step(0, Event::Connected(ROOT));
     for no in 1..=300_u64 {
-        let hello = Encoder::default().encode(&DepotToHub::Hello { charter: None, guest: false });
+        let hello = Encoder::default().encode(&DepotToHub::Hello { charter: None, guest: false, process: 0 });
         step(0, Event::Accepted(2 * no, Peer { name: format!("d{}", no * no * no), serial: no }));
         step(0, Event::Received(2 * no, &hello));
     }

@@ -96,6 +96,10 @@ pub enum Action {
     Wipe {
         depot: usize,
     },
+    /// Start a second machine with a depot's key, and its last backup or else an image of its disk.
+    StartCopy {
+        depot: usize,
+    },
     Silence {
         depot: usize,
         millis: Millis,
@@ -150,7 +154,7 @@ impl Action {
 
     /// Whether it can hold up a depot's move to another hub.
     fn is_shock(self) -> bool {
-        use Action::{Ambush, Backup, FreeDisk, Heal, Mend, SetTemper, Silence, Start};
+        use Action::{Ambush, Backup, FreeDisk, Heal, Mend, SetTemper, Silence, Start, StartCopy};
         !matches!(
             self,
             Start { .. }
@@ -159,6 +163,7 @@ impl Action {
                 | Heal
                 | Ambush { .. }
                 | Backup { .. }
+                | StartCopy { .. }
                 | Silence { .. }
                 | SetTemper { .. }
         )
@@ -176,6 +181,7 @@ impl World {
         let now = self.now;
         if action.is_shock() {
             self.progress.shock(now);
+            self.stop_unproven_copies();
         }
         match action {
             Action::Kill { node } => self.stop(node, Host::Dead),
@@ -214,6 +220,7 @@ impl World {
             }
             Action::Restore { depot } => self.replace_disk(depot, self.sites[depot].backup.clone().unwrap_or_default()),
             Action::Wipe { depot } => self.replace_disk(depot, Default::default()),
+            Action::StartCopy { depot } => self.start_copy(depot)?,
             Action::Silence { depot, millis } => self.sites[depot].sensors.silence(EPOCH + now + millis),
             Action::SetTemper { depot, temper } => self.sites[depot].sensors.set_temper(temper),
             Action::Outage { millis } => self.outage(millis)?,

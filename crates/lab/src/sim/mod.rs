@@ -10,6 +10,7 @@ mod action;
 mod cases;
 mod clock;
 mod control;
+mod copies;
 mod disk;
 mod gap;
 mod ingress;
@@ -118,7 +119,7 @@ impl Outcome {
 }
 
 fn run_seed(args: &Args, seed: u64) -> Outcome {
-    let mut plan = Plan { forbidden: args.forbid.clone(), ..Plan::random(seed) };
+    let mut plan = Plan { forbidden: args.forbid.clone(), ..Plan::random(seed).with_copy() };
     args.tune.iter().for_each(|setting| plan.tuning.set(setting).expect("the settings were tried first"));
     if args.shrink
         && let Err(violation) = trial::run(&plan, false)

@@ -60,7 +60,7 @@ impl Arrival {
     pub fn event(&self) -> Event<'_> {
         match self {
             Arrival::Tick => Event::Tick,
-            Arrival::Accepted(conn, node) => Event::Accepted(*conn, Peer { name: node.to_string(), serial: 1 }),
+            Arrival::Accepted(conn, node) => Event::Accepted(*conn, Peer { name: node.name(), serial: 1 }),
             Arrival::Connected(conn) => Event::Connected(*conn),
             Arrival::Received(conn, bytes) => Event::Received(*conn, bytes),
             Arrival::Stalled(conn, is) => Event::Stalled(*conn, *is),

@@ -53,6 +53,10 @@ impl Progress {
         self.shocks = [Some(now), self.shocks[0]];
     }
 
+    pub fn is_quiet_for(&self, now: Instant, millis: Millis) -> bool {
+        self.shocks[0].is_none_or(|at| now - at >= millis)
+    }
+
     pub fn disturb(&mut self, now: Instant) {
         self.disturbed_at = now;
     }

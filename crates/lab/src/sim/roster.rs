@@ -14,9 +14,16 @@ pub enum Node {
     Root(usize),
     Hub(usize),
     Depot(usize),
+    /// A second machine with that depot's key.
+    Copy(usize),
 }
 
 impl Node {
+    /// The name in its certificate.
+    pub fn name(self) -> String {
+        if let Node::Copy(depot) = self { Node::Depot(depot) } else { self }.to_string()
+    }
+
     pub fn route(self) -> Route {
         Route { name: self.to_string(), address: self.to_string() }
     }
@@ -28,6 +35,7 @@ impl fmt::Display for Node {
             Node::Root(number) => write!(f, "r{number}"),
             Node::Hub(number) => write!(f, "h{number}"),
             Node::Depot(number) => write!(f, "d{number}"),
+            Node::Copy(number) => write!(f, "c{number}"),
         }
     }
 }

@@ -100,7 +100,7 @@ impl Tracer {
             self.arrivals.read(node, effect);
         }
         let sent = match node {
-            Node::Depot(_) => lines(conn, self.depots.read(node, effect)),
+            Node::Depot(_) | Node::Copy(_) => lines(conn, self.depots.read(node, effect)),
             Node::Hub(_) if conn % 2 == 0 => lines(conn, self.hubs_down.read(node, effect)),
             Node::Hub(_) => lines(conn, self.hubs_up.read(node, effect)),
             Node::Root(_) => lines(conn, self.roots.read_with(&mut self.charters, node, effect)),

@@ -114,6 +114,7 @@ fn count(world: &mut World) -> Counts {
         ("rows_held", oracle.rows_held),
         ("throttled_snapshots", world.throttled_snapshots),
         ("disk_resets", oracle.truths.iter().map(|truth| truth.resets.len() as u64).sum()),
+        ("copies_refused", world.refused_copies()),
         ("logs_trimmed", trimmed),
     ];
     let mut counts: Counts = totals.into_iter().map(|(name, count)| (name.to_owned(), count)).collect();

@@ -1,5 +1,6 @@
 //! The event loop: real depots, hubs and roots on simulated machines, with a check after every committed command.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -14,6 +15,7 @@ use tiertrack_query::{Catalog, Millis};
 use super::action::Action;
 use super::clock::{Clock, EPOCH, Instant, NEVER};
 use super::control::{ControlRoom, Root};
+use super::copies::Copy;
 use super::gap::Gap;
 use super::ingress::Ingress;
 use super::net::{Arrival, Host, Net};
@@ -47,6 +49,8 @@ pub struct World {
     pub control: ControlRoom,
     pub relays: Vec<Relay>,
     pub sites: Vec<Site>,
+    /// By the number of the original.
+    pub copies: BTreeMap<usize, Copy>,
     pub oracle: Oracle,
     pub progress: Progress,
     /// Faults that wait for a move, each with the most that it then waits; and the one that a move has set off.
@@ -78,6 +82,7 @@ impl World {
             control: ControlRoom::new(rng.fork(), roots, founding, plan.commit_delay),
             relays: Vec::new(),
             sites: Vec::new(),
+            copies: BTreeMap::new(),
             oracle: Oracle::new(plan.roster.clone(), &plan.questions),
             progress: Progress::default(),
             ambushes: Vec::new(),
@@ -114,6 +119,7 @@ impl World {
             Node::Root(root) => &mut self.control.roots[root].clock,
             Node::Hub(hub) => &mut self.relays[hub].clock,
             Node::Depot(depot) => &mut self.sites[depot].clock,
+            Node::Copy(depot) => &mut self.copy(depot).clock,
         }
     }
 
@@ -143,6 +149,10 @@ impl World {
             _ if was == Host::Up => {}
             _ if was == Host::Paused => *self.wake_at(node) = now + self.rng.i64(0..2),
             Node::Depot(depot) => self.sites[depot].start(&mut self.rng, now)?,
+            Node::Copy(depot) => {
+                let mut rng = self.rng.fork();
+                self.copy(depot).start(&mut rng, now)?;
+            }
             Node::Hub(hub) => {
                 let relay = &mut self.relays[hub];
                 relay.clock.restart(&mut self.rng, now);
@@ -170,6 +180,7 @@ impl World {
         self.suspend(node, host);
         match node {
             Node::Depot(depot) => self.sites[depot].stop(),
+            Node::Copy(depot) => self.copy(depot).stop(),
             Node::Hub(hub) => self.relays[hub].process = None,
             Node::Root(root) => self.control.roots[root].gate = None,
         }
@@ -202,6 +213,7 @@ impl World {
             bail!("{gap:?}: at {}, these are stale: {stale:?}", answers.time);
         }
         self.shown = (answers, demands);
+        self.check_copies()?;
         self.control.state.audit_allowances(false).map_err(|why| anyhow!("allowance is overdrawn: {why}"))
     }
 
@@ -221,6 +233,7 @@ impl World {
             consider(site.wake_at, Due::Wake(Node::Depot(no)));
             consider(site.feed_at, Due::Feed(no));
         }
+        self.copies.iter().for_each(|(&no, copy)| consider(copy.site.wake_at, Due::Wake(Node::Copy(no))));
         next
     }
 
@@ -229,6 +242,7 @@ impl World {
             Node::Root(root) => &mut self.control.roots[root].wake_at,
             Node::Hub(hub) => &mut self.relays[hub].wake_at,
             Node::Depot(depot) => &mut self.sites[depot].wake_at,
+            Node::Copy(depot) => &mut self.copy(depot).wake_at,
         }
     }
 
@@ -262,6 +276,9 @@ impl World {
                     return Ok(());
                 }
                 effects
+            }
+            Node::Copy(depot) => {
+                self.copy(depot).process.as_mut().expect("only a running copy is stepped").step(now, arrival.event())
             }
         };
         self.perform(node, effects)

@@ -14,7 +14,7 @@ use tiertrack_query::Millis;
 use super::search::{ANSWER_WITHIN, DIAL_LIFE, FALLBACK_EVERY, Search};
 use super::vigil::Vigil;
 use crate::io::Outbox;
-use crate::message::{DepotToHub, Home, HubPulse, HubToDepot, Welcome};
+use crate::message::{DepotToHub, Home, HubPulse, HubToDepot, ProcessId, Welcome};
 use crate::wire::{Decoder, Encoder};
 use crate::{Charter, Conn, Digest, Route};
 
@@ -66,6 +66,7 @@ struct Hub {
 }
 
 pub(super) struct Dialer {
+    process: ProcessId,
     hubs: Vec<Hub>,
     home: usize,
     links: BTreeMap<Conn, Link>,
@@ -82,11 +83,12 @@ pub(super) struct Dialer {
 
 impl Dialer {
     /// No fallback is tried before `fall_back_at`.
-    pub fn new(routes: Vec<Route>, fall_back_at: Millis) -> Dialer {
+    pub fn new(process: ProcessId, routes: Vec<Route>, fall_back_at: Millis) -> Dialer {
         assert!(!routes.is_empty(), "a depot needs a hub");
         let mut hubs: Vec<Hub> = routes.into_iter().map(Hub::new).collect();
         hubs.iter_mut().skip(1).for_each(|hub| hub.not_before = fall_back_at);
         Dialer {
+            process,
             hubs,
             home: 0,
             links: BTreeMap::new(),
@@ -346,7 +348,7 @@ impl Dialer {
                     tracing::debug!(hub = self.hubs[link.hub].route.name, "saying hello");
                     (link.stage, link.asked) = (Stage::Asked, mono);
                     link.patience = self.search.as_mut().map_or(ANSWER_WITHIN, |search| search.ask(link.handshake));
-                    out.send(conn, link.encoder.encode(&DepotToHub::Hello { charter, guest }));
+                    out.send(conn, link.encoder.encode(&DepotToHub::Hello { charter, guest, process: self.process }));
                     if self.last.is_some() {
                         out.chase(conn);
                     }

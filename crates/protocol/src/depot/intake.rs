@@ -39,6 +39,8 @@ pub enum IntakeError {
     NotAdmitted,
     #[error("this depot's disk is an old copy, and the root has yet to say which readings it covers; send them again")]
     Unsettled,
+    #[error("another process is reporting as this depot, so readings that are sent to this one would not be counted")]
+    Copy,
     #[error("the log failed: {0}")]
     Log(#[from] io::Error),
 }
@@ -76,6 +78,9 @@ impl<L: Log> Depot<L> {
         now: Now,
         batch: impl IntoIterator<Item = Result<Incoming<'a>, String>>,
     ) -> Result<Receipt, IntakeError> {
+        if self.is_copy {
+            return Err(IntakeError::Copy);
+        }
         let note = self.note.as_ref().ok_or(IntakeError::NotAdmitted)?;
         let clock = self.clock.at(now);
         let (mut receipt, mut fresh) = (Receipt::default(), Vec::new());

@@ -23,7 +23,7 @@ use self::numbering::Numbering;
 use self::session::{Session, Snapshots};
 use crate::clock::{LogClock, PeerClock};
 use crate::io::Outbox;
-use crate::message::{DepotToHub, HubPulse, HubToDepot, Welcome};
+use crate::message::{DepotToHub, HubPulse, HubToDepot, ProcessId, Welcome};
 use crate::{Charter, Conn, Effects, Event, Leeway, Now, Route};
 
 /// A depot may report coverage this far past its last write, and after a restart logs nothing within it. With a batch
@@ -94,6 +94,8 @@ pub struct Depot<L> {
     inherited: Time,
     /// While a loss of this disk is being settled: readings up to this time may turn out to be covered already.
     doubted: Option<Time>,
+    /// The root has refused this process as a copy, and has not admitted it since.
+    is_copy: bool,
     confirmed: Time,
     /// The root's wall time, when last heard.
     root_time: Time,
@@ -118,10 +120,15 @@ impl<L: Log> Depot<L> {
             sealed: log.last_time().map_or(-1, |last| last + LEASE),
             inherited: log.last_time().unwrap_or(-1),
             doubted: None,
+            is_copy: false,
             confirmed: -1,
             root_time: -1,
             trim_at: now.mono + TRIM_EVERY,
-            dialer: Dialer::new(config.hubs, now.mono + if note.is_some() { RESTART_WAIT } else { FIRST_WAIT }),
+            dialer: Dialer::new(
+                config.boot as ProcessId,
+                config.hubs,
+                now.mono + if note.is_some() { RESTART_WAIT } else { FIRST_WAIT },
+            ),
             session: None,
             snapshots: Snapshots::default(),
             out: Outbox::default(),
@@ -138,6 +145,11 @@ impl<L: Log> Depot<L> {
     /// Whether it takes readings. An empty depot does not until it has reached the root.
     pub fn is_admitted(&self) -> bool {
         self.note.is_some()
+    }
+
+    /// Whether another process is reporting under this depot's name. Readings would never count, so none are taken.
+    pub fn is_copy(&self) -> bool {
+        self.is_copy
     }
 
     pub fn charter(&self) -> Option<&Arc<Charter>> {
@@ -220,6 +232,14 @@ impl<L: Log> Depot<L> {
             }
             HubToDepot::Hurry => self.session.iter_mut().filter(|s| s.conn == conn).for_each(|s| s.hurry(now.mono)),
             HubToDepot::Ask { id, question } => self.session.iter_mut().for_each(|s| s.witness.ask(id, question)),
+            // Word from one hub may be older than a welcome from another.
+            HubToDepot::Copy if self.session.is_some() => {}
+            HubToDepot::Copy => {
+                tracing::error!(
+                    "another process is reporting with this depot's key; switch off the one that is a copy"
+                );
+                self.is_copy = true;
+            }
             HubToDepot::GoHome(home) => self.dialer.go_home(now.mono, &home, &mut self.out),
         }
         Ok(())
@@ -259,6 +279,7 @@ impl<L: Log> Depot<L> {
         let charter = self.dialer.charter(conn, welcome.charter.clone()).or_else(|| self.charter().cloned());
         let charter = charter.ok_or_else(|| io::Error::other("the hub sent no charter"))?;
         let cursor = welcome.cursor;
+        self.is_copy = false;
         let intact = match cursor.mark {
             // Every report rests on a write, so an empty log is a lost one even if it never held a reading.
             Some(mark) => self.log.last_time().is_some() && self.log.tip_at(cursor.time)?.mark == mark,

@@ -10,7 +10,9 @@ use tiertrack_query::{DepotId, Millis, Time};
 use super::Hub;
 use super::member::{Fault, Member};
 use crate::clock::Lateness;
-use crate::message::{DepotToHub, Home, HubPulse, HubToDepot, HubToRoot, Lookup, Place, Welcome};
+use crate::message::{
+    Applicant, DepotToHub, Home, HubPulse, HubToDepot, HubToRoot, Lookup, Place, ProcessId, Verdict, Welcome,
+};
 use crate::wire::{Decoder, Encoder};
 use crate::{Charter, Conn, Digest, Peer, Tuning};
 
@@ -27,6 +29,8 @@ const LOOKUPS_EVERY: Millis = 200;
 const NEWCOMERS_EVERY: Millis = 600;
 /// How often to ask again about a lost depot that has to wait for others.
 const LOST_RETRY: Millis = 5000;
+/// How often to ask again about a process that the root has told to wait.
+const APPLY_EVERY: Millis = 1500;
 /// After the root itself was away, guests wait this long, so that their own hubs can call them back first.
 const GUEST_WAIT: Millis = 2000;
 /// A pulse normally answers a report, and so carries its acknowledgement. This long after it is due, it goes anyway.
@@ -58,6 +62,7 @@ pub(super) struct Link {
     peer: Peer,
     stage: Stage,
     guest: bool,
+    process: ProcessId,
     /// The charter that the depot has.
     has: Option<Digest>,
     /// The root's answer to its lookup, and the charter that goes with it.
@@ -94,6 +99,10 @@ impl Link {
         self.stage == Stage::LookedUp
     }
 
+    pub fn was_welcomed(&self) -> bool {
+        self.session > 0
+    }
+
     fn is_reporting(&self) -> bool {
         matches!(self.stage, Stage::Opened | Stage::Flowing)
     }
@@ -126,6 +135,7 @@ impl Hub {
             peer,
             stage: Stage::New,
             guest: false,
+            process: 0,
             has: None,
             place: None,
             depot: None,
@@ -191,10 +201,14 @@ impl Hub {
         }
         let member = link.depot.and_then(|depot| self.members.get_mut(&depot));
         match (message, link.stage) {
-            (DepotToHub::Hello { charter, guest }, Stage::New) => {
+            (DepotToHub::Hello { charter, guest, process }, Stage::New) => {
                 (link.has, link.guest, link.stage, link.hello_at) = (charter, guest, Stage::Waiting(clock), clock);
+                link.process = process;
+                // A member's link gives way to another process only when the root says so.
                 let name = link.peer.name.clone();
-                self.hang_up_on(|other, link| other != conn && link.peer.name == name && link.stage != Stage::New);
+                let gives_way =
+                    |link: &Link| link.stage != Stage::New && (link.process == process || link.depot.is_none());
+                self.hang_up_on(|other, link| other != conn && link.peer.name == name && gives_way(link));
             }
             (DepotToHub::Hello { .. }, _) | (_, Stage::New) => return Err("its hello is out of turn"),
             (DepotToHub::Opening { session, values, silent }, Stage::Welcomed) if session == link.session => {
@@ -278,6 +292,7 @@ impl Hub {
         for (conn, at) in waiting.collect::<Vec<_>>() {
             match self.members.iter().find(|(_, member)| member.name == self.links[&conn].peer.name) {
                 _ if at > clock => wake_at = wake_at.min(at),
+                Some((_, member)) if member.process != Some(self.links[&conn].process) => strangers.push((conn, at)),
                 Some((_, member)) if member.leaving || member.parking || member.wanted != member.charter.digest => {}
                 Some((&depot, _)) => self.welcome(conn, Some(depot)),
                 None => strangers.push((conn, at)),
@@ -298,10 +313,12 @@ impl Hub {
         }
         let mut lookups = Vec::new();
         for (conn, _) in strangers {
+            let applicant = Some(self.applicant(&self.links[&conn]));
             let link = self.links.get_mut(&conn).expect("it was there a moment ago");
             link.stage = Stage::LookedUp;
             let charter = link.place.as_ref().map(|(_, charter)| charter.digest);
-            lookups.push(Lookup { name: link.peer.name.clone(), charter, lost_at: link.lost.map(|lost| lost.0) });
+            let lost_at = link.lost.map(|lost| lost.0);
+            lookups.push(Lookup { name: link.peer.name.clone(), charter, lost_at, applicant });
         }
         lookups.sort_unstable_by(|a, b| a.name.cmp(&b.name));
         tracing::debug!(
@@ -316,10 +333,51 @@ impl Hub {
         wake_at
     }
 
+    fn applicant(&self, link: &Link) -> Applicant {
+        let is_alone = self.members.values().find(|member| member.name == link.name()).is_some_and(|member| {
+            let is_holder = |it: &Link| it.name() == link.name() && member.process == Some(it.process);
+            member.is_adopted() && !self.links.values().any(is_holder)
+        });
+        Applicant { process: link.process, is_alone }
+    }
+
+    /// Acts on the root's word on which process speaks for a depot.
+    fn heed(&mut self, name: &str, process: ProcessId, verdict: Verdict) {
+        let is_asking = |link: &Link| link.name() == name && link.process == process && link.is_looked_up();
+        let asking = self.links.iter().find(|(_, link)| is_asking(link)).map(|(&conn, _)| conn);
+        match (verdict, asking) {
+            (Verdict::Admitted, _) => {
+                self.hang_up_on(|_, link| link.name() == name && link.process != process && link.stage != Stage::New);
+                self.members.values_mut().filter(|it| it.name == name).for_each(|it| it.process = Some(process));
+            }
+            (Verdict::Wait, Some(conn)) => {
+                self.links.entry(conn).and_modify(|link| link.stage = Stage::Waiting(self.clock + APPLY_EVERY));
+            }
+            (Verdict::Copy, Some(conn)) => {
+                tracing::warn!(depot = name, "refusing a second process with this depot's key");
+                self.send(conn, &HubToDepot::Copy);
+                self.hang_up_on(|other, _| other == conn);
+            }
+            (_, None) => {}
+        }
+    }
+
     /// Takes the root's answer to a lookup.
     pub(super) fn place(&mut self, name: &str, place: Option<Place>) {
-        let link = self.links.iter_mut().find(|(_, link)| link.peer.name == name && link.stage != Stage::New);
-        if let Some(member) = self.members.values_mut().find(|member| member.name == name) {
+        let verdict = place.as_ref().and_then(|place| place.verdict);
+        if let Some((process, verdict)) = verdict {
+            self.heed(name, process, verdict);
+            if verdict != Verdict::Admitted {
+                return;
+            }
+        }
+        let member = self.members.values_mut().find(|member| member.name == name);
+        let process = verdict.map(|(process, _)| process).or(member.as_ref().and_then(|member| member.process));
+        // A place with no verdict is only a member's charter. That there is no place is true for every process.
+        let is_for = |link: &Link| if place.is_some() { process == Some(link.process) } else { link.is_looked_up() };
+        let mut link = self.links.iter_mut().find(|(_, it)| it.name() == name && it.stage != Stage::New && is_for(it));
+        if let Some(member) = member.filter(|_| place.is_some()) {
+            link.iter_mut().filter(|it| it.1.is_looked_up()).for_each(|it| it.1.stage = Stage::Waiting(self.clock));
             if let Some(Place { charter: Some(charter), home, .. }) = place.filter(|_| member.is_adopted())
                 && charter.digest != member.charter.digest
             {
@@ -418,7 +476,7 @@ impl Hub {
     /// Asks for the charters that have changed, once all that came with a sync has been read: they may be among it.
     pub(super) fn renew_charters(&mut self) {
         let outdated = self.members.values().filter(|it| it.wanted != it.charter.digest && !it.is_promised);
-        let lookup = |member: &Member| Lookup { name: member.name.clone(), charter: None, lost_at: None };
+        let lookup = |member: &Member| Lookup { name: member.name.clone(), ..Lookup::default() };
         let lookups: Vec<_> = outdated.map(lookup).collect();
         if !lookups.is_empty() {
             self.uplink.send(&HubToRoot::Lookup(lookups));

@@ -11,7 +11,7 @@ use tiertrack_query::{Cell, Key, MeasureNo, Millis, Span, Spans, Time};
 
 use super::lending::Loan;
 use crate::charter::{ancestors, by_cell};
-use crate::message::{CohortId, DepotReport, Home, Place, Standing};
+use crate::message::{CohortId, DepotReport, Home, Place, ProcessId, Standing};
 use crate::tracks::{is_sane, merge_into};
 use crate::{Charter, Cursor, Digest, Silent, Tracks, Tuning};
 
@@ -33,6 +33,8 @@ pub(super) struct Quote {
 
 pub(super) struct Member {
     pub name: String,
+    /// The process that the root last admitted. Only that one is welcomed without asking.
+    pub process: Option<ProcessId>,
     pub home: Home,
     pub charter: Arc<Charter>,
     /// The charter that the root has for it now.
@@ -71,6 +73,7 @@ impl Member {
     pub fn new(name: String, place: Place, charter: Arc<Charter>, tuning: Tuning, clock: Millis) -> Member {
         Member {
             name,
+            process: place.verdict.map(|(process, _)| process),
             home: place.home,
             wanted: charter.digest,
             is_promised: false,

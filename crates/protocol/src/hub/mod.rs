@@ -392,7 +392,9 @@ impl Hub {
 
         // The root can hold only cursors that this hub sent it, unless it was restored from a backup. Even if they are all
         // the same then, they may rest on layouts that it has never had.
-        let has_branched = sync.lineage != self.lineage && !self.members.is_empty();
+        let is_other_network = (sync.lineage, sync.tuning) != (self.lineage, self.tuning);
+        let has_branched =
+            is_other_network && (!self.members.is_empty() || self.links.values().any(Link::was_welcomed));
         let is_ours = |(depot, membership): (&DepotId, &crate::message::Membership)| {
             let time = membership.standing.cursor.time;
             self.members.get(depot).is_some_and(|member| (member.acknowledged..=member.cursor.time).contains(&time))
@@ -403,6 +405,10 @@ impl Hub {
         }
 
         tracing::debug!(members = sync.members.len(), answers_adoption = sync.answers, "synced");
+        if sync.tuning.beat != self.tuning.beat {
+            // It counts in beats, so its numbers mean nothing under another.
+            self.rhythm = Rhythm::default();
+        }
         // A sync that somebody else caused may arrive ahead of the answer to an adoption that is still in flight.
         let answered = is_first || sync.answers;
         let mut gone = Vec::new();

@@ -24,6 +24,8 @@ pub enum Trouble {
     Stale(String),
     /// The named depot has silent sensors.
     Silent(String),
+    /// A second process is running under the named depot's key, and is being refused.
+    Copied(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -62,6 +64,7 @@ impl Trouble {
             }
             Self::Stale(depot) => ("stale", "TiertrackDepotStale", "warning", "is stale", Depot(depot)),
             Self::Silent(depot) => ("silent", "TiertrackSensorsSilent", "warning", "has silent sensors", Depot(depot)),
+            Self::Copied(depot) => ("copied", "TiertrackDepotCopied", "critical", "has a copy running", Depot(depot)),
         };
         Description { kind, alert_name, severity, summary, subject }
     }
@@ -76,7 +79,7 @@ pub struct Episode {
     pub reason: String,
 }
 
-/// At most two entries for each depot and each row with a limit, present or gone within [`ALARM_MEMORY`].
+/// At most a few entries for each depot and each row with a limit, present or gone within [`ALARM_MEMORY`].
 pub type Alarms = BTreeMap<Trouble, Episode>;
 
 /// Changes to the alarms. Applying them twice is the same as once.

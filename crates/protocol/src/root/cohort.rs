@@ -10,6 +10,7 @@ use tiertrack_query::{Cell, DepotId, HubId, Millis, Time, Version};
 
 use super::allowance::Account;
 use super::command::Mail;
+use super::tenure::Tenure;
 use super::{LinkId, State, TICK};
 use crate::envelope::Spending;
 use crate::message::{CohortId, Membership, RootToHub, Standing, Sync};
@@ -21,6 +22,7 @@ pub(super) struct Depot {
     /// `None` until its first adoption, and again after a lost disk.
     pub cohort: Option<CohortId>,
     pub standing: Standing,
+    pub tenure: Tenure,
     /// The hub that its last report came through.
     pub via: Option<HubId>,
     /// The other hubs that have had a hand in it since it was last current, and at which tick. Any may be why it is late.
@@ -45,6 +47,7 @@ impl Default for Depot {
         Depot {
             cohort: None,
             standing,
+            tenure: Tenure::default(),
             via: None,
             handled_by: vec![],
             waiting_until: 0,

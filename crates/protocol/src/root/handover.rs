@@ -15,7 +15,7 @@ use super::ledger::clamped;
 use super::rows::merge_parts;
 use super::{LinkId, State};
 use crate::charter::{by_cell, joint_digest};
-use crate::message::{Adoption, CohortId, Home, Lookup, Place, RootToHub, Sync};
+use crate::message::{Adoption, CohortId, Home, Lookup, Place, RootToHub, Sync, Verdict};
 use crate::{Cursor, Digest, Silence, Silent};
 
 /// A hub holds both the old and the new layout of every depot in one message, so a crowded hub is sent several.
@@ -29,8 +29,13 @@ impl State {
             let is_working = state.catalog.depots[id as usize].retired_at.is_none();
             (is_working || state.depots[id as usize].cohort == Some(asker)).then_some(id)
         };
-        for lookup in &lookups {
+        let mut verdicts = vec![None; lookups.len()];
+        for (lookup, verdict) in lookups.iter().zip(&mut verdicts) {
             let Some(depot) = find(self, &lookup.name) else { continue };
+            *verdict = lookup.applicant.map(|applicant| (applicant.process, self.admit(asker, depot, applicant)));
+            if !matches!(verdict, Some((_, Verdict::Admitted))) {
+                continue;
+            }
             if self.depots[depot as usize].cohort != Some(asker) {
                 self.cohorts[&asker].hub.into_iter().for_each(|hub| self.note_recovery(hub));
             }
@@ -45,10 +50,14 @@ impl State {
         for (depot, entry) in self.depots.iter().zip(&self.catalog.depots) {
             unplaced[entry.home as usize] += u32::from(depot.cohort.is_none() && !depot.released);
         }
-        let place = |lookup: &Lookup| {
+        let place = |lookup: &Lookup, verdict| {
             let depot = find(self, &lookup.name)?;
+            if matches!(verdict, Some((_, Verdict::Wait | Verdict::Copy))) {
+                return Some(Place { verdict, depot, ..Place::default() });
+            }
             let (cohort, home) = (self.depots[depot as usize].cohort, self.catalog.depots[depot as usize].home);
             Some(Place {
+                verdict,
                 depot,
                 cohort,
                 peers: cohort.map_or(unplaced[home as usize], |id| self.cohorts[&id].members.len() as u32),
@@ -60,7 +69,7 @@ impl State {
                 charter: Some(self.index.charters[depot as usize].clone()).filter(|c| Some(c.digest) != lookup.charter),
             })
         };
-        let places = lookups.iter().map(|lookup| (lookup.name.clone(), place(lookup))).collect();
+        let places = lookups.iter().zip(verdicts).map(|(it, verdict)| (it.name.clone(), place(it, verdict))).collect();
         self.applied.mail.push((link, Mail::Send(RootToHub::Places(places))));
     }
 
@@ -140,6 +149,10 @@ impl State {
             self.transfer(depot, Some(to));
             self.doomed.remove(&depot);
             self.note_handler(depot, to);
+            self.cohorts[&to]
+                .hub
+                .into_iter()
+                .for_each(|hub| self.depots[depot as usize].tenure.adopted_by(hub, self.ticks));
         }
         let Some(from) = adoption.from else {
             let layouts = adoption.depots.iter().map(|&(depot, _)| self.index.layout(depot));

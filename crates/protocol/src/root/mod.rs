@@ -12,7 +12,7 @@
 //! | Subject | Modules |
 //! |---|---|
 //! | The leader's links, which are not replicated | `gate`, `lobby`, `press`, `inquiries` |
-//! | What commands do, and so whether answers are right | `command`, `admin`, `cohort`, `report`, `handover`, `ledger`, `rows`, `alarms` |
+//! | What commands do, and so whether answers are right | `command`, `admin`, `cohort`, `report`, `handover`, `tenure`, `ledger`, `rows`, `alarms` |
 //! | What is derived, and not saved | `index`, `totals`, `peaks` |
 //! | Sharing out error and bytes, and so whether answers are on time | `allowance`, `rounds`, `meter`, `pool`, `thrift` |
 //! | Making an answer | `sight`, `view`, `throttling` |
@@ -36,6 +36,7 @@ mod report;
 mod rounds;
 mod rows;
 mod sight;
+mod tenure;
 mod thrift;
 mod throttling;
 mod totals;
@@ -74,7 +75,7 @@ use crate::{Cursor, Tuning};
 /// The rhythm of [`Command::Tick`], which is the only time that [`State`] measures.
 pub const TICK: Millis = 500;
 /// A change to [`Command`], or to what applying one does, must raise the versions of the group's log and wire as well.
-const SNAPSHOT_VERSION: u8 = 4;
+const SNAPSHOT_VERSION: u8 = 5;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct State {

@@ -51,7 +51,11 @@ impl State {
             self.move_depot(member.depot, member.cursor, &member.direct);
             let depot = &mut self.depots[member.depot as usize];
             depot.standing.silent.apply(&member.silent);
-            depot.note_report(hub, self.ticks, (Millis::from(member.age) * AGE_UNIT / TICK) as u64);
+            let age = (Millis::from(member.age) * AGE_UNIT / TICK) as u64;
+            depot.note_report(hub, self.ticks, age);
+            if member.age < u8::MAX {
+                depot.tenure.confirm(self.ticks.saturating_sub(age));
+            }
             self.seats[hub as usize].reported_at = self.ticks;
             // A hub that has yet to hear from a depot must not wipe out what an earlier leader knew of it. But new coverage
             // must come with this leader's clock, or a depot could keep a restarted root from ever judging it.

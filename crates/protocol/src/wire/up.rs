@@ -10,7 +10,9 @@ use super::slot::Purpose;
 use super::table::{Sort, Table};
 use super::trend::{Cursors, Trend};
 use super::{Format, Message, name};
-use crate::message::{Adoption, DepotReport, DepotToHub, HubReport, HubToRoot, Lookup, MemberReport, Membership, Sync};
+use crate::message::{
+    Adoption, Applicant, DepotReport, DepotToHub, HubReport, HubToRoot, Lookup, MemberReport, Membership, Sync,
+};
 use crate::{Silence, Silent};
 
 /// Slots take about 200 bytes. A Coldway depot uses 300 and a hub 1,100, with 80 more for each member. Keys beyond
@@ -191,13 +193,18 @@ impl FromHub {
 
     fn lookups(&mut self, coder: &mut Coder, lookups: &mut Vec<Lookup>) {
         let on = |part: u8| context!(Field::Depot, part);
-        coder.list(on(0), lookups, |coder, Lookup { name, charter, lost_at }| {
+        coder.list(on(0), lookups, |coder, Lookup { name, charter, lost_at, applicant }| {
             name::code(coder, &self.name, name);
             self.name.clone_from(name);
             if coder.is(Field::Flag, &[on(1)], charter.is_some()) {
                 *charter = Some(coder.raw(64, charter.unwrap_or(0).into()) as u64);
             }
             coder.usually(on(2), &None, lost_at);
+            if coder.is(Field::Flag, &[on(3)], applicant.is_some()) {
+                let Applicant { process, is_alone } = applicant.get_or_insert_default();
+                *process = coder.raw(32, (*process).into()) as u32;
+                *is_alone = coder.is(Field::Flag, &[on(4)], *is_alone);
+            }
         });
     }
 

@@ -114,10 +114,12 @@ pub fn hub_to_root() -> impl Strategy<Value = HubToRoot> {
     );
     let adoption = (of(number!(u64)), vec((number!(u32), number!(i64)), 0..3), of(spans(cell())))
         .prop_map(|(from, depots, values)| Adoption { from, depots, values });
-    let lookup = ("d?[019]{0,11}", of(number!(u64)), of(number!(i64))).prop_map(|(name, charter, lost_at)| Lookup {
+    let lookup = ("d?[019]{0,11}", of(number!(u64)), of(number!(i64)), of(any::<(u32, bool)>()));
+    let lookup = lookup.prop_map(|(name, charter, lost_at, applicant)| Lookup {
         name,
         charter,
         lost_at,
+        applicant: applicant.map(|(process, is_alone)| Applicant { process, is_alone }),
     });
     prop_oneof![
         6 => report,

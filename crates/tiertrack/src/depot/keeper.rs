@@ -37,6 +37,7 @@ pub struct Keeper {
 struct Shown {
     charter: ArcSwapOption<Charter>,
     warm: AtomicBool,
+    is_copy: AtomicBool,
     /// Log time less monotonic time.
     clock: AtomicI64,
 }
@@ -88,6 +89,7 @@ impl Keeper {
         let now = clock::now();
         let status = self.depot.status(now);
         self.shown.clock.store(status.log_time - now.mono, Relaxed);
+        self.shown.is_copy.store(self.depot.is_copy(), Relaxed);
         self.metrics.connected.set(status.hub.is_some().into());
         self.metrics.confirmed.set(status.confirmed.unwrap_or(0) / 1000);
         let shown = self.shown.charter.load().as_ref().map(|charter| charter.digest);
@@ -130,7 +132,7 @@ impl Handle {
     }
 
     pub fn is_ready(&self) -> bool {
-        self.shown.warm.load(Relaxed) && self.charter().is_some()
+        self.shown.warm.load(Relaxed) && !self.shown.is_copy.load(Relaxed) && self.charter().is_some()
     }
 
     pub fn log_time(&self) -> Time {

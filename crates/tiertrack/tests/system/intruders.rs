@@ -17,7 +17,7 @@ use crate::common::{Network, PATIENCE, RUNTIME, now, succeeded, until};
 
 /// Shorter than the 10 s after which a hub drops a silent link anyway.
 const PROMPTLY: Duration = Duration::from_secs(6);
-const HELLO: DepotToHub = DepotToHub::Hello { charter: None, guest: false };
+const HELLO: DepotToHub = DepotToHub::Hello { charter: None, guest: false, process: 0 };
 
 /// Somebody with a node's key, on a link to another.
 struct Intruder {

@@ -6,6 +6,7 @@ mod alarms;
 mod command_line;
 mod contract;
 mod control_room;
+mod copies;
 mod demo;
 mod deploy;
 mod depot;

@@ -45,11 +45,12 @@ async fn review(root: &Root, judge: &mut Judge) -> Result<(), ApiError> {
         let queries = state.catalog().queries.values();
         let limits: Limits = queries.filter_map(|it| Some((it.name.clone(), (it.alarm?, it.rule)))).collect();
         let selection = Selection { queries: Some(limits.keys().cloned().collect()), ..Selection::default() };
-        (state.sight(&selection, clock.time(), &clock.leader_clocks()), limits, state.alarms().clone())
+        let copied: Vec<_> = state.copied_depots().map(str::to_owned).collect();
+        (state.sight(&selection, clock.time(), &clock.leader_clocks()), limits, state.alarms().clone(), copied)
     };
-    let (sight, limits, alarms) = root.read(look).await;
+    let (sight, limits, alarms, copied) = root.read(look).await;
     let answers = blocking(|| sight.map(|sight| sight.answers())).await.map_err(ApiError::internal)?;
-    let mut verdicts = judge.weigh(&alarms, Signs::read(&answers, &limits));
+    let mut verdicts = judge.weigh(&alarms, Signs::read(&answers, &limits).with_copies(copied));
     verdicts.raise.truncate(MOST_VERDICTS);
     verdicts.clear.truncate(MOST_VERDICTS);
     if !verdicts.is_empty() {

@@ -65,6 +65,14 @@ impl Signs {
         }
         signs
     }
+
+    /// Adds the depots of which a copy is running. The state has already waited to be sure of that.
+    pub fn with_copies(mut self, depots: Vec<String>) -> Self {
+        let reason = "two processes are running with its key; the one that was reporting first keeps its place";
+        let sign = Sign::Present { reason: reason.into(), patience: 0 };
+        self.of.extend(depots.into_iter().map(|depot| (Trouble::Copied(depot), sign.clone())));
+        self
+    }
 }
 
 fn staleness(source: &Source, now: Time) -> Sign {

@@ -1,0 +1,163 @@
+//! Which process speaks for a depot, when a copy of its disk is running too.
+//!
+//! A copy has the depot's key and a prefix of its log, so neither can tell them apart. But each start of a depot draws a
+//! random [`ProcessId`], and the process that is reporting keeps its place. Another is admitted only once that one has
+//! gone. Until then it is told no cursor, so it can neither report nor claim that the disk was lost.
+//!
+//! A restart looks the same at first. The difference is that the holder goes on confirming in *after* the other process
+//! was first heard of, which proves that both were running at once.
+//!
+//! No answer's correctness rests on this. Cursors and marks keep any two processes from counting a reading twice.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tiertrack_query::{DepotId, HubId};
+
+use super::{State, TICK};
+use crate::message::{Applicant, CohortId, ProcessId, Verdict};
+
+const SECOND: u64 = (1000 / TICK) as u64;
+/// A holder keeps its place until it would be shown as stale, or three times as long if its hub is throttled.
+const HOLD: u64 = 10 * SECOND;
+/// Against a proven copy, it keeps its place through an outage of this length. A copy that is restarted is not yet proven.
+const HOLD_AGAINST_COPY: u64 = 3600 * SECOND;
+/// A report's age is rounded down to ticks, and counts from the tick before it came.
+const ROUNDING: u64 = 2;
+/// A refusal ends a link, and a process that has died can have left one at each of three hubs.
+const REFUSALS_TO_ALARM: u32 = 4;
+/// A copy that is running dials again within 20 s.
+const COPY_GONE: u64 = 45 * SECOND;
+const MOST_RIVALS: usize = 4;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Tenure {
+    /// The process that the depot's cohort speaks for, and the one before it.
+    holder: Option<ProcessId>,
+    former: Option<ProcessId>,
+    /// A tick at which the holder is known to have been running.
+    alive_at: u64,
+    /// Whom each hub was last allowed to welcome. That process becomes the holder if the hub adopts the depot.
+    admitted: BTreeMap<HubId, ProcessId>,
+    /// The processes that have been turned away, the latest to ask last.
+    rivals: Vec<Rival>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Rival {
+    process: ProcessId,
+    /// In ticks.
+    first_asked: u64,
+    last_asked: u64,
+    /// The holder was running after `first_asked`.
+    is_copy: bool,
+    refusals: u32,
+}
+
+impl Tenure {
+    /// Notes a report that proves the holder to have been running at this tick.
+    pub fn confirm(&mut self, tick: u64) {
+        self.alive_at = self.alive_at.max(tick);
+        self.rivals.iter_mut().for_each(|rival| rival.is_copy |= tick > rival.first_asked + ROUNDING);
+    }
+
+    pub fn adopted_by(&mut self, hub: HubId, now: u64) {
+        std::mem::take(&mut self.admitted).remove(&hub).into_iter().for_each(|process| self.install(process, now));
+    }
+
+    fn install(&mut self, process: ProcessId, now: u64) {
+        if self.holder != Some(process) {
+            (self.former, self.alive_at) = (self.holder.replace(process), now);
+            self.rivals.retain(|rival| rival.process != process);
+        }
+    }
+
+    /// `hold` is how long a silent holder keeps its place against a process that may be its own restart.
+    fn judge(&mut self, process: ProcessId, hold: u64, now: u64) -> Verdict {
+        let known = self.rivals.iter().position(|rival| rival.process == process);
+        // One that lost its place while it was cut off is more likely the original than a copy.
+        let is_copy = known.is_some_and(|at| self.rivals[at].is_copy) && self.former != Some(process);
+        let hold = if is_copy { HOLD_AGAINST_COPY } else { hold };
+        if self.holder.is_none_or(|holder| holder == process) || now - self.alive_at >= hold {
+            return Verdict::Admitted;
+        }
+        let new = Rival { process, first_asked: now, last_asked: now, is_copy: false, refusals: 0 };
+        let rival = known.map_or(new, |at| self.rivals.remove(at));
+        if self.rivals.len() == MOST_RIVALS {
+            self.rivals.remove(self.rivals.iter().position(|rival| rival.refusals == 0).unwrap_or(0));
+        }
+        let verdict = if rival.is_copy { Verdict::Copy } else { Verdict::Wait };
+        let refusals = rival.refusals.saturating_add(rival.is_copy.into());
+        self.rivals.push(Rival { last_asked: now, refusals, ..rival });
+        verdict
+    }
+}
+
+impl State {
+    /// Decides whether the hub of the cohort `asker` may welcome this process.
+    pub(super) fn admit(&mut self, asker: CohortId, depot: DepotId, applicant: Applicant) -> Verdict {
+        let cohort = self.depots[depot as usize].cohort;
+        let is_member = cohort == Some(asker);
+        let is_throttled =
+            cohort.and_then(|id| self.cohorts[&id].hub).is_some_and(|h| self.seats[h as usize].throttled);
+        let hold = match cohort {
+            None => 0,
+            Some(_) if is_member && applicant.is_alone => 0,
+            Some(_) if is_throttled => 3 * HOLD,
+            Some(_) => HOLD,
+        };
+        let tenure = &mut self.depots[depot as usize].tenure;
+        let verdict = tenure.judge(applicant.process, hold, self.ticks);
+        match verdict {
+            Verdict::Admitted if is_member => tenure.install(applicant.process, self.ticks),
+            Verdict::Admitted => tenure.admitted.extend(self.cohorts[&asker].hub.map(|hub| (hub, applicant.process))),
+            Verdict::Wait | Verdict::Copy => {}
+        }
+        verdict
+    }
+
+    /// The names of the depots of which a copy is running, and being refused.
+    pub fn copied_depots(&self) -> impl Iterator<Item = &str> {
+        let is_running = |it: &Rival| it.refusals >= REFUSALS_TO_ALARM && self.ticks - it.last_asked < COPY_GONE;
+        let depots = self.depots.iter().zip(&self.catalog.depots);
+        depots.filter(move |(depot, _)| depot.tenure.rivals.iter().any(is_running)).map(|(_, entry)| &*entry.name)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn held_by(process: ProcessId) -> Tenure {
+        Tenure { holder: Some(process), alive_at: 100, ..Tenure::default() }
+    }
+
+    #[test]
+    fn a_restart_waits_only_until_the_old_process_is_stale_however_late_its_last_report() {
+        let mut tenure = held_by(1);
+        assert_eq!(tenure.judge(2, HOLD, 103), Verdict::Wait);
+        tenure.confirm(103);
+        assert_eq!(tenure.judge(2, HOLD, 102 + HOLD), Verdict::Wait);
+        assert_eq!(tenure.judge(2, HOLD, 103 + HOLD), Verdict::Admitted);
+    }
+
+    #[test]
+    fn a_proven_copy_stays_out_while_the_original_is_cut_off_or_restarts() {
+        let mut tenure = held_by(1);
+        tenure.judge(2, HOLD, 100);
+        tenure.confirm(104);
+        assert_eq!(tenure.judge(2, 0, 104 + 1200 * SECOND), Verdict::Copy);
+        assert_eq!(tenure.judge(3, HOLD, 104 + 1200 * SECOND), Verdict::Admitted);
+        assert_eq!(tenure.judge(2, HOLD, 104 + HOLD_AGAINST_COPY), Verdict::Admitted);
+    }
+
+    #[test]
+    fn a_process_that_lost_its_place_gets_it_back_as_soon_as_the_other_is_stale() {
+        let mut tenure = held_by(1);
+        tenure.install(2, 200);
+        tenure.judge(1, HOLD, 201);
+        tenure.confirm(210);
+        assert_eq!(tenure.judge(1, HOLD, 211), Verdict::Copy);
+        assert_eq!(tenure.judge(1, HOLD, 210 + HOLD), Verdict::Admitted);
+    }
+}

@@ -1,0 +1,88 @@
+//! A depot's disk is imaged and the image is switched on, and roots are founded again under running hubs.
+
+use std::net::TcpListener;
+use std::process::Command;
+
+use serde_json::{Value, json};
+
+use crate::common::{Network, now, refusal, succeeded, until};
+
+/// Images the disk of `d1`, for a node named `copy` that differs from it only in its folder and the port of its API.
+fn image(network: &mut Network) {
+    let mut copy = network.node("d1").clone();
+    let (data, port) = (network.path("copy"), TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap());
+    network.pause("d1");
+    succeeded(Command::new("cp").arg("-r").args([&copy.data, &data]).output().unwrap());
+    network.resume("d1");
+    for (option, value) in [("--data", data.display().to_string()), ("--http", port.to_string())] {
+        let at = copy.command.iter().position(|word| word == option).unwrap();
+        copy.command[at + 1] = value;
+    }
+    (copy.name, copy.pid, copy.http, copy.data) = ("copy".into(), None, format!("http://{port}"), data);
+    copy.log.set_file_name("copy.log");
+    network.nodes.push(copy);
+}
+
+fn await_alarm(network: &Network) {
+    until("the copy has raised an alarm", || {
+        let Ok(alarms) = network.api("r1").get("/api/v1/alarms") else { return false };
+        alarms["active"].as_array().unwrap().iter().any(|alarm| alarm["kind"] == "copied" && alarm["depot"] == "d1")
+    });
+}
+
+/// Logs a reading at `d1`, and returns its source once that is covered.
+fn log_and_cover(network: &Network, value: f64) -> Value {
+    let logged_at = network.log("d1", "t1", value);
+    network.await_source("d1", "is covered", |source| source["covered_to"].as_i64() >= Some(logged_at))
+}
+
+#[test]
+fn an_old_image_is_refused_and_the_original_loses_nothing_even_if_it_restarts() {
+    let mut network = Network::start();
+    log_and_cover(&network, 1.0);
+    image(&mut network);
+    log_and_cover(&network, 2.0);
+    network.restart("copy");
+    log_and_cover(&network, 3.0);
+    await_alarm(&network);
+
+    let batch = json!([{"sensor": "t1", "time": now(), "value": 9}]);
+    assert_eq!(refusal(network.api("copy").post("/api/v1/readings", &batch)), 503);
+    assert!(!network.is_ready("copy"));
+
+    network.restart("d1");
+    network.await_ready("d1");
+    let source = log_and_cover(&network, 4.0);
+    assert_eq!((&source["readings"], &source["reset_at"]), (&json!(4), &Value::Null));
+}
+
+/// Its log matches the root's cursor, so only its process id gives it away.
+#[test]
+fn an_image_that_is_up_to_date_is_refused_too_at_another_hub() {
+    let mut network = Network::start();
+    log_and_cover(&network, 1.0);
+    image(&mut network);
+    let command = &mut network.node_mut("copy").command;
+    let home = command.iter().position(|word| word == "--hub").unwrap();
+    assert!(command.drain(home..home + 2).any(|word| word.starts_with("h1=")));
+    network.restart("copy");
+    await_alarm(&network);
+
+    let source = log_and_cover(&network, 2.0);
+    assert_eq!((&source["readings"], &source["reset_at"], &source["hub"]), (&json!(2), &Value::Null, &json!("h1")));
+}
+
+/// A hub's clock starts at a minute, so one that still counted in the old beats would be mute for longer than the wait.
+#[test]
+fn hubs_report_to_roots_that_are_founded_again_with_a_longer_beat() {
+    let mut network = Network::start();
+    log_and_cover(&network, 1.0);
+    network.wipe("r1");
+    network.node_mut("r1").command.extend(["--trust-disk", "--tune", "beat=4000"].map(String::from));
+    network.restart("r1");
+    // The first reports follow the adoption, and not the beat.
+    let first = log_and_cover(&network, 2.0)["covered_to"].as_i64().unwrap();
+    let last =
+        network.await_source("d1", "is covered on the beat", |it| it["covered_to"].as_i64() > Some(first + 12_000));
+    assert_eq!(last["readings"], 2);
+}
