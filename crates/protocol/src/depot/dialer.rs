@@ -168,7 +168,7 @@ impl Dialer {
             }
             let mut dials = self.links.values().filter(|link| link.is_dialing() && link.hub != self.home);
             if hub != self.home && dials.any(|link| search.rank(link.hub) < search.rank(hub)) {
-                ask_at = ask_at.max(search.yields_until(dialled));
+                ask_at = ask_at.max(search.yields_until(mono, dialled));
             }
         }
         let link = self.links.get_mut(&conn).expect("it was not closed");

@@ -145,9 +145,10 @@ impl Search {
     }
 
     /// Until when a fallback that was dialled then must leave an earlier one to connect, so that a lost packet does not part
-    /// a depot from its cohort.
-    pub fn yields_until(&self, dialled: Millis) -> Millis {
-        dialled + self.early_turn().unwrap_or(0)
+    /// a depot from its cohort. The earlier one was dialled again at the same moment, so it needs little longer than this did.
+    pub fn yields_until(&self, mono: Millis, dialled: Millis) -> Millis {
+        let handshake = mono - dialled;
+        dialled + self.early_turn().unwrap_or(0).min(HEDGE.max(handshake + handshake / 4 + 50))
     }
 
     /// Returns how long home has to connect too, and whether it is to be dialled afresh for that. Our own link may only
