@@ -29,7 +29,7 @@ const LOOKUPS_EVERY: Millis = 200;
 const NEWCOMERS_EVERY: Millis = 600;
 /// How often to ask again about a lost depot that has to wait for others.
 const LOST_RETRY: Millis = 5000;
-/// How often to ask again about a process that the root has told to wait.
+/// How often to ask again about a process that the root has told to wait, unless budget is short.
 const APPLY_EVERY: Millis = 1500;
 /// After the root itself was away, guests wait this long, so that their own hubs can call them back first.
 const GUEST_WAIT: Millis = 2000;
@@ -351,7 +351,8 @@ impl Hub {
                 self.members.values_mut().filter(|it| it.name == name).for_each(|it| it.process = Some(process));
             }
             (Verdict::Wait, Some(conn)) => {
-                self.links.entry(conn).and_modify(|link| link.stage = Stage::Waiting(self.clock + APPLY_EVERY));
+                let at = self.clock + if self.rhythm.is_throttled() { 4 * APPLY_EVERY } else { APPLY_EVERY };
+                self.links.entry(conn).and_modify(|link| link.stage = Stage::Waiting(at));
             }
             (Verdict::Copy, Some(conn)) => {
                 tracing::warn!(depot = name, "refusing a second process with this depot's key");

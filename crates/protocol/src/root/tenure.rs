@@ -18,7 +18,7 @@ use super::{State, TICK};
 use crate::message::{Applicant, CohortId, ProcessId, Verdict};
 
 const SECOND: u64 = (1000 / TICK) as u64;
-/// A holder keeps its place until it would be shown as stale, or three times as long if its hub is throttled.
+/// A holder keeps its place until it would be shown as stale.
 const HOLD: u64 = 10 * SECOND;
 /// Against a proven copy, it keeps its place through an outage of this length. A copy that is restarted is not yet proven.
 const HOLD_AGAINST_COPY: u64 = 3600 * SECOND;
@@ -98,12 +98,14 @@ impl State {
     pub(super) fn admit(&mut self, asker: CohortId, depot: DepotId, applicant: Applicant) -> Verdict {
         let cohort = self.depots[depot as usize].cohort;
         let is_member = cohort == Some(asker);
-        let is_throttled =
-            cohort.and_then(|id| self.cohorts[&id].hub).is_some_and(|h| self.seats[h as usize].throttled);
+        // A hub that is short of budget may be holding back the holder's reports. It parks one that has really gone.
+        let is_throttled = cohort.map(|id| &self.cohorts[&id]).is_some_and(|cohort| {
+            self.is_live(cohort) && cohort.hub.is_some_and(|hub| self.seats[hub as usize].throttled)
+        });
         let hold = match cohort {
             None => 0,
             Some(_) if is_member && applicant.is_alone => 0,
-            Some(_) if is_throttled => 3 * HOLD,
+            Some(_) if is_throttled => HOLD_AGAINST_COPY,
             Some(_) => HOLD,
         };
         let tenure = &mut self.depots[depot as usize].tenure;
