@@ -3,6 +3,8 @@
 //! A depot has one link at a time, and a welcome starts a numbered session on it. Reports count only after that
 //! session's opening, so nothing from an older link or an older welcome can be added to a newer one.
 
+mod applicants;
+
 use std::sync::Arc;
 
 use tiertrack_query::{DepotId, Millis, Time};
@@ -10,9 +12,7 @@ use tiertrack_query::{DepotId, Millis, Time};
 use super::Hub;
 use super::member::{Fault, Member};
 use crate::clock::Lateness;
-use crate::message::{
-    Applicant, DepotToHub, Home, HubPulse, HubToDepot, HubToRoot, Lookup, Place, ProcessId, Verdict, Welcome,
-};
+use crate::message::{DepotToHub, Home, HubPulse, HubToDepot, HubToRoot, Lookup, Place, ProcessId, Verdict, Welcome};
 use crate::wire::{Decoder, Encoder};
 use crate::{Charter, Conn, Digest, Peer, Tuning};
 
@@ -29,8 +29,6 @@ const LOOKUPS_EVERY: Millis = 200;
 const NEWCOMERS_EVERY: Millis = 600;
 /// How often to ask again about a lost depot that has to wait for others.
 const LOST_RETRY: Millis = 5000;
-/// How often to ask again about a process that the root has told to wait, unless budget is short.
-const APPLY_EVERY: Millis = 1500;
 /// After the root itself was away, guests wait this long, so that their own hubs can call them back first.
 const GUEST_WAIT: Millis = 2000;
 /// A pulse normally answers a report, and so carries its acknowledgement. This long after it is due, it goes anyway.
@@ -331,36 +329,6 @@ impl Hub {
         self.contact.iter_mut().for_each(|contact| contact.asked_at = contact.asked_at.or(Some(clock)));
         self.uplink.send(&HubToRoot::Lookup(lookups));
         wake_at
-    }
-
-    fn applicant(&self, link: &Link) -> Applicant {
-        let is_alone = self.members.values().find(|member| member.name == link.name()).is_some_and(|member| {
-            let is_holder = |it: &Link| it.name() == link.name() && member.process == Some(it.process);
-            member.is_adopted() && !self.links.values().any(is_holder)
-        });
-        Applicant { process: link.process, is_alone }
-    }
-
-    /// Acts on the root's word on which process speaks for a depot.
-    fn heed(&mut self, name: &str, process: ProcessId, verdict: Verdict) {
-        let is_asking = |link: &Link| link.name() == name && link.process == process && link.is_looked_up();
-        let asking = self.links.iter().find(|(_, link)| is_asking(link)).map(|(&conn, _)| conn);
-        match (verdict, asking) {
-            (Verdict::Admitted, _) => {
-                self.hang_up_on(|_, link| link.name() == name && link.process != process && link.stage != Stage::New);
-                self.members.values_mut().filter(|it| it.name == name).for_each(|it| it.process = Some(process));
-            }
-            (Verdict::Wait, Some(conn)) => {
-                let at = self.clock + if self.rhythm.is_throttled() { 4 * APPLY_EVERY } else { APPLY_EVERY };
-                self.links.entry(conn).and_modify(|link| link.stage = Stage::Waiting(at));
-            }
-            (Verdict::Copy, Some(conn)) => {
-                tracing::warn!(depot = name, "refusing a second process with this depot's key");
-                self.send(conn, &HubToDepot::Copy);
-                self.hang_up_on(|other, _| other == conn);
-            }
-            (_, None) => {}
-        }
     }
 
     /// Takes the root's answer to a lookup.
