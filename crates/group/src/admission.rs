@@ -26,8 +26,10 @@ use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
 use crate::group::{Running, Shared};
+use crate::health::Health;
 use crate::log::Log;
 use crate::peers::PATIENCE;
+use crate::recovery::{SetAside, set_aside};
 use crate::replica::Replica;
 use crate::room::Room;
 use crate::snapshot::{Snapshots, sync_parent};
@@ -36,9 +38,7 @@ use crate::wire::{Call, Reply, Request};
 use crate::witness::{self, Disk, Witness};
 use crate::{Error, Machine, Unavailable, barrier};
 
-const FOLDER: &str = "group";
-/// The last data that was set aside. Only one is kept.
-const SET_ASIDE: &str = "group.old";
+pub(crate) const FOLDER: &str = "group";
 const LOG: &str = "log.redb";
 const SNAPSHOT: &str = "snapshot";
 const RETRY: Duration = Duration::from_millis(100);
@@ -86,12 +86,12 @@ pub(crate) async fn admit<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(Store,
     loop {
         let (store, replica) = match open(shared).await {
             Err(error @ Error::Damaged { .. }) if !shared.config.peers.is_empty() => {
-                tracing::error!("{error}");
-                set_aside(&shared.config.data)?;
+                set_aside(&shared.config.data, &error.to_string())?;
                 open(shared).await?
             }
             opened => opened?,
         };
+        *shared.set_aside.lock() = SetAside::find(&shared.config.data);
         *shared.store.lock() = Some(store.clone());
         *shared.last_refusal.lock() = match store.disk {
             Disk::New | Disk::Intact => Unavailable::Joining,
@@ -102,7 +102,7 @@ pub(crate) async fn admit<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(Store,
             return Ok((store, replica, floor));
         }
         store.log.close().await;
-        set_aside(&shared.config.data)?;
+        set_aside(&shared.config.data, "it may be older than it once was")?;
     }
 }
 
@@ -110,11 +110,16 @@ async fn open<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(Store, Replica<M>)
     let folder = shared.config.data.join(FOLDER);
     let (shared, path) = (shared.clone(), folder.clone());
     let opened = spawn_blocking(move || {
-        shared.room.wait_for(|| fs::create_dir_all(&folder)).map_err(Error::at(&folder))?;
-        let replica = Replica::open(folder.join(SNAPSHOT), shared.machine.clone(), shared.room.clone())?;
+        let (room, health) = (&shared.room, &shared.health);
+        room.wait_for(|| fs::create_dir_all(&folder)).map_err(Error::at(&folder))?;
+        let replica = Replica::open(folder.join(SNAPSHOT), shared.machine.clone(), room.clone(), health.clone())?;
         let proven = Arc::new(AtomicBool::new(false));
         let witness = Witness::new(shared.config.witness.clone(), proven.clone());
-        let log = Log::open(&folder.join(LOG), witness, shared.room.clone())?;
+        let log = Log::open(&folder.join(LOG), witness, room.clone(), health.clone())?;
+        if log.purged() > replica.applied() {
+            let why = "it is missing, or older than the start of the log".into();
+            return Err(Error::Damaged { path: folder.join(SNAPSHOT), why });
+        }
         folder.join(LOG).ancestors().take(3).try_for_each(sync_parent).map_err(Error::at(&folder))?;
         let disk = match (shared.config.trust_disk, log.writes_at_open()) {
             (true, 0) => Disk::New,
@@ -125,15 +130,6 @@ async fn open<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(Store, Replica<M>)
     });
     // redb can panic on a file that was copied while it was being written.
     opened.await.unwrap_or_else(|panic| Err(Error::Damaged { path, why: panic.to_string() }))
-}
-
-fn set_aside(data: &Path) -> Result<(), Error> {
-    let aside = data.join(SET_ASIDE);
-    tracing::warn!("this member's data cannot be trusted: moving it to {} and joining afresh", aside.display());
-    if aside.exists() {
-        fs::remove_dir_all(&aside).map_err(Error::at(&aside))?;
-    }
-    fs::rename(data.join(FOLDER), &aside).and_then(|()| sync_parent(&aside)).map_err(Error::at(&aside))
 }
 
 /// `None` if the data must be given up.
@@ -153,6 +149,14 @@ async fn find_floor<M: Machine>(shared: &Shared<M>, store: &Store) -> Option<Flo
             let vote = floors().filter_map(|floor| floor.vote).max_by_key(|vote| vote.leader_id);
             return Some(Floor { vote, last: floors().filter_map(|floor| floor.last).max() });
         }
+        tokio::time::sleep(RETRY).await;
+    }
+}
+
+/// Returns once a majority that does not include the stopped member `id` has confirmed a leader of its group. That leader
+/// has applied every entry that was committed before.
+pub(crate) async fn await_leader_elsewhere<M: Machine>(shared: &Shared<M>, id: Id) {
+    while !canvass(shared).await.values().filter_map(|peer| peer.leads.as_ref()).any(|ids| ids.contains(&id)) {
         tokio::time::sleep(RETRY).await;
     }
 }
@@ -220,7 +224,7 @@ pub async fn restore(name: &str, data: &Path, witness: &Path, state: &[u8]) -> R
     let room = Room::default();
     room.give_up();
     let witness = Witness::new(witness.into(), Arc::new(AtomicBool::new(true)));
-    let mut log = Log::open(&folder.join(LOG), witness, room.clone())?;
+    let mut log = Log::open(&folder.join(LOG), witness, room.clone(), Health::default())?;
     let id = log.id();
     let vote = Vote::new(1, id);
     let last = LogId::new(vote.leader_id.to_committed(), 1);

@@ -4,6 +4,7 @@
 //! has applied up to that index holds everything that any member had applied when it asked. Callers
 //! share a round, but only one that began after they all arrived.
 
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use openraft::{LinearizerOption, ReadPolicy};
@@ -46,11 +47,13 @@ pub(crate) async fn run<M: Machine>(shared: &Shared<M>, mut callers: mpsc::Recei
         tokio::select! {
             outcome = round(shared) => match outcome {
                 Ok(barrier) => {
+                    shared.is_serving.store(true, Ordering::Relaxed);
                     // The reason to give if the next round hangs.
                     *shared.last_refusal.lock() = Unavailable::NoLeader;
                     waiting.drain(..).for_each(|caller| drop(caller.send(barrier.clone())));
                 }
                 Err(why) => {
+                    shared.is_serving.store(false, Ordering::Relaxed);
                     *shared.last_refusal.lock() = why;
                     sleep(RETRY).await;
                 }
@@ -74,6 +77,7 @@ async fn round<M: Machine>(shared: &Shared<M>) -> Result<Barrier, Unavailable> {
     };
     let wait = raft.wait(Some(PATIENCE));
     wait.applied_index_at_least(Some(index), "read barrier").await.map_err(|_| Unavailable::Behind)?;
+    shared.health.may_answer()?;
     Ok(Barrier { stamp, asked })
 }
 

@@ -16,6 +16,9 @@ pub enum Error {
     Occupied(PathBuf),
     #[error("consensus stopped: {0}")]
     Stopped(String),
+    /// Whoever runs the member should discard all that it read from the machine, and start it again.
+    #[error("this member must start again: {0}")]
+    Restart(String),
 }
 
 impl Error {
@@ -23,9 +26,23 @@ impl Error {
         |source| Self::Io { path: path.into(), source }
     }
 
+    /// [`Error::at`], for a read.
+    pub(crate) fn reading(path: impl Into<PathBuf>) -> impl FnOnce(io::Error) -> Self {
+        let is_invalid = |kind| matches!(kind, io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof);
+        move |source| match is_unreadable(&source) || is_invalid(source.kind()) {
+            true => Self::Damaged { path: path.into(), why: source.to_string() },
+            false => Self::at(path)(source),
+        }
+    }
+
     pub(crate) fn stopped(why: impl ToString) -> Self {
         Self::Stopped(why.to_string())
     }
+}
+
+/// Whether a disk or file system has refused to return bytes that it knows to be bad.
+pub(crate) fn is_unreadable(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::EIO | libc::EBADMSG))
 }
 
 /// The member cannot be sure just now. A proposal that fails so may still take effect.
@@ -51,4 +68,10 @@ pub enum Unavailable {
     TooLarge,
     #[error("this member's disk is full, and it takes no part until there is room")]
     DiskFull,
+    #[error("this member has stopped voting and answering: {0}")]
+    Faulty(String),
+    #[error("this member's state differs from another's, and no majority has yet shown which is right")]
+    Disputed,
+    #[error("the snapshot that this member was sent is damaged")]
+    DamagedSnapshot,
 }

@@ -1,6 +1,7 @@
 //! The handle to a member, and the task that runs it.
 
-use std::sync::atomic::Ordering;
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -16,11 +17,14 @@ use tokio::time::{sleep, timeout};
 
 use crate::admission::{self, Floor, Store};
 use crate::barrier::{self, Barrier};
+use crate::digests::Digests;
+use crate::health::{Fault, Health};
 use crate::peers::{Peers, patience_for};
+use crate::recovery::{self, SetAside, Start};
 use crate::room::Room;
 use crate::types::{Batch, Id, Member, Membership, Raft, Types, encode};
 use crate::wire::{MAX_BATCH, Reply, Request};
-use crate::{Config, Error, Machine, Stream, Unavailable, roster, serve};
+use crate::{Config, Error, Machine, Stream, Unavailable, checkup, roster, serve};
 
 const HEARTBEAT_MS: u64 = 75;
 /// A follower stands after the longest of these (the leader's lease) plus a random one: 0.7 to 0.9 s of
@@ -73,6 +77,8 @@ pub struct MemberStatus {
 pub(crate) struct Running<M: Machine> {
     pub raft: Raft<M>,
     pub floor: Floor,
+    pub digests: Arc<Mutex<Digests>>,
+    start: Start,
 }
 
 impl<M: Machine> Running<M> {
@@ -85,11 +91,17 @@ pub(crate) struct Shared<M: Machine> {
     pub config: Arc<Config>,
     pub peers: Peers,
     pub room: Room,
+    pub health: Health,
     pub machine: Arc<RwLock<M>>,
     pub store: Mutex<Option<Store>>,
     pub leader: watch::Sender<Option<Leader>>,
     /// Why the last attempt to serve failed.
     pub last_refusal: Mutex<Unavailable>,
+    /// Whether the last attempt succeeded.
+    pub is_serving: AtomicBool,
+    pub set_aside: Mutex<Option<SetAside>>,
+    /// What the last checkup found, by member.
+    pub troubles: Mutex<BTreeMap<String, Option<String>>>,
     running: OnceLock<Running<M>>,
     barriers: mpsc::Sender<oneshot::Sender<Barrier>>,
     questions: mpsc::Sender<Question>,
@@ -98,13 +110,20 @@ pub(crate) struct Shared<M: Machine> {
 
 impl<M: Machine> Shared<M> {
     pub fn running(&self) -> Result<&Running<M>, Unavailable> {
-        self.room.check()?;
+        self.health.may_take_part().and(self.room.check())?;
         self.running.get().ok_or_else(|| self.refusal())
     }
 
     /// Why this member cannot serve.
     fn refusal(&self) -> Unavailable {
-        self.room.check().err().unwrap_or_else(|| self.last_refusal.lock().clone())
+        self.health.may_answer().and(self.room.check()).err().unwrap_or_else(|| self.last_refusal.lock().clone())
+    }
+
+    /// What an operator should know about this member, if anything.
+    pub fn trouble(&self) -> Option<String> {
+        let works = self.is_serving.load(Ordering::Relaxed) && self.running().and(self.health.may_answer()).is_ok();
+        let set_aside = self.set_aside.lock().as_ref().and_then(SetAside::report);
+        set_aside.or_else(|| (!works).then(|| self.refusal().to_string()))
     }
 
     /// Who to call for the leader, or `None` if it is this member.
@@ -140,19 +159,23 @@ impl<M: Machine> Clone for Group<M> {
 
 impl<M: Machine> Group<M> {
     /// Gives the member, the questions that it gets while it leads, and the future that runs it.
-    /// That ends after [`Group::stop`], or if the disk fails. A full one is waited for.
+    /// That ends after [`Group::stop`], if the disk fails, or with [`Error::Restart`]. A full disk is waited for.
     pub fn new(config: Config) -> (Self, mpsc::Receiver<Question>, impl Future<Output = Result<(), Error>> + Send) {
-        let (config, room) = (Arc::new(config), Room::default());
+        let (config, room, health) = (Arc::new(config), Room::default(), Health::default());
         let (barriers, callers) = mpsc::channel(barrier::WAITING);
         let (questions, asked) = mpsc::channel(QUESTIONS);
         let shared = Arc::new(Shared {
-            peers: Peers::new(config.clone(), room.clone()),
+            peers: Peers::new(config.clone(), room.clone(), health.clone()),
             room,
+            health,
             config,
             machine: Arc::default(),
             store: Mutex::default(),
             leader: watch::Sender::new(None),
             last_refusal: Mutex::new(Unavailable::Joining),
+            is_serving: AtomicBool::new(false),
+            set_aside: Mutex::default(),
+            troubles: Mutex::default(),
             running: OnceLock::new(),
             barriers,
             questions,
@@ -164,8 +187,13 @@ impl<M: Machine> Group<M> {
             let result = tokio::select! {
                 result = take_part(&shared) => result,
                 () = barrier::run(&shared, callers) => Ok(()),
+                () = checkup::run(&shared) => Ok(()),
+                () = shared.health.failed() => Ok(()),
                 _ = stop.wait_for(|stop| *stop) => Ok(()),
             };
+            if let Err(error @ Error::Damaged { .. }) = &result {
+                shared.health.fail(Fault::DamagedAtStart(error.to_string()));
+            }
             shared.room.give_up();
             shared.leader.send_replace(None);
             if let Some(running) = shared.running.get() {
@@ -175,7 +203,12 @@ impl<M: Machine> Group<M> {
             if let Some(store) = store {
                 store.log.close().await;
             }
-            result
+            let Some(fault) = shared.health.fault() else { return result };
+            tokio::select! {
+                biased;
+                error = recovery::recover(&shared, fault, shared.running.get().map(|running| running.start)) => Err(error),
+                _ = stop.wait_for(|stop| *stop) => Ok(()),
+            }
         };
         (group, asked, run)
     }
@@ -204,8 +237,19 @@ impl<M: Machine> Group<M> {
         self.0.machine.try_read().map(|machine| look(&machine))
     }
 
+    /// Whether this member has found a fault in itself. If so, whatever it has just read may be wrong.
+    pub fn is_faulty(&self) -> bool {
+        self.0.health.fault().is_some()
+    }
+
+    /// Every member, with the reason if it is not doing its job or has just had to rebuild. Empty until they have been asked.
+    pub fn troubles(&self) -> BTreeMap<String, Option<String>> {
+        self.0.troubles.lock().clone()
+    }
+
     /// Waits until the local machine holds all that any member had applied before this call.
     pub async fn barrier(&self, patience: Duration) -> Result<Barrier, Unavailable> {
+        self.0.health.may_take_part()?;
         let (caller, passed) = oneshot::channel();
         self.0.barriers.try_send(caller).map_err(|_| Unavailable::Busy)?;
         timeout(patience, passed).await.ok().and_then(Result::ok).ok_or_else(|| self.0.refusal())
@@ -300,10 +344,11 @@ async fn take_part<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(), Error> {
         ..Default::default()
     };
     let settings = Arc::new(settings.validate().map_err(Error::stopped)?);
-    let replay = replica.replay.clone();
+    let (replay, digests) = (replica.replay.clone(), replica.digests.clone());
+    let start = Start { id: store.log.id(), last_entry: store.log.last() };
     let raft = Raft::new(store.log.id(), settings, shared.peers.clone(), store.log.clone(), replica);
     let raft = raft.await.map_err(Error::stopped)?;
-    let running = shared.running.get_or_init(|| Running { raft, floor });
+    let running = shared.running.get_or_init(|| Running { raft, floor, digests, start });
 
     let follow = async {
         let (mut metrics, mut room) = (running.raft.metrics(), shared.room.changes());
@@ -330,7 +375,7 @@ async fn take_part<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(), Error> {
     let limit_replay = async {
         loop {
             sleep(REPLAY_CHECK).await;
-            if replay.lock().is_too_long() {
+            if shared.health.take_suspicion_of_snapshot() || replay.lock().is_too_long() {
                 running.raft.trigger().snapshot().await.map_err(Error::stopped)?;
             }
         }
@@ -339,6 +384,7 @@ async fn take_part<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(), Error> {
         result = follow => result,
         result = limit_replay => result,
         () = permit_elections => Ok(()),
+        () = checkup::call_for_digests(shared, running) => Ok(()),
         () = roster::run(shared, running) => Ok(()),
     }
 }

@@ -8,14 +8,22 @@
 //! authenticates, held by an *id*, which is drawn at random with each data directory. Messages are
 //! addressed to ids. An emptied disk is therefore a stranger, with no vote, until the leader has caught
 //! it up and swapped it for the id that it replaces. `admission` deals with disks that went back in time.
+//!
+//! Raft also assumes that a disk never lies and that every member computes the same state. So all that is stored has a
+//! checksum, and members compare their states as they run (`digests`, `checkup`). One that finds itself at fault stops
+//! voting and answering (`health`), and rebuilds from the others (`recovery`).
 
 mod admission;
 mod barrier;
+mod checkup;
+mod digests;
 mod error;
 mod group;
+mod health;
 mod log;
 mod pace;
 mod peers;
+mod recovery;
 mod replay;
 mod replica;
 mod room;
@@ -30,6 +38,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use serde::Serialize;
@@ -53,6 +62,10 @@ pub trait Machine: Default + Send + Sync + 'static {
     fn snapshot(&self) -> impl FnOnce() -> Vec<u8> + Send + Sync + 'static;
 
     fn restore(snapshot: &[u8]) -> io::Result<Self>;
+
+    /// Captures the state like [`Machine::snapshot`], for a digest of it. Two members that have applied the same commands
+    /// must give the same digest, even if one of them was restored on the way.
+    fn digest(&self) -> impl FnOnce() -> u64 + Send + 'static;
 }
 
 /// An ordered byte stream whose other end has been authenticated.
@@ -80,6 +93,8 @@ pub struct Config {
     pub trust_disk: bool,
     /// The most log entries between snapshots. The log, on disk and in memory, holds about 1.5 times as many.
     pub snapshot_every: u64,
+    /// The least time between comparisons of the members' states. A large state is compared less often.
+    pub compare_every: Duration,
     pub transport: Arc<dyn Transport>,
     /// Asked on the leader for each [`Barrier`], which carries the result back.
     pub stamp: Arc<dyn Fn() -> Vec<u8> + Send + Sync>,

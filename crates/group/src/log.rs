@@ -3,11 +3,15 @@
 //! Snapshots keep the log short, so all of it fits in memory. Changes reach the thread in order,
 //! and it commits whatever has queued in one transaction. So a slow disk delays acknowledgements but
 //! not heartbeats, and a crash loses only a suffix of changes that nobody had been told were durable.
+//!
+//! redb checks its pages' checksums when the file is opened, but not when it copies a page in order to change it. A page
+//! that was damaged in between would get a fresh checksum. So each row also ends in a CRC-32 of its own.
 
 use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::io;
 use std::ops::RangeBounds;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
@@ -16,10 +20,12 @@ use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogState, RaftLogReader};
 use parking_lot::{Mutex, RwLock};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::Error;
+use crate::health::{Fault, Health};
 use crate::pace::Pace;
 use crate::room::Room;
 use crate::types::{Entry, Id, LogId, Types, Vote, decode, encode};
@@ -27,7 +33,7 @@ use crate::witness::Witness;
 
 /// Entries mean what the machine makes of them, so this rises when that changes too. Replayed by another machine, they
 /// could lead to a state that was never served.
-const VERSION: u64 = 6;
+const VERSION: u64 = 7;
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 /// One row: the format's version, and the `Header`.
 const HEADER: TableDefinition<u64, &[u8]> = TableDefinition::new("header");
@@ -40,6 +46,7 @@ const CACHE_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Header {
+    version: u64,
     id: Id,
     /// Transactions committed so far, for the witness.
     writes: u64,
@@ -69,7 +76,7 @@ pub(crate) struct Log {
 
 impl Log {
     /// Opens the log, or makes an empty one with a new id. Blocks.
-    pub fn open(path: &Path, witness: Witness, room: Room) -> Result<Self, Error> {
+    pub fn open(path: &Path, witness: Witness, room: Room, health: Health) -> Result<Self, Error> {
         let is_new = !path.try_exists().map_err(Error::at(path))?;
         // Half of a new file would pass for a damaged log.
         let discard = |_: &Error| drop(is_new.then(|| std::fs::remove_file(path)));
@@ -80,7 +87,7 @@ impl Log {
         let writer = Writer { path: path.into(), database, header, witness, pace: pace.clone() };
         std::thread::Builder::new()
             .name("raft-log".into())
-            .spawn(|| writer.run(changes, room))
+            .spawn(|| writer.run(changes, room, health))
             .map_err(Error::at(path))?;
         Ok(Self { memory: Arc::new(RwLock::new(memory)), disk, pace })
     }
@@ -95,6 +102,10 @@ impl Log {
 
     pub fn vote(&self) -> Option<Vote> {
         self.memory.read().header.vote
+    }
+
+    pub fn purged(&self) -> Option<LogId> {
+        self.memory.read().header.purged
     }
 
     pub fn last(&self) -> Option<LogId> {
@@ -125,15 +136,32 @@ fn writer_stopped() -> io::Error {
 
 fn settings() -> redb::Builder {
     let mut builder = Database::builder();
-    builder.set_cache_size(CACHE_BYTES);
+    builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
     builder
 }
 
-/// Keeps the kind of an I/O error, by which a full disk is known.
+/// Keeps the kind of an I/O error, by which a full disk is known. This program always uses redb in the same way, so any
+/// complaint about the file's contents means damage.
 fn plain(error: redb::Error) -> io::Error {
     match error {
         redb::Error::Io(error) => error,
-        error => io::Error::other(error),
+        error @ (redb::Error::DatabaseAlreadyOpen | redb::Error::LockProtocolMismatch | redb::Error::PreviousIo) => {
+            io::Error::other(error)
+        }
+        error => io::Error::new(io::ErrorKind::InvalidData, error),
+    }
+}
+
+fn to_row(value: &impl Serialize) -> Vec<u8> {
+    let mut row = encode(value);
+    row.extend(crc32fast::hash(&row).to_le_bytes());
+    row
+}
+
+fn from_row<T: DeserializeOwned>(row: &[u8]) -> io::Result<T> {
+    match row.split_last_chunk() {
+        Some((value, checksum)) if crc32fast::hash(value) == u32::from_le_bytes(*checksum) => decode(value),
+        _ => Err(io::Error::new(io::ErrorKind::InvalidData, "a row's checksum does not match")),
     }
 }
 
@@ -145,30 +173,38 @@ fn load(path: &Path) -> Result<(Database, Memory), Error> {
         transaction.open_table(ENTRIES)?;
         let mut table = transaction.open_table(HEADER)?;
         let found = table.first()?.map(|(version, header)| (version.value(), header.value().to_vec()));
-        let fresh = || (VERSION, encode(&Header { id: rand::random(), writes: 0, vote: None, purged: None }));
+        let fresh =
+            || (VERSION, to_row(&Header { version: VERSION, id: rand::random(), writes: 0, vote: None, purged: None }));
         let (version, header) = found.unwrap_or_else(fresh);
         table.insert(version, header.as_slice())?;
         drop(table);
         transaction.commit()?;
         let mut entries = Vec::new();
         for row in database.begin_read()?.open_table(ENTRIES)?.iter()? {
-            entries.push(row?.1.value().to_vec());
+            entries.push(row.map(|(index, entry)| (index.value(), entry.value().to_vec()))?);
         }
         Ok((database, version, header, entries))
     };
-    let (database, version, header, entries) = read().map_err(|error| match error {
-        redb::Error::Corrupted(why) => damaged(why),
-        redb::Error::Io(error) if matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof) => {
-            damaged(error.to_string())
-        }
-        error => Error::at(path)(plain(error)),
-    })?;
-    if version != VERSION {
+    let (database, version, header, rows) = read().map_err(plain).map_err(Error::reading(path))?;
+    let header = from_row::<Header>(&header);
+    // Earlier formats had no checksums of their own. The version is a key, which no row's checksum covers.
+    if version != VERSION && header.as_ref().map_or(version < VERSION, |header| header.version == version) {
         return Err(Error::Version { path: path.into(), found: version, supported: VERSION });
     }
-    let entries = entries.iter().map(|bytes| decode(bytes).map(|entry: Entry| (entry.log_id.index, entry)));
-    let memory = decode(&header).and_then(|header| Ok(Memory { header, entries: entries.collect::<Result<_, _>>()? }));
-    Ok((database, memory.map_err(|error| damaged(error.to_string()))?))
+    let header = header.map_err(Error::reading(path))?;
+    if version != header.version {
+        return Err(damaged("its header is misplaced".into()));
+    }
+    let mut entries = BTreeMap::new();
+    let first = header.purged.map(|purged| purged.index + 1).or(rows.first().map(|row| row.0)).unwrap_or(0);
+    for (expected, (index, row)) in (first..).zip(rows) {
+        let entry: Entry = from_row(&row).map_err(|error| damaged(format!("at entry {index}, {error}")))?;
+        if index != expected || entry.log_id.index != expected {
+            return Err(damaged(format!("entry {expected} is missing")));
+        }
+        entries.insert(index, entry);
+    }
+    Ok((database, Memory { header, entries }))
 }
 
 struct Writer {
@@ -181,11 +217,18 @@ struct Writer {
 }
 
 impl Writer {
-    fn run(mut self, mut queue: mpsc::Receiver<Change>, room: Room) {
+    fn run(mut self, mut queue: mpsc::Receiver<Change>, room: Room, health: Health) {
         let mut changes = Vec::new();
         while queue.blocking_recv_many(&mut changes, QUEUE) > 0 {
             self.pace.lock().begin(Instant::now());
-            let written = room.wait_for(|| self.commit(&changes).map_err(plain)).map_err(|error| error.to_string());
+            // redb trusts the pages that it reads back, and may panic on a damaged one.
+            let written = catch_unwind(AssertUnwindSafe(|| room.wait_for(|| self.commit(&changes).map_err(plain))));
+            let written = written.unwrap_or_else(|_| Err(io::Error::new(io::ErrorKind::InvalidData, "redb panicked")));
+            let written = written.map_err(Error::reading(&self.path));
+            if let Err(error @ Error::Damaged { .. }) = &written {
+                health.fail(Fault::DamagedLog(error.to_string()));
+            }
+            let written = written.map_err(|error| error.to_string());
             self.pace.lock().end(Instant::now());
             for change in changes.drain(..) {
                 match change {
@@ -216,7 +259,7 @@ impl Writer {
             match change {
                 Change::Append(entries, _) => {
                     for entry in entries {
-                        table.insert(entry.log_id.index, encode(entry).as_slice())?;
+                        table.insert(entry.log_id.index, to_row(entry).as_slice())?;
                     }
                 }
                 Change::Vote(vote, _) => self.header.vote = Some(*vote),
@@ -230,7 +273,7 @@ impl Writer {
         }
         drop(table);
         self.header.writes += 1;
-        transaction.open_table(HEADER)?.insert(VERSION, encode(&self.header).as_slice())?;
+        transaction.open_table(HEADER)?.insert(VERSION, to_row(&self.header).as_slice())?;
         transaction.commit()?;
         self.database = Some(database);
         Ok(self.witness.note(self.header.id, self.header.writes)?)
@@ -267,8 +310,7 @@ impl RaftLogStorage<Types> for Log {
     type LogReader = Self;
 
     async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
-        let last_purged_log_id = self.memory.read().header.purged;
-        Ok(LogState { last_purged_log_id, last_log_id: self.last() })
+        Ok(LogState { last_purged_log_id: self.purged(), last_log_id: self.last() })
     }
 
     async fn get_log_reader(&mut self) -> Self {

@@ -14,13 +14,15 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::time::timeout;
 
+use crate::error::is_unreadable;
+use crate::health::Health;
 use crate::room::Room;
 use crate::types::{Id, Member, Snapshot, Types, Vote};
 use crate::wire::{self, Call, Reply, Request};
-use crate::{Config, Stream};
+use crate::{Config, Stream, Unavailable};
 
-/// Streams kept open to each member: replication, heartbeats, barriers and one to spare.
-const IDLE_STREAMS: usize = 4;
+/// Streams kept open to each member: replication, heartbeats, barriers, checkups and one to spare.
+const IDLE_STREAMS: usize = 5;
 /// For a small call, connecting included. It is also how long a healed partition can go unnoticed.
 pub(crate) const PATIENCE: Duration = Duration::from_millis(1500);
 /// A large call is given up if it is slower than this.
@@ -39,11 +41,12 @@ pub(crate) struct Peers {
     /// By name and address.
     idle: Arc<Mutex<Pool>>,
     room: Room,
+    health: Health,
 }
 
 impl Peers {
-    pub fn new(config: Arc<Config>, room: Room) -> Self {
-        Self { config, idle: Arc::default(), room }
+    pub fn new(config: Arc<Config>, room: Room, health: Health) -> Self {
+        Self { config, idle: Arc::default(), room, health }
     }
 
     /// The other members, as configured.
@@ -182,7 +185,13 @@ impl RaftNetworkV2<Types> for Peer {
             closed = cancel => Err(closed.into()),
             outcome = self.call(Call::Snapshot { vote, meta, length }, Some(snapshot), patience) => match outcome {
                 Ok(Reply::Installed(response)) => Ok(response),
-                other => Err(unreachable(other).into()),
+                other => {
+                    if matches!(&other, Ok(Reply::Refused(Unavailable::DamagedSnapshot))) || other.as_ref().is_err_and(is_unreadable) {
+                        tracing::error!("the snapshot for {} was damaged, so it will be written again", self.member.name);
+                        self.peers.health.suspect_snapshot();
+                    }
+                    Err(unreachable(other).into())
+                }
             },
         }
     }

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,10 +12,12 @@ use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::{Mutex, RwLock};
 use tokio::task::spawn_blocking;
 
+use crate::digests::Digests;
+use crate::health::{Fault, Health};
 use crate::replay::Replay;
 use crate::room::Room;
 use crate::snapshot::{self, Snapshots};
-use crate::types::{LogId, Membership, Meta, Outputs, Snapshot, Types, decode};
+use crate::types::{Batch, LogId, Membership, Meta, Outputs, Snapshot, Types, decode};
 use crate::{Error, Machine};
 
 pub(crate) struct Replica<M> {
@@ -22,17 +25,66 @@ pub(crate) struct Replica<M> {
     applied: Meta,
     snapshots: Arc<Snapshots>,
     pub replay: Arc<Mutex<Replay>>,
+    pub digests: Arc<Mutex<Digests>>,
+    health: Health,
 }
 
 impl<M: Machine> Replica<M> {
     /// Sets `machine` to the snapshot at `path`, or to its default if there is none. Blocks.
-    pub fn open(path: std::path::PathBuf, machine: Arc<RwLock<M>>, room: Room) -> Result<Self, Error> {
+    pub fn open(path: std::path::PathBuf, machine: Arc<RwLock<M>>, room: Room, health: Health) -> Result<Self, Error> {
         let (snapshots, state) = Snapshots::open(path, room)?;
         let restored = state.map(|state| M::restore(&state)).transpose().map_err(Error::at(snapshots.path()))?;
         *machine.write() = restored.unwrap_or_default();
         let applied = snapshots.meta().unwrap_or_default();
-        Ok(Self { machine, applied, snapshots: Arc::new(snapshots), replay: Arc::default() })
+        Ok(Self {
+            machine,
+            applied,
+            snapshots: Arc::new(snapshots),
+            replay: Arc::default(),
+            digests: Arc::default(),
+            health,
+        })
     }
+
+    pub fn applied(&self) -> Option<LogId> {
+        self.applied.last_log_id
+    }
+
+    async fn apply_batch(&self, at: LogId, batch: Batch) -> io::Result<Vec<M::Output>> {
+        let (machine, replay, health) = (self.machine.clone(), self.replay.clone(), self.health.clone());
+        spawn_blocking(move || {
+            let commands = decode::<Vec<M::Command>>(&batch.0);
+            let mut machine = machine.write();
+            let began = Instant::now();
+            // The fault is noted before the lock is released, so a reader can tell that the state is half changed.
+            let outputs = guarded(&health, at, || Ok(commands?.into_iter().map(|it| machine.apply(it)).collect()));
+            replay.lock().applying += began.elapsed();
+            outputs
+        })
+        .await?
+    }
+
+    /// Returns once the state is captured. The digest follows later.
+    async fn begin_digest(&self, at: LogId) -> io::Result<()> {
+        if !self.digests.lock().begin() {
+            return Ok(());
+        }
+        let (machine, health) = (self.machine.clone(), self.health.clone());
+        let capture = move || Ok(Box::new(machine.read().digest()) as Box<dyn FnOnce() -> u64 + Send>);
+        let digest = spawn_blocking(move || guarded(&health, at, capture)).await??;
+        let (digests, health) = (self.digests.clone(), self.health.clone());
+        spawn_blocking(move || guarded(&health, at, || Ok(digest())).map(|digest| digests.lock().end(at, digest)));
+        Ok(())
+    }
+}
+
+/// Does the machine's work for one entry. An error or a panic in it is a fault.
+fn guarded<T>(health: &Health, at: LogId, work: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+    let outcome = catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| Err(io::Error::other("it panicked")));
+    outcome.inspect_err(|error| {
+        tracing::error!("the machine failed at entry {}: {error}", at.index);
+        health.fail(Fault::CannotApply(at));
+    })
 }
 
 impl<M: Machine> RaftStateMachine<Types> for Replica<M> {
@@ -54,17 +106,9 @@ impl<M: Machine> RaftStateMachine<Types> for Replica<M> {
                 EntryPayload::Membership(membership) => {
                     self.applied.last_membership = Membership::new(Some(entry.log_id), membership);
                 }
+                EntryPayload::Normal(batch) if batch == Batch::COMPARE => self.begin_digest(entry.log_id).await?,
                 EntryPayload::Normal(batch) => {
-                    let (machine, replay) = (self.machine.clone(), self.replay.clone());
-                    let applied = spawn_blocking(move || -> io::Result<Vec<M::Output>> {
-                        let commands: Vec<M::Command> = decode(&batch.0)?;
-                        let mut machine = machine.write();
-                        let began = Instant::now();
-                        let outputs = commands.into_iter().map(|command| machine.apply(command)).collect();
-                        replay.lock().applying += began.elapsed();
-                        Ok(outputs)
-                    });
-                    outputs.list = Some(Box::new(applied.await??));
+                    outputs.list = Some(Box::new(self.apply_batch(entry.log_id, batch).await?))
                 }
             }
             self.applied.last_log_id = Some(entry.log_id);
@@ -155,14 +199,19 @@ mod tests {
         fn restore(_: &[u8]) -> io::Result<Self> {
             Ok(Self)
         }
+
+        fn digest(&self) -> impl FnOnce() -> u64 + Send + 'static {
+            || 0
+        }
     }
 
     impl StoreBuilder<Types, Log, Replica<Nothing>, TempDir> for Nothing {
         async fn build(&self) -> Result<(TempDir, Log, Replica<Nothing>), StorageError<Types>> {
             let dir = tempfile::tempdir().unwrap();
             let witness = Witness::new(dir.path().join("witness"), Arc::default());
-            let log = Log::open(&dir.path().join("log"), witness, Room::default()).unwrap();
-            let replica = Replica::open(dir.path().join("snapshot"), Arc::default(), Room::default()).unwrap();
+            let log = Log::open(&dir.path().join("log"), witness, Room::default(), Health::default()).unwrap();
+            let replica =
+                Replica::open(dir.path().join("snapshot"), Arc::default(), Room::default(), Health::default()).unwrap();
             Ok((dir, log, replica))
         }
     }

@@ -1,16 +1,18 @@
 //! Answering other members.
 
+use std::fs::File;
 use std::io;
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::group::Shared;
 use crate::peers::patience_for;
 use crate::types::{Id, Member, Snapshot};
 use crate::wire::{self, Call, Reply, Request};
-use crate::{Machine, Stream, Unavailable, admission, barrier, roster};
+use crate::{Machine, Stream, Unavailable, admission, barrier, checkup, roster, snapshot};
 
 /// A stream that brings no request for this long is closed, so that those of dead peers do not pile up.
 const IDLE: Duration = Duration::from_secs(120);
@@ -26,6 +28,7 @@ pub(crate) async fn serve<M: Machine>(shared: &Shared<M>, peer: &str, mut stream
             Request::ReadIndex { from } => {
                 barrier::read_index(shared, from).await.map(|(index, stamp)| Reply::ReadIndex { index, stamp })
             }
+            Request::Checkup => Ok(Reply::Checkup(checkup::own(shared))),
             Request::Ask(body) => shared.answer(body).await.map(Reply::Answer),
         };
         timeout(IDLE, wire::send(&mut stream, &reply.unwrap_or_else(Reply::Refused))).await??;
@@ -57,14 +60,29 @@ async fn raft_call<M: Machine>(
         Call::PreVote(request) => Reply::Voted(raft.pre_vote(request).await.map_err(io::Error::other)?),
         Call::Vote(request) => Reply::Voted(raft.vote(request).await.map_err(io::Error::other)?),
         Call::Snapshot { vote, meta, length } => {
-            let mut file = tokio::fs::File::from_std(tempfile::tempfile_in(&shared.config.data)?);
-            let mut body = tokio::io::BufReader::with_capacity(256 << 10, stream.take(length));
-            if timeout(patience_for(length) + IDLE, tokio::io::copy_buf(&mut body, &mut file)).await?? != length {
-                return Err(io::ErrorKind::UnexpectedEof.into());
-            }
-            file.flush().await?;
-            let snapshot = Snapshot { meta, snapshot: file.into_std().await };
+            let received = receive_file(shared, length, stream).await.inspect_err(|error| {
+                tracing::warn!("cannot receive the leader's snapshot of {length} bytes: {error}");
+            })?;
+            // openraft stops for good on a snapshot that cannot be installed, and the fault may well be the sender's.
+            let verify = move || snapshot::verify(&received, "the leader's snapshot".as_ref()).map(|()| received);
+            let snapshot = match spawn_blocking(verify).await? {
+                Ok(snapshot) => Snapshot { meta, snapshot },
+                Err(error) => {
+                    tracing::error!("{error}");
+                    return Ok(Err(Unavailable::DamagedSnapshot));
+                }
+            };
             Reply::Installed(raft.install_full_snapshot(vote, snapshot).await.map_err(io::Error::other)?)
         }
     }))
+}
+
+async fn receive_file<M: Machine>(shared: &Shared<M>, length: u64, stream: &mut impl Stream) -> io::Result<File> {
+    let mut file = tokio::fs::File::from_std(tempfile::tempfile_in(&shared.config.data)?);
+    let mut body = tokio::io::BufReader::with_capacity(256 << 10, stream.take(length));
+    if timeout(patience_for(length) + IDLE, tokio::io::copy_buf(&mut body, &mut file)).await?? != length {
+        return Err(io::ErrorKind::UnexpectedEof.into());
+    }
+    file.flush().await?;
+    Ok(file.into_std().await)
 }

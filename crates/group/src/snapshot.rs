@@ -1,12 +1,12 @@
 //! The snapshot file. It is replaced atomically, so there is no torn tail to recover from.
 //!
 //! ```text
-//! | "TTSN" | version: u32 | CRC-32 of the rest: u32 | meta (postcard) | the machine's bytes |
+//! | "TTSN" | version: u32 | CRC-32 of the version and the rest: u32 | meta (postcard) | the machine's bytes |
 //! ```
 //! Numbers are little-endian. Everything here blocks.
 
 use std::fs::File;
-use std::io::{self, Read, Seek, Write};
+use std::io::{self, BufRead, BufReader, Read, Seek, Write};
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
@@ -16,7 +16,8 @@ use crate::room::Room;
 use crate::types::{Meta, Snapshot, encode};
 
 const MAGIC: [u8; 4] = *b"TTSN";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
+const HEAD_BYTES: usize = 12;
 /// Syncing as it goes keeps a large snapshot from queueing ahead of the log's small syncs.
 const SYNC_BYTES: usize = 4 << 20;
 
@@ -33,7 +34,7 @@ impl Snapshots {
         let found = match File::open(&path) {
             Ok(file) => Some(read(file, &path)?),
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-            Err(error) => return Err(Error::at(path)(error)),
+            Err(error) => return Err(Error::reading(path)(error)),
         };
         let (meta, state) = found.unzip();
         Ok((Self { path, current: Mutex::new(meta), room }, state))
@@ -60,6 +61,7 @@ impl Snapshots {
         }
         let encoded = encode(meta);
         let mut checksum = crc32fast::Hasher::new();
+        checksum.update(&VERSION.to_le_bytes());
         checksum.update(&encoded);
         checksum.update(state);
         let checksum = checksum.finalize().to_le_bytes();
@@ -69,22 +71,47 @@ impl Snapshots {
     }
 }
 
+/// Checks a snapshot without holding it in memory. `path` only names it in errors.
+pub(crate) fn verify(mut file: &File, path: &Path) -> Result<(), Error> {
+    file.rewind().map_err(Error::at(path))?;
+    check(BufReader::with_capacity(SYNC_BYTES, file), path)
+}
+
+fn check(mut bytes: impl BufRead, path: &Path) -> Result<(), Error> {
+    let damaged = |why: &str| Error::Damaged { path: path.into(), why: why.into() };
+    let mut head = [0; HEAD_BYTES];
+    bytes.read_exact(&mut head).map_err(Error::reading(path))?;
+    let ([MAGIC, version, checksum], _) = head.as_chunks::<4>() else {
+        return Err(damaged("it is not a snapshot"));
+    };
+    // The version is believed only once the checksum is, or a flipped bit would pass for another release's file.
+    let found = u32::from_le_bytes(*version);
+    let mut sum = crc32fast::Hasher::new();
+    if found != 1 {
+        // That format left its version out of the checksum.
+        sum.update(version);
+    }
+    while let chunk @ [_, ..] = bytes.fill_buf().map_err(Error::reading(path))? {
+        sum.update(chunk);
+        let length = chunk.len();
+        bytes.consume(length);
+    }
+    if sum.finalize() != u32::from_le_bytes(*checksum) {
+        return Err(damaged("its checksum does not match"));
+    }
+    if found != VERSION {
+        return Err(Error::Version { path: path.into(), found: found.into(), supported: VERSION.into() });
+    }
+    Ok(())
+}
+
 /// Reads and checks a snapshot. `path` only names it in errors.
 pub(crate) fn read(mut file: File, path: &Path) -> Result<(Meta, Vec<u8>), Error> {
     let damaged = |why: &str| Error::Damaged { path: path.into(), why: why.into() };
     let mut bytes = Vec::new();
-    file.rewind().and_then(|()| file.read_to_end(&mut bytes)).map_err(Error::at(path))?;
-    let ([MAGIC, version, checksum, ..], _) = bytes.as_chunks::<4>() else {
-        return Err(damaged("it is not a snapshot"));
-    };
-    let found = u32::from_le_bytes(*version);
-    if found != VERSION {
-        return Err(Error::Version { path: path.into(), found: found.into(), supported: VERSION.into() });
-    }
-    let body = &bytes[12..];
-    if crc32fast::hash(body) != u32::from_le_bytes(*checksum) {
-        return Err(damaged("its checksum does not match"));
-    }
+    file.rewind().and_then(|()| file.read_to_end(&mut bytes)).map_err(Error::reading(path))?;
+    check(bytes.as_slice(), path)?;
+    let body = &bytes[HEAD_BYTES..];
     let (meta, state) = postcard::take_from_bytes(body).map_err(|error| damaged(&error.to_string()))?;
     let head = bytes.len() - state.len();
     bytes.drain(..head);

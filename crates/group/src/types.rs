@@ -27,8 +27,13 @@ pub(crate) struct Member {
 }
 
 /// One log entry: a list of commands, encoded.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Batch(pub Bytes);
+
+impl Batch {
+    /// Calls for a digest of the state. No list of commands is encoded as nothing.
+    pub const COMPARE: Self = Self(Bytes::new());
+}
 
 impl fmt::Display for Batch {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

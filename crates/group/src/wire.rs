@@ -14,11 +14,12 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::admission::Testimony;
+use crate::checkup::Checkup;
 use crate::types::{Id, LogId, Meta, Types, Vote, decode};
 use crate::{Stream, Unavailable};
 
 /// It rises with the log's, since members that would apply an entry differently must not share a group.
-const VERSION: u16 = 6;
+const VERSION: u16 = 7;
 /// The largest proposal.
 pub(crate) const MAX_BATCH: usize = 60 << 20;
 /// The largest proposal, with room for the small ones that may share its message.
@@ -40,6 +41,7 @@ pub(crate) enum Request {
         from: Id,
     },
     Ask(Bytes),
+    Checkup,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -60,6 +62,7 @@ pub(crate) enum Reply {
     ReadIndex { index: u64, stamp: Vec<u8> },
     Answer(Bytes),
     Refused(Unavailable),
+    Checkup(Checkup),
 }
 
 pub(crate) async fn send(stream: &mut impl Stream, message: &impl Serialize) -> io::Result<()> {
@@ -100,6 +103,6 @@ mod tests {
     #[tokio::test]
     async fn other_versions_and_oversized_frames_are_refused_by_name() {
         assert!(refusal(&[0, 1, 0, 0, 0, 1, 1]).await.contains("group protocol 1"));
-        assert!(refusal(&[0, 5, 255, 255, 255, 255]).await.contains("over the limit"));
+        assert!(refusal(&[&VERSION.to_be_bytes()[..], &[255; 4]].concat()).await.contains("over the limit"));
     }
 }

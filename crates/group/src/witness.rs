@@ -7,7 +7,8 @@
 //! Only a run's first note is synced, and a machine's image can be restored witness and all. Both
 //! take a reboot, so agreement is believed only from a note written since the machine last booted.
 //!
-//! The file is one line of text of constant length: `version id writes boot`.
+//! The file is one line of text of constant length: `version id writes boot checksum`. The checksum is the CRC-32 of
+//! what comes before it. A note that fails it says only that this member has been in a group.
 
 use std::fs::{self, File};
 use std::io;
@@ -21,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::Error;
 use crate::types::Id;
 
-const VERSION: u64 = 1;
+const VERSION: u64 = 2;
 
 /// What can be said of a data directory at start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,13 +39,19 @@ pub(crate) enum Disk {
 }
 
 pub(crate) fn judge(path: &Path, id: Id, writes: u64) -> Result<Disk, Error> {
-    let text = match fs::read_to_string(path) {
-        Ok(text) => text,
+    let bytes = match fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => {
             return Ok(if writes == 0 { Disk::New } else { Disk::Unproven });
         }
-        Err(error) => return Err(Error::at(path)(error)),
+        read => match read.map_err(Error::reading(path)) {
+            Err(Error::Damaged { .. }) => Vec::new(),
+            read => read?,
+        },
     };
+    let text = verified(&bytes).unwrap_or_else(|| {
+        tracing::error!("{} is damaged or from an older release, so it cannot vouch for the data", path.display());
+        ""
+    });
     let words: Vec<&str> = text.split_whitespace().collect();
     let number = |at: usize| words.get(at).and_then(|word| word.parse::<u64>().ok());
     if let Some(found) = number(0).filter(|&found| found != VERSION) {
@@ -58,6 +65,15 @@ pub(crate) fn judge(path: &Path, id: Id, writes: u64) -> Result<Disk, Error> {
         (Some(true), Some(_)) if boot().is_some_and(|boot| words.get(3) == Some(&boot.as_str())) => Disk::Intact,
         _ => Disk::Unproven,
     })
+}
+
+fn with_checksum(note: &str) -> String {
+    format!("{note} {:08x}\n", crc32fast::hash(note.as_bytes()))
+}
+
+fn verified(bytes: &[u8]) -> Option<&str> {
+    let line = str::from_utf8(bytes).ok()?;
+    line.rsplit_once(' ').map(|(note, _)| note).filter(|note| with_checksum(note) == line)
 }
 
 /// Names this boot of the machine, where the system can.
@@ -80,7 +96,7 @@ impl Witness {
 
     pub fn note(&mut self, id: Id, writes: u64) -> io::Result<()> {
         let boot = self.boot.as_deref().filter(|_| self.proven.load(Ordering::Acquire)).unwrap_or("-");
-        let line = format!("{VERSION} {id:020} {writes:020} {boot:36}\n");
+        let line = with_checksum(&format!("{VERSION} {id:020} {writes:020} {boot:36}"));
         let written = match &self.file {
             Some(file) => file.write_all_at(line.as_bytes(), 0),
             None => crate::snapshot::replace(&self.path, &[line.as_bytes()]).map(|file| self.file = Some(file)),
@@ -110,5 +126,20 @@ mod tests {
         assert_eq!((judged(7, 5), judged(7, 6)), (agreed, agreed));
         assert_eq!((judged(7, 4), judged(7, 0), judged(8, 9)), (Disk::Old, Disk::Old, Disk::Old));
         assert_eq!(judged(8, 0), Disk::Wiped);
+    }
+
+    #[test]
+    fn a_note_with_any_bit_flipped_proves_nothing() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("witness");
+        Witness::new(path.clone(), Arc::new(AtomicBool::new(true))).note(7, 5).unwrap();
+        let note = fs::read(&path).unwrap();
+        for bit in 0..8 * note.len() {
+            let mut damaged = note.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            fs::write(&path, damaged).unwrap();
+            let judged = [4, 5, 0].map(|writes| judge(&path, 7, writes).unwrap());
+            assert_eq!(judged, [Disk::Unproven, Disk::Unproven, Disk::Wiped], "bit {bit}");
+        }
     }
 }

@@ -1,8 +1,11 @@
 //! Members in one process, joined by in-memory streams that can be cut.
 
+#![allow(dead_code, reason = "each test program uses a part of this")]
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -20,10 +23,25 @@ pub const A_WHILE: Duration = Duration::from_secs(4);
 pub const SNAPSHOT_EVERY: u64 = 40;
 /// A number that is slow to add.
 pub const SLOW: u64 = u64::MAX;
+/// Adding this panics, half way through.
+pub const POISON: u64 = u64::MAX - 1;
+/// Adding this panics unless the list so far is 0, 1, 2 and so on.
+pub const ASSERTION: u64 = u64::MAX - 2;
 
 /// A list of numbers. Adding one gives the new length.
 #[derive(Default)]
-pub struct List(Vec<u64>);
+pub struct List(Vec<u64>, AtomicU64);
+
+impl List {
+    /// Makes this copy of the list get the next number wrong.
+    pub fn skew(&self, error: u64) {
+        self.1.store(error, Ordering::Relaxed);
+    }
+
+    pub fn numbers(&self) -> Vec<u64> {
+        self.0.clone()
+    }
+}
 
 impl Machine for List {
     type Command = u64;
@@ -33,7 +51,9 @@ impl Machine for List {
         if number == SLOW {
             std::thread::sleep(Duration::from_millis(500));
         }
-        self.0.push(number);
+        assert!(number != ASSERTION || self.0.iter().copied().eq(0..self.0.len() as u64));
+        self.0.push(number + self.1.swap(0, Ordering::Relaxed));
+        assert_ne!(number, POISON);
         self.0.len()
     }
 
@@ -43,13 +63,19 @@ impl Machine for List {
     }
 
     fn restore(snapshot: &[u8]) -> io::Result<Self> {
-        postcard::from_bytes(snapshot).map(Self).map_err(io::Error::other)
+        postcard::from_bytes(snapshot).map(|numbers| Self(numbers, AtomicU64::new(0))).map_err(io::Error::other)
+    }
+
+    fn digest(&self) -> impl FnOnce() -> u64 + Send + 'static {
+        let snapshot = self.snapshot();
+        move || crc32fast::hash(&snapshot()).into()
     }
 }
 
 #[derive(Default)]
 struct Network {
     members: Mutex<BTreeMap<String, Group<List>>>,
+    restarts: Mutex<BTreeMap<String, usize>>,
     cut: watch::Sender<BTreeSet<String>>,
 }
 
@@ -79,6 +105,7 @@ impl Transport for Port {
 pub struct Cluster {
     pub names: Vec<String>,
     pub trust_disks: bool,
+    pub compare_every: Duration,
     dir: tempfile::TempDir,
     network: Arc<Network>,
     tasks: BTreeMap<String, JoinHandle<Result<(), Error>>>,
@@ -90,6 +117,7 @@ impl Cluster {
         Self {
             names,
             trust_disks: false,
+            compare_every: Duration::from_secs(2),
             dir: tempfile::tempdir().unwrap(),
             network: Arc::default(),
             tasks: BTreeMap::new(),
@@ -111,28 +139,50 @@ impl Cluster {
         self.dir.path().join(format!("{name}.witness"))
     }
 
+    /// Like the root daemon, it starts the member again whenever that asks for it.
     pub fn start(&mut self, name: &str) {
         let peers = self.names.iter().filter(|peer| *peer != name).map(|peer| (peer.clone(), String::new()));
-        let stamp = name.as_bytes().to_vec();
-        let (group, mut questions, run) = Group::new(Config {
-            name: name.into(),
-            peers: peers.collect(),
-            advertise: None,
-            data: self.data(name),
-            witness: self.witness(name),
-            trust_disk: self.trust_disks,
-            snapshot_every: SNAPSHOT_EVERY,
-            transport: Arc::new(Port { network: self.network.clone(), name: name.into() }),
-            stamp: Arc::new(move || stamp.clone()),
-        });
-        let signature = name.to_owned();
-        tokio::spawn(async move {
-            while let Some(question) = questions.recv().await {
-                question.reply.send(signature.clone().into()).ok();
+        let (peers, data, witness) = (peers.collect::<BTreeMap<_, _>>(), self.data(name), self.witness(name));
+        let (trust_disk, compare_every) = (self.trust_disks, self.compare_every);
+        let (network, own) = (self.network.clone(), name.to_owned());
+        let launch = move || {
+            let stamp = own.as_bytes().to_vec();
+            let (group, mut questions, run) = Group::new(Config {
+                name: own.clone(),
+                peers: peers.clone(),
+                advertise: None,
+                data: data.clone(),
+                witness: witness.clone(),
+                trust_disk,
+                snapshot_every: SNAPSHOT_EVERY,
+                compare_every,
+                transport: Arc::new(Port { network: network.clone(), name: own.clone() }),
+                stamp: Arc::new(move || stamp.clone()),
+            });
+            let signature = own.clone();
+            tokio::spawn(async move {
+                while let Some(question) = questions.recv().await {
+                    question.reply.send(signature.clone().into()).ok();
+                }
+            });
+            network.members.lock().insert(own.clone(), group);
+            run
+        };
+        let (mut run, network, own) = (launch(), self.network.clone(), name.to_owned());
+        let task = tokio::spawn(async move {
+            loop {
+                match run.await {
+                    Err(Error::Restart(_)) => *network.restarts.lock().entry(own.clone()).or_default() += 1,
+                    outcome => return outcome,
+                }
+                // The end of a process would close its streams.
+                network.cut.send_modify(|cut| _ = cut.insert(own.clone()));
+                sleep(Duration::from_millis(100)).await;
+                network.cut.send_modify(|cut| _ = cut.remove(&own));
+                run = launch();
             }
         });
-        self.network.members.lock().insert(name.into(), group);
-        self.tasks.insert(name.into(), tokio::spawn(run));
+        self.tasks.insert(name.into(), task);
         self.cut(name, false);
     }
 
@@ -154,6 +204,15 @@ impl Cluster {
 
     pub fn cut(&self, name: &str, cut: bool) {
         self.network.cut.send_if_modified(|names| if cut { names.insert(name.into()) } else { names.remove(name) });
+    }
+
+    /// How often the member has asked to be started again.
+    pub fn restarts(&self, name: &str) -> usize {
+        self.network.restarts.lock().get(name).copied().unwrap_or(0)
+    }
+
+    pub fn has_set_aside(&self, name: &str) -> bool {
+        self.data(name).join("group.old").exists()
     }
 
     pub fn member(&self, name: &str) -> Group<List> {

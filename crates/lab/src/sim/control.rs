@@ -147,6 +147,7 @@ impl ControlRoom {
         let answers = |state: &State| state.sight(&all, time, &[]).map(|sight| sight.answers());
         ensure!(answers(&restored) == answers(&self.state), "a restored root answers differently: at {time}");
         ensure!(restored.snapshot() == self.state.snapshot(), "a restored root's state differs: at {time}");
+        ensure!(restored.digest()() == self.state.digest()(), "a restored root's digest differs: at {time}");
         self.state = restored;
         Ok(())
     }

@@ -13,7 +13,7 @@
 //! |---|---|
 //! | The leader's links, which are not replicated | `gate`, `lobby`, `press`, `inquiries` |
 //! | What commands do, and so whether answers are right | `command`, `admin`, `cohort`, `report`, `handover`, `tenure`, `ledger`, `rows`, `alarms` |
-//! | What is derived, and not saved | `index`, `totals`, `peaks` |
+//! | What is derived, and not saved | `index`, `totals`, `peaks`, `digest` |
 //! | Sharing out error and bytes, and so whether answers are on time | `allowance`, `rounds`, `meter`, `pool`, `thrift` |
 //! | Making an answer | `sight`, `view`, `throttling` |
 
@@ -22,6 +22,7 @@ mod alarms;
 mod allowance;
 mod cohort;
 mod command;
+mod digest;
 mod gate;
 mod handover;
 mod index;
@@ -154,10 +155,16 @@ impl State {
         postcard::to_extend(self, vec![SNAPSHOT_VERSION]).expect("the state can be serialised")
     }
 
-    /// Makes the [`State::snapshot`] of this moment, later. Commands wait only for a copy of what is saved, and most of that
-    /// is shared. Only `Copy` fields can come from `..*self`, so one that is added and not listed here does not compile.
+    /// Makes the [`State::snapshot`] of this moment, later.
     pub fn capture(&self) -> impl FnOnce() -> Vec<u8> + Send + Sync + use<> {
-        let copy = State {
+        let copy = self.saved();
+        move || copy.snapshot()
+    }
+
+    /// A copy of what is saved. Commands wait for it, but most of it is shared. Only `Copy` fields can come from `..*self`,
+    /// so one that is added and not listed here does not compile.
+    fn saved(&self) -> State {
+        State {
             catalog: self.catalog.clone(),
             tokens: self.tokens.clone(),
             revoked: self.revoked.clone(),
@@ -179,8 +186,7 @@ impl State {
             edit: Edit::default(),
             applied: Applied::default(),
             ..*self
-        };
-        move || copy.snapshot()
+        }
     }
 
     pub fn restore(snapshot: &[u8]) -> Result<State, SnapshotError> {

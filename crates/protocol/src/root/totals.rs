@@ -50,6 +50,14 @@ impl Totals {
         (0..groups).flat_map(move |group| self.of_cell(Cell { query, group }))
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = (Key<Cell>, Span)> {
+        self.0.iter().flat_map(|(&query, groups)| {
+            (0..).zip(groups).flat_map(move |(group, windows)| {
+                windows.iter().map(move |&(window, span)| (Key { id: Cell { query, group }, window }, span))
+            })
+        })
+    }
+
     pub fn forget(&mut self, query: QueryId) {
         self.0.remove(&query);
     }

@@ -40,6 +40,10 @@ impl Machine for Replicated {
     fn restore(snapshot: &[u8]) -> io::Result<Self> {
         State::restore(snapshot).map(Self).map_err(io::Error::other)
     }
+
+    fn digest(&self) -> impl FnOnce() -> u64 + Send + 'static {
+        self.0.digest()
+    }
 }
 
 /// What any root may ask of the leader.
@@ -108,13 +112,17 @@ impl Root {
     /// copy out what is needed and do the rest afterwards.
     pub async fn read<T: Send + 'static>(&self, look: impl FnOnce(&State) -> T + Send + 'static) -> T {
         let group = self.group.clone();
-        blocking(move || group.read(|state| look(&state.0))).await
+        match blocking(move || group.read(|state| (!group.is_faulty()).then(|| look(&state.0)))).await {
+            Some(seen) => seen,
+            // The fault came after the caller's barrier. Its connection ends when this root starts again.
+            None => std::future::pending().await,
+        }
     }
 
     /// [`Root::read`] for a look that takes microseconds. Each screen has ten a second, and waking another thread would
     /// cost more than the look, so that is done only if it has to wait.
     pub async fn glance<T: Send + 'static>(&self, look: impl Fn(&State) -> T + Send + 'static) -> T {
-        match self.group.try_read(|state| look(&state.0)) {
+        match self.group.try_read(|state| (!self.group.is_faulty()).then(|| look(&state.0))).flatten() {
             Some(seen) => seen,
             None => self.read(look).await,
         }
@@ -171,6 +179,7 @@ fn unavailable(why: Unavailable) -> ApiError {
         Unavailable::TooLarge => return ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, why),
         Unavailable::DataLost => "; if there is none, use `tiertrack restore`, or accept the loss with --trust-disk",
         Unavailable::Unproven => "; if a root is gone for good and this disk is not an old copy, use --trust-disk",
+        Unavailable::Faulty(_) => "; if no other root is working, use `tiertrack restore`",
         _ => "",
     };
     ApiError::unavailable(format!("{why}{mend}"))

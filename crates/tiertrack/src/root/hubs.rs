@@ -15,7 +15,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use serde::Serialize;
-use tiertrack_group::{Leader, Question};
+use tiertrack_group::{Leader, Question, Unavailable};
 use tiertrack_protocol::inquiry::{Findings, InquiryError};
 use tiertrack_protocol::root::{Command, Gate, LeaderClock, Lobby};
 use tiertrack_protocol::{Traffic, Tuning};
@@ -105,8 +105,9 @@ impl Hubs {
             if !self.root.group.read(|state| state.0.is_founded()) {
                 let founding = self.founding.as_ref().context("the network is new: give --fleet and --token-file")?;
                 let command = founding.command(self.root.now().wall).context("cannot found the network")?;
-                // Whether it worked shows on the next turn.
-                timeout(COMMIT_PATIENCE, self.root.group.propose(&leader, &[command])).await.ok();
+                // Whether it worked otherwise shows on the next turn.
+                let outcome = timeout(COMMIT_PATIENCE, self.root.group.propose(&leader, &[command])).await;
+                ensure!(!matches!(outcome, Ok(Err(Unavailable::TooLarge))), "the fleet is too large to replicate");
                 continue;
             }
             tracing::info!(term = leader.term, "leading");

@@ -23,13 +23,16 @@ mod page;
 mod peers;
 
 use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use tiertrack_group::{Config, Group};
 use tiertrack_protocol::Tuning;
 use tokio::runtime::{Builder, Runtime};
+use tokio::task::JoinSet;
 
 pub use self::handle::{Root, Sure};
 use self::hubs::{Founding, Hubs, Office};
@@ -41,6 +44,10 @@ use crate::pki::Role;
 
 /// Two or three minutes at Coldway. A snapshot comes sooner if they would be slow to replay.
 const SNAPSHOT_EVERY: u64 = 4000;
+/// How long a root whose state has gone wrong may go on answering, unless the state is too large to compare so often.
+const COMPARE_EVERY: Duration = Duration::from_secs(2);
+/// Keeps a fault that comes back at every start from using a whole core.
+const PAUSE_BEFORE_RESTART: Duration = Duration::from_millis(500);
 const MOST_API_THREADS: usize = 8;
 /// Each holds the state's lock only briefly, or is one of the few that `feed` lets work at once.
 const BLOCKING_THREADS: usize = 32;
@@ -85,7 +92,22 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let outcome = general.block_on(serve(args, &consensus));
     general.shutdown_background();
     consensus.shutdown_background();
-    outcome
+    match outcome {
+        Err(error) if matches!(error.downcast_ref(), Some(tiertrack_group::Error::Restart(_))) => {
+            tracing::error!("{error}");
+            std::thread::sleep(PAUSE_BEFORE_RESTART);
+            Err(restart()).context("cannot start again")
+        }
+        outcome => outcome,
+    }
+}
+
+/// Replaces this process with a fresh one, under the same process id, so it needs no supervisor. Returns only on failure.
+fn restart() -> std::io::Error {
+    // The operator vouched for the disk as it was then.
+    let arguments = std::env::args_os().skip(1).filter(|argument| argument != "--trust-disk");
+    std::env::current_exe()
+        .map_or_else(|error| error, |program| std::process::Command::new(program).args(arguments).exec())
 }
 
 fn runtime(name: &str, threads: usize) -> std::io::Result<Runtime> {
@@ -131,6 +153,7 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
         witness: witness(&args.node.tls),
         trust_disk: args.trust_disk,
         snapshot_every: SNAPSHOT_EVERY,
+        compare_every: COMPARE_EVERY,
         transport: peers.clone(),
         stamp: Arc::new(move || stamper.stamp()),
     });
@@ -141,17 +164,20 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
     peers.register(&mut registry);
     metrics::register(&mut registry, root.clone(), office.clone());
     let mut member = consensus.spawn(member);
-    consensus.spawn(peers.serve(peer_port, root.clone()));
-    tokio::spawn(server.serve(api::router(root.clone(), registry).merge(page::router())));
-    tokio::spawn(root.clone().log_trouble());
-    tokio::spawn(alarms::watch(root.clone()));
+    // None of these ends unless it panics, and a root without one of them would look well while failing at its job.
+    let mut duties = JoinSet::new();
+    duties.spawn_on(peers.serve(peer_port, root.clone()), consensus.handle());
+    duties.spawn(server.serve(api::router(root.clone(), registry).merge(page::router())));
+    duties.spawn(root.clone().log_trouble());
+    duties.spawn(alarms::watch(root.clone()));
     for alertmanager in args.alertmanager {
-        tokio::spawn(alertmanager.deliver(root.clone()));
+        duties.spawn(alertmanager.deliver(root.clone()));
     }
 
     tokio::select! {
         outcome = Hubs::new(root, links, questions, office, founding).run() => return outcome,
         outcome = &mut member => return Ok(outcome??),
+        Some(Err(panic)) = duties.join_next() => bail!(tiertrack_group::Error::Restart(panic.to_string())),
         () = stop => group.stop(),
     }
     Ok(member.await??)

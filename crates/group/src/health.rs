@@ -1,0 +1,69 @@
+//! What a member has found to be wrong with itself. Any part of it may say so here, and every part asks here before it
+//! votes or answers.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use tokio::sync::watch;
+
+use crate::Unavailable;
+use crate::types::LogId;
+
+/// Ends this run of the member. `recovery` decides what follows.
+#[derive(Clone, Debug, thiserror::Error)]
+pub(crate) enum Fault {
+    #[error("{0}")]
+    DamagedAtStart(String),
+    #[error("{0}")]
+    DamagedLog(String),
+    #[error("its state after entry {} differs from the other members'", .0.index)]
+    Outvoted(LogId),
+    #[error("it failed while applying entry {}", .0.index)]
+    CannotApply(LogId),
+}
+
+/// Clones share it.
+#[derive(Clone, Default)]
+pub(crate) struct Health {
+    fault: watch::Sender<Option<Fault>>,
+    disputed: Arc<AtomicBool>,
+    snapshot_is_suspect: Arc<AtomicBool>,
+}
+
+impl Health {
+    /// The first fault stands, since later ones usually follow from it.
+    pub fn fail(&self, fault: Fault) {
+        self.fault.send_if_modified(|first| first.is_none() && first.replace(fault).is_none());
+    }
+
+    pub fn fault(&self) -> Option<Fault> {
+        self.fault.borrow().clone()
+    }
+
+    pub async fn failed(&self) {
+        self.fault.subscribe().wait_for(Option::is_some).await.ok();
+    }
+
+    pub fn may_take_part(&self) -> Result<(), Unavailable> {
+        self.fault().map_or(Ok(()), |fault| Err(Unavailable::Faulty(fault.to_string())))
+    }
+
+    /// A disputed member still replicates, since only a later comparison can settle the dispute.
+    pub fn may_answer(&self) -> Result<(), Unavailable> {
+        self.may_take_part()?;
+        if self.disputed.load(Ordering::Acquire) { Err(Unavailable::Disputed) } else { Ok(()) }
+    }
+
+    pub fn set_disputed(&self, disputed: bool) {
+        self.disputed.store(disputed, Ordering::Release);
+    }
+
+    /// The file may have been damaged since it was written. The state in memory can replace it.
+    pub fn suspect_snapshot(&self) {
+        self.snapshot_is_suspect.store(true, Ordering::Relaxed);
+    }
+
+    pub fn take_suspicion_of_snapshot(&self) -> bool {
+        self.snapshot_is_suspect.swap(false, Ordering::Relaxed)
+    }
+}

@@ -1,0 +1,262 @@
+//! A group through damaged files, states that drift apart, and commands that panic.
+
+mod harness;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use harness::{ASSERTION, Cluster, List, POISON, SNAPSHOT_EVERY, eventually};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use tiertrack_group::Unavailable;
+
+/// Each kind of file gets 200 flips. Rebuilding is mostly waiting, so many groups take them side by side.
+const GROUPS: u64 = 20;
+const FLIPS_EACH: u64 = 10;
+/// Some of these are in the snapshot, and some only in the log.
+const LENGTH: u64 = SNAPSHOT_EVERY + 20;
+const NEVER: Duration = Duration::from_secs(86_400);
+
+type Locate = fn(&Cluster, &str) -> PathBuf;
+const LOG: Locate = |cluster, name| cluster.data(name).join("group/log.redb");
+const SNAPSHOT: Locate = |cluster, name| cluster.data(name).join("group/snapshot");
+const WITNESS: Locate = |cluster, name| cluster.witness(name);
+
+/// Most of a log's file is unused zeros, so this flips a bit of a byte that is not zero, or of its neighbour.
+fn flip(path: &Path, rng: &mut StdRng) -> String {
+    let mut bytes = fs::read(path).unwrap();
+    let used: Vec<usize> = (0..bytes.len()).filter(|&at| bytes[at] != 0 || bytes[at.saturating_sub(1)] != 0).collect();
+    let (at, bit) = (*used.choose(rng).unwrap(), rng.random_range(0..8));
+    bytes[at] ^= 1 << bit;
+    fs::write(path, bytes).unwrap();
+    format!("bit {bit} of byte {at} of {}", path.display())
+}
+
+/// The member's files as they are now. Those of a running member are as a crash would leave them.
+fn image(cluster: &Cluster, name: &str) -> Vec<(PathBuf, Vec<u8>)> {
+    let read =
+        || [LOG, SNAPSHOT, WITNESS].map(|file| fs::read(file(cluster, name)).map(|it| (file(cluster, name), it)));
+    let read = || read().into_iter().flatten().collect::<Vec<_>>();
+    std::iter::repeat_with(|| (read(), read())).find(|(first, second)| first == second).unwrap().0
+}
+
+fn put_back(image: &[(PathBuf, Vec<u8>)]) {
+    image.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+}
+
+/// Nothing compares states here, so only the checksums stand between a flip and a wrong answer.
+async fn with_snapshots(size: usize) -> (Cluster, Vec<u64>) {
+    let mut cluster = Cluster::stopped(size);
+    cluster.compare_every = NEVER;
+    cluster.start_all();
+    let list = cluster.grow_to(LENGTH).await;
+    cluster.expect_everywhere(&list).await;
+    eventually(async || cluster.names.iter().all(|name| SNAPSHOT(&cluster, name).exists()).then_some(())).await;
+    (cluster, list)
+}
+
+/// Gives the number of flips after which the member rebuilt.
+async fn flips_in_a_group(file: Locate) -> usize {
+    let one_group = async |seed| {
+        let (mut rng, mut rebuilt) = (StdRng::seed_from_u64(seed), 0);
+        let (mut cluster, _) = with_snapshots(3).await;
+        for round in 0..FLIPS_EACH {
+            let name = cluster.names.choose(&mut rng).unwrap().clone();
+            // One that has just rebuilt may not have made a snapshot yet.
+            eventually(async || file(&cluster, &name).exists().then_some(())).await;
+            cluster.cut(&name, true);
+            let crashed = image(&cluster, &name);
+            cluster.stop(&name).await;
+            if round % 2 == 1 && fs::read(WITNESS(&cluster, &name)).unwrap() == crashed.last().unwrap().1 {
+                put_back(&crashed);
+            }
+            println!("flipped {}", flip(&file(&cluster, &name), &mut rng));
+            cluster.start(&name);
+            cluster.expect_everywhere(&cluster.grow_to(LENGTH + round).await).await;
+            cluster.healed().await;
+            rebuilt += usize::from(fs::remove_dir_all(cluster.data(&name).join("group.old")).is_ok());
+        }
+        cluster.stop_all().await;
+        rebuilt
+    };
+    let rebuilt = join_all((0..GROUPS).map(one_group)).await.into_iter().sum();
+    println!("{rebuilt} flips led to a rebuild");
+    rebuilt
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_flip_in_a_log_gives_a_wrong_answer_or_stops_a_member_for_good() {
+    // The other flips land in pages that are no longer in use.
+    assert!(flips_in_a_group(LOG).await >= 20);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_flip_in_a_snapshot_leads_to_a_rebuild() {
+    assert_eq!(flips_in_a_group(SNAPSHOT).await, 200);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_flip_in_a_witness_costs_a_member_its_data() {
+    assert_eq!(flips_in_a_group(WITNESS).await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lone_member_with_a_flipped_bit_is_right_or_refuses_and_keeps_its_data() {
+    let one_member = async |seed| {
+        let (mut rng, mut refused) = (StdRng::seed_from_u64(seed), 0);
+        let (mut cluster, list) = with_snapshots(1).await;
+        let crashed = image(&cluster, "r1");
+        cluster.stop("r1").await;
+        let stopped = image(&cluster, "r1");
+        for round in 0..FLIPS_EACH {
+            for file in [LOG, SNAPSHOT] {
+                put_back(if round % 2 == 0 { &stopped } else { &crashed });
+                let path = file(&cluster, "r1");
+                let flipped = flip(&path, &mut rng);
+                cluster.start("r1");
+                let settled = async || match cluster.member("r1").barrier(Duration::from_millis(100)).await {
+                    Ok(_) => Some(Ok(cluster.member("r1").read(List::numbers))),
+                    Err(why @ (Unavailable::Faulty(_) | Unavailable::DataLost)) => Some(Err(why)),
+                    Err(_) => None,
+                };
+                match eventually(settled).await {
+                    Ok(read) => assert_eq!(read, list, "{flipped}"),
+                    Err(Unavailable::Faulty(why)) => {
+                        assert!(why.starts_with(&format!("{} is damaged", path.display())), "{flipped}: {why}");
+                        refused += 1;
+                    }
+                    // redb went back to its last transaction but one, and the witness noticed.
+                    Err(_) => assert_eq!(path, LOG(&cluster, "r1"), "{flipped}"),
+                }
+                cluster.stop("r1").await;
+                assert!(path.exists() && !cluster.has_set_aside("r1"));
+            }
+        }
+        refused
+    };
+    assert!(join_all((0..GROUPS).map(one_member)).await.into_iter().sum::<usize>() > 200);
+}
+
+#[tokio::test]
+async fn a_missing_snapshot_is_damage() {
+    let (mut cluster, _) = with_snapshots(3).await;
+    let list = cluster.grow_to(3 * SNAPSHOT_EVERY).await;
+    cluster.expect_everywhere(&list).await;
+    cluster.stop("r2").await;
+    fs::remove_file(SNAPSHOT(&cluster, "r2")).unwrap();
+    cluster.start("r2");
+    cluster.expect_everywhere(&list).await;
+    assert!(cluster.has_set_aside("r2"));
+}
+
+#[tokio::test]
+async fn a_leader_whose_snapshot_was_damaged_while_it_ran_writes_it_again_for_a_newcomer() {
+    let (mut cluster, list) = with_snapshots(3).await;
+    let ranks = cluster.ranks().await;
+    cluster.stop(&ranks[2]).await;
+    cluster.wipe(&ranks[2]);
+    let mut rng = StdRng::seed_from_u64(0);
+    ranks[..2].iter().for_each(|name| drop(flip(&SNAPSHOT(&cluster, name), &mut rng)));
+    cluster.start(&ranks[2]);
+    cluster.expect_everywhere(&list).await;
+    cluster.healed().await;
+    assert!(SNAPSHOT(&cluster, &ranks[2]).exists(), "it needed no snapshot");
+}
+
+/// Makes each of these members get one number wrong in a way of its own, and gives the right list.
+async fn skew(cluster: &Cluster, names: &[String]) -> Vec<u64> {
+    (1000..).zip(names).for_each(|(error, name)| cluster.member(name).read(|list| list.skew(error)));
+    let length = cluster.read(&cluster.ranks().await[0]).await.unwrap().len() as u64;
+    cluster.grow_to(length + 1).await
+}
+
+async fn await_rebuild(cluster: &Cluster, name: &str) {
+    eventually(async || (cluster.has_set_aside(name) && cluster.restarts(name) > 0).then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_member_whose_state_differs_rebuilds_even_if_it_leads_and_the_others_say_so() {
+    for rank in [0, 1] {
+        let cluster = Cluster::started(3).await;
+        let odd = cluster.ranks().await[rank].clone();
+        let list = skew(&cluster, std::slice::from_ref(&odd)).await;
+        await_rebuild(&cluster, &odd).await;
+        cluster.expect_everywhere(&list).await;
+        cluster.healed().await;
+        for other in cluster.names.iter().filter(|name| **name != odd) {
+            assert_eq!(cluster.restarts(other), 0);
+            let trouble = async || cluster.member(other).troubles().remove(&odd)?;
+            eventually(async || trouble().await.filter(|why| why.contains("set its data aside"))).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn two_members_that_differ_both_refuse_until_the_third_returns() {
+    let mut cluster = Cluster::started(3).await;
+    let ranks = cluster.ranks().await;
+    cluster.stop(&ranks[2]).await;
+    let list = skew(&cluster, &ranks[1..2]).await;
+    for name in &ranks[..2] {
+        eventually(async || (cluster.read(name).await == Err(Unavailable::Disputed)).then_some(())).await;
+        assert!(!cluster.has_set_aside(name));
+    }
+    cluster.start(&ranks[2]);
+    await_rebuild(&cluster, &ranks[1]).await;
+    cluster.expect_everywhere(&list).await;
+}
+
+#[tokio::test]
+async fn when_all_differ_the_followers_take_on_the_leaders_state() {
+    let cluster = Cluster::started(3).await;
+    let ranks = cluster.ranks().await;
+    let list = skew(&cluster, &ranks[1..]).await;
+    for follower in &ranks[1..] {
+        await_rebuild(&cluster, follower).await;
+    }
+    cluster.expect_everywhere(&list).await;
+    cluster.healed().await;
+}
+
+async fn propose(cluster: &Cluster, number: u64) -> Result<Vec<usize>, Unavailable> {
+    let member = cluster.member(&cluster.ranks().await[0]);
+    let leader = member.leader().borrow().clone().unwrap();
+    member.propose(&leader, &[number]).await
+}
+
+#[tokio::test]
+async fn a_member_that_alone_panics_starts_again_and_rebuilds_only_if_that_does_not_help() {
+    for is_saved in [false, true] {
+        let (cluster, _) = with_snapshots(3).await;
+        let odd = cluster.ranks().await[1].clone();
+        let mut list = skew(&cluster, std::slice::from_ref(&odd)).await;
+        if is_saved {
+            let applied = cluster.member(&odd).status().applied;
+            list = cluster.grow_to(LENGTH + 2 * SNAPSHOT_EVERY).await;
+            eventually(async || (cluster.member(&odd).status().snapshot > applied).then_some(())).await;
+        }
+        propose(&cluster, ASSERTION).await.unwrap();
+        list.push(ASSERTION);
+        cluster.expect_everywhere(&list).await;
+        assert_eq!((cluster.restarts(&odd), cluster.has_set_aside(&odd)), (1 + usize::from(is_saved), is_saved));
+    }
+}
+
+#[tokio::test]
+async fn an_entry_that_nobody_can_apply_is_reported_and_costs_nobody_their_data() {
+    for size in [1, 3] {
+        let (cluster, _) = with_snapshots(size).await;
+        assert!(propose(&cluster, POISON).await.is_err());
+        // The last member may never learn that the entry was committed.
+        let has_stopped = |name: &&String| cluster.restarts(name) == 1 && cluster.member(name).is_faulty();
+        eventually(async || (cluster.names.iter().filter(has_stopped).count() > size / 2).then_some(())).await;
+        for name in &cluster.names {
+            let why = cluster.read(name).await.unwrap_err().to_string();
+            assert!(!has_stopped(&name) || why.contains("failed while applying entry"), "{why}");
+        }
+        assert!(cluster.names.iter().all(|name| cluster.restarts(name) <= 1 && !cluster.has_set_aside(name)));
+    }
+}
