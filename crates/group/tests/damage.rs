@@ -11,6 +11,7 @@ use harness::{ASSERTION, Cluster, List, POISON, SNAPSHOT_EVERY, eventually};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use tiertrack_group::Unavailable;
 
 /// Each kind of file gets 200 flips. Rebuilding is mostly waiting, so many groups take them side by side.
@@ -33,6 +34,23 @@ fn flip(path: &Path, rng: &mut StdRng) -> String {
     bytes[at] ^= 1 << bit;
     fs::write(path, bytes).unwrap();
     format!("bit {bit} of byte {at} of {}", path.display())
+}
+
+const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
+
+/// Flips a bit of an entry that is in the log now. Pages that are no longer in use hold copies of it, and get the same flip.
+fn flip_in_an_entry(path: &Path, rng: &mut StdRng) -> String {
+    let (mut bytes, scratch) = (fs::read(path).unwrap(), tempfile::NamedTempFile::new().unwrap());
+    fs::write(&scratch, &bytes).unwrap();
+    let database = Database::open(&scratch).unwrap();
+    let table = database.begin_read().unwrap().open_table(ENTRIES).unwrap();
+    let rows: Vec<Vec<u8>> = table.iter().unwrap().map(|row| row.unwrap().1.value().to_vec()).collect();
+    let row = rows.choose(rng).unwrap();
+    let (at, bit) = (rng.random_range(0..row.len()), rng.random_range(0..8));
+    let copies: Vec<usize> = (0..bytes.len()).filter(|&start| bytes[start..].starts_with(row)).collect();
+    copies.iter().for_each(|start| bytes[start + at] ^= 1 << bit);
+    fs::write(path, bytes).unwrap();
+    format!("bit {bit} of byte {at} of the entry at {copies:?} in {}", path.display())
 }
 
 /// The member's files as they are now. Those of a running member are as a crash would leave them.
@@ -59,7 +77,7 @@ async fn with_snapshots(size: usize) -> (Cluster, Vec<u64>) {
 }
 
 /// Gives the number of flips after which the member rebuilt.
-async fn flips_in_a_group(file: Locate) -> usize {
+async fn flips_in_a_group(file: Locate, flip: fn(&Path, &mut StdRng) -> String) -> usize {
     let one_group = async |seed| {
         let (mut rng, mut rebuilt) = (StdRng::seed_from_u64(seed), 0);
         let (mut cluster, _) = with_snapshots(3).await;
@@ -89,18 +107,44 @@ async fn flips_in_a_group(file: Locate) -> usize {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn no_flip_in_a_log_gives_a_wrong_answer_or_stops_a_member_for_good() {
-    // The other flips land in pages that are no longer in use.
-    assert!(flips_in_a_group(LOG).await >= 20);
+    // Most flips that may land anywhere land in pages that are no longer in use.
+    assert!(flips_in_a_group(LOG, flip).await > 0);
+    assert_eq!(flips_in_a_group(LOG, flip_in_an_entry).await, 200);
+}
+
+/// What redb makes of a page that is damaged while it is open, and then changed: wrong rows under a valid checksum.
+#[tokio::test]
+async fn an_entry_that_was_changed_or_lost_without_redb_noticing_is_damage() {
+    for is_lost in [false, true] {
+        let (mut cluster, list) = with_snapshots(3).await;
+        cluster.stop("r2").await;
+        let database = Database::open(LOG(&cluster, "r2")).unwrap();
+        let transaction = database.begin_write().unwrap();
+        let mut table = transaction.open_table(ENTRIES).unwrap();
+        let index = table.last().unwrap().unwrap().0.value() - 1;
+        let mut row = table.remove(index).unwrap().unwrap().value().to_vec();
+        if !is_lost {
+            // The number that the entry adds comes just before its checksum.
+            *row.iter_mut().nth_back(4).unwrap() ^= 1;
+            table.insert(index, row.as_slice()).unwrap();
+        }
+        drop(table);
+        transaction.commit().unwrap();
+        drop(database);
+        cluster.start("r2");
+        cluster.expect_everywhere(&list).await;
+        assert!(cluster.has_set_aside("r2"));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_flip_in_a_snapshot_leads_to_a_rebuild() {
-    assert_eq!(flips_in_a_group(SNAPSHOT).await, 200);
+    assert_eq!(flips_in_a_group(SNAPSHOT, flip).await, 200);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn no_flip_in_a_witness_costs_a_member_its_data() {
-    assert_eq!(flips_in_a_group(WITNESS).await, 0);
+    assert_eq!(flips_in_a_group(WITNESS, flip).await, 0);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -54,3 +54,19 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     println!("restored version {version}; start {} as usual, then the other roots on empty disks", args.name);
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backup_with_any_bit_flipped_is_refused() {
+        let backup = seal(&State::default().snapshot());
+        open(&backup).unwrap();
+        for bit in 0..8 * backup.len() {
+            let mut damaged = backup.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert!(open(&damaged).is_err(), "bit {bit}");
+        }
+    }
+}

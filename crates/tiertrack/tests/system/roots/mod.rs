@@ -1,5 +1,6 @@
 //! Three roots lose leaders, disks and each other, while readings pour in and every root is watched.
 
+mod damage;
 mod forgotten_sensors;
 mod watch;
 
