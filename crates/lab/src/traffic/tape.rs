@@ -71,7 +71,13 @@ pub fn replay(args: Args) -> anyhow::Result<()> {
     let round = |x: f64| (x * 1000.0).round() / 1000.0;
     let busy = |ms: f64| round(ms / (end - warm) as f64);
     let describe = |(count, total, worst)| json!({"count": count, "busy": busy(total), "worst_ms": round(worst)});
+    let began = thread_ms();
+    let digest = state.digest();
+    let captured = thread_ms();
+    digest();
+    let digest = json!({"capture_ms": round(captured - began), "hash_ms": round(thread_ms() - captured), "bytes": state.snapshot().len()});
     let results = json!({
+        "digest": digest,
         "seconds": (end - warm) / 1000, "start_s": round(start_ms / 1000.0), "busy": busy(costs.values().map(|cost| cost.1).sum()),
         "wait_p50_ms": wait(50), "wait_p99_ms": wait(99), "wait_worst_ms": wait(100),
         "commands": costs.into_iter().map(|(kind, cost)| (kind, describe(cost))).collect::<BTreeMap<_, _>>(),
