@@ -1,7 +1,7 @@
 //! Clocks that stay useful when wall clocks do not.
 //!
 //! Freshness is proved with monotonic clocks alone ([`PeerClock`]). Wall time only names windows and log times, and the
-//! clocks that do that run on the monotonic clock and are wary of steps.
+//! clocks that do that ([`LogClock`] and [`crate::SteadyClock`]) run on the monotonic clock and are wary of steps.
 
 use tiertrack_query::{Millis, Time};
 
@@ -9,6 +9,12 @@ use crate::Now;
 
 /// Two monotonic clocks are assumed to drift apart by less than one part in this many.
 pub(crate) const DRIFT: Millis = 2000;
+/// A date before this comes from a clock that was never set.
+pub const YEAR_2000: Time = 946_684_800_000;
+/// One machine's word moves time no further than this: more than any time zone, far less than a wrong year.
+pub(crate) const LONGEST_LEAP: Millis = 25 * 3_600_000;
+/// A clock that says that its machine was off for longer than this is not believed without a second opinion.
+pub(crate) const LONGEST_DOWNTIME: Millis = 7 * 86_400_000;
 
 /// A lower bound on a parent's monotonic clock. Delay, pauses and drift can only make it earlier, so a confirmation
 /// stamped with it errs towards stale.
@@ -60,45 +66,10 @@ impl Lateness {
     }
 }
 
-/// The root's idea of wall time. Every depot's log follows it and can never go back, so it believes a large step of the
-/// wall clock only once the step has lasted. Even then, depots hear of a step forward before answers show it, or all
-/// would be stale until they had followed.
-#[derive(Clone, Copy, Debug)]
-pub struct SteadyClock {
-    offset: Millis,
-    doubt_since: Option<Millis>,
-    /// The last step forward, and when answers start to show it.
-    leap: (Millis, Millis),
-}
-
-impl SteadyClock {
-    const SMALL_STEP: Millis = 2000;
-    const PATIENCE: Millis = 600_000;
-    /// A depot's patience, and time for pulses to come down and reports to go up.
-    const NOTICE: Millis = LogClock::PATIENCE + 18_000;
-
-    pub fn new(now: Now) -> SteadyClock {
-        SteadyClock { offset: now.wall - now.mono, doubt_since: None, leap: (0, now.mono) }
-    }
-
-    /// `now`, with its wall time steadied.
-    pub fn read(&mut self, now: Now) -> Now {
-        let step = now.wall - now.mono - self.offset;
-        if step.abs() <= Self::SMALL_STEP {
-            *self = SteadyClock { leap: self.leap, ..SteadyClock::new(now) };
-        } else if now.mono - *self.doubt_since.get_or_insert(now.mono) >= Self::PATIENCE {
-            *self = SteadyClock { leap: (step.max(0), now.mono + Self::NOTICE), ..SteadyClock::new(now) };
-        }
-        Now { mono: now.mono, wall: now.mono + self.offset }
-    }
-
-    /// The time that answers are given at.
-    pub fn shown(&mut self, now: Now) -> Time {
-        self.read(now).wall - if now.mono < self.leap.1 { self.leap.0 } else { 0 }
-    }
-}
-
-/// A depot's log time. It starts from the wall clock, runs on the monotonic clock, and is steered towards the root's.
+/// A depot's log time. It runs on the monotonic clock, and is steered towards the root's.
+///
+/// It starts from the wall clock if that fits the end of the log. Otherwise it starts from the end of the log, and is not
+/// *set* until the root's time is heard. No reading is taken meanwhile, since it could be neither judged nor dated.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct LogClock {
     offset: Millis,
@@ -107,8 +78,13 @@ pub(crate) struct LogClock {
     excess: Millis,
     /// Since when the root has disagreed, with no support from our own wall clock.
     doubt_since: Option<Millis>,
-    /// The wall clock was behind the log itself, so its opinion counts for nothing.
-    wall_is_wrong: bool,
+    is_set: bool,
+    /// It was not behind the root's time when that was last heard.
+    is_confirmed: bool,
+    /// The wall clock has agreed with the root at some time since this start, so its opinion counts.
+    wall_was_right: bool,
+    /// The end of the log and the wall time at boot, if they are far apart and nothing rests on the later one yet.
+    unused_jump: Option<(Time, Time)>,
 }
 
 impl LogClock {
@@ -117,16 +93,61 @@ impl LogClock {
     /// Word from the root can be this old, so a wall clock that is ahead of it by less may well be right.
     const DELAY: Millis = 30_000;
     /// How long the root must insist. Short enough that the depot is current within 30 s.
-    const PATIENCE: Millis = 12_000;
-    /// The root's word alone moves the log no further: more than any time zone, far less than a wrong year.
-    const LONGEST_LEAP: Millis = 25 * 3_600_000;
+    pub const PATIENCE: Millis = 12_000;
+    /// A wall clock that is behind the log by less than this is merely in need of NTP.
+    const SLOW: Millis = 60_000;
+    /// A wall clock that is further ahead of the log than this is worth checking. A reboot takes less.
+    const JUMP: Millis = 600_000;
     /// A clock that is ahead loses one part in this many. More would hide a silent sensor for over 10 s.
     const SLEW: Millis = 20;
 
     pub fn new(now: Now, last_logged: Option<Time>) -> LogClock {
-        let start = now.wall.max(last_logged.unwrap_or(0));
-        let wall_is_wrong = last_logged.is_none_or(|last| last > now.wall + Self::LONGEST_LEAP);
-        LogClock { offset: start - now.mono, steered_at: now.mono, excess: 0, doubt_since: None, wall_is_wrong }
+        let fits = |last: Time| (-Self::SLOW..=LONGEST_DOWNTIME).contains(&(now.wall - last));
+        let is_set = now.wall >= YEAR_2000 && last_logged.is_some_and(fits);
+        let last = last_logged.unwrap_or(0);
+        let start = if is_set { now.wall.max(last) } else { last };
+        if !is_set && last_logged.is_some() {
+            tracing::warn!(
+                wall = now.wall,
+                last,
+                "the clock does not fit the log; taking no readings until a hub is reached"
+            );
+        }
+        LogClock {
+            offset: start - now.mono,
+            steered_at: now.mono,
+            excess: 0,
+            doubt_since: None,
+            is_set,
+            is_confirmed: false,
+            wall_was_right: false,
+            unused_jump: (start - last > Self::JUMP).then_some((last, start)),
+        }
+    }
+
+    pub fn is_set(self) -> bool {
+        self.is_set
+    }
+
+    pub fn is_confirmed(self) -> bool {
+        self.is_confirmed
+    }
+
+    /// Whether it rests on a wall clock that could yet be overruled at no cost.
+    pub fn is_tentative(self) -> bool {
+        self.unused_jump.is_some()
+    }
+
+    /// Call before anything is written at this clock's time. It never steps back afterwards.
+    pub fn commit(&mut self) {
+        self.unused_jump = None;
+    }
+
+    /// The latest that the true time is likely to be. The wall clock counts unless it is absurd, as it may have just been
+    /// corrected.
+    pub fn latest(self, now: Now) -> Time {
+        let log = self.at(now);
+        if now.wall - log <= LONGEST_DOWNTIME || log < YEAR_2000 { log.max(now.wall) } else { log }
     }
 
     /// The most true time in which this much log time can pass.
@@ -144,17 +165,22 @@ impl LogClock {
 
     /// Moves on to a time that is already covered. Waiting for it would stop log time, and hide silent sensors.
     pub fn reach(&mut self, now: Now, covered: Time) {
+        self.commit();
         // Just after a restart, the lease is covered a little ahead of true time, and that is waited for.
         if covered - self.at(now) > Self::AGREE {
             self.restart(now, covered);
         }
     }
 
-    /// Sets the clock of a log that holds nothing yet, and so is free to go back.
+    /// Takes the root's time at once, if the clock is not set or is free to go back.
     pub fn set(&mut self, now: Now, root: Time) {
-        let agreed = (0..Self::DELAY).contains(&(now.wall - root));
-        self.restart(now, if agreed { now.wall } else { root });
-        self.wall_is_wrong = !agreed;
+        if !self.is_set {
+            let time = if (0..Self::DELAY).contains(&(now.wall - root)) { now.wall } else { root };
+            self.restart(now, time.max(self.at(now)));
+            self.is_set = true;
+        } else if let Some((last, _)) = self.unused_jump.take().filter(|(_, boot)| root < boot - Self::JUMP) {
+            self.restart(now, root.max(last));
+        }
     }
 
     /// `root` is the root's wall time, less however long it took to arrive.
@@ -164,6 +190,9 @@ impl LogClock {
         let latest = if (0..Self::DELAY).contains(&lead) { now.wall } else { root };
         self.restart(now, log);
 
+        self.wall_was_right |= (-Self::AGREE..Self::DELAY).contains(&lead);
+        self.is_confirmed = root >= YEAR_2000 && log >= root - Self::AGREE;
+
         let supported = lead.abs() < Self::AGREE || (earliest - Self::AGREE..=latest).contains(&log);
         if supported {
             self.doubt_since = None;
@@ -172,7 +201,7 @@ impl LogClock {
         }
         if log > latest {
             self.excess = (log - latest).min(Self::PATIENCE / Self::SLEW);
-        } else if supported || self.wall_is_wrong || earliest - log <= Self::LONGEST_LEAP {
+        } else if supported || !self.wall_was_right || earliest - log <= LONGEST_LEAP {
             self.offset += (earliest - log).max(0);
         } else {
             tracing::error!(log, root, "the root's clock is over a day ahead of this depot's; correct one of them");
@@ -187,10 +216,11 @@ mod tests {
     const T: Time = 1_800_000_000_000;
     const HOUR: Millis = 3_600_000;
 
-    /// How far from true time the log clock ends up, after a minute of pulses.
+    /// How far from true time the log clock ends up, after one pulse with true clocks and a minute of pulses with these.
     fn error_after_a_minute(wall_error: Millis, root_error: Millis) -> Millis {
         let at = |mono| Now { mono, wall: T + mono + wall_error };
         let mut clock = LogClock::new(Now { mono: 0, wall: T }, Some(T - 5000));
+        clock.steer(Now { mono: 0, wall: T }, T);
         for mono in (4000..=60_000).step_by(4000) {
             clock.steer(at(mono), T + mono + root_error);
         }
@@ -211,10 +241,33 @@ mod tests {
         assert!((-3000..-2000).contains(&error_after_a_minute(0, -HOUR)));
     }
 
+    /// Whether a depot that was down this long takes readings at once, and its error on first hearing the root and later.
+    fn boot(downtime: Millis, wall_error: Millis) -> (bool, Millis, Millis) {
+        let at = |mono| Now { mono, wall: T + mono + wall_error };
+        let mut clock = LogClock::new(at(0), Some(T - downtime));
+        let was_set = clock.is_set();
+        clock.set(at(100), T + 100);
+        let first = clock.at(at(100)) - (T + 100);
+        (4000..=20_000).step_by(4000).for_each(|mono| clock.steer(at(mono), T + mono));
+        assert!(clock.is_confirmed());
+        (was_set, first, clock.at(at(20_000)) - (T + 20_000))
+    }
+
     #[test]
-    fn the_root_believes_a_step_only_once_it_has_lasted() {
-        let mut clock = SteadyClock::new(Now { mono: 0, wall: T });
-        let mut error_at = |mono| clock.read(Now { mono, wall: T + mono + HOUR }).wall - (T + mono);
-        assert_eq!((error_at(1000), error_at(500_000), error_at(601_000)), (0, 0, HOUR));
+    fn a_clock_that_does_not_fit_the_log_is_set_by_the_root() {
+        for (downtime, wall_error) in [(HOUR, -T), (HOUR, -2 * HOUR), (HOUR, 9000 * HOUR), (9000 * HOUR, 0)] {
+            assert_eq!(boot(downtime, wall_error), (false, 0, 0));
+        }
+    }
+
+    #[test]
+    fn a_clock_that_is_days_ahead_is_taken_back_before_it_is_used() {
+        assert_eq!(boot(HOUR, 72 * HOUR), (true, 0, 0));
+    }
+
+    /// A machine with no battery may start from the time at which it was shut down.
+    #[test]
+    fn a_clock_that_stood_still_for_a_year_catches_up() {
+        assert_eq!(boot(9000 * HOUR, -9000 * HOUR), (true, -9000 * HOUR, 0));
     }
 }

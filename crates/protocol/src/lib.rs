@@ -25,8 +25,9 @@ mod tuning;
 pub mod wire;
 
 pub use charter::{Charter, Digest, Role, Token, TokenHash};
-pub use clock::SteadyClock;
+pub use clock::YEAR_2000;
 pub use cursor::{Cursor, Leeway, Silence, Silent};
 pub use io::{Conn, Effect, Effects, Event, Now, Peer, Route, Traffic};
+pub use root::clock::{SteadyClock, Voter};
 pub use tracks::{Changes, Tracks};
 pub use tuning::{Split, Tuning, TuningError};

@@ -153,6 +153,8 @@ pub enum HubToRoot {
     /// The hub has its members' charters from before this link, and this is their joint digest. Answered
     /// with [`RootToHub::Held`].
     Holding(Digest),
+    /// The hub's own wall clock, in answer to a pulse with [`RootPulse::NO_TIME`].
+    WallClock(Time),
 }
 
 /// Any number of names in a few bytes: each sets one bit, which other names share.
@@ -345,10 +347,16 @@ pub struct Place {
     pub charter: Option<Arc<Charter>>,
 }
 
+impl RootPulse {
+    /// The root doubts its own clock, and asks for the hub's.
+    pub const NO_TIME: Time = -1;
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RootPulse {
     /// The monotonic clock of the root at this end of the connection.
     pub clock: Millis,
+    /// Its wall time, or [`RootPulse::NO_TIME`].
     pub wall: Time,
     /// Reports up to this term and sequence number are durable.
     pub applied: (u64, u64),

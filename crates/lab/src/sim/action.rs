@@ -73,6 +73,11 @@ pub enum Action {
         depot: usize,
         error: Millis,
     },
+    /// Restart any node at once, with its wall clock wrong by a year or more.
+    BootYearsOut {
+        node: Node,
+        error: Millis,
+    },
     /// Cut a depot's power in its next write.
     Tear {
         depot: usize,
@@ -212,6 +217,7 @@ impl World {
                 self.sites[depot].clock.wall_error = error;
                 self.start(Node::Depot(depot))?;
             }
+            Action::BootYearsOut { node, error } => self.boot_years_out(node, error)?,
             Action::Tear { depot, durable } => self.sites[depot].disk().fails_in_write = Some(durable),
             Action::FillDisk { depot } => self.sites[depot].disk().full = true,
             Action::FreeDisk { depot } => self.sites[depot].disk().full = false,

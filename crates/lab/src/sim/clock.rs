@@ -10,6 +10,7 @@ pub const NEVER: Instant = Instant::MAX;
 
 pub const HOUR: Millis = 3_600_000;
 pub const DAY: Millis = 24 * HOUR;
+pub const YEAR: Millis = 365 * DAY;
 
 /// The Unix time at which every run begins.
 pub const EPOCH: Time = 1_800_000_000_000;

@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use fastrand::Rng;
 use tiertrack_protocol::answers::Answers;
 use tiertrack_protocol::root::{Applied, Command, Gate, Lobby, Selection, State};
-use tiertrack_protocol::{Effects, Now, SteadyClock};
+use tiertrack_protocol::{Effects, Now, SteadyClock, Voter};
 use tiertrack_query::{Millis, Time};
 
 use super::clock::{Clock, Instant, NEVER};
@@ -77,6 +77,7 @@ impl ControlRoom {
             return root.lobby.step(arrival.event(), |hub| self.state.credentials(hub));
         };
         let (commands, effects) = gate.step(now, &self.state, arrival.event());
+        gate.consult(now, &mut root.steady);
         if self.leader == Some(number) {
             commands.into_iter().for_each(|command| self.propose(at, command, None));
         }
@@ -92,7 +93,9 @@ impl ControlRoom {
         let is_busy = self.proposed.iter().any(|proposal| matches!(proposal.command, Command::Admin { .. }));
         let Some(root) = self.leader.map(|leader| &mut self.roots[leader]) else { return false };
         let now = root.now(at);
-        !is_busy && root.gate.as_ref().is_some_and(|gate| gate.takes_changes(now))
+        !is_busy
+            && root.steady.can_answer(root.clock.now(at))
+            && root.gate.as_ref().is_some_and(|gate| gate.takes_changes(now))
     }
 
     pub fn next_commit(&self) -> Instant {
@@ -114,9 +117,29 @@ impl ControlRoom {
 
     /// Hands a result to the leader's gate.
     pub fn announce(&mut self, at: Instant, applied: Applied) -> Option<(usize, Effects)> {
+        self.pass_barriers(at);
         let root = &mut self.roots[self.leader?];
         let now = root.now(at);
         Some((self.leader?, root.gate.as_mut()?.applied(now, &self.state, applied)))
+    }
+
+    /// Followers learn the leader's time from their read barriers.
+    fn pass_barriers(&mut self, at: Instant) {
+        let Some(leader) = self.leader else { return };
+        let Root { clock, steady, .. } = &mut self.roots[leader];
+        let time = steady.known(clock.now(at));
+        for (_, Root { clock, steady, .. }) in self.roots.iter_mut().enumerate().filter(|(number, _)| *number != leader)
+        {
+            steady.check(clock.now(at), self.state.recorded_time());
+            time.into_iter().for_each(|time| steady.hear(clock.now(at), Voter::Leader, time));
+        }
+    }
+
+    /// Has a root that has just started compare its clock with the state.
+    pub fn doubts_its_clock(&mut self, at: Instant, number: usize) -> bool {
+        let Root { clock, steady, .. } = &mut self.roots[number];
+        steady.check(clock.now(at), self.state.recorded_time());
+        steady.is_asking()
     }
 
     pub fn lose_leader(&mut self) {
@@ -127,10 +150,12 @@ impl ControlRoom {
 
     /// Call once every earlier command has been applied.
     pub fn elect(&mut self, at: Instant, number: usize) -> Result<Effects> {
+        self.doubts_its_clock(at, number);
         self.recover(at)?;
         let root = &mut self.roots[number];
         let now = root.now(at);
         let gate = root.gate.insert(Gate::new(self.rng.u64(1..), now));
+        gate.consult(now, &mut root.steady);
         let (commands, effects) = root.lobby.admit(now, &self.state, gate);
         self.leader = Some(number);
         commands.into_iter().for_each(|command| self.propose(at, command, None));
@@ -160,7 +185,8 @@ impl ControlRoom {
     pub fn can_judge(&mut self, at: Instant) -> bool {
         let Some(root) = self.leader.map(|leader| &mut self.roots[leader]) else { return false };
         let (now, time) = (root.now(at), root.time(at));
-        root.gate.as_ref().is_some_and(|gate| self.state.can_judge(time, &[gate.clock(now)]))
+        root.steady.can_answer(root.clock.now(at))
+            && root.gate.as_ref().is_some_and(|gate| self.state.can_judge(time, &[gate.clock(now)]))
     }
 
     /// With no leader there would be a 503, but what the state would show must be true all the same.

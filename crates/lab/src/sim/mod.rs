@@ -29,6 +29,7 @@ pub(crate) mod tap;
 mod trial;
 mod truth;
 mod world;
+mod wrong_boots;
 
 use std::collections::BTreeMap;
 
@@ -121,6 +122,12 @@ impl Outcome {
 fn run_seed(args: &Args, seed: u64) -> Outcome {
     let mut plan = Plan { forbidden: args.forbid.clone(), ..Plan::random(seed).with_copy() };
     args.tune.iter().for_each(|setting| plan.tuning.set(setting).expect("the settings were tried first"));
+    let second = plan.with_wrong_boots();
+    [plan].into_iter().chain(second).map(|plan| run_plan(args, plan)).fold(Outcome::default(), Outcome::and)
+}
+
+fn run_plan(args: &Args, mut plan: Plan) -> Outcome {
+    let seed = plan.seed;
     if args.shrink
         && let Err(violation) = trial::run(&plan, false)
     {

@@ -170,7 +170,7 @@ impl Plan {
         self.steps.sort_by_key(|step| step.0);
     }
 
-    fn any_node(&self, rng: &mut Rng) -> Node {
+    pub fn any_node(&self, rng: &mut Rng) -> Node {
         match rng.u32(0..6) {
             0 => Node::Root(rng.usize(0..self.roots)),
             1 | 2 => Node::Depot(rng.usize(0..self.roster.depots.len())),

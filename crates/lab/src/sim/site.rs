@@ -5,13 +5,14 @@ use fastrand::Rng;
 use tiertrack_protocol::depot::{Config, Depot, Incoming};
 use tiertrack_query::{Millis, Reading};
 
-use super::clock::{Clock, EPOCH, Instant, NEVER};
+use super::clock::{Clock, DAY, EPOCH, Instant, NEVER};
 use super::disk::Disk;
 use super::plan::Plan;
 use super::question::LONGEST_FOR;
 use super::roster::{self, Node, Roster};
 use super::sensors::Sensors;
 use super::truth::{DepotTruth, Excuses, History, Logged};
+use super::wrong_boots::is_years_out;
 
 pub struct Site {
     pub process: Option<Depot<Disk>>,
@@ -93,8 +94,11 @@ impl Site {
         };
         let error = receipt.logged_at.map_or(0, |logged_at| logged_at - (EPOCH + at));
         ensure!(!true_clocks || error.abs() <= 250, "log time is not true: by {error} ms");
+        let log_time = depot.status(now).log_time;
+        ensure!(!is_years_out(log_time, at), "log time has followed a wrong clock: to {log_time}");
+        let clock = if (now.wall - log_time).abs() > 7 * DAY { log_time } else { now.wall };
         let known = depot.charter().map_or(0, |charter| charter.layout.sensors.len());
         let sensors = &|sensor: usize| sensor >= known || entry.retired || entry.sensors[sensor].retired;
-        truth.receipt(&batch, &receipt, boot, at, Excuses { sensors, clock: now.wall, trimmed: depot.log().trimmed })
+        truth.receipt(&batch, &receipt, boot, at, Excuses { sensors, clock, trimmed: depot.log().trimmed })
     }
 }

@@ -15,6 +15,8 @@ use tiertrack_query::{Reading, Time, Version};
 
 use super::clock::Instant;
 
+const YEAR_2000: Time = 946_684_800_000;
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Logged {
     pub reading: Reading,
@@ -125,6 +127,7 @@ impl DepotTruth {
                 let predates_loss =
                     || self.disks[..self.disks.len() - 1].iter().any(|disk| disk.newest() >= reading.time);
                 let is_excused = match is_old {
+                    _ if reading.time < YEAR_2000 => true,
                     true => !is_logged || may.trimmed,
                     false => (may.sensors)(sensor) || reading.time > may.clock + 60_000 || predates_loss(),
                 };
@@ -133,6 +136,7 @@ impl DepotTruth {
                 ensure!(is_logged, "an old reading was not rejected: {reading:?}");
                 duplicate += 1;
             } else {
+                ensure!(reading.time >= YEAR_2000, "a reading from before 2000 was not rejected: {reading:?}");
                 let logged_at = receipt.logged_at.context("a new reading was not logged")?;
                 self.log(Logged { reading, logged_at, boot, at });
                 accepted += 1;

@@ -8,7 +8,7 @@ use std::io;
 use tiertrack_query::{Layout, Log, MAX_VALUE, Millis, Reading, Time};
 
 use super::Depot;
-use crate::Now;
+use crate::{Now, YEAR_2000};
 
 /// How far ahead of the depot's clock a reading may be.
 const AHEAD: Millis = 60_000;
@@ -41,6 +41,8 @@ pub enum IntakeError {
     Unsettled,
     #[error("another process is reporting as this depot, so readings that are sent to this one would not be counted")]
     Copy,
+    #[error("this depot's clock does not fit its log, and it has not yet reached a hub to learn the time")]
+    ClockNotSet,
     #[error("the log failed: {0}")]
     Log(#[from] io::Error),
 }
@@ -71,6 +73,22 @@ impl Spread {
 }
 
 impl<L: Log> Depot<L> {
+    /// Why it takes no readings at all for now, if it does not.
+    pub fn check_ready(&self) -> Result<(), IntakeError> {
+        match (self.is_admitted(), self.clock.is_set()) {
+            _ if self.is_copy => Err(IntakeError::Copy),
+            (false, _) => Err(IntakeError::NotAdmitted),
+            (_, false) => Err(IntakeError::ClockNotSet),
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether a reading at `time` would be rejected as being in the future, by a clock that may itself be slow. A caller
+    /// that cannot tell the sender so should keep the reading until this is false.
+    pub fn could_misjudge(&self, now: Now, time: Time) -> bool {
+        !self.clock.is_confirmed() && time > self.clock.latest(now) + AHEAD
+    }
+
     /// Logs what is new in `batch`, atomically and durably. An item that the caller could not parse is passed as its
     /// reason, so that it keeps its index.
     pub fn ingest<'a>(
@@ -78,9 +96,7 @@ impl<L: Log> Depot<L> {
         now: Now,
         batch: impl IntoIterator<Item = Result<Incoming<'a>, String>>,
     ) -> Result<Receipt, IntakeError> {
-        if self.is_copy {
-            return Err(IntakeError::Copy);
-        }
+        self.check_ready()?;
         let note = self.note.as_ref().ok_or(IntakeError::NotAdmitted)?;
         let clock = self.clock.at(now);
         let (mut receipt, mut fresh) = (Receipt::default(), Vec::new());
@@ -91,7 +107,7 @@ impl<L: Log> Depot<L> {
             let named = item.and_then(|Incoming { sensor, time, value }| match self.sensor(sensor) {
                 None => Err("this depot has no such sensor".to_owned()),
                 Some(_) if value.unsigned_abs() > MAX_VALUE as u64 => Err("the value is outside ±1e9".to_owned()),
-                Some(_) if time < 0 => Err("the time is before 1970".to_owned()),
+                Some(_) if time < YEAR_2000 => Err("the time is before 2000; set the sensor's clock".to_owned()),
                 Some(sensor) => Ok(Reading { sensor, time, value }),
             });
             let reading = match named {
@@ -114,7 +130,7 @@ impl<L: Log> Depot<L> {
                 "this sensor is retired".to_owned()
             } else if time <= note.floor.time {
                 format!("not newer than the newest reading covered before this disk was lost, at {}", note.floor.time)
-            } else if time > clock.max(now.wall) + AHEAD {
+            } else if time > self.clock.latest(now) + AHEAD {
                 "more than a minute ahead of the depot's clock".to_owned()
             } else if self.doubted.is_some_and(|newest| time <= newest) {
                 return Err(IntakeError::Unsettled);
@@ -131,6 +147,7 @@ impl<L: Log> Depot<L> {
 
         if !fresh.is_empty() {
             let logged_at = clock.max(self.sealed + 1).max(self.log.last_time().unwrap_or(0));
+            self.clock.commit();
             self.log.append(logged_at, self.boot, &fresh)?;
             (receipt.logged_at, receipt.accepted) = (Some(logged_at), fresh.len());
         }

@@ -32,6 +32,8 @@ const LEASE: Millis = 1200;
 /// Hubs may be starting too, so a depot that has just started tries only its home for this long.
 const FIRST_WAIT: Millis = 5000;
 const RESTART_WAIT: Millis = 1500;
+/// Long enough to dial a hub over a cellular link, and hear from it whether the clock has jumped.
+const CLOCK_WAIT: Millis = 2500;
 /// The longest round trip after which the hub's clock is known well enough to confirm in by.
 const TIMELY: Millis = 450;
 /// Coverage this old may be shown as stale, even by a root whose clock is a little behind.
@@ -137,12 +139,12 @@ impl<L: Log> Depot<L> {
         })
     }
 
-    /// How long to wait after a start before taking readings, so that their log times are true. At most 1.2 s.
+    /// How long to wait after a start before taking readings, so that their log times are true. At most 2.5 s.
     pub fn warm_up(&self, now: Now) -> Millis {
-        (self.sealed - self.clock.at(now)).clamp(0, LEASE)
+        if self.clock.is_tentative() { CLOCK_WAIT } else { (self.sealed - self.clock.at(now)).clamp(0, LEASE) }
     }
 
-    /// Whether it takes readings. An empty depot does not until it has reached the root.
+    /// Whether it has a charter. An empty depot has none until it has reached the root.
     pub fn is_admitted(&self) -> bool {
         self.note.is_some()
     }
@@ -247,6 +249,7 @@ impl<L: Log> Depot<L> {
 
     fn pulsed(&mut self, now: Now, conn: Conn, pulse: HubPulse) {
         self.dialer.pulsed(now.mono, conn, pulse);
+        self.set_clock(now, pulse);
         if let Some(session) = self.session.as_mut().filter(|session| session.conn == conn) {
             session.pulsed(now.mono, pulse);
             self.confirmed = self.confirmed.max(pulse.confirmed);
@@ -258,6 +261,12 @@ impl<L: Log> Depot<L> {
         } else if let Some(offset) = pulse.wall_offset.filter(|_| self.session.is_none() && !pulse.adrift) {
             // A wait for a welcome counts towards the time that the root must insist, or the two would add up.
             self.clock.steer(now, pulse.clock.saturating_add(offset));
+        }
+    }
+
+    fn set_clock(&mut self, now: Now, pulse: HubPulse) {
+        if let Some(offset) = pulse.wall_offset {
+            self.clock.set(now, pulse.clock.saturating_add(offset));
         }
     }
 
@@ -292,9 +301,7 @@ impl<L: Log> Depot<L> {
         let is_final = intact || welcome.frozen;
         self.doubted = (!is_final).then_some(cursor.newest);
         if is_final {
-            if let (None, Some(offset)) = (self.log.last_time(), welcome.pulse.wall_offset) {
-                self.clock.set(now, welcome.pulse.clock.saturating_add(offset));
-            }
+            self.set_clock(now, welcome.pulse);
             self.clock.reach(now, start.time);
             let floor = self.note.as_ref().map_or(start.floor, |note| Floor {
                 logged_at: note.floor.logged_at.max(start.floor.logged_at),

@@ -16,7 +16,7 @@ mod uplink;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tiertrack_query::{DepotId, Millis};
+use tiertrack_query::{DepotId, Millis, Time};
 
 use self::adoption::Arrivals;
 use self::depots::Link;
@@ -105,6 +105,8 @@ pub struct Hub {
     tuning: Tuning,
     lineage: u64,
     wall_offset: Option<Millis>,
+    /// This machine's wall clock. Its only use is as a second opinion for a root that doubts its own.
+    wall: Time,
     revoked: BTreeSet<u64>,
 
     uplink: Uplink,
@@ -136,6 +138,7 @@ impl Hub {
             tuning: Tuning::default(),
             lineage: 0,
             wall_offset: None,
+            wall: now.wall,
             revoked: BTreeSet::new(),
             uplink: Uplink::new(config.roots, clock),
             contact: None,
@@ -173,8 +176,14 @@ impl Hub {
         self.traffic
     }
 
+    /// What it would tell a root that asked for the time.
+    pub fn wall_clock(&self) -> Time {
+        self.wall
+    }
+
     pub fn step(&mut self, now: Now, event: Event) -> Effects {
         self.clock = now.mono + self.offset;
+        self.wall = now.wall;
         if self.has_root() {
             self.rooted_at = self.clock;
         }
@@ -358,9 +367,13 @@ impl Hub {
         contact.clock.hear(pulse.clock, self.clock);
         let is_late = contact.clock.at(self.clock).saturating_sub(pulse.clock) >= UNHEARD;
         (contact.pulsed_at, contact.slow) = (self.clock, pulse.slow);
-        // Left alone while it is close, since a number that does not change costs nothing to send.
-        let offset = pulse.wall + (contact.clock.at(self.clock) - pulse.clock) - self.clock;
-        self.wall_offset = self.wall_offset.filter(|old| (old - offset).abs() <= 25).or(Some(offset));
+        if pulse.wall == RootPulse::NO_TIME {
+            self.uplink.send(&HubToRoot::WallClock(self.wall));
+        } else {
+            // Left alone while it is close, since a number that does not change costs nothing to send.
+            let offset = pulse.wall + (contact.clock.at(self.clock) - pulse.clock) - self.clock;
+            self.wall_offset = self.wall_offset.filter(|old| (old - offset).abs() <= 25).or(Some(offset));
+        }
 
         for (depot, time) in self.term().map(|term| term.acknowledged(pulse.applied)).unwrap_or_default() {
             self.members.entry(depot).and_modify(|member| member.acknowledge(time));

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{DepotId, HubId, Millis};
+use tiertrack_query::{DepotId, HubId, Millis, Time};
 
 use super::command::Mail;
 use super::inquiries::Case;
@@ -20,7 +20,7 @@ use crate::inquiry::{Findings, Inquiry, InquiryError, PATIENCE};
 use crate::message::{HubToRoot, ROOT_PULSE, RootPulse, RootToHub};
 use crate::packets::ip_bytes;
 use crate::wire::{Decoder, Encoder, WireError};
-use crate::{Conn, Digest, Effects, Event, Now, Peer, Traffic};
+use crate::{Conn, Digest, Effects, Event, Now, Peer, SteadyClock, Traffic, Voter};
 
 /// How long a hub must have been connected before its depots are sent back to it.
 const STEADY_TICKS: u64 = (15_000 / TICK) as u64;
@@ -85,6 +85,8 @@ pub struct Gate {
     cases: BTreeMap<u64, Case>,
     last_case: u64,
     press: Press,
+    /// While the root doubts its clock, the hubs' answers that it has yet to be given.
+    wall_clocks: Option<BTreeMap<HubId, Time>>,
 }
 
 impl Gate {
@@ -92,7 +94,19 @@ impl Gate {
     pub fn new(epoch: u64, now: Now) -> Gate {
         let (links, ingress, thrift, cases, press) = Default::default();
         let (lull, behind_until) = (Millis::MIN..Millis::MIN, Millis::MIN);
-        Gate { epoch, links, tick_at: now.mono, lull, behind_until, ingress, thrift, cases, last_case: 0, press }
+        Gate {
+            epoch,
+            links,
+            tick_at: now.mono,
+            lull,
+            behind_until,
+            ingress,
+            thrift,
+            cases,
+            last_case: 0,
+            press,
+            wall_clocks: None,
+        }
     }
 
     /// Leaves slow encoding to this many other threads. Call [`Gate::next_job`] whenever anything else has been called.
@@ -112,6 +126,14 @@ impl Gate {
 
     pub fn clock(&self, now: Now) -> LeaderClock {
         LeaderClock { epoch: self.epoch, mono: now.mono }
+    }
+
+    /// Asks the hubs for the time for as long as `clock` wants it. Call before the first step, and after each.
+    pub fn consult(&mut self, now: Now, clock: &mut SteadyClock) {
+        for (hub, wall) in self.wall_clocks.take().into_iter().flatten() {
+            clock.hear(now, Voter::Hub(hub), wall);
+        }
+        self.wall_clocks = clock.is_asking().then(BTreeMap::new);
     }
 
     /// Whether to propose a [`Command::Admin`] now. Without the pauses, a script could keep every report void.
@@ -317,6 +339,7 @@ impl Gate {
                     self.cases.entry(id).and_modify(|case| case.hear(hub, testimony));
                 }
                 HubToRoot::Holding(digest) => link.holding = Some(digest),
+                HubToRoot::WallClock(wall) => self.wall_clocks.iter_mut().for_each(|all| _ = all.insert(hub, wall)),
                 message => commands.push(Command::Heard { hub, link: id, message, bytes: size as u32 }),
             }
         }
@@ -338,8 +361,8 @@ impl Gate {
         let Some(link) = self.links.get_mut(&conn) else { return };
         let (applied, slow) = (link.applied, link.lateness.is_slow(now.mono));
         let (ample, strain) = (state.is_ample(), self.thrift.strain(state, link.hub));
-        let pulse =
-            RootPulse { clock: now.mono, wall: now.wall, applied, slow, ample, strain, recall: state.recall(link.hub) };
+        let wall = if self.wall_clocks.is_some() { RootPulse::NO_TIME } else { now.wall };
+        let pulse = RootPulse { clock: now.mono, wall, applied, slow, ample, strain, recall: state.recall(link.hub) };
         let mut messages =
             Vec::from_iter((link.refund > 0).then(|| RootToHub::Refund(std::mem::take(&mut link.refund))));
         messages.extend(link.holding.take().map(|holding| state.held_charters(holding, &link.charters)));

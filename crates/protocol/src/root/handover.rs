@@ -290,18 +290,14 @@ impl State {
     }
 
     /// A query learns of a depot's earlier readings from its log. If that log is lost first, those windows can never be
-    /// known, so they are made unprovable, and stay held at a coverage that leaves the readings out.
+    /// known, so they stay held at a coverage that leaves the readings out.
     pub(super) fn scar_forgotten(&mut self, depot: DepotId, born_from: tiertrack_query::Version) {
-        const MOST_WINDOWS: usize = 1000;
-        let unknown = Span { low: -Span::LIMIT, high: Span::LIMIT, count: 0 };
         let layout = self.index.layout(depot).clone();
         for (version, newest) in self.depots[depot as usize].forgotten.clone() {
             let feeds = layout.measures.iter().flat_map(|measure| &measure.feeds);
             for feed in feeds.filter(|feed| feed.born > version && feed.born >= born_from) {
-                let query = &self.catalog.queries[&feed.cell.query];
-                let (Some(since), Some(every)) = (query.since, query.rule.every) else { continue };
-                for window in (since..=newest).step_by(every as usize).take(MOST_WINDOWS) {
-                    self.enter(Key { id: feed.cell, window: Some(window) }, unknown);
+                if let Some(since) = self.catalog.queries[&feed.cell.query].since.filter(|&since| since <= newest) {
+                    self.hold_for_good(feed.cell, since..=newest);
                 }
             }
         }

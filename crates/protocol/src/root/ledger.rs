@@ -5,6 +5,7 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Cell, Fold, Key, Millis, QueryId, Span, Time};
@@ -66,6 +67,11 @@ impl Ledger {
 
     pub fn first_window(&self, query: QueryId) -> Option<Time> {
         self.pages.range((query, Time::MIN)..=(query, Time::MAX)).next().map(|((_, window), _)| *window)
+    }
+
+    /// Those of these windows that have a page.
+    pub fn windows(&self, query: QueryId, among: RangeInclusive<Time>) -> impl Iterator<Item = Time> {
+        self.pages.range((query, *among.start())..=(query, *among.end())).map(|((_, window), _)| *window)
     }
 
     pub fn get(&self, key: Key<Cell>) -> Option<Span> {

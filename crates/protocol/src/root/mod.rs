@@ -20,6 +20,7 @@
 mod admin;
 mod alarms;
 mod allowance;
+pub(crate) mod clock;
 mod cohort;
 mod command;
 mod digest;
@@ -84,6 +85,8 @@ pub struct State {
     version: u64,
     ticks: u64,
     founded_at: Option<Time>,
+    /// The leader's time at the last tick.
+    ticked_at: Option<Time>,
     lineage: u64,
     tuning: Tuning,
     catalog: Shared<Catalog>,
@@ -209,6 +212,11 @@ impl State {
         self.founded_at.is_some()
     }
 
+    /// The last time at which the network is known to have run, for a root to check its clock against.
+    pub fn recorded_time(&self) -> Option<Time> {
+        self.ticked_at.or(self.founded_at).filter(|&time| time >= crate::YEAR_2000)
+    }
+
     pub fn version(&self) -> u64 {
         self.version
     }
@@ -230,7 +238,7 @@ impl State {
         match (message, seat.cohort.filter(|_| seat.link == Some(link))) {
             (HubToRoot::Hello { run }, _) => self.greet(hub, link, run),
             (_, None) => self.applied.mail.push((link, Mail::Close)),
-            (HubToRoot::Tell { .. } | HubToRoot::Holding(_), _) => {} // The gate keeps these.
+            (HubToRoot::Tell { .. } | HubToRoot::Holding(_) | HubToRoot::WallClock(_), _) => {} // The gate keeps these.
             (HubToRoot::Throttled(throttled), _) => seat.hear_throttled(throttled, self.ticks),
             (HubToRoot::Waiting(names), _) => self.note_waiting(hub, names),
             (HubToRoot::Claim(bytes), _) => {
@@ -245,6 +253,7 @@ impl State {
 
     fn tick(&mut self, epoch: u64, time: Time, traffic: Vec<(HubId, u64)>) {
         self.ticks += 1;
+        self.ticked_at = Some(time);
         self.applied.ticked = true;
         // Links end with the leader that had them.
         self.seats.iter_mut().filter(|seat| seat.link.is_some_and(|link| link.epoch != epoch)).for_each(Seat::leave);

@@ -5,6 +5,7 @@
 //! Holds are decided here, after every command, so they are the same on every root and after any restart.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Cell, DepotId, Fold, Key, Rule, Span, Time, Version};
@@ -32,28 +33,45 @@ pub(super) struct Edit {
     cursors: BTreeMap<DepotId, (Time, Version)>,
     /// Maxima that may have fallen, and so must be found again.
     rescan: BTreeSet<Key<Cell>>,
+    /// Windows that can never be known.
+    unknowable: Vec<(Cell, RangeInclusive<Time>)>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Holds {
     /// Each held row's last provable interval, and the state version at which it was held.
     rows: BTreeMap<Key<Cell>, (Option<Span>, u64)>,
+    /// Windows that are held for good, with the version likewise. One that is not also in `rows` was empty then.
+    ranges: BTreeMap<Cell, Vec<(RangeInclusive<Time>, u64)>>,
     /// How far each depot was covered just before that version.
     coverage: BTreeMap<u64, Shared<Coverage>>,
 }
 
 impl Holds {
     pub fn get(&self, key: Key<Cell>) -> Option<(Option<Span>, &Shared<Coverage>)> {
-        self.rows.get(&key).map(|(span, version)| (*span, &self.coverage[version]))
+        let (span, version) = self.rows.get(&key).copied().or_else(|| Some((None, self.held_for_good(key)?)))?;
+        Some((span, &self.coverage[&version]))
     }
 
+    /// The version of the earliest range that this row is in.
+    fn held_for_good(&self, key: Key<Cell>) -> Option<u64> {
+        let (window, ranges) = (key.window?, self.ranges.get(&key.id)?);
+        ranges.iter().find(|(windows, _)| windows.contains(&window)).map(|&(_, version)| version)
+    }
+
+    /// The rows that are held one by one.
     pub fn keys(&self) -> impl ExactSizeIterator<Item = Key<Cell>> + '_ {
         self.rows.keys().copied()
     }
 
     pub fn retain(&mut self, keep: impl Fn(Key<Cell>) -> bool) {
         self.rows.retain(|&key, _| keep(key));
-        let used: BTreeSet<u64> = self.rows.values().map(|row| row.1).collect();
+        self.ranges.retain(|&id, ranges| {
+            ranges.retain(|(windows, _)| keep(Key { id, window: Some(*windows.end()) }));
+            !ranges.is_empty()
+        });
+        let ranges = self.ranges.values().flatten().map(|range| range.1);
+        let used: BTreeSet<u64> = self.rows.values().map(|row| row.1).chain(ranges).collect();
         self.coverage.retain(|version, _| used.contains(version));
     }
 }
@@ -129,6 +147,28 @@ impl State {
         }
     }
 
+    /// Holds a cell's windows for good, as they were before this command. There may be millions, so only those that
+    /// have something to show are held one by one.
+    pub(super) fn hold_for_good(&mut self, cell: Cell, windows: RangeInclusive<Time>) {
+        let ranges = self.holds.ranges.get(&cell).into_iter().flatten();
+        let mut ranges =
+            ranges.map(|range| &range.0).chain(self.edit.unknowable.iter().filter(|it| it.0 == cell).map(|it| &it.1));
+        if ranges.any(|held| held.contains(windows.start()) && held.contains(windows.end())) {
+            return;
+        }
+        let key = |window| Key { id: cell, window: Some(window) };
+        let ended = self.ledger.windows(cell.query, windows.clone()).map(key);
+        let ended = ended.filter(|&key| self.ledger.get(key).is_some());
+        let open = self.totals.of_cell(cell).map(|(key, _)| key);
+        let others = open.chain(self.edit.rows.keys().copied()).chain(self.holds.keys());
+        let others = others.filter(|key| key.id == cell && key.window.is_some_and(|window| windows.contains(&window)));
+        let unknown = Span { low: -Span::LIMIT, high: Span::LIMIT, count: 0 };
+        for key in ended.chain(others).collect::<BTreeSet<_>>() {
+            self.enter(key, unknown);
+        }
+        self.edit.unknowable.push((cell, windows));
+    }
+
     /// Ends a command: holds the rows that it made too wide, and frees those that it mended.
     pub(super) fn publish(&mut self) {
         let mut edit = std::mem::take(&mut self.edit);
@@ -138,6 +178,9 @@ impl State {
         let (mut held, mut freed) = (false, false);
         for (key, before) in edit.rows.drain() {
             let Some(query) = self.index.terms(key.id) else { continue };
+            if self.holds.held_for_good(key).is_some() {
+                continue;
+            }
             if is_provable(query, self.row(key, query.rule.fold)) {
                 freed |= self.holds.rows.remove(&key).is_some();
             } else if let std::collections::btree_map::Entry::Vacant(row) = self.holds.rows.entry(key) {
@@ -145,6 +188,10 @@ impl State {
                 self.unsettled.insert(key.id);
                 held = true;
             }
+        }
+        for (cell, windows) in edit.unknowable {
+            self.holds.ranges.entry(cell).or_default().push((windows, self.version));
+            held = true;
         }
         // The next report will need about as much room, unless this was something far larger.
         self.edit.rows = edit.rows;

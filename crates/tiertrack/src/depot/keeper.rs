@@ -4,7 +4,8 @@
 //! Between any two of them it attends to the link and the clock, so a report is late by one batch at most.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicI64};
 use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwapOption;
@@ -37,7 +38,7 @@ pub struct Keeper {
 struct Shown {
     charter: ArcSwapOption<Charter>,
     warm: AtomicBool,
-    is_copy: AtomicBool,
+    takes_readings: AtomicBool,
     /// Log time less monotonic time.
     clock: AtomicI64,
 }
@@ -89,7 +90,8 @@ impl Keeper {
         let now = clock::now();
         let status = self.depot.status(now);
         self.shown.clock.store(status.log_time - now.mono, Relaxed);
-        self.shown.is_copy.store(self.depot.is_copy(), Relaxed);
+        let takes_readings = self.shown.warm.load(Relaxed) && self.depot.check_ready().is_ok();
+        self.shown.takes_readings.store(takes_readings, Release);
         self.metrics.connected.set(status.hub.is_some().into());
         self.metrics.confirmed.set(status.confirmed.unwrap_or(0) / 1000);
         let shown = self.shown.charter.load().as_ref().map(|charter| charter.digest);
@@ -132,11 +134,24 @@ impl Handle {
     }
 
     pub fn is_ready(&self) -> bool {
-        self.shown.warm.load(Relaxed) && !self.shown.is_copy.load(Relaxed) && self.charter().is_some()
+        self.shown.takes_readings.load(Acquire) && self.charter().is_some()
     }
 
     pub fn log_time(&self) -> Time {
         clock::now().mono + self.shown.clock.load(Relaxed)
+    }
+
+    /// The date for readings that come without one. Just after a start the clock may yet change, and that is waited for.
+    pub async fn time_for_readings(&self) -> Result<Time, IntakeError> {
+        if self.is_ready() {
+            return Ok(self.log_time());
+        }
+        self.call(|Keeper { depot, .. }| depot.check_ready().map(|()| depot.status(clock::now()).log_time)).await
+    }
+
+    /// See [`Depot::could_misjudge`].
+    pub async fn could_misjudge(&self, time: Time) -> bool {
+        time > self.log_time() && self.call(move |keeper| keeper.depot.could_misjudge(clock::now(), time)).await
     }
 
     /// Logs a batch. `held` travels with it, so that whatever accounts for its memory lasts as long as it does.

@@ -36,6 +36,8 @@ type Stamps = [Option<(u64, SystemTime)>; 3];
 #[derive(Clone)]
 struct Loaded {
     holder: Peer,
+    /// When the certificate's file was written, in Unix seconds.
+    installed: u64,
     key: Arc<SingleCertAndKey>,
     authorities: Arc<RootCertStore>,
 }
@@ -85,9 +87,10 @@ impl Identity {
     }
 
     fn parts(&self, role: Role, name: Option<String>) -> (Arc<SingleCertAndKey>, Arc<Expect>) {
-        let Loaded { key, authorities, .. } = self.current();
+        let Loaded { key, authorities, holder, installed } = self.current();
+        let own_life = installed..=holder.expires.try_into().unwrap_or(0);
         let algorithms = self.0.provider.signature_verification_algorithms;
-        (key, Arc::new(Expect { authorities, algorithms, role, name }))
+        (key, Arc::new(Expect { authorities, algorithms, role, name, own_life }))
     }
 
     /// The files as they are now or, if those are unusable, as they last were when usable.
@@ -124,5 +127,6 @@ fn read(folder: &Path, role: Role, name: &str, provider: &CryptoProvider) -> Res
     let chain = vec![read_pem(&folder.join(CERT_FILE))?];
     let key = CertifiedKey::from_der(chain, read_pem(&folder.join(KEY_FILE))?, provider)?;
     let authorities = read_authorities(&folder.join(CA_FILE))?;
-    Ok(Loaded { holder, key: Arc::new(key.into()), authorities: Arc::new(authorities) })
+    let installed = fs::metadata(folder.join(CERT_FILE)).map_or(u64::MAX, |file| file.mtime().try_into().unwrap_or(0));
+    Ok(Loaded { holder, installed, key: Arc::new(key.into()), authorities: Arc::new(authorities) })
 }

@@ -2,7 +2,9 @@
 //!
 //! Signatures and dates are left to rustls. This adds the role and name, in place of the host name that the web checks.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::verify_server_cert_signed_by_trust_anchor;
@@ -25,6 +27,8 @@ pub(super) struct Expect {
     pub role: Role,
     /// A dialler knows which node it called. A listener takes any of the role.
     pub name: Option<String>,
+    /// From when this node's own certificate was installed until it ends, in Unix seconds.
+    pub own_life: RangeInclusive<u64>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -32,7 +36,17 @@ pub(super) struct Expect {
 struct Unexpected(Role, String);
 
 impl Expect {
+    /// A clock by which this node's own certificate has ended may be years fast, and would keep it from every peer that
+    /// could tell it the time. It then goes by the last time that it can be sure of. If its clock is right, peers refuse it.
+    fn credible(&self, now: UnixTime) -> UnixTime {
+        match now.as_secs() > *self.own_life.end() {
+            true => now.min(UnixTime::since_unix_epoch(Duration::from_secs(*self.own_life.start()))),
+            false => now,
+        }
+    }
+
     fn check(&self, der: &CertificateDer<'_>, now: UnixTime) -> Result<(), Error> {
+        let now = self.credible(now);
         // Node certificates have no key usage, so the check for servers serves both ends. Any chain is ignored.
         let parsed = ParsedCertificate::try_from(der)?;
         verify_server_cert_signed_by_trust_anchor(&parsed, &self.authorities, &[], now, self.algorithms.all)?;

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_group::{Group, Machine, Unavailable};
 use tiertrack_protocol::inquiry::{Findings, Inquiry, InquiryError};
 use tiertrack_protocol::root::{Applied, Change, Command, LeaderClock, Outcome, State};
-use tiertrack_protocol::{Now, SteadyClock};
+use tiertrack_protocol::{Now, SteadyClock, Voter};
 use tiertrack_query::Time;
 
 use super::feed::Feed;
@@ -65,13 +65,12 @@ pub struct Root {
     pub name: Arc<str>,
     pub(super) group: Group<Replicated>,
     pub(super) feed: Arc<Feed>,
-    clock: Arc<Mutex<SteadyClock>>,
+    pub(super) clock: Arc<Mutex<SteadyClock>>,
     leaders: Arc<Mutex<Leaders>>,
 }
 
 impl Root {
-    pub(super) fn new(name: String, group: Group<Replicated>) -> Self {
-        let clock = Arc::new(Mutex::new(SteadyClock::new(clock::now())));
+    pub(super) fn new(name: String, group: Group<Replicated>, clock: Arc<Mutex<SteadyClock>>) -> Self {
         Self { name: name.into(), group, feed: Arc::default(), clock, leaders: Arc::default() }
     }
 
@@ -98,13 +97,32 @@ impl Root {
     /// Passes a read barrier, or fails with 503.
     pub async fn be_sure(&self) -> Result<Sure, ApiError> {
         let barrier = self.group.barrier(PATIENCE).await.map_err(unavailable)?;
-        let clock = postcard::from_bytes(&barrier.stamp).map_err(ApiError::internal)?;
+        let (clock, wall) = postcard::from_bytes(&barrier.stamp).map_err(ApiError::internal)?;
         self.leaders.lock().hear(clock, barrier.asked, Instant::now());
+        self.check_clock(wall).await?;
         let (time, leaders) = (self.time(), self.leader_clocks());
         match self.glance(move |state| (state.is_founded(), state.can_judge(time, &leaders))).await {
             (false, _) => Err(ApiError::unavailable("the network has not been founded yet")),
             (_, false) => Err(ApiError::unavailable("waiting for depots to confirm in again, after a restart")),
             _ => Ok(Sure { asked: barrier.asked }),
+        }
+    }
+
+    /// Fails while this root does not know the time. `leaders` is the leader's time, if that knows it.
+    async fn check_clock(&self, leaders: Option<Time>) -> Result<(), ApiError> {
+        // A state that has yet to be founded has nothing to check the clock against.
+        let Some(recorded) = self.glance(|state| state.is_founded().then(|| state.recorded_time())).await else {
+            return Ok(());
+        };
+        let (leads, now) = (self.leads(), clock::now());
+        let mut clock = self.clock.lock();
+        clock.check(now, recorded);
+        leaders.filter(|_| !leads).into_iter().for_each(|wall| clock.hear(now, Voter::Leader, wall));
+        match clock.can_answer(now) {
+            true => Ok(()),
+            false => {
+                Err(ApiError::unavailable("this root's clock is far from the last recorded time; asking other nodes"))
+            }
         }
     }
 

@@ -18,7 +18,7 @@ use serde::Serialize;
 use tiertrack_group::{Leader, Question, Unavailable};
 use tiertrack_protocol::inquiry::{Findings, InquiryError};
 use tiertrack_protocol::root::{Command, Gate, LeaderClock, Lobby};
-use tiertrack_protocol::{Traffic, Tuning};
+use tiertrack_protocol::{SteadyClock, Traffic, Tuning};
 use tiertrack_query::{Catalog, Time};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
@@ -53,10 +53,11 @@ pub(super) struct Office {
 }
 
 impl Office {
-    /// The leader's clock, for a read barrier to carry back.
-    pub fn stamp(&self) -> Vec<u8> {
-        let clock = LeaderClock { epoch: *self.epoch.lock(), mono: clock::now().mono };
-        postcard::to_stdvec(&clock).expect("two numbers can be serialised")
+    /// The leader's clocks, for a read barrier to carry back.
+    pub fn stamp(&self, wall: &Mutex<SteadyClock>) -> Vec<u8> {
+        let now = clock::now();
+        let clock = LeaderClock { epoch: *self.epoch.lock(), mono: now.mono };
+        postcard::to_stdvec(&(clock, wall.lock().known(now))).expect("numbers can be serialised")
     }
 }
 
@@ -150,8 +151,11 @@ impl Hubs {
         let mut leaders = group.leader();
         let epoch = rand::random_range(1..=u64::MAX);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let recorded = group.read(|state| state.0.recorded_time());
+        self.root.clock.lock().check(clock::now(), recorded);
         let mut gate = Gate::new(epoch, self.root.now()).with_helpers(cores.saturating_sub(2).clamp(1, MOST_HELPERS));
         *self.office.epoch.lock() = epoch;
+        gate.consult(clock::now(), &mut self.root.clock.lock());
 
         let (mut batch, mut inquirers) = (Batch::default(), Inquirers::new());
         let (commands, effects) = group.read(|state| self.lobby.admit(self.root.now(), &state.0, &mut gate));
@@ -162,6 +166,7 @@ impl Hubs {
         let (mut in_flight, mut jobs) = (pin!(Fuse::terminated()), FuturesUnordered::new());
         let mut spacing = pin!(sleep(Duration::ZERO));
         loop {
+            gate.consult(clock::now(), &mut self.root.clock.lock());
             jobs.extend(std::iter::from_fn(|| gate.next_job()).map(|job| blocking(|| job.run())));
             let could_propose = in_flight.is_terminated() && !batch.commands.is_empty();
             let lingers = could_propose && Instant::now() < spacing.deadline() && batch.can_wait();

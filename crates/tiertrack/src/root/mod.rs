@@ -30,7 +30,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use tiertrack_group::{Config, Group};
-use tiertrack_protocol::Tuning;
+use tiertrack_protocol::{SteadyClock, Tuning};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinSet;
 
@@ -144,7 +144,8 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
     let server = Server::bind(&args.node.http)?;
 
     let (peers, office) = (Arc::new(Peers::new(dialer)), Arc::new(Office::default()));
-    let stamper = office.clone();
+    let clock = Arc::new(parking_lot::Mutex::new(SteadyClock::new(crate::clock::now())));
+    let (stamper, wall) = (office.clone(), clock.clone());
     let (group, questions, member) = Group::new(Config {
         name: args.node.name.clone(),
         peers: others,
@@ -155,9 +156,9 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
         snapshot_every: SNAPSHOT_EVERY,
         compare_every: COMPARE_EVERY,
         transport: peers.clone(),
-        stamp: Arc::new(move || stamper.stamp()),
+        stamp: Arc::new(move || stamper.stamp(&wall)),
     });
-    let root = Root::new(args.node.name, group.clone());
+    let root = Root::new(args.node.name, group.clone(), clock);
 
     let mut registry = http::node_registry();
     links.register(&mut registry);

@@ -84,7 +84,7 @@ fn seed_of(is_wanted: impl Fn(Question) -> bool) -> u64 {
 }
 
 /// Proposes a query with 10 s windows, which was asked for at `time`.
-fn put_windowed_query(world: &mut World, time: i64) {
+pub(super) fn put_windowed_query(world: &mut World, time: i64) {
     let seed = seed_of(|it| it.every == Some(10_000) && it.condition.is_none());
     let question = Question::random(&mut Rng::with_seed(seed));
     let change = Change::PutQuery { name: "q1".into(), text: question.text() };

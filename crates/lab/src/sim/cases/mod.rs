@@ -2,6 +2,7 @@
 //! does any other.
 
 mod answers;
+mod clocks;
 mod thrift;
 
 use std::collections::BTreeMap;

@@ -38,7 +38,7 @@ pub async fn write(
     Query(Options { precision }): Query<Options>,
     request: Request,
 ) -> Result<Response, ApiError> {
-    let now = api.keeper.log_time();
+    let now = api.keeper.time_for_readings().await?;
     let (batch, account) = body::read_batch(&api, request, move |b| parse::line_protocol(b, precision, now)).await?;
     let (receipt, _) = api.keeper.ingest(batch, account).await?;
     let Some((index, reason)) = receipt.rejected.first() else { return Ok(StatusCode::NO_CONTENT.into_response()) };

@@ -59,7 +59,7 @@ struct Rejection {
     (status = 400, description = "The body is not a JSON array"),
     (status = 413, description = "Over 32 MiB or 250,000 readings"),
     (status = 429, description = "Busy with other large batches"),
-    (status = 503, description = "The log is empty, and the depot has not yet reached the root"),
+    (status = 503, description = "The log is empty or the clock does not fit it, and the depot has not yet reached the root"),
     (status = 507, description = "The disk is full. Nothing was logged"),
 ))]
 pub async fn post(State(api): State<Api>, _: MaySend, request: Request) -> Result<impl IntoResponse, ApiError> {

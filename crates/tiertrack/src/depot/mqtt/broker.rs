@@ -2,12 +2,15 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use futures_util::{SinkExt, StreamExt};
 use rumqttc::{Connect, ConnectAuth, ConnectReturnCode, Packet, QoS, Subscribe, SubscribeFilter};
-use rustls::pki_types::ServerName;
+use rustls::pki_types::{ServerName, UnixTime};
+use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore};
+use tiertrack_query::Time;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
@@ -43,9 +46,18 @@ pub type Connection = Framed<Either<TcpStream, Box<TlsStream<TcpStream>>>, Frami
 
 pub struct Broker {
     pub address: String,
-    tls: Option<(TlsConnector, ServerName<'static>)>,
+    tls: Option<(ClientConfig, ServerName<'static>)>,
     connect: Connect,
     subscribe: Subscribe,
+}
+
+#[derive(Debug)]
+struct FixedTime(Time);
+
+impl TimeProvider for FixedTime {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::since_unix_epoch(Duration::from_millis(self.0.try_into().ok()?)))
+    }
 }
 
 impl Broker {
@@ -75,7 +87,7 @@ impl Broker {
                     .with_safe_default_protocol_versions()?
                     .with_root_certificates(trusted)
                     .with_no_client_auth();
-                Some((TlsConnector::from(Arc::new(config)), ServerName::try_from(host)?))
+                Some((config, ServerName::try_from(host)?))
             }
             None => None,
         };
@@ -85,11 +97,17 @@ impl Broker {
     }
 
     /// Connects and asks to subscribe. Also says whether the broker still had our session.
-    pub async fn connect(&self) -> anyhow::Result<(Connection, bool)> {
+    ///
+    /// Its certificate is judged at `log_time`, which is right even when the machine's clock is not.
+    pub async fn connect(&self, log_time: Time) -> anyhow::Result<(Connection, bool)> {
         let tcp = TcpStream::connect(&self.address).await?;
         tcp.set_nodelay(true)?;
         let stream = match &self.tls {
-            Some((connector, name)) => Either::Right(Box::new(connector.connect(name.clone(), tcp).await?)),
+            Some((config, name)) => {
+                let mut config = config.clone();
+                config.time_provider = Arc::new(FixedTime(log_time));
+                Either::Right(Box::new(TlsConnector::from(Arc::new(config)).connect(name.clone(), tcp).await?))
+            }
             None => Either::Left(tcp),
         };
         let mut connection = Framed::new(stream, Framing::default());

@@ -4,6 +4,9 @@
 //! again, in order, on the next connection. A message is acknowledged only once its readings are synced or it is on the
 //! shelf, and any failure simply drops the connection. So nothing is lost. A reading must carry its own time, so one
 //! that comes again is a duplicate to the log, and nothing counts twice.
+//!
+//! A publisher cannot be told that its reading was rejected. So one that seems to come from the future stays with the
+//! broker until the root has confirmed that the depot's own clock is not slow.
 
 mod broker;
 mod framing;
@@ -15,6 +18,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use rumqttc::{Packet, PubAck, Publish, QoS, SubscribeReasonCode};
+use tiertrack_query::Time;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::broker::Connection;
@@ -48,7 +52,8 @@ pub async fn subscribe(broker: Broker, keeper: Handle, shelf: Shelf) {
 }
 
 async fn session(broker: &Broker, keeper: &Handle, shelf: &Shelf) -> anyhow::Result<Infallible> {
-    let (mut connection, resumed) = timeout(KEEP_ALIVE, broker.connect()).await.context("no answer")??;
+    let (mut connection, resumed) =
+        timeout(KEEP_ALIVE, broker.connect(keeper.log_time())).await.context("no answer")??;
     let (mut ping_at, mut heard) = (Instant::now() + KEEP_ALIVE / 2, true);
     loop {
         let mut replies = Vec::new();
@@ -100,6 +105,19 @@ async fn receive(connection: &mut Connection, keeper: &Handle) -> anyhow::Result
     Ok(messages)
 }
 
+/// Waits until a reading at `time` can be judged. Gives up before the broker would drop a connection that is so quiet.
+async fn await_clock(time: Time, keeper: &Handle) -> anyhow::Result<()> {
+    let give_up_at = Instant::now() + KEEP_ALIVE / 2;
+    while keeper.could_misjudge(time).await {
+        ensure!(
+            Instant::now() < give_up_at,
+            "a reading is ahead of the depot's clock, so messages stay with the broker until a hub confirms the time"
+        );
+        sleep(RETRY / 4).await;
+    }
+    Ok(())
+}
+
 /// Logs the messages as one batch, and shelves those that were not logged in full.
 async fn store(mut messages: Vec<Message>, keeper: &Handle, shelf: &Shelf) -> anyhow::Result<()> {
     // For each item of the batch, the message that it came in.
@@ -112,6 +130,8 @@ async fn store(mut messages: Vec<Message>, keeper: &Handle, shelf: &Shelf) -> an
         }
     }
     if !sources.is_empty() {
+        let newest = batch.iter().flatten().map(|reading| reading.time).max();
+        await_clock(newest.unwrap_or(0), keeper).await?;
         for (index, reason) in keeper.ingest(batch, ()).await?.0.rejected {
             messages[sources[index]].1.get_or_insert(reason);
         }

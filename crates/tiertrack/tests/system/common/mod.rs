@@ -4,6 +4,7 @@ mod browser;
 mod keys;
 mod network;
 mod sensors;
+pub mod wrong_clock;
 
 use std::ffi::OsStr;
 use std::fmt::Debug;

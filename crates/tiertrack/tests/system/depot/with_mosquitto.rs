@@ -12,7 +12,11 @@ use serde_json::json;
 use tokio_util::bytes::BytesMut;
 
 use super::{logged, reading};
+use crate::common::wrong_clock::unset;
 use crate::common::{Network, eventually, now, until};
+
+/// Some time in the past.
+const T: i64 = 1_700_000_000_000;
 
 struct Mosquitto {
     process: Child,
@@ -106,11 +110,11 @@ fn a_message_that_could_not_be_synced_is_not_acknowledged() {
     let mut network = Network::start();
     let mut broker = Mosquitto::start(&mut network, false);
     network.limit_file_size("d1", Some(0));
-    broker.publish("readings/t1", json!({ "time": 5, "value": 1 }));
+    broker.publish("readings/t1", json!({ "time": T + 5, "value": 1 }));
     until("the depot has failed to log it", || !network.metrics("d1").contains("log_failures_total 0"));
     network.restart("d1");
     network.await_ready("d1");
-    until("it has come again", || logged(&network) == ["t1,5,1"]);
+    until("it has come again", || logged(&network) == [format!("t1,{},1", T + 5)]);
 }
 
 #[test]
@@ -120,12 +124,12 @@ fn unusable_messages_are_counted_and_kept_and_block_nothing() {
     broker.publish("readings/t1", "warm");
     broker.publish("readings/t1", json!({ "value": 1 }));
     broker.publish("readings/t1", "x".repeat(1 << 20));
-    broker.publish("readings/gateway", json!([reading("door1", 5, 1), reading("t2", 5, 1)]));
-    broker.publish("other/t1", json!({ "time": 6, "value": 1 }));
-    broker.publish("readings/t1", json!({ "time": 7, "value": 2 }));
+    broker.publish("readings/gateway", json!([reading("door1", T + 5, 1), reading("t2", T + 5, 1)]));
+    broker.publish("other/t1", json!({ "time": T + 6, "value": 1 }));
+    broker.publish("readings/t1", json!({ "time": T + 7, "value": 2 }));
     until("all five are dealt with", || network.metrics("d1").contains("mqtt_messages_total 5"));
     assert!(network.metrics("d1").contains("mqtt_unusable_total 4"));
-    assert_eq!(logged(&network), ["door1,5,1", "t1,7,2"]);
+    assert_eq!(logged(&network), [format!("door1,{},1", T + 5), format!("t1,{},2", T + 7)]);
 
     network.restart("d1");
     network.await_ready("d1");
@@ -134,4 +138,35 @@ fn unusable_messages_are_counted_and_kept_and_block_nothing() {
     for (index, reason) in ["JSON", "the time is missing", "over 128 KiB", "no such sensor"].into_iter().enumerate() {
         assert!(kept[index]["reason"].as_str().unwrap().contains(reason), "{kept}");
     }
+}
+
+/// It is over TLS, with a certificate that is valid from 1975.
+#[test]
+fn a_depot_that_boots_in_1970_loses_nothing_that_its_broker_kept() {
+    let mut network = Network::start();
+    let mut broker = Mosquitto::start(&mut network, true);
+    network.kill("d1");
+    let start = now();
+    (0..50).for_each(|n| broker.publish("readings/t1", json!({ "time": start + n, "value": n })));
+    network.restart_with_clock("d1", unset());
+    network.await_source("d1", "has every reading covered", |source| source["readings"] == 50);
+    assert_eq!(network.api("d1").get("/api/v1/mqtt/unusable").unwrap(), json!([]));
+}
+
+/// A clock that stood still while the machine was off fits the log, so a depot that is cut off cannot rule that out.
+#[test]
+fn a_reading_from_the_future_stays_with_the_broker_until_the_root_confirms_the_time() {
+    let mut network = Network::start();
+    let mut broker = Mosquitto::start(&mut network, false);
+    ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
+    network.restart("d1");
+    await_subscription(&network);
+    let time = now();
+    broker.publish("readings/t1", json!({ "time": time, "value": 1 }));
+    broker.publish("readings/door1", json!({ "time": time + 3_600_000, "value": 1 }));
+    until("the depot has hung up", || network.metrics("d1").contains("tiertrack_depot_mqtt_connected 0"));
+    assert!(network.metrics("d1").contains("mqtt_unusable_total 0"));
+    network.restart("h1");
+    until("the false one is set aside", || network.metrics("d1").contains("mqtt_unusable_total 1"));
+    assert_eq!(logged(&network), [format!("t1,{time},1")]);
 }
