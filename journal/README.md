@@ -12,6 +12,7 @@ are from the commit at which they were taken. Current ones are in [BENCHMARKS.md
 - [Maxima over `latest`: merged, or kept per depot?](extremes.md)
 - [A depot that loses its disk](lost-disks.md)
 - [Time](clocks.md)
+- [Clocks that are years out at boot](wrong-clock-at-boot.md)
 
 **Bytes**
 - [Dividing allowances](dividing-allowances.md)

@@ -48,12 +48,12 @@ Log time can never go back, so one bad step forward is permanent. It runs on the
 
 - If the depot's wall clock and the root's agree, it follows at once.
 - If only the root says so, it follows after 12 s, so that a depot with a wrong clock is current within the promised 30 s.
-  It does not follow by more than 25 hours, unless its own wall clock is provably wrong.
+  It does not follow by more than 25 hours, unless its own wall clock has never agreed with the root's.
 - If it is ahead, it loses 5% until it is not. Faster would hide a silent sensor, and so did losing it in a step at each pulse.
 
 That leaves the root's own clock. If it stepped an hour ahead for a minute, 1,500 logs would follow and take 20 hours to
 come back. If they did not follow, all would be stale. So the root itself believes a large step only once it has lasted
-10 minutes. A root that *starts* with a wrong clock is believed; that is the remaining exposure, and it costs bytes and
+10 minutes. A root that *starts* with a clock that is under 25 hours out is believed ([beyond that it asks](wrong-clock-at-boot.md)); that is the remaining exposure, and it costs bytes and
 true log times but no wrong answer.
 
 When the root did come to believe a step forward, every depot was stale until it had followed. Now depots are told 30 s

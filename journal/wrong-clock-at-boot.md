@@ -1,0 +1,48 @@
+# Clocks that are years out at boot
+
+**Problem.** A machine with a flat battery boots in 1970, or at some date that its firmware chose. Two such boots were tried from outside.
+A depot in 1970 acknowledged and discarded a third of its broker's messages, as being from the future. A depot in next year wrote that
+date into its log, which cannot go back, so its windows stayed empty, settled and fresh, and a wipe did not cure it. Our own tests
+missed both: the simulator's clocks erred by an hour at most, and libfaketime never reached the daemons.
+
+The options below were weighed by reasoning. Only the chosen ones were built.
+
+## Depots
+
+| Option | Why not, or why |
+|---|---|
+| Let log time go back | Coverage would go back with it. |
+| Never take readings until a hub is reached | A power cut during an outage would stop a depot with a good clock. |
+| Carry on from the end of the log | The downtime is left out, so current readings look like the future, and undated ones get wrong dates. |
+| **Believe a clock that fits the log; otherwise answer 503 until the root's time is heard** | Chosen. |
+
+A clock can fit the log and be wrong, as when a machine starts from the time at which it was shut down. HTTP senders are told of a
+rejection, but MQTT publishers are not. So a reading from the future stays with the broker until the root has confirmed the clock. The price
+is that one sensor with a fast clock blocks the queue of a depot that restarted during an outage. A spool on the depot's disk would avoid that, and
+would be a second log to keep in order. Such a depot also used to refuse for ever to follow the root by over 25 hours. That limit now applies only
+once its wall clock has agreed with the root.
+
+## Roots
+
+A root cannot tell a clock that is a year fast from a year's shutdown, so it needs a second opinion.
+
+| Whose | Why not, or why |
+|---|---|
+| The depots' covered times | My first plan. They came from the root, so a root that was once wrong could never be corrected. After a long shutdown they are as old as its own record. |
+| The other roots' | There may be none. Followers do use the leader's. |
+| A wall time in every hub's hello | It costs bytes in each handshake, and a hello can wait at a follower for any length of time. |
+| **The hubs', asked for only in doubt** | Chosen. It costs nothing otherwise, and no depot hears a time until the vote is counted. |
+
+I first required two clocks to agree within a minute. The simulator's month-long shutdown failed, since its clocks had drifted minutes
+apart. Agreeing on the date is now enough to make a time eligible, and closer agreement ranks the eligible.
+
+## Certificates
+
+They last 825 days, so a clock three years fast refuses every peer that could correct it. Skipping the check of expiry would let old keys
+in everywhere. A node therefore distrusts its clock only when that says that its *own* certificate has ended. [SECURITY.md](../SECURITY.md) has the cost.
+
+## Unknowable windows
+
+A lost disk can make a new query's windows unknowable. Only the first 1,000 were marked, which is under three hours of a 10 s query, and later ones
+settled without the lost readings. Marking each would let a wrong date fill the root's memory. The root now holds a range for each cell, and marks
+one by one only those windows that already have a value to keep.
