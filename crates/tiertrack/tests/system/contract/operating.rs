@@ -87,7 +87,8 @@ fn retention_drops_old_readings_but_none_that_the_root_has_not_confirmed() {
     relays.iter().for_each(|relay| relay.set(Flow::Cut));
     // Each batch fills a segment, and is older than the next by more than the day that is kept for `for`.
     let fill = |batch: i64| {
-        let readings: Vec<_> = (0..150_000).map(|n| ("t1", batch * 100_000_000 + n, 4.0)).collect();
+        let readings: Vec<_> =
+            (0..150_000).map(|n| ("t1", tiertrack_protocol::YEAR_2000 + batch * 100_000_000 + n, 4.0)).collect();
         log(&network, "d1", &readings)
     };
     let first = fill(0);

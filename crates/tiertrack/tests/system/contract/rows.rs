@@ -102,7 +102,7 @@ fn latest_is_the_last_reading_however_old_and_previous_is_null_for_the_first() {
         let snapshot = covering(&network, time);
         ["all", "rose"].map(|name| rows(&snapshot, name)[0]["value"].as_f64().unwrap())
     };
-    assert_eq!(shown(log(&network, "d1", &[("t1", 1000, 3.0)])), [3.0, 0.0]);
+    assert_eq!(shown(log(&network, "d1", &[("t1", tiertrack_protocol::YEAR_2000, 3.0)])), [3.0, 0.0]);
     assert_eq!(shown(network.log("d1", "t1", 7.0)), [7.0, 7.0]);
     assert_eq!(shown(log(&network, "d1", &[("t1", now() + 50_000, 1.0)])), [1.0, 0.0]);
 }
