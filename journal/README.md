@@ -36,6 +36,7 @@ are from the commit at which they were taken. Current ones are in [BENCHMARKS.md
 
 **The control room**
 - [A root whose disk went back in time](old-disks.md), and [sensors that a restored one has forgotten](forgotten-sensors.md)
+- [A root whose bytes are wrong](damaged-roots.md), on disk or in memory
 - [Elections on a slow disk](slow-disks-and-elections.md), and [a full one](full-disk.md)
 - [Serving answers to many screens](serving-answers.md)
 - [The page](control-room-page.md), and [alarms](alarms.md)

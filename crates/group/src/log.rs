@@ -349,3 +349,34 @@ impl RaftLogStorage<Types> for Log {
         self.submit(Change::Purge(last)).await
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// redb's own header decides how the rest is read, and random flips seldom land in it.
+    const HEADER_BYTES: usize = 320;
+
+    #[tokio::test]
+    async fn a_flip_in_the_head_of_the_file_is_harmless_or_damage_or_loses_a_write_that_the_witness_counted() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, witness) = (dir.path().join("log"), Witness::new(dir.path().join("witness"), Arc::default()));
+        let mut log = Log::open(&path, witness, Room::default(), Health::default()).unwrap();
+        for term in 1..=3 {
+            log.save_vote(&Vote::new(term, 7)).await.unwrap();
+        }
+        let crashed = std::fs::read(&path).unwrap();
+        log.close().await;
+        for image in [std::fs::read(&path).unwrap(), crashed] {
+            for bit in 0..8 * HEADER_BYTES {
+                let mut damaged = image.clone();
+                damaged[bit / 8] ^= 1 << (bit % 8);
+                std::fs::write(&path, damaged).unwrap();
+                match load(&path).map(|(_, memory)| memory.header) {
+                    Ok(header) => assert!(header.writes < 3 || header.vote == log.vote(), "bit {bit}"),
+                    Err(error) => assert!(matches!(error, Error::Damaged { .. }), "bit {bit}: {error}"),
+                }
+            }
+        }
+    }
+}
