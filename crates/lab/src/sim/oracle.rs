@@ -42,7 +42,7 @@ pub struct Oracle {
     /// By depot.
     pub truths: Vec<DepotTruth>,
     watches: BTreeMap<String, Watch>,
-    retirements: BTreeMap<(usize, usize), Version>,
+    retirements: BTreeMap<(usize, usize), (Version, Time)>,
     version: u64,
     pub rows_checked: u64,
     pub rows_held: u64,
@@ -76,7 +76,7 @@ impl Oracle {
             Edit::Fleet(roster) => {
                 for (depot, entry) in roster.depots.iter().enumerate() {
                     for (sensor, _) in entry.sensors.iter().enumerate().filter(|(_, s)| s.retired || entry.retired) {
-                        self.retirements.entry((depot, sensor)).or_insert(version);
+                        self.retirements.entry((depot, sensor)).or_insert((version, time));
                     }
                 }
                 self.truths.resize_with(roster.depots.len(), DepotTruth::new);

@@ -20,8 +20,8 @@ pub struct Scene<'a> {
     pub sources: &'a [&'a Source],
     /// Bits by depot: those that have left `sources` for good.
     pub released: u64,
-    /// The catalog version that retired each depot's sensor.
-    pub retirements: &'a BTreeMap<(usize, usize), Version>,
+    /// The catalog version that retired each depot's sensor, and when.
+    pub retirements: &'a BTreeMap<(usize, usize), (Version, Time)>,
     /// Every depot has had a path for long enough that promise 6 applies to rows.
     pub must_be_current: bool,
 }
@@ -182,6 +182,9 @@ impl Watch {
                 least = Some(time.min(least.unwrap_or(Time::MAX)));
             }
         }
+        if self.has_no_sensors(group, row, scene) {
+            (least, stale) = (None, 0);
+        }
         ensure!(row.covered_to == least.filter(|&least| least >= 0), "a row's covered_to is wrong: not {least:?}");
         ensure!(row.stale_sources == stale, "stale_sources is wrong: not {stale}");
 
@@ -197,6 +200,20 @@ impl Watch {
             ensure!(row.settled || !is_due, "an ended window has not settled: at {}", scene.time);
         }
         Ok(())
+    }
+
+    /// Whether all of a row's sensors were retired before its window, their depots have said so, and it shows no readings.
+    fn has_no_sensors(&self, group: usize, row: &Row, scene: &Scene) -> bool {
+        let members = &self.groups[group].members;
+        let sensors = members.iter().flat_map(|(depot, sensors)| sensors.iter().map(|&sensor| (*depot, sensor)));
+        let retirements: Option<Vec<_>> = sensors.map(|sensor| scene.retirements.get(&sensor)).collect();
+        let Some(&(version, time)) = retirements.into_iter().flatten().max() else { return false };
+        let knows = |&(depot, _): &(usize, _)| {
+            let truth = &scene.truths[depot];
+            scene.released >> depot & 1 == 1 || truth.version_at(truth.covered_to) >= version
+        };
+        let is_empty = [row.low, row.high] == [Tally::EMPTY.result(self.question.aggregate); 2];
+        !row.held && members.iter().all(knows) && row.window.is_none_or(|start| is_empty && start >= time)
     }
 
     fn check_value(&self, row: &Row, truth: Option<f64>, is_exact: bool) -> Result<()> {
@@ -226,7 +243,7 @@ impl Watch {
     fn over_latest(&self, depot: usize, sensors: &[usize], time: Time, scene: &Scene) -> Tally {
         let truth = &scene.truths[depot];
         let value = |&sensor: &usize| {
-            if scene.retirements.get(&(depot, sensor)).is_some_and(|&version| version <= truth.version_at(time)) {
+            if scene.retirements.get(&(depot, sensor)).is_some_and(|&(version, _)| version <= truth.version_at(time)) {
                 return None;
             }
             let labels = &scene.roster.depots[depot].sensors[sensor].labels;

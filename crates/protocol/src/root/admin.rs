@@ -56,6 +56,8 @@ impl State {
             let token = Token { hash: admin, role: Role::Admin };
             self.tokens.insert("admin".to_owned(), TokenEntry { token, created_at: time });
             self.reindex(self.catalog.layouts());
+            self.timeline.fleets.insert(self.catalog.version, time);
+            self.backlog.follow(&self.catalog, time);
         }
     }
 
@@ -65,6 +67,10 @@ impl State {
             Ok(done) => done,
             Err(outcome) => return outcome,
         };
+        // A request that is repeated, perhaps after its reply was lost, leaves no second trace.
+        if self.catalog.version == version && (self.tokens.len(), self.revoked.len()) == access {
+            return outcome;
+        }
         if self.audit.len() == AUDIT_ENTRIES {
             self.audit.pop_front();
         }
@@ -72,13 +78,15 @@ impl State {
 
         if self.catalog.version != version {
             if matches!(outcome, Outcome::Fleet(_)) {
+                self.timeline.fleets.insert(self.catalog.version, time);
                 self.recompile();
                 self.recount();
             } else {
                 self.revise();
             }
             (0..self.depots.len() as DepotId).for_each(|depot| self.scar_forgotten(depot, version + 1));
-        } else if (self.tokens.len(), self.revoked.len()) != access {
+            self.backlog.follow(&self.catalog, time);
+        } else {
             let layouts = self.index.layouts();
             self.index.issue_charters(&self.catalog, layouts, &self.tokens, &self.revoked);
         }
@@ -104,8 +112,10 @@ impl State {
                 if text.every.is_some() && time < self.ledger.today() - LONGEST_FOR / 2 {
                     return refuse("the root's clock has gone back by over 12 hours; correct it first".to_owned());
                 }
-                self.catalog.put_query(&name, &text, time).map_err(Outcome::Refused)?;
-                format!("put query {name}: {}", serde_json::to_string(&text).expect("a query can be serialised"))
+                let id = self.catalog.put_query(&name, &text, time).map_err(Outcome::Refused)?;
+                let text = serde_json::to_string(&text).expect("a query can be serialised");
+                let since = self.catalog.queries[&id].since;
+                return Ok((format!("put query {name}: {text}"), Outcome::Query { id, since }));
             }
             Change::DeleteQuery { name } => {
                 self.catalog.delete_query(&name).ok_or(Outcome::NotFound)?;

@@ -1,15 +1,21 @@
 //! Which alarms stand. They are part of the replicated state because the answers alone cannot say: a row that was
 //! breached and then lost its data looks like one that never was. So no restart or change of leader forgets one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
+use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Millis, Time};
 
-use super::State;
+use super::ledger::kept_for;
+use super::{State, WindowRun};
+use crate::shared::Shared;
 
 /// How long a cleared alarm is remembered, so that its end can still be delivered.
 pub const ALARM_MEMORY: Millis = 7 * 86_400_000;
+/// The history keeps this many ended alarms, which take about 30 MB.
+const HISTORY_ENTRIES: usize = 100_000;
 
 /// What an alarm is about. The gravest sorts first.
 ///
@@ -26,6 +32,12 @@ pub enum Trouble {
     Silent(String),
     /// A second process is running under the named depot's key, and is being refused.
     Copied(String),
+    /// The named hub has no link to the roots.
+    HubDown(String),
+    /// The named hub's reports are being delayed to stay within the traffic limit.
+    HubThrottled(String),
+    /// The named root leads, and cannot reach one of its Alertmanagers.
+    Undelivered(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -65,22 +77,42 @@ impl Trouble {
             Self::Stale(depot) => ("stale", "TiertrackDepotStale", "warning", "is stale", Depot(depot)),
             Self::Silent(depot) => ("silent", "TiertrackSensorsSilent", "warning", "has silent sensors", Depot(depot)),
             Self::Copied(depot) => ("copied", "TiertrackDepotCopied", "critical", "has a copy running", Depot(depot)),
+            Self::HubDown(hub) => ("hub_down", "TiertrackHubDown", "warning", "is out of touch", Hub(hub)),
+            Self::HubThrottled(hub) => ("hub_throttled", "TiertrackHubThrottled", "warning", "is throttled", Hub(hub)),
+            Self::Undelivered(root) => {
+                ("undelivered", "TiertrackUndelivered", "critical", "cannot deliver alarms", Root(root))
+            }
         };
         Description { kind, alert_name, severity, summary, subject }
     }
 }
 
-/// The latest time that a trouble raised an alarm.
+/// One time that a trouble raised an alarm.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Episode {
     pub raised_at: Time,
     pub cleared_at: Option<Time>,
     /// What was seen when it was raised.
     pub reason: String,
+    /// It was raised for a window that had already ended, so the trouble may have been over by then.
+    pub is_late: bool,
+    /// From the start of the first window that was found past the limit while it stood, to the end of the last.
+    pub windows: Option<Range<Time>>,
 }
 
-/// At most a few entries for each depot and each row with a limit, present or gone within [`ALARM_MEMORY`].
+/// The latest episode of each trouble that is present, or has gone within [`ALARM_MEMORY`].
 pub type Alarms = BTreeMap<Trouble, Episode>;
+
+/// The alarms, and what is remembered of earlier ones.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct AlarmRecord {
+    pub latest: Alarms,
+    /// The windows that an alarm has stood for. Judging one of them again raises nothing.
+    reported: BTreeMap<Trouble, RangeSet<Time>>,
+    /// Ended episodes in the order that they ended, and how many older ones have been dropped.
+    history: Shared<VecDeque<(Trouble, Episode)>>,
+    dropped: u64,
+}
 
 /// Changes to the alarms. Applying them twice is the same as once.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -89,6 +121,18 @@ pub struct Verdicts {
     /// Each with its reason.
     pub raise: Vec<(Trouble, String)>,
     pub clear: Vec<Trouble>,
+    /// Each raises its trouble's alarm, unless that stands or the windows have been reported before.
+    pub breaches: Vec<Breach>,
+    /// Windows all of whose breaches have now been reported.
+    pub judged: Vec<WindowRun>,
+}
+
+/// Windows in which one row is past its limit.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Breach {
+    pub trouble: Trouble,
+    pub reason: String,
+    pub windows: RangeSet<Time>,
 }
 
 impl Episode {
@@ -99,27 +143,106 @@ impl Episode {
 
 impl Verdicts {
     pub fn is_empty(&self) -> bool {
-        self.raise.is_empty() && self.clear.is_empty()
+        self.raise.is_empty() && self.clear.is_empty() && self.breaches.is_empty() && self.judged.is_empty()
+    }
+}
+
+impl AlarmRecord {
+    /// Whether an alarm has stood for the window that starts at this time.
+    pub fn has_reported(&self, trouble: &Trouble, window: Time) -> bool {
+        self.reported.get(trouble).is_some_and(|windows| windows.contains(&window))
     }
 
-    pub fn apply(self, alarms: &mut Alarms) {
-        for (trouble, reason) in self.raise {
-            if !alarms.get(&trouble).is_some_and(Episode::stands) {
-                alarms.insert(trouble, Episode { raised_at: self.time, cleared_at: None, reason });
-            }
+    /// Ended episodes, newest first, each with a number that never changes.
+    pub fn history(&self) -> impl Iterator<Item = (u64, &Trouble, &Episode)> {
+        let numbered = self.history.iter().enumerate().rev();
+        numbered.map(|(at, (trouble, episode))| (self.dropped + at as u64, trouble, episode))
+    }
+
+    pub fn apply(&mut self, Verdicts { time, raise, clear, breaches, .. }: Verdicts) {
+        for (trouble, reason) in raise {
+            self.raise(trouble, reason, time, false);
         }
-        for trouble in &self.clear {
-            if let Some(episode) = alarms.get_mut(trouble) {
-                // The leader that raised it may have had a faster clock.
-                episode.cleared_at.get_or_insert(self.time.max(episode.raised_at + 1));
+        for Breach { trouble, reason, windows } in breaches {
+            let Some((first, last)) = windows.first().zip(windows.last()) else { continue };
+            let reported = self.reported.entry(trouble.clone()).or_default();
+            if windows.iter().all(|times| reported.gaps(times).next().is_none()) {
+                continue;
             }
+            reported.extend(windows.iter().cloned());
+            let known = self.raise(trouble, reason, time, true).windows.get_or_insert(first.start..last.end);
+            *known = known.start.min(first.start)..known.end.max(last.end);
         }
-        alarms.retain(|_, episode| episode.cleared_at.is_none_or(|time| self.time - time < ALARM_MEMORY));
+        for trouble in clear {
+            let Some(episode) = self.latest.get_mut(&trouble).filter(|episode| episode.stands()) else { continue };
+            // The leader that raised it may have had a faster clock.
+            episode.cleared_at = Some(time.max(episode.raised_at + 1));
+            if self.history.len() == HISTORY_ENTRIES {
+                self.history.pop_front();
+                self.dropped += 1;
+            }
+            self.history.push_back((trouble, episode.clone()));
+        }
+        self.latest.retain(|_, episode| episode.cleared_at.is_none_or(|cleared| time - cleared < ALARM_MEMORY));
+    }
+
+    fn raise(&mut self, trouble: Trouble, reason: String, time: Time, is_late: bool) -> &mut Episode {
+        if self.latest.get(&trouble).is_some_and(|episode| !episode.stands()) {
+            self.latest.remove(&trouble);
+        }
+        let episode = Episode { raised_at: time, cleared_at: None, reason, is_late, windows: None };
+        self.latest.entry(trouble).or_insert(episode)
     }
 }
 
 impl State {
     pub fn alarms(&self) -> &Alarms {
-        &self.alarms
+        &self.alarms.latest
+    }
+
+    /// Cheap to take, so that it can be read at length while commands are applied.
+    pub fn alarm_record(&self) -> impl std::ops::Deref<Target = AlarmRecord> + Send + Sync + use<> {
+        self.alarms.clone()
+    }
+
+    /// The ended windows that have yet to be judged as they now are.
+    pub fn unjudged_windows(&self) -> Vec<WindowRun> {
+        self.backlog.runs(self.version)
+    }
+
+    pub(super) fn take_verdicts(&mut self, verdicts: Verdicts) {
+        verdicts.judged.iter().for_each(|run| self.backlog.remove(run));
+        self.alarms.apply(verdicts);
+    }
+
+    /// Forgets which windows were reported, once they or their query are no longer kept.
+    pub(super) fn tidy_alarms(&mut self) {
+        let queries = self.catalog.queries.values().filter(|query| query.alarm.is_some());
+        let lengths: BTreeMap<_, _> = queries.filter_map(|it| Some((it.name.as_str(), it.rule.every?))).collect();
+        let today = self.ledger.today();
+        self.alarms.reported.retain(|trouble, windows| {
+            let Subject::Row(row) = trouble.describe().subject else { return false };
+            let Some(&every) = lengths.get(row.query.as_str()) else { return false };
+            windows.remove(Time::MIN..today - kept_for(every) - 3 * every);
+            !windows.is_empty()
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_window_raises_one_alarm_however_often_it_is_judged_and_every_alarm_is_in_the_history() {
+        let (mut record, trouble) = (AlarmRecord::default(), Trouble::Stale("d1".into()));
+        for (time, window) in [(100, 20), (200, 20), (300, 0), (400, 10), (500, 0)] {
+            let windows = std::iter::once(window..window + 10).collect();
+            let breaches = vec![Breach { trouble: trouble.clone(), reason: String::new(), windows }];
+            record.apply(Verdicts { time, breaches, ..Verdicts::default() });
+            record.apply(Verdicts { time: time + 50, clear: vec![trouble.clone()], ..Verdicts::default() });
+        }
+        let history: Vec<_> = record.history().map(|(number, _, it)| (number, it.raised_at)).collect();
+        assert_eq!(history, [(2, 400), (1, 300), (0, 100)]);
     }
 }

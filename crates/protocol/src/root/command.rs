@@ -1,7 +1,7 @@
 //! The entries of the root's replicated log, and what applying one yields.
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Catalog, Fleet, FleetDiff, HubId, Problems, QueryText, Time};
+use tiertrack_query::{Catalog, Fleet, FleetDiff, HubId, Problems, QueryId, QueryText, Time};
 
 use crate::message::{HubToRoot, RootToHub};
 use crate::{Token, Tuning};
@@ -102,6 +102,11 @@ pub enum Outcome {
     Fleet(Box<FleetDiff>),
     NotFound,
     Refused(Problems),
+    /// The query as it was put, which a later change may already have replaced.
+    Query {
+        id: QueryId,
+        since: Option<Time>,
+    },
 }
 
 /// Hand each one to [`super::Gate::applied`], in order, if this root leads.

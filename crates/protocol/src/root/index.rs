@@ -50,6 +50,26 @@ pub(super) struct Group {
     pub set: usize,
     /// For a maximum or minimum over `latest`, the measure that feeds it at each depot of the set.
     pub measures: Vec<MeasureNo>,
+    pub versions: SensorVersions,
+}
+
+/// The catalog versions that added a group's first sensor, and retired its last. That is `Version::MAX` while any works.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct SensorVersions {
+    pub added: Version,
+    pub retired: Version,
+}
+
+impl Default for SensorVersions {
+    fn default() -> SensorVersions {
+        SensorVersions { added: Version::MAX, retired: 0 }
+    }
+}
+
+impl SensorVersions {
+    fn and(self, other: SensorVersions) -> SensorVersions {
+        SensorVersions { added: self.added.min(other.added), retired: self.retired.max(other.retired) }
+    }
 }
 
 impl Index {
@@ -75,7 +95,7 @@ impl Index {
         let (mut groups, mut known_labels) = (BTreeMap::new(), foldhash::HashMap::default());
         for (&id, query) in &catalog.queries {
             let of_query = (0..).zip(&query.groups).map(|(group, values)| {
-                let (depots, measures) = feeders.remove(&Cell { query: id, group }).unwrap_or_default();
+                let (depots, measures, versions) = feeders.remove(&Cell { query: id, group }).unwrap_or_default();
                 let set = *set_numbers.entry(depots).or_insert_with_key(|depots: &Vec<DepotId>| {
                     sets.push(depots.clone());
                     sets.len() - 1
@@ -83,7 +103,7 @@ impl Index {
                 let labels = known_labels
                     .entry((&query.columns, values))
                     .or_insert_with(|| Arc::new(query.columns.iter().cloned().zip(values.iter().cloned()).collect()));
-                Group { labels: Arc::clone(labels), set, measures }
+                Group { labels: Arc::clone(labels), set, measures, versions }
             });
             groups.insert(id, of_query.collect());
         }
@@ -160,14 +180,19 @@ impl Index {
     }
 }
 
-/// For each cell, the depots that feed it in order, and what [`Group::measures`] needs.
-type Feeders = foldhash::HashMap<Cell, (Vec<DepotId>, Vec<MeasureNo>)>;
+/// For each cell, the depots that feed it in order, and the rest of its [`Group`].
+type Feeders = foldhash::HashMap<Cell, (Vec<DepotId>, Vec<MeasureNo>, SensorVersions)>;
 
 fn feeders(layouts: &[Arc<Layout>]) -> Feeders {
     let add = |mut feeders: Feeders, (depot, layout): (usize, &Arc<Layout>)| {
         for (no, measure) in (0..).zip(&layout.measures) {
+            let sensors = measure.sensors.iter().map(|&no| &layout.sensors[usize::from(no)]);
+            let each =
+                sensors.map(|it| SensorVersions { added: it.added, retired: it.retired.unwrap_or(Version::MAX) });
+            let own = each.fold(SensorVersions::default(), SensorVersions::and);
             for feed in &measure.feeds {
-                let (depots, measures) = feeders.entry(feed.cell).or_default();
+                let (depots, measures, versions) = feeders.entry(feed.cell).or_default();
+                *versions = versions.and(own);
                 depots.push(depot as DepotId);
                 measures.extend((measure.rule.fold.is_extreme() && measure.rule.every.is_none()).then_some(no));
             }
@@ -175,10 +200,11 @@ fn feeders(layouts: &[Arc<Layout>]) -> Feeders {
         feeders
     };
     let join = |mut earlier: Feeders, later: Feeders| {
-        for (cell, (depots, measures)) in later {
+        for (cell, (depots, measures, versions)) in later {
             let both = earlier.entry(cell).or_default();
             both.0.extend(depots);
             both.1.extend(measures);
+            both.2 = both.2.and(versions);
         }
         earlier
     };

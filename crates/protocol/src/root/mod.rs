@@ -12,7 +12,8 @@
 //! | Subject | Modules |
 //! |---|---|
 //! | The leader's links, which are not replicated | `gate`, `lobby`, `press`, `inquiries` |
-//! | What commands do, and so whether answers are right | `command`, `admin`, `cohort`, `report`, `handover`, `tenure`, `ledger`, `rows`, `alarms` |
+//! | What commands do, and so whether answers are right | `command`, `admin`, `cohort`, `report`, `handover`, `tenure`, `ledger`, `rows` |
+//! | Alarms, and which windows they have judged | `alarms`, `backlog`, `timeline` |
 //! | What is derived, and not saved | `index`, `totals`, `peaks`, `digest` |
 //! | Sharing out error and bytes, and so whether answers are on time | `allowance`, `rounds`, `meter`, `pool`, `thrift` |
 //! | Making an answer | `sight`, `view`, `throttling` |
@@ -20,6 +21,7 @@
 mod admin;
 mod alarms;
 mod allowance;
+mod backlog;
 pub(crate) mod clock;
 mod cohort;
 mod command;
@@ -41,6 +43,7 @@ mod sight;
 mod tenure;
 mod thrift;
 mod throttling;
+mod timeline;
 mod totals;
 mod view;
 
@@ -50,7 +53,11 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{Catalog, Cell, DepotId, HubId, Millis, Time};
 
 pub use self::admin::TokenEntry;
-pub use self::alarms::{ALARM_MEMORY, Alarms, Description, Episode, RowName, Subject, Trouble, Verdicts};
+pub use self::alarms::{
+    ALARM_MEMORY, AlarmRecord, Alarms, Breach, Description, Episode, RowName, Subject, Trouble, Verdicts,
+};
+use self::backlog::Backlog;
+pub use self::backlog::{GRACE, WindowRun};
 use self::cohort::{Cohort, Depot, Seat};
 use self::command::Mail;
 pub use self::command::{Applied, Change, Command, LinkId, Outcome};
@@ -66,7 +73,9 @@ pub use self::press::Job;
 use self::rounds::Rounds;
 use self::rows::{Coverage, Edit, Holds};
 pub use self::sight::{Selection, SelectionError, Sight};
+use self::timeline::Timeline;
 use self::totals::Totals;
+pub use self::view::{Lifetime, Position};
 use crate::answers::AuditEntry;
 use crate::message::{CohortId, HubToRoot};
 use crate::packets::ACK_BYTES;
@@ -77,7 +86,7 @@ use crate::{Cursor, Tuning};
 /// The rhythm of [`Command::Tick`], which is the only time that [`State`] measures.
 pub const TICK: Millis = 500;
 /// A change to [`Command`], or to what applying one does, must raise the versions of the group's log and wire as well.
-const SNAPSHOT_VERSION: u8 = 5;
+const SNAPSHOT_VERSION: u8 = 6;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct State {
@@ -110,7 +119,9 @@ pub struct State {
     holds: Holds,
     meter: Meter,
     pool: Pool,
-    alarms: Alarms,
+    alarms: Shared<AlarmRecord>,
+    backlog: Backlog,
+    timeline: Shared<Timeline>,
 
     /// Derived from the rest.
     #[serde(skip)]
@@ -141,7 +152,7 @@ impl State {
             Command::Found { catalog, tuning, admin, time } => self.found(*catalog, tuning, admin, time),
             _ if !self.is_founded() => self.applied.outcome = Outcome::NotFound,
             Command::Admin { who, time, change } => self.applied.outcome = self.administer(who, time, change),
-            Command::Alarms(verdicts) => verdicts.apply(&mut self.alarms),
+            Command::Alarms(verdicts) => self.take_verdicts(verdicts),
             Command::Tick { epoch, time, traffic } => self.tick(epoch, time, traffic),
             Command::Heard { hub, link, message, bytes } => self.hear(hub, link, message, bytes),
             Command::Left { hub, link } => {
@@ -183,6 +194,8 @@ impl State {
             meter: self.meter.clone(),
             pool: self.pool.clone(),
             alarms: self.alarms.clone(),
+            backlog: self.backlog.clone(),
+            timeline: self.timeline.clone(),
             index: Shared::default(),
             totals: Totals::default(),
             peaks: Peaks::default(),
@@ -271,8 +284,10 @@ impl State {
         self.seats.iter_mut().for_each(|seat| seat.tick(self.ticks));
         self.release_doomed();
         self.review_allowances();
+        self.backlog.sweep(time, self.version);
         if self.ticks.is_multiple_of(120) {
             self.tidy_ledger(time);
+            self.tidy_alarms();
         }
     }
 

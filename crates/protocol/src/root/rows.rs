@@ -144,6 +144,7 @@ impl State {
         {
             self.touch_row(key, fold);
             self.ledger.add(key.id, window, fold, span);
+            self.backlog.amend(key.id.query, window, self.version);
         }
     }
 
@@ -175,6 +176,7 @@ impl State {
         for key in edit.rescan {
             self.totals.set(key, self.find_extreme(key));
         }
+        edit.cursors.iter().for_each(|(&depot, &(before, _))| self.note_coverage(depot, before));
         let (mut held, mut freed) = (false, false);
         for (key, before) in edit.rows.drain() {
             let Some(query) = self.index.terms(key.id) else { continue };
@@ -182,7 +184,10 @@ impl State {
                 continue;
             }
             if is_provable(query, self.row(key, query.rule.fold)) {
-                freed |= self.holds.rows.remove(&key).is_some();
+                if self.holds.rows.remove(&key).is_some() {
+                    key.window.into_iter().for_each(|window| self.backlog.amend(key.id.query, window, self.version));
+                    freed = true;
+                }
             } else if let std::collections::btree_map::Entry::Vacant(row) = self.holds.rows.entry(key) {
                 row.insert((before, self.version));
                 self.unsettled.insert(key.id);
@@ -204,6 +209,16 @@ impl State {
         if freed {
             self.holds.retain(|_| true);
         }
+    }
+
+    /// Tells the alarms that a depot's cursor has moved on from `before`.
+    fn note_coverage(&mut self, depot: DepotId, mut before: Time) {
+        let Some(time) = self.cursor(depot).covered_to() else { return };
+        if before < 0 {
+            self.timeline.first_covered.entry(depot).or_insert(time);
+            before = self.index.layout(depot).sensors.first().map_or(time, |it| self.timeline.time_of(it.added));
+        }
+        self.backlog.cover(before, time, self.version);
     }
 
     /// Derives the totals from their parts.

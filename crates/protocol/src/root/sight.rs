@@ -8,6 +8,7 @@ use tiertrack_query::{Catalog, Cell, HubId, Key, Millis, Query, QueryId, Span, T
 use super::index::Index;
 use super::ledger::{KEPT_WINDOWS, Page};
 use super::rows::Holds;
+use super::timeline::Timeline;
 use super::{Depot, LeaderClock, State};
 use crate::shared::Shared;
 use crate::{Cursor, Silent};
@@ -31,8 +32,8 @@ pub struct Selection {
 pub enum SelectionError {
     #[error("there is no query named {0}")]
     UnknownQuery(String),
-    #[error("that is over {MOST_ROWS} rows; name fewer queries, or narrow `from` and `to`")]
-    TooManyRows,
+    #[error("that is over {0} rows; name fewer queries, or narrow `from` and `to`")]
+    TooManyRows(usize),
 }
 
 pub struct Sight {
@@ -40,6 +41,7 @@ pub struct Sight {
     pub(super) time: Time,
     pub(super) catalog: Shared<Catalog>,
     pub(super) index: Shared<Index>,
+    pub(super) timeline: Shared<Timeline>,
     pub(super) holds: Holds,
     /// By hub id, and by depot id.
     pub(super) throttled: Vec<bool>,
@@ -67,6 +69,25 @@ pub(super) struct Sheet {
     pub open: Vec<(Key<Cell>, Span)>,
 }
 
+impl Sight {
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    /// How many rows [`Sight::answers`] would make.
+    pub fn rows(&self) -> usize {
+        self.sheets.iter().map(|sheet| sheet.windows.len() * self.index.groups[&sheet.query].len()).sum()
+    }
+
+    /// Roughly the bytes that it holds, apart from those that it shares with the state.
+    pub fn size(&self) -> usize {
+        let sheet = |it: &Sheet| size_of_val(&*it.windows) + size_of_val(&*it.pages) + size_of_val(&*it.open);
+        let depot = |it: &Glimpse| size_of::<Glimpse>() + 32 * it.silent.0.len();
+        let holds = self.holds.keys().len() * size_of::<(Key<Cell>, Option<Span>, u64)>();
+        self.sheets.iter().map(sheet).chain(self.depots.iter().map(depot)).sum::<usize>() + holds
+    }
+}
+
 impl State {
     /// `time` is this root's steadied wall clock, and `leaders` upper bounds on recent leaders' monotonic clocks.
     pub fn sight(&self, selection: &Selection, time: Time, leaders: &[LeaderClock]) -> Result<Sight, SelectionError> {
@@ -80,11 +101,14 @@ impl State {
         };
         queries.sort_unstable_by_key(|(_, query)| &query.name);
         queries.dedup_by_key(|(id, _)| *id);
-        let windows: Vec<_> = queries.iter().map(|&(id, query)| self.windows(id, query, selection, time)).collect();
-        if queries.iter().zip(&windows).map(|((_, q), windows)| q.groups.len() * windows.len()).sum::<usize>()
-            > MOST_ROWS
-        {
-            return Err(SelectionError::TooManyRows);
+        let (mut windows, mut rows) = (Vec::new(), 0);
+        for &(id, query) in &queries {
+            let of_query = self.windows(id, query, selection, time);
+            rows += query.groups.len().max(1) * of_query.len();
+            if rows > MOST_ROWS {
+                return Err(SelectionError::TooManyRows(MOST_ROWS));
+            }
+            windows.push(of_query);
         }
 
         let is_fresh = |depot: &Depot| {
@@ -114,6 +138,7 @@ impl State {
             time,
             catalog: self.catalog.clone(),
             index: self.index.clone(),
+            timeline: self.timeline.clone(),
             holds: self.holds.clone(),
             throttled: self.throttled(stale),
             depots,

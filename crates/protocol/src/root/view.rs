@@ -2,9 +2,10 @@
 
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use foldhash::{HashMap, HashSet};
-use tiertrack_query::{Cell, DepotId, Fold, Key, Millis, Query, SensorNo, Span, Time, Version};
+use tiertrack_query::{Cell, DepotId, Fold, Key, Millis, Query, QueryId, SensorNo, Span, Time, Version};
 
 use super::index::Group;
 use super::rows::merge_parts;
@@ -13,6 +14,23 @@ use crate::answers::{Answer, Answers, Row, Source};
 
 /// A held row counts a depot as stale once it covers it no further than this.
 const BEHIND: Millis = 10_000;
+
+/// How far [`Sight::next_rows`] has got.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Position {
+    sheet: usize,
+    window: usize,
+}
+
+/// What the alarms need to know of a group, beside its rows.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Lifetime {
+    /// From when it had a sensor and one of its depots had reported, until its last sensor was retired.
+    pub times: Range<Time>,
+    /// The greatest coverage among its depots.
+    pub furthest: Time,
+}
+
 /// What the rows that share one set of contributors have in common.
 #[derive(Clone, Copy)]
 struct Reach {
@@ -47,19 +65,61 @@ impl Reach {
 
 impl Sight {
     pub fn answers(&self) -> Answers {
+        let view = View::new(self);
+        let answers = self.sheets.iter().map(|sheet| view.answer(sheet, 0..sheet.windows.len())).collect();
+        Answers { answers, ..self.sources() }
+    }
+
+    /// The next rows, in whole windows, stopping once there are `enough`. An answer may be split over several calls.
+    /// There are none after the last.
+    pub fn next_rows(&self, position: &mut Position, mut enough: usize) -> Vec<Answer> {
+        let (view, mut answers) = (View::new(self), Vec::new());
+        while let Some(sheet) = self.sheets.get(position.sheet).filter(|_| enough > 0) {
+            let groups = self.index.groups[&sheet.query].len().max(1);
+            let end = sheet.windows.len().min(position.window.saturating_add(enough.div_ceil(groups)));
+            answers.push(view.answer(sheet, position.window..end));
+            enough = enough.saturating_sub((end - position.window) * groups);
+            *position = match end == sheet.windows.len() {
+                true => Position { sheet: position.sheet + 1, window: 0 },
+                false => Position { window: end, ..*position },
+            };
+        }
+        answers
+    }
+
+    /// By group, in the order of an answer's rows.
+    pub fn lifetimes(&self, query: QueryId) -> Vec<Lifetime> {
+        let mut sets = HashMap::default();
+        let of_group = |group: &Group| {
+            let (first, furthest) = *sets.entry(group.set).or_insert_with(|| {
+                let depots = self.index.sets[group.set].iter();
+                let first = depots.clone().filter_map(|id| self.timeline.first_covered.get(id).copied()).min();
+                let furthest = depots.map(|&id| self.depots[id as usize].cursor.time).max();
+                (first.unwrap_or(Time::MAX), furthest.unwrap_or(-1))
+            });
+            Lifetime { times: first.max(self.timeline.time_of(group.versions.added))..self.retired_at(group), furthest }
+        };
+        self.index.groups[&query].iter().map(of_group).collect()
+    }
+
+    fn retired_at(&self, group: &Group) -> Time {
+        if group.versions.retired == Version::MAX { Time::MAX } else { self.timeline.time_of(group.versions.retired) }
+    }
+
+    /// The snapshot without its `answers`.
+    pub fn sources(&self) -> Answers {
         let sources = |released| {
             let depots = (0..).zip(&self.depots).filter(move |(_, depot)| depot.released == released);
             depots.map(|(id, _)| self.source(id)).collect()
         };
         let throttled = self.catalog.hubs.iter().zip(&self.throttled).filter(|hub| *hub.1);
-        let view = View::new(self);
         Answers {
             version: self.version,
             time: self.time,
             throttled: throttled.map(|(hub, _)| hub.name.clone()).collect(),
             sources: sources(false),
             retired: sources(true),
-            answers: self.sheets.iter().map(|sheet| view.answer(sheet)).collect(),
+            answers: Vec::new(),
         }
     }
 
@@ -121,7 +181,8 @@ impl<'a> View<'a> {
         View { sight, silent, depots: depots.collect(), sets: vec![OnceCell::new(); sight.index.sets.len()] }
     }
 
-    fn answer(&self, Sheet { query: id, windows, pages, open }: &Sheet) -> Answer {
+    fn answer(&self, Sheet { query: id, windows, pages, open }: &Sheet, part: Range<usize>) -> Answer {
+        let (windows, pages) = (&windows[part.clone()], &pages[part]);
         let (query, groups) = (&self.sight.catalog.queries[id], &self.sight.index.groups[id]);
         let mut spans = vec![None; windows.len() * groups.len()];
         let mut add = |window: usize, group: u32, span| {
@@ -180,6 +241,16 @@ impl<'a> View<'a> {
 
         let span = held.map_or(span, |(span, _)| span);
         let [low, value, high] = numbers(query.rule.fold, span);
+        // Retired sensors cannot contribute once their depots know of it. A depot that was slow to hear may have logged
+        // readings for a window that began after the retirement, and such a row keeps its coverage.
+        let is_empty = low == high && low == numbers(query.rule.fold, None)[0];
+        if held.is_none()
+            && group.versions.retired != Version::MAX
+            && reach.version >= group.versions.retired
+            && key.window.is_none_or(|start| is_empty && start >= sight.retired_at(group))
+        {
+            reach = Reach::NOBODY;
+        }
         let is_past = |end| if reach.time == Time::MAX { sight.time > end } else { reach.time > end };
         Row {
             group: group.labels.clone(),

@@ -180,7 +180,7 @@ impl Root {
         };
         built.map_err(|error| match error {
             SelectionError::UnknownQuery(_) => ApiError::not_found(error),
-            SelectionError::TooManyRows => ApiError::bad_request(error),
+            SelectionError::TooManyRows(_) => ApiError::bad_request(error),
         })
     }
 

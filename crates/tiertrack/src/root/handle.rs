@@ -14,6 +14,7 @@ use tiertrack_protocol::root::{Applied, Change, Command, LeaderClock, Outcome, S
 use tiertrack_protocol::{Now, SteadyClock, Voter};
 use tiertrack_query::Time;
 
+use super::alarms::Health;
 use super::feed::Feed;
 use super::leaders::Leaders;
 use crate::clock;
@@ -65,13 +66,21 @@ pub struct Root {
     pub name: Arc<str>,
     pub(super) group: Group<Replicated>,
     pub(super) feed: Arc<Feed>,
+    pub(super) alarm_health: Arc<Health>,
     pub(super) clock: Arc<Mutex<SteadyClock>>,
     leaders: Arc<Mutex<Leaders>>,
 }
 
 impl Root {
     pub(super) fn new(name: String, group: Group<Replicated>, clock: Arc<Mutex<SteadyClock>>) -> Self {
-        Self { name: name.into(), group, feed: Arc::default(), clock, leaders: Arc::default() }
+        Self {
+            name: name.into(),
+            group,
+            feed: Arc::default(),
+            alarm_health: Arc::default(),
+            clock,
+            leaders: Arc::default(),
+        }
     }
 
     /// What hubs are told.

@@ -16,6 +16,7 @@ mod drill_down;
 mod fleet_changes;
 mod http;
 mod intruders;
+mod late_alarms;
 mod links;
 mod outages;
 mod page_with_chromium;

@@ -14,6 +14,7 @@ use tiertrack_query::{Millis, Time};
 use tokio::time::sleep;
 
 use super::ROUND;
+use super::health::FAILING_FOR;
 use crate::root::Root;
 use crate::root::metrics::label_name;
 use crate::utc::rfc3339;
@@ -22,8 +23,6 @@ use crate::utc::rfc3339;
 const REPEAT: Duration = Duration::from_secs(10);
 /// An end is repeated for this long, in case a deposed leader's last delivery lands after it.
 const REPEAT_ENDS_FOR: Millis = 300_000;
-/// Several elections' time.
-const UNSURE_FOR: Duration = Duration::from_secs(15);
 const UNSURE_LEASE: Millis = 30_000;
 const TIMEOUT: Duration = Duration::from_secs(5);
 const ALERTS_A_REQUEST: usize = 500;
@@ -50,43 +49,42 @@ impl std::str::FromStr for Alertmanager {
 impl Alertmanager {
     /// Keeps it up to date while this root leads, and tells it when this root cannot know the alarms.
     pub async fn deliver(self, root: Root) {
-        let (mut delivered, mut is_failing) = (Alarms::new(), false);
-        let (mut sure_at, mut repeated_at) = (Instant::now(), Instant::now());
+        let host = format!("{}:{}", self.url.host_str().unwrap_or(""), self.url.port_or_known_default().unwrap_or(0));
+        let (mut delivered, mut sure_at, mut repeated_at) = (Alarms::new(), Instant::now(), Instant::now());
         loop {
             sleep(ROUND).await;
             let (sure, now, repeat) = (root.be_sure().await, root.time(), repeated_at.elapsed() >= REPEAT);
             if sure.is_ok() {
                 sure_at = Instant::now();
             }
-            let (alerts, alarms) = match sure {
-                Ok(_) if root.leads() => {
-                    let alarms = root.read(|state| state.alarms().clone()).await;
-                    (due(&alarms, &delivered, repeat, now), alarms)
-                }
-                Err(why) if sure_at.elapsed() >= UNSURE_FOR => {
-                    (vec![unsure(&root.name, &why.message, now)], Alarms::new())
-                }
-                _ => (Vec::new(), Alarms::new()),
-            };
-            let outcome = self.post(alerts).await;
-            match &outcome {
-                Ok(()) => (delivered, repeated_at) = (alarms, if repeat { Instant::now() } else { repeated_at }),
-                Err(_) if is_failing => {}
-                Err(error) => {
-                    tracing::warn!(host = self.url.host_str(), "cannot deliver alarms, and will keep trying: {error:#}")
+            let leads = sure.is_ok() && root.leads();
+            let alarms = if leads { root.read(|state| state.alarms().clone()).await } else { Alarms::new() };
+            let mut alerts = due(&alarms, &delivered, repeat, now);
+            let doubt = sure.err().filter(|_| sure_at.elapsed() >= FAILING_FOR).map(|error| error.message);
+            alerts.extend(doubt.or(root.alarm_health.judging_failure()).map(|why| unsure(&root.name, &why, now)));
+            // With nothing to say it sends an empty list now and then, so that a wrong address shows before it matters.
+            if !alerts.is_empty() || (leads && repeat) {
+                let outcome = self.post(&alerts).await.map_err(|error| format!("{error:#}"));
+                let has_failed = outcome.is_err();
+                root.alarm_health.delivered(&host, outcome);
+                if has_failed {
+                    continue;
                 }
             }
-            is_failing = outcome.is_err();
+            (delivered, repeated_at) = (alarms, if repeat { Instant::now() } else { repeated_at });
         }
     }
 
-    async fn post(&self, alerts: Vec<Value>) -> anyhow::Result<()> {
-        for batch in alerts.chunks(ALERTS_A_REQUEST) {
-            let reply = self.client.post(self.url.clone()).json(batch).send().await;
+    /// An alert that Alertmanager refuses does not keep the later batches from it.
+    async fn post(&self, alerts: &[Value]) -> anyhow::Result<()> {
+        let mut outcome = Ok(());
+        for batch in alerts.chunks(ALERTS_A_REQUEST).chain(alerts.is_empty().then_some(alerts)) {
             // The URL may hold a password.
-            reply.and_then(reqwest::Response::error_for_status).map_err(reqwest::Error::without_url)?;
+            let reply = self.client.post(self.url.clone()).json(batch).send().await;
+            let verdict = reply.map_err(reqwest::Error::without_url)?.error_for_status();
+            outcome = outcome.and(verdict.map(drop).map_err(reqwest::Error::without_url));
         }
-        Ok(())
+        Ok(outcome?)
     }
 }
 

@@ -13,6 +13,9 @@ use super::signs::{Sign, Signs};
 
 /// Longer than the 3 s after which a depot lists a sensor as silent. It also keeps an alarm from flapping.
 const PROOF: Millis = 5000;
+/// An alarm for an ended window stands at least this long. Alertmanager waits 30 s by default before it pages, and tells
+/// nobody of an alert that was resolved meanwhile.
+const LATE_STANDS_FOR: Millis = 60_000;
 
 /// Remembers only the troubles whose sign disagreed with their alarm in the last round.
 #[derive(Default)]
@@ -26,13 +29,15 @@ impl Judge {
     pub fn weigh(&mut self, alarms: &Alarms, Signs { time, mut of, waiting }: Signs) -> Verdicts {
         let before = std::mem::take(self);
         let mut verdicts = Verdicts { time, ..Verdicts::default() };
-        for (trouble, _) in alarms.iter().filter(|(_, episode)| episode.stands()) {
+        for (trouble, episode) in alarms.iter().filter(|(_, episode)| episode.stands()) {
             match (of.remove(trouble), trouble) {
                 (Some(Sign::Present { .. } | Sign::Unknown), _) => {}
                 (Some(Sign::Absent(covered_to)), _) => {
                     let since = before.absent_since.get(trouble).copied().unwrap_or(time.max(covered_to));
                     self.absent_since.insert(trouble.clone(), since);
-                    verdicts.clear.extend((covered_to - since >= PROOF).then(|| trouble.clone()));
+                    // A clock that has stepped back must not keep it standing.
+                    let is_heard = !episode.is_late || (time - episode.raised_at).abs() >= LATE_STANDS_FOR;
+                    verdicts.clear.extend((is_heard && covered_to - since >= PROOF).then(|| trouble.clone()));
                 }
                 (None, Trouble::Breached(row) | Trouble::PossiblyBreached(row)) if waiting.contains(&row.query) => {}
                 // An administrator has removed the query, its limit, the group's sensors or the depot.
@@ -51,6 +56,8 @@ impl Judge {
 
 #[cfg(test)]
 mod tests {
+    use tiertrack_protocol::root::AlarmRecord;
+
     use super::*;
 
     fn present(patience: Millis) -> Option<Sign> {
@@ -59,11 +66,11 @@ mod tests {
 
     /// Whether the alarm stands after each round, which is a time in seconds and a sign.
     fn standing<const N: usize>(rounds: [(Time, Option<Sign>); N]) -> [bool; N] {
-        let (mut judge, mut alarms, trouble) = (Judge::default(), Alarms::new(), Trouble::Stale("d1".into()));
+        let (mut judge, mut alarms, trouble) = (Judge::default(), AlarmRecord::default(), Trouble::Stale("d1".into()));
         rounds.map(|(seconds, sign)| {
             let of = sign.into_iter().map(|sign| (trouble.clone(), sign)).collect();
-            judge.weigh(&alarms, Signs { time: seconds * 1000, of, waiting: Vec::new() }).apply(&mut alarms);
-            alarms.get(&trouble).is_some_and(|episode| episode.stands())
+            alarms.apply(judge.weigh(&alarms.latest, Signs { time: seconds * 1000, of, waiting: Vec::new() }));
+            alarms.latest.get(&trouble).is_some_and(|episode| episode.stands())
         })
     }
 

@@ -4,57 +4,49 @@
 //! answers -> signs -> judge -> Command::Alarms -> replicated state -> the API, and each Alertmanager
 //! ```
 //!
-//! A new leader inherits every standing alarm, and loses only the few seconds that the judge had spent waiting.
+//! A new leader inherits every standing alarm and every window that has yet to be judged. It loses only the few seconds
+//! that the judge had spent waiting.
 
 mod alertmanager;
+mod health;
 mod judge;
+mod round;
+mod rows;
 mod signs;
 
 use std::time::Duration;
 
-use tiertrack_protocol::root::{Command, Selection, State};
+use tiertrack_protocol::root::Command;
 use tokio::time::sleep;
 
 pub(super) use self::alertmanager::Alertmanager;
+pub(super) use self::health::Health;
 use self::judge::Judge;
-use self::signs::{Limits, Signs};
 use super::Root;
-use super::handle::blocking;
 use crate::http::ApiError;
 
 const ROUND: Duration = Duration::from_secs(1);
-/// A few hundred kB, well within one entry of the group's log. The rest are found again in the next round.
-const MOST_VERDICTS: usize = 2000;
 
 /// Raises and clears alarms whenever this root leads.
 pub(super) async fn watch(root: Root) {
     let mut judge = Judge::default();
     loop {
         sleep(ROUND).await;
-        if !root.leads() || review(&root, &mut judge).await.is_err() {
-            // It waits for unbroken evidence, and this round had none.
-            judge = Judge::default();
-        }
+        // The judge waits for unbroken evidence, so a round that fails or is skipped starts it afresh.
+        let last = std::mem::take(&mut judge);
+        let outcome = if root.leads() { review(&root, last).await } else { Ok(Judge::default()) };
+        root.alarm_health.judged(outcome.map(|next| judge = next).map_err(|error| error.message));
     }
 }
 
-async fn review(root: &Root, judge: &mut Judge) -> Result<(), ApiError> {
+async fn review(root: &Root, mut judge: Judge) -> Result<Judge, ApiError> {
     root.be_sure().await?;
-    let clock = root.clone();
-    let look = move |state: &State| {
-        let queries = state.catalog().queries.values();
-        let limits: Limits = queries.filter_map(|it| Some((it.name.clone(), (it.alarm?, it.rule)))).collect();
-        let selection = Selection { queries: Some(limits.keys().cloned().collect()), ..Selection::default() };
-        let copied: Vec<_> = state.copied_depots().map(str::to_owned).collect();
-        (state.sight(&selection, clock.time(), &clock.leader_clocks()), limits, state.alarms().clone(), copied)
-    };
-    let (sight, limits, alarms, copied) = root.read(look).await;
-    let answers = blocking(|| sight.map(|sight| sight.answers())).await.map_err(ApiError::internal)?;
-    let mut verdicts = judge.weigh(&alarms, Signs::read(&answers, &limits).with_copies(copied));
-    verdicts.raise.truncate(MOST_VERDICTS);
-    verdicts.clear.truncate(MOST_VERDICTS);
+    let reader = root.clone();
+    // A panic is reported like any other failure, and does not end the watch.
+    let round = tokio::task::spawn_blocking(move || round::judge(&reader, &mut judge).map(|found| (found, judge)));
+    let (verdicts, judge) = round.await.map_err(ApiError::internal)?.map_err(ApiError::internal)?;
     if !verdicts.is_empty() {
         root.commit(Command::Alarms(verdicts)).await?;
     }
-    Ok(())
+    Ok(judge)
 }

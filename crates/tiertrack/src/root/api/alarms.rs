@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use std::mem::discriminant;
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{Query, State};
 use serde::{Deserialize, Serialize};
-use tiertrack_protocol::root::{Alarms, Description, Episode, Subject, Trouble};
-use utoipa::ToSchema;
+use tiertrack_protocol::root::{AlarmRecord, Description, Episode, Subject, Trouble};
+use utoipa::{IntoParams, ToSchema};
 
 use super::{Refusal, Viewer};
 use crate::root::Root;
@@ -19,8 +19,17 @@ const MOST_CLEARED: usize = 200;
 pub(crate) struct AlarmList {
     /// The gravest kind first, and then the newest. A row that is `breached` is not also listed as `possibly_breached`.
     pub active: Vec<Alarm>,
-    /// The last 200 of the past week, newest first, and only the latest of each subject and kind.
+    /// Every alarm that has ended, 200 at a time, the last to end first.
     pub cleared: Vec<Alarm>,
+    /// If there are more of them, the value for `after`.
+    pub next: Option<u64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Page {
+    /// The `next` of an earlier reply.
+    after: Option<u64>,
 }
 
 #[derive(Default, Serialize, Deserialize, ToSchema)]
@@ -41,12 +50,16 @@ pub(crate) struct Alarm {
     pub cleared_at: Option<i64>,
     /// What was seen when it was raised.
     pub reason: String,
+    /// The start of the first window that was found past the limit, and the end of the last.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub windows: Option<[i64; 2]>,
 }
 
 fn describe((trouble, episode): (&Trouble, &Episode)) -> Alarm {
     let Description { kind, subject, .. } = trouble.describe();
-    let Episode { raised_at, cleared_at, reason } = episode.clone();
-    let alarm = Alarm { kind: kind.into(), raised_at, cleared_at, reason, ..Alarm::default() };
+    let Episode { raised_at, cleared_at, reason, windows, .. } = episode.clone();
+    let windows = windows.map(|times| [times.start, times.end]);
+    let alarm = Alarm { kind: kind.into(), raised_at, cleared_at, reason, windows, ..Alarm::default() };
     match subject {
         Subject::Row(row) => Alarm { query: Some(row.query.clone()), group: Some(row.group.clone()), ..alarm },
         Subject::Depot(name) => Alarm { depot: Some(name.into()), ..alarm },
@@ -55,24 +68,27 @@ fn describe((trouble, episode): (&Trouble, &Episode)) -> Alarm {
     }
 }
 
-fn select(alarms: &Alarms) -> AlarmList {
+fn select(record: &AlarmRecord, after: Option<u64>) -> AlarmList {
+    let alarms = &record.latest;
     let is_implied = |trouble: &Trouble| match trouble {
         Trouble::PossiblyBreached(row) => alarms.get(&Trouble::Breached(row.clone())).is_some_and(Episode::stands),
         _ => false,
     };
-    let (mut active, mut cleared): (Vec<_>, Vec<_>) = alarms.iter().partition(|(_, episode)| episode.stands());
+    let mut active: Vec<_> = alarms.iter().filter(|(_, episode)| episode.stands()).collect();
     let same_kind = |a: &(&Trouble, _), b: &(&Trouble, _)| discriminant(a.0) == discriminant(b.0);
     active.chunk_by_mut(same_kind).for_each(|kind| kind.sort_by_key(|(_, episode)| Reverse(episode.raised_at)));
-    cleared.sort_by_key(|(_, episode)| Reverse(episode.cleared_at));
+    let mut history = record.history().skip_while(|(number, ..)| after.is_some_and(|after| *number >= after));
+    let cleared: Vec<_> = history.by_ref().take(MOST_CLEARED).collect();
     AlarmList {
         active: active.into_iter().filter(|(trouble, _)| !is_implied(trouble)).map(describe).collect(),
-        cleared: cleared.into_iter().take(MOST_CLEARED).map(describe).collect(),
+        cleared: cleared.into_iter().map(|(_, trouble, episode)| describe((trouble, episode))).collect(),
+        next: history.next().map(|(number, ..)| number + 1),
     }
 }
 
 /// The alarms, which are the same at every root.
-#[utoipa::path(get, path = "/api/v1/alarms", operation_id = "list_alarms",
+#[utoipa::path(get, path = "/api/v1/alarms", operation_id = "list_alarms", params(Page),
     responses((status = 200, body = AlarmList), (status = "default", body = Refusal)))]
-pub(super) async fn list(State(root): State<Root>, _: Viewer) -> Json<AlarmList> {
-    Json(root.read(|state| select(state.alarms())).await)
+pub(super) async fn list(State(root): State<Root>, _: Viewer, Query(page): Query<Page>) -> Json<AlarmList> {
+    Json(root.read(move |state| select(&state.alarm_record(), page.after)).await)
 }

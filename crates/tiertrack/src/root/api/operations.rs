@@ -20,7 +20,8 @@ use crate::root::handle::blocking;
 use crate::root::{Root, metrics};
 
 pub(super) async fn ready(State(root): State<Root>) -> Result<&'static str, ApiError> {
-    root.be_sure().await.map(|_| "ready\n")
+    root.be_sure().await?;
+    root.alarm_health.judging_failure().map_or(Ok("ready\n"), |why| Err(ApiError::unavailable(why)))
 }
 
 /// The node's own figures for anyone, even when it is unsure. With a token, and when it is sure, the answers too.

@@ -5,7 +5,7 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use bytes::Bytes;
 use serde::Serialize;
-use tiertrack_protocol::root::Change;
+use tiertrack_protocol::root::{Change, Outcome};
 use tiertrack_query::{Query, QueryId, QueryText};
 use utoipa::ToSchema;
 
@@ -33,11 +33,6 @@ fn describe((id, query): (QueryId, &Query)) -> StandingQuery {
     StandingQuery { name: query.name.clone(), id, since: query.since, text: query.text() }
 }
 
-async fn find(root: &Root, name: String) -> Result<Json<StandingQuery>, ApiError> {
-    let missing = ApiError::not_found(format!("there is no query named {name}"));
-    root.read(move |state| state.catalog().query(&name).map(describe)).await.map(Json).ok_or(missing)
-}
-
 /// Every query, by name.
 #[utoipa::path(get, path = "/api/v1/queries", operation_id = "list_queries",
     responses((status = 200, body = QueryList), (status = "default", body = Refusal)))]
@@ -56,7 +51,8 @@ pub(super) async fn get(
     _: Viewer,
     Path(name): Path<String>,
 ) -> Result<Json<StandingQuery>, ApiError> {
-    find(&root, name).await
+    let missing = ApiError::not_found(format!("there is no query named {name}"));
+    root.read(move |state| state.catalog().query(&name).map(describe)).await.map(Json).ok_or(missing)
 }
 
 /// Add or replace a query.
@@ -70,9 +66,12 @@ pub(super) async fn put(
     Path(name): Path<String>,
     body: Bytes,
 ) -> Result<Json<StandingQuery>, ApiError> {
-    root.change(&who, Change::PutQuery { name: name.clone(), text: parse(&body)? }).await?;
-    root.be_sure().await?;
-    find(&root, name).await
+    let text: QueryText = parse(&body)?;
+    // The reply comes from the outcome. Looking the query up again could fail, or give 404, after the change was made.
+    match root.change(&who, Change::PutQuery { name: name.clone(), text: text.clone() }).await? {
+        Outcome::Query { id, since } => Ok(Json(StandingQuery { name, id, since, text })),
+        other => Err(ApiError::internal(format!("the leader answered {other:?}"))),
+    }
 }
 
 /// Delete a query, and its windows.

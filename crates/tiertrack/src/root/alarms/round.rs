@@ -1,0 +1,144 @@
+//! One round of judging. The state is read a page of rows at a time, so no number of rows is too many.
+
+use std::collections::BTreeSet;
+
+use tiertrack_protocol::root::{
+    AlarmRecord, Breach, Selection, SelectionError, Sight, State, Subject, Trouble, Verdicts, WindowRun, kept_for,
+};
+use tiertrack_query::{Millis, Query, QueryId};
+
+use super::judge::Judge;
+use super::rows::Table;
+use super::signs::Signs;
+use crate::root::Root;
+
+/// About 20 MB while they are judged.
+const PAGE_ROWS: usize = 100_000;
+/// The current window and the two before.
+const WINDOWS_SHOWN: usize = 3;
+/// A long backlog takes many rounds, so that it delays no current alarm by more than a fraction of a second.
+const OVERDUE_ROWS: usize = 500_000;
+/// A few hundred kB of each sort, well within one entry of the group's log. The rest are found again in the next round.
+const MOST_VERDICTS: usize = 2000;
+
+/// Blocks, and holds the state's lock only to copy each page.
+pub fn judge(root: &Root, judge: &mut Judge) -> Result<Verdicts, SelectionError> {
+    let (nodes, status, copied, record, queries, runs) = root.group.read(|state| {
+        let state = &state.0;
+        let watched = state.catalog().queries.iter().filter(|(_, query)| query.alarm.is_some());
+        let queries: Vec<_> = watched.map(|(&id, query)| (id, query.groups.len() * WINDOWS_SHOWN)).collect();
+        let nodes = look(root, state, &[], Selection::default());
+        let copied: Vec<_> = state.copied_depots().map(str::to_owned).collect();
+        (nodes, state.status(), copied, state.alarm_record(), queries, state.unjudged_windows())
+    });
+    let mut signs = Signs::read(&nodes?.sight.sources(), &status.hubs).with_copies(copied);
+    signs.of.insert(Trouble::Undelivered(root.name.to_string()), root.alarm_health.delivery_sign(signs.time));
+    let mut breaches = read_current(root, &record, &queries, &mut signs)?;
+
+    let mut verdicts = judge.weigh(&record.latest, signs);
+    verdicts.raise.truncate(MOST_VERDICTS);
+    verdicts.clear.truncate(MOST_VERDICTS);
+    // A current breach counts as reported only once the judge has raised its alarm.
+    let raised: BTreeSet<_> = verdicts.raise.iter().map(|(trouble, _)| trouble).collect();
+    breaches.retain(|it| raised.contains(&it.trouble) || record.latest.get(&it.trouble).is_some_and(|it| it.stands()));
+    breaches.truncate(MOST_VERDICTS);
+
+    let (overdue, judged) = read_overdue(root, &record, runs)?;
+    let reopened: BTreeSet<_> = overdue.iter().map(|breach| &breach.trouble).collect();
+    verdicts.clear.retain(|trouble| !reopened.contains(trouble));
+    breaches.extend(overdue);
+    Ok(Verdicts { breaches, judged, ..verdicts })
+}
+
+fn read_current(
+    root: &Root,
+    record: &AlarmRecord,
+    mut queries: &[(QueryId, usize)],
+    signs: &mut Signs,
+) -> Result<Vec<Breach>, SelectionError> {
+    let standing = record.latest.iter().filter(|(_, episode)| episode.stands());
+    let mut unread: BTreeSet<&str> = standing
+        .filter_map(|(trouble, _)| match trouble.describe().subject {
+            Subject::Row(row) => Some(row.query.as_str()),
+            _ => None,
+        })
+        .collect();
+    let mut breaches = Vec::new();
+    while !queries.is_empty() {
+        let (mut ids, mut rows) = (Vec::new(), 0);
+        while let Some(&(id, size)) = queries.split_off_first() {
+            ids.push(id);
+            rows += size;
+            if rows >= PAGE_ROWS {
+                break;
+            }
+        }
+        root.group.read(|state| look(root, &state.0, &ids, Selection::default()))?.for_each(|table| {
+            breaches.extend(table.read_current(record, unread.remove(table.answer.query.as_str()), signs));
+        });
+    }
+    // A query that was edited between two pages has not been read, and an edit clears no alarm.
+    let is_watched = |state: &State, name: &str| state.catalog().query(name).is_some_and(|it| it.1.alarm.is_some());
+    signs.waiting.extend(unread.into_iter().filter(|it| root.group.read(|s| is_watched(&s.0, it))).map(String::from));
+    Ok(breaches)
+}
+
+/// Returns the breaches in some of the backlog, and the windows that they are all the breaches of.
+fn read_overdue(
+    root: &Root,
+    record: &AlarmRecord,
+    mut runs: Vec<WindowRun>,
+) -> Result<(Vec<Breach>, Vec<WindowRun>), SelectionError> {
+    // The newest come first, so that a week of history does not hold up the window that has just ended.
+    runs.sort_by_key(|run| std::cmp::Reverse(run.times.end));
+    let (mut breaches, mut judged, mut rows) = (Vec::new(), Vec::new(), 0);
+    for mut run in runs.into_iter().take(MOST_VERDICTS) {
+        let page = root.group.read(|state| {
+            let query = state.0.catalog().queries.get(&run.query)?;
+            let (every, windows) = (query.rule.every?, (PAGE_ROWS / query.groups.len().max(1)).max(1) as Millis);
+            // A clock that steps by years leaves a long run, and most of it is not kept.
+            let (now, newest) = (root.time(), run.times.end - every);
+            let from = newest.min(now - now.rem_euclid(every)) - (windows - 1) * every;
+            if from > now - kept_for(every) - WINDOWS_SHOWN as Millis * every {
+                run.times.start = run.times.start.max(from);
+            }
+            let windows = Selection { from: Some(run.times.start.max(from)), to: Some(newest), queries: None };
+            Some(look(root, &state.0, &[run.query], windows))
+        });
+        if let Some(page) = page.transpose()? {
+            rows += page.sight.rows() + page.sight.catalog().depots.len();
+            page.for_each(|table| breaches.extend(table.read_overdue(record)));
+        }
+        if breaches.len() > MOST_VERDICTS {
+            breaches.truncate(MOST_VERDICTS);
+            break;
+        }
+        judged.push(run);
+        if rows >= OVERDUE_ROWS {
+            break;
+        }
+    }
+    Ok((breaches, judged))
+}
+
+/// Some queries' rows at one moment, with their limits.
+struct Page {
+    sight: Sight,
+}
+
+/// Leaves out the queries that are gone.
+fn look(root: &Root, state: &State, ids: &[QueryId], windows: Selection) -> Result<Page, SelectionError> {
+    let names = ids.iter().filter_map(|id| Some(state.catalog().queries.get(id)?.name.clone()));
+    let selection = Selection { queries: Some(names.collect()), ..windows };
+    Ok(Page { sight: state.sight(&selection, root.time(), &root.leader_clocks())? })
+}
+
+impl Page {
+    fn for_each(&self, mut read: impl FnMut(Table)) {
+        for answer in &self.sight.next_rows(&mut Default::default(), usize::MAX) {
+            if let Query { alarm: Some(alarm), rule, .. } = self.sight.catalog().queries[&answer.id] {
+                read(Table { answer, alarm, rule, lifetimes: self.sight.lifetimes(answer.id) });
+            }
+        }
+    }
+}

@@ -1,0 +1,296 @@
+//! Which rows are past their limits.
+//!
+//! The truth lies between a row's `low` and `high`, so those are compared with the limit and `value` never is. Whatever
+//! is stale, held, null or not yet covered can show a breach, but never its absence.
+//!
+//! Rows are judged in two ways. The current ones give each trouble its sign, which raises and clears its alarm. Overdue
+//! windows come from the state's backlog, and can only raise: once for each window, however often it is judged.
+
+use rangemap::RangeSet;
+use tiertrack_protocol::answers::{Answer, Row};
+use tiertrack_protocol::root::{AlarmRecord, Breach, Lifetime, RowName, Trouble};
+use tiertrack_query::{Alarm, Fold, Millis, Rule, Time};
+
+use super::signs::{STARTING_FOR, Sign, Signs};
+use crate::utc::rfc3339;
+
+/// How long a breach must last if sources are stale, and their readings could undo it.
+const PARTIAL_FOR: Millis = 10_000;
+/// A depot is covered a moment before its sensors first read.
+const WARM_UP: Millis = 5000;
+
+/// One query's rows, and what they are judged by.
+pub struct Table<'a> {
+    pub answer: &'a Answer,
+    pub alarm: Alarm,
+    pub rule: Rule,
+    /// By group.
+    pub lifetimes: Vec<Lifetime>,
+}
+
+impl Table<'_> {
+    /// Gives a sign to each trouble that is present or whose alarm stands. Returns the windows that are newly breached.
+    pub fn read_current(&self, record: &AlarmRecord, has_alarms: bool, signs: &mut Signs) -> Vec<Breach> {
+        if self.answer.rows.is_empty() {
+            signs.waiting.push(self.answer.query.clone());
+        }
+        let mut breaches = Vec::new();
+        for (life, rows) in self.groups().filter(|(life, _)| life.times.end == Time::MAX) {
+            for test in self.tests(life) {
+                let sign = test.sign(&rows);
+                if matches!(sign, Sign::Present { .. }) {
+                    let breach = |row: &Row| Some(test.breach(row)?.0);
+                    breaches.extend(self.unreported(&test, test.judged(&rows), record, breach));
+                } else if !has_alarms {
+                    // Most rows are well, and naming their troubles would be most of the work.
+                    continue;
+                }
+                signs.of.insert(self.trouble(&test, rows[0]), sign);
+            }
+        }
+        breaches
+    }
+
+    /// The breaches, in windows that are past their grace, for which no alarm has stood.
+    pub fn read_overdue(&self, record: &AlarmRecord) -> Vec<Breach> {
+        let mut breaches = Vec::new();
+        for (life, rows) in self.groups() {
+            for test in self.tests(life) {
+                breaches.extend(self.unreported(&test, &rows, record, |row| test.overdue_breach(row)));
+            }
+        }
+        breaches
+    }
+
+    /// Each group's rows, oldest window first.
+    fn groups(&self) -> impl Iterator<Item = (&Lifetime, Vec<&Row>)> {
+        let rows = |group| self.answer.rows.iter().skip(group).step_by(self.lifetimes.len()).collect::<Vec<_>>();
+        let groups = self.lifetimes.iter().enumerate().map(move |(group, life)| (life, rows(group)));
+        groups.filter(|(_, rows)| !rows.is_empty())
+    }
+
+    fn tests<'a>(&self, life: &'a Lifetime) -> [Test<'a>; 2] {
+        [true, false].map(|certainly| Test { alarm: self.alarm, rule: self.rule, certainly, life })
+    }
+
+    fn trouble(&self, test: &Test, row: &Row) -> Trouble {
+        let name = RowName { query: self.answer.query.clone(), group: (*row.group).clone() };
+        if test.certainly { Trouble::Breached(name) } else { Trouble::PossiblyBreached(name) }
+    }
+
+    fn unreported(
+        &self,
+        test: &Test,
+        rows: &[&Row],
+        record: &AlarmRecord,
+        breach: impl Fn(&Row) -> Option<String>,
+    ) -> Option<Breach> {
+        let every = self.rule.every?;
+        let mut found = rows.iter().filter_map(|row| Some((row.window?, breach(row)?))).peekable();
+        found.peek()?;
+        let trouble = self.trouble(test, rows[0]);
+        let mut found = found.filter(|(window, _)| !record.has_reported(&trouble, *window));
+        let (first, reason) = found.next()?;
+        let starts: Vec<Time> = [first].into_iter().chain(found.map(|(window, _)| window)).collect();
+        let mut reason = format!("in the window from {}, {reason}", rfc3339(first));
+        if starts.len() > 1 {
+            reason += &format!("; {} windows were past it in all", starts.len());
+        }
+        let windows: RangeSet<Time> = starts.into_iter().map(|start| start..start + every).collect();
+        Some(Breach { trouble, reason, windows })
+    }
+}
+
+/// Whether a group is past its limit, certainly or possibly.
+struct Test<'a> {
+    alarm: Alarm,
+    rule: Rule,
+    certainly: bool,
+    life: &'a Lifetime,
+}
+
+/// A row that is past a limit, over the data that it covers.
+struct Crossing {
+    reason: String,
+    /// More readings can only take it further past.
+    is_final: bool,
+    /// It is a count or sum that would be past the limit with no readings at all, so missing ones may be the whole cause.
+    is_shortfall: bool,
+}
+
+impl Test<'_> {
+    /// Of one group's current rows, the newest complete one and all after it.
+    fn judged<'a, 'b>(&self, rows: &'a [&'b Row]) -> &'a [&'b Row] {
+        &rows[rows.iter().rposition(|row| self.is_complete(row)).unwrap_or(0)..]
+    }
+
+    fn sign(&self, rows: &[&Row]) -> Sign {
+        let rows = self.judged(rows);
+        if let Some((reason, patience)) = rows.iter().rev().find_map(|row| self.breach(row)) {
+            return Sign::Present { reason, patience };
+        }
+        let proof = |row: &&Row| row.covered_to.filter(|_| !row.held && row.stale_sources == 0);
+        match rows.iter().map(proof).min().flatten() {
+            Some(time) if self.is_complete(rows[0]) && rows[0].value.is_some() => Sign::Absent(time),
+            _ => Sign::Unknown,
+        }
+    }
+
+    fn end(&self, row: &Row) -> Option<Time> {
+        row.window.zip(self.rule.every).map(|(start, every)| start + every)
+    }
+
+    /// Whether every depot has contributed, up to the end of the window if there is one.
+    fn is_complete(&self, row: &Row) -> bool {
+        row.settled || (row.covered_to.is_some() && row.covered_to >= self.end(row))
+    }
+
+    /// Why a current row is worth an alarm, and after how long.
+    fn breach(&self, row: &Row) -> Option<(String, Millis)> {
+        self.crossings(row).find_map(|Crossing { reason, is_final, is_shortfall }| {
+            let patience = match is_final || self.is_complete(row) {
+                true if !is_final && row.stale_sources > 0 => PARTIAL_FOR,
+                true => 0,
+                // One depot that never reports must not hide the others' trouble for ever.
+                false if row.window.is_none() && !(self.certainly && is_shortfall) => STARTING_FOR,
+                false => return None,
+            };
+            Some((reason, patience))
+        })
+    }
+
+    /// An overdue window waits no longer for absent depots, provided that some depot has finished it.
+    fn overdue_breach(&self, row: &Row) -> Option<String> {
+        self.crossings(row).find_map(|Crossing { reason, is_final, is_shortfall }| {
+            if is_final || self.is_complete(row) {
+                return Some(reason);
+            }
+            let is_finished_somewhere = !row.held && Some(self.life.furthest) >= self.end(row);
+            (is_finished_somewhere && !(self.certainly && is_shortfall))
+                .then(|| format!("{reason}, while some of its depots were missing"))
+        })
+    }
+
+    fn crossings(&self, row: &Row) -> impl Iterator<Item = Crossing> {
+        let (Alarm { above, below }, fold) = (self.alarm, self.rule.fold);
+        let times = &self.life.times;
+        let was_there = row
+            .window
+            .zip(self.end(row))
+            .is_none_or(|(start, end)| times.start.saturating_add(WARM_UP) <= start && end <= times.end);
+        [("above", above), ("below", below)].into_iter().filter_map(move |(side, limit)| {
+            let (limit, (low, high)) = limit.zip(row.low.zip(row.high))?;
+            let (least, most) = if self.certainly { (low, high) } else { (high, low) };
+            let (is_past, is_final, is_zero_past) = match side {
+                "above" => (least > limit, matches!(fold, Fold::Count | Fold::Max), limit < 0.0),
+                _ => (most < limit, fold == Fold::Min, limit > 0.0),
+            };
+            let is_shortfall = is_zero_past && matches!(fold, Fold::Count | Fold::Sum);
+            (is_past && (was_there || !is_shortfall)).then(|| {
+                let seen = if low == high { plain(low) } else { format!("{} to {}", plain(low), plain(high)) };
+                Crossing { reason: format!("it was {seen}, with an alarm {side} {limit}"), is_final, is_shortfall }
+            })
+        })
+    }
+}
+
+fn plain(number: f64) -> String {
+    ((number * 1000.0).round() / 1000.0).to_string()
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+    use tiertrack_query::Scale;
+
+    use super::*;
+
+    const ABOVE: Alarm = Alarm { above: Some(5.0), below: None };
+    const BELOW: Alarm = Alarm { above: None, below: Some(5.0) };
+
+    /// A current row, covered to 25 s, with some of its fields replaced.
+    fn row(low: i64, high: i64, changes: Value) -> Row {
+        let mut row = json!({"group": {}, "window": null, "value": low, "low": low, "high": high, "settled": false,
+                             "covered_to": 25_000, "stale_sources": 0, "coverage": {}});
+        row.as_object_mut().unwrap().extend(changes.as_object().unwrap().clone());
+        serde_json::from_value(row).unwrap()
+    }
+
+    const ALWAYS: Lifetime = Lifetime { times: Time::MIN..Time::MAX, furthest: 25_000 };
+
+    /// What a count's rows say of a certain breach, and of a possible one.
+    fn signs(alarm: Alarm, rows: &[Row]) -> [&'static str; 2] {
+        let rule = Rule { fold: Fold::Count, scale: Scale::Flat, every: rows[0].window.map(|_| 10_000) };
+        [true, false].map(|certainly| {
+            match (Test { alarm, rule, certainly, life: &ALWAYS }).sign(&Vec::from_iter(rows)) {
+                Sign::Present { patience: 0, .. } => "yes",
+                Sign::Present { .. } => "in time",
+                Sign::Absent(_) => "no",
+                Sign::Unknown => "unknown",
+            }
+        })
+    }
+
+    #[test]
+    fn the_ends_of_the_interval_decide_and_the_limit_itself_is_no_breach() {
+        for (low, high, above, below) in [
+            (6, 8, ["yes", "yes"], ["no", "no"]),
+            (5, 7, ["no", "yes"], ["no", "no"]),
+            (4, 6, ["no", "yes"], ["no", "yes"]),
+            (3, 5, ["no", "no"], ["no", "yes"]),
+            (2, 4, ["no", "no"], ["yes", "yes"]),
+        ] {
+            let rows = [row(low, high, json!({}))];
+            assert_eq!([signs(ABOVE, &rows), signs(BELOW, &rows)], [above, below], "{low} to {high}");
+        }
+    }
+
+    #[test]
+    fn missing_data_can_show_a_breach_but_never_its_absence() {
+        for missing in [json!({"stale_sources": 1}), json!({"held": true}), json!({"covered_to": null})] {
+            assert_eq!(signs(ABOVE, &[row(0, 0, missing.clone())]), ["unknown"; 2], "{missing}");
+            assert_eq!(signs(ABOVE, &[row(9, 9, missing.clone())]), ["yes"; 2], "{missing}");
+        }
+        assert_eq!(signs(ABOVE, &[row(0, 0, json!({"value": null, "low": null, "high": null}))]), ["unknown"; 2]);
+        assert_eq!(signs(BELOW, &[row(0, 0, json!({"stale_sources": 1}))]), ["in time"; 2]);
+        assert_eq!(signs(BELOW, &[row(0, 0, json!({"covered_to": null}))]), ["unknown", "in time"]);
+    }
+
+    #[test]
+    fn a_new_window_neither_clears_an_alarm_nor_raises_one_by_being_empty() {
+        let windows =
+            |counts: [i64; 3]| [0, 1, 2].map(|at| row(counts[at], counts[at], json!({"window": at * 10_000})));
+        assert_eq!(signs(ABOVE, &windows([0, 9, 0])), ["yes"; 2]);
+        assert_eq!(signs(ABOVE, &windows([0, 0, 9])), ["yes"; 2]);
+        assert_eq!(signs(ABOVE, &windows([9, 0, 0])), ["no"; 2]);
+        assert_eq!(signs(BELOW, &windows([0, 9, 0])), ["no"; 2]);
+        assert_eq!(signs(BELOW, &windows([9, 0, 9])), ["yes"; 2]);
+        assert_eq!(signs(ABOVE, &windows([0, 0, 0])[2..]), ["unknown"; 2]);
+    }
+
+    /// Whether an overdue window from 10 s to 20 s is a certain breach, and a possible one.
+    fn overdue(fold: Fold, alarm: Alarm, value: i64, covered_to: Time, life: Lifetime) -> [bool; 2] {
+        let rule = Rule { fold, scale: Scale::Flat, every: Some(10_000) };
+        let row = row(value, value, json!({"window": 10_000, "covered_to": covered_to, "stale_sources": 1}));
+        [true, false].map(|certainly| Test { alarm, rule, certainly, life: &life }.overdue_breach(&row).is_some())
+    }
+
+    #[test]
+    fn an_overdue_window_is_judged_on_the_depots_that_have_finished_it() {
+        assert_eq!(overdue(Fold::Mean, ABOVE, 9, 3000, ALWAYS), [true, true]);
+        assert_eq!(overdue(Fold::Count, BELOW, 2, 3000, ALWAYS), [false, true]);
+        assert_eq!(overdue(Fold::Count, BELOW, 2, 25_000, ALWAYS), [true, true]);
+        let nobody = Lifetime { furthest: 15_000, ..ALWAYS };
+        assert_eq!(overdue(Fold::Count, BELOW, 0, 15_000, nobody.clone()), [false, false]);
+        assert_eq!(overdue(Fold::Max, ABOVE, 9, 15_000, nobody), [true, true]);
+    }
+
+    #[test]
+    fn too_few_readings_are_no_breach_in_a_window_that_the_group_was_not_there_for() {
+        for times in [12_000..Time::MAX, 0..18_000] {
+            let life = Lifetime { times, ..ALWAYS };
+            assert_eq!(overdue(Fold::Count, BELOW, 2, 25_000, life.clone()), [false, false]);
+            assert_eq!(overdue(Fold::Mean, BELOW, 2, 25_000, life), [true, true]);
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! Alarms for windows that are filled in late or never, for very many rows, and for nodes.
+
+use std::fs;
+use std::path::Path;
+
+use serde_json::{Value, json};
+use tiertrack::client::Client;
+
+use crate::common::{DEPOTS, Network, SENSORS, Sensors, eventually, now, succeeded, until, write_fleet};
+
+const WINDOW: i64 = 10_000;
+
+/// The small fleet, with one query over windows of 10 s, named `watched`.
+fn fleet_watching(sql: &str, alarm: &str) -> impl FnOnce(&Path) {
+    let query = format!("[watched]\nsql = \"{sql}\"\nevery = \"10s\"\nwithin = 0\nalarm = {{ {alarm} }}\n");
+    move |folder| {
+        write_fleet(folder);
+        fs::write(folder.join("queries.toml"), query).unwrap();
+    }
+}
+
+/// The alarms in one list, `active` or `cleared`, that have all these fields.
+fn listed(root: &Client, list: &str, fields: &Value) -> Vec<Value> {
+    let alarms = root.get("/api/v1/alarms").unwrap_or_default();
+    let matches = |alarm: &&Value| fields.as_object().unwrap().iter().all(|(key, value)| alarm[key] == *value);
+    alarms[list].as_array().into_iter().flatten().filter(matches).cloned().collect()
+}
+
+#[track_caller]
+fn await_alarm(root: &Client, fields: Value) -> Value {
+    eventually(&format!("there is an alarm with {fields}"), || listed(root, "active", &fields).pop())
+}
+
+#[track_caller]
+fn log_at(network: &Network, depot: &str, sensor: &str, readings: &[(i64, f64)]) {
+    let batch = readings.iter().map(|(time, value)| json!({"sensor": sensor, "time": time, "value": value}));
+    assert_eq!(network.api(depot).post("/api/v1/readings", &batch.collect()).unwrap()["accepted"], readings.len());
+}
+
+#[test]
+fn a_window_that_is_filled_in_an_hour_late_raises_an_alarm_even_while_the_root_restarts() {
+    let sql = "SELECT depot, max(value) FROM readings WHERE kind = 'temperature' GROUP BY depot";
+    let mut network = Network::start_with(fleet_watching(sql, "above = 8"), &["--no-sensors"]);
+    let (root, window) = (network.api("r1"), now() / WINDOW * WINDOW - 3_600_000);
+    network.kill("r1");
+    log_at(&network, "d1", "t1", &[(window - 1, 4.0), (window, 25.0), (window + WINDOW, 4.0)]);
+    log_at(&network, "d2", "t2", &[(window, 4.0)]);
+    network.restart("r1");
+
+    let alarm = await_alarm(&root, json!({"kind": "breached", "group": {"depot": "d1"}}));
+    assert_eq!(alarm["windows"], json!([window, window + WINDOW]));
+    assert!(alarm["reason"].as_str().unwrap().contains("it was 25"), "{alarm}");
+
+    // The same window is amended for another depot. It is judged again, and only that depot's alarm is new.
+    log_at(&network, "d2", "t2", &[(window + 1, 30.0)]);
+    await_alarm(&root, json!({"kind": "breached", "group": {"depot": "d2"}}));
+    assert_eq!(listed(&root, "active", &json!({"kind": "breached", "group": {"depot": "d1"}})), [alarm]);
+}
+
+#[test]
+fn one_absent_depot_does_not_mute_the_mean_of_the_others() {
+    let sql = "SELECT region, avg(value) FROM readings WHERE kind = 'temperature' GROUP BY region";
+    let mut network = Network::start_with(fleet_watching(sql, "above = 8"), &["--no-sensors"]);
+    let (sensors, root) = (Sensors::start(&network), network.api("r1"));
+    network.await_source("d1", "is current", |source| source["stale"] == false);
+    network.kill("d1");
+    network.await_source("d1", "is stale", |source| source["stale"] == true);
+    sensors.set("t2", 25.0);
+    let alarm = await_alarm(&root, json!({"kind": "breached", "group": {"region": "north"}}));
+    assert!(alarm["reason"].as_str().unwrap().contains("some of its depots were missing"), "{alarm}");
+}
+
+#[test]
+fn too_few_readings_raise_an_alarm_only_for_the_time_that_a_sensor_was_in_the_fleet() {
+    let sql = "SELECT sensor, count(*) FROM readings WHERE kind = 'temperature' GROUP BY sensor";
+    let network = Network::start_with(fleet_watching(sql, "below = 1"), &["--no-sensors"]);
+    let (sensors, root) = (Sensors::start(&network), network.api("r1"));
+    network.await_source("d3", "has read", |source| source["readings"].as_u64() > Some(0));
+
+    // `t4` is added and never reads. `t2` is retired.
+    let added_at = now();
+    fs::write(network.path("fleet/sensors.csv"), SENSORS.replace("t2,", "t4,")).unwrap();
+    succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
+    sensors.silence("t2");
+    let alarm = await_alarm(&root, json!({"kind": "breached", "group": {"sensor": "t4"}}));
+    assert!(alarm["windows"][0].as_i64().unwrap() >= added_at, "{alarm}");
+    for list in ["active", "cleared"] {
+        let others = listed(&root, list, &json!({"query": "watched"}));
+        assert!(others.iter().all(|alarm| alarm["group"]["sensor"] == "t4"), "{others:?}");
+    }
+}
+
+#[test]
+fn alarms_ring_when_there_are_more_rows_than_one_snapshot_may_have() {
+    let fleet = |folder: &Path| {
+        write_fleet(folder);
+        let idle: String = (0..5000).map(|number| format!("idle{number},d4,idle\n")).collect();
+        fs::write(folder.join("depots.csv"), format!("{DEPOTS}d4,h3,west\n")).unwrap();
+        fs::write(folder.join("sensors.csv"), format!("{SENSORS}{idle}")).unwrap();
+        let query = |name: &str, sql: &str, rest: &str| {
+            format!("[{name}]\nsql = \"{sql}\"\nwithin = 0\nalarm = {{ above = 0 }}\n{rest}\n")
+        };
+        let sql = "SELECT sensor, max(value) FROM readings WHERE kind = 'idle' GROUP BY sensor";
+        let many: String = (0..134).map(|number| query(&format!("q{number}"), sql, "every = \"1d\"")).collect();
+        let warm = query("warm", "SELECT count(*) FROM latest WHERE kind = 'temperature' AND value > 8", "");
+        fs::write(folder.join("queries.toml"), many + &warm).unwrap();
+    };
+    let mut network = Network::start_with(fleet, &["--no-sensors", "--tune", "limit=100"]);
+    network.kill("d4");
+    let root = network.api("r1");
+    assert_eq!(crate::common::refusal(root.get("/api/v1/answers")), 400);
+    assert!(root.get("/api/v1/answers?query=warm").is_ok(), "one refusal spoils the next request");
+    network.log("d1", "t1", 25.0);
+    await_alarm(&root, json!({"kind": "breached", "query": "warm"}));
+}
+
+#[test]
+fn a_dead_hub_raises_an_alarm_each_time_and_the_history_has_every_one() {
+    let mut network = Network::start();
+    let (root, down) = (network.api("r1"), json!({"kind": "hub_down", "hub": "h2"}));
+    for times in 1..=2 {
+        network.kill("h2");
+        await_alarm(&root, down.clone());
+        network.restart("h2");
+        until("the alarm is in the history", || listed(&root, "cleared", &down).len() == times);
+    }
+    assert!(listed(&root, "cleared", &json!({"hub": "h1"})).is_empty());
+}
+
+#[test]
+fn an_alertmanager_that_cannot_be_reached_raises_an_alarm() {
+    let url = format!("http://127.0.0.1:{}", tiertrack::launch::Ports::default().take(1).unwrap());
+    let network = Network::start_with(write_fleet, &["--no-sensors", "--alertmanager", &url]);
+    await_alarm(&network.api("r1"), json!({"kind": "undelivered", "root": "r1"}));
+}
