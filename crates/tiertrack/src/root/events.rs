@@ -13,6 +13,8 @@ use bytes::Bytes;
 use flate2::write::DeflateEncoder;
 use flate2::{Compression, Crc};
 
+use super::memory::{Lease, Pool};
+
 /// Deflate, with no name and no time, from an unknown system (RFC 1952).
 const GZIP_HEADER: &[u8] = &[0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0xff];
 /// An empty block that is marked as the last.
@@ -39,22 +41,22 @@ impl Coding {
 
 /// One event, ready for every screen that uses its coding.
 pub(super) struct Piece {
-    bytes: Bytes,
+    bytes: Lease<Vec<u8>>,
     /// Of the text, if it was deflated.
     checksum: Crc,
 }
 
 impl Piece {
-    pub fn new(name: &str, json: &[u8], coding: Coding) -> Piece {
+    pub fn new(name: &str, json: &[u8], coding: Coding, pool: &Pool) -> Piece {
         let (text, mut checksum) = ([b"event: ", name.as_bytes(), b"\ndata: ", json, b"\n\n"].concat(), Crc::new());
         if coding == Coding::Plain {
-            return Piece { bytes: text.into(), checksum };
+            return Piece { bytes: pool.keep_bytes(text), checksum };
         }
         checksum.update(&text);
         let mut encoder = DeflateEncoder::new(Vec::new(), Compression::new(2));
         encoder.write_all(&text).and_then(|()| encoder.flush()).expect("a vector takes any bytes");
         // Taken from under the encoder, which would otherwise end the stream.
-        Piece { bytes: std::mem::take(encoder.get_mut()).into(), checksum }
+        Piece { bytes: pool.keep_bytes(std::mem::take(encoder.get_mut())), checksum }
     }
 }
 
@@ -71,7 +73,7 @@ impl Envelope {
         (Envelope { coding, checksum: Crc::new() }, header.into())
     }
 
-    pub fn add(&mut self, piece: &Piece) -> Bytes {
+    pub fn add(&mut self, piece: &Piece) -> Lease<Vec<u8>> {
         self.checksum.combine(&piece.checksum);
         piece.bytes.clone()
     }
@@ -89,12 +91,13 @@ mod tests {
     #[test]
     fn each_shared_piece_can_be_read_as_it_comes_and_the_whole_is_valid_gzip() {
         let texts = ["[1]".to_owned(), "[2,2]".repeat(50_000), (0..50_000).map(|n| format!("{n:x}")).collect()];
-        let pieces = texts.each_ref().map(|text| Piece::new("change", text.as_bytes(), Coding::Gzip));
+        let pool = Pool::new(usize::MAX);
+        let pieces = texts.each_ref().map(|text| Piece::new("change", text.as_bytes(), Coding::Gzip, &pool));
         let (mut envelope, header) = Envelope::open(Coding::Gzip);
         let (mut reader, mut expected) = (flate2::write::GzDecoder::new(Vec::new()), String::new());
         reader.write_all(&header).unwrap();
         for turn in [1, 0, 2, 1] {
-            reader.write_all(&envelope.add(&pieces[turn])).and_then(|()| reader.flush()).unwrap();
+            reader.write_all(&envelope.add(&pieces[turn]).get().unwrap()).and_then(|()| reader.flush()).unwrap();
             expected += &format!("event: change\ndata: {}\n\n", texts[turn]);
             assert!(reader.get_ref() == expected.as_bytes());
         }

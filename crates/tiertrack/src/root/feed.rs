@@ -5,20 +5,22 @@
 //! beat and so share frames, and each is sent the change from the last frame that *it* took. One that
 //! reads slowly just skips frames: nothing queues for it, and nobody waits for it. A frame holds only
 //! the queries that somebody has lately asked for, so a few rows of a large fleet cost little.
+//!
+//! Frames and their JSON are held on [leases](super::memory), so slow readers cannot keep many of them alive.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use tiertrack_protocol::answers::Answers;
+use tiertrack_protocol::answers::{Answers, Row, Source};
 use tiertrack_protocol::root::{Selection, SelectionError, State};
 use tokio::sync::{Mutex, OnceCell, Semaphore};
 
 use super::change::{Change, Names};
 use super::events::{Coding, Piece};
 use super::handle::blocking;
+use super::memory::{Evicted, Lease, Pool};
 use super::{Root, Sure};
 use crate::http::ApiError;
 
@@ -27,6 +29,13 @@ const BEAT: Duration = Duration::from_millis(200);
 const WRITERS: usize = 4;
 /// How long a query stays in frames after it was last asked for.
 const INTEREST: Duration = Duration::from_millis(500);
+/// Bytes for frames of the current windows, and their JSON. A frame takes about 3 MB at Coldway, and screens that keep up
+/// share one.
+const CURRENT_BUDGET: usize = 256 << 20;
+/// Bytes for past windows and other large replies. They are kept apart so that no amount of them ends a screen's stream.
+const PAST_BUDGET: usize = 128 << 20;
+/// A stream of past windows makes all of its rows five times a second. A snapshot may have far more.
+const MOST_STREAMED_ROWS: usize = 100_000;
 
 pub(super) struct Feed {
     started: Instant,
@@ -38,6 +47,8 @@ pub(super) struct Feed {
     /// Held while a frame of other windows is built.
     history: Arc<Mutex<()>>,
     writers: Arc<Semaphore>,
+    current: Arc<Pool>,
+    pub past: Arc<Pool>,
 }
 
 impl Default for Feed {
@@ -45,7 +56,8 @@ impl Default for Feed {
         let (frames, latest, history) = Default::default();
         let started = Instant::now();
         let surest = Sure { asked: started }.into();
-        Self { started, frames, surest, latest, history, writers: Arc::new(Semaphore::new(WRITERS)) }
+        let [current, past] = [CURRENT_BUDGET, PAST_BUDGET].map(|budget| Arc::new(Pool::new(budget)));
+        Self { started, frames, surest, latest, history, writers: Arc::new(Semaphore::new(WRITERS)), current, past }
     }
 }
 
@@ -76,7 +88,7 @@ impl Latest {
     fn renew(&mut self, root: &Root, sure: Sure) -> Result<Arc<Frame>, SelectionError> {
         let names: Option<Names> = self.asked.keys().cloned().collect();
         // A stream outlives the queries that it names.
-        let frame = root.build(sure, |state| {
+        let frame = root.build(sure, &root.feed.current, usize::MAX, |state| {
             let known =
                 |names: &Names| names.iter().filter(|name| state.catalog().query(name).is_some()).cloned().collect();
             Selection { queries: names.as_ref().map(known), ..Selection::default() }
@@ -90,19 +102,20 @@ impl Latest {
 #[derive(Clone)]
 pub(super) struct Seen {
     frame: u64,
-    pub answers: Arc<Answers>,
+    pub answers: Lease<Answers>,
 }
 
 /// The frame that a change starts from, and the queries that it is for.
 type Edition = (Option<u64>, Names);
 
 /// Each is made once. There is at most one for each reader of the frame.
-type Shelf<K, T> = parking_lot::Mutex<HashMap<K, Arc<OnceCell<T>>>>;
+type Shelf<K, T> = parking_lot::Mutex<HashMap<K, Arc<OnceCell<Result<T, Evicted>>>>>;
 
 pub(super) struct Frame {
     pub seen: Seen,
     pub asked: Instant,
-    snapshots: Shelf<Names, Bytes>,
+    pool: Arc<Pool>,
+    snapshots: Shelf<Names, Lease<Vec<u8>>>,
     events: Shelf<(Edition, Coding), Arc<Piece>>,
 }
 
@@ -119,17 +132,23 @@ impl Feed {
     }
 
     /// The whole frame's JSON.
-    pub async fn json(&self, frame: &Frame, names: &Names) -> Bytes {
+    pub async fn json(&self, frame: &Frame, names: &Names) -> Result<Lease<Vec<u8>>, Evicted> {
         let cell = frame.snapshots.lock().entry(names.clone()).or_default().clone();
-        cell.get_or_init(|| self.write(frame, None, names, Bytes::from)).await.clone()
+        cell.get_or_init(|| self.write(frame, None, names, Pool::keep_bytes)).await.clone()
     }
 
     /// The frame as an event: whole, or as a change from `since`.
-    pub async fn event(&self, frame: &Frame, since: Option<&Seen>, names: &Names, coding: Coding) -> Arc<Piece> {
+    pub async fn event(
+        &self,
+        frame: &Frame,
+        since: Option<&Seen>,
+        names: &Names,
+        coding: Coding,
+    ) -> Result<Arc<Piece>, Evicted> {
         let edition = (since.map(|since| since.frame), names.clone());
         let cell = frame.events.lock().entry((edition, coding)).or_default().clone();
         let name = if since.is_some() { "change" } else { "snapshot" };
-        let wrap = move |json: Vec<u8>| Arc::new(Piece::new(name, &json, coding));
+        let wrap = move |pool: &Pool, json: Vec<u8>| Arc::new(Piece::new(name, &json, coding, pool));
         cell.get_or_init(|| self.write(frame, since, names, wrap)).await.clone()
     }
 
@@ -138,17 +157,44 @@ impl Feed {
         frame: &Frame,
         since: Option<&Seen>,
         names: &Names,
-        wrap: impl FnOnce(Vec<u8>) -> T + Send + 'static,
-    ) -> T {
+        wrap: impl FnOnce(&Pool, Vec<u8>) -> T + Send + 'static,
+    ) -> Result<T, Evicted> {
         let (old, new, names) = (since.map(|since| since.answers.clone()), frame.seen.answers.clone(), names.clone());
-        let turn = self.writers.clone().acquire_owned().await;
-        blocking(move || {
-            let _turn = turn;
+        let pool = frame.pool.clone();
+        self.in_turn(move || {
+            let (old, new) = (old.map(|old| old.get()).transpose()?, new.get()?);
             let change = Change::between(old.as_deref(), &new, &names);
-            wrap(serde_json::to_vec(&change).expect("answers can be serialised"))
+            Ok(wrap(&pool, serde_json::to_vec(&change).expect("answers can be serialised")))
         })
         .await
     }
+
+    /// Runs work that needs much memory, a few at a time. The turn is the work's own, so hanging up does not free it.
+    pub async fn in_turn<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let turn = self.writers.clone().acquire_owned().await;
+        blocking(move || {
+            let _turn = turn;
+            work()
+        })
+        .await
+    }
+}
+
+pub(super) fn refusal(error: SelectionError) -> ApiError {
+    match error {
+        SelectionError::UnknownQuery(_) => ApiError::not_found(error),
+        SelectionError::TooManyRows(_) => ApiError::bad_request(error),
+    }
+}
+
+/// Roughly the bytes that these take. Groups' labels are shared with the state.
+fn size_of_answers(answers: &Answers) -> usize {
+    // A name and a time in a map.
+    const ENTRY: usize = 80;
+    let source = |source: &Source| size_of::<Source>() + ENTRY * (1 + source.silent.len());
+    let row = |row: &Row| size_of::<Row>() + ENTRY * (row.coverage.len() + row.lacks.len());
+    let rows = answers.answers.iter().flat_map(|answer| &answer.rows);
+    answers.sources.iter().chain(&answers.retired).map(source).chain(rows.map(row)).sum()
 }
 
 impl Root {
@@ -169,29 +215,46 @@ impl Root {
                 return Ok(frame);
             }
             let sure = *self.feed.surest.lock();
-            blocking(move || latest.renew(&root, sure)).await
+            blocking(move || {
+                latest.renew(&root, sure).or_else(|_| {
+                    // What others have asked for must not make this request too large.
+                    latest.asked.clear();
+                    latest.ask(selection.queries.as_deref(), since);
+                    latest.renew(&root, sure)
+                })
+            })
+            .await
         } else {
             let turn = self.feed.history.clone().lock_owned().await;
             blocking(move || {
                 let _turn = turn;
-                root.build(sure, |_| selection)
+                root.build(sure, &root.feed.past, MOST_STREAMED_ROWS, |_| selection)
             })
             .await
         };
-        built.map_err(|error| match error {
-            SelectionError::UnknownQuery(_) => ApiError::not_found(error),
-            SelectionError::TooManyRows(_) => ApiError::bad_request(error),
-        })
+        built.map_err(refusal)
     }
 
     /// The current answers, shared with whoever else is reading them.
-    pub async fn answers(&self, sure: Sure) -> Result<Arc<Answers>, ApiError> {
+    pub(super) async fn answers(&self, sure: Sure) -> Result<Lease<Answers>, ApiError> {
         Ok(self.frame(&Selection::default(), sure.asked, sure).await?.seen.answers.clone())
     }
 
-    fn build(&self, sure: Sure, select: impl FnOnce(&State) -> Selection) -> Result<Arc<Frame>, SelectionError> {
+    fn build(
+        &self,
+        sure: Sure,
+        pool: &Arc<Pool>,
+        most_rows: usize,
+        select: impl FnOnce(&State) -> Selection,
+    ) -> Result<Arc<Frame>, SelectionError> {
         let sight = self.group.read(|state| state.0.sight(&select(&state.0), self.time(), &self.leader_clocks()))?;
-        let seen = Seen { frame: self.feed.frames.fetch_add(1, Ordering::Relaxed), answers: Arc::new(sight.answers()) };
-        Ok(Arc::new(Frame { seen, asked: sure.asked, snapshots: Shelf::default(), events: Shelf::default() }))
+        if sight.rows() > most_rows {
+            return Err(SelectionError::TooManyRows(most_rows));
+        }
+        let answers = sight.answers();
+        let size = size_of_answers(&answers);
+        let seen = Seen { frame: self.feed.frames.fetch_add(1, Ordering::Relaxed), answers: pool.keep(answers, size) };
+        let (snapshots, events) = Default::default();
+        Ok(Arc::new(Frame { seen, asked: sure.asked, pool: pool.clone(), snapshots, events }))
     }
 }

@@ -1,6 +1,5 @@
 //! The answers, once or as a stream.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,13 +8,13 @@ use axum::extract::{FromRequestParts, Query, State};
 use axum::http::HeaderMap;
 use axum::http::header::{CACHE_CONTROL, CONTENT_ENCODING, CONTENT_TYPE};
 use axum::http::request::Parts;
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
 use tiertrack_protocol::answers::Answers;
 use tiertrack_protocol::root::{Selection, SelectionError};
 use utoipa::IntoParams;
 
-use super::{Refusal, Viewer};
+use super::{Refusal, Viewer, leased};
 use crate::http::ApiError;
 use crate::root::Root;
 use crate::root::change::Names;
@@ -67,7 +66,8 @@ impl Wanted {
     /// A frame that has every query named.
     async fn first_frame(&self, root: &Root, viewer: &Viewer) -> Result<Arc<Frame>, ApiError> {
         let frame = root.frame(&self.selection(), viewer.since, viewer.sure).await?;
-        let exists = |name: &&String| frame.seen.answers.answers.iter().any(|answer| answer.query == **name);
+        let answers = frame.seen.answers.get()?;
+        let exists = |name: &&String| answers.answers.iter().any(|answer| answer.query == **name);
         if let Some(name) = self.query.iter().find(|name| !exists(name)) {
             return Err(ApiError::not_found(SelectionError::UnknownQuery(name.clone())));
         }
@@ -78,21 +78,21 @@ impl Wanted {
 /// One consistent snapshot of the answers.
 #[utoipa::path(get, path = "/api/v1/answers", operation_id = "get_answers", params(Wanted),
     responses((status = 200, body = Answers), (status = "default", body = Refusal)))]
-pub(super) async fn snapshot(
-    State(root): State<Root>,
-    viewer: Viewer,
-    wanted: Wanted,
-) -> Result<impl IntoResponse, ApiError> {
+pub(super) async fn snapshot(State(root): State<Root>, viewer: Viewer, wanted: Wanted) -> Result<Response, ApiError> {
+    let headers = [(CONTENT_TYPE, "application/json"), (CACHE_CONTROL, "no-store")];
+    if wanted.from.is_some() || wanted.to.is_some() {
+        return Ok((headers, Body::from_stream(root.history(wanted.selection()).await?)).into_response());
+    }
     let frame = wanted.first_frame(&root, &viewer).await?;
-    let json = root.feed.json(&frame, &wanted.query).await;
-    Ok(([(CONTENT_TYPE, "application/json"), (CACHE_CONTROL, "no-store")], json))
+    Ok((headers, leased(root.feed.json(&frame, &wanted.query).await?)?).into_response())
 }
 
 /// The answers as server-sent events.
 ///
 /// First a `snapshot`, then five `change` events a second, holding only the sources and rows that changed. A change
 /// may also have `deleted` (queries) and `retired` (sources), and in an answer `replaced` (forget its earlier rows) and
-/// `dropped_windows`. The stream ends when this root cannot be sure of its answers, or the token is revoked.
+/// `dropped_windows`. The stream ends when this root cannot be sure of its answers, the token is revoked, or
+/// the client has fallen so far behind that the root needs the memory.
 /// It is compressed for a client that accepts gzip.
 #[utoipa::path(get, path = "/api/v1/answers/stream", operation_id = "stream_answers", params(Wanted),
     responses((status = 200, content_type = "text/event-stream", body = Answers), (status = "default", body = Refusal)))]
@@ -104,16 +104,16 @@ pub(super) async fn stream(
 ) -> Result<impl IntoResponse, ApiError> {
     let (frame, coding) = (wanted.first_frame(&root, &viewer).await?, Coding::accepted(&request));
     let (mut envelope, header) = Envelope::open(coding);
-    let first = envelope.add(&*root.feed.event(&frame, None, &wanted.query, coding).await);
+    let first = envelope.add(&*root.feed.event(&frame, None, &wanted.query, coding).await?).slices();
     let screen = Screen { root, viewer, wanted, seen: frame.seen.clone(), envelope };
     let changes = stream::unfold(Some(screen), async |screen| {
         let mut screen = screen?;
         Some(match screen.next_change().await {
-            Ok(piece) => (screen.envelope.add(&piece), Some(screen)),
-            Err(_) => (screen.envelope.close(), None),
+            Ok(piece) => (screen.envelope.add(&piece).slices().left_stream(), Some(screen)),
+            Err(_) => (stream::iter([Ok(screen.envelope.close())]).right_stream(), None),
         })
     });
-    let body = Body::from_stream(stream::iter([header, first]).chain(changes).map(Ok::<_, Infallible>));
+    let body = Body::from_stream(stream::iter([Ok(header)]).chain(first).chain(changes.flatten()));
     let headers = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-store")];
     Ok((headers, (coding == Coding::Gzip).then_some([(CONTENT_ENCODING, "gzip")]), body))
 }
@@ -132,7 +132,8 @@ impl Screen {
         loop {
             let Viewer { since, sure, .. } = self.viewer.renew(&self.root, self.root.feed.next_beat()).await?;
             let frame = self.root.frame(&self.wanted.selection(), since, sure).await?;
-            let piece = self.root.feed.event(&frame, Some(&self.seen), &self.wanted.query, self.envelope.coding).await;
+            let piece =
+                self.root.feed.event(&frame, Some(&self.seen), &self.wanted.query, self.envelope.coding).await?;
             if frame.asked.elapsed() < too_old {
                 self.seen = frame.seen.clone();
                 return Ok(piece);

@@ -10,6 +10,11 @@ mod inquiries;
 mod operations;
 mod queries;
 
+use axum::body::{Body, HttpBody, to_bytes};
+use axum::extract::State;
+use axum::http::header::CONTENT_LENGTH;
+use axum::middleware::map_response_with_state;
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
 use prometheus_client::registry::Registry;
@@ -21,7 +26,11 @@ use utoipa_axum::routes;
 
 pub use self::auth::{Admin, Viewer};
 use super::Root;
+use super::memory::Lease;
 use crate::http::ApiError;
+
+/// A reply up to this size is left to the connection to hold.
+const SMALL_REPLY: u64 = 64 << 10;
 
 #[derive(OpenApi)]
 #[openapi(
@@ -64,7 +73,22 @@ pub(super) fn router(root: Root, registry: Registry) -> Router {
         .route("/-/healthy", get("healthy\n"))
         .route("/-/ready", get(operations::ready))
         .route("/metrics", get(operations::metrics).layer(Extension(std::sync::Arc::new(registry))))
+        .layer(map_response_with_state(root.clone(), lease_if_large))
         .with_state(root)
+}
+
+/// Puts any large reply that a handler has made in one piece under the root's bound on memory.
+async fn lease_if_large(State(root): State<Root>, response: Response) -> Result<Response, ApiError> {
+    if response.body().size_hint().exact().is_none_or(|size| size <= SMALL_REPLY) {
+        return Ok(response);
+    }
+    let (head, body) = response.into_parts();
+    let bytes = to_bytes(body, usize::MAX).await.map_err(ApiError::internal)?;
+    Ok((head, leased(root.feed.past.keep_bytes(bytes.into()))?).into_response())
+}
+
+fn leased(bytes: Lease<Vec<u8>>) -> Result<Response, ApiError> {
+    Ok(([(CONTENT_LENGTH, bytes.get()?.len())], Body::from_stream(bytes.slices())).into_response())
 }
 
 /// Reads a JSON body, whatever type it claims to have.

@@ -14,9 +14,10 @@ use tiertrack_protocol::answers::Status;
 use tokio::sync::Mutex;
 use utoipa::ToSchema;
 
-use super::{Admin, Refusal, Viewer};
+use super::{Admin, Refusal, Viewer, leased};
 use crate::http::{self, ApiError, OPEN_METRICS};
 use crate::root::handle::blocking;
+use crate::root::memory::Pool;
 use crate::root::{Root, metrics};
 
 pub(super) async fn ready(State(root): State<Root>) -> Result<&'static str, ApiError> {
@@ -31,22 +32,24 @@ pub(super) async fn metrics(
     headers: HeaderMap,
     viewer: Result<Viewer, ApiError>,
 ) -> Result<impl IntoResponse, ApiError> {
-    let mut answers = http::registry();
-    match viewer {
-        Ok(viewer) => {
-            let status = root.read(|state| state.status()).await;
-            metrics::register_answers(&mut answers, root.answers(viewer.sure).await?, status);
-        }
+    let answers = match viewer {
+        Ok(viewer) => Some(root.answers(viewer.sure).await?),
         Err(error) if headers.contains_key(AUTHORIZATION) && error.status != StatusCode::SERVICE_UNAVAILABLE => {
             return Err(error);
         }
-        Err(_) => {}
-    }
-    let text = blocking(move || {
-        let mut text = String::new();
-        encode_registry(&mut text, &answers).and_then(|()| encode(&mut text, &node)).map(|()| text)
-    });
-    Ok(([(CONTENT_TYPE, OPEN_METRICS)], text.await.map_err(ApiError::internal)?))
+        Err(_) => None,
+    };
+    let (feed, has_answers) = (root.feed.clone(), answers.is_some());
+    let write = move || {
+        let (mut registry, mut text) = (http::registry(), String::new());
+        if let Some(answers) = answers {
+            metrics::register_answers(&mut registry, answers.get()?, root.group.read(|state| state.0.status()));
+        }
+        encode_registry(&mut text, &registry).and_then(|()| encode(&mut text, &node)).map_err(ApiError::internal)?;
+        Ok::<_, ApiError>(text)
+    };
+    let text = if has_answers { feed.in_turn(write).await } else { blocking(write).await };
+    Ok(([(CONTENT_TYPE, OPEN_METRICS)], text?))
 }
 
 #[derive(Serialize, ToSchema)]
@@ -73,10 +76,16 @@ pub(super) async fn status(State(root): State<Root>, _: Viewer) -> Json<NetworkS
 /// The whole state, for `tiertrack restore`.
 #[utoipa::path(get, path = "/api/v1/backup",
     responses((status = 200, content_type = "application/octet-stream"), (status = "default", body = Refusal)))]
-pub(super) async fn backup(State(root): State<Root>, _: Admin) -> Vec<u8> {
+pub(super) async fn backup(State(root): State<Root>, _: Admin) -> Result<impl IntoResponse, ApiError> {
     /// Making one takes three times the state's size.
     static ONE_AT_A_TIME: Mutex<()> = Mutex::const_new(());
-    let _turn = ONE_AT_A_TIME.lock().await;
+    /// A pool of their own, so that no viewer's requests can end a download.
+    static DOWNLOADS: Pool = Pool::new(64 << 20);
+    let turn = ONE_AT_A_TIME.lock().await;
     let snapshot = root.read(|state| state.capture()).await;
-    blocking(move || crate::root::backup::seal(&snapshot())).await
+    let backup = blocking(move || {
+        let _turn = turn;
+        DOWNLOADS.keep_bytes(crate::root::backup::seal(&snapshot()))
+    });
+    Ok(([(CONTENT_TYPE, "application/octet-stream")], leased(backup.await)?))
 }
