@@ -42,6 +42,11 @@ impl Charter {
         Charter { digest: xxhash_rust::xxh3::xxh3_64(&bytes), layout, tokens, revoked }
     }
 
+    /// A working depot always has an administrator's token, and a retired one keeps none.
+    pub fn is_retired(&self) -> bool {
+        self.tokens.is_empty()
+    }
+
     /// What the bearer of a token may do at this depot.
     pub fn authorize(&self, hash: &TokenHash) -> Option<&Role> {
         self.tokens.iter().find(|token| token.hash == *hash).map(|token| &token.role)

@@ -85,6 +85,8 @@ pub enum HubToDepot {
     },
     /// Another process is reporting under this depot's name. The link is then closed.
     Copy,
+    /// In place of a welcome: the root says that this depot has been retired from the fleet.
+    Retired,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -343,6 +345,8 @@ pub struct Place {
     pub direct: Spans<MeasureNo>,
     pub home: Home,
     pub digest: Digest,
+    /// It has left the fleet, and the other fields mean nothing. A name that the root never knew has no place at all.
+    pub retired: bool,
     /// Left out if the hub has it.
     pub charter: Option<Arc<Charter>>,
 }

@@ -43,6 +43,8 @@ pub enum IntakeError {
     Copy,
     #[error("this depot's clock does not fit its log, and it has not yet reached a hub to learn the time")]
     ClockNotSet,
+    #[error("this depot has been retired; read its log on its own machine, with `tiertrack log`")]
+    Retired,
     #[error("the log failed: {0}")]
     Log(#[from] io::Error),
 }
@@ -75,6 +77,9 @@ impl Spread {
 impl<L: Log> Depot<L> {
     /// Why it takes no readings at all for now, if it does not.
     pub fn check_ready(&self) -> Result<(), IntakeError> {
+        if self.charter().is_some_and(|charter| charter.is_retired()) {
+            return Err(IntakeError::Retired);
+        }
         match (self.is_admitted(), self.clock.is_set()) {
             _ if self.is_copy => Err(IntakeError::Copy),
             (false, _) => Err(IntakeError::NotAdmitted),

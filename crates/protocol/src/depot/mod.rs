@@ -6,6 +6,7 @@
 mod dialer;
 mod intake;
 mod numbering;
+mod retirement;
 mod search;
 mod session;
 mod vigil;
@@ -242,6 +243,7 @@ impl<L: Log> Depot<L> {
                 );
                 self.is_copy = true;
             }
+            HubToDepot::Retired => self.retire(conn)?,
             HubToDepot::GoHome(home) => self.dialer.go_home(now.mono, &home, &mut self.out),
         }
         Ok(())

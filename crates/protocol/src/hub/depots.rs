@@ -333,6 +333,8 @@ impl Hub {
 
     /// Takes the root's answer to a lookup.
     pub(super) fn place(&mut self, name: &str, place: Option<Place>) {
+        let is_retired = place.as_ref().is_some_and(|place| place.retired);
+        let place = place.filter(|_| !is_retired);
         let verdict = place.as_ref().and_then(|place| place.verdict);
         if let Some((process, verdict)) = verdict {
             self.heed(name, process, verdict);
@@ -359,6 +361,11 @@ impl Hub {
         let Some((&conn, link)) = link.filter(|(_, link)| link.stage == Stage::LookedUp) else { return };
         let Some(mut place) = place else {
             link.stage = Stage::Unknown;
+            if is_retired {
+                // It drops its tokens, so a later welcome must bring the charter again.
+                link.has = None;
+                self.send(conn, &HubToDepot::Retired);
+            }
             return tracing::warn!(depot = name, "this depot is not in the fleet");
         };
         let cached = link.place.take().map(|(_, charter)| charter);

@@ -51,7 +51,10 @@ impl State {
             unplaced[entry.home as usize] += u32::from(depot.cohort.is_none() && !depot.released);
         }
         let place = |lookup: &Lookup, verdict| {
-            let depot = find(self, &lookup.name)?;
+            let Some(depot) = find(self, &lookup.name) else {
+                let depot = *self.index.depots.get(&lookup.name)?;
+                return Some(Place { depot, retired: true, ..Place::default() });
+            };
             if matches!(verdict, Some((_, Verdict::Wait | Verdict::Copy))) {
                 return Some(Place { verdict, depot, ..Place::default() });
             }
@@ -64,6 +67,7 @@ impl State {
                 cursor: self.cursor(depot),
                 direct: self.depots[depot as usize].standing.direct.iter().collect(),
                 frozen: self.doomed.contains(&depot),
+                retired: false,
                 home: self.home(depot),
                 digest: self.index.charters[depot as usize].digest,
                 charter: Some(self.index.charters[depot as usize].clone()).filter(|c| Some(c.digest) != lookup.charter),

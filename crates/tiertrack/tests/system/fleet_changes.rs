@@ -3,8 +3,9 @@
 use std::fs;
 
 use serde_json::{Value, json};
+use tiertrack::client::Error;
 
-use crate::common::{DEPOTS, Network, SENSORS, eventually, now, succeeded};
+use crate::common::{DEPOTS, Network, SENSORS, eventually, now, refusal, succeeded, until};
 
 fn apply(network: &Network, depots: &str, sensors: &str, options: &[&str]) -> std::process::Output {
     fs::write(network.path("fleet/depots.csv"), depots).unwrap();
@@ -103,4 +104,72 @@ fn a_new_depot_under_a_new_hub_joins_with_nothing_restarted() {
     let answers = network.api("r1").get("/api/v1/answers?query=warm_units").unwrap();
     let row = &answers["answers"][0]["rows"][2];
     assert_eq!((&row["group"], &row["value"]), (&json!({"region": "west"}), &json!(1)));
+}
+
+#[test]
+fn a_retired_depot_honours_no_token_even_if_it_was_away_or_restarts() {
+    let mut network = Network::start();
+    network.log("d1", "t1", 1.0);
+    network.await_value("total", network.log("d3", "t3", 1.0));
+    network.kill("d3");
+    let [depots, sensors] = [DEPOTS, SENSORS].map(|file| without(&without(file, "d1"), "d3"));
+    succeeded(apply(&network, &depots, &sensors, &["--yes"]));
+    network.restart("d3");
+
+    let refuses = |network: &Network, depot| {
+        matches!(network.api(depot).stream("/api/v1/readings"), Err(Error::Refused { status: 403, .. }))
+    };
+    until("both refuse the token", || refuses(&network, "d1") && refuses(&network, "d3"));
+    assert!(!network.is_ready("d1") && network.is_ready("d2"));
+    network.kill("r1");
+    network.restart("d1");
+    until("it refuses the token with no root to tell it", || refuses(&network, "d1"));
+}
+
+#[test]
+fn a_row_to_which_no_sensor_can_contribute_has_no_coverage() {
+    let network = Network::start();
+    let root = network.api("r1");
+    for (name, sensor, every) in [("never", "t9", None), ("last", "t2", None), ("windows", "t2", Some("10s"))] {
+        let table = if every.is_some() { "readings" } else { "latest" };
+        let sql = format!("SELECT count(*) FROM {table} WHERE sensor = '{sensor}'");
+        root.put(&format!("/api/v1/queries/{name}"), &json!({"sql": sql, "within": 0, "every": every})).unwrap();
+    }
+    let newest = |query: &str| {
+        let answers = root.get(&format!("/api/v1/answers?query={query}")).ok()?;
+        answers["answers"][0]["rows"].as_array()?.last().cloned()
+    };
+    assert_eq!(network.await_value("last", network.log("d2", "t2", 1.0)), Some(1.0));
+    until("a window is covered", || newest("windows").is_some_and(|row| row["covered_to"].is_i64()));
+
+    succeeded(apply(&network, DEPOTS, &without(SENSORS, "t2"), &["--yes"]));
+    for query in ["never", "last", "windows"] {
+        let row = eventually("it has no coverage", || newest(query).filter(|row| row["covered_to"].is_null()));
+        assert_eq!([&row["value"], &row["stale_sources"]], [0, 0], "{query}");
+    }
+}
+
+#[test]
+fn a_change_that_is_refused_or_repeated_leaves_no_trace() {
+    let network = Network::start();
+    let root = network.api("r1");
+    let query = json!({"sql": "SELECT count(*) FROM readings", "within": 0, "every": "10s", "alarm": {"above": 9}});
+    let change = || {
+        let put = root.put("/api/v1/queries/again", &query).unwrap();
+        root.post("/api/v1/revocations", &json!({"serial": 7})).unwrap();
+        succeeded(apply(&network, DEPOTS, &without(SENSORS, "t2"), &["--yes"]));
+        put
+    };
+    let state = || ["audit", "queries", "tokens", "revocations"].map(|it| root.get(&format!("/api/v1/{it}")).unwrap());
+    let (put, before) = (change(), state());
+    assert_eq!(put, root.get("/api/v1/queries/again").unwrap());
+    assert_eq!((change(), &state()), (put, &before));
+
+    let refusals = [
+        refusal(root.put("/api/v1/queries/again", &json!({"sql": "SELECT nonsense", "within": 0}))),
+        refusal(root.delete("/api/v1/queries/missing")),
+        refusal(root.delete("/api/v1/tokens/admin")),
+        refusal(root.post("/api/v1/tokens", &json!({"name": "admin", "role": "view"}))),
+    ];
+    assert_eq!((refusals, state()), ([400, 404, 400, 400], before));
 }

@@ -16,6 +16,7 @@ mod drill_down;
 mod fleet_changes;
 mod http;
 mod intruders;
+mod large_replies;
 mod late_alarms;
 mod links;
 mod outages;

@@ -37,6 +37,9 @@ impl FromRequestParts<Api> for MayRead {
 /// A charter lists only the tokens that are good at its depot.
 async fn role(parts: &mut Parts, api: &Api) -> Result<Role, ApiError> {
     let charter = api.keeper.charter().ok_or(IntakeError::NotAdmitted)?;
+    if charter.is_retired() {
+        return Err(IntakeError::Retired.into());
+    }
     let bearer = Bearer::from_request_parts(parts, api).await?;
     charter.authorize(&hash_token(&bearer.0)).cloned().ok_or_else(ApiError::unauthorized)
 }

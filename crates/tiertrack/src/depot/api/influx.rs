@@ -29,7 +29,8 @@ pub struct Options {
 #[utoipa::path(post, path = "/api/v2/write", params(Options), request_body(content = String, content_type = "text/plain"),
     responses(
         (status = 204, description = "Every reading is in the log"),
-        (status = 400, description = "A partial write: some readings were rejected, and the rest are in the log"),
+        (status = 201, description = "A partial write: some readings were rejected, and the rest are in the log"),
+        (status = 400, description = "Some readings were rejected, and nothing was logged"),
         (status = 507, description = "The disk is full. Nothing was logged"),
 ))]
 pub async fn write(
@@ -45,7 +46,9 @@ pub async fn write(
     // Telegraf looks for these first two words, and then does not send the batch again for ever.
     let message = format!("partial write: reading {}: {reason} dropped={}", index + 1, receipt.rejected.len());
     let refusal = json!({ "error": message, "code": "invalid", "message": message });
-    Ok((StatusCode::BAD_REQUEST, Json(refusal)).into_response())
+    // A 4xx promises that nothing changed. InfluxDB Cloud also answers a partial write with 201.
+    let status = if receipt.accepted > 0 { StatusCode::CREATED } else { StatusCode::BAD_REQUEST };
+    Ok((status, Json(refusal)).into_response())
 }
 
 /// Say that the write path is here

@@ -73,6 +73,7 @@ impl From<IntakeError> for ApiError {
             IntakeError::NotAdmitted | IntakeError::Unsettled | IntakeError::Copy | IntakeError::ClockNotSet => {
                 ApiError::unavailable(error)
             }
+            IntakeError::Retired => ApiError::forbidden(error),
             IntakeError::Log(cause) if cause.kind() == ErrorKind::StorageFull => {
                 ApiError::new(StatusCode::INSUFFICIENT_STORAGE, "the depot's disk is full; nothing was logged")
             }

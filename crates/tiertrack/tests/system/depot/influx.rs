@@ -26,7 +26,8 @@ fn each_kind_of_client_can_write() {
     assert_eq!(post(&network, &format!("/write?db=d&u=u&p={token}&precision=ms&rp="), &[], line.as_bytes()).0, 204);
 
     let (status, reply) = post(&network, &format!("/write?p={token}"), &[], b"t2 value=1\nt1 value=7\nnonsense");
-    assert!(status == 400 && reply.contains("partial write: reading 1:") && reply.contains("dropped=2"), "{reply}");
+    assert!(status == 201 && reply.contains("partial write: reading 1:") && reply.contains("dropped=2"), "{reply}");
+    assert_eq!(post(&network, &format!("/write?p={token}"), &[], b"t2 value=1\nnonsense").0, 400);
     assert_eq!(post(&network, &format!("/write?p={token}&precision=fortnights"), &[], b"door1 value=8").0, 400);
     assert_eq!(post(&network, "/write?p=guess", &[], b"door1 value=8").0, 401);
     assert_eq!(post(&network, "/api/v2/write", &[("authorization", "Token guess")], b"door1 value=8").0, 401);
