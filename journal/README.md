@@ -1,55 +1,133 @@
 # Journal
 
-One entry for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. Figures
-are from the commit at which they were taken. Current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
+This is why tiertrack is built as it is. Each entry is one decision. It opens with the problem, the choice and what
+decided it, and goes on to the options that lost and the guesses that were wrong. Figures are from the commit at which
+they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
+[ARCHITECTURE.md](../ARCHITECTURE.md) describes the system as it is now, and [the terms](#terms) are explained below.
+
+## Read these ten first
+
+1. [Foundations](foundations.md): why hubs keep nothing on disk, and why we use TCP and Raft.
+2. [Send intervals, and name places in the log](intervals-and-cursors.md): how answers stay within their bounds, and
+   readings count once, on 2% of the traffic.
+3. [Moving depots between hubs](reparenting.md): why a dead hub's last report cannot count twice.
+4. One judge: why the root decides when a depot moves.
+5. One budget: why the traffic limit is kept in one place.
+6. [Dividing allowances](dividing-allowances.md): where filtering pays, and why rebalancing hardly does.
+7. [A depot that loses its disk](lost-disks.md): what happens when the only copy of the readings is gone.
+8. [Time, when any clock may be wrong](clocks.md): how the root proves that a depot is fresh.
+9. [The simulation](simulation.md): how we look for bugs, and how we know that it can find them.
+10. [Against Prometheus federation](prometheus.md): what all this gains over the usual tool, and where it loses.
+
+## The other decisions
 
 **The protocol**
-- [Foundations](foundations.md): disposable hubs, held rows, the beat, TCP, Raft
-- [Send intervals, and name places in the log](intervals-and-cursors.md)
-- [Moving depots between hubs](reparenting.md), and [leaving one that is silent or slow](replaced/silent-hubs.md)
-- [Where a recovery's time goes](replaced/recovery.md), and [the margin of a move](replaced/margin-of-a-move.md)
-- [Stale with a path](replaced/stale-with-a-path.md): the simulation's last failing seeds, and double faults
-- [Maxima over `latest`: merged, or kept per depot?](extremes.md)
-- [A depot that loses its disk](lost-disks.md)
-- [Time](clocks.md)
+- [Maxima over `latest`: merged at the hub, or kept per depot?](extremes.md)
+- [Rows that were held for minutes](held-rows.md)
+- [How long a depot may count as fresh](leeway.md)
+- [Proving that a depot is fresh after an election](freshness-after-an-election.md)
 - [Clocks that are years out at boot](wrong-clock-at-boot.md)
 
-**Bytes**
-- [Dividing allowances](dividing-allowances.md)
-- [Holding the 2% limit without slowing recovery](replaced/governor.md)
-- [Sharing the limit when faults never stop](replaced/pool.md)
-- [Running short gently](replaced/running-short.md)
+**Traffic**
 - [The wire encoding](wire-encoding.md)
 - [What a new link knows already](cold-links.md)
-- [What a connection costs](handshake-bytes.md), and [a start](first-minute.md)
+- [What a connection costs](handshake-bytes.md)
+- [What a start costs](first-minute.md)
 
 **Queries**
-- [The root compiles them](who-compiles.md), and [how quickly](compiling-layouts.md)
-- [A `WHERE` as a step function](where-as-step-functions.md)
+- [The root compiles queries](who-compiles.md)
+- [Compiling layouts quickly](compiling-layouts.md)
+- [A `WHERE` goes to depots as a step function](where-as-step-functions.md)
 - [`for` and `previous` are rebuilt from the log](held-for.md)
 - [What a change of queries costs a depot](changing-queries.md)
 
 **Depots**
-- [The log](depot-log.md), and [its compression](log-compression.md)
+- [The log](depot-log.md)
+- [Compressing the log](log-compression.md)
 - [Clients cannot hold up reports](depot-daemon.md)
-- [Memory](footprint.md)
+- [A depot's memory is mostly code](footprint.md)
+
+**Roots and their disks**
+- [A root whose disk went back in time](old-disks.md)
+- [A root whose bytes are wrong](damaged-roots.md), on disk or in memory
+- [Sensors that a restored root has forgotten](forgotten-sensors.md)
+- [Elections on a slow disk](slow-disks-and-elections.md)
+- [A root with a full disk](full-disk.md)
+- [Snapshots by replay time](timed-snapshots.md)
 
 **The control room**
-- [A root whose disk went back in time](old-disks.md), and [sensors that a restored one has forgotten](forgotten-sensors.md)
-- [A root whose bytes are wrong](damaged-roots.md), on disk or in memory
-- [Elections on a slow disk](slow-disks-and-elections.md), and [a full one](full-disk.md)
 - [Serving answers to many screens](serving-answers.md)
-- [The page](control-room-page.md), and [alarms](alarms.md)
-- [Caps that strangers cannot turn against us](strangers-and-caps.md), and [revoking a parent](revoked-parents.md)
-- [The root at scale](root-at-scale.md)
+- [A page that cannot look current when it is not](control-room-page.md)
+- [Missing data must not clear an alarm](alarms.md)
 
-**Checking and measuring**
-- [The simulation](simulation.md)
-- [A checker that shares nothing with the system](checker.md), and [what it first found](runs/bench-findings.md)
-- [Checking every promise from outside](runs/promises.md)
-- [Reviews of the protocol](runs/review.md), and [one library for each job](libraries.md)
-- [The generated workload](generated-workload.md), and [the hard workload](hard-workload.md), and [starting 1,541 processes](starting-a-network.md)
-- [The baseline](runs/baseline.md)
-- [On many machines](runs/many-machines.md)
+**Security**
+- [Connection caps that strangers cannot turn against us](strangers-and-caps.md)
+- [Revoking a parent](revoked-parents.md)
+
+**Scale**
+- [Less work under the root's lock](root-at-scale.md)
 - [Twenty times Coldway](twenty-times.md)
-- [Against Prometheus federation](prometheus.md)
+- [Why faults made hubs and roots grow](hub-and-root-memory.md)
+
+**Checking and tools**
+- [A checker that shares nothing with the system](checker.md)
+- [The generated workload](generated-workload.md)
+- [The hard workload](hard-workload.md)
+- [Cellular links on one machine](cellular-links.md)
+- [Starting 1,541 processes](starting-a-network.md)
+- [One library for each job](libraries.md)
+
+## Replaced
+
+These mechanisms were last present at 523ac1b. They are kept for their numbers and their lessons. They grew from two
+early decisions: that each hub keeps its own part of the traffic limit, and that each child judges whether its parent is
+well.
+
+- [A traffic governor at each hub](replaced/governor.md)
+- [Sharing the limit through a refund pool](replaced/pool.md)
+- [Sharing a shortage of budget](replaced/running-short.md)
+- [Deciding which hubs to name as `throttled`](replaced/throttled.md)
+- [Followers that held hubs' greetings](replaced/lobby.md)
+- [Depots that detect a silent or slow hub by themselves](replaced/silent-hubs.md)
+- [Shortening the waits in a depot's search for a hub](replaced/recovery.md)
+- [The time that a move had to spare](replaced/margin-of-a-move.md)
+- [Chasing depots that were stale although they had a path](replaced/stale-with-a-path.md)
+
+## Logs of runs
+
+These are records and not decisions. They include the runs that failed, and "now" in them means the time of writing.
+
+- [What the first benchmarks found](runs/bench-findings.md)
+- [The baseline](runs/baseline.md)
+- [Runs that checked every promise from outside](runs/promises.md)
+- [Two hours of unceasing faults](runs/two-hours.md)
+- [On many machines](runs/many-machines.md)
+- [Twenty times Coldway on real processes](runs/twenty-times.md)
+- [Runs of the simulation](runs/simulation.md)
+- [Seeds in which a depot with a path was stale](runs/stale-seeds.md)
+- [Audits of the checker](runs/checker-audits.md)
+- [Reviews of the protocol](runs/review.md)
+
+## Terms
+
+| Term | Meaning |
+|---|---|
+| Coldway | The cold-chain network that sets our size: 60,000 sensors, 1,500 depots, 40 hubs and 300 queries. |
+| Depot, hub, root | A depot logs its sensors' readings, a hub merges its depots' reports, and the roots keep the answers. |
+| Home, fallback, guest | A depot normally reports to its home hub. When it has moved to a fallback hub, it is a guest there. |
+| Beat | The 2 s period at which depots and hubs report. |
+| Cell | One group of one query. |
+| Layout, measure | A layout is the list of values that one depot must compute, and each of those is a measure. It travels in the depot's *configuration*, with its tokens. |
+| Allowance, grant, slice | A query's bound is an allowance of error. The root grants parts of it to hubs, and a depot's part is its slice. |
+| Cursor, coverage | A cursor is a place in a depot's log. Coverage is the time up to which an answer includes that depot's readings. |
+| Cohort, orphan | A cohort is the depots whose values the root holds as one sum. An orphan is a cohort that no hub speaks for. |
+| Lookup, welcome, adoption | A hub looks a new depot up at the root, welcomes it with a cursor, and then adopts its values into its own cohort. |
+| Opening | A depot's first message after a welcome, with its values at that cursor. |
+| Parking | Splitting an absent depot's values off from its hub's cohort. |
+| Sync | The root's copy of a cohort, sent to its hub. (Said of a disk, it has its usual meaning.) |
+| Held row | A row that stays at its last value and coverage, because a newer one cannot be proved to be within its bound. |
+| Model, mixer | The compression state of a link, and the part of it that combines several predictions of the next bit. |
+| Ingress, share, uplink | Ingress is the bytes that hubs send to roots. Share is that as a part of the raw readings' volume, and its limit is 2%. Uplink is a depot's cellular traffic. |
+| Lag, recovery | Lag is how old coverage is. Recovery is how long answers take to become current again after a fault. |
+| The contract, promise 6 | The contract is [what users may rely on](../docs/api.md). Of [the six promises](../PROMISES.md), the sixth is progress: after 30 s with a path to a root, a depot is not stale unless its hub is named as `throttled`. |
+| `calm`, `storm`, `thrash`, `flood`, `reparent`, `blackhole`, `failover`, `chaos` | [The lab's scenarios](../docs/lab.md). |

@@ -1,15 +1,19 @@
 # The depot daemon: clients cannot hold up reports
 
-**Problem.** A depot should fit in 20 MB and report every 2 s, yet take batches of 100,000 readings, stream exports and
-face clients that misbehave. On one thread, parsing or a walk through history would sit in front of a report.
+**Problem.** A depot should fit in 20 MB and report every 2 s. Yet it must take batches of 100,000 readings, stream
+exports and face clients that misbehave. On one thread, parsing or a walk through history would delay a report.
 
-**Chosen.** Two threads. One owns the state machine, the log and the link. The other serves HTTP and MQTT, and hands over
-only whole, parsed, authorised batches. Long work goes in short steps through one shared lane. That includes telling
-duplicates from conflicts: a resent batch can touch every segment, at 22 to 41 ms each.
+**Choice.** The depot has two threads. One owns the state machine, the log and the link. The other serves HTTP and MQTT,
+and hands over only whole, parsed, authorised batches. Long work is done in short steps through one shared queue. That
+includes telling duplicates from conflicts, since a resent batch can touch every segment, at 22 to 41 ms each.
 
-**Measured** with a throw-away script: a release build, one depot of 41 sensors, on a machine with a load of about 36. Beside each
-load, a probe posted one reading and asked the root about 20 times a second. With a 2 s beat, coverage is up to 2,000 ms
-old when nothing is wrong.
+**What decided it.** Under every load that we tried, coverage was at most 2,021 ms old, against 2,017 ms with no load.
+
+## Measurements
+
+A throwaway script loaded a release build of one depot with 41 sensors, on a machine with a load average of about 36.
+Beside each load, a probe posted one reading and queried the root about 20 times a second. With a 2 s beat, coverage is
+up to 2,000 ms old when nothing is wrong.
 
 | Load, for 10 to 15 s | Probe's post, median / worst | Oldest coverage | Resident memory at the end |
 |---|---|---|---|
@@ -22,14 +26,16 @@ old when nothing is wrong.
 
 ## What we had wrong
 
-- **Freed memory is not returned memory.** After the big batches the depot first stayed at 40 MB, because glibc raises its
-  `mmap` threshold to the largest block that it has seen. Pinning the threshold takes one line of `unsafe`, and brought
-  that to 16 MB. The last row is not mended: 65 MB stayed resident afterwards, probably from a reason string for each item.
-- **A full disk hid readings that were already acknowledged.** On a 256 KB tmpfs the depot answered 507, as it should, but
-  the root covered 3 of its 18,351 readings until there was room. A report first writes a seal, and when that failed the
-  depot dropped its link. It now reports up to its last write, and then skips beats.
-- **A wiped depot was admitted with the root paused.** If none of its readings had been covered, an empty log matched the
-  hub's cursor. An empty log now never matches.
+- **Freed memory is not returned memory.** After the big batches the depot first stayed at 40 MB, because glibc raises
+  its `mmap` threshold to the largest block that it has seen. Pinning the threshold takes one line of `unsafe`, and
+  brought that to 16 MB. The last row is not fixed: 65 MB stayed resident afterwards, probably from a reason string for
+  each item.
+- **A full disk hid readings that were already acknowledged.** On a 256 KB tmpfs the depot answered 507, as it should,
+  but the root covered only 3 of its 18,351 readings until there was room. A report first wrote a record to close that
+  stretch of the log, and when the write failed, the depot dropped its link. It now reports up to its last write, and
+  then skips beats.
+- **A wiped depot was admitted with the root paused.** If none of its readings had been covered, an empty log matched
+  the hub's cursor. An empty log now never matches.
 
 ## Formats
 

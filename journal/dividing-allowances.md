@@ -1,12 +1,21 @@
 # Dividing allowances
 
-**Problem.** A bound is a budget of error, and it can be spent at depots or at hubs, evenly or where the data moves.
-The choice decides the traffic, and a careless rebalancer is itself the thrash that we were warned of.
+**Problem.** A query's bound is an allowance of error. It can be spent at depots or at hubs, and evenly or where the
+data moves. The choice decides the traffic, and a careless rebalancer can cause more traffic than it saves.
 
-**Method.** `tiertrack-lab traffic` runs the real machines and the real encoding in virtual time, with the background
-cellular drops. Constants were chosen on seed 1, and the tables are from seeds 101 to 108, one run a cell. They have 8
-hubs, to save time; the one pair of runs at 40 is below. Real networks agree: `bench calm --hubs 3` gave a steady 0.329%
-and 93 bytes/s, where the tool gives 0.320% and 87. It leaves out the SYNs of offline depots.
+**Choice.** Hubs keep most of the allowance. Parents move allowance between their children only when they expect that to
+pay, and windowed counts are predicted. The beat is 2 s.
+
+**What decided it.** Filtering at the hubs takes a calm network from 0.803% of raw volume to 0.320%, and filtering only
+at the depots to 0.384%. Adaptive rebalancing gains nothing at the root (0.320% against 0.319% for an even split), and
+was kept narrowly, for a small saving on cellular links.
+
+## Method
+
+`tiertrack-lab traffic` runs the real state machines and the real encoding in virtual time, with cellular links dropping
+in the background. We chose constants on seed 1. The tables are from seeds 101 to 108, with one run for each cell. They
+have 8 hubs, to save time, and the one pair of runs at 40 is below. Real networks agree: `bench calm --hubs 3` gave a
+steady 0.329% and 93 bytes/s, where the tool gives 0.320% and 87. The tool leaves out the SYN packets of offline depots.
 
 ## The comparison
 
@@ -33,10 +42,12 @@ Each cell is the steady share, and a depot's uplink in bytes/s. No run held a ro
 
 - **Filtering matters, and where it is done matters a little.** It cuts the share by 60%. Doing it all at the depots
   costs a fifth more than at the hubs, because their changes no longer cancel at the hub.
-- **Nothing but the beat matters to a depot.** Sending every value at every beat costs it 4 bytes/s more than the
-  default. The rest is headers. We had planned to lend a quarter of every grant; it buys under 1 byte/s.
-- **A 4 s beat** is cheapest, but coverage is then up to 4.7 s old, and the target for lag is 3 s. **A 1 s beat** breaks
-  the uplink target. **Merged extremes** save a fifth, but a maximum can then wait on one absent depot, so they are off.
+- **Nothing but the beat matters to a depot.** Sending every value at every beat costs it only 4 bytes/s more than the
+  default, since the rest is headers. We had planned for hubs to lend a quarter of every grant to their depots, but that
+  saves under 1 byte/s.
+- **A 4 s beat** is cheapest, but coverage is then up to 4.7 s old, and the target for lag is 3 s. **A 1 s beat** misses
+  the target for the uplink. **Merged extremes** save a fifth, but [a maximum can then wait for one absent
+  depot](extremes.md).
 - "Every value" is cheaper at the root than "exact changes". The values are the same, and the encoding makes an
   unchanged one nearly free. Our guess is that it codes a zero step better than a flag and then a step.
 
@@ -51,13 +62,14 @@ Headers and acknowledgements alone are 0.21% (100 bytes a hub and beat), so loos
 
 ## Rebalancing works, is safe, and gains almost nothing here
 
-Children never ask for allowance, and send no statistics. A parent sees each value's jumps, and infers how often it
-would change at any other width (`rebalance.rs`). A transfer must be expected to repay its messages four times, and is
-paid for from a credit of 2% of report bytes. A hub's plan is in absolute slices and the hub keeps the remainder, so a
-move at one level does not reach the other.
+Children never ask for allowance, and send no statistics. A parent sees how far each value jumps, and infers how often
+it would change at any other width. A transfer must be expected to repay its messages four times over, and is paid for
+from a credit of 2% of report bytes. A hub lends absolute amounts and keeps the remainder, so a transfer at one level
+does not disturb the other.
 
-Volatility that hops between depots, or flips between halves of the fleet at the rebalancer's own period (seed 106,
-480 s after 240). Rebalancing is grants and loans as a part of report bytes, the first grants included.
+The next table has volatility that hops between depots, or flips between halves of the fleet at the rebalancer's own
+period (seed 106, 480 s after a warm-up of 240). "Rebalancing" is the bytes of grants and loans as a part of report
+bytes, including the first grants.
 
 | Profile | Even | worst 60 s | rebalancing | Adaptive | worst 60 s | rebalancing |
 |---|---|---|---|---|---|---|
@@ -65,45 +77,48 @@ Volatility that hops between depots, or flips between halves of the fleet at the
 | `hop:300` | 0.362% / 88.0 | 0.755% | 0.2% | 0.364% / 87.6 | 0.755% | 0.8% |
 | `flip:30` | 0.383% / 88.4 | 0.795% | 0.2% | 0.385% / 88.0 | 0.795% | 0.8% |
 
-**It does not thrash, and it does not win on share.** We expected a gain on uneven hubs. With `--hubs 40 --skew 1
---profile thrash` (seed 1) it gave 0.387% and 87.7 bytes/s, against 0.386% and 88.3 for the even split. The even split is
-already by number of depots. A hub's merged cells are only about 25 bytes of the 175 that it sends in a beat, and
-fewer still are shared between hubs. So the root finds almost no transfer worth making; the moves are at the hubs,
-which lend to depots with noisy means.
+**It does not thrash, and it does not win on share.** We expected a gain on uneven hubs. With
+`--hubs 40 --skew 1 --profile thrash` (seed 1) it gave 0.387% and 87.7 bytes/s, against 0.386% and 88.3 for the even
+split. The even split is already by number of depots. A hub's merged cells are only about 25 bytes of the 175 that it
+sends in a beat, and fewer still are shared between hubs. So the root finds almost no transfer worth making; the moves
+are at the hubs, which lend to depots with noisy means.
 
-We made it bolder (a payback of 3, a grant priced at 1.5 changes for 4, a hub's change at 120 of a depot's for 40).
-The root then did move allowance, 21 times in three minutes with all volatility in a few depots, and the share was 0.351%
-against 0.350%. The saving on uplink vanished too. We went back.
+We tried making it bolder: a transfer had to repay its cost 3 times, a grant was priced at 1.5 changes instead of 4, and
+a hub's change at 120 of a depot's instead of 40. The root then did move allowance, 21 times in three minutes with all
+volatility in a few depots. But the share was 0.351% against 0.350%, and the saving on the uplink vanished, so we went
+back.
 
-**Adaptive is the default, narrowly.** At Coldway's size it costs the root 10 to 30 bytes/s and saves the cellular links
-150 to 900. It also covers fleets unlike ours, with wide absolute bounds on sums, where the unit tests show it halving the
-changes sent; the credit bounds what it can lose. `--tune split=even` is a fair choice for anyone who disagrees.
+**Adaptive is the default, narrowly.** At Coldway's size it costs the root 10 to 30 bytes/s, and saves the cellular
+links 150 to 900. It also covers fleets unlike ours, with wide absolute bounds on sums, where the unit tests show it
+halving the changes sent. The credit limits what it can lose. `--tune split=even` is a fair choice too.
 
 ## Prediction
 
 Extrapolating windowed counts saves 2 to 3%. The first model of traffic said 29%, but it priced every change alike. Here
 all windowed changes together are 5 bytes a report (`--parts`), so we did not refine it.
 
-We tried leaning an interval ahead of a value that had moved the same way twice, since temperatures ramp. On seed 1, a
-hub's report was 57.0 bytes without, 57.0 with a lean of a fifth of the width, and 59.1 with a third. It also
-biases the value shown, so it is gone.
+Since temperatures ramp, we tried shifting an interval ahead of a value that had moved the same way twice. On seed 1, a
+hub's report was 57.0 bytes without that, 57.0 with a shift of a fifth of the width, and 59.1 with a third. It also
+biases the value shown, so we removed it.
 
 ## Overload
 
-`--profile flood --exact`, 8 hubs, the real limit:
+With `--profile flood --exact`, 8 hubs and the real limit, the [first governor](replaced/governor.md) gave these
+figures:
 
 | Fleet | Mean | Worst 60 s | Oldest coverage |
 |---|---|---|---|
 | Even (seed 104) | 1.677% | 1.725% | 14.9 s |
 | `--skew 1.5` (seed 105) | 1.673% | 1.746% | 16.6 s |
 
-## A target that we miss
+## A target that this missed
 
-Under `thrash` the worst minute should be at most 0.8%. `bench thrash --hubs 3 --seed 2` gave **0.834%**. That is the
-minute in which the network starts; the worst later minute was 0.396%. Starting costs a hub about 6 KB. About 2 KB is the first
-value of some 2,700 per-depot maxima and minima, 1.2 KB its other cells, 0.9 KB the handshake, and the rest cursors and
-acknowledgements of charters. With `extremes=merged` the tool puts that minute at 0.61% against 0.78%, but we would rather
-miss this figure than hold rows.
+Under `thrash` the worst minute should be at most 0.8%, and `bench thrash --hubs 3 --seed 2` gave **0.834%**. That is
+the minute in which the network starts, and the worst later minute was 0.396%. Starting costs a hub about 6 KB. About
+2 KB is the first value of some 2,700 per-depot maxima and minima, 1.2 KB is its other cells, 0.9 KB is the handshake,
+and the rest is cursors and acknowledgements of depots' configurations. With `extremes=merged` the tool puts that minute
+at 0.61% against 0.78%, but we preferred missing this target to holding rows.
 
-Sending a new hub its first grants at once, rather than with the next pulse, was tried too, in case its first beats went up
-exactly. It gave 0.832% on the same seed, and is not kept. [Rounding first values](first-minute.md) later met the target.
+Sending a new hub its first grants at once, rather than with the next heartbeat, was tried too, in case its first beats
+went up exactly. It gave 0.832% on the same seed, and is not kept. [Rounding first values](first-minute.md) later met
+the target.

@@ -1,9 +1,14 @@
 # Sensors that a restored root has forgotten
 
-**Problem.** A depot's log holds sensors' numbers, which the root gives out and never reuses. But a root that is restored from a
-backup has forgotten the numbers that it gave since. This was found by reading, and then shown on real processes: add `t4` after
-the backup, log 50 for it, restore, and add `t5`. The sum over `latest` was 53 where the truth was 3. Adding forgotten sensors
-again in another order would have swapped their readings. The simulation never restores a root from a backup, so it could not find this.
+**Problem.** A depot's log holds sensors' numbers, which the root gives out and never reuses. But a root that is
+restored from a backup has forgotten the numbers that it gave since, and gives them out again.
+
+**Choice.** The log keeps its own numbers, and the depot translates each layout by sensor name.
+
+**What decided it.** We found the fault by reading, and then showed it on real processes: add `t4` after the backup, log
+50 for it, restore, and add `t5`. The sum over `latest` was 53 where the truth was 3. Adding forgotten sensors again in
+another order would have swapped their readings. The simulation never restored a root from a backup, so it could not
+find this.
 
 | Option | Why not |
 |---|---|
@@ -12,11 +17,13 @@ again in another order would have swapped their readings. The simulation never r
 | Have the restored root skip some numbers | It cannot know how many, and a sensor that is added again would lose its readings |
 | **Keep the log's own numbers, and translate each layout by name** | Chosen. Only this one was built |
 
-The depot's note now lists the log's names when they are not the layout's. Its format is 5, and 4 is still read. Nothing changes
-on the wire, and until a restore the depot uses the root's layout itself. `cargo test -p tiertrack --test system forgotten_sensors` checks
-values, silent sensors, drill-down and the log's export.
+The file that a depot keeps beside its log now lists the log's names when they differ from the layout's. Its format
+became 5, and 4 is still read. Nothing changes on the wire, and until a restore the depot uses the root's layout as it
+is. The system test `forgotten_sensors` checks values, silent sensors, drill-down and the log's export.
 
-That left [one more wrong answer](runs/review.md#a-fifth-review-31f7bd0-to-3d2ab76), when a forgotten sensor was added again and its depot then moved.
+That left [one more wrong answer](runs/review.md#a-fifth-review-31f7bd0-to-3d2ab76), when a forgotten sensor was added
+again and its depot then moved.
 
-**Left as it is.** While the roots do not know a sensor, its readings are covered without being in any window, and adding it again does not
-amend the windows that have ended. [Applying the fleet before the hubs are back](../docs/operations.md) avoids that, and is tested.
+**One gap remains.** While the roots do not know a sensor, its readings are covered without being in any window, and
+adding it again does not amend the windows that have ended. [Applying the fleet before the hubs are
+back](../docs/operations.md) avoids that, and is tested.

@@ -1,22 +1,33 @@
 # A root with a full disk
 
-**Problem.** On [many machines](runs/many-machines.md), a root exited when its disk filled. openraft stops at any storage error.
-A lone root then showed nothing, not even why, and needed a person twice: to make room, and to start it.
+**Problem.** In a run [on many machines](runs/many-machines.md), a root exited when its disk filled, because openraft
+stops at any storage error. A lone root then showed nothing, not even why. It needed a person twice: to make room, and
+to start it.
+
+**Choice.** The root repeats the write until it fits. Meanwhile it stays out of the group, and answers 503 with the
+reason.
+
+**What decided it.** To Raft this is only a slow disk, which it already survives. In every case that we tried, all
+depots were current again within 1.8 s of there being room.
 
 | Option | Why not |
 |---|---|
 | Leave it to the supervisor | A restart needs a write too, so it loops, and `tiertrack up` restarts nothing |
 | Stop consensus and start it again in the process | The machine would go back to its snapshot under readers, and the disk be judged again |
 | Keep a file of spare room, and delete it | It only puts off the same moment |
-| **Repeat the write until it fits** | Chosen: to Raft this is a slow disk, which it already survives |
+| **Repeat the write until it fits** | Chosen |
 
-A leader with a stalled disk can go on leading on its followers' disks until its queue fills. We did not want that half state,
-so a member that is waiting neither calls nor answers the others, and answers 503 with the reason. A lone root could still serve
-its last answers, ever staler. It says 503 too, because that names the cause, and reaches Alertmanager as `TiertrackRootUnsure`.
-redb must be opened again after a failed write. Repeating a batch is safe, since it leaves the same log whether or not the first try
-got through.
+A leader with a stalled disk can go on leading on its followers' disks until its queue fills. We did not want that
+half-working state, so a member that is waiting neither calls nor answers the others. A lone root could still serve its
+last answers as they grow staler. It answers 503 too, because that names the cause, and reaches Alertmanager as
+`TiertrackRootUnsure`.
 
-**Seen**, in a debug build with one root and with three, 1 hub and its simulated sensors, and each root on a 24 MB tmpfs:
+The database, redb, must be opened again after a failed write. Repeating a batch is safe, since it leaves the same log
+whether or not the first try got through.
+
+## What we saw
+
+We used a debug build with one root and with three, 1 hub and its simulated sensors, and each root on a 24 MB tmpfs.
 
 | Case | While full | From room until every depot is current |
 |---|---|---|
@@ -27,9 +38,10 @@ got through.
 
 No coverage moved back, and at the end every depot's `readings` equalled its log.
 
-**What failed.** The last case first exited: redb left half a new file, which the next try took for a damaged log. A new file is now
-removed after a failure. The tests in the repository limit the size of files instead, to need no privileges, and **they pass without
-that fix**, since under such a limit the file stays empty. They do not reach the snapshot's case either.
+**What failed.** The last case first exited: redb left half a new file, which the next try took for a damaged log. A new
+file is now removed after a failure. The tests in the repository limit the size of files instead, to need no privileges,
+and **they pass without that fix**, since under such a limit the file stays empty. They do not reach the snapshot's case
+either.
 
-**Not covered.** A file system that reports a full disk only at `fsync` may drop those pages and still serve them from its cache. We
-did not test one.
+**One case is not covered.** A file system that reports a full disk only at `fsync` may drop those pages and still serve
+them from its cache. We did not test one.

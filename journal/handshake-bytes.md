@@ -1,11 +1,20 @@
 # What a connection costs
 
 **Problem.** Handshakes count towards the 2% limit, which leaves a hub 28,800 bytes a minute. When the leading root
-dies, all 40 hubs dial at once, and some dial twice. Depots pay again each time a cellular link drops.
+died, all 40 hubs dialled at once, and some dialled twice. Depots pay for a handshake each time that a cellular link
+drops.
 
-**Method.** One connection over loopback with an MTU of 1,500, in a network namespace of its own, with one byte sent each
-way after the handshake. Two nftables counters gave the IP bytes. The harness was a throwaway; the part that lasts is
-the test `tls::a_handshake_stays_small`, which counts payload through a relay (547 bytes up, 517 down).
+**Choice.** We use TLS with Ed25519 certificates and nothing optional, not even session tickets. Links end with a TCP
+reset.
+
+**What decided it.** The dialling side sends 938 bytes, against 1,310 with the libraries' defaults. A reset costs it 52
+bytes, against 232 for an orderly close.
+
+## Measurements
+
+We made one connection over loopback with an MTU of 1,500, in a network namespace of its own, and sent one byte each way
+after the handshake. Two nftables counters gave the IP bytes. That harness was thrown away. The part that lasts is the
+test `tls::a_handshake_stays_small`, which counts payload through a relay (547 bytes up, 517 down).
 
 | Handshake | Dialler sends | Listener sends |
 |---|---|---|
@@ -23,12 +32,14 @@ trimmed settings; it would save somewhat more.
 | `close_notify` and FIN, both ways | 232 in 4 packets | 128 in 2 |
 | **A reset** | **52 in 1** | **0** |
 
-So links end with a reset, unless the last message still has to leave or [the process has crashed](replaced/recovery.md). TLS sends `close_notify` so that truncation can
-be detected, but the protocol must survive losing any tail of a stream anyway.
+So links end with a reset, unless the last message still has to leave or [the process has
+crashed](replaced/recovery.md). TLS sends `close_notify` so that truncation can be detected, but the protocol must
+survive losing any tail of a stream anyway.
 
-**Not taken.** Raw public keys would drop most of the two certificates, but every hub would need every depot's key before
-it could admit it. A post-quantum key share (X25519MLKEM768) is 1,216 bytes by its specification, more than all that the
-dialler now sends.
+**Two options were not taken.** Raw public keys would drop most of the two certificates, but every hub would need every
+depot's key before it could admit it. A post-quantum key share (X25519MLKEM768) is 1,216 bytes by its specification,
+more than all that the dialler now sends.
 
-**Wrong guess.** We thought that asking rustls for `ring` alone gave us one provider. The HTTP client's `rustls` feature
-quietly turned on a second one, and the first code to rely on the default provider, this very measurement, panicked.
+**A wrong guess.** We thought that asking rustls for `ring` alone gave us one provider. The HTTP client's `rustls`
+feature quietly turned on a second one, and the first code to rely on the default provider, this very measurement,
+panicked.

@@ -1,11 +1,16 @@
 # Against Prometheus federation
 
-**Problem.** Without tiertrack, Coldway would run a Prometheus at each hub and federate them. Is ours worth having?
+**Problem.** Without tiertrack, Coldway would run a Prometheus at each hub and federate them. We needed to know whether
+tiertrack is worth having instead.
 
-**Result.** At equal freshness tiertrack sends 17 to 24 times less into the control room. At equal ingress its answers
-are about 18 times fresher. After an outage its windows are exact, and Prometheus's stay wrong. All three hold on 3 hubs and
-[at Coldway's 40](#at-coldways-size). But Prometheus does keep the 2% limit if answers may be about 9 s old (between two of our
-runs), and when it scrapes every 2 s its values are closer to the present truth than ours. The plot is of 3 hubs.
+**Choice.** We ran both systems on the same readings, through the same outages, with Prometheus both as documented and
+tuned in its favour. The figures support building tiertrack.
+
+**What decided it.** At equal freshness, tiertrack sends 17 to 24 times less into the control room. At equal ingress,
+its answers are about 18 times fresher. After an outage its windows are exact, and Prometheus's stay wrong. All three
+results hold on 3 hubs and [at Coldway's 40](#at-coldways-size). But Prometheus does keep the 2% limit if answers may be
+about 9 s old (a figure between two of our runs). And when it scrapes every 2 s, its values are closer to the present
+truth than ours. The plot is of 3 hubs.
 
 ![Ingress against freshness, and both systems through a storm and a hub's death](../benchmarks/prometheus/plot.svg)
 
@@ -16,14 +21,15 @@ cargo build --release        # and install prometheus, jq and gnuplot
 benchmarks/prometheus/run /tmp/runs && benchmarks/prometheus/summarise /tmp/runs
 ```
 
-Each run is one `tiertrack-lab federation`: 3 hubs, 113 depots, 4,500 sensors, seed 1, the 300 generated queries, and the
-`calm` scenario's readings and cellular drops. Prometheus is Debian's 2.42; tiertrack is commit 95983a5. The kernel counts
-IP bytes for 180 s, after a warm-up of 90 s. *Age* is how far the answers are behind each connected depot, looked at every
-370 ms. Every 10 s, all 891 rows over `latest` are compared with SQLite over what the sensors have read **by that moment**.
-The tables are in [`benchmarks/prometheus`](../benchmarks/prometheus).
+Each run is one `tiertrack-lab federation`: 3 hubs, 113 depots, 4,500 sensors, seed 1, the 300 generated queries, and
+the `calm` scenario's readings and cellular drops. Prometheus is Debian's 2.42; tiertrack is commit 95983a5. The kernel
+counts IP bytes for 180 s, after a warm-up of 90 s. *Age* is how far the answers are behind each connected depot, looked
+at every 370 ms. Every 10 s, all 891 rows over `latest` are compared with SQLite over what the sensors have read **by
+that moment**. The tables are in [`benchmarks/prometheus`](../benchmarks/prometheus).
 
 Each depot is an exporter. Each hub scrapes its depots and evaluates 30 recording rules. The top scrapes only those from
-`/federate`, with `honor_labels` and gzip, as [the documents](https://prometheus.io/docs/prometheus/latest/federation/) advise.
+`/federate`, with `honor_labels` and gzip, as [the documents](https://prometheus.io/docs/prometheus/latest/federation/)
+advise.
 
 | Queries | In PromQL |
 |---|---|
@@ -33,11 +39,12 @@ Each depot is an exporter. Each hub scrapes its depots and evaluates 30 recordin
 | 10 counts of door openings | PromQL has no `previous`, so the exporter counts. An opening falls in the window in which it is scraped |
 
 Prometheus was given: plain HTTP, while tiertrack pays for mutual TLS; metric names of two or three letters; no external
-labels; values rounded to 0.1; rules that the queries share; and hubs that scrape faster than the top does. We ran it two ways:
+labels; values rounded to 0.1; rules that the queries share; and hubs that scrape faster than the top does. We ran it
+two ways:
 
 - **Documented**: that, with the defaults.
-- **Tuned** (`--sparse --hold`): counts of zero are not sent, which needs `honor_timestamps: false`; and a rule that refers
-  to itself keeps an absent depot's last values, as `latest` does.
+- **Tuned** (`--sparse --hold`): counts of zero are not sent, which needs `honor_timestamps: false`; and a rule that
+  refers to itself keeps an absent depot's last values, as `latest` does.
 
 ## Calm
 
@@ -57,20 +64,23 @@ labels; values rounded to 0.1; rules that the queries share; and hubs that scrap
 | Prometheus, documented | 2 s, 1 s | 7.5% | 3.0 s | 5.6 s | 1,121 | 3.4% |
 | | 15 s, 15 s (its own example) | 1.0% | 22 s | 36 s | 75 | 6.9% |
 
-- **Equal freshness.** At about 4 s, 5.9% against 0.25%: 24 times. Prometheus never reached our default's 2.1 s here. But
-  its p99 cannot be much under the top's interval, so on any machine that would cost it about 5.9% or more: 17 times.
-- **Equal ingress.** 0.34% lies between the runs at 30 s and 45 s, at an age of about 38 s against 2.1 s.
-- **Equal uplink.** At about 110 B/s, 26 s against 2.1 s.
+- **At equal freshness,** about 4 s, Prometheus sends 5.9% against our 0.25%, which is 24 times as much. Prometheus
+  never reached our default's 2.1 s here. But its p99 cannot be much under the top's interval, so on any machine that
+  would cost it about 5.9% or more, which is 17 times our default.
+- **At equal ingress,** our 0.34% lies between its runs at 30 s and 45 s, at an age of about 38 s against 2.1 s.
+- **At equal uplink,** about 110 B/s, its answers are 26 s old against our 2.1 s.
 - **A hub** took 0.19 of a core and 119 MB when it scraped every second, against 0.007 and 32 MB.
 
-Rows are out of bounds for both systems because the truth moves while an answer is on its way, and some depot is nearly always
-offline. tiertrack promises its bounds only over the data that it says it covers, which `tiertrack-lab bench` checks.
-Documented Prometheus is worse because it leaves an offline depot out: one depot put the national pallet count 1.3% low.
+Rows are out of bounds for both systems because the truth moves while an answer is on its way, and some depot is nearly
+always offline. tiertrack promises its bounds only over the data that it says it covers, which `tiertrack-lab bench`
+checks. Documented Prometheus is worse because it leaves an offline depot out: one depot put the national pallet count
+1.3% low.
 
 ## Outages
 
-One region of three is cut off for 20 minutes, or its hub is dead for 7. Prometheus runs at 2 s and 1 s. Rows are the mean of
-the outage's last ten looks. Windows are those of the ten one-minute queries that it touched, as answered at the run's end.
+One region of three is cut off for 20 minutes, or its hub is dead for 7. Prometheus runs at 2 s and 1 s. Rows are the
+mean of the outage's last ten looks. Windows are those of the ten one-minute queries that it touched, as answered at the
+run's end.
 
 | | Documented | Tuned | tiertrack |
 |---|---|---|---|
@@ -85,12 +95,14 @@ the outage's last ten looks. Windows are those of the ten one-minute queries tha
 | Window rows out of bounds or missing afterwards, of 294 | 63 | 62 | 0; all exact |
 | Their counts, as a part of the truth | 87% | 64% | 100% |
 
-In a storm nobody can know what the region reads, and our values drift as far as tuned Prometheus's. The difference is that
-our rows say so, and that the windows are put right afterwards. When a hub dies, our depots move and nothing is lost.
+In a storm nobody can know what the region reads, and our values drift as far as tuned Prometheus's. The difference is
+that our rows say so, and that the windows are put right afterwards. When a hub dies, our depots move and nothing is
+lost.
 
-Documented Prometheus goes on showing the lost region's last values as current for five minutes, its look-back. Then the region
-drops out of every total: pallets in transit fell from 43,700 to 26,800 while the truth was 44,600. Tuned Prometheus holds
-values through a storm, but drops a dead hub's region at once. Both had their rows back at the first look after a storm, and 15 s after the hub's restart.
+Documented Prometheus goes on showing the lost region's last values as current for five minutes, its look-back. Then the
+region drops out of every total: pallets in transit fell from 43,700 to 26,800 while the truth was 44,600. Tuned
+Prometheus holds values through a storm, but drops a dead hub's region at once. Both had their rows back at the first
+look after a storm, and 15 s after the hub's restart.
 
 ## At Coldway's size
 
@@ -98,8 +110,9 @@ values through a storm, but drops a dead hub's region at once. Both had their ro
 benchmarks/prometheus/run-coldway /tmp/runs && benchmarks/prometheus/summarise /tmp/runs coldway
 ```
 
-40 hubs, 1,500 depots, 60,000 sensors and 5,022 rows; commit 327f930, one root, data on tmpfs, one run of each, one network at a
-time. Prometheus is tuned, and its hubs scrape every second. [The tables](../benchmarks/prometheus/coldway) have every look.
+These runs had 40 hubs, 1,500 depots, 60,000 sensors and 5,022 rows. They were made at commit 327f930, with one root and
+data on tmpfs. Each was run once, with one network at a time. Prometheus is tuned, and its hubs scrape every second.
+[The tables](../benchmarks/prometheus/coldway) have every look.
 
 | System | Measured for | Ingress | Age p50 | Age p99 | Uplink, B/s | Rows out of bounds | A hub |
 |---|---|---|---|---|---|---|---|
@@ -110,8 +123,8 @@ time. Prometheus is tuned, and its hubs scrape every second. [The tables](../ben
 
 † From the storm run: ages are of the depots that stayed connected, and rows are from the four looks before the storm.
 
-Prometheus at 2 s sends 24 times what we do at 4 s, and 17 times our default, and is fresher than neither. At about our default's
-ingress it is 41 s behind against 2.0 s.
+Prometheus at 2 s sends 24 times what we do at 4 s, and 17 times our default, and is fresher than neither. At about our
+default's ingress it is 41 s behind against 2.0 s.
 
 | Counted as under [Outages](#outages) | Storm, 5 minutes: Prometheus | tiertrack | Hub dead for 2: Prometheus | tiertrack |
 |---|---|---|---|---|
@@ -125,35 +138,40 @@ ingress it is 41 s behind against 2.0 s.
 
 Both had all their rows at the first look after either outage.
 
-**We lose one comparison.** More of our rows are out of bounds of the *present* truth, both when calm and in the storm. Our reading is
-that we spend the bound on saving bytes, so a second's movement takes a row over it, while Prometheus sends exact values and has the
-whole bound to spare. And a short storm in one region of forty does tuned Prometheus little harm: it has no calm windows here to set
-those 15 against, so some may be its everyday error.
+**We lose one comparison.** More of our rows are out of bounds of the *present* truth, both when calm and in the storm.
+Our reading is that we spend the bound on saving bytes, so a second's movement takes a row over it, while Prometheus
+sends exact values and has the whole bound to spare. And a short storm in one region of forty does tuned Prometheus
+little harm: it has no calm windows here to set those 15 against, so some may be its everyday error.
 
 **What spoiled it.** The machine was shared, with load averages of 60 to 650, so the runs were given priority.
 
-- **One run was discarded**: Prometheus at 2 s, calm, before that priority was set. Its looks came up to 80 s late, and it showed
-  6.0% and a p99 of 9.8 s. There was no time to repeat it. In every other run each look came in its second.
-- **Prometheus's 5.4 s is probably too high.** The same setting gave 3.9 s on 3 hubs that hour. That would still not beat our default.
+- **One run was discarded**: Prometheus at 2 s, calm, before that priority was set. Its looks came up to 80 s late, and
+  it showed 6.0% and a p99 of 9.8 s. There was no time to repeat it. In every other run each look came in its second.
+- **Prometheus's 5.4 s is probably too high.** The same setting gave 3.9 s on 3 hubs that hour. That would still not
+  beat our default.
 - The outages are shorter than on 3 hubs, and documented Prometheus was not run.
 
 ## What is fair to say against this
 
-- **Prometheus does know.** Its `up` series showed the 38 absent depots as soon as our `stale` did, to the 10 s between looks.
-  A panel beside the answers could show that. It cannot say which rows are affected, or up to when they hold.
-- **Federation is not its only design.** A second Prometheus at each hub would hide a hub's death, at twice the ingress and
-  uplink. An agent at each depot with remote write could fill in a storm afterwards. We measured neither.
-- **The machine was overloaded** (32 cores; load average 50 to 135), which seems to have delayed Prometheus more than tiertrack.
-  Bytes are not affected, but its ages under 10 s are too high: at 1 s and 0.5 s the intervals alone allow 2 s. We ran the three
-  fastest points twice and show the better. The other p99s were 4.8, 5.5 and 5.1 s, against 3.9, 4.1 and 4.1 s.
-- **Three hubs, and one run of each other point.** Ages depend on the phases that three hubs happen to have. Hubs do not affect each
-  other's ingress: 12 hubs gave 5.94%, as 3 did. One region is a third of this fleet and a fortieth of Coldway, where
-  national totals would be less far off, and so harder to catch.
-- **Start-up is left out**, which favours tiertrack: Prometheus has next to none. Hour-long windows were kept but not judged.
-- **A cut-off depot of ours tries harder.** Over the storm run our mean uplink was 239 B/s, counting packets that were dropped.
+- **Prometheus does know.** Its `up` series showed the 38 absent depots as soon as our `stale` did, to the 10 s between
+  looks. A panel beside the answers could show that. It cannot say which rows are affected, or up to when they hold.
+- **Federation is not its only design.** A second Prometheus at each hub would hide a hub's death, at twice the ingress
+  and uplink. An agent at each depot with remote write could fill in a storm afterwards. We measured neither.
+- **The machine was overloaded** (32 cores; load average 50 to 135), which seems to have delayed Prometheus more than
+  tiertrack. Bytes are not affected, but its ages under 10 s are too high: at 1 s and 0.5 s the intervals alone allow
+  2 s. We ran the three fastest points twice and show the better. The other p99s were 4.8, 5.5 and 5.1 s, against 3.9,
+  4.1 and 4.1 s.
+- **Most points are a single run on three hubs.** Ages depend on the phases that three hubs happen to have. Hubs do not
+  affect each other's ingress: 12 hubs gave 5.94%, as 3 did. One region is a third of this fleet and a fortieth of
+  Coldway, where national totals would be less far off, and so harder to catch.
+- **Start-up is left out**, which favours tiertrack: Prometheus has next to none. Hour-long windows were kept but not
+  judged.
+- **A cut-off depot of ours tries harder.** Over the storm run our mean uplink was 239 B/s, counting packets that were
+  dropped.
 
 ## Options for Prometheus that lost
 
 - **A rule for each query** (`--per-query`), the obvious translation, takes 283 rules and 10.4% at 2 s, against 5.9% for
   rules by product line and unit that the queries share. Using it would have flattered us by three quarters.
-- **Protocol buffers** instead of text: one tuned scrape was 2,523 bytes against 2,540, both compressed. With zeros it was 2,810 against 3,216.
+- **Protocol buffers** instead of text: one tuned scrape was 2,523 bytes against 2,540, both compressed. With zeros it
+  was 2,810 against 3,216.

@@ -1,8 +1,12 @@
-# Caps that strangers cannot turn against us
+# Connection caps that strangers cannot turn against us
 
 **Problem.** Every port needs a cap on connections, or memory has no bound. But the usual cap, a semaphore in front of
-`accept`, is itself the attack: whoever opens that many connections and says nothing owns the port. This came from
-reasoning, not from an incident.
+`accept`, is itself a way to attack: whoever opens that many connections and says nothing owns the port.
+
+**Choice.** At the cap, a node drops the oldest unauthenticated connection from the busiest address.
+
+**What decided it.** This came from reasoning, and not from an incident or a measurement. Each other option hurts honest
+clients.
 
 | Option | Why not |
 |---|---|
@@ -11,14 +15,17 @@ reasoning, not from an incident.
 | Drop the oldest connection | The oldest is the gateway or the page's stream that has been there all day. |
 | **Drop one that has not authenticated, from the busiest address, oldest first** | Chosen. |
 
-One piece, `door.rs`, does this for API ports and link ports alike. An API connection counts as authenticated once a
-handler has looked at its token and the request succeeded. Having an `Authorization` header is not enough, or any token
-sent to `/-/healthy` would earn a seat.
+One module does this for API ports and link ports alike. An API connection counts as authenticated once a handler has
+checked its token and the request has succeeded. Having an `Authorization` header is not enough, or any token sent to
+`/-/healthy` would protect a connection.
 
-**Do the tests notice?** We disabled 18 checks and limits at once (role, name, signer and expiry, proof of the key, a
-node's own name, revocation at hub and root, wire version, absurd values, message floods, the rank of authenticated
-clients, both greeting timeouts, head size, backlog, links for each certificate, the 2.5 s timeout, and turn-taking), and ran
-`cargo nextest run -E 'test(/^(intruders|tls|links|http)::/)'`. 22 of 33 tests failed, among them the one written for
-each of those. Doing it in one go is weaker than one at a time, since a test might have failed for another's reason.
+## Do the tests notice a missing check?
+
+We disabled 18 checks and limits at once: role, name, signer and expiry, proof of the key, a node's own name, revocation
+at hub and root, wire version, absurd values, message floods, the rank of authenticated clients, both greeting timeouts,
+head size, backlog, links for each certificate, the 2.5 s timeout, and turn-taking. Then we ran
+`cargo nextest run -E 'test(/^(intruders|tls|links|http)::/)'`. Of 33 tests, 22 failed, among them the one written for
+each of those checks. Doing it in one go is weaker than doing it one at a time, since a test might have failed for
+another's reason.
 
 `a_depot_with_anothers_disk_cannot_speak_for_it` passed, and has no check to remove: no message carries a name.

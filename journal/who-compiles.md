@@ -1,7 +1,13 @@
-# The root compiles queries; hubs and depots see only layouts
+# The root compiles queries, and hubs and depots see only layouts
 
-**Problem.** Queries and the fleet change while depots are offline, and a depot that moves must reproduce *exactly* the
+**Problem.** Queries and the fleet change while depots are offline. Yet a depot that moves must reproduce *exactly* the
 values that it reported earlier, under whatever queries it had then.
+
+**Choice.** The root compiles the queries into a *layout* for each depot: a numbered list of what that depot must
+compute.
+
+**What decided it.** This was decided by argument, before we knew [what layouts cost at twenty times Coldway's
+size](compiling-layouts.md).
 
 | Option | Why not, or why |
 |---|---|
@@ -14,4 +20,6 @@ cell says from which version it applies, and the cursor says which version it co
 be relabelled or moved. It is retired, and added under a new name.
 
 A windowed query that is added later starts with the *next* window. The current one could be filled from the logs, but
-a depot that lost its disk during it could never be exact, and the row would have to be held for good.
+
+A windowed query that is added later starts with the *next* window. The current one could be filled from the logs, but a
+depot that lost its disk during it could never be exact, and the row would have to be held for good.

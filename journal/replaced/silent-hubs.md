@@ -1,32 +1,58 @@
-# Silent hubs and slow ones
+# Depots that detect a silent or slow hub by themselves
 
-**Problem.** A hub that is paused, or behind a proxy that swallows bytes, took up to 5 s to leave: it pulsed every second
-beat, and a pulse could be 1.2 s late. In 100,000 seeds the simulation had to excuse 671 in which a depot went stale as it
-moved, and 188 in which it stayed at a slow hub. `sim --forbid GAP --shrink` was added to find out why.
+> **Replaced.** Last present at 523ac1b. The root now decides moves, from the age of each depot's coverage, over an idle
+> link that the depot keeps to its next hub. That is close to an option that this entry rejected.
+
+**Problem.** Leaving a hub that was paused, or behind a proxy that swallows bytes, took up to 5 s. The hub sent a
+heartbeat every second beat, and it could be 1.2 s late. In 100,000 seeds, the simulation had to excuse 671 in which a
+depot went stale as it moved, and 188 in which it stayed at a slow hub.
+
+**Choice.** A hub answered every report, and the depot learned a deadline for that answer as TCP does. A depot kept the
+doubtful link while it tried others, so a false alarm cost only a handshake.
+
+**What decided it.** Doubt began 0.45 s after the first unanswered report, instead of up to 5.2 s after the fault. The
+worst recovery from a paused hub fell from 4.9 s to 2.6 s. The price was 19 bytes/s on every uplink.
 
 ## Noticing silence
 
 | Option | Cost on the uplink | Verdict |
 |---|---|---|
-| A pulse every second beat | 104 bytes/s | The old default. Doubt begins up to 5.2 s after the fault. |
+| A heartbeat every second beat | 104 bytes/s | The old default. Doubt begins up to 5.2 s after the fault. |
 | An idle link to the first fallback, over which the root calls a silent hub's depots | One more handshake, and twice the links at every hub | Not built. The root too learns only from a missing report, and must first wait out the hub's gathering. It must also tell silence from throttling, and from its own overload. |
-| **A pulse in answer to every report, with a deadline learned as TCP learns it** | 19 bytes/s more | Chosen. Doubt begins 0.45 s after the first report that goes unanswered. |
+| **A heartbeat in answer to every report, with a deadline learned as TCP learns it** | 19 bytes/s more | Chosen. Doubt begins 0.45 s after the first report that goes unanswered. |
 
-By arithmetic that took the uplink to 123 bytes/s, against a target of 120. The surprise was where to find the difference:
-the one depot in a hundred that is *offline* sent about ten first packets a second, since the kernel repeats each dial four
-times. Most of its dials now get one. A handshake's acknowledgements ride on its next flight, too.
+By arithmetic, that took the uplink to 123 bytes/s, against a target of 120. We found the difference in a surprising
+place. The one depot in a hundred that is *offline* sent about ten SYN packets a second, since the kernel repeats each
+dial four times. Most of its dials were cut to one.
 
 | `bench calm --hubs 5 --seed 302` | Uplink, bytes/s | After the first minute |
 |---|---|---|
-| A pulse every beat, and brief dials to fallbacks | 120.4 | 109.6 |
+| A heartbeat every beat, and brief dials to fallbacks | 120.4 | 109.6 |
 | Briefer dials to home, and a leaner handshake (two runs) | 119.7, 120.1 | 109.2, 109.2 |
-| A rounded clock in each pulse, and a slower search after one round | 119.2 | 108.5 |
+| A rounded clock in each heartbeat, and a slower search after one round | 119.2 | 108.5 |
 
-**The margin is thin.** Where cellular bytes are dear, `--tune pulse=2` saves 19 bytes/s.
+Each kind of failure had its own sign:
+
+| Failure | Noticed by | After |
+|---|---|---|
+| Killed | The reset | At once |
+| Packets dropped | The kernel still holds the last report, unacknowledged | The next beat, and 0.5 s more than a handshake took |
+| Paused, or behind a proxy that swallows bytes | An unanswered report | The next beat, and 0.45 s more than an answer usually takes |
+| Cut off from the root | The hub says so | The same signs on its own link, and 0.75 s |
+
+Dropped packets were first noticed by the connection's own 2.5 s timeout. Asking the kernel whether the report has been
+acknowledged costs no packet and closes nothing, so it could be done much sooner. With the hub doing the same on its own
+link, recovery from a hub that was cut off from the roots fell from 7.2 s to 1.8 s
+(`bench blackhole --variant from-roots --hubs 3`, one run each).
+
+The root's heartbeat to a hub came every 4 s at any phase, so a hub could be cut off with coverage that was already 2 s
+old. We made the heartbeat answer a report, which cost nothing and left depots those 2 s in which to move. A heartbeat
+that left a report unanswered showed that only the way up was lost, which used to take 9.5 s to notice.
 
 ## Recovery
 
-Real processes on loopback, on a busy machine, with `--hubs 4`. Each run has five faults; times are in seconds.
+These are real processes on loopback, on a busy machine, with `--hubs 4`. Each run has five faults, and times are in
+seconds.
 
 | `bench` | Before (d849e5c) | After (b6fc0b4, or near it) |
 |---|---|---|
@@ -36,12 +62,13 @@ Real processes on loopback, on a busy machine, with `--hubs 4`. Each run has fiv
 | `blackhole --variant from-roots --seed 306` | not run | 3.6, 2.5, 2.5, 3.0, 3.3 |
 | `reparent --seed 305` | not run | 0.4, 0.5, 0.4, 0.3, 0.4 |
 
-After a change of leader, most of the time was the wait for the next beat, so a hub now asks its depots to report at once.
+After a change of leader, most of the time had been the wait for the next beat, so a hub came to ask its depots to
+report at once.
 
-This machine's kernel cannot delay packets, so cellular links were only simulated: 38 depots, a round trip of 150 ms on
-*every* link, 1% loss, and 40 phases of the beat. Each cell is the median and the worst. The simulation's handshake is one round
-trip, not two, and its elections take 0.3 to 2.5 s. The paused leader that took 12.4 s [on 50 machines](../runs/many-machines.md) was
-not run there again.
+Cellular links were only simulated, with 38 depots, a round trip of 150 ms on *every* link, 1% loss, and 40 phases of
+the beat. Each cell is the median and the worst. The simulated handshake is one round trip and not two, and elections
+take 0.3 to 2.5 s. `pulse` is the number of beats between heartbeats. The paused leader that took 12.4 s [on 50
+machines](../runs/many-machines.md) was not yet run there again.
 
     cargo test --release -p tiertrack-lab --lib cellular -- --ignored --nocapture
 
@@ -53,44 +80,42 @@ not run there again.
 | Hub killed | 2.2, 3.1 | 2.0, 2.9 | 1.9, 2.6 |
 | Leader paused | 2.1, 3.8 | 2.1, 4.1 | 1.8, 4.1 |
 
-A crowd has recovered only when its last depot has, and among 38 one often loses a first packet, which the kernel repeats
-after a second. So an overdue dial to the first fallback is made twice. And home, which is dialled together with it, is
-waited for only briefly.
+A region has recovered only when its last depot has. Among 38 depots, one often loses a SYN, which the kernel repeats
+only after a second. So an overdue dial to the first fallback was made twice, and the home hub was waited for only
+briefly.
 
-**False moves.** With 1% of depots' packets dropped each way by nftables, and no delay, `bench calm --hubs 4 --seed 304` had no
-depot away from home in any of 166 looks. Its uplink was 122.6 bytes/s. A false alarm seldom becomes a move, since home
-needs no lookup and so wins the race.
+**False alarms seldom became moves,** because the home hub needs no lookup and so won the race. With 1% of depots'
+packets dropped each way and no delay, `bench calm --hubs 4 --seed 304` had no depot away from home in any of 166 looks.
+Its uplink was 122.6 bytes/s.
 
-**Not kept.** Lookups 50 ms apart at first, instead of 200. `reparent` then took 0.37, 0.33, 0.45, 0.32 and 0.39 s, against
-0.37, 0.53, 0.45, 0.31 and 0.39: better in one fault of five, for more packets to the root.
+**One option lost.** With lookups 50 ms apart at first instead of 200, `reparent` took 0.37, 0.33, 0.45, 0.32 and
+0.39 s, against 0.37, 0.53, 0.45, 0.31 and 0.39. That is better in one fault of five, for more packets to the root.
 
-## A hub that cannot be heard
+## Slow hubs, and going home
 
-The root pulsed every 4 s at any phase, so a hub could be cut off with coverage that was already 2 s old. Now the pulse
-answers a report, which costs nothing and leaves depots those 2 s in which to move. A pulse that leaves a report unanswered
-shows that only the way up is lost; that used to take 9.5 s to notice.
+Only a parent can see that reports are late, since they carry its own clock. So the root told the hub, and the hub told
+its depots, after two late reports in a row. One was not enough, because a parent that was paused reads a whole queue of
+late ones.
 
-## Slow hubs
+Leaving was the easy half. Depots then went *home* to the slow hub, and one whose own link was slow would have wandered
+for ever. So a working link was given up only for a hub that answered promptly, and each attempt was followed by a
+longer rest. Our first version also remembered slowness for good, so a hub that had lost all its depots never got them
+back.
 
-Only the parent can see that reports are late, since they carry its own clock. So the root tells the hub, and the hub its
-depots, after two late reports in a row. One would not do: a parent that was paused reads a whole queue of late ones.
+After an ordinary cellular drop, a depot should return home, so a fallback was asked only after home had had one fresh
+try. We first skipped that try if home had *refused* a dial, taking that to mean a dead hub. But a router or a proxy on
+a cut link can refuse too, and a region then came back scattered over its fallbacks. After that, a refusal counted only
+if it came after the fallback was dialled.
 
-Leaving was the easy half. Depots then went *home* to the slow hub, and one whose own link is slow would have wandered for
-ever. So a link that works is given up only for a hub that welcomes promptly, and each attempt is followed by a longer rest.
-My first version also remembered slowness for good, and a hub that had lost all its depots never got them back.
+A search among more than ten hubs used to slow down without limit, to spare the link while the control room was down.
+But any hub may be the first to find a root again, so forty came to be asked in every 24 s. By arithmetic that is 3 KB/s
+for as long as no hub has a root. Refusing guests before the handshake would have cut that to a quarter, and was not
+built.
 
-## Searching among many
+## What was left
 
-A search used to slow down without limit above ten hubs, to spare the link while the control room is down. But any hub may be
-the first to find a root again, so promise 6 leaves no choice: forty are now asked in every 24 s. By arithmetic that is 3 KB/s
-for as long as no hub has a root. A hub that refused guests before the handshake would cut that to a quarter; it is not built.
-
-## What is left
-
-A second fault in the middle of a move can still make a depot stale. That cannot be ruled out while a depot reports through one hub
-at a time: each dead hub takes time to notice, and a quiet sensor leaves only 7 s. The simulation now excuses a move only if
-another fault or change came from 8 s before it to 15 s after, or if `beat` or `pulse` is raised. A slow hub excuses nothing.
-
-At b6fc0b4, `sim --seeds 40000` excused 111 seeds for a double fault and 22 for those settings. Three failed with a stale depot
-that had a path. In 10950 and 27268 links are slow by seconds and other faults follow. Those two pass after later changes
-that were not aimed at them. In 22053 the only hub does not reach a new leader in time, after several elections in a row.
+A second fault in the middle of a move could still make a depot stale. Each dead hub takes time to notice, and a quiet
+sensor leaves only 7 s. The simulation excused a move if another fault or change came from 8 s before it to 15 s after,
+or if `beat` or `pulse` was raised. At b6fc0b4, `sim --seeds 40000` excused 111 seeds for a double fault and 22 for
+those settings. Three failed with [a stale depot that had a path](stale-with-a-path.md): 10950 and 27268 on links that
+were slow by seconds, which passed after unrelated changes, and 22053 after several elections in a row.

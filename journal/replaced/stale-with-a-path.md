@@ -1,66 +1,49 @@
-# Stale with a path
+# Chasing depots that were stale although they had a path
 
-**Problem.** At 7488646, twelve seeds were known to have broken promise 6, and none had been traced. In 20,000 seeds the simulation also
-excused 58 for a double fault, 12 for a tight limit and 3 for rare pulses. Each was read with
-`tiertrack-lab sim --first S --seeds 1 --shrink --trace`, adding `--forbid GAP` for the excused ones.
+> **Replaced.** Last present at 523ac1b. The root now decides moves and keeps the one traffic budget. That removes the
+> depots' and hubs' own failure detectors and searches, in which most of these faults lay.
 
-## Four causes
+**Problem.** At 7488646, twelve simulation seeds were known to break promise 6 (progress), and none had been traced. In
+20,000 seeds, the simulation also excused 58 for a double fault, 12 for a tight traffic limit and 3 for rare heartbeats.
 
-| Seeds | Cause | Mend |
-|---|---|---|
-| 83858, 22053, 408209 | With no leader, a hub replaced each idle link every 15 s, at a tenth of a minute's budget each. Then the new leader hung up on it, as a root does when it leads again. Dialling that root counted as futile, and needed budget that was 30 s away. | Probe an idle link with a few bytes, and never close one unless the next can be paid for. Futile handshakes are paced, not barred. |
-| 93970, 51954 | Reports were held up on the way to the root. Only a pulse that lacks them shows that, and pulses were 4 s apart. | A pulse that goes for want of a report is followed by another in 2 s. It costs nothing when calm. |
-| 12961 | Guests went home to a hub that was seconds from the root. The answer to one visit's lookup made the next visit seem prompt. | For 10 s after a slow lookup, welcomes say `slow`. |
-| 8169, 29383, 43168, 66789, 99395 | A throttled hub could not afford to look up its guests. So the root did not know that they waited there, and did not name their old hub. | It sends their names as a 113-bit set, which may overdraw. A depot that only shares a bit, and is offline, gets its hub named for 20 s too. |
+**Choice.** We traced each seed and fixed its cause, mostly with one more rule about when to dial, when to doubt a
+parent or when to name a hub as throttled. The largest change was that a depot dialled its first fallbacks in
+overlapping turns. [The log of seeds](../runs/stale-seeds.md) has every cause and fix.
 
-The twelfth, 303185, already passed at 7488646. In 51954 the hub also became throttled, and word of that was held up with its
-reports. A throttled hub never calls itself slow, so that pair of troubles is made rarer, not impossible.
-
-My first reading was that nine of them were spent dials. That was wrong for five: the dials had emptied the account,
-but the promise was broken by the missing label.
-
-## What the mends uncovered
-
-Every change moves every seed's timings, so each sweep found new ones. Two came from tests that I wrote for other causes.
-
-| Found by | Cause |
-|---|---|
-| 23265, `limit=0.6` | **Stale too soon.** Charters that came unasked passed for the answer to a lookup, so a hub that had been paused trusted a clock that was 14 s old. |
-| 120954 | A dead root refuses dials, so they are cheap and frequent. They counted as the turn of a silent root, which was never dialled again, and led. |
-| 102956; 23039 and 24467 at `limit=0.6` | A hub stopped being named too soon: before a catch-up's last step, while a refused report waited for the next beat, or because a depot reported once more to its old hub after the new one had asked for it. |
-| 227, 20149, 21236 | A link to the root that timed out was taken for an election, and the hub kept its depots for 3 s more. These were *single* faults, excused only because something harmless had happened just before. |
-| 40516, 78723 | My own bug. The lookup of a depot that had left stayed open, so the next seemed slow, and depots at a truly slow hub declined the only quick one. |
-| A test | A pulse that was seconds late ended the hub's doubt, and called off its depots' search. |
-| A test, and a run on 50 machines | A hub that was back from a cut dialled the other roots at the pace meant for silence. Now one answer makes it dial all, the last leader first. So does doubt of the leader. |
+**What decided it.** With the default settings, 12,000 seeds went from 17 excused double faults and 2 violations to 5
+and 0. **But no excuse could be removed,** and fresh sweeps went on finding new seeds.
 
 ## Double faults
 
-A depot is stale 8.4 s after its last covered report. A hub can answer a report and die before passing it on, so the
-search may begin when 4.6 s have gone.
+A depot was stale 8.4 s after its last covered report. A hub can answer a report and die before passing it on, so the
+search might begin only when 4.6 s had gone.
 
 | Option | Verdict |
 |---|---|
-| Show `stale` later | **No.** A sensor that logged 1 s before the cursor may not be listed, and must be at 10 s. In a crowd some depot always has one, so the bound is 9 s, less 0.2 s for rounding and slewing. Sending the exact age would gain the worst depot about 0.4 s, by arithmetic, and risk promise 4. |
-| A standing link to a second hub | Not tried: calm uplink has no bytes to spare. |
-| **Overlap the first turns of a search** | Chosen. It costs a few first packets, and only after a fault. |
+| Show `stale` later | Rejected at first, because it would gain the worst depot only about 0.4 s and risk promise 4. [It was built later](../leeway.md). |
+| Keep a standing link to a second hub | Not tried, because a calm uplink had no bytes to spare. |
+| **Overlap the first turns of a search** | Chosen. It cost a few SYN packets, and only after a fault. |
 
-- A fallback's dial is overdue after two round trips and 0.1 s. It is then made again, together with the next hub's. The
-  first fallback used to have 1.2 s to itself. Hubs are still *asked* in order, so a cohort stays together.
-- The round starts at the last hub, not at the hubs that had failed before it.
-- The first hub to connect has 1 s and its handshake's time to answer, not 3 s. Later ones keep the 3 s, or a busy root would
-  be asked everything many times.
-- A welcome's own pulse passed for the answer to the opening, so a hub that paused just then was trusted for 3.2 s.
+- A fallback's dial was overdue after two round trips and 0.1 s. It was then made again, together with the next hub's.
+  The first fallback used to have 1.2 s to itself. Hubs were still *asked* in order, so that a cohort stayed together.
+- A round started at the last hub, and not at the hubs that had failed before it.
+- The first hub to connect had 1 s and its handshake's time to answer, and not 3 s. Later ones kept the 3 s, or a busy
+  root would have been asked everything many times.
+- A welcome's own heartbeat had passed for the answer to the depot's first report, so a hub that paused just then had
+  been trusted for 3.2 s.
 
-`sim --seeds 12000 --tune pulse=1 --tune beat=2000 --tune limit=2 --forbid stale-in-double-fault`, which is the default settings:
+We counted with `sim --seeds 12000 --tune pulse=1 --tune beat=2000 --tune limit=2 --forbid stale-in-double-fault`, which
+fixes the default settings.
 
 | | Double faults | Violations |
 |---|---|---|
 | 7488646 | 17 | 2 |
-| Overlapping turns, and the second pulse | 4 | 0 |
-| a3ee375, with all the mends | 5 | 0 |
+| Overlapping turns, and the second heartbeat | 4 | 0 |
+| a3ee375, with all the fixes | 5 | 0 |
 
-The 4 was partly luck: a few commits later, 36,000 seeds had 22. In 19 of those 22, every link took 0.2 to 0.4 s there and back,
-which is the slowest weather that seeds draw. Recovery from one fault hardly moved (`recovery_on_cellular_links`, median and worst):
+The 4 was partly luck, since a few commits later 36,000 seeds had 22. In 19 of those, every link had a round trip of 0.2
+to 0.4 s, which is the slowest that seeds draw. Recovery from one fault on simulated cellular links hardly moved (median
+and worst):
 
 | Fault | 7488646 | 0ae143c, with others' changes too |
 |---|---|---|
@@ -70,119 +53,24 @@ which is the slowest weather that seeds draw. Recovery from one fault hardly mov
 | Hub cut from the roots | 3.35, 4.96 s | 3.25, 4.64 s |
 | Leader paused | 1.89, 2.99 s | 1.85, 3.62 s |
 
-A second reading then found that a refusing root could starve the paced handshakes too, which I had missed. Three seeds of 200,000
-still failed then.
-
-## The last three, and what fresh seeds found
-
-| Seeds | Cause | Mend |
-|---|---|---|
-| 63307, 89544 | Ages in a report count from when it was made. One that had waited for budget made a depot seem current, so the root forgot the throttled hub where it waited. | The gate moves a report's stamp up to its arrival, and adds as much to each age. No format changed. |
-| 597395 | A link to the root timed out, after 2.5 s, and the hub then gave an election 0.75 s more. If it timed out on a lookup, 3 s more. | Let the depots go at once. |
-
-That was not enough for 597395. My next, unrelated change gave it other timings, with three lost packets in one move, and it failed
-again. It passes since depots [stay fresh for longer](margin-of-a-move.md).
-
-**Three in 200,000 had flattered us.** Seeds draw their settings, and few get the defaults. With those fixed, as in the command
-above, 3 of the next 20,000 failed. So each sweep since took new seeds, and I read what the excuses covered too. A seed marked * needs those settings.
-
-| Seeds | Cause | Mend |
-|---|---|---|
-| 1405924* | **A reading was covered but not counted.** A depot learned of a new sensor at one hub, logged it, and fell back to a hub that had not heard of it. | It refuses a layout that lacks a sensor it knows. A root that is restored from a backup lacks it for good, so at first I refused for 30 s only. A pause of the old hub defeated that timer, and two pauses the next. Now a welcome says which restore the root comes from. The test of that found an older bug: a hub whose cursors matched the backup kept its newer layouts, and the root refused its reports for ever. It now starts afresh. |
-| 1242578* | **A quiet sensor was not listed at 10 s.** A log clock that was ahead lost 0.6 s in one step, after a long time without a hub. | It loses time evenly. A second reading found the same. |
-| 1147688, 1217510* | A search for a quicker hub ended when its last hub had been *dialled*. One that came after a dead hub was never asked. | The round ends when that hub has had time to answer. |
-| 1016283* | A guest went home to a hub that heard the root 3 s late, still took it for a member, and so welcomed it at once. | A late pulse makes welcomes say `slow`, as a late lookup does. |
-| 1012112*, 1042228* | A depot that lost a packet missed its hub's report, and was 4 s old at the root by the next. | A beat's first straggler is forwarded at once. |
-| 1043761*, 1055935* | The brief wait went to the first hub to connect, but home is asked first, and had the full 3 s. | It goes to the first that is asked. |
-| 1021534, 1028095 | At `limit=0.6`, probes of two followers took the budget's whole refill, so the leader was never dialled. | No probe unless a dial can be paid for too. |
-| 1024343 | A depot with a slow clock waited 30 s for a welcome, and only then began its 12 s of doubt in the root's time. | The wait counts. |
-
-Stragglers cost reports. In 600 s a hub of 38 depots sent 300 with no loss, 325 at 1% and 408 at 4%, on round trips of 150 ms.
-
-| Default settings, the same 40,000 seeds from 1,040,000 | Double faults | Stale with no excuse |
-|---|---|---|
-| eec4bd2, the last three mended | 23 | 1 |
-| With the longer freshness and quicker moves of d4f81ef | 10 | 0 |
-| With stragglers and the first ask, too | 9 | 0 |
-
-So the last two mends closed their own seeds, and did not measurably change the total. I read all 13 seeds of the last two rows. Every
-one has the slowest weather, and in most a second hub fails while the depot is moving to it. Each dead hub takes up to a beat to notice, so
-that gap stays while a depot reports through one hub at a time. **No excuse could be removed.**
+## Options that were not built
 
 | Not done | Why |
 |---|---|
 | The root answers every report, so that a hub knows 2 s sooner that it is cut off | By arithmetic the acknowledgements add 0.05% of raw volume, which `thrash` does not have to spare. |
 | Cap the rest between searches for a quicker hub, which doubles up to 5 minutes | In hand-written plans, a depot that had put up with a slow hub for 100 s or more could then miss the 30 s; after 50 s or less none did. But when the *root* is overloaded every hub seems slow, and the doubling is what keeps 1,500 depots from searching for ever. It is a known limit. |
 
-## The three of the two-hour run
+A hub in a crash loop could also have kept its last starts on disk, and waited 20 s before its fourth in a minute. That
+would delay every such recovery and give hubs a disk, to save bytes that matter only in the smallest fleets. All four
+seeds of 36,000 that went over the limit had one hub and three roots.
 
-The run at b5caf67 (seed 903511) broke promise 6 three times, and its record names two. We traced those from the record and the nodes' logs.
-No later commit had touched either cause.
+## The lessons
 
-**d1249: a hub too poor to keep a spare link.** The depot was stale for 7.2 s, but its hub was named as throttled for all but the first 75 ms.
-
-| When | What |
-|---|---|
-| 55 s before | r3 was restarted. h31 was short of budget, and a link to a follower waited for budget to spare, so by the timing below it had none |
-| 0 | The leader was paused. r3 led 0.9 s later, and the hubs that had a link to it moved at once |
-| 4.8 s | h31 gave up on the old leader and dialled r3. Most hubs were in the same state, and took 2 to 6 s |
-| 5.7 s | d1249 turned stale, at an age of 6.9 s. The hub had not yet reported, and was waiting its usual 0.5 s before saying that it was throttled |
-
-A link to a follower now waits 20 s at most, since the handshake has to be paid for at the next election anyway. And a hub whose last report is 5.5 s old says at once
-that it is throttled. My first version said so with no depots at all, which an older test caught.
-
-**d0062: a change of queries on a starved machine. This is not mended.** A hub reports nothing from such a change until it has all its new charters. h01 had 131 depots, and
-its reports were 6.6 s apart. The depot had the least leeway, and was stale for 0.2 s at most. Over twenty hubs were late in answering their depots in those seconds,
-and the run had 140 spells of 4 s in which ten or more were, so the processors were far overloaded. To see how much that matters, we ran 3 hubs with `--skew 4`, all
-nodes and sensors on **one** core, and added six queries, each just before a beat:
-
-| | Oldest coverage under the largest hub |
-|---|---|
-| The core to themselves | 2.1 to 2.2 s |
-| Six busy loops beside them | 3.1 to 3.2 s |
-
-The real mend is to go on reporting under the old charters. But a change renumbers the values that the root keeps for each depot, so the root would need both numberings.
-Holding welcomes back until the report has gone would help a little, but a crowded hub would then hold every old and new layout at once. We built neither.
-What starved the machine was most likely [the change itself](../changing-queries.md), which we found only a run later.
-
-**Seed 7056251** took the first hub to welcome it, over a path that took 3 s, and stopped looking: with `pulse=2` no answer was overdue, and a hub calls a link slow only
-after several reports. But the depot has just timed its own hello. It now goes on looking after a slow welcome, unless a prompt pulse follows.
-
-**Seed 8014060** went 0.2% over a hub's own part of the limit, with nine handshakes in a minute. The hub counted 1,000 bytes for each, which is what we
-[measured](../handshake-bytes.md) without loss, and the simulation counts 1,210. We left the simulation alone, and the hub now counts 1,150. Of 960 hand-made plans that break a hub's links again
-and again, 494 went over before and 2 after. Both of those end in a restart, as seed 4000892 did: the new run cannot know what the old one spent on dials that no leader saw.
-
-**Fresh seeds after these mends.** `sim --first 9000000 --seeds 100000` at aad80d1 had no wrong value, and **two violations, neither mended.** Excuses were
-met by 77 seeds for a double fault, 20 for a tight limit, 14 for rare pulses, 5 for a slow link and 4 for a crash loop.
-
-| Seed | What happened | Why it stays |
-|---|---|---|
-| 9013533 | A guest was being called home over a path with a round trip of 1.38 s. A lost packet made its own hub seem silent just then, so it took the welcome. The first adoption was refused, and it was stale 7 s later | The slow-welcome rule starts at 1.4 s. Starting it at 1 s passed this seed, but caught welcomes that had only lost a packet, and 597395 failed again. Asking for a slow handshake too missed this seed, whose handshake took 0.87 s. Neither is kept |
-| 9079619 | A depot whose clock was an hour ahead logged a reading from the future, and lost its disk. A query was then added, and the window of that reading is held | Nobody has that reading any more, so the row cannot be proved |
-
-## Four more seeds
-
-| Seed | Cause | Outcome |
-|---|---|---|
-| 12038949 | **Stale at 5.8 s.** A depot moved just after a change of leader, and its first report was lost. Its new hub told the root of it with no age, and that replaced what the old leader had known | Mended: such a report leaves the old word alone. My first version did so even when the cursor moved, and so let [one lying depot silence a restarted root](../runs/review.md#a-sixth-review-99f086e-d94d9aa-and-9f020d5) |
-| 13028804 | A hub's way up was blocked. The next pulse lacked three reports, but acknowledged the one before them, and so passed for an answer. With that mended, the first depot to leave caused a sync, which passed for one too, and called the others back | Mended, for two or more reports that are stuck. Counting a single one failed seed 1055935, where a hub was only slow. It changed nothing that we could measure: 7 and 8 double faults in 20,000 seeds |
-| 13061945 | A lone hub, restarted amid slow links to the roots, had spent its budget on dials | Not mended. It is of the known limits on handshakes |
-| 12037509 | A windowed query came while the root's clock was 40 s behind, and a depot's disk was lost. Its first windows lay in the past, and are held for good | Not mended: see below |
-
-For the last, we tried starting the query after the readings that the root knew to be lost. That missed the seed, whose loss comes to light only later. Then we let
-the root give way when most depots were well past its time. That broke the check on `since`, which the contract holds to the next window to start, in that case and
-in two tests of a query that commits late. By the root's own clock the two promises conflict, so we keep the one whose breach is only a late row.
-
-## The excuses that stay
-
-The contract allows none of them. A tight limit and rare pulses arise only with settings of our own, and `stale` before 6 s
-[cannot be had](../clocks.md#what-cannot-be-had) on a link that is always slow.
-
-**A tight limit.** At 0.6% a hub has 8 KB a minute, and greeting three roots takes half. But the root has a copy of each
-account, so it now names a hub that has lost its link and has no room for two handshakes. With
-`sim --first 20000 --seeds 5000 --tune limit=0.6`, that and the mends for 23039 and 24467 took the excused seeds from 48 to 14,
-and violations from 8 to none. The root still cannot see what a hub spends while it is cut off.
-
-**A crash loop.** A hub could keep its last starts on disk, and wait 20 s before its fourth in a minute. Not built: it would
-delay every such recovery, and it would give hubs a disk, to save bytes that matter only in the smallest fleets. All four seeds
-of 36,000 that went over the limit had one hub and three roots.
+- **Three failures in 200,000 seeds flattered us.** Seeds draw their settings, and few get the defaults. With the
+  defaults fixed, 3 of the next 20,000 failed.
+- **Our first reading of the twelve seeds was wrong.** We put nine down to budget spent on dials. For five of those, the
+  promise was really broken by a missing `throttled` label.
+- **Every fix moved every seed's timings, and one seed's fix could break another.** Starting the rule on slow welcomes
+  at 1 s and not 1.4 s passed seed 9013533, and failed 597395 again.
+- **The double fault remained.** Each dead hub took up to a beat to notice, and a depot reported through only one hub at
+  a time.
