@@ -1,23 +1,93 @@
-//! Adds, changes and deletes queries while a run goes on, with shapes that the generated fleet does not have.
+//! Changes queries, tokens and the fleet while a run goes on, and times each change.
+//!
+//! The queries have shapes that the generated fleet does not have. A change of the fleet retires one spare sensor and adds
+//! another. A spare sends nothing and is in no query, so the checker can go on judging the fleet that it started with.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::path::Path;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use anyhow::Result;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use reqwest::{Method, StatusCode};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use tiertrack_query::{Fleet, FleetSensor};
+use tokio::task::block_in_place;
 
 use super::clock::now;
-use super::plan::{Dice, Plan};
+use super::plan::{Dice, Plan, Scenario, Variant};
 use super::watcher::Watcher;
+use crate::check::Ms;
+use crate::check::api::Frame;
 use crate::check::observer::Event;
 use crate::check::questions::{Definition, Within};
 
 /// A query is left alone for this many edits after its last, by when no copy of that request can still be on its way.
 const LEFT_ALONE: usize = 4;
+/// The pace of the `edits` scenario, and its cycle. A query is changed one cycle after it was added, and deleted in the next.
+const EVERY: Ms = 5000;
+const CYCLE: [Change; 6] = {
+    use Change::*;
+    [AddQuery, CreateToken, ApplyFleet, DeleteQuery, RevokeToken, ReplaceQuery]
+};
+const SPARE: &str = "spare_";
 
-pub async fn run(watcher: Arc<Watcher>, plan: Plan, mut originals: Vec<String>) {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Change {
+    AddQuery,
+    ReplaceQuery,
+    DeleteQuery,
+    CreateToken,
+    RevokeToken,
+    ApplyFleet,
+}
+
+/// A change that a root confirmed.
+#[derive(Serialize, Deserialize)]
+pub struct Edit {
+    pub change: Change,
+    /// When it was first sent.
+    pub sent: Ms,
+    pub answered: Ms,
+    /// Each attempt but the last got a 5xx, or no reply.
+    pub attempts: usize,
+}
+
+/// Makes whatever changes the plan calls for.
+pub struct Editor {
+    pub plan: Plan,
+    /// Loaded only if it is to be changed.
+    fleet: Option<Fleet>,
+}
+
+impl Editor {
+    pub fn new(plan: &Plan, fleet_dir: &Path) -> Result<Editor> {
+        let loaded = (plan.scenario == Scenario::Edits).then(|| tiertrack_query::load(fleet_dir)).transpose()?;
+        Ok(Editor { plan: plan.clone(), fleet: loaded.map(|(fleet, _)| fleet) })
+    }
+
+    /// `originals` are the names of the queries that the run began with.
+    pub async fn run(self, watcher: Arc<Watcher>, originals: Vec<String>, made: mpsc::Sender<Edit>) {
+        let (plan, admin) = (self.plan, Admin { watcher, made });
+        if let Some(fleet) = self.fleet {
+            in_turn(&admin, &plan, originals, fleet).await;
+        } else if plan.scenario == Scenario::Chaos || plan.variant == Some(Variant::Barrage) {
+            at_random(&admin, &plan, originals).await;
+        }
+    }
+}
+
+/// Hides the spare sensors, which are rightly listed as silent, from a checker that does not know them.
+pub fn without_spares(mut frame: Frame) -> Frame {
+    frame.sources.iter_mut().for_each(|source| source.silent.retain(|sensor, _| !sensor.starts_with(SPARE)));
+    frame
+}
+
+async fn at_random(admin: &Admin, plan: &Plan, mut originals: Vec<String>) {
     let mut rng = plan.dice(Dice::Queries, 0);
     originals.shuffle(&mut rng);
     let mut edited = VecDeque::new();
@@ -28,49 +98,124 @@ pub async fn run(watcher: Arc<Watcher>, plan: Plan, mut originals: Vec<String>) 
         if at >= plan.restore_at() {
             return;
         }
-        watcher.clock.reach(at).await;
+        admin.watcher.clock.reach(at).await;
         let old = match (!is_early).then(|| rng.random_range(0..4)) {
             Some(0) => originals.pop(),
             Some(1 | 2) if edited.len() > LEFT_ALONE => edited.pop_front(),
             _ => None,
         };
-        let deleted = old.is_some() && rng.random_bool(0.5);
-        let name = old.unwrap_or_else(|| format!("added_{serial}"));
-        let definition = (!deleted).then(|| invent(name.clone(), &mut rng));
-        watcher.tell(Event::Changing { name: name.clone() }).await;
-        let outcome = match (send(&watcher, &name, definition.as_ref(), serial).await, definition) {
-            (Err(error), _) => Event::Unreadable { at: now(), error },
-            (Ok(()), None) => Event::Deleted { name },
-            (Ok(()), Some(definition)) => {
-                edited.push_back(name);
-                Event::Put { definition, at: now() }
-            }
+        let change = match old {
+            None => Change::AddQuery,
+            Some(_) if rng.random_bool(0.5) => Change::DeleteQuery,
+            Some(_) => Change::ReplaceQuery,
         };
-        watcher.tell(outcome).await;
-        watcher.queries_changed.send_replace(());
+        let name = old.unwrap_or_else(|| format!("added_{serial}"));
+        let definition = (change != Change::DeleteQuery).then(|| invent(name.clone(), &mut rng));
+        edited.extend(definition.as_ref().map(|_| name.clone()));
+        admin.edit_query(change, name, definition, serial).await;
     }
 }
 
-/// Tries one root after another until one confirms or refuses.
-async fn send(watcher: &Watcher, name: &str, definition: Option<&Definition>, first_root: usize) -> Result<(), String> {
-    let path = format!("/api/v1/queries/{name}");
-    for root in watcher.roots.iter().cycle().skip(first_root) {
-        let request = match definition {
-            Some(definition) => root.call(Method::PUT, &path).json(&definition.body()),
-            None => root.call(Method::DELETE, &path),
-        };
-        if let Ok(reply) = request.send().await {
-            let status = reply.status();
-            if status.is_success() || definition.is_none() && status == StatusCode::NOT_FOUND {
-                break;
+async fn in_turn(admin: &Admin, plan: &Plan, mut originals: Vec<String>, mut fleet: Fleet) {
+    let mut rng = plan.dice(Dice::Queries, 0);
+    originals.shuffle(&mut rng);
+    let sensors = fleet.sensors.len();
+    for (serial, slot) in (2 * EVERY..plan.restore_at()).step_by(EVERY as usize).enumerate() {
+        // Each change meets the system's beat at another phase.
+        admin.watcher.clock.reach(slot + rng.random_range(-1000..1000)).await;
+        let (cycle, change) = (serial / CYCLE.len(), CYCLE[serial % CYCLE.len()]);
+        let token = format!("edits_{cycle}");
+        match change {
+            Change::AddQuery | Change::ReplaceQuery | Change::DeleteQuery => {
+                let age = [Change::AddQuery, Change::ReplaceQuery].into_iter().position(|it| it == change).unwrap_or(2);
+                let added = cycle.checked_sub(age).map(|cycle| format!("added_{cycle}"));
+                let Some(name) = added.or_else(|| originals.pop()) else { continue };
+                // Only a query that names no kind, but excludes one, would take in the spare.
+                let mut inventions = std::iter::repeat_with(|| invent(name.clone(), &mut rng));
+                let definition = inventions.find(|it| !it.sql.contains("<>")).filter(|_| change != Change::DeleteQuery);
+                admin.edit_query(change, name, definition, serial).await;
             }
-            if status.is_client_error() {
-                return Err(format!("{name} {definition:?} is refused: {:?}", reply.text().await));
+            Change::CreateToken => {
+                let depot = &fleet.depots[rng.random_range(0..fleet.depots.len())].name;
+                let body = json!({"name": token, "role": {"send": depot}});
+                admin.send(change, Method::POST, "/api/v1/tokens", Some(&body), serial).await;
+            }
+            Change::RevokeToken => {
+                admin.send(change, Method::DELETE, &format!("/api/v1/tokens/{token}"), None, serial).await;
+            }
+            Change::ApplyFleet => {
+                let mut spare = fleet.sensors[rng.random_range(0..sensors)].clone();
+                spare.labels.fill(SPARE.into());
+                fleet.sensors.truncate(sensors);
+                fleet.sensors.push(FleetSensor { name: format!("{SPARE}{cycle}"), ..spare });
+                let body = block_in_place(|| json!(fleet));
+                admin.send(change, Method::PUT, "/api/v1/fleet", Some(&body), serial).await;
             }
         }
-        tokio::time::sleep(Duration::from_millis(300)).await;
     }
-    Ok(())
+}
+
+/// An administrator, who tells the observer what has changed.
+struct Admin {
+    watcher: Arc<Watcher>,
+    made: mpsc::Sender<Edit>,
+}
+
+impl Admin {
+    /// Puts the query, or deletes it if it has no definition.
+    async fn edit_query(&self, change: Change, name: String, definition: Option<Definition>, first_root: usize) {
+        let Admin { watcher, .. } = self;
+        let (path, body) = (format!("/api/v1/queries/{name}"), definition.as_ref().map(Definition::body));
+        let method = if body.is_some() { Method::PUT } else { Method::DELETE };
+        watcher.tell(Event::Changing { name: name.clone() }).await;
+        watcher.only.iter().for_each(|only| only.send_modify(|only| only.retain(|other| *other != name)));
+        match (self.send(change, method, &path, body.as_ref(), first_root).await, definition) {
+            (None, _) => {}
+            (Some(_), None) => watcher.tell(Event::Deleted { name }).await,
+            (Some(at), Some(definition)) => {
+                watcher.only.iter().for_each(|only| only.send_modify(|only| only.extend([name.clone()])));
+                watcher.tell(Event::Put { definition, at }).await;
+            }
+        }
+        watcher.queries_changed.send_replace(());
+    }
+
+    /// Tries one root after another, and returns when one confirmed. A refusal is a violation.
+    async fn send(
+        &self,
+        change: Change,
+        method: Method,
+        path: &str,
+        body: Option<&Value>,
+        first_root: usize,
+    ) -> Option<Ms> {
+        let body = block_in_place(|| body.map(Value::to_string));
+        let sent = now();
+        for (root, attempts) in self.watcher.roots.iter().cycle().skip(first_root).zip(1..) {
+            let mut request = root.call(method.clone(), path);
+            if let Some(body) = &body {
+                request = request.header("content-type", "application/json").body(body.clone());
+            }
+            if let Ok(reply) = request.send().await {
+                let (status, answered) = (reply.status(), now());
+                let was_done = matches!(
+                    (&method, status),
+                    (&Method::DELETE, StatusCode::NOT_FOUND) | (&Method::POST, StatusCode::CONFLICT)
+                );
+                if status.is_success() || was_done && attempts > 1 {
+                    self.made.send(Edit { change, sent, answered, attempts }).ok();
+                    return Some(answered);
+                }
+                if status.is_client_error() {
+                    let error = format!("{method} {path} is refused: {:?}; {body:?}", reply.text().await);
+                    self.watcher.tell(Event::Unreadable { at: answered, error }).await;
+                    break;
+                }
+            }
+            tokio::time::sleep(Duration::from_millis(300)).await;
+        }
+        None
+    }
 }
 
 fn invent(name: String, rng: &mut impl Rng) -> Definition {

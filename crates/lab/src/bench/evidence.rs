@@ -7,6 +7,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
+use super::edits::Edit;
 use super::feeder::Feed;
 use super::plan::Plan;
 use super::traffic::Traffic;
@@ -27,6 +28,8 @@ pub struct Evidence {
     pub watched: Option<Watched>,
     /// What one operator's stream carried, in bytes per second.
     pub stream_rate: f64,
+    /// Every change that was made through the API.
+    pub edits: Vec<Edit>,
     pub outages: Vec<Outage>,
     /// Faults that could not be carried out, because the system was not in the state that it should have been in.
     pub violations: Violations,
@@ -46,6 +49,7 @@ impl Evidence {
             feeds: BTreeMap::new(),
             watched: None,
             stream_rate: 0.0,
+            edits: Vec::new(),
             outages: Vec::new(),
             violations: Violations::default(),
             traffic: Vec::new(),
@@ -60,6 +64,7 @@ impl Evidence {
         self.feeds.extend(other.feeds);
         self.watched = self.watched.take().or(other.watched);
         self.stream_rate += other.stream_rate;
+        self.edits.extend(other.edits);
         self.outages.extend(other.outages);
         self.violations.merge(other.violations);
         self.traffic.extend(other.traffic);

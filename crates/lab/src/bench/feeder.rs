@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
+use tokio::task::block_in_place;
 
 use super::client::Api;
 use super::clock::{Stopwatch, now};
@@ -119,7 +120,8 @@ impl Feeder {
             if next >= last {
                 return;
             }
-            let due = phase + Ms::from(next) * 1000;
+            let upload = self.workload.upload_at(self.depot, next);
+            let due = upload.map_or(phase + Ms::from(next) * 1000, |upload| upload.at);
             // Now and then a depot's gateway holds its readings back, so that they come after their windows ended.
             let late = if chaos && rng.random_ratio(1, 3000) { rng.random_range(15_000..150_000) } else { 0 };
             self.clock.reach((due + late).min(plan.restore_at()).max(due)).await;
@@ -127,8 +129,9 @@ impl Feeder {
             let mut feed = self.feed.lock().await;
             let second = feed.next_second;
             let until = (((self.clock.elapsed() - phase) / 1000 + 1) as u32).min(last);
-            let seconds = until.saturating_sub(second).clamp(1, MOST_SECONDS);
-            let readings = trace.readings(second..second + seconds);
+            let seconds = if upload.is_some() { 1 } else { until.saturating_sub(second).clamp(1, MOST_SECONDS) };
+            let mut draw = || trace.readings(second..second + seconds);
+            let readings = if upload.is_some() { block_in_place(draw) } else { draw() };
             let sent = self.clock.elapsed();
             let (logged_at, rejected) = match self.deliver(&readings, &mut feed).await {
                 Ok(outcome) => outcome,
@@ -220,7 +223,8 @@ impl Feeder {
     async fn look_up(&self, reading: Reading) -> Result<Ms> {
         const DAY: Ms = 86_400_000;
         let sensor = self.workload.fleet.sensors[reading.sensor].name();
-        let path = format!("/api/v1/readings?from={}&to={}&sensor={sensor}", reading.time - DAY, reading.time + DAY);
+        let about = reading.time.max(self.workload.start);
+        let path = format!("/api/v1/readings?from={}&to={}&sensor={sensor}", about - DAY, about + DAY);
         let log = self.api.get(&path).await?;
         let mut lines = csv::Reader::from_reader(log.as_bytes());
         let lines = lines.deserialize().collect::<Result<Vec<(Ms, String, Ms, f64)>, _>>()?;

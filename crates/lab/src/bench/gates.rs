@@ -1,5 +1,7 @@
 //! The figures that each scenario must reach.
 
+use tiertrack::generate::Workload;
+
 use super::feeder::PATIENCE;
 use super::plan::{Scenario, Variant};
 use super::report::{READING_BYTES, Report};
@@ -11,6 +13,9 @@ const SHARE_LIMIT: f64 = 0.02;
 const SMALL_HUB_LIMIT: f64 = 480.0;
 /// Fewer hubs have more allowance each and fewer rows, so the targets for bytes mean something only from this size.
 const COLDWAY_HUBS: usize = 40;
+const LAG_P99: f64 = 3000.0;
+/// A shorter run of chaos has too few faults for a percentile. The test suite's is shorter, and has no target for speed.
+const TIMED_CHAOS_SECONDS: Ms = 600;
 
 /// A hub that is throttled for long must be sending at least this much of its part, or it has not used that up.
 const LEAST_USE: f64 = 0.25;
@@ -43,40 +48,67 @@ pub fn missed(report: &Report) -> Vec<String> {
     }
 
     let coldway = report.hubs >= COLDWAY_HUBS;
+    let has_byte_targets = coldway && report.workload == Workload::Standard;
+    let (lag, recovery) = (ms(report.lag_p99_ms), ms(report.recovery_ms));
+    // The targets are set for Coldway's size on a quiet machine. Smaller runs are made anywhere, and get more time.
+    let by_size = |at_coldway: f64, smaller: f64| if coldway { at_coldway } else { smaller };
     match (report.scenario, report.variant) {
         (Scenario::Calm, _) => {
-            at_most("lag_p99_ms", ms(report.lag_p99_ms), 3000.0);
-            if coldway {
+            at_most("lag_p99_ms", lag, LAG_P99);
+            if has_byte_targets {
                 at_most("share_mean", Some(report.share_mean), 0.005);
                 at_most("uplink_bytes_per_s", Some(report.uplink_bytes_per_s), 120.0);
             }
         }
         (Scenario::Thrash, _) => {
-            at_most("lag_p99_ms", ms(report.lag_p99_ms), 3000.0);
+            at_most("lag_p99_ms", lag, LAG_P99);
             at_most("rebalance_fraction", Some(report.rebalance_fraction), 0.05);
-            if coldway {
+            if has_byte_targets {
                 at_most("share_worst_60s", Some(report.share_worst_60s), 0.008);
             }
         }
-        (Scenario::Flood, _) => at_most("coverage_age_worst_ms", ms(Some(report.coverage_age_worst_ms)), 30_000.0),
+        (Scenario::Flood, _) => {
+            at_most("coverage_age_worst_ms", ms(Some(report.coverage_age_worst_ms)), by_size(15_000.0, 30_000.0));
+        }
+        (Scenario::Storm, Some(Variant::History)) => {
+            at_most("lag_elsewhere_p99_ms", ms(report.lag_elsewhere_p99_ms), LAG_P99)
+        }
         (Scenario::Storm, variant) => {
-            at_most("recovery_ms", ms(report.recovery_ms), 8000.0);
+            at_most("recovery_ms", recovery, by_size(if variant.is_none() { 2000.0 } else { 4000.0 }, 8000.0));
             at_most("catch_up_bytes", report.catch_up_bytes.map(|bytes| bytes as f64), 20_000.0);
             if variant != Some(Variant::Country) {
-                at_most("lag_elsewhere_p99_ms", ms(report.lag_elsewhere_p99_ms), 3000.0);
+                at_most("lag_elsewhere_p99_ms", ms(report.lag_elsewhere_p99_ms), LAG_P99);
             }
         }
-        (Scenario::Reparent, None) => at_most("recovery_ms", ms(report.recovery_ms), 6000.0),
-        (Scenario::Blackhole, _) => at_most("recovery_ms", ms(report.recovery_ms), 12_000.0),
-        (Scenario::Failover, _) => at_most("recovery_ms", ms(report.recovery_ms), 8000.0),
-        // Being throttled excuses a hub from promise 6, so a system could keep that promise by calling every hub throttled.
-        (Scenario::Chaos, _) => {
-            at_most("coverage_age_worst_ms", ms(Some(report.coverage_age_worst_ms)), 120_000.0);
-            if coldway {
-                at_most("waived_fraction", Some(report.waived_fraction), 0.9);
-            }
-        }
+        (Scenario::Reparent, None) => at_most("recovery_ms", recovery, by_size(1200.0, 6000.0)),
         (Scenario::Reparent, _) => {}
+        (Scenario::Blackhole, Some(Variant::Barrage)) => at_most("recovery_ms", recovery, 12_000.0),
+        (Scenario::Blackhole, Some(Variant::FromRoots)) => at_most("recovery_ms", recovery, by_size(4000.0, 12_000.0)),
+        (Scenario::Blackhole, _) => at_most("recovery_ms", recovery, by_size(3000.0, 12_000.0)),
+        (Scenario::Failover, Some(Variant::Follower)) => {
+            at_most("depots_moved", Some(report.depots_moved as f64), 0.0);
+            at_most("lag_p99_ms", lag, LAG_P99);
+        }
+        (Scenario::Failover, None) => at_most("recovery_ms", recovery, by_size(2000.0, 8000.0)),
+        (Scenario::Failover, _) => at_most("recovery_ms", recovery, by_size(3000.0, 8000.0)),
+        (Scenario::Cascade, _) => at_most("recovery_ms", recovery, 5000.0),
+        (Scenario::Edits, _) => {
+            at_most("lag_p99_ms", lag, LAG_P99);
+            at_most("edit_answered_worst_ms", ms(report.edit_answered_worst_ms), 250.0);
+            at_most("query_covers_worst_ms", ms(report.query_covers_worst_ms), 5000.0);
+        }
+        (Scenario::Chaos, variant) => {
+            at_most("coverage_age_worst_ms", ms(Some(report.coverage_age_worst_ms)), 120_000.0);
+            let is_timed = variant.is_none() && report.seconds >= TIMED_CHAOS_SECONDS;
+            if is_timed && coldway {
+                at_most("lag_p99_ms", lag, 3500.0);
+                at_most("recovery_p99_ms", ms(report.recovery_p99_ms), 5000.0);
+            }
+            if is_timed || coldway {
+                let most = if is_timed { by_size(0.01, 0.05) } else { 0.9 };
+                at_most("waived_fraction", Some(report.waived_fraction), most);
+            }
+        }
     }
     missed
 }

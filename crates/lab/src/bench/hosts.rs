@@ -11,6 +11,7 @@ use rand::seq::SliceRandom;
 
 use super::client::{Nodes, Role};
 use super::clock::{Stopwatch, now};
+use super::edits::Editor;
 use super::evidence::Evidence;
 use super::firewall::machine::Machine;
 use super::load::Load;
@@ -125,11 +126,12 @@ pub fn watch(WatchArgs { run, screens, sample_queries }: WatchArgs) -> Result<()
         println!("following {}", only.join(" "));
     }
     let observer = Observer::new(Arc::new(Fleet::load(&run.fleet)?), definitions)?;
+    let editor = Editor::new(&run.plan, &run.fleet)?;
     let (nodes, clock) = (Nodes::load(&run.nodes)?, Stopwatch::new(run.start));
     until_signalled(async {
         clock.reach(0).await;
         let load_done = clock.reach(run.plan.length() + LAST_BATCH);
-        watcher::watch(observer, &only, &nodes, &run.plan, screens, run.start, load_done).await?.save(&run.record)
+        watcher::watch(observer, &only, &nodes, editor, screens, run.start, load_done).await?.save(&run.record)
     })
 }
 

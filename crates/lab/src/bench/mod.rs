@@ -3,6 +3,7 @@
 //! The system is a black box here. The lab starts it with `tiertrack up`, speaks its HTTP API, signals its processes
 //! and drops its packets. The only code shared with it is the model that makes up the fleet and its readings.
 
+mod cascade;
 mod cellular;
 pub(crate) mod client;
 pub(crate) mod clock;
@@ -20,6 +21,7 @@ mod report;
 mod rig;
 pub(crate) mod schedule;
 mod traffic;
+mod upload;
 pub(crate) mod usage;
 mod watcher;
 pub(crate) mod workload;
@@ -35,6 +37,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use self::client::Role;
 use self::clock::now;
+use self::edits::Editor;
 use self::evidence::Evidence;
 use self::firewall::namespace::{self, Namespace};
 use self::load::Load;
@@ -55,7 +58,7 @@ pub struct Args {
     /// Coldway is 40.
     #[arg(long, default_value_t = 3)]
     hubs: usize,
-    /// [default: 3 for failover and chaos, else 1]
+    /// [default: 3 for failover, chaos and cascade, else 1]
     #[arg(long)]
     roots: Option<usize>,
     /// Make a few hubs far busier: the n-th has depots in proportion to n^-SKEW. [default: 0; chaos 0.5]
@@ -145,6 +148,7 @@ pub(crate) fn until_signalled<T>(work: impl Future<Output = Result<T>>) -> Resul
 async fn measure(args: &Args, dir: &Path, fleet_dir: &Path) -> Result<Evidence> {
     let (plan, fleet) = (&args.plan, Arc::new(Fleet::load(fleet_dir)?));
     let observer = Observer::new(fleet.clone(), Definition::load_all(fleet_dir)?)?;
+    let editor = Editor::new(plan, fleet_dir)?;
     let program = args.program.clone().map_or_else(network::own_program, Ok)?;
     let launched = now();
     let mut network = Network::up(&program, dir, args.roots.unwrap_or(plan.roots()), &args.tune).await?;
@@ -170,7 +174,7 @@ async fn measure(args: &Args, dir: &Path, fleet_dir: &Path) -> Result<Evidence> 
     };
     let (loading, mut loaded) = (tokio::spawn(load.run()), None);
     let load_done = async { loaded = Some(loading.await) };
-    let mut evidence = watcher::watch(observer, &[], &network.nodes, plan, args.screens, start, load_done).await?;
+    let mut evidence = watcher::watch(observer, &[], &network.nodes, editor, args.screens, start, load_done).await?;
     evidence.merge(loaded.context("the load did not end")???)?;
     Ok(evidence)
 }

@@ -27,6 +27,10 @@ pub enum Scenario {
     Failover,
     /// Every fault at random, with query changes, late readings, re-sends and uneven traffic.
     Chaos,
+    /// Every minute, two or three of the hubs, their fallbacks, the leader and regions of depots fail within seconds.
+    Cascade,
+    /// A query, a token or the fleet changes every 5 s.
+    Edits,
 }
 
 // A record holds a variant by its place here, so new ones go last.
@@ -49,6 +53,10 @@ pub enum Variant {
     Harsh,
     /// blackhole: a hub falls silent every few seconds, often followed by its first fallback, while queries change.
     Barrage,
+    /// storm: one depot uploads weeks of once-a-minute readings.
+    History,
+    /// failover: a root that does not lead is paused.
+    Follower,
 }
 
 #[derive(Args, Clone, Debug, Serialize, Deserialize)]
@@ -64,6 +72,9 @@ pub struct Plan {
     /// How long a storm's cut lasts. A shorter cut than 1200 is fed faster, to buffer as many readings.
     #[arg(long, default_value_t = 120, value_parser = clap::value_parser!(u32).range(1..))]
     pub storm_seconds: u32,
+    /// How many days of readings `storm --variant history` uploads.
+    #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..=100))]
+    pub history_days: u32,
     /// The period of thrash's variants, in seconds.
     #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..))]
     pub period: u32,
@@ -92,10 +103,10 @@ impl Plan {
         let fits = matches!(
             (self.scenario, self.variant),
             (_, None)
-                | (Storm, Some(Country))
+                | (Storm, Some(Country | History))
                 | (Reparent, Some(WithDepots))
                 | (Blackhole, Some(Paused | FromRoots | Barrage))
-                | (Failover, Some(Paused))
+                | (Failover, Some(Paused | Follower))
                 | (Thrash, Some(Hop | Flip))
                 | (Chaos, Some(Harsh))
         );
@@ -107,7 +118,7 @@ impl Plan {
     pub fn restore_at(&self) -> Ms {
         let default = match self.scenario {
             Scenario::Chaos => 1800,
-            Scenario::Storm => self.storm_seconds + 100,
+            Scenario::Storm if self.variant != Some(Variant::History) => self.storm_seconds + 100,
             _ => 300,
         };
         Ms::from(self.seconds.unwrap_or(default)) * 1000
@@ -119,7 +130,7 @@ impl Plan {
     }
 
     pub fn roots(&self) -> usize {
-        if matches!(self.scenario, Scenario::Failover | Scenario::Chaos) { 3 } else { 1 }
+        if matches!(self.scenario, Scenario::Failover | Scenario::Chaos | Scenario::Cascade) { 3 } else { 1 }
     }
 
     pub fn dice(&self, purpose: Dice, index: usize) -> ChaCha8Rng {

@@ -6,20 +6,23 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use serde::Serialize;
+use tiertrack::generate;
 
 use super::client::Role;
+use super::edits::{Change, Edit};
 use super::evidence::Evidence;
 use super::plan::{Scenario, Variant};
 use super::traffic::Traffic;
 use super::usage::Usage;
 use super::workload::Workload;
 use super::{feeder, gates};
-use crate::check::faults::{Fault, Faults, Outage};
+use crate::check::faults::{Fault, Faults, Node, Outage};
 use crate::check::fleet::Fleet;
 use crate::check::record::Watched;
-use crate::check::timing::Incident;
+use crate::check::throttling::Ingress;
+use crate::check::timing::{Incident, RecoveryFrom};
 use crate::check::violation::Kind;
-use crate::check::{self, Ms, throttling};
+use crate::check::{self, GRACE, Ms, throttling};
 
 /// Raw volume, for each sensor in each second.
 pub const READING_BYTES: f64 = 16.0;
@@ -33,10 +36,11 @@ const LONG_SPELL: Ms = 90_000;
 pub struct Report {
     pub scenario: Scenario,
     pub variant: Option<Variant>,
+    pub workload: generate::Workload,
     pub hubs: usize,
     pub sensors: usize,
     seed: u64,
-    seconds: Ms,
+    pub seconds: Ms,
     readings: u64,
     depots_checked: usize,
     slow_batches: u64,
@@ -61,20 +65,26 @@ pub struct Report {
     pub lag_p99_ms: Option<Ms>,
     lag_worst_ms: Option<Ms>,
     pub lag_elsewhere_p99_ms: Option<Ms>,
+    lag_elsewhere_worst_ms: Option<Ms>,
     pub coverage_age_worst_ms: Ms,
     coverage_age_lost_with_hub_ms: Ms,
     coverage_age_otherwise_ms: Ms,
     recovery_p50_ms: Option<Ms>,
     recovery_p90_ms: Option<Ms>,
-    recovery_p99_ms: Option<Ms>,
+    pub recovery_p99_ms: Option<Ms>,
     pub recovery_ms: Option<Ms>,
     drop_recovery_ms: Option<Ms>,
     pub catch_up_bytes: Option<u64>,
+    pub depots_moved: usize,
+    backlog_ms: Option<Ms>,
+    pub edit_answered_worst_ms: Option<Ms>,
+    pub query_covers_worst_ms: Option<Ms>,
     held_rows_most: u32,
     held_ms_worst: Ms,
     held_row_seconds: Ms,
     throttled_fraction: f64,
     pub waived_fraction: f64,
+    unfounded_fraction: f64,
     excused_fraction: f64,
     excused_by_home_fraction: f64,
     pub throttled_least_use: Option<f64>,
@@ -88,6 +98,17 @@ pub struct Report {
     cores: BTreeMap<Role, f64>,
     rss_mb_over_time: BTreeMap<Role, Vec<f64>>,
     recoveries: Vec<Recovery>,
+    edits: Vec<TimedEdit>,
+}
+
+#[derive(Serialize)]
+struct TimedEdit {
+    at_s: f64,
+    change: Change,
+    attempts: usize,
+    answered_ms: Ms,
+    /// From sending a query until it covered every current depot.
+    covers_ms: Option<Ms>,
 }
 
 #[derive(Serialize)]
@@ -114,6 +135,7 @@ pub fn conclude(fleet_dir: &Path, evidence: Evidence, gated: bool, allow_lost: b
         feeds,
         watched,
         stream_rate,
+        edits,
         mut outages,
         violations,
         traffic,
@@ -133,8 +155,11 @@ pub fn conclude(fleet_dir: &Path, evidence: Evidence, gated: bool, allow_lost: b
         Some(feed) => feed.replay(&workload, depot),
         None => feeder::infer(&workload, depot, &watched.depots[depot]),
     };
-    let mut verdict = check::judge(&fleet, &watched, &faults, sent)?;
     let (traffic, usage) = (Traffic::combine(&traffic).context("no record has traffic")?, Usage::combine(usage));
+    let ingress = Ingress::new(&traffic.ingress(), limit(&fleet));
+    let is_cascade = workload.plan.scenario == Scenario::Cascade;
+    let recovery_from = if is_cascade { RecoveryFrom::LastFailure } else { RecoveryFrom::EachFailure };
+    let mut verdict = check::judge(&fleet, &watched, &faults, &ingress, recovery_from, sent)?;
     verdict.violations.merge(usage.crashes.clone());
     verdict.violations.merge(violations);
     print!("{}", verdict.violations);
@@ -153,11 +178,13 @@ pub fn conclude(fleet_dir: &Path, evidence: Evidence, gated: bool, allow_lost: b
     let mut slowest: Vec<_> = recoveries.iter().map(|it| it.ms).collect();
     slowest.sort_unstable();
     let percentile = |percent: usize| slowest.get((slowest.len() * percent).div_ceil(100).checked_sub(1)?).copied();
+    let edits: Vec<_> = edits.iter().map(|edit| timed(edit, &watched, &faults)).collect();
     let mut fault_counts = BTreeMap::new();
     faults.outages.iter().for_each(|(_, outage)| *fault_counts.entry(outage.fault).or_default() += 1);
     let mut report = Report {
         scenario: workload.plan.scenario,
         variant: workload.plan.variant,
+        workload: workload.kind,
         hubs: fleet.hubs.len(),
         sensors: fleet.sensors.len(),
         seed: workload.plan.seed,
@@ -186,6 +213,7 @@ pub fn conclude(fleet_dir: &Path, evidence: Evidence, gated: bool, allow_lost: b
         lag_p99_ms: timing.lag.quantile(0.99),
         lag_worst_ms: timing.lag.quantile(1.0),
         lag_elsewhere_p99_ms: timing.lag_elsewhere.quantile(0.99),
+        lag_elsewhere_worst_ms: timing.lag_elsewhere.quantile(1.0),
         coverage_age_worst_ms: timing.coverage_age(),
         coverage_age_lost_with_hub_ms: timing.coverage_age_lost_with_hub,
         coverage_age_otherwise_ms: timing.coverage_age_otherwise,
@@ -195,11 +223,16 @@ pub fn conclude(fleet_dir: &Path, evidence: Evidence, gated: bool, allow_lost: b
         recovery_ms: percentile(100),
         drop_recovery_ms: drops.iter().map(|it| it.ms).max(),
         catch_up_bytes: recoveries.iter().map(|it| it.catch_up_bytes).max(),
+        depots_moved: depots_moved(&watched, &faults),
+        backlog_ms: verdict.backlogs.iter().flatten().map(|backlog| backlog.end - backlog.start).max(),
+        edit_answered_worst_ms: edits.iter().map(|edit| edit.answered_ms).max(),
+        query_covers_worst_ms: edits.iter().filter_map(|edit| edit.covers_ms).max(),
         held_rows_most: watched.answers.iter().map(|answer| answer.held_rows).max().unwrap_or(0),
         held_ms_worst: watched.answers.iter().map(|answer| answer.held_by).max().unwrap_or(0),
         held_row_seconds: held_row_seconds(&watched),
         throttled_fraction: round(throttled as f64 / watched.answers.len().max(1) as f64),
         waived_fraction: of_owed(verdict.excuses.waived),
+        unfounded_fraction: of_owed(verdict.excuses.unfounded),
         excused_fraction: of_owed(verdict.excuses.used),
         excused_by_home_fraction: of_owed(verdict.excuses.used_by_home),
         throttled_least_use: throttled_least_use(&fleet, &watched, &traffic).map(round),
@@ -213,6 +246,7 @@ pub fn conclude(fleet_dir: &Path, evidence: Evidence, gated: bool, allow_lost: b
         cores: usage.cores().into_iter().map(|(role, cores)| (role, round(cores))).collect(),
         rss_mb_over_time: rss_over_time(&usage),
         recoveries,
+        edits,
     };
     report.missed_targets = gates::missed(&report);
     report.missed_targets.iter().for_each(|missed| println!("MISSED {missed}"));
@@ -251,10 +285,41 @@ fn recovery(
     }
 }
 
+fn timed(&Edit { change, sent, answered, attempts }: &Edit, watched: &Watched, faults: &Faults) -> TimedEdit {
+    let is_put = matches!(change, Change::AddQuery | Change::ReplaceQuery);
+    let uptake = watched.uptakes.iter().find(|uptake| is_put && uptake.put_at == answered);
+    let covers_ms = uptake.and_then(|uptake| uptake.took(sent, watched, faults));
+    TimedEdit {
+        at_s: (sent - watched.start) as f64 / 1000.0,
+        change,
+        attempts,
+        answered_ms: answered - sent,
+        covers_ms,
+    }
+}
+
+/// How many depots with no fault of their own changed hubs, from 30 s into the run or from an earlier failure.
+fn depots_moved(watched: &Watched, faults: &Faults) -> usize {
+    let failures = faults.outages.iter().filter(|(_, outage)| outage.fault != Fault::Drop);
+    let from = failures.map(|(_, outage)| outage.from).fold(watched.start + GRACE, Ms::min);
+    let moved = |&depot: &usize| {
+        let timeline = &watched.depots[depot];
+        let mut later = timeline.sightings.iter().filter(|seen| seen.from > from).map(|seen| seen.source.hub);
+        let first = timeline.hub_at(from).map(|hub| hub as u32);
+        faults.of(Node::Depot(depot)).next().is_none() && later.any(|hub| hub != first)
+    };
+    (0..watched.depots.len()).filter(moved).count()
+}
+
+/// The limit on ingress, in bytes a second.
+fn limit(fleet: &Fleet) -> f64 {
+    gates::share_limit(fleet.hubs.len(), fleet.sensors.len()) * READING_BYTES * fleet.sensors.len() as f64
+}
+
 /// The least fraction of its part that a hub sent, over a long spell in which it was said to have used its part up.
 fn throttled_least_use(fleet: &Fleet, watched: &Watched, traffic: &Traffic) -> Option<f64> {
     let (hubs, sensors) = (fleet.hubs.len(), fleet.sensors.len());
-    let limit = gates::share_limit(hubs, sensors) * READING_BYTES * sensors as f64;
+    let limit = limit(fleet);
     let uses = (0..hubs).flat_map(|hub| {
         // The contract does not say how the limit is divided: evenly or by sensors, whichever gives this hub less.
         let own: usize = fleet.region(hub).map(|depot| fleet.depots[depot].sensors.len()).sum();

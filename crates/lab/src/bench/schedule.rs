@@ -8,13 +8,14 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
+use super::cascade;
 use super::plan::{Dice, Plan, Scenario, Variant};
 use crate::check::Ms;
 use crate::check::faults::Fault;
 use crate::check::fleet::Fleet;
 
-/// No scenario's fault comes before every depot is owed progress.
-const WARM_UP: Ms = 35_000;
+/// Outside chaos and cascades, no fault comes before every depot is owed progress.
+pub const WARM_UP: Ms = 35_000;
 /// The time between one hub's or root's failure and the next, and how long each lasts.
 const EVERY: Ms = 50_000;
 const DOWN_FOR: Ms = 25_000;
@@ -38,6 +39,8 @@ pub enum Target {
     Root(usize),
     /// The root that leads when the fault begins.
     Leader,
+    /// The root that is this many places after it.
+    Follower(usize),
 }
 
 /// Times count from the start of the load.
@@ -61,7 +64,8 @@ pub fn draw(fleet: &Fleet, plan: &Plan) -> Vec<Planned> {
     planner.drops();
     planner.rng = plan.dice(Dice::Faults, 0);
     match (plan.scenario, plan.variant) {
-        (Scenario::Calm | Scenario::Thrash | Scenario::Flood, _) => {}
+        (Scenario::Calm | Scenario::Thrash | Scenario::Flood | Scenario::Edits, _) | (_, Some(Variant::History)) => {}
+        (Scenario::Cascade, _) => planner.planned.extend(cascade::draw(fleet, planner.end, &mut planner.rng)),
         (Scenario::Storm, _) => planner.storms(),
         (Scenario::Reparent, None) => planner.hub_failures(&[Fault::Kill, Fault::Wipe]),
         (Scenario::Reparent, Some(_)) => planner.region_lost(),
@@ -70,6 +74,7 @@ pub fn draw(fleet: &Fleet, plan: &Plan) -> Vec<Planned> {
         (Scenario::Blackhole, Some(Variant::Barrage)) => planner.barrage(),
         (Scenario::Blackhole, Some(_)) => planner.hub_failures(&[Fault::CutFromRoots]),
         (Scenario::Failover, None) => planner.leader_failures(Fault::Wipe),
+        (Scenario::Failover, Some(Variant::Follower)) => planner.follower_pauses(),
         (Scenario::Failover, Some(_)) => planner.leader_failures(Fault::Pause),
         (Scenario::Chaos, None) => planner.chaos(),
         (Scenario::Chaos, Some(_)) => {
@@ -183,6 +188,12 @@ impl Planner<'_> {
     fn leader_failures(&mut self, fault: Fault) {
         for from in self.moments() {
             self.add(Target::Leader, fault, from, DOWN_FOR);
+        }
+    }
+
+    fn follower_pauses(&mut self) {
+        for (from, place) in self.moments().into_iter().zip((1..self.plan.roots()).cycle()) {
+            self.add(Target::Follower(place), Fault::Pause, from, DOWN_FOR);
         }
     }
 

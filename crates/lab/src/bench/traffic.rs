@@ -96,6 +96,11 @@ impl Traffic {
         Some(Traffic([longest.0[0].clone()].into_iter().chain(later).collect()))
     }
 
+    /// Each sample's time, and all ingress until then.
+    pub fn ingress(&self) -> Vec<(Ms, u64)> {
+        self.0.iter().map(|sample| (sample.at, sample.ingress)).collect()
+    }
+
     /// The last sample at or before `time`.
     pub fn before(&self, time: Ms) -> &Sample {
         &self.0[self.0.partition_point(|sample| sample.at <= time).saturating_sub(1)]

@@ -1,5 +1,6 @@
 //! Reads the roots as operators would: a stream from each, a snapshot from one after another, and a last long look.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -14,9 +15,8 @@ use tokio::time::{sleep, timeout};
 
 use super::client::{Api, Nodes, Role};
 use super::clock::{Stopwatch, now};
-use super::edits;
+use super::edits::{self, Editor};
 use super::evidence::Evidence;
-use super::plan::{Plan, Scenario, Variant};
 use crate::check::api::Frame;
 use crate::check::observer::{Client, Event};
 use crate::check::record::{Form, Watched};
@@ -49,8 +49,8 @@ pub struct Watcher {
     pub(super) clock: Stopwatch,
     /// Streams are dialled again at each change of the queries, so that each reads one known set of them.
     pub(super) queries_changed: watch::Sender<()>,
-    /// The parameters that choose queries. None means all of them.
-    only: Vec<String>,
+    /// The queries to ask for. None means all of them.
+    pub(super) only: Option<watch::Sender<BTreeSet<String>>>,
     events: mpsc::Sender<Event>,
     clients: AtomicU64,
     stream_bytes: AtomicU64,
@@ -61,12 +61,12 @@ pub async fn watch(
     mut observer: Observer,
     only: &[String],
     nodes: &Nodes,
-    plan: &Plan,
+    editor: Editor,
     screens: Screens,
     start: Ms,
     load_done: impl Future<Output = ()>,
 ) -> Result<Evidence> {
-    let (clock, queries) = (Stopwatch::new(start), observer.names());
+    let (plan, clock, queries) = (editor.plan.clone(), Stopwatch::new(start), observer.names());
     observer.begin(start, start + plan.length());
     let (events, mut inbox) = mpsc::channel(BACKLOG);
     let observing = tokio::task::spawn_blocking(move || -> Result<Watched> {
@@ -77,7 +77,7 @@ pub async fn watch(
     });
     let queries_changed = watch::Sender::new(());
     let (names, roots) = nodes.of(Role::Root).map(|root| nodes.api(root)).unzip();
-    let only = only.iter().map(|name| format!("query={name}")).collect();
+    let only = (!only.is_empty()).then(|| watch::Sender::new(only.iter().cloned().collect()));
     let watcher =
         Arc::new(Watcher { roots, clock, queries_changed, only, events, clients: 0.into(), stream_bytes: 0.into() });
 
@@ -89,16 +89,16 @@ pub async fn watch(
         tasks.spawn(watcher.clone().screen(screen, screens.gzip));
     }
     tasks.spawn(watcher.clone().poll());
-    if plan.scenario == Scenario::Chaos || plan.variant == Some(Variant::Barrage) {
-        tasks.spawn(edits::run(watcher.clone(), plan.clone(), queries));
-    }
+    let (made, edits) = std::sync::mpsc::channel();
+    tasks.spawn(editor.run(watcher.clone(), queries, made));
     load_done.await;
     let stream_rate =
         watcher.stream_bytes.load(Relaxed) as f64 * 1000.0 / plan.length() as f64 / watcher.roots.len() as f64;
     watcher.close().await;
     tasks.shutdown().await;
     drop(watcher);
-    Ok(Evidence { roots: names, watched: Some(observing.await??), stream_rate, ..Evidence::new(plan.clone(), start) })
+    let (watched, edits) = (Some(observing.await??), edits.try_iter().collect());
+    Ok(Evidence { roots: names, watched, stream_rate, edits, ..Evidence::new(plan, start) })
 }
 
 impl Watcher {
@@ -109,7 +109,8 @@ impl Watcher {
 
     fn path(&self, route: &str, from: Option<Ms>) -> String {
         let from = from.map(|from| format!("from={}", from / HOUR * HOUR));
-        let parameters: Vec<_> = self.only.iter().cloned().chain(from).collect();
+        let only = self.only.iter().flat_map(|only| only.borrow().clone()).map(|name| format!("query={name}"));
+        let parameters: Vec<_> = only.chain(from).collect();
         if parameters.is_empty() { route.into() } else { format!("{route}?{}", parameters.join("&")) }
     }
 
@@ -122,7 +123,7 @@ impl Watcher {
     async fn received(&self, client: Client, root: usize, form: Form, json: &str) {
         let at = now();
         self.tell(match tokio::task::block_in_place(|| serde_json::from_str(json)) {
-            Ok(frame) => Event::Received { client, root, form, at, frame },
+            Ok(frame) => Event::Received { client, root, form, at, frame: edits::without_spares(frame) },
             Err(error) => Event::Unreadable { at, error: error.to_string() },
         })
         .await;

@@ -1,6 +1,7 @@
 //! Every reading of a run, as a function of the plan. The feeders draw from it, and the checker draws the same again.
 //!
-//! Values come from the product's own trace model. The lab adds sensors that fall silent, and a storm's faster feed.
+//! Values come from the product's own trace model. The lab adds sensors that fall silent, a storm's faster feed, and
+//! an upload of history.
 
 use std::ops::Range;
 use std::path::Path;
@@ -9,10 +10,12 @@ use std::sync::Arc;
 use anyhow::Result;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
+use tiertrack::generate;
 use tiertrack::sensors::{DepotTrace, Profile, Traces};
 
 use super::plan::{Dice, Plan, Scenario, Variant};
 use super::schedule::{self, Planned, Target};
+use super::upload::{MINUTE, Upload};
 use crate::check::Ms;
 use crate::check::faults::Fault;
 use crate::check::fleet::Fleet;
@@ -28,6 +31,8 @@ pub struct Workload {
     pub fleet: Arc<Fleet>,
     pub plan: Plan,
     pub schedule: Vec<Planned>,
+    pub upload: Option<Upload>,
+    pub kind: generate::Workload,
     /// When the load begins.
     pub start: Ms,
     models: Vec<DepotTrace>,
@@ -42,8 +47,15 @@ impl Workload {
             (Scenario::Chaos, _) | (_, Some(Variant::Hop)) => Profile::Hopping { period_s: plan.period },
             _ => Profile::Calm,
         };
-        let models = Traces::new(&tiertrack_query::load(dir)?.0, plan.seed, profile).depots;
-        Ok(Workload { schedule: schedule::draw(&fleet, &plan), fleet, plan, start, models })
+        let (modelled, _) = tiertrack_query::load(dir)?;
+        let (kind, models) = (generate::Workload::of(&modelled), Traces::new(&modelled, plan.seed, profile).depots);
+        let schedule = schedule::draw(&fleet, &plan);
+        Ok(Workload { upload: Upload::draw(&fleet, &plan, &schedule), schedule, kind, fleet, plan, start, models })
+    }
+
+    /// The upload, if this depot sends a part of it in place of this second's readings.
+    pub fn upload_at(&self, depot: usize, second: u32) -> Option<Upload> {
+        self.upload.filter(|upload| upload.depot == depot && upload.part(second).is_some())
     }
 
     /// When a depot's sensors read in a given second of the run. Depots are spread evenly over the second.
@@ -97,6 +109,16 @@ impl Trace<'_> {
 
     fn step(&mut self, readings: &mut Vec<Reading>) {
         let Workload { plan, fleet, start, .. } = self.workload;
+        if let Some(minutes) = self.workload.upload_at(self.depot, self.second).and_then(|it| it.part(self.second)) {
+            for time in minutes.map(|minute| start + minute * MINUTE) {
+                // The model moves a second at a time, and a minute's change is what makes such readings expensive.
+                let samples = (0..60).fold(Vec::new(), |_, _| self.model.step(time));
+                let sensors = samples.iter().zip(&fleet.depots[self.depot].sensors);
+                readings.extend(sensors.map(|(sample, &sensor)| Reading { sensor, time, value: sample.value }));
+            }
+            self.second += 1;
+            return;
+        }
         let odds = if plan.scenario == Scenario::Chaos { SILENCE_ODDS / 10 } else { SILENCE_ODDS };
         for until in &mut self.silent_until {
             if self.rng.random_ratio(1, odds) {

@@ -21,8 +21,11 @@ mod sources;
 pub mod throttling;
 pub mod timing;
 mod truth;
+pub mod uptake;
 mod view;
 pub mod violation;
+
+use std::ops::Range;
 
 use anyhow::Result;
 use rayon::prelude::*;
@@ -32,9 +35,9 @@ use fleet::Fleet;
 use history::{History, Sent};
 pub use observer::Observer;
 use questions::Question;
-use record::Watched;
-use throttling::Excuses;
-use timing::Timing;
+use record::{Answered, Watched};
+use throttling::{Excuses, Ingress};
+use timing::{RecoveryFrom, Timing};
 use violation::{Kind, Violations};
 
 /// A Unix time, or a length of time, in milliseconds.
@@ -55,11 +58,13 @@ pub struct Verdict {
     pub rows_checked: usize,
     pub snapshots_checked: usize,
     pub snapshots_during_faults: usize,
-    /// Answers given while every depot was owed progress and no hub was throttled, when all of promise 6 applies.
+    /// Answers given while every depot was owed progress and nothing waived it, when all of promise 6 applies.
     pub answers_while_well: usize,
     pub readings: u64,
     pub timing: Timing,
     pub excuses: Excuses,
+    /// For each depot, when it had over an hour of readings to report.
+    pub backlogs: Vec<Vec<Range<Ms>>>,
 }
 
 /// Checks a finished run. `sent` gives what one depot acknowledged; only one depot per thread is in memory at a time.
@@ -67,6 +72,8 @@ pub fn judge(
     fleet: &Fleet,
     watched: &Watched,
     faults: &Faults,
+    ingress: &Ingress,
+    recovery_from: RecoveryFrom,
     sent: impl Fn(usize) -> Sent + Sync,
 ) -> Result<Verdict> {
     let questions = Question::compile_all(fleet, &watched.definitions)?;
@@ -80,11 +87,12 @@ pub fn judge(
         truth.add(depot, &history)?;
         if inferred {
             sources::check_lost(fleet, depot, &history, watched, &mut found);
-            return Ok((found, 0, Timing::default(), Excuses::default()));
+            return Ok((found, 0, Timing::default(), Excuses::default(), Vec::new()));
         }
-        sources::check(fleet, depot, &history, watched, faults, &mut found);
-        let timing = Timing::of_depot(depot, &history, watched, faults);
-        Ok((found, history.readings(), timing, Excuses::of_depot(fleet, depot, watched, faults)))
+        let backlogs = throttling::backlogs(&history, &watched.depots[depot]);
+        sources::check(fleet, depot, &history, watched, faults, (ingress, &backlogs), &mut found);
+        let timing = Timing::of_depot(depot, &history, watched, faults, recovery_from, !backlogs.is_empty());
+        Ok((found, history.readings(), timing, Excuses::of_depot(fleet, depot, watched, faults, ingress), backlogs))
     };
     let by_depot: Vec<_> = (0..fleet.depots.len()).into_par_iter().map(check_depot).collect::<Result<_>>()?;
 
@@ -97,17 +105,23 @@ pub fn judge(
         readings: 0,
         timing: Timing::default(),
         excuses: Excuses::default(),
+        backlogs: Vec::new(),
     };
-    for (found, readings, timing, excuses) in by_depot {
+    for (found, readings, timing, excuses, backlogs) in by_depot {
         verdict.violations.merge(found);
         verdict.readings += readings;
         verdict.timing.merge(timing);
         verdict.excuses = verdict.excuses + excuses;
+        verdict.backlogs.push(backlogs);
     }
     for (snapshot, truths) in watched.snapshots.iter().zip(truth.finish()) {
         rows::check_values(&questions, snapshot, &truths, &mut verdict.violations);
     }
-    verdict.answers_while_well = rows::check_while_well(&questions, watched, faults, &mut verdict.violations);
+    throttling::check_neighbours(fleet, watched, faults, ingress, &verdict.backlogs, &mut verdict.violations);
+    let backlogs = verdict.backlogs.concat();
+    let is_waived = |answer: &Answered| ingress.waives(answer) || ingress.drains(&backlogs, answer.moment);
+    verdict.answers_while_well =
+        rows::check_while_well(&questions, watched, faults, is_waived, &mut verdict.violations);
     answering::check(watched, faults, &mut verdict.violations);
     match watched.snapshots.last() {
         Some(last) if watched.closed => rows::check_settled(&questions, last, watched.end, &mut verdict.violations),

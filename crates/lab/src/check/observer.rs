@@ -14,6 +14,7 @@ use super::fleet::Fleet;
 use super::questions::{Definition, Question};
 use super::record::{Answered, Form, Key, Reach, Sighting, Timeline, Watched};
 use super::rows::{check_closes_alike, is_overdue};
+use super::uptake::Uptake;
 use super::view::{Context, Standing, View};
 use super::violation::Kind;
 use super::{GRACE, LOG_TIME_SLACK, Ms};
@@ -156,6 +157,7 @@ impl Observer {
             }
             Event::Put { definition, at } => {
                 self.names.insert(definition.name.clone(), Standing::Query(self.questions.len() as u32));
+                self.record.uptakes.push(Uptake::new(self.questions.len() as u32, at));
                 self.questions.extend(Question::compile_all(&self.fleet, std::slice::from_ref(&definition))?);
                 self.put_at.push(Some(at));
                 self.record.definitions.push(definition);
@@ -196,6 +198,7 @@ impl Observer {
         self.check_since(&view);
 
         self.note_sources(&view, &mut request.showing);
+        self.record.uptakes.iter_mut().for_each(|uptake| uptake.note(&view, at));
         let (held_rows, held_by) = self.note_reach(&view, at);
         let (time, throttled, unsettled) = (view.time, view.throttled.clone(), self.unsettled(&view));
         let answer = Answered { root, form, received: at, time, moment, throttled, held_rows, held_by, unsettled };

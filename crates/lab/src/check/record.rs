@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Ms;
 use super::questions::Definition;
+use super::uptake::Uptake;
 use super::violation::Violations;
 
 /// A smaller jump of `time` need make no depot stale.
@@ -20,6 +21,8 @@ pub struct Watched {
     pub end: Ms,
     /// Every query that stood at some time. A changed query appears once for each of its forms.
     pub definitions: Vec<Definition>,
+    /// One for each query that was put.
+    pub uptakes: Vec<Uptake>,
     /// Every snapshot and change, in the order they came.
     pub answers: Vec<Answered>,
     pub depots: Vec<Timeline>,

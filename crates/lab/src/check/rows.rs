@@ -119,10 +119,16 @@ pub fn check_closes_alike(questions: &[Question], kept: &Snapshot, other: &Snaps
 }
 
 /// In any answer for which all was well, no row may be overdue, or held for over 10 s. Returns how many there were.
-pub fn check_while_well(questions: &[Question], watched: &Watched, faults: &Faults, found: &mut Violations) -> usize {
+pub fn check_while_well(
+    questions: &[Question],
+    watched: &Watched,
+    faults: &Faults,
+    is_waived: impl Fn(&Answered) -> bool,
+    found: &mut Violations,
+) -> usize {
     let jumps = watched.jumps();
     let all_is_well = |answer: &&Answered| {
-        answer.throttled.is_empty()
+        !is_waived(answer)
             && faults.all_are_owed(answer.moment)
             && clear_of(&jumps, answer.moment - GRACE, answer.moment)
     };

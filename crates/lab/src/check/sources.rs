@@ -7,6 +7,7 @@ use super::faults::{Fault, Faults, Node, clear_of, may_be_mistimed};
 use super::fleet::Fleet;
 use super::history::History;
 use super::record::{Answered, Sighting, Watched};
+use super::throttling::Ingress;
 use super::violation::{Kind, Violations};
 use super::{GRACE, LOG_TIME_SLACK, Ms, STALE_AFTER, throttling};
 
@@ -23,6 +24,9 @@ struct Case<'a> {
     history: &'a History,
     watched: &'a Watched,
     faults: &'a Faults,
+    ingress: &'a Ingress,
+    /// When it had over an hour of readings to report.
+    backlogs: &'a [Range<Ms>],
     /// For each sensor, when each of its readings was logged.
     logged: HashMap<usize, Vec<Ms>>,
     silences: Vec<Range<Ms>>,
@@ -37,6 +41,7 @@ pub fn check(
     history: &History,
     watched: &Watched,
     faults: &Faults,
+    (ingress, backlogs): (&Ingress, &[Range<Ms>]),
     found: &mut Violations,
 ) {
     let mut logged: HashMap<_, _> = fleet.depots[depot].sensors.iter().map(|&sensor| (sensor, Vec::new())).collect();
@@ -48,7 +53,20 @@ pub fn check(
     let wrong_clocks = faults.wrong_clocks(Some(depot));
     let excused = watched.jumps().into_iter().chain(lost_with_hub(depot, history, watched, faults)).collect();
     let (name, silences) = (&fleet.depots[depot].name, faults.silences(Node::Depot(depot)));
-    let case = Case { fleet, depot, name, history, watched, faults, logged, silences, wrong_clocks, excused };
+    let case = Case {
+        fleet,
+        depot,
+        name,
+        history,
+        watched,
+        faults,
+        ingress,
+        backlogs,
+        logged,
+        silences,
+        wrong_clocks,
+        excused,
+    };
     for seen in &watched.depots[depot].sightings {
         check_count(name, history, seen, found);
         case.check_reset(seen, found);
@@ -112,19 +130,21 @@ impl Case<'_> {
             (*from..=*until).contains(&answer.moment)
                 && self.faults.is_owed(self.depot, answer.moment)
                 && clear_of(&self.excused, answer.moment - GRACE, answer.moment)
-                && !throttling::excuses(answer, source, home)
+                && !(throttling::names_its_hub(answer, source, home) && self.ingress.waives(answer))
+                && !self.ingress.drains(self.backlogs, answer.moment)
         };
         if let Some(answer) = self.watched.answers.iter().find(owed) {
             found.add(Kind::Progress, answer.moment, || {
                 let hub = |hub: &u32| self.fleet.hubs[*hub as usize].as_str();
                 format!(
                     "{name} of {} has had a path for 30 s, but is stale from {from} until {until} under {:?}, \
-                     covered to {:?}, reset at {:?}, with {:?} throttled",
+                     covered to {:?}, reset at {:?}, with {:?} throttled{}",
                     self.fleet.hubs[home],
                     source.hub.as_ref().map(hub),
                     source.covered_to,
                     source.reset_at,
                     answer.throttled.iter().map(hub).collect::<Vec<_>>(),
+                    if self.ingress.waives(answer) { "" } else { " and nothing waived" },
                 )
             });
         }
@@ -190,11 +210,13 @@ impl Case<'_> {
     fn check_rows_current(&self, found: &mut Violations) {
         let reaches = &self.watched.depots[self.depot].reaches;
         let mut reached = 0;
-        for answer in self.watched.answers.iter().filter(|answer| answer.throttled.is_empty() && answer.held_rows > 0) {
+        for answer in self.watched.answers.iter().filter(|answer| answer.held_rows > 0 && !self.ingress.waives(answer))
+        {
             reached += reaches[reached..].iter().take_while(|reach| reach.at <= answer.received).count();
             let to = reaches[..reached].last().map(|reach| reach.to);
             if to < Some(answer.time - STALE_AFTER)
                 && clear_of(&self.excused, answer.moment - GRACE, answer.moment)
+                && !self.ingress.drains(self.backlogs, answer.moment)
                 && self.faults.all_are_owed(answer.moment)
             {
                 let name = self.name;

@@ -11,6 +11,17 @@ use super::{GRACE, Ms};
 /// A depot has recovered once its slowest row is this near to the present.
 const CURRENT_WITHIN: Ms = 3000;
 
+/// Failures this close together are one cascade. They are planned at most 5 s apart, and finding a leader can take 5 s more.
+const CASCADE_GAP: Ms = 12_000;
+
+/// When the clock starts for a failure of a hub or a root.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum RecoveryFrom {
+    EachFailure,
+    /// At the last failure of the cascade that it is part of.
+    LastFailure,
+}
+
 /// How many readings had each lag.
 #[derive(Default)]
 pub struct Lags(BTreeMap<Ms, u64>);
@@ -36,14 +47,14 @@ impl Lags {
 pub struct Incident {
     pub moment: Ms,
     pub fault: Fault,
-    /// The hub or root that failed. None when depots came back from their own outage.
+    /// The node that failed. None when depots came back from their own outage.
     pub node: Option<String>,
 }
 
 #[derive(Default)]
 pub struct Timing {
     pub lag: Lags,
-    /// The same, over the depots that no fault but an everyday drop affected in the whole run.
+    /// The same, over the depots that had no backlog, and that no fault but an everyday drop affected.
     pub lag_elsewhere: Lags,
     /// The oldest that the slowest row ever was, for a depot that had lost its disk with its hub, while it may wait.
     pub coverage_age_lost_with_hub: Ms,
@@ -54,7 +65,14 @@ pub struct Timing {
 }
 
 impl Timing {
-    pub(super) fn of_depot(depot: usize, history: &History, watched: &Watched, faults: &Faults) -> Timing {
+    pub(super) fn of_depot(
+        depot: usize,
+        history: &History,
+        watched: &Watched,
+        faults: &Faults,
+        recovery_from: RecoveryFrom,
+        had_backlog: bool,
+    ) -> Timing {
         let reaches = &watched.depots[depot].reaches;
         let wrong_clocks = faults.wrong_clocks(Some(depot));
         let counts = |from: Ms, to: Ms| faults.has_path(depot, from, to) && clear_of(&wrong_clocks, from, to);
@@ -62,8 +80,10 @@ impl Timing {
         let never = watched.answers.last().map_or(watched.end, |answer| answer.received.max(watched.end));
         let mut timing = Timing::default();
 
-        let mut affected = false;
+        let mut affected = had_backlog;
         for incident in faults.outages.iter().filter_map(|(node, it)| incident(depot, *node, it, watched, faults)) {
+            let in_cascade = recovery_from == RecoveryFrom::LastFailure && incident.node.is_some();
+            let incident = if in_cascade { last_of_cascade(incident, faults) } else { incident };
             let current = |it: &&Reach| it.fresh && it.to > incident.moment && it.at - it.to <= CURRENT_WITHIN;
             let recovered = reaches.iter().find(current).map_or(never, |reach| reach.at);
             affected |= incident.fault != Fault::Drop;
@@ -111,6 +131,14 @@ impl Timing {
             self.recoveries.entry(incident).or_default().extend(depots);
         }
     }
+}
+
+fn last_of_cascade(mut incident: Incident, faults: &Faults) -> Incident {
+    let failures = || faults.outages.iter().map(|(_, outage)| outage).filter(|outage| outage.fault != Fault::Drop);
+    while let Some(next) = failures().find(|next| (1..=CASCADE_GAP).contains(&(next.from - incident.moment))) {
+        incident = Incident { moment: next.from, fault: next.fault, node: Some(next.node.clone()) };
+    }
+    incident
 }
 
 /// What `depot` has to recover from because of this outage, if anything.

@@ -85,7 +85,9 @@ impl<'a> Truth<'a> {
         let mut windows: HashMap<Key, Piece> = HashMap::new();
         let (mut done, mut was_afresh) = (0, false);
         let mut pieces = Vec::new();
-        for ((batches, afresh), wants) in self.wants(depot as u32, history) {
+        let wants = self.wants(depot as u32, history);
+        let oldest_window = wants.values().flatten().filter_map(|want| want.key.window).min().unwrap_or(Ms::MAX);
+        for ((batches, afresh), wants) in wants {
             let mut stretch = Vec::new();
             let mut start_afresh = |now: bool, latest: &mut HashMap<_, _>| {
                 if now && !std::mem::replace(&mut was_afresh, true) {
@@ -97,7 +99,7 @@ impl<'a> Truth<'a> {
                 for &reading in readings {
                     let paired = (reading, latest.get(&reading.sensor).map(|last| last.0.value));
                     latest.insert(reading.sensor, paired);
-                    stretch.push(paired);
+                    stretch.extend((reading.time >= oldest_window).then_some(paired));
                 }
             }
             start_afresh(afresh, &mut latest);

@@ -150,6 +150,7 @@ fn workload(args: &Args, fleet_dir: &Path, fleet: &Arc<Fleet>) -> Result<Arc<Wor
         seed: args.seed,
         seconds,
         storm_seconds: 1,
+        history_days: 1,
         period: 1,
         more_queries: 0,
     };

@@ -16,7 +16,9 @@ use tiertrack_lab::check::fleet::Fleet;
 use tiertrack_lab::check::history::{Batch, Loss, Reading, Sent};
 use tiertrack_lab::check::observer::Event;
 use tiertrack_lab::check::questions::{Definition, Within};
-use tiertrack_lab::check::record::Form;
+use tiertrack_lab::check::record::{Form, Watched};
+use tiertrack_lab::check::throttling::Ingress;
+use tiertrack_lab::check::timing::RecoveryFrom;
 use tiertrack_lab::check::{Ms, Observer, Verdict, judge};
 
 pub const START: Ms = 1_800_000_000_000;
@@ -48,13 +50,16 @@ pub struct Run {
     pub second_root: Vec<Frame>,
     pub sent: Vec<Sent>,
     pub outages: Vec<Outage>,
+    /// Ingress in each second, in percent of the limit.
+    pub ingress: Vec<u64>,
+    pub recovery_from: RecoveryFrom,
 }
 
 fn fleet() -> Fleet {
     Fleet::parse(DEPOTS, SENSORS).unwrap()
 }
 
-fn definitions() -> Vec<Definition> {
+pub fn definitions() -> Vec<Definition> {
     let define = |(name, aggregate, kind, more, by_region, every, within): (&str, _, _, _, bool, Ms, _)| {
         let table = if every > 0 { "readings" } else { "latest" };
         let (select, group) = if by_region { ("region, ", " GROUP BY region") } else { ("", "") };
@@ -203,6 +208,8 @@ impl Run {
             frames,
             second_root: Vec::new(),
             sent,
+            ingress: vec![20; SECONDS as usize + 2],
+            recovery_from: RecoveryFrom::EachFailure,
             outages: vec![outage("d2", Fault::Cut, 40, 60), outage("d4", Fault::Wipe, 95, 97)],
         }
     }
@@ -213,6 +220,14 @@ impl Run {
 
     /// Judges the run as if that many roots had sent every frame, after `doctor` has been at what clients got.
     pub fn judge_events(&self, roots: usize, doctor: impl FnOnce(&mut Vec<Event>)) -> Verdict {
+        let (watched, faults) = self.observe(roots, doctor);
+        let total = |second: usize| (at(second as Ms), self.ingress[..second].iter().sum());
+        let ingress = Ingress::new(&(0..=self.ingress.len()).map(total).collect::<Vec<_>>(), 100.0);
+        judge(&fleet(), &watched, &faults, &ingress, self.recovery_from, |depot| self.sent[depot].clone()).unwrap()
+    }
+
+    /// What is kept of the run for judging.
+    pub fn observe(&self, roots: usize, doctor: impl FnOnce(&mut Vec<Event>)) -> (Watched, Faults) {
         let fleet = Arc::new(fleet());
         let mut observer = Observer::new(fleet.clone(), definitions()).unwrap();
         observer.begin(START, at(SECONDS));
@@ -221,7 +236,7 @@ impl Run {
         events.into_iter().for_each(|event| observer.observe(event).unwrap());
         let roots: Vec<_> = (1..=roots).map(|number| format!("r{number}")).collect();
         let faults = Faults::new(&fleet, &roots, START, self.outages.clone()).unwrap();
-        judge(&fleet, &observer.finish(), &faults, |depot| self.sent[depot].clone()).unwrap()
+        (observer.finish(), faults)
     }
 
     /// Every tenth frame is a reply and the snapshot of a new stream, and the last is a reply. The rest are changes.

@@ -1,6 +1,8 @@
 //! The checker must accept an honest run, and reject it once any one promise is broken in it.
 
 mod honest;
+mod timing;
+mod waivers;
 
 use std::ops::Range;
 use std::sync::LazyLock;
@@ -427,6 +429,7 @@ fn throttling_excuses_only_its_own_hubs_depots_and_is_counted() {
     let throttle = |hub: &str| {
         let mut run = HONEST.clone();
         run.outages.remove(0);
+        run.ingress.fill(80);
         run.frames.iter_mut().for_each(|frame| frame.throttled = Some(vec![hub.into()]));
         run.judge()
     };
@@ -434,7 +437,10 @@ fn throttling_excuses_only_its_own_hubs_depots_and_is_counted() {
     let verdict = throttle("h1");
     assert_eq!((verdict.violations.total(), verdict.answers_while_well), (0, 0));
     // Progress is owed from 30 s to 151 s, but for 32 s to d4. d2 is stale from 46 s to 61 s.
-    assert_eq!(verdict.excuses, Excuses { owed: 4 * 122 - 32, waived: 2 * 122, used: 16, used_by_home: 0 });
+    assert_eq!(
+        verdict.excuses,
+        Excuses { owed: 4 * 122 - 32, waived: 2 * 122, unfounded: 0, used: 16, used_by_home: 0 }
+    );
 }
 
 #[test]

@@ -106,7 +106,7 @@ impl Injector<'_> {
                     }
                     Step::Begin => {
                         let Some(node) = self.node(target).await else {
-                            if target == Target::Leader && self.has_every_root() {
+                            if matches!(target, Target::Leader | Target::Follower(_)) && self.has_every_root() {
                                 found.add(Kind::Progress, now(), || format!("no root leads, to be given {fault:?}"));
                             }
                             continue;
@@ -155,6 +155,10 @@ impl Injector<'_> {
             Target::Hub(hub) => &self.fleet.hubs[hub],
             Target::Root(root) => nodes.roots.get(root)?,
             Target::Leader => &self.await_leader().await?,
+            Target::Follower(place) => {
+                let leader = self.await_leader().await?;
+                nodes.roots.iter().cycle().skip_while(|root| **root != leader).nth(place)?
+            }
         };
         nodes.nodes.iter().position(|node| node.name == *name)
     }
