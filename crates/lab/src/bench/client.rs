@@ -1,11 +1,14 @@
 //! `nodes.json`, and the HTTP API of the nodes that it lists.
 
 use std::path::{Path, PathBuf};
+use std::sync::{OnceLock, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use reqwest::{Client, Method, RequestBuilder};
 use serde::Deserialize;
+
+use super::watcher::Watcher;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -16,6 +19,9 @@ pub struct Nodes {
     /// The names of all roots, even when `nodes` is cut down to one machine's.
     #[serde(skip)]
     pub roots: Vec<String>,
+    /// Whatever watches the roots from this process. A restore must take turns with its edits, and tell its observer.
+    #[serde(skip)]
+    pub watcher: OnceLock<Weak<Watcher>>,
     #[serde(skip, default = "client")]
     client: Client,
 }
@@ -60,8 +66,19 @@ impl Nodes {
 
     /// A node's name and API.
     pub fn api(&self, node: &Node) -> (String, Api) {
-        let url = node.http.trim_end_matches('/').into();
-        (node.name.clone(), Api { client: self.client.clone(), url, token: self.token.clone() })
+        (node.name.clone(), self.api_at(&node.http))
+    }
+
+    pub fn api_at(&self, url: &str) -> Api {
+        Api { client: self.client.clone(), url: url.trim_end_matches('/').into(), token: self.token.clone() }
+    }
+}
+
+impl Node {
+    /// Where an option's value stands in `command`.
+    pub fn place_of(&self, option: &str) -> Result<usize> {
+        let place = self.command.iter().position(|word| word == option);
+        Ok(place.with_context(|| format!("the command of {} has no {option}", self.name))? + 1)
     }
 }
 

@@ -19,6 +19,7 @@ use super::plan::{Dice, Scenario};
 use super::workload::Workload;
 use crate::check::api::{Posted, Receipt};
 use crate::check::history::{Batch, Loss, Reading, Sent};
+use crate::check::losses::Destroyed;
 use crate::check::record::Timeline;
 use crate::check::violation::{Kind, Violations};
 use crate::check::{LOG_TIME_SLACK, Ms};
@@ -39,6 +40,7 @@ pub struct Feed {
     /// The number of posts and the next second when the disk was copied.
     copied: Option<(usize, u32)>,
     loss: Option<Loss>,
+    pub destroyed: Option<Destroyed>,
     violations: Violations,
     mistimed: Vec<(Ms, Ms)>,
     /// Batches that took over a second. More than the faults explain means that the machine could not bear the run.
@@ -55,6 +57,10 @@ struct Post {
 }
 
 impl Feed {
+    pub fn batches(&self) -> usize {
+        self.posts.len()
+    }
+
     pub fn disk_copied(&mut self) {
         self.copied = Some((self.posts.len(), self.next_second));
     }
@@ -78,7 +84,14 @@ impl Feed {
             batch
         };
         let (batches, violations) = (self.posts.iter().map(fill).collect(), self.violations.clone());
-        Sent { batches, loss: self.loss, violations, mistimed: self.mistimed.clone(), inferred: false }
+        Sent {
+            batches,
+            loss: self.loss,
+            destroyed: self.destroyed,
+            violations,
+            mistimed: self.mistimed.clone(),
+            inferred: false,
+        }
     }
 }
 
@@ -124,6 +137,8 @@ impl Feeder {
             let due = upload.map_or(phase + Ms::from(next) * 1000, |upload| upload.at);
             // Now and then a depot's gateway holds its readings back, so that they come after their windows ended.
             let late = if chaos && rng.random_ratio(1, 3000) { rng.random_range(15_000..150_000) } else { 0 };
+            // History must be in on time, to be trimmed on time.
+            let late = if (1..=trace.history_seconds).contains(&next.max(1)) { 0 } else { late };
             self.clock.reach((due + late).min(plan.restore_at()).max(due)).await;
 
             let mut feed = self.feed.lock().await;

@@ -12,6 +12,7 @@ mod evidence;
 mod feeder;
 pub(crate) mod firewall;
 mod gates;
+mod harsh;
 pub mod hosts;
 mod injector;
 pub(crate) mod load;
@@ -155,10 +156,7 @@ async fn measure(args: &Args, dir: &Path, fleet_dir: &Path) -> Result<Evidence> 
     // Until it knows the depots, it counts each pair of addresses. Rigging stops every hub, so every depot dials them all.
     let firewall = Arc::new(Namespace::new(&network.nodes)?);
     if plan.variant == Some(Variant::Harsh) {
-        let depots: Vec<_> = schedule::rigged_depots(&fleet).collect();
-        let is_rigged = |name| fleet.depot(name).is_none_or(|depot| depots.contains(&depot));
-        let nodes = network.nodes.nodes.iter().zip(0..).filter(|(node, _)| is_rigged(&node.name));
-        network.rig_up(&nodes.map(|(_, place)| place).collect::<Vec<_>>()).await?;
+        harsh::rig_up(&mut network, &fleet, plan).await?;
     }
     let network = Arc::new(network);
     let start = now() + LEAD;

@@ -197,7 +197,7 @@ impl Drop for Children {
     }
 }
 
-fn spawn(mut command: Command, log: &Path) -> Result<Child> {
+pub fn spawn(mut command: Command, log: &Path) -> Result<Child> {
     std::fs::create_dir_all(log.parent().context("a log has no folder")?)?;
     let log = File::options().create(true).append(true).open(log)?;
     Ok(command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()?)

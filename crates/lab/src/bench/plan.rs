@@ -49,7 +49,7 @@ pub enum Variant {
     Hop,
     /// thrash: the volatility goes from one half of the fleet to the other every period.
     Flip,
-    /// chaos: clocks are stepped and power is cut as well. Needs root, libfaketime and xfsprogs, on one machine.
+    /// chaos: also power cuts, wrong clocks, restores, trimmed logs, flipped bits and cloned depots. Needs root, libfaketime and xfsprogs, on one machine.
     Harsh,
     /// blackhole: a hub falls silent every few seconds, often followed by its first fallback, while queries change.
     Barrage,

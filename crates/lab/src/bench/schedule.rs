@@ -25,12 +25,10 @@ const BARRAGE_DOWN_FOR: Ms = 12_000;
 /// How long before its loss a disk's old copy is taken.
 pub const COPY_AGE: Ms = 20_000;
 /// The least time between two faults of one node, so that it is up again before the second.
-const REST: Ms = 10_000;
+pub(super) const REST: Ms = 10_000;
 /// Half of promise 6 applies only once *every* depot has had a path for 30 s. So chaos stops for a lull this often.
-const LULL_EVERY: Ms = 450_000;
+pub(super) const LULL_EVERY: Ms = 450_000;
 const LULL: Ms = 45_000;
-/// Each costs a loop device.
-const RIGGED_DEPOTS: usize = 50;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Target {
@@ -51,12 +49,12 @@ pub struct Planned {
     pub during: Range<Ms>,
 }
 
-struct Planner<'a> {
-    fleet: &'a Fleet,
-    plan: &'a Plan,
-    rng: ChaCha8Rng,
-    end: Ms,
-    planned: Vec<Planned>,
+pub(super) struct Planner<'a> {
+    pub fleet: &'a Fleet,
+    pub plan: &'a Plan,
+    pub rng: ChaCha8Rng,
+    pub end: Ms,
+    pub planned: Vec<Planned>,
 }
 
 pub fn draw(fleet: &Fleet, plan: &Plan) -> Vec<Planned> {
@@ -86,18 +84,11 @@ pub fn draw(fleet: &Fleet, plan: &Plan) -> Vec<Planned> {
     planner.planned
 }
 
-/// The depots that get a clock and a disk of their own in a harsh run, as every hub and root does.
-pub fn rigged_depots(fleet: &Fleet) -> impl Iterator<Item = usize> {
-    (0..fleet.depots.len()).step_by(fleet.depots.len().div_ceil(RIGGED_DEPOTS))
-}
-
 impl Planner<'_> {
     /// Adds a fault, unless it would meet another of the same node. Drops may meet anything, and a wrong clock anything
     /// but another.
-    fn add(&mut self, target: Target, fault: Fault, from: Ms, length: Ms) {
-        let next_lull = (from / LULL_EVERY + 1) * LULL_EVERY - LULL;
-        let end = if self.plan.scenario == Scenario::Chaos { self.end.min(next_lull) } else { self.end };
-        let during = from..(from + length).min(end);
+    pub fn add(&mut self, target: Target, fault: Fault, from: Ms, length: Ms) {
+        let during = from..(from + length).min(self.stop_after(from));
         let needs = |fault, during: &Range<Ms>| {
             during.start - if fault == Fault::OldCopy { COPY_AGE } else { 0 }..during.end + REST
         };
@@ -107,11 +98,17 @@ impl Planner<'_> {
             let theirs = needs(other.fault, &other.during);
             ours.start < theirs.end && theirs.start < ours.end || loses_disk(fault) && loses_disk(other.fault)
         };
-        let is_rival = |other: Fault| other != Fault::Drop && (other == Fault::Clock) == (fault == Fault::Clock);
+        let is_rival = |other: Fault| other != Fault::Drop && other.is_clock() == fault.is_clock();
         let mut rivals = self.planned.iter().filter(|other| other.target == target && is_rival(other.fault));
         if !during.is_empty() && (fault == Fault::Drop || !rivals.any(clashes)) {
             self.planned.push(Planned { target, fault, during });
         }
+    }
+
+    /// When a fault that begins at `from` must be over.
+    pub fn stop_after(&self, from: Ms) -> Ms {
+        let next_lull = (from / LULL_EVERY + 1) * LULL_EVERY - LULL;
+        if self.plan.scenario == Scenario::Chaos { self.end.min(next_lull) } else { self.end }
     }
 
     /// Keeps about one depot in a hundred offline, each for one to five minutes.
@@ -250,43 +247,8 @@ impl Planner<'_> {
         );
     }
 
-    /// Adds to chaos: kills become power cuts, and clocks are wrong for a while, often as their node restarts.
-    fn harsh(&mut self) {
-        let depots: Vec<_> = rigged_depots(self.fleet).map(Target::Depot).collect();
-        for planned in self.planned.iter_mut().filter(|planned| planned.fault == Fault::Kill) {
-            if !matches!(planned.target, Target::Depot(_)) || depots.contains(&planned.target) {
-                planned.fault = Fault::PowerLoss;
-            }
-        }
-        for _ in 0..2 {
-            self.lane(1000..8000, &[Fault::Clock, Fault::PowerLoss], |planner, fault, from, length| {
-                let depot = *depots.choose(&mut planner.rng).expect("a fleet has depots");
-                planner.add(depot, fault, from, length);
-                if fault == Fault::Clock && planner.rng.random_bool(0.5) {
-                    let other = *[Fault::PowerLoss, Fault::Cut].choose(&mut planner.rng).expect("there are two");
-                    planner.add(depot, other, from + length / 4, length / 4);
-                }
-            });
-        }
-        let (hubs, roots) = (self.fleet.hubs.len(), self.plan.roots());
-        self.lane(5000..25_000, &[Fault::Clock], |planner, fault, from, length| {
-            let hub = planner.rng.random_range(0..hubs);
-            planner.add(Target::Hub(hub), fault, from, length);
-        });
-        self.lane(30_000..120_000, &[Fault::Clock], |planner, fault, from, length| {
-            let root = planner.rng.random_range(0..roots);
-            planner.add(Target::Root(root), fault, from, length);
-        });
-        // A running root can tell a step by its monotonic clock. One that starts with a wrong clock cannot.
-        for Planned { target, fault, during } in self.planned.clone() {
-            if matches!(target, Target::Root(_)) && fault.kills() && self.rng.random_bool(0.5) {
-                self.add(target, Fault::Clock, during.start, during.end - during.start + 2 * REST);
-            }
-        }
-    }
-
     /// Draws one fault after another until the end, with a gap after each.
-    fn lane(&mut self, gap: Range<Ms>, faults: &[Fault], mut add: impl FnMut(&mut Self, Fault, Ms, Ms)) {
+    pub fn lane(&mut self, gap: Range<Ms>, faults: &[Fault], mut add: impl FnMut(&mut Self, Fault, Ms, Ms)) {
         let mut from = COPY_AGE + self.rng.random_range(5000..20_000);
         while from < self.end {
             let fault = faults[self.rng.random_range(0..faults.len())];

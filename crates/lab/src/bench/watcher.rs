@@ -9,7 +9,7 @@ use anyhow::Result;
 use futures_util::TryStreamExt;
 use reqwest::Method;
 use tokio::io::AsyncBufReadExt;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Mutex, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -49,6 +49,8 @@ pub struct Watcher {
     pub(super) clock: Stopwatch,
     /// Streams are dialled again at each change of the queries, so that each reads one known set of them.
     pub(super) queries_changed: watch::Sender<()>,
+    /// Held through each edit of the queries, each backup and each restore, so that their order is known.
+    pub(super) turn: Arc<Mutex<()>>,
     /// The queries to ask for. None means all of them.
     pub(super) only: Option<watch::Sender<BTreeSet<String>>>,
     events: mpsc::Sender<Event>,
@@ -78,8 +80,17 @@ pub async fn watch(
     let queries_changed = watch::Sender::new(());
     let (names, roots) = nodes.of(Role::Root).map(|root| nodes.api(root)).unzip();
     let only = (!only.is_empty()).then(|| watch::Sender::new(only.iter().cloned().collect()));
-    let watcher =
-        Arc::new(Watcher { roots, clock, queries_changed, only, events, clients: 0.into(), stream_bytes: 0.into() });
+    let watcher = Arc::new(Watcher {
+        roots,
+        clock,
+        queries_changed,
+        turn: Arc::default(),
+        only,
+        events,
+        clients: 0.into(),
+        stream_bytes: 0.into(),
+    });
+    nodes.watcher.get_or_init(|| Arc::downgrade(&watcher));
 
     let mut tasks = JoinSet::new();
     for root in 0..watcher.roots.len() {

@@ -13,6 +13,7 @@ use rand_chacha::ChaCha8Rng;
 use tiertrack::generate;
 use tiertrack::sensors::{DepotTrace, Profile, Traces};
 
+use super::harsh::{self, HISTORY_AGE, HISTORY_READINGS_PER_SECOND, HISTORY_SECONDS};
 use super::plan::{Dice, Plan, Scenario, Variant};
 use super::schedule::{self, Planned, Target};
 use super::upload::{MINUTE, Upload};
@@ -71,6 +72,7 @@ impl Workload {
             workload: self,
             depot,
             burst: cut.map_or(0..0, |cut| cut.during.clone()),
+            history_seconds: if harsh::has_history(&self.schedule, depot) { HISTORY_SECONDS } else { 0 },
             model: self.models[depot].clone(),
             rng: self.plan.dice(Dice::Silence, depot),
             silent_until: vec![0; self.fleet.depots[depot].sensors.len()],
@@ -85,6 +87,8 @@ pub struct Trace<'a> {
     depot: usize,
     /// When it reads faster than once a second.
     burst: Range<Ms>,
+    /// It begins by uploading old readings for this long.
+    pub history_seconds: u32,
     model: DepotTrace,
     rng: ChaCha8Rng,
     silent_until: Vec<u32>,
@@ -127,7 +131,11 @@ impl Trace<'_> {
         }
         let time = self.workload.time_of(self.depot, self.second);
         let rate = if self.burst.contains(&(time - start)) { STORM_SECONDS.div_ceil(plan.storm_seconds) } else { 1 };
-        let rate = Ms::from(rate.min(100));
+        let (time, rate) = if self.second < self.history_seconds {
+            (time - HISTORY_AGE, (HISTORY_READINGS_PER_SECOND / self.silent_until.len().max(1)).min(1000) as Ms)
+        } else {
+            (time, Ms::from(rate.min(100)))
+        };
         for earlier in (0..rate).rev() {
             let samples = self.model.step(time - earlier * 1000 / rate);
             for ((sample, &sensor), &until) in

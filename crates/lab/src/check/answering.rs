@@ -5,7 +5,7 @@
 use super::faults::{Faults, clear_of};
 use super::record::{Answered, Form, Watched};
 use super::violation::{Kind, Violations};
-use super::{GRACE, Ms, STALE_AFTER};
+use super::{GRACE, Ms, STALE_AFTER, WORST_TIME_ERROR};
 
 /// How long one working root may go without an answer in each form. Roots take turns to be asked for a reply.
 const PATIENCE: [(Form, Ms); 2] = [(Form::Change, STALE_AFTER), (Form::Reply, GRACE)];
@@ -24,7 +24,8 @@ pub fn check(watched: &Watched, faults: &Faults, found: &mut Violations) {
     }
     let wrong_clocks = faults.wrong_clocks(None);
     for &Answered { received, time, moment, .. } in &watched.answers {
-        if time != moment && clear_of(&wrong_clocks, received - GRACE, received) {
+        let is_years_out = (time - received).abs() > WORST_TIME_ERROR;
+        if is_years_out || time != moment && clear_of(&wrong_clocks, received - GRACE, received) {
             found.add(Kind::Clock, received, || format!("an answer's `time` is off by {} ms", time - received));
         }
     }

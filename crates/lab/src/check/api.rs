@@ -28,6 +28,8 @@ pub struct Source {
     pub stale: bool,
     pub silent: BTreeMap<String, Option<Ms>>,
     pub reset_at: Option<Ms>,
+    #[serde(default)]
+    pub lost: Vec<(Ms, Ms)>,
 }
 
 #[derive(Clone, Debug, Deserialize)]

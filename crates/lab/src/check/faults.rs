@@ -1,6 +1,6 @@
 //! What was done to the system and when, and what follows for who had a path to a root.
 //!
-//! Every fault takes one node out of the tree for a while. So a depot has a path when it has no fault itself, some hub
+//! Nearly every fault takes one node out of the tree for a while. So a depot has a path when it has no fault itself, some hub
 //! has none, and most roots have none.
 
 use std::ops::Range;
@@ -37,11 +37,31 @@ pub enum Fault {
     Clock,
     /// Killed, and started again without the writes that it had not synced.
     PowerLoss,
+    /// Every root is killed and emptied, and they start again from a backup.
+    Restore,
+    /// Killed, and started again with one bit of its files flipped.
+    Damage,
+    /// A copy of a depot runs beside it. The depot keeps its path and its promises.
+    Clone,
+    /// A depot drops the oldest part of its log.
+    Trim,
+    /// Like `Clock`, but by years and from the moment that it boots. This does not excuse rejecting a good reading.
+    WrongYear,
 }
 
 impl Fault {
     pub fn kills(self) -> bool {
-        matches!(self, Fault::Kill | Fault::Wipe | Fault::OldCopy | Fault::PowerLoss)
+        use Fault::*;
+        matches!(self, Kill | Wipe | OldCopy | PowerLoss | Restore | Damage)
+    }
+
+    pub fn is_clock(self) -> bool {
+        matches!(self, Fault::Clock | Fault::WrongYear)
+    }
+
+    /// Whether it takes its node out of the tree. The others excuse no staleness.
+    pub fn takes_out(self) -> bool {
+        !self.is_clock() && !matches!(self, Fault::Clone | Fault::Trim)
     }
 
     /// Whether the node's process does not run meanwhile.
@@ -94,7 +114,7 @@ impl Faults {
             Ok((node.unwrap_or(Node::Root), outage))
         };
         let outages: Vec<_> = outages.into_iter().map(place).collect::<Result<_>>()?;
-        let real = || outages.iter().filter(|(_, outage)| outage.fault != Fault::Clock);
+        let real = || outages.iter().filter(|(_, outage)| outage.fault.takes_out());
         let of = |role: fn(&Node) -> bool| real().filter(|(node, _)| role(node)).map(|(_, outage)| outage).collect();
         let mut rootless = at_least(roots.len().div_ceil(2), of(|node| *node == Node::Root));
         rootless.push(Ms::MIN..start);
@@ -153,12 +173,14 @@ impl Faults {
     /// When the depot's clock, or that of a root, was wrong.
     pub fn wrong_clocks(&self, depot: Option<usize>) -> Vec<Range<Ms>> {
         let outages = self.of(Node::Root).chain(depot.into_iter().flat_map(|depot| self.of(Node::Depot(depot))));
-        outages.filter(|outage| outage.fault == Fault::Clock).map(|outage| outage.from..outage.to).collect()
+        outages.filter(|outage| outage.fault.is_clock()).map(|outage| outage.from..outage.to).collect()
     }
 
     /// Whether any fault is in force at `time`, or ended in the few seconds before.
     pub fn disturb(&self, time: Ms) -> bool {
-        self.outages.iter().any(|(_, it)| it.fault != Fault::Drop && (it.from..it.to + 5000).contains(&time))
+        self.outages
+            .iter()
+            .any(|(_, it)| !matches!(it.fault, Fault::Drop | Fault::Trim) && (it.from..it.to + 5000).contains(&time))
     }
 }
 

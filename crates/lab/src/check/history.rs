@@ -1,14 +1,20 @@
 //! The readings of one depot that must count, worked out from its acknowledgements as the contract says.
 //!
 //! Without a lost disk that is every acknowledged reading. With one, the readings that were not yet covered are gone,
-//! and of those logged afterwards only the ones newer than all that was covered count.
+//! and of those logged afterwards only the ones newer than all that was covered count. Readings that the source lists
+//! as [lost](super::losses) do not count either.
+//!
+//! Restored roots have covered less than the roots before them, and so may be unable to get readings that those had
+//! counted. So a depot can have another history after each restore.
 
 use serde::{Deserialize, Serialize};
 
 use super::faults::{Fault, Faults, Node, may_be_mistimed};
 use super::fleet::Fleet;
+use super::losses::{self, Destroyed, LostRange};
+use super::record::{Sighting, Watched};
 use super::violation::{Kind, Violations};
-use super::{GRACE, Ms};
+use super::{GRACE, Ms, WORST_TIME_ERROR};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Reading {
@@ -40,6 +46,8 @@ pub struct Loss {
 pub struct Sent {
     pub batches: Vec<Batch>,
     pub loss: Option<Loss>,
+    /// The checker follows one such stretch for each depot.
+    pub destroyed: Option<Destroyed>,
     pub violations: Violations,
     /// When a reply came whose `logged_at` lay outside its request, and that `logged_at`.
     pub mistimed: Vec<(Ms, Ms)>,
@@ -57,31 +65,94 @@ pub struct History {
     pub reset_at: Option<Ms>,
     /// How many readings come before each batch, and then how many there are in all.
     counts: Vec<u64>,
+    destroyed: Option<Destroyed>,
+    /// The `logged_at` of every batch that was sent, and of those that are left out as lost.
+    log_times: Vec<Option<Ms>>,
+    left_out: Vec<Ms>,
 }
 
-impl History {
-    /// `reset_at` is what the root showed last. Whether it is the right time is checked with the sources.
+/// What the roots said that a depot had lost, between one restore and the next. It is checked with the sources.
+#[derive(PartialEq)]
+struct Claim {
+    reset_at: Option<Ms>,
+    lost: Vec<LostRange>,
+    /// These roots were replaced before they had heard from the depot's new disk.
+    ends_before_loss: bool,
+}
+
+impl Claim {
+    fn of(depot: usize, restores: usize, sent: &Sent, watched: &Watched) -> Claim {
+        let sightings = watched.depots[depot].sightings.iter().filter(|seen| seen.restores == restores);
+        let mut sources = sightings.map(|seen| &seen.source);
+        let reset_at = sources.clone().rev().find_map(|source| source.reset_at);
+        let mut lost: Vec<_> = sources.clone().flat_map(|source| &source.lost).copied().collect();
+        lost.sort_unstable();
+        lost.dedup();
+        let old_disk = sent.loss.map(|loss| sent.batches[..loss.batches].iter().map(|it| it.logged.len() as u64).sum());
+        let was_replaced = restores < watched.restores && reset_at.is_none();
+        let ends_before_loss = was_replaced && old_disk.is_some_and(|had| sources.all(|it| it.readings <= had));
+        Claim { reset_at, lost, ends_before_loss }
+    }
+}
+
+/// One depot's histories, each with the numbers of restores after which it is true. Most depots have just one.
+pub struct Histories(Vec<(History, Vec<usize>)>);
+
+impl Histories {
     pub fn new(
         fleet: &Fleet,
         depot: usize,
-        sent: Sent,
-        reset_at: Option<Ms>,
+        mut sent: Sent,
+        watched: &Watched,
         faults: &Faults,
         found: &mut Violations,
-    ) -> History {
-        let Sent { batches: mut before, loss, violations, mistimed, .. } = sent;
+    ) -> Histories {
         let name = &fleet.depots[depot].name;
-        found.merge(violations);
+        found.merge(std::mem::take(&mut sent.violations));
         let wrong_clocks = faults.wrong_clocks(Some(depot));
-        for (at, logged_at) in mistimed.into_iter().filter(|&(at, it)| !may_be_mistimed(&wrong_clocks, at, it > at)) {
-            found.add(Kind::Clock, at, || format!("{name} logged at {logged_at}, outside its request"));
+        for &(at, logged_at) in &sent.mistimed {
+            if (logged_at - at).abs() > WORST_TIME_ERROR || !may_be_mistimed(&wrong_clocks, at, logged_at > at) {
+                found.add(Kind::Clock, at, || format!("{name} logged at {logged_at}, outside its request"));
+            }
         }
 
+        let mut claims: Vec<(Claim, Vec<usize>)> = Vec::new();
+        for restores in 0..=watched.restores {
+            let claim = Claim::of(depot, restores, &sent, watched);
+            match claims.last_mut() {
+                Some((same, all)) if *same == claim => all.push(restores),
+                _ => claims.push((claim, vec![restores])),
+            }
+        }
+        // A depot gave its receipts once, by what it was told by the roots that first heard of its loss.
+        let first_told = claims.iter().position(|(claim, _)| !claim.ends_before_loss);
+        let copies = std::iter::repeat_n(sent, claims.len());
+        let history = |(place, ((claim, restores), sent))| {
+            let found = if Some(place) == first_told { &mut *found } else { &mut Violations::default() };
+            (History::new(name, depot, sent, claim, faults, found), restores)
+        };
+        Histories(claims.into_iter().zip(copies).enumerate().map(history).collect())
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&History, &[usize])> {
+        self.0.iter().map(|(history, restores)| (history, restores.as_slice()))
+    }
+
+    pub fn last(&self) -> &History {
+        &self.0[self.0.len() - 1].0
+    }
+}
+
+impl History {
+    fn new(name: &str, depot: usize, sent: Sent, claim: Claim, faults: &Faults, found: &mut Violations) -> History {
+        let (Sent { batches: mut before, loss, destroyed, .. }, reset_at) = (sent, claim.reset_at);
+        let log_times = before.iter().map(|batch| batch.logged_at).collect();
         let mut after = before.split_off(loss.map_or(before.len(), |loss| loss.batches));
         let mut refused: Vec<Reading> = before.iter().flat_map(|batch| &batch.rejected).copied().collect();
         let reset_at = reset_at.filter(|_| loss.is_some());
         match (loss, reset_at) {
             (Some(_), Some(reset_at)) => before.retain(|batch| batch.logged_at <= Some(reset_at)),
+            (Some(_), None) if claim.ends_before_loss => after.clear(),
             (Some(loss), None) => before.truncate(loss.copied.unwrap_or(0)),
             (None, _) => {}
         }
@@ -104,15 +175,20 @@ impl History {
         }
 
         let logged = |batch: Batch| Some((batch.logged_at?, batch.logged));
-        let batches: Vec<_> = before.into_iter().chain(after).filter_map(logged).collect();
+        let mut batches: Vec<_> = before.into_iter().chain(after).filter_map(logged).collect();
         if let Some([earlier, later]) = batches.array_windows().find(|[earlier, later]| later.0 < earlier.0) {
             found.add(Kind::Backward, earlier.0, || format!("{name} logged at {} after {}", later.0, earlier.0));
         }
+        let left_out = batches.extract_if(.., |batch| losses::lists(&claim.lost, batch.0)).map(|it| it.0).collect();
         let mut counts = vec![0];
         for (_, readings) in &batches {
             counts.push(counts[counts.len() - 1] + readings.len() as u64);
         }
-        History { batches, lost_at: loss.map(|loss| loss.at), reset_at, counts }
+        History { batches, lost_at: loss.map(|loss| loss.at), reset_at, counts, destroyed, log_times, left_out }
+    }
+
+    pub fn check_lost(&self, name: &str, seen: &Sighting, found: &mut Violations) {
+        losses::check(name, seen, self.destroyed, &self.log_times, &self.left_out, found);
     }
 
     /// How many batches "covered to `time`" means.

@@ -13,6 +13,7 @@ pub mod api;
 pub mod faults;
 pub mod fleet;
 pub mod history;
+pub mod losses;
 pub mod observer;
 pub mod questions;
 pub mod record;
@@ -32,7 +33,7 @@ use rayon::prelude::*;
 
 use faults::Faults;
 use fleet::Fleet;
-use history::{History, Sent};
+use history::{Histories, Sent};
 pub use observer::Observer;
 use questions::Question;
 use record::{Answered, Watched};
@@ -49,6 +50,8 @@ const STALE_AFTER: Ms = 10_000;
 pub const LOG_TIME_SLACK: Ms = 250;
 /// How long a depot must have had a path before the system owes it progress.
 pub const GRACE: Ms = 30_000;
+/// A clock may be wrong by years, but a time that the system gives may not be wrong by more than this.
+const WORST_TIME_ERROR: Ms = 7 * 86_400_000;
 /// The fewest snapshots whose every row a run must check.
 const LEAST_SNAPSHOTS: usize = 20;
 
@@ -80,18 +83,20 @@ pub fn judge(
     let truth = truth::Truth::new(fleet, &questions, &watched.snapshots);
     let check_depot = |depot: usize| -> Result<_> {
         let mut found = Violations::default();
-        let reset_at = watched.depots[depot].sightings.iter().rev().find_map(|seen| seen.source.reset_at);
         let sent = sent(depot);
         let inferred = sent.inferred;
-        let history = History::new(fleet, depot, sent, reset_at, faults, &mut found);
-        truth.add(depot, &history)?;
+        let histories = Histories::new(fleet, depot, sent, watched, faults, &mut found);
+        for (history, restores) in histories.iter() {
+            truth.add(depot, history, restores)?;
+        }
+        let history = histories.last();
         if inferred {
-            sources::check_lost(fleet, depot, &history, watched, &mut found);
+            sources::check_lost(fleet, depot, history, watched, &mut found);
             return Ok((found, 0, Timing::default(), Excuses::default(), Vec::new()));
         }
-        let backlogs = throttling::backlogs(&history, &watched.depots[depot]);
-        sources::check(fleet, depot, &history, watched, faults, (ingress, &backlogs), &mut found);
-        let timing = Timing::of_depot(depot, &history, watched, faults, recovery_from, !backlogs.is_empty());
+        let backlogs = throttling::backlogs(history, &watched.depots[depot]);
+        sources::check(fleet, depot, &histories, watched, faults, (ingress, &backlogs), &mut found);
+        let timing = Timing::of_depot(depot, history, watched, faults, recovery_from, !backlogs.is_empty());
         Ok((found, history.readings(), timing, Excuses::of_depot(fleet, depot, watched, faults, ingress), backlogs))
     };
     let by_depot: Vec<_> = (0..fleet.depots.len()).into_par_iter().map(check_depot).collect::<Result<_>>()?;

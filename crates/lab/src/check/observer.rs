@@ -74,6 +74,10 @@ pub enum Event {
     Deleted {
         name: String,
     },
+    /// A backup is about to be asked for. No query is changing until it has been taken.
+    BackingUp,
+    /// Every root is down, and they will come back from the last backup.
+    Restored,
 }
 
 struct Request {
@@ -94,6 +98,8 @@ pub struct Observer {
     names: BTreeMap<String, Standing>,
     requests: HashMap<Client, Request>,
     newest: Arc<View>,
+    /// The queries and the newest view when the last backup was asked for.
+    backup: (BTreeMap<String, Standing>, Arc<View>),
     /// For each depot, the stale sighting that some client showed last.
     last_stale: Vec<Option<usize>>,
     next_even: Ms,
@@ -115,6 +121,7 @@ impl Observer {
             names,
             requests: HashMap::new(),
             newest: Arc::default(),
+            backup: Default::default(),
             next_even: 0,
             eventful_debt: 0,
         })
@@ -163,6 +170,13 @@ impl Observer {
                 self.record.definitions.push(definition);
             }
             Event::Deleted { name } => drop(self.names.remove(&name)),
+            Event::BackingUp => self.backup = (self.names.clone(), self.newest.clone()),
+            // This is the one time that answers go back, and they may go no further than to the backup.
+            Event::Restored => {
+                (self.names, self.newest) = self.backup.clone();
+                self.requests.clear();
+                self.record.restores += 1;
+            }
         }
         Ok(())
     }
@@ -210,12 +224,13 @@ impl Observer {
             pairs.filter(|(now, was)| (now.hub, now.stale, now.reset_at) != (was.hub, was.stale, was.reset_at)).count()
                 > 1
         };
+        let restores = self.record.restores;
         let Watched { snapshots, closed, end, violations, .. } = &mut self.record;
         if let Some(kept) = snapshots.last().filter(|_| closing && *closed) {
-            check_closes_alike(&self.questions, kept, &view.snapshot(), *end, violations);
+            check_closes_alike(&self.questions, kept, &view.snapshot(restores), *end, violations);
         }
         if !self.record.closed && (closing || self.due(moment, first, eventful)) {
-            self.record.snapshots.push(view.snapshot());
+            self.record.snapshots.push(view.snapshot(restores));
             self.record.closed = closing;
         }
         request.floor = Arc::new(view);
@@ -270,11 +285,12 @@ impl Observer {
     /// any client has seen the depot stale, or a wrong answer could hide between two right ones in the same state.
     fn note_sources(&mut self, view: &View, showing: &mut Vec<usize>) {
         showing.resize(view.sources.len(), usize::MAX);
+        let restores = self.record.restores;
         let depots = self.record.depots.iter_mut().zip(&mut self.last_stale);
         for ((source, (timeline, last_stale)), shown) in view.sources.iter().zip(depots).zip(showing) {
             let sightings = &mut timeline.sightings;
             if sightings.get(*shown).is_none_or(|seen| seen.source != *source) {
-                let mut recent = (0..sightings.len()).rev().take(4);
+                let mut recent = (0..sightings.len()).rev().take(4).filter(|&it| sightings[it].restores == restores);
                 *shown = recent.find(|&place| sightings[place].source == *source).unwrap_or(sightings.len());
             }
             let View { time, moment, .. } = *view;
@@ -293,6 +309,7 @@ impl Observer {
                 }
                 None => sightings.push(Sighting {
                     source: source.clone(),
+                    restores,
                     first: time,
                     last: time,
                     from: moment,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::Ms;
+use super::losses::LostRange;
 use super::questions::Definition;
 use super::uptake::Uptake;
 use super::violation::Violations;
@@ -29,6 +30,8 @@ pub struct Watched {
     pub snapshots: Vec<Snapshot>,
     /// Whether the last of `snapshots` is the closing one, which shows every window of the run.
     pub closed: bool,
+    /// How many times the roots were restored from a backup.
+    pub restores: usize,
     /// What the observer could tell from the answers alone.
     pub violations: Violations,
 }
@@ -70,6 +73,8 @@ pub struct Timeline {
 #[derive(Serialize, Deserialize)]
 pub struct Sighting {
     pub source: Source,
+    /// How many times the roots had been restored by then.
+    pub restores: usize,
     pub first: Ms,
     pub last: Ms,
     pub from: Ms,
@@ -85,6 +90,7 @@ pub struct Source {
     pub stale: bool,
     pub silent: Vec<(u32, Option<Ms>)>,
     pub reset_at: Option<Ms>,
+    pub lost: Vec<LostRange>,
 }
 
 /// At `at` the depot was first seen covered to `to` in its slowest row, or first seen so without being stale.
@@ -99,6 +105,8 @@ pub struct Reach {
 #[derive(Serialize, Deserialize)]
 pub struct Snapshot {
     pub moment: Ms,
+    /// How many times the roots had been restored by then.
+    pub restores: usize,
     pub sources: Vec<Source>,
     /// In order of key.
     pub rows: Vec<(Key, Row)>,

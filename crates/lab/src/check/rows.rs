@@ -1,6 +1,6 @@
 //! Sets the rows of a kept snapshot beside their truth.
 
-use super::faults::{Fault, Faults, clear_of};
+use super::faults::{Faults, clear_of};
 use super::questions::{Aggregate, Question, Within};
 use super::record::{Answered, Key, Row, Snapshot, Source, Watched};
 use super::truth::Piece;
@@ -139,7 +139,7 @@ pub fn check_while_well(
     }
     // Each depot's own check goes by the best that any client saw, so it misses one stream that stays behind. After a
     // wrong clock, though, a source may be ahead, and a row far behind it may still be current.
-    let wrong_clocks = faults.outages.iter().filter(|(_, outage)| outage.fault == Fault::Clock);
+    let wrong_clocks = faults.outages.iter().filter(|(_, outage)| outage.fault.is_clock());
     let true_until = wrong_clocks.map(|(_, outage)| outage.from).min().unwrap_or(Ms::MAX);
     for answer in answers.iter().filter(|it| it.moment < true_until && it.held_by > STALE_AFTER + LOG_TIME_SLACK) {
         found.add(Kind::Progress, answer.moment, || format!("all is well, but a row is held by {} ms", answer.held_by));

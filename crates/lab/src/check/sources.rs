@@ -3,13 +3,13 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use super::faults::{Fault, Faults, Node, clear_of, may_be_mistimed};
+use super::faults::{Faults, Node, clear_of, may_be_mistimed};
 use super::fleet::Fleet;
-use super::history::History;
+use super::history::{Histories, History};
 use super::record::{Answered, Sighting, Watched};
 use super::throttling::Ingress;
 use super::violation::{Kind, Violations};
-use super::{GRACE, LOG_TIME_SLACK, Ms, STALE_AFTER, throttling};
+use super::{GRACE, LOG_TIME_SLACK, Ms, STALE_AFTER, WORST_TIME_ERROR, throttling};
 
 /// The earliest that a source may be shown as stale.
 const MAY_BE_STALE_AFTER: Ms = 6000;
@@ -38,48 +38,48 @@ struct Case<'a> {
 pub fn check(
     fleet: &Fleet,
     depot: usize,
-    history: &History,
+    histories: &Histories,
     watched: &Watched,
     faults: &Faults,
     (ingress, backlogs): (&Ingress, &[Range<Ms>]),
     found: &mut Violations,
 ) {
-    let mut logged: HashMap<_, _> = fleet.depots[depot].sensors.iter().map(|&sensor| (sensor, Vec::new())).collect();
-    for (logged_at, readings) in &history.batches {
-        for reading in readings {
-            logged.entry(reading.sensor).or_default().push(*logged_at);
+    for (history, restores) in histories.iter() {
+        let mut logged: HashMap<_, _> =
+            fleet.depots[depot].sensors.iter().map(|&sensor| (sensor, Vec::new())).collect();
+        for (logged_at, readings) in &history.batches {
+            for reading in readings {
+                logged.entry(reading.sensor).or_default().push(*logged_at);
+            }
+        }
+        let wrong_clocks = faults.wrong_clocks(Some(depot));
+        let excused = watched.jumps().into_iter().chain(lost_with_hub(depot, history, watched, faults)).collect();
+        let (name, silences) = (&fleet.depots[depot].name, faults.silences(Node::Depot(depot)));
+        let case = Case {
+            fleet,
+            depot,
+            name,
+            history,
+            watched,
+            faults,
+            ingress,
+            backlogs,
+            logged,
+            silences,
+            wrong_clocks,
+            excused,
+        };
+        for seen in watched.depots[depot].sightings.iter().filter(|seen| restores.contains(&seen.restores)) {
+            case.check_sighting(seen, found);
+        }
+        // These span the whole run, and go by the history that is true at its end.
+        if restores.contains(&watched.restores) {
+            case.check_hubs(found);
+            case.check_silences_shown(found);
+            case.check_rows_current(found);
+            case.check_closing(found);
         }
     }
-    let wrong_clocks = faults.wrong_clocks(Some(depot));
-    let excused = watched.jumps().into_iter().chain(lost_with_hub(depot, history, watched, faults)).collect();
-    let (name, silences) = (&fleet.depots[depot].name, faults.silences(Node::Depot(depot)));
-    let case = Case {
-        fleet,
-        depot,
-        name,
-        history,
-        watched,
-        faults,
-        ingress,
-        backlogs,
-        logged,
-        silences,
-        wrong_clocks,
-        excused,
-    };
-    for seen in &watched.depots[depot].sightings {
-        check_count(name, history, seen, found);
-        case.check_reset(seen, found);
-        if seen.source.stale {
-            case.check_stale(seen, found);
-        } else {
-            case.check_fresh(seen, found);
-        }
-    }
-    case.check_hubs(found);
-    case.check_silences_shown(found);
-    case.check_rows_current(found);
-    case.check_closing(found);
 }
 
 /// All that can be asked of a depot whose record was lost: that its counts are ones it could have had, and that it is gone.
@@ -104,6 +104,20 @@ fn check_count(name: &str, history: &History, Sighting { source, from, .. }: &Si
 }
 
 impl Case<'_> {
+    fn check_sighting(&self, seen: &Sighting, found: &mut Violations) {
+        check_count(self.name, self.history, seen, found);
+        self.history.check_lost(self.name, seen, found);
+        self.check_reset(seen, found);
+        if seen.source.covered_to > Some(seen.until + WORST_TIME_ERROR) {
+            found.add(Kind::Clock, seen.from, || format!("{} is far in the future: {:?}", self.name, seen.source));
+        }
+        if seen.source.stale {
+            self.check_stale(seen, found);
+        } else {
+            self.check_fresh(seen, found);
+        }
+    }
+
     /// `reset_at` is the last covered time before the loss: nothing later was shown without it, and it never moves.
     fn check_reset(&self, Sighting { source, from, .. }: &Sighting, found: &mut Violations) {
         let History { reset_at, lost_at, .. } = *self.history;
@@ -241,7 +255,7 @@ impl Case<'_> {
 /// "If its hub was lost too, it may stay stale until that hub's other depots are back."
 pub(super) fn lost_with_hub(depot: usize, history: &History, watched: &Watched, faults: &Faults) -> Option<Range<Ms>> {
     let lost_at = history.lost_at?;
-    let outages = |node| faults.of(node).filter(|outage| outage.fault != Fault::Clock);
+    let outages = |node| faults.of(node).filter(|outage| outage.fault.takes_out());
     let back_at = outages(Node::Depot(depot)).find(|outage| outage.to >= lost_at)?.to;
     let hub = watched.depots[depot].hub_at(lost_at)?;
     let failure =

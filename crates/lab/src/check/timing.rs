@@ -146,7 +146,7 @@ fn incident(depot: usize, node: Node, outage: &Outage, watched: &Watched, faults
     let Outage { fault, from, to, .. } = *outage;
     let failed = Some(outage.node.clone());
     match node {
-        _ if fault == Fault::Clock => None,
+        _ if !fault.takes_out() => None,
         Node::Depot(other) => (other == depot).then_some(Incident { moment: to, fault, node: None }),
         Node::Hub(hub) => {
             (watched.depots[depot].hub_at(from) == Some(hub)).then_some(Incident { moment: from, fault, node: failed })

@@ -77,15 +77,16 @@ impl<'a> Truth<'a> {
         self.totals.into_inner().expect("no thread panicked")
     }
 
-    /// Adds one depot's part to every row, at the coverage that the row states for it.
-    pub fn add(&self, depot: usize, history: &History) -> Result<()> {
+    /// Adds one depot's part to every row, at the coverage that the row states for it, in the snapshots that were taken
+    /// after one of these numbers of restores.
+    pub fn add(&self, depot: usize, history: &History, restores: &[usize]) -> Result<()> {
         let db = sensor_table(self.fleet, self.fleet.depots[depot].sensors.iter().copied())?;
         let mut tables = Tables::new(&db, self.questions, depot as u32)?;
         let mut latest: HashMap<usize, Paired> = HashMap::new();
         let mut windows: HashMap<Key, Piece> = HashMap::new();
         let (mut done, mut was_afresh) = (0, false);
         let mut pieces = Vec::new();
-        let wants = self.wants(depot as u32, history);
+        let wants = self.wants(depot as u32, history, restores);
         let oldest_window = wants.values().flatten().filter_map(|want| want.key.window).min().unwrap_or(Ms::MAX);
         for ((batches, afresh), wants) in wants {
             let mut stretch = Vec::new();
@@ -123,14 +124,15 @@ impl<'a> Truth<'a> {
     }
 
     /// The rows that the depot can contribute to, by how many of its batches they cover and whether that is past a reset.
-    fn wants(&self, depot: u32, history: &History) -> BTreeMap<(usize, bool), Vec<Want>> {
+    fn wants(&self, depot: u32, history: &History, restores: &[usize]) -> BTreeMap<(usize, bool), Vec<Want>> {
         let mut wants: BTreeMap<_, Vec<Want>> = BTreeMap::new();
         let groups = self.questions.iter().zip(0..).flat_map(|(question, query)| {
             let own = question.groups.iter().zip(0..).filter(|(group, _)| group.depots.binary_search(&depot).is_ok());
             own.map(move |(_, group)| (query, group))
         });
         for id in groups {
-            for (snapshot, Snapshot { rows, sources, .. }) in self.snapshots.iter().enumerate() {
+            let taken_then = self.snapshots.iter().enumerate().filter(|(_, it)| restores.contains(&it.restores));
+            for (snapshot, Snapshot { rows, sources, .. }) in taken_then {
                 let first = rows.partition_point(|(key, _)| (key.query, key.group) < id);
                 let same_group = rows[first..].iter().take_while(|(key, _)| (key.query, key.group) == id);
                 for ((key, shown), row) in same_group.zip(first..) {

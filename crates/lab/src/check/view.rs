@@ -198,9 +198,9 @@ impl View {
         }
     }
 
-    pub fn snapshot(&self) -> Snapshot {
+    pub fn snapshot(&self, restores: usize) -> Snapshot {
         let rows = self.rows.iter().map(|(key, row)| (*key, row.clone())).collect();
-        Snapshot { moment: self.moment, sources: self.sources.clone(), rows }
+        Snapshot { moment: self.moment, restores, sources: self.sources.clone(), rows }
     }
 }
 
@@ -224,5 +224,5 @@ fn number_source(source: &api::Source, fleet: &Fleet) -> Option<(usize, Source)>
         name => Some(fleet.hub(name.as_ref()?)? as u32),
     };
     let api::Source { covered_to, readings, stale, reset_at, .. } = *source;
-    Some((depot, Source { hub, covered_to, readings, stale, silent, reset_at }))
+    Some((depot, Source { hub, covered_to, readings, stale, silent, reset_at, lost: source.lost.clone() }))
 }

@@ -40,6 +40,10 @@ pub enum Kind {
     Malformed,
     /// A node died that nobody killed.
     Crash,
+    /// `lost` names readings that nothing destroyed, or fails to name some that are left out.
+    Lost,
+    /// Something happened that must raise an alarm, and none was raised.
+    Alarm,
     /// A fault was injected and did not take effect, so the run shows less than it claims.
     Ineffective,
 }

@@ -147,6 +147,7 @@ fn source(fleet: &Fleet, sent: &Sent, depot: usize, second: Ms) -> Source {
         stale,
         silent: fleet.depots[depot].sensors.iter().filter_map(silent).collect(),
         reset_at: (sent.loss.is_some() && to > RESET_AT).then_some(RESET_AT),
+        lost: Vec::new(),
     }
 }
 

@@ -2,7 +2,10 @@
 //!
 //! Each fault must also [prove](proof) that it took effect. One that cannot is a violation, and fails the run.
 
+mod clone;
+mod files;
 mod proof;
+mod restore;
 #[cfg(test)]
 mod tests;
 
@@ -15,20 +18,25 @@ use rand::seq::IndexedRandom;
 use rustix::process::Signal;
 use serde_json::Value;
 use tokio::sync::{Mutex, OwnedMutexGuard};
-use tokio::task::block_in_place;
+use tokio::task::{JoinSet, block_in_place};
 
+use self::clone::DepotClone;
+use self::files::Bit;
 use self::proof::{Canary, ClockProbe, Contents, Drops};
-use super::client::Role;
+use self::restore::Restore;
+use super::client::{Node, Role};
 use super::clock::{Stopwatch, now};
 use super::feeder::Feed;
 use super::firewall::{Cuts, Firewall};
+use super::harsh;
 use super::network::Network;
 use super::plan::{Dice, Plan};
 use super::schedule::{COPY_AGE, Planned, Target};
-use crate::check::Ms;
 use crate::check::faults::{Fault, Outage};
 use crate::check::fleet::Fleet;
+use crate::check::losses::{Cause, Destroyed};
 use crate::check::violation::{Kind, Violations};
+use crate::check::{GRACE, Ms};
 
 /// How long a healthy depot may take to finish the batch that it has in hand.
 const BATCH_WITHIN: Duration = Duration::from_secs(15);
@@ -36,12 +44,16 @@ const BATCH_WITHIN: Duration = Duration::from_secs(15);
 const STATUS_WITHIN: Duration = Duration::from_millis(500);
 /// A fault of the leader follows at least 20 s in which every root was well, so there must be one.
 const LEADER_WITHIN: Duration = Duration::from_secs(5);
-/// How far a wrong clock is ahead, in seconds.
-const CLOCK_ERRORS: [f64; 9] = [-86_400.0, -3600.0, -90.0, -5.0, -1.5, 1.5, 5.0, 90.0, 3600.0];
+/// How far a wrong clock is ahead.
+const CLOCK_ERRORS: [Ms; 9] = [-86_400_000, -3_600_000, -90_000, -5000, -1500, 1500, 5000, 90_000, 3_600_000];
+const YEAR: Ms = 365 * 86_400_000;
+/// The root that is given the backup. The others join it.
+const FIRST_ROOT: Target = Target::Root(0);
 
 #[derive(Clone, Copy)]
 enum Step {
     CopyDisk,
+    BackUp,
     Begin,
     End,
 }
@@ -59,6 +71,34 @@ struct Active {
     was_stopped: bool,
     clock: Option<ClockProbe>,
     canary: Option<Canary>,
+    clone: Option<DepotClone>,
+}
+
+/// What outlasts one step of the schedule.
+#[derive(Default)]
+struct Books {
+    restores: BTreeMap<usize, Restore>,
+    found: Violations,
+    /// Checks that must wait for a root to answer.
+    later: JoinSet<Violations>,
+}
+
+impl Books {
+    fn check_later(
+        &mut self,
+        (kind, what): (Kind, String),
+        within: Ms,
+        check: impl Future<Output = Result<()>> + Send + 'static,
+    ) {
+        self.later.spawn(async move {
+            let outcome = tokio::time::timeout(Duration::from_millis(within as u64), check).await;
+            let mut found = Violations::default();
+            if let Err(flaw) = outcome.with_context(|| format!("after {within} ms")).flatten() {
+                found.add(kind, now(), || format!("{what}: {flaw:#}"));
+            }
+            found
+        });
+    }
 }
 
 pub struct Injector<'a> {
@@ -74,26 +114,29 @@ impl Injector<'_> {
     /// Faults of nodes on other machines are passed over.
     pub async fn run(self, schedule: &[Planned]) -> Result<(Vec<Outage>, Violations)> {
         let mut steps: BTreeMap<Ms, Vec<(usize, Step)>> = BTreeMap::new();
-        for (id, Planned { fault, during, .. }) in schedule.iter().enumerate() {
-            if *fault == Fault::OldCopy {
-                steps.entry(during.start - COPY_AGE).or_default().push((id, Step::CopyDisk));
+        for (id, Planned { target, fault, during }) in schedule.iter().enumerate() {
+            let mut add = |at, step| steps.entry(at).or_default().push((id, step));
+            match fault {
+                Fault::OldCopy | Fault::Clone => add(during.start - COPY_AGE, Step::CopyDisk),
+                Fault::Restore if *target == FIRST_ROOT => add(harsh::backup_time(during.start), Step::BackUp),
+                _ => {}
             }
-            steps.entry(during.start).or_default().push((id, Step::Begin));
-            steps.entry(during.end).or_default().push((id, Step::End));
+            add(during.start, Step::Begin);
+            add(during.end, Step::End);
         }
         let mut active: BTreeMap<usize, Active> = BTreeMap::new();
         let (mut outages, mut in_force, mut drops) = (Vec::new(), Cuts::default(), Drops::default());
-        let mut found = Violations::default();
+        let mut books = Books::default();
         for (at, steps) in steps {
             self.clock.reach(at).await;
             // Proofs come first, so that the time they take is not charged to the recovery.
             let ending = steps.iter().filter(|(_, step)| matches!(step, Step::End));
-            let ending: Vec<_> = ending.filter_map(|(id, _)| Some((schedule[*id].fault, active.get(id)?))).collect();
-            if ending.iter().any(|(fault, _)| fault.cuts()) {
+            let ending: Vec<_> = ending.filter_map(|(id, _)| Some((&schedule[*id], active.get(id)?))).collect();
+            if ending.iter().any(|(planned, _)| planned.fault.cuts()) {
                 drops = block_in_place(|| Drops::read(self.firewall))?;
             }
-            for (fault, it) in ending {
-                self.require(block_in_place(|| prove(fault, it, &drops)), it.node, fault, &mut found);
+            for (planned, it) in ending {
+                self.require(self.prove(planned, it, &drops).await, it.node, planned.fault, &mut books.found);
             }
 
             let to = now();
@@ -102,23 +145,23 @@ impl Injector<'_> {
                 match step {
                     Step::CopyDisk => {
                         let Some(node) = self.node(target).await else { continue };
-                        self.copy_disk(target, node).await?;
+                        self.copy_disk(target, node, fault).await?;
                     }
+                    Step::BackUp => drop(books.restores.insert(id, Restore::back_up(&self.network.nodes, id)?)),
                     Step::Begin => {
                         let Some(node) = self.node(target).await else {
                             if matches!(target, Target::Leader | Target::Follower(_)) && self.has_every_root() {
+                                let found = &mut books.found;
                                 found.add(Kind::Progress, now(), || format!("no root leads, to be given {fault:?}"));
                             }
                             continue;
                         };
-                        active.insert(
-                            id,
-                            Active { dropped: drops.of(node), ..self.begin(id, target, node, fault).await? },
-                        );
+                        let begun = self.begin(schedule, id, node, &mut books).await?;
+                        active.insert(id, Active { dropped: drops.of(node), ..begun });
                     }
                     Step::End => {
                         let Some(it) = active.remove(&id) else { continue };
-                        block_in_place(|| self.end(fault, &it, &mut found))?;
+                        self.end(id, fault, &it, &mut books).await?;
                         let node = self.network.nodes.nodes[it.node].name.clone();
                         outages.push(Outage { node, fault, from: it.from.unwrap_or(to), to });
                     }
@@ -138,6 +181,8 @@ impl Injector<'_> {
             }
         }
         outages.sort_by_key(|outage| outage.from);
+        let Books { mut found, later, .. } = books;
+        later.join_all().await.into_iter().for_each(|more| found.merge(more));
         Ok((outages, found))
     }
 
@@ -199,26 +244,31 @@ impl Injector<'_> {
         Ok(Some(feed.with_context(|| format!("{} takes no readings", self.fleet.depots[depot].name))?))
     }
 
-    async fn copy_disk(&self, target: Target, node: usize) -> Result<()> {
+    async fn copy_disk(&self, target: Target, node: usize, fault: Fault) -> Result<()> {
         let mut feed = self.hold_feeder(target).await?;
-        feed.iter_mut().for_each(|feed| feed.disk_copied());
+        feed.iter_mut().filter(|_| fault == Fault::OldCopy).for_each(|feed| feed.disk_copied());
         block_in_place(|| self.network.copy_disk(node))
     }
 
-    async fn begin(&self, id: usize, target: Target, node: usize, fault: Fault) -> Result<Active> {
+    async fn begin(&self, schedule: &[Planned], id: usize, node: usize, books: &mut Books) -> Result<Active> {
+        let Planned { target, fault, ref during } = schedule[id];
         let mut active = Active { node, pid: proof::running(self.network.pid(node)), ..Active::default() };
-        let (nodes, mut detail) = (&self.network.nodes, String::new());
+        let (nodes, mut dice, mut detail) = (&self.network.nodes, self.plan.dice(Dice::Steps, id), String::new());
+        let Node { name, data, .. } = &nodes.nodes[node];
         match fault {
-            Fault::Clock => {
-                let seconds = CLOCK_ERRORS.choose(&mut self.plan.dice(Dice::Steps, id)).expect("there are some");
-                self.network.rig(node)?.set_clock(*seconds)?;
-                active.clock = Some(ClockProbe::start(nodes.api(&nodes.nodes[node]).1, (seconds * 1000.0) as Ms));
-                detail = format!(" {seconds:+} s");
+            Fault::Clock | Fault::WrongYear => {
+                // A machine whose clock has no battery boots in the first minutes of 1970.
+                let years = [60_000 - now() / 1000 * 1000, -3 * YEAR, YEAR, 10 * YEAR];
+                let errors = if fault == Fault::Clock { &CLOCK_ERRORS[..] } else { &years };
+                let error = *errors.choose(&mut dice).expect("there are some");
+                self.network.rig(node)?.set_clock(error as f64 / 1000.0)?;
+                active.clock = Some(ClockProbe::start(nodes.api(&nodes.nodes[node]).1, error));
+                detail = format!(" {:+} s", error as f64 / 1000.0);
             }
             // The node goes first, so that it never sees its disk fail. Dying syncs nothing.
             Fault::PowerLoss => {
                 self.network.signal(node, Signal::KILL);
-                active.canary = Some(Canary::write(&nodes.nodes[node].data)?);
+                active.canary = Some(Canary::write(data)?);
                 block_in_place(|| self.network.rig(node)?.cut_power())?;
             }
             Fault::Pause => self.network.signal(node, Signal::STOP),
@@ -228,52 +278,89 @@ impl Injector<'_> {
                 self.network.signal(node, Signal::KILL);
                 feed.iter_mut().for_each(|feed| feed.disk_lost(now()));
             }
-            _ => {}
+            Fault::Restore => {
+                if let Some(restore) = books.restores.get_mut(&id) {
+                    restore.begin().await?;
+                }
+                self.network.signal(node, Signal::KILL);
+            }
+            Fault::Damage => {
+                let mut feed = self.hold_feeder(target).await?;
+                self.network.signal(node, Signal::KILL);
+                // A process that is still dying may write. If it does not die, the proof at the end says so.
+                let _ = block_in_place(|| proof::dead(active.pid));
+                let offline = |it: &Planned| (it.target, it.fault, it.during.end) == (target, Fault::Drop, during.end);
+                let bit = block_in_place(|| Bit::choose(data, schedule.iter().any(offline), &mut dice))?;
+                if let Some((feed, [after, until])) = feed.as_mut().zip(files::span(data, &bit.file)?) {
+                    let cause = Cause::Damage { at: now(), batches: feed.batches() };
+                    feed.destroyed = Some(Destroyed { cause, after, until });
+                }
+                self.require(block_in_place(|| bit.flip()), node, fault, &mut books.found);
+                detail = format!(" {bit:?}");
+            }
+            Fault::Clone => {
+                active.clone = Some(DepotClone::start(self.network, node)?);
+                let failure = (Kind::Alarm, format!("no alarm says that there is a copy of {name}"));
+                books.check_later(failure, during.end - during.start + GRACE, clone::alarm(nodes, &nodes.nodes[node]));
+            }
+            // The firewall makes the cuts, and a depot that has a short retention trims by itself.
+            Fault::Drop | Fault::Cut | Fault::Mute | Fault::Deaf | Fault::CutFromRoots | Fault::Trim => {}
+            Fault::FullDisk => bail!("the lab cannot fill a disk"),
         }
-        if !matches!(target, Target::Depot(_)) || fault == Fault::Clock {
-            eprintln!(
-                "{:7.1} s  {fault:?} {}{detail}",
-                self.clock.elapsed() as f64 / 1000.0,
-                self.network.nodes.nodes[node].name
-            );
+        if !matches!(target, Target::Depot(_)) || !fault.takes_out() || fault == Fault::Damage {
+            eprintln!("{:7.1} s  {fault:?} {name}{detail}", self.clock.elapsed() as f64 / 1000.0);
         }
         Ok(active)
     }
 
+    /// Looks for a fault's effect while it is still in force. A new kind of fault does not compile until it has a proof.
+    async fn prove(&self, &Planned { target, fault, .. }: &Planned, active: &Active, drops: &Drops) -> Result<()> {
+        match fault {
+            Fault::Drop | Fault::Cut | Fault::Mute | Fault::Deaf | Fault::CutFromRoots => {
+                let ran = active.from.filter(|_| !active.was_stopped).map_or(0, |from| now() - from);
+                drops.prove(active.node, fault, active.dropped, ran)
+            }
+            Fault::Pause => block_in_place(|| proof::paused(active.pid)),
+            Fault::Kill | Fault::Wipe | Fault::OldCopy | Fault::PowerLoss | Fault::Restore | Fault::Damage => {
+                block_in_place(|| proof::dead(active.pid))
+            }
+            Fault::Clock | Fault::WrongYear => active.clock.as_ref().context("its clock was not set")?.saw_it(),
+            Fault::Clone => active.clone.as_ref().context("no copy was started")?.prove().await,
+            Fault::Trim => {
+                let mut feed = self.hold_feeder(target).await?.context("only depots trim")?;
+                let until = Some(files::trimmed_to(&self.network.nodes.nodes[active.node].data)?);
+                feed.destroyed = Some(Destroyed { cause: Cause::Trimming, after: None, until });
+                Ok(())
+            }
+            Fault::FullDisk => bail!("the lab cannot fill a disk"),
+        }
+    }
+
     /// What became of a disk can be seen only here, between putting it back and starting its node.
-    fn end(&self, fault: Fault, active: &Active, found: &mut Violations) -> Result<()> {
-        let (node, data) = (active.node, &self.network.nodes.nodes[active.node].data);
+    async fn end(&self, id: usize, fault: Fault, active: &Active, books: &mut Books) -> Result<()> {
+        let (node, listing) = (active.node, &self.network.nodes.nodes[active.node]);
         match fault {
             Fault::Pause => self.network.signal(node, Signal::CONT),
-            Fault::Clock => self.network.rig(node)?.set_clock(0.0)?,
-            Fault::PowerLoss => self.network.rig(node)?.restore_power()?,
-            Fault::Wipe | Fault::OldCopy => {
+            Fault::Clock | Fault::WrongYear => self.network.rig(node)?.set_clock(0.0)?,
+            Fault::PowerLoss => block_in_place(|| self.network.rig(node)?.restore_power())?,
+            Fault::Wipe | Fault::OldCopy | Fault::Restore => {
                 let copy = self.network.copy_path(node);
                 let is_right = copy.exists() == (fault == Fault::OldCopy);
                 let proof = is_right.then_some(()).context("the copy of its disk is missing, or should not be there");
-                let contents = Contents::of(&copy)?;
-                self.network.lose_disk(node)?;
-                self.require(proof.and_then(|()| contents.are_in(data)), node, fault, found);
+                let contents = block_in_place(|| Contents::of(&copy))?;
+                block_in_place(|| self.network.lose_disk(node))?;
+                let proof = proof.and_then(|()| block_in_place(|| contents.are_in(&listing.data)));
+                self.require(proof, node, fault, &mut books.found);
             }
             _ => {}
         }
         if let Some(canary) = &active.canary {
-            self.require(canary.is_lost(), node, fault, found);
+            self.require(canary.is_lost(), node, fault, &mut books.found);
         }
-        if fault.kills() { self.network.start(node) } else { Ok(()) }
-    }
-}
-
-/// Looks for a fault's effect while it is still in force. A new kind of fault does not compile until it has a proof.
-fn prove(fault: Fault, active: &Active, drops: &Drops) -> Result<()> {
-    match fault {
-        Fault::Drop | Fault::Cut | Fault::Mute | Fault::Deaf | Fault::CutFromRoots => {
-            let ran = active.from.filter(|_| !active.was_stopped).map_or(0, |from| now() - from);
-            drops.prove(active.node, fault, active.dropped, ran)
+        if let Some(restore) = books.restores.remove(&id) {
+            let failure = (Kind::Ineffective, "nothing shows that the roots were restored".into());
+            books.check_later(failure, 2 * GRACE, restore.end(listing).await?);
         }
-        Fault::Pause => proof::paused(active.pid),
-        Fault::Kill | Fault::Wipe | Fault::OldCopy | Fault::PowerLoss => proof::dead(active.pid),
-        Fault::Clock => active.clock.as_ref().context("its clock was not set")?.saw_it(),
-        Fault::FullDisk => bail!("the lab cannot fill a disk"),
+        if fault.kills() { block_in_place(|| self.network.start(node)) } else { Ok(()) }
     }
 }

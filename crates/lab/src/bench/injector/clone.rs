@@ -1,0 +1,72 @@
+//! A second process on an image of a depot's disk, with the depot's name and keys and no sensors.
+
+use std::net::TcpListener;
+use std::process::{Child, Command};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use serde_json::Value;
+
+use super::proof;
+use crate::bench::client::{Api, Node, Nodes, Role};
+use crate::bench::network::{Network, spawn};
+
+/// The alarms that a depot can have without there being two of it.
+const OTHER_ALARMS: [&str; 3] = ["stale", "silent", "damaged"];
+
+/// It is killed when this is dropped.
+pub struct DepotClone {
+    process: Child,
+    api: Api,
+}
+
+impl DepotClone {
+    /// Runs on the copy that was last taken of the depot's disk.
+    pub fn start(network: &Network, node: usize) -> Result<DepotClone> {
+        let depot = &network.nodes.nodes[node];
+        let data = depot.data.with_added_extension("clone");
+        let _ = std::fs::remove_dir_all(&data);
+        std::fs::rename(network.copy_path(node), &data)?;
+
+        let address = TcpListener::bind((depot.host.as_str(), 0))?.local_addr()?;
+        let mut words = depot.command.clone();
+        words[depot.place_of("--data")?] = data.display().to_string();
+        words[depot.place_of("--http")?] = address.to_string();
+        let mut command = Command::new(&words[0]);
+        command.args(&words[1..]);
+        let process = spawn(command, &depot.log.with_added_extension("clone"))?;
+        Ok(DepotClone { process, api: network.nodes.api_at(&format!("http://{address}")) })
+    }
+
+    /// It must still be running, and have spoken to some hub.
+    pub async fn prove(&self) -> Result<()> {
+        ensure!(proof::running(Some(self.process.id() as i32)).is_some(), "the copy is not running");
+        let sent = self.api.metric("tiertrack_link_sent_bytes_total").await;
+        ensure!(sent > Some(0.0), "the copy has sent no hub anything");
+        Ok(())
+    }
+}
+
+impl Drop for DepotClone {
+    fn drop(&mut self) {
+        let _ = self.process.kill();
+        let _ = self.process.wait();
+    }
+}
+
+/// Ends when some root shows an alarm that only a copy of the depot explains.
+pub fn alarm(nodes: &Nodes, depot: &Node) -> impl Future<Output = Result<()>> + use<> {
+    let (name, roots): (_, Vec<_>) = (depot.name.clone(), nodes.of(Role::Root).map(|it| nodes.api(it).1).collect());
+    async move {
+        for root in roots.iter().cycle() {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let Ok(alarms) = root.get("/api/v1/alarms").await else { continue };
+            let alarms: Value = serde_json::from_str(&alarms)?;
+            let mut all = ["active", "cleared"].iter().filter_map(|list| alarms[list].as_array()).flatten();
+            if all.any(|alarm| alarm["depot"] == name && !OTHER_ALARMS.iter().any(|kind| alarm["kind"] == *kind)) {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
