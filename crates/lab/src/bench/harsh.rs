@@ -86,8 +86,8 @@ impl Planner<'_> {
         let restores = self.root_faults();
         self.old_copies_become_wipes(&restores);
         self.trims(&depots);
-        self.damaged_depots();
         self.clones(&restores);
+        self.damaged_depots();
         self.wrong_years(&depots);
         self.keep_clock_faults_that_can_show();
     }
@@ -215,7 +215,7 @@ impl Planner<'_> {
     /// such event for each depot.
     fn undisturbed(&mut self, depots: &[Target], during: Range<Ms>) -> Option<Target> {
         let is_in_the_way = |it: &&Planned| {
-            matches!(it.fault, Fault::Wipe | Fault::OldCopy | Fault::Damage | Fault::Trim)
+            matches!(it.fault, Fault::Wipe | Fault::OldCopy | Fault::Damage | Fault::Trim | Fault::Clone)
                 || overlap(&it.during, &during)
         };
         let taken: Vec<_> = self.planned.iter().filter(is_in_the_way).map(|it| it.target).collect();
@@ -238,7 +238,9 @@ impl Planner<'_> {
     /// Half of them have been offline for a while, so that their newest readings are not covered.
     fn damaged_depots(&mut self) {
         let depots = self.all_depots();
-        self.lane(1000..8000, &[Fault::Damage], |planner, fault, from, length| {
+        // Each depot is damaged once at most, so a small fleet must not be used up early in a long run.
+        let longest_gap = (4 * self.end / depots.len() as Ms).max(8000);
+        self.lane(1000..longest_gap, &[Fault::Damage], |planner, fault, from, length| {
             let down = planner.restart_at(from + length);
             let Some(depot) = planner.undisturbed(&depots, from - REST..down.end + REST) else { return };
             let offline = (depot, Fault::Drop, from..down.end);

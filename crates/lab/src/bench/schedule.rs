@@ -90,7 +90,7 @@ impl Planner<'_> {
     pub fn add(&mut self, target: Target, fault: Fault, from: Ms, length: Ms) {
         let during = from..(from + length).min(self.stop_after(from));
         let needs = |fault, during: &Range<Ms>| {
-            during.start - if fault == Fault::OldCopy { COPY_AGE } else { 0 }..during.end + REST
+            during.start - if matches!(fault, Fault::OldCopy | Fault::Clone) { COPY_AGE } else { 0 }..during.end + REST
         };
         let loses_disk = |fault| matches!(target, Target::Depot(_)) && matches!(fault, Fault::Wipe | Fault::OldCopy);
         let ours = needs(fault, &during);

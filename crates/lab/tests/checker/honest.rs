@@ -202,7 +202,12 @@ fn frame(fleet: &Fleet, sent: &[Sent], second: Ms, closing: bool) -> Frame {
 impl Run {
     pub fn honest() -> Run {
         let fleet = fleet();
-        let sent: Vec<_> = (0..fleet.depots.len()).map(|depot| sent(&fleet, depot)).collect();
+        Run::of((0..fleet.depots.len()).map(|depot| sent(&fleet, depot)).collect())
+    }
+
+    /// The honest answers over these readings.
+    pub fn of(sent: Vec<Sent>) -> Run {
+        let fleet = fleet();
         let frames = (0..=SECONDS + 1).map(|second| frame(&fleet, &sent, second, second > SECONDS)).collect();
         let outage = |node: &str, fault, from, to| Outage { node: node.into(), fault, from: at(from), to: at(to) };
         Run {

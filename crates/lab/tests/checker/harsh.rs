@@ -1,0 +1,213 @@
+//! Damage, trimming, restores, clones and wrong years: what each allows, and that it allows nothing more.
+
+use tiertrack_lab::check::Ms;
+use tiertrack_lab::check::api::Source;
+use tiertrack_lab::check::faults::{Fault, Outage};
+use tiertrack_lab::check::history::Reading;
+use tiertrack_lab::check::losses::{Cause, Destroyed};
+use tiertrack_lab::check::observer::Event;
+use tiertrack_lab::check::violation::Kind::{self, *};
+
+use super::honest::{Run, at};
+use super::{HONEST, LAST, found, found_in_events, shift};
+
+const YEAR: Ms = 365 * 86_400_000;
+
+fn outage(node: &str, fault: Fault, from: Ms, to: Ms) -> Outage {
+    Outage { node: node.into(), fault, from: at(from), to: at(to) }
+}
+
+/// From one second on, the answers leave out some of a depot's batches, and its source lists them as lost.
+fn lose(run: &mut Run, depot: usize, batches: std::ops::RangeInclusive<usize>, from_second: usize) {
+    let mut counted = run.sent.clone();
+    let gone: Vec<_> = counted[depot].batches.drain(batches).filter_map(|batch| batch.logged_at).collect();
+    run.frames[from_second..].clone_from_slice(&Run::of(counted).frames[from_second..]);
+    list(run, depot, &[(gone[0], gone[gone.len() - 1])], from_second);
+}
+
+fn list(run: &mut Run, depot: usize, lost: &[(Ms, Ms)], from_second: usize) {
+    run.frames[from_second..].iter_mut().for_each(|frame| frame.sources[depot].lost = lost.into());
+}
+
+/// While d2 is cut off, and covered to 39 s, a bit flips in the file that holds its log from 30 s to 50 s.
+fn damage(run: &mut Run) {
+    let cause = Cause::Damage { at: at(55), batches: 55 };
+    run.sent[1].destroyed = Some(Destroyed { cause, after: Some(at(30)), until: Some(at(50)) });
+}
+
+fn found_after_damage(doctor: impl FnOnce(&mut Run)) -> Vec<Kind> {
+    found(|run| {
+        damage(run);
+        lose(run, 1, 45..=49, 62);
+        doctor(run);
+    })
+}
+
+#[test]
+fn accepts_damage_that_costs_nothing_or_whose_cost_is_listed() {
+    assert_eq!(found(damage), []);
+    assert_eq!(found_after_damage(|_| {}), []);
+}
+
+#[test]
+fn rejects_damaged_readings_that_are_left_out_without_being_listed() {
+    assert_eq!(found_after_damage(|run| list(run, 1, &[], 0)), [Count, Bound]);
+    assert_eq!(found_after_damage(|run| run.frames[77].sources[1].lost.clear()), [Lost], "in one answer");
+    assert_eq!(found_after_damage(|run| list(run, 1, &[(at(46), at(50))], 62)), [Count, Bound], "in part");
+}
+
+#[test]
+fn rejects_readings_that_are_listed_as_lost_and_still_count() {
+    let only_listed = |run: &mut Run| {
+        damage(run);
+        list(run, 1, &[(at(45), at(50))], 62);
+    };
+    assert_eq!(found(only_listed), [Count, Bound]);
+}
+
+#[test]
+fn rejects_a_loss_that_is_wider_than_the_damaged_file_or_has_no_cause() {
+    let with = |change: fn(&mut Destroyed)| found_after_damage(|run| change(run.sent[1].destroyed.as_mut().unwrap()));
+    assert_eq!(with(|file| file.until = Some(at(49) + 10)), []);
+    assert_eq!(with(|file| file.until = Some(at(49) + 9)), [Lost]);
+    assert_eq!(with(|file| file.after = Some(at(45) + 9)), []);
+    assert_eq!(with(|file| file.after = Some(at(45) + 10)), [Lost]);
+    assert_eq!(with(|file| file.cause = Cause::Damage { at: at(70), batches: 70 }), [Lost], "listed too early");
+    assert_eq!(with(|file| file.cause = Cause::Trimming), [Lost], "trimmed before it was covered");
+    assert_eq!(found_after_damage(|run| run.sent[1].destroyed = None), [Lost]);
+}
+
+#[test]
+fn rejects_the_loss_of_readings_that_were_logged_after_the_damage() {
+    let newest_file = |batches| {
+        let file = Destroyed { cause: Cause::Damage { at: at(48), batches }, after: None, until: None };
+        found_after_damage(|run| run.sent[1].destroyed = Some(file))
+    };
+    assert_eq!([50, 49].map(newest_file), [vec![], vec![Lost]]);
+}
+
+#[test]
+fn rejects_damage_to_covered_readings_that_changes_an_answer_or_passes_for_a_lost_disk() {
+    let covered = |run: &mut Run| {
+        damage(run);
+        lose(run, 1, 35..=49, 62);
+    };
+    assert!(found(covered).contains(&Count));
+    let reset = |run: &mut Run| run.frames[62..].iter_mut().for_each(|it| it.sources[1].reset_at = Some(at(39)));
+    assert_eq!(found_after_damage(reset), [Reset]);
+}
+
+/// The roots are down from 108 s, and at 110 s answer as they did at 105 s.
+fn restored() -> Run {
+    let mut run = HONEST.clone();
+    run.frames[110] = run.frames[105].clone();
+    run.frames[110].time = at(110);
+    run.outages.extend(["r1", "r2", "r3"].map(|root| outage(root, Fault::Restore, 108, 110)));
+    run
+}
+
+/// Judges such a run, as if the backup had been asked for just before one second's answers.
+fn found_with_backup(run: &Run, backup: Option<Ms>) -> Vec<Kind> {
+    found_in_events(run, |events| {
+        let time = |event: &Event| match event {
+            Event::Asking { at, .. } | Event::Received { at, .. } => *at,
+            _ => 0,
+        };
+        events.retain(|event| !(at(108)..at(110)).contains(&time(event)));
+        for (second, event) in backup.into_iter().flat_map(|it| [(it, Event::BackingUp), (110, Event::Restored)]) {
+            events.insert(events.iter().position(|it| time(it) >= at(second)).unwrap(), event);
+        }
+    })
+}
+
+#[test]
+fn a_restore_may_take_answers_back_to_its_backup_once_and_no_further() {
+    assert_eq!(found_with_backup(&restored(), Some(106)), []);
+    assert_eq!(found_with_backup(&restored(), Some(107)), [Backward], "further than the backup");
+    assert_eq!(found_with_backup(&restored(), None), [Backward], "with no restore");
+    let mut run = restored();
+    run.frames[113].version = 111;
+    assert_eq!(found_with_backup(&run, Some(106)), [Backward], "a second time");
+}
+
+#[test]
+fn rejects_a_double_count_a_wrong_value_or_a_stuck_depot_after_a_restore() {
+    let after = |doctor: fn(&mut Run)| {
+        let mut run = restored();
+        doctor(&mut run);
+        found_with_backup(&run, Some(106))
+    };
+    assert_eq!(after(|run| run.frames[111..].iter_mut().for_each(|frame| frame.sources[0].readings += 4)), [Count]);
+    assert_eq!(after(|run| run.rows("openings", LAST..=LAST).take(1).for_each(|row| shift(row, 1.0))), [Bound]);
+    let stuck = after(|run| {
+        let source = Source { stale: true, ..run.frames[110].sources[0].clone() };
+        run.frames[111..].iter_mut().for_each(|frame| frame.sources[0] = source.clone());
+    });
+    assert!(stuck.contains(&Progress) && stuck.contains(&Count));
+}
+
+#[test]
+fn restored_roots_may_lack_what_was_trimmed_if_they_say_so() {
+    let trimmed_to = |until: Option<Ms>, is_listed: bool| {
+        let mut run = restored();
+        run.sent[0].destroyed =
+            until.map(|until| Destroyed { cause: Cause::Trimming, after: None, until: Some(until) });
+        lose(&mut run, 0, 104..=105, 111);
+        if !is_listed {
+            list(&mut run, 0, &[], 0);
+        }
+        found_with_backup(&run, Some(106))
+    };
+    assert_eq!(trimmed_to(Some(at(106)), true), []);
+    assert_eq!(trimmed_to(Some(at(106)), false), [Count, Bound]);
+    assert_eq!(trimmed_to(Some(at(105)), true), [Lost]);
+    assert_eq!(trimmed_to(None, true), [Lost]);
+}
+
+#[test]
+fn a_clone_a_trim_and_a_wrong_year_excuse_no_staleness_and_no_reset() {
+    for fault in [Fault::Clone, Fault::Trim, Fault::WrongYear] {
+        assert_eq!(found(|run| run.outages[0].fault = fault), [Progress]);
+        let reset = |run: &mut Run| {
+            run.outages.push(outage("d1", fault, 100, 130));
+            run.frames[120..].iter_mut().for_each(|frame| frame.sources[0].reset_at = Some(at(110)));
+        };
+        assert_eq!(found(reset), [Reset]);
+    }
+}
+
+#[test]
+fn a_wrong_year_excuses_no_rejection_and_no_time_that_is_years_out() {
+    let with = |node: &str, fault, doctor: fn(&mut Run)| {
+        found(|run| {
+            run.outages.push(outage(node, fault, 100, 150));
+            doctor(run);
+        })
+    };
+    let reject =
+        |run: &mut Run| run.sent[0].batches[120].rejected.push(Reading { sensor: 0, time: at(120) + 1, value: 1.0 });
+    assert_eq!([Fault::Clock, Fault::WrongYear].map(|fault| with("d1", fault, reject)), [vec![], vec![Receipt]]);
+
+    assert_eq!(with("d1", Fault::WrongYear, |run| run.sent[0].mistimed.push((at(120), at(122)))), []);
+    assert_eq!(with("d1", Fault::WrongYear, |run| run.sent[0].mistimed.push((at(120), at(120) + YEAR))), [Clock]);
+    assert!(
+        with("d1", Fault::WrongYear, |run| run.frames[LAST].sources[0].covered_to = Some(at(0) + YEAR))
+            .contains(&Clock)
+    );
+
+    let mut run = HONEST.clone();
+    run.outages.push(outage("r1", Fault::WrongYear, 100, 150));
+    let answers_behind = |error: Ms| {
+        let found = found_in_events(&run, |events| {
+            for event in events {
+                if let Event::Received { root: 0, frame, .. } = event
+                    && frame.time == at(123)
+                {
+                    frame.time -= error;
+                }
+            }
+        });
+        found.contains(&Clock)
+    };
+    assert_eq!([3_600_000, YEAR].map(answers_behind), [false, true]);
+}
