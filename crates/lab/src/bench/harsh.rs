@@ -223,10 +223,12 @@ impl Planner<'_> {
         free.choose(&mut self.rng).map(|depot| **depot)
     }
 
+    /// They are left alone until their first chance to trim. But a change of queries or a wrong clock may put that off,
+    /// so how much they have trimmed is looked at only when every other fault is over.
     fn trims(&mut self, depots: &[Target]) {
         for _ in 0..TRIMMED_DEPOTS {
-            if let Some(depot) = self.undisturbed(depots, 0..TRIMMED_BY + REST) {
-                self.add_all(&[(depot, Fault::Trim, 0..TRIMMED_BY)]);
+            if let Some(target) = self.undisturbed(depots, 0..TRIMMED_BY).filter(|_| self.end > TRIMMED_BY) {
+                self.planned.push(Planned { target, fault: Fault::Trim, during: 0..self.end + 2 * REST });
             }
         }
     }

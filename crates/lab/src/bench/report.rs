@@ -262,7 +262,9 @@ fn recovery(
     watched: &Watched,
 ) -> Recovery {
     let Incident { moment, fault, node } = incident.clone();
-    let uplink = |&(depot, ms): &(usize, Ms)| traffic.after(moment + ms).of(depot) - traffic.before(moment).of(depot);
+    let uplink = |&(depot, ms): &(usize, Ms)| {
+        traffic.after(moment + ms).of(depot).saturating_sub(traffic.before(moment).of(depot))
+    };
     let oldest = |&(depot, ms): &(usize, Ms)| {
         let steps = watched.depots[depot].sightings.array_windows();
         let during = steps.filter(|[_, next]| (moment..=moment + ms).contains(&next.from));

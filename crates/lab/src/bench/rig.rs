@@ -69,7 +69,11 @@ impl Rig {
 
     fn format(&self, contents: &Path) -> Result<()> {
         File::create(&self.image)?.set_len(DISK_BYTES)?;
-        run("mkfs.ext4", [OsStr::new("-qd"), contents.as_ref(), self.image.as_ref()])?;
+        // The usual table of inodes and journal would take 100 MB of the real disk for each node.
+        run(
+            "mkfs.ext4",
+            [OsStr::new("-N4096"), "-Jsize=4".as_ref(), "-qd".as_ref(), contents.as_ref(), self.image.as_ref()],
+        )?;
         self.mount()?;
         fs::remove_dir(self.data.join("lost+found"))?;
         Ok(File::open(&self.data)?.sync_all()?)
