@@ -16,6 +16,10 @@ The options below were weighed by reasoning. Only the chosen ones were built.
 | Carry on from the end of the log | The downtime is left out, so current readings look like the future, and undated ones get wrong dates. |
 | **Believe a clock that fits the log; otherwise answer 503 until the root's time is heard** | Chosen. |
 
+A clock that is days ahead can still be taken back if a hub answers before anything is written. That first applied from 10 minutes on, and made
+readings wait 2.5 s after every ordinary power cut. It now applies from 25 hours, as the root's doubt does. So a depot that boots an hour fast still runs its log an
+hour ahead, which is also how checks from outside see that they have changed its clock.
+
 A clock can fit the log and be wrong, as when a machine starts from the time at which it was shut down. HTTP senders are told of a
 rejection, but MQTT publishers are not. So a reading from the future stays with the broker until the root has confirmed the clock. The price
 is that one sensor with a fast clock blocks the queue of a depot that restarted during an outage. A spool on the depot's disk would avoid that, and

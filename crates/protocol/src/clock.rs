@@ -96,8 +96,6 @@ impl LogClock {
     pub const PATIENCE: Millis = 12_000;
     /// A wall clock that is behind the log by less than this is merely in need of NTP.
     const SLOW: Millis = 60_000;
-    /// A wall clock that is further ahead of the log than this is worth checking. A reboot takes less.
-    const JUMP: Millis = 600_000;
     /// A clock that is ahead loses one part in this many. More would hide a silent sensor for over 10 s.
     const SLEW: Millis = 20;
 
@@ -121,7 +119,7 @@ impl LogClock {
             is_set,
             is_confirmed: false,
             wall_was_right: false,
-            unused_jump: (start - last > Self::JUMP).then_some((last, start)),
+            unused_jump: (start - last > LONGEST_LEAP).then_some((last, start)),
         }
     }
 
@@ -178,7 +176,7 @@ impl LogClock {
             let time = if (0..Self::DELAY).contains(&(now.wall - root)) { now.wall } else { root };
             self.restart(now, time.max(self.at(now)));
             self.is_set = true;
-        } else if let Some((last, _)) = self.unused_jump.take().filter(|(_, boot)| root < boot - Self::JUMP) {
+        } else if let Some((last, _)) = self.unused_jump.take().filter(|(_, boot)| root < boot - LONGEST_LEAP) {
             self.restart(now, root.max(last));
         }
     }
