@@ -164,6 +164,9 @@ impl<M: Machine> Group<M> {
         let (config, room, health) = (Arc::new(config), Room::default(), Health::default());
         let (barriers, callers) = mpsc::channel(barrier::WAITING);
         let (questions, asked) = mpsc::channel(QUESTIONS);
+        // A new leader must not take a member for well just because it has yet to ask.
+        let troubles =
+            config.peers.keys().map(|peer| (peer.clone(), Some("it has not been heard from".into()))).collect();
         let shared = Arc::new(Shared {
             peers: Peers::new(config.clone(), room.clone(), health.clone()),
             room,
@@ -175,7 +178,7 @@ impl<M: Machine> Group<M> {
             last_refusal: Mutex::new(Unavailable::Joining),
             is_serving: AtomicBool::new(false),
             set_aside: Mutex::default(),
-            troubles: Mutex::default(),
+            troubles: Mutex::new(troubles),
             running: OnceLock::new(),
             barriers,
             questions,
@@ -242,7 +245,7 @@ impl<M: Machine> Group<M> {
         self.0.health.fault().is_some()
     }
 
-    /// Every member, with the reason if it is not doing its job or has just had to rebuild. Empty until they have been asked.
+    /// Every member, with the reason if it is not doing its job or has just had to rebuild.
     pub fn troubles(&self) -> BTreeMap<String, Option<String>> {
         self.0.troubles.lock().clone()
     }

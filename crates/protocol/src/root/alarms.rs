@@ -38,6 +38,8 @@ pub enum Trouble {
     HubThrottled(String),
     /// The named root leads, and cannot reach one of its Alertmanagers.
     Undelivered(String),
+    /// The named root is not answering, or has just had to set its data aside.
+    RootFault(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -82,6 +84,7 @@ impl Trouble {
             Self::Undelivered(root) => {
                 ("undelivered", "TiertrackUndelivered", "critical", "cannot deliver alarms", Root(root))
             }
+            Self::RootFault(root) => ("root_fault", "TiertrackRootFault", "warning", "has a fault", Root(root)),
         };
         Description { kind, alert_name, severity, summary, subject }
     }

@@ -31,7 +31,8 @@ pub fn judge(root: &Root, judge: &mut Judge) -> Result<Verdicts, SelectionError>
         let copied: Vec<_> = state.copied_depots().map(str::to_owned).collect();
         (nodes, state.status(), copied, state.alarm_record(), queries, state.unjudged_windows())
     });
-    let mut signs = Signs::read(&nodes?.sight.sources(), &status.hubs).with_copies(copied);
+    let mut signs =
+        Signs::read(&nodes?.sight.sources(), &status.hubs).with_copies(copied).with_roots(root.group.troubles());
     signs.of.insert(Trouble::Undelivered(root.name.to_string()), root.alarm_health.delivery_sign(signs.time));
     let mut breaches = read_current(root, &record, &queries, &mut signs)?;
 

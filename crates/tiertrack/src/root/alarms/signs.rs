@@ -16,6 +16,8 @@ const HUB_DOWN_FOR: Millis = 10_000;
 const THROTTLED_FOR: Millis = 30_000;
 /// Twice the time within which a new depot or query is promised to be covered.
 pub const STARTING_FOR: Millis = 60_000;
+/// Longer than a root takes to restart.
+const ROOT_FAULT_FOR: Millis = 15_000;
 const SENSORS_NAMED: usize = 5;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -58,6 +60,16 @@ impl Signs {
         let reason = "two processes are running with its key; the one that was reporting first keeps its place";
         let sign = Sign::Present { reason: reason.into(), patience: 0 };
         self.of.extend(depots.into_iter().map(|depot| (Trouble::Copied(depot), sign.clone())));
+        self
+    }
+
+    /// Adds each root, with what is wrong with it if anything is.
+    pub fn with_roots(mut self, roots: BTreeMap<String, Option<String>>) -> Self {
+        for (root, fault) in roots {
+            let sign =
+                fault.map_or(Sign::Absent(self.time), |reason| Sign::Present { reason, patience: ROOT_FAULT_FOR });
+            self.of.insert(Trouble::RootFault(root), sign);
+        }
         self
     }
 }

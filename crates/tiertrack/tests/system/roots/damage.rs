@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use super::{ROOTS, is_unsure, ranks, start};
-use crate::common::{Network, eventually, succeeded};
+use crate::common::{Network, eventually, succeeded, until};
 
 const VALUE: f64 = 123_456.789;
 
@@ -33,10 +33,18 @@ fn log_value(network: &Network, roots: &[&str]) {
     roots.iter().for_each(|root| assert_eq!(total_at(network, root), Some(VALUE)));
 }
 
+/// The reason of the alarm that stands about `root`.
+fn fault_of(network: &Network, asked: &str, root: &str) -> Option<String> {
+    let alarms = eventually("it lists the alarms", || network.api(asked).get("/api/v1/alarms").ok());
+    let alarm = alarms["active"].as_array()?.iter().find(|it| it["kind"] == "root_fault" && it["root"] == root)?;
+    alarm["reason"].as_str().map(String::from)
+}
+
 fn await_rebuild(network: &Network, root: &str, reason: &str) {
     let note = network.node(root).data.join("group.old/reason.txt");
     let why = eventually("it sets its data aside", || fs::read_to_string(&note).ok().filter(|why| !why.is_empty()));
     assert!(why.contains(reason), "{why}");
+    until("an alarm says so", || fault_of(network, root, root).is_some_and(|fault| fault.ends_with(&why)));
 }
 
 #[test]
@@ -88,4 +96,16 @@ fn a_root_whose_state_differs_under_valid_checksums_rebuilds_by_itself() {
     network.restart("r2");
     await_rebuild(&network, "r2", "differs from the other members");
     ROOTS.into_iter().for_each(|root| assert_eq!(total_at(&network, root), Some(VALUE)));
+}
+
+#[test]
+fn a_root_that_cannot_work_has_an_alarm_until_it_can() {
+    let network = start();
+    let [leader, full, third] = ranks(&network, "r1");
+    network.limit_file_size(full, Some(0));
+    let fault = eventually("an alarm is raised", || fault_of(&network, leader, full));
+    assert!(fault.contains("disk is full"), "{fault}");
+    assert_eq!([leader, third].map(|root| fault_of(&network, leader, root)), [None, None]);
+    network.limit_file_size(full, None);
+    until("it is cleared", || fault_of(&network, leader, full).is_none());
 }
