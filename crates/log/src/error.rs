@@ -15,6 +15,8 @@ pub struct Damage {
 pub enum Fault {
     #[error("the file is missing")]
     Missing,
+    #[error("the disk cannot read it")]
+    Unreadable,
     #[error("this is not a tiertrack log file")]
     Foreign,
     #[error("it has format version {0}, and this program reads version {known}", known = crate::frame::VERSION)]

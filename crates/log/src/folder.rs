@@ -14,7 +14,12 @@ use crate::{Disk, Fault, frame};
 
 const SEGMENT: &str = ".log";
 const TOMBSTONE: &str = ".trimmed";
-const NOTE: &str = "note";
+/// An empty file that says which segment's head has a gap, so that opening a log need not read every head.
+const GAP: &str = ".gap";
+const DAMAGED: &str = ".damaged";
+pub const NOTE: &str = "note";
+pub const NOTE_COPY: &str = "note.copy";
+pub const TOTALS: &str = "totals";
 const SCRATCH: &str = "scratch.tmp";
 
 pub fn segment_name(number: u64) -> String {
@@ -45,6 +50,64 @@ pub fn segments(disk: &dyn Disk) -> io::Result<Range<u64>> {
     Ok(first..end)
 }
 
+/// From the first kept segment to the last, whether or not all are there.
+pub fn span(disk: &dyn Disk) -> io::Result<Range<u64>> {
+    let names = disk.list()?;
+    let first = numbered(&names, TOMBSTONE).last().map_or(0, |trimmed| trimmed + 1);
+    let end = numbered(&names, SEGMENT).last().map_or(0, |last| last + 1);
+    Ok(first..if first > 0 { end.max(first + 1) } else { end })
+}
+
+pub fn absent(disk: &dyn Disk, segments: Range<u64>) -> io::Result<Vec<u64>> {
+    let present = numbered(&disk.list()?, SEGMENT);
+    Ok(segments.filter(|number| present.binary_search(number).is_err()).collect())
+}
+
+pub fn segment_number(name: &str) -> Option<u64> {
+    name.strip_suffix(SEGMENT)?.parse().ok()
+}
+
+/// Like [`Disk::read`], but a bad sector is damage. Other failures may pass.
+pub fn read(disk: &dyn Disk, name: &str, limit: usize) -> io::Result<Vec<u8>> {
+    const EIO: i32 = 5;
+    let is_bad_sector = |error: &io::Error| error.raw_os_error() == Some(EIO);
+    match disk.read(name, limit) {
+        // The rest of the disk must be working, or every file in turn would be given up.
+        Err(error) if is_bad_sector(&error) => disk.list().and_then(|_| disk.read(name, limit)),
+        outcome => return outcome,
+    }
+    .map_err(|error| if is_bad_sector(&error) { Fault::Unreadable.at(name, 0) } else { error })
+}
+
+/// Keeps a damaged file's bytes for a person to look at. A file that could not be read is kept itself.
+pub fn set_aside(disk: &dyn Disk, name: &str, contents: &[u8]) -> io::Result<()> {
+    let aside = format!("{name}{DAMAGED}");
+    if contents.is_empty() && disk.rename(name, &aside).is_ok() {
+        return disk.sync();
+    }
+    replace(disk, &aside, contents)
+}
+
+pub fn remove_to_aside(disk: &dyn Disk, number: u64) -> io::Result<()> {
+    let name = segment_name(number);
+    match disk.rename(&name, &format!("{name}{DAMAGED}")) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        renamed => renamed.and_then(|()| disk.sync()),
+    }
+}
+
+pub fn damaged_files(disk: &dyn Disk) -> io::Result<u16> {
+    Ok(u16::try_from(disk.list()?.iter().filter(|name| name.ends_with(DAMAGED)).count()).unwrap_or(u16::MAX))
+}
+
+pub fn mark_gap(disk: &dyn Disk, number: u64) -> io::Result<()> {
+    replace(disk, &format!("{number:010}{GAP}"), &[])
+}
+
+pub fn marked_with_gaps(disk: &dyn Disk) -> io::Result<Vec<u64>> {
+    Ok(numbered(&disk.list()?, GAP))
+}
+
 /// Durably gives `name` these contents. If it fails, the file has its old contents or its new ones.
 pub fn replace(disk: &dyn Disk, name: &str, contents: &[u8]) -> io::Result<()> {
     let write = || {
@@ -71,21 +134,31 @@ pub fn sweep(disk: &dyn Disk, first: u64) -> io::Result<()> {
     disk.open(&tombstone_name(buried))?.truncate(0)?;
     let names = disk.list()?;
     let older = |suffix| numbered(&names, suffix).into_iter().filter(|&number| number < buried);
-    older(SEGMENT).map(segment_name).chain(older(TOMBSTONE).map(tombstone_name)).try_for_each(|name| disk.remove(&name))
+    let marks = numbered(&names, GAP).into_iter().filter(|&number| number < first).map(|it| format!("{it:010}{GAP}"));
+    older(SEGMENT)
+        .map(segment_name)
+        .chain(older(TOMBSTONE).map(tombstone_name))
+        .chain(marks)
+        .try_for_each(|name| disk.remove(&name))
 }
 
-pub fn read_note(disk: &dyn Disk) -> io::Result<Option<Vec<u8>>> {
-    let file = match disk.read(NOTE, 2 * frame::MAX_PAYLOAD) {
+/// Reads a file of one frame: the note, its copy or the totals.
+pub fn read_note(disk: &dyn Disk, name: &str) -> io::Result<Option<Vec<u8>>> {
+    let file = match read(disk, name, 2 * frame::MAX_PAYLOAD) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         file => file?,
     };
-    postcard::from_bytes(frame::first(NOTE, &file)?.0).map(Some).map_err(|_| Fault::Malformed.at(NOTE, 0))
+    decode_note(name, &file).map(Some)
 }
 
-pub fn write_note(disk: &dyn Disk, note: &[u8]) -> io::Result<()> {
+pub fn decode_note(name: &str, file: &[u8]) -> io::Result<Vec<u8>> {
+    postcard::from_bytes(frame::first(name, file)?.0).map_err(|_| Fault::Malformed.at(name, 0))
+}
+
+pub fn write_note(disk: &dyn Disk, name: &str, note: &[u8]) -> io::Result<()> {
     let payload = postcard::to_stdvec(note).expect("bytes always serialise");
     if payload.len() > frame::MAX_PAYLOAD {
         return Err(io::Error::new(io::ErrorKind::InvalidInput, "the note is too long"));
     }
-    replace(disk, NOTE, &frame::begin_file(&payload))
+    replace(disk, name, &frame::begin_file(&payload))
 }

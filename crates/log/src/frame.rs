@@ -9,10 +9,11 @@ use std::io;
 
 use crate::Fault;
 
-const MAGIC: &[u8; 4] = b"TTLG";
+pub const MAGIC: &[u8; 4] = b"TTLG";
+/// The next must differ from every earlier one in two bits or more, or it would be repaired as a flipped bit.
 pub const VERSION: u8 = 2;
 /// The magic and the version.
-const PREAMBLE: usize = 5;
+pub const PREAMBLE: usize = 5;
 pub const HEADER: usize = 12;
 /// Holds the largest batch: 250,000 readings of at most 23 bytes each.
 pub const MAX_PAYLOAD: usize = 6 << 20;
@@ -65,8 +66,28 @@ pub fn first_end(start: &[u8]) -> Option<usize> {
     header(0, start, PREAMBLE).ok().map(|(end, _)| end)
 }
 
+/// The payloads of the whole frames after the first, in a file whose salt may be lost. With each comes whether it directly
+/// follows the one before.
+///
+/// A salt changes every header's checksum by the same amount, so the earliest frame with a good payload stands in for it.
+pub fn survivors(file: &[u8]) -> Vec<(bool, &[u8])> {
+    let (mut found, mut shift, mut follows) = (Vec::new(), None, false);
+    let mut offset = first_end(file).unwrap_or(PREAMBLE + HEADER);
+    while let Some(header) = file.get(offset..offset + HEADER) {
+        let word = |at: usize| u32::from_le_bytes([header[at], header[at + 1], header[at + 2], header[at + 3]]);
+        let own_shift = word(8) ^ header_sum(0, offset, &header[..8]);
+        let payload = file[offset + HEADER..].get(..word(0) as usize).filter(|payload| {
+            !payload.is_empty() && shift.is_none_or(|shift| shift == own_shift) && crc32fast::hash(payload) == word(4)
+        });
+        found.extend(payload.map(|payload| (follows, payload)));
+        (shift, follows) = (payload.map(|_| own_shift).or(shift), payload.is_some());
+        offset += payload.map_or(1, |payload| HEADER + payload.len());
+    }
+    found
+}
+
 /// The frame's end, and the checksum of its payload.
-fn header(salt: u64, file: &[u8], offset: usize) -> Result<(usize, u32), Fault> {
+pub fn header(salt: u64, file: &[u8], offset: usize) -> Result<(usize, u32), Fault> {
     let header = file.get(offset..offset + HEADER).ok_or(Fault::Short)?;
     let word = |at: usize| u32::from_le_bytes([header[at], header[at + 1], header[at + 2], header[at + 3]]);
     let len = word(0) as usize;

@@ -16,6 +16,9 @@ mod lookup;
 mod pack;
 mod reader;
 mod recent;
+mod recovery;
+mod repair;
+mod scrub;
 mod segment;
 mod writer;
 
@@ -24,5 +27,6 @@ pub use error::{Damage, Fault};
 pub use frame::VERSION;
 pub use lookup::Lookup;
 pub use reader::{Reader, Scan};
+pub use scrub::Scrub;
 pub use segment::{Batch, MAX_BATCH};
 pub use writer::{DiskLog, SEGMENT_BYTES};

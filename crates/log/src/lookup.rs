@@ -42,7 +42,10 @@ impl Index {
         let mut segment = Segment::read(&*reader.disk, head.number)?;
         let (mut sorted, mut count) = (Vec::new(), head.checkpoint.tip.mark.count);
         while count < to.tip.mark.count {
-            let batch = segment.next()?.ok_or_else(|| segment.damage(crate::Fault::Short))?;
+            let batch = match segment.next()? {
+                None if head.gap.is_some() => break,
+                batch => batch.ok_or_else(|| segment.damage(crate::Fault::Short))?,
+            };
             count = count.saturating_add(batch.readings.len() as u64);
             sorted.extend(batch.readings.iter().filter(|reading| wanted(reading)).map(key));
         }

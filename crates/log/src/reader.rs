@@ -8,7 +8,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use tiertrack_query::{Replayed, Time, Tip};
+use tiertrack_query::{Replayed, Time, Tip, gone};
 
 use crate::checkpoint::Checkpoint;
 use crate::segment::{Head, Segment};
@@ -35,7 +35,7 @@ impl Reader {
 
     /// The note as it is on disk now.
     pub fn note(&self) -> io::Result<Option<Vec<u8>>> {
-        folder::read_note(&*self.disk)
+        folder::read_note(&*self.disk, folder::NOTE)
     }
 
     pub fn tip(&self) -> &Tip {
@@ -50,8 +50,11 @@ impl Reader {
 
     pub(crate) fn tip_at(&self, time: Time) -> io::Result<Tip> {
         let Some(head) = self.last_segment_where(|checkpoint| checkpoint.last_time <= Some(time))? else {
-            return Err(io::Error::new(io::ErrorKind::NotFound, format!("log time {time} has been trimmed away")));
+            return Err(gone(time));
         };
+        if head.gap.is_some_and(|gap| gap.after < time && time < gap.to) {
+            return Err(gone(time));
+        }
         let mut scan = self.scan_from(head.number, time, time)?;
         scan.advance(|_| ())?;
         Ok(scan.at.tip)
@@ -108,6 +111,9 @@ impl Scan {
         let Some(mut segment) = self.segment.take() else { return Ok(None) };
         while self.at.tip.mark.count < self.reader.end.tip.mark.count {
             let Some(batch) = segment.next()? else {
+                if segment.head.gap.is_some_and(|gap| gap.to > self.to) {
+                    break;
+                }
                 segment = self.cross(&segment)?;
                 continue;
             };
@@ -129,12 +135,15 @@ impl Scan {
         Ok(None)
     }
 
-    fn cross(&self, ended: &Segment) -> io::Result<Segment> {
+    fn cross(&mut self, ended: &Segment) -> io::Result<Segment> {
         let number = ended.head.number + 1;
         if number == self.reader.segments.end {
             return Err(ended.damage(Fault::Short));
         }
         let next = Segment::read(&*self.reader.disk, number)?;
+        if ended.head.gap.is_some() {
+            self.at = next.head.checkpoint.clone();
+        }
         if next.head.checkpoint.tip == self.at.tip { Ok(next) } else { Err(ended.damage(Fault::Discontinuous)) }
     }
 }

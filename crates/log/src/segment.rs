@@ -3,7 +3,7 @@
 use std::io;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Reading, SensorNo, Time};
+use tiertrack_query::{Gap, Reading, SensorNo, Time};
 
 use crate::checkpoint::Checkpoint;
 use crate::pack::{Packer, Unpacker};
@@ -12,7 +12,7 @@ use crate::{Disk, Fault, folder, frame};
 /// The most readings in one batch.
 pub const MAX_BATCH: usize = 250_000;
 /// No segment is longer: a head, what fills a segment, and the batch that overfills it.
-const MAX_FILE: usize = 4 * frame::MAX_PAYLOAD;
+pub const MAX_FILE: usize = 4 * frame::MAX_PAYLOAD;
 
 /// Readings that were logged together. One with none is a seal.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,7 +32,7 @@ impl Batch {
         postcard::to_stdvec(&plain).expect("integers always serialise")
     }
 
-    fn from_plain(payload: &[u8]) -> Result<Batch, Fault> {
+    pub(crate) fn from_plain(payload: &[u8]) -> Result<Batch, Fault> {
         let (logged_at, boot, readings): Plain = postcard::from_bytes(payload).map_err(|_| Fault::Malformed)?;
         let reading = |(sensor, age, value)| Reading { sensor, time: logged_at.wrapping_sub(age), value };
         Ok(Batch { logged_at, boot, readings: readings.into_iter().map(reading).collect() })
@@ -46,11 +46,15 @@ pub struct Head {
     pub packed: bool,
     /// Everything before this segment.
     pub checkpoint: Checkpoint,
+    /// What it lost to damage. This follows the other fields only if there is one.
+    #[serde(skip)]
+    pub gap: Option<Gap>,
 }
 
 impl Head {
     pub fn encode(&self) -> Vec<u8> {
-        frame::begin_file(&postcard::to_stdvec(self).expect("integers always serialise"))
+        let payload = self.gap.map_or_else(|| postcard::to_stdvec(self), |gap| postcard::to_stdvec(&(self, gap)));
+        frame::begin_file(&payload.expect("integers always serialise"))
     }
 
     /// Reads no more of the segment than its head, or one page.
@@ -62,17 +66,19 @@ impl Head {
         Ok(Head::decode(number, &start)?.0)
     }
 
-    fn decode(number: u64, file: &[u8]) -> io::Result<(Head, usize)> {
+    pub fn decode(number: u64, file: &[u8]) -> io::Result<(Head, usize)> {
         let name = folder::segment_name(number);
         let (payload, end) = frame::first(&name, file)?;
-        let head: Head = postcard::from_bytes(payload).map_err(|_| Fault::Malformed.at(&name, 0))?;
+        let malformed = |_| Fault::Malformed.at(&name, 0);
+        let (mut head, rest): (Head, _) = postcard::take_from_bytes(payload).map_err(malformed)?;
+        head.gap = (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose().map_err(malformed)?;
         if head.number == number { Ok((head, end)) } else { Err(Fault::Discontinuous.at(&name, 0)) }
     }
 }
 
-fn read_file(disk: &dyn Disk, number: u64, limit: usize) -> io::Result<Vec<u8>> {
+pub fn read_file(disk: &dyn Disk, number: u64, limit: usize) -> io::Result<Vec<u8>> {
     let name = folder::segment_name(number);
-    disk.read(&name, limit)
+    folder::read(disk, &name, limit)
         .map_err(|e| if e.kind() == io::ErrorKind::NotFound { Fault::Missing.at(&name, 0) } else { e })
 }
 
@@ -92,7 +98,7 @@ impl Segment {
         Segment::decode(number, read_file(disk, number, MAX_FILE)?)
     }
 
-    fn decode(number: u64, file: Vec<u8>) -> io::Result<Segment> {
+    pub fn decode(number: u64, file: Vec<u8>) -> io::Result<Segment> {
         let (head, offset) = Head::decode(number, &file)?;
         let mut segment = Segment { head, file, offset, next: offset, unpacker: None };
         if segment.head.packed {

@@ -11,13 +11,13 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use tiertrack_query::{Log, Reading, Time, Tip, Visitor};
+use tiertrack_query::{Gap, Log, Reading, Time, Tip, Visitor, gone};
 
 use crate::checkpoint::Checkpoint;
 use crate::lookup::{self, Index, Lookup};
 use crate::recent::{Kept, Recent};
 use crate::segment::{Head, Segment};
-use crate::{Batch, Damage, Directory, Disk, DiskFile, Fault, MAX_BATCH, Reader, folder, frame};
+use crate::{Batch, Damage, Directory, Disk, DiskFile, Fault, MAX_BATCH, Reader, folder, frame, recovery};
 
 /// A segment is full at this size, which is about 35 minutes of a 40-sensor depot. It bounds what opening the log
 /// reads, what a reader holds in memory, and how long compressing a segment keeps the writer.
@@ -42,6 +42,10 @@ pub struct DiskLog {
     /// For reading times that `before` was asked about, the log time of the first batch to reach each.
     firsts: RefCell<BTreeMap<Time, Time>>,
     note: Option<Vec<u8>>,
+    gaps: Vec<Gap>,
+    /// A replay passes over gaps in silence, so there is none unless `gaps` is up to date.
+    knows_its_gaps: bool,
+    damaged_files: u16,
 }
 
 struct Active {
@@ -81,13 +85,31 @@ impl Active {
 impl DiskLog {
     /// Opens or creates the log in a folder, and locks it.
     pub fn open(path: &Path) -> io::Result<DiskLog> {
-        DiskLog::on(Arc::new(Directory::lock(path)?), SEGMENT_BYTES)
+        DiskLog::recovering(Arc::new(Directory::lock(path)?), SEGMENT_BYTES)
+    }
+
+    /// Like [`DiskLog::on`], but first repairs or sets aside any damaged file that opening needs.
+    pub fn recovering(disk: Arc<dyn Disk>, segment_bytes: usize) -> io::Result<DiskLog> {
+        recovery::prepare(&*disk)?;
+        let mut log = DiskLog::unsurveyed(disk, segment_bytes)?;
+        log.survey()?;
+        // If the segment after a gap has been lost too, nothing may be logged into that gap.
+        if let Some(end) = log.gaps.iter().map(|gap| gap.to).max().filter(|&end| Some(end) > log.last_time()) {
+            log.append(end, log.tip().mark.boot, &[])?;
+        }
+        Ok(log)
     }
 
     /// Opens a log on any disk, with segments of at most [`SEGMENT_BYTES`]. Cuts off a torn tail.
     pub fn on(disk: Arc<dyn Disk>, segment_bytes: usize) -> io::Result<DiskLog> {
+        let mut log = DiskLog::unsurveyed(disk, segment_bytes)?;
+        log.find_gaps()?;
+        Ok(log)
+    }
+
+    fn unsurveyed(disk: Arc<dyn Disk>, segment_bytes: usize) -> io::Result<DiskLog> {
         let segments = folder::segments(&*disk)?;
-        let note = folder::read_note(&*disk)?;
+        let note = folder::read_note(&*disk, folder::NOTE)?;
         let (active, end) = match segments.clone().next_back() {
             Some(last) => resume(&*disk, last)?,
             None => (None, Checkpoint::default()),
@@ -105,7 +127,68 @@ impl DiskLog {
             primed: None,
             firsts: RefCell::default(),
             note,
+            gaps: Vec::new(),
+            knows_its_gaps: false,
+            damaged_files: 0,
         })
+    }
+
+    /// Finds the gaps, and counts the files that are set aside. It deals with any damage that is in the way.
+    pub(crate) fn survey(&mut self) -> io::Result<()> {
+        while let Err(error) = self.find_gaps() {
+            if !self.damaged_segment(&error).map_or(Ok(false), |number| self.replace_segment(number))? {
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+
+    fn damaged_segment(&self, error: &io::Error) -> Option<u64> {
+        folder::segment_number(&Damage::of(error)?.file).filter(|number| self.synced.segments.contains(number))
+    }
+
+    fn find_gaps(&mut self) -> io::Result<()> {
+        let Reader { disk, segments, .. } = &self.synced;
+        let head = |number| Head::read(&**disk, number);
+        let mut gaps = Vec::new();
+        if segments.start > 0 {
+            let Checkpoint { last_time, newest, .. } = head(segments.start)?.checkpoint;
+            gaps.push(Gap { after: -1, to: last_time.unwrap_or(-1), newest: newest.unwrap_or(-1) });
+        }
+        for number in folder::marked_with_gaps(&**disk)?.into_iter().filter(|number| segments.contains(number)) {
+            gaps.extend(head(number)?.gap);
+        }
+        gaps.retain(|gap| gap.after < gap.to);
+        gaps.sort_unstable();
+        if gaps != self.gaps {
+            // Memory must forget what the disk has, or answers would depend on which of them gave it.
+            self.recent = Recent::starting_after(self.synced.end.last_time);
+            (*self.index.get_mut(), self.primed) = (None, None);
+            self.firsts.get_mut().clear();
+        }
+        (self.gaps, self.knows_its_gaps, self.damaged_files) = (gaps, true, folder::damaged_files(&**disk)?);
+        Ok(())
+    }
+
+    /// Ends the last segment early, so that a checkpoint from memory follows it.
+    pub(crate) fn seal_last_segment(&mut self) -> io::Result<()> {
+        let seed = self.active.as_ref().map_or(self.tip().mark.boot, |active| active.salt);
+        self.active = Some(self.start_segment(seed)?);
+        Ok(())
+    }
+
+    /// Returns whether the segment had damage of its own.
+    pub(crate) fn recover_segment(&mut self, number: u64) -> io::Result<bool> {
+        let replaced = self.replace_segment(number);
+        self.survey().and(replaced)
+    }
+
+    fn replace_segment(&mut self, number: u64) -> io::Result<bool> {
+        if number + 1 == self.synced.segments.end {
+            self.seal_last_segment()?;
+        }
+        self.knows_its_gaps = false;
+        recovery::recover_sealed(&*self.synced.disk, self.synced.segments.clone(), number)
     }
 
     /// The log as it is now, for reading on another thread.
@@ -125,9 +208,10 @@ impl DiskLog {
     }
 
     /// The segment to append to, which is a new one if the last is full.
-    fn active(&mut self, boot: u64) -> io::Result<&mut Active> {
-        // A failed attempt may have left the new segment behind. The old one stays full, so it is not written again.
-        let active = match self.active.take_if(|active| active.end - active.start < self.segment_bytes) {
+    fn active(&mut self, logged_at: Time, boot: u64) -> io::Result<&mut Active> {
+        // Batches of one log time stay together, since a gap can take a log time only whole.
+        let room = if self.last_time() == Some(logged_at) { frame::MAX_PAYLOAD } else { self.segment_bytes };
+        let active = match self.active.take_if(|active| active.end - active.start < room) {
             Some(active) => active,
             None => {
                 let active = self.start_segment(boot)?;
@@ -139,11 +223,14 @@ impl DiskLog {
     }
 
     fn start_segment(&mut self, boot: u64) -> io::Result<Active> {
+        // A failed attempt may leave the new segment behind, so the old one is never written again.
+        self.active.iter_mut().try_for_each(Active::clean)?;
+        self.active = None;
         let Reader { disk, segments, end } = &mut self.synced;
         let number = segments.end;
         // Boot ids are random, so a sender of readings cannot know the salt.
         let salt = boot.wrapping_add(number);
-        let head = Head { number, salt, packed: false, checkpoint: end.clone() }.encode();
+        let head = Head { number, salt, packed: false, checkpoint: end.clone(), gap: None }.encode();
         let name = folder::segment_name(number);
         folder::replace(&**disk, &name, &head)?;
         let file = disk.open(&name)?;
@@ -204,7 +291,7 @@ impl Log for DiskLog {
         end.apply(&batch, |replayed| kept.readings.extend(keep.then_some(replayed)))
             .map_err(|fault: Fault| io::Error::new(io::ErrorKind::InvalidInput, fault))?;
 
-        self.active(boot)?.append(&batch.to_plain())?;
+        self.active(logged_at, boot)?.append(&batch.to_plain())?;
 
         self.synced.end = end;
         if !keep {
@@ -224,6 +311,9 @@ impl Log for DiskLog {
     }
 
     fn tip_at(&self, time: Time) -> io::Result<Tip> {
+        if self.gaps.iter().any(|gap| gap.after < time && time < gap.to) {
+            return Err(gone(time));
+        }
         self.recent.tip_at(self.tip(), time).map_or_else(|| self.synced.tip_at(time), Ok)
     }
 
@@ -232,6 +322,9 @@ impl Log for DiskLog {
             let mut batches = batches.take_while(|batch| batch.logged_at <= to);
             let _ = batches.try_for_each(|batch| visit(batch.logged_at, &batch.readings));
             return Ok(());
+        }
+        if !self.knows_its_gaps {
+            return Err(io::Error::other("setting aside a damaged segment has not been finished"));
         }
         let mut scan = self.synced.scan(after, to)?;
         let mut readings = Vec::new();
@@ -285,9 +378,15 @@ impl Log for DiskLog {
     fn trim(&mut self, time: Time) -> io::Result<()> {
         let head = self.synced.last_segment_where(|checkpoint| checkpoint.last_time < Some(time))?;
         let Reader { disk, segments, end } = &mut self.synced;
-        let Some(first) = head.map(|head| head.number).filter(|&first| first > segments.start) else { return Ok(()) };
+        let Some(Head { number: first, checkpoint, .. }) = head.filter(|head| head.number > segments.start) else {
+            return Ok(());
+        };
         folder::bury(&**disk, first - 1)?;
         segments.start = first;
+        let trimmed =
+            Gap { after: -1, to: checkpoint.last_time.unwrap_or(-1), newest: checkpoint.newest.unwrap_or(-1) };
+        self.gaps.retain(|gap| gap.to > trimmed.to);
+        self.gaps.insert(0, trimmed);
         // Memory must forget what the disk has, or answers would depend on which of them gave it.
         self.recent = Recent::starting_after(end.last_time);
         self.firsts.get_mut().clear();
@@ -295,12 +394,33 @@ impl Log for DiskLog {
     }
 
     fn save_note(&mut self, note: &[u8]) -> io::Result<()> {
-        folder::write_note(&*self.synced.disk, note)?;
+        folder::write_note(&*self.synced.disk, folder::NOTE, note)?;
         self.note = Some(note.to_vec());
         Ok(())
     }
 
     fn note(&self) -> Option<&[u8]> {
         self.note.as_deref()
+    }
+
+    fn gaps(&self) -> Vec<Gap> {
+        self.gaps.clone()
+    }
+
+    fn recover(&mut self, error: &io::Error) -> io::Result<bool> {
+        self.damaged_segment(error).map_or(Ok(false), |number| self.recover_segment(number))
+    }
+
+    fn damaged_files(&self) -> u16 {
+        self.damaged_files
+    }
+
+    fn save_totals(&mut self, totals: &[u8]) -> io::Result<()> {
+        folder::write_note(&*self.synced.disk, folder::TOTALS, totals)
+    }
+
+    fn totals(&self) -> Option<Vec<u8>> {
+        let totals = folder::read_note(&*self.synced.disk, folder::TOTALS);
+        totals.inspect_err(|error| tracing::warn!(%error, "ignoring the saved totals")).ok().flatten()
     }
 }

@@ -35,6 +35,14 @@ pub struct Source {
     pub silent: BTreeMap<String, Option<i64>>,
     /// The last covered time before its disk was last lost.
     pub reset_at: Option<i64>,
+    /// The first and last log time of each stretch of readings that was damaged or trimmed before it could be covered. No
+    /// answer includes them.
+    #[serde(default)]
+    #[schema(value_type = Vec<Vec<i64>>)]
+    pub lost: Vec<(i64, i64)>,
+    /// How many damaged files it has set aside. They count until someone removes them from its folder.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub damaged_files: u16,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -69,6 +77,10 @@ pub struct Row {
     /// Retired depots whose data for this window is incomplete.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lacks: Vec<String>,
+}
+
+fn is_zero(count: &u16) -> bool {
+    *count == 0
 }
 
 /// Writes a count as `7`, not `7.0`.

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Floor, Mark, Millis, SensorNo, Time, Version};
 
+use crate::Losses;
 use crate::clock::LogClock;
 
 /// Times from peers are refused beyond this (the year 10889), so that arithmetic on them cannot overflow.
@@ -27,6 +28,7 @@ pub struct Cursor {
     pub mark: Option<Mark>,
     pub floor: Floor,
     pub leeway: Leeway,
+    pub losses: Losses,
 }
 
 impl Default for Cursor {
@@ -36,8 +38,16 @@ impl Default for Cursor {
 }
 
 impl Cursor {
-    pub const START: Cursor =
-        Cursor { time: -1, version: 0, readings: 0, newest: -1, mark: None, floor: Floor::NONE, leeway: Leeway(0) };
+    pub const START: Cursor = Cursor {
+        time: -1,
+        version: 0,
+        readings: 0,
+        newest: -1,
+        mark: None,
+        floor: Floor::NONE,
+        leeway: Leeway(0),
+        losses: Losses::NONE,
+    };
 
     pub fn covered_to(self) -> Option<Time> {
         (self.time >= 0).then_some(self.time)
@@ -55,6 +65,7 @@ impl Cursor {
             && self.version >= earlier.version
             && self.readings >= earlier.readings
             && self.floor == earlier.floor
+            && self.losses.can_follow(earlier.losses, earlier.time, self.time)
             && self.mark.is_some()
     }
 }

@@ -22,6 +22,7 @@ pub(crate) const ROOT_PULSE: Millis = 4000;
 pub const AGE_UNIT: Millis = 200;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly every message is a report")]
 pub enum DepotToHub {
     /// `guest` if this is not the depot's home.
     Hello {

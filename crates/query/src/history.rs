@@ -67,6 +67,34 @@ impl Floor {
     }
 }
 
+/// A stretch of a log whose batches are gone, because it was trimmed or damaged: those with `after < logged_at <= to`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Gap {
+    pub after: Time,
+    pub to: Time,
+    /// No reading in it had a later time than this.
+    pub newest: Time,
+}
+
+impl Gap {
+    pub fn holds(self, logged_at: Time) -> bool {
+        self.after < logged_at && logged_at <= self.to
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the readings around log time {0} were trimmed or damaged")]
+struct Gone(Time);
+
+/// The error for work that needs what a [`Gap`] held. Trying again cannot help.
+pub fn gone(logged_at: Time) -> io::Error {
+    io::Error::new(io::ErrorKind::NotFound, Gone(logged_at))
+}
+
+pub fn is_gone(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|inner| inner.is::<Gone>())
+}
+
 /// Called with each batch and its log time.
 pub type Visitor<'a> = dyn FnMut(Time, &[Replayed]) -> ControlFlow<()> + 'a;
 
@@ -82,7 +110,7 @@ pub trait Log {
     /// The tip of the whole log.
     fn tip(&self) -> &Tip;
 
-    /// The tip over the batches logged at or before `time`. Cheap for recent times. Fails if `time` was trimmed away.
+    /// The tip over the batches logged at or before `time`. Cheap for recent times. It is [`gone`] inside a gap.
     fn tip_at(&self, time: Time) -> io::Result<Tip>;
 
     /// Visits, in order, each kept batch with `after < logged_at <= to`, but no seals. Cheap for recent times.
@@ -102,4 +130,26 @@ pub trait Log {
     fn save_note(&mut self, note: &[u8]) -> io::Result<()>;
 
     fn note(&self) -> Option<&[u8]>;
+
+    /// In order of their starts. They may overlap. What was trimmed is the first, and is after -1.
+    fn gaps(&self) -> Vec<Gap>;
+
+    /// If `error` came from this log and reports damage, repairs that or turns it into a gap. Returns whether it did.
+    fn recover(&mut self, _error: &io::Error) -> io::Result<bool> {
+        Ok(false)
+    }
+
+    /// How many damaged files have been set aside, and are still there.
+    fn damaged_files(&self) -> u16 {
+        0
+    }
+
+    /// Atomically replaces a second blob. It only saves work, so a log need not keep it.
+    fn save_totals(&mut self, _totals: &[u8]) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn totals(&self) -> Option<Vec<u8>> {
+        None
+    }
 }

@@ -5,7 +5,7 @@
 use std::io;
 use std::sync::Arc;
 
-use crate::{Log, Logged, Mark, Reading, Replayed, Time, Tip, Visitor};
+use crate::{Gap, Log, Logged, Mark, Reading, Replayed, Time, Tip, Visitor, gone};
 
 /// A clone stands for a copy of the disk.
 #[derive(Clone, Debug, Default)]
@@ -13,8 +13,10 @@ pub struct MemoryLog {
     batches: Vec<Batch>,
     tip: Tip,
     last_time: Option<Time>,
-    /// The log time of the last batch that was trimmed away.
-    forgotten: Option<Time>,
+    trimmed: Option<Gap>,
+    /// Their batches stay in `batches`, to give later tips as a checkpoint would, but are never shown.
+    damaged: Vec<Gap>,
+    totals: Option<Vec<u8>>,
     note: Option<Vec<u8>>,
 }
 
@@ -30,6 +32,19 @@ struct Batch {
 impl MemoryLog {
     pub fn new() -> MemoryLog {
         MemoryLog::default()
+    }
+
+    /// Loses the kept batches with `after < logged_at <= to`, as if their file had been set aside. Returns the gap, which
+    /// ends at the last of them, unless there are none.
+    pub fn damage(&mut self, after: Time, to: Time) -> Option<Gap> {
+        let last = self.after(after).iter().rfind(|batch| batch.logged_at <= to && self.is_sound(batch))?;
+        let gap = Gap { after, to: last.logged_at, newest: last.newest };
+        self.damaged.push(gap);
+        Some(gap)
+    }
+
+    fn is_sound(&self, batch: &Batch) -> bool {
+        !self.damaged.iter().any(|gap| gap.holds(batch.logged_at))
     }
 
     fn after(&self, time: Time) -> &[Batch] {
@@ -71,8 +86,9 @@ impl Log for MemoryLog {
     }
 
     fn tip_at(&self, time: Time) -> io::Result<Tip> {
-        if Some(time) < self.forgotten {
-            return Err(io::Error::new(io::ErrorKind::NotFound, format!("log time {time} was trimmed away")));
+        let is_trimmed = self.trimmed.is_some_and(|gap| time < gap.to);
+        if is_trimmed || self.damaged.iter().any(|gap| gap.after < time && time < gap.to) {
+            return Err(gone(time));
         }
         let mut tip = self.tip.clone();
         for batch in self.after(time).iter().rev() {
@@ -86,8 +102,9 @@ impl Log for MemoryLog {
     }
 
     fn replay(&self, after: Time, to: Time, visit: &mut Visitor) -> io::Result<()> {
-        let mut batches = self.after(after).iter().take_while(|batch| batch.logged_at <= to);
-        let _ = batches.try_for_each(|batch| visit(batch.logged_at, &batch.readings));
+        let batches = self.after(after).iter().take_while(|batch| batch.logged_at <= to);
+        let _ =
+            batches.filter(|batch| self.is_sound(batch)).try_for_each(|batch| visit(batch.logged_at, &batch.readings));
         Ok(())
     }
 
@@ -96,7 +113,8 @@ impl Log for MemoryLog {
     }
 
     fn contains(&self, reading: Reading) -> io::Result<bool> {
-        let mut readings = self.reaching(reading.time).iter().flat_map(|batch| batch.readings.iter());
+        let batches = self.reaching(reading.time).iter().filter(|batch| self.is_sound(batch));
+        let mut readings = batches.flat_map(|batch| batch.readings.iter());
         let first = readings.find(|kept| kept.reading.sensor == reading.sensor && kept.reading.time >= reading.time);
         Ok(first.is_some_and(|kept| kept.reading == reading))
     }
@@ -104,7 +122,7 @@ impl Log for MemoryLog {
     fn trim(&mut self, time: Time) -> io::Result<()> {
         let old = self.batches.partition_point(|batch| batch.logged_at < time);
         if let Some(last) = self.batches.drain(..old).next_back() {
-            self.forgotten = Some(last.logged_at);
+            self.trimmed = Some(Gap { after: -1, to: last.logged_at, newest: last.newest });
         }
         Ok(())
     }
@@ -116,5 +134,24 @@ impl Log for MemoryLog {
 
     fn note(&self) -> Option<&[u8]> {
         self.note.as_deref()
+    }
+
+    fn gaps(&self) -> Vec<Gap> {
+        let mut gaps: Vec<Gap> = self.trimmed.iter().chain(&self.damaged).copied().collect();
+        gaps.sort_unstable();
+        gaps
+    }
+
+    fn damaged_files(&self) -> u16 {
+        u16::try_from(self.damaged.len()).unwrap_or(u16::MAX)
+    }
+
+    fn save_totals(&mut self, totals: &[u8]) -> io::Result<()> {
+        self.totals = Some(totals.to_vec());
+        Ok(())
+    }
+
+    fn totals(&self) -> Option<Vec<u8>> {
+        self.totals.clone()
     }
 }

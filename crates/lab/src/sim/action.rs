@@ -105,6 +105,15 @@ pub enum Action {
     StartCopy {
         depot: usize,
     },
+    /// Restart a depot without some batches, which start this far through its log.
+    Damage {
+        depot: usize,
+        percent: u8,
+        batches: usize,
+    },
+    BackupRoots,
+    /// Restart every root from their last backup, or else from the fleet files.
+    RestoreRoots,
     Silence {
         depot: usize,
         millis: Millis,
@@ -169,8 +178,17 @@ impl Action {
                 | Ambush { .. }
                 | Backup { .. }
                 | StartCopy { .. }
+                | Action::BackupRoots
                 | Silence { .. }
                 | SetTemper { .. }
+        )
+    }
+
+    pub fn changes_the_fleet(self) -> bool {
+        use Action::{AddDepot, AddHub, AddSensor, Rehome, Retire, RetireSensor};
+        matches!(
+            self,
+            AddSensor { .. } | RetireSensor { .. } | AddDepot { .. } | AddHub | Retire { .. } | Rehome { .. }
         )
     }
 
@@ -227,6 +245,9 @@ impl World {
             Action::Restore { depot } => self.replace_disk(depot, self.sites[depot].backup.clone().unwrap_or_default()),
             Action::Wipe { depot } => self.replace_disk(depot, Default::default()),
             Action::StartCopy { depot } => self.start_copy(depot)?,
+            Action::Damage { depot, percent, batches } => self.damage(depot, percent, batches)?,
+            Action::BackupRoots => self.back_up_roots(),
+            Action::RestoreRoots => self.restore_roots()?,
             Action::Silence { depot, millis } => self.sites[depot].sensors.silence(EPOCH + now + millis),
             Action::SetTemper { depot, temper } => self.sites[depot].sensors.set_temper(temper),
             Action::Outage { millis } => self.outage(millis)?,

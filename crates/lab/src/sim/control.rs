@@ -177,6 +177,14 @@ impl ControlRoom {
         Ok(())
     }
 
+    /// Call while no root is running.
+    pub fn restore(&mut self, backup: &[u8], lineage: u64) -> Result<()> {
+        self.state = State::restore(backup)?;
+        self.state.branch(lineage);
+        (self.snapshot, self.journal, self.proposed) = (self.state.snapshot(), Vec::new(), VecDeque::new());
+        Ok(())
+    }
+
     /// The time that answers are given at.
     pub fn time(&mut self, at: Instant) -> Time {
         self.roots[self.leader.unwrap_or(0)].time(at)

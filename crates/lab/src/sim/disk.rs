@@ -2,7 +2,7 @@
 
 use std::io;
 
-use tiertrack_query::{Log, MemoryLog, Reading, Time, Tip, Visitor};
+use tiertrack_query::{Gap, Log, MemoryLog, Reading, Time, Tip, Visitor};
 
 #[derive(Clone, Debug, Default)]
 pub struct Disk {
@@ -21,6 +21,10 @@ impl Disk {
     /// A backup, on a disk that has nothing wrong with it.
     pub fn copy(&self) -> Disk {
         Disk { log: self.log.clone(), trimmed: self.trimmed, ..Disk::default() }
+    }
+
+    pub fn damage(&mut self, after: Time, to: Time) -> Option<Gap> {
+        self.log.damage(after, to)
     }
 
     fn write(&mut self, write: impl FnOnce(&mut Disk) -> io::Result<()>) -> io::Result<()> {
@@ -80,5 +84,21 @@ impl Log for Disk {
 
     fn note(&self) -> Option<&[u8]> {
         self.log.note()
+    }
+
+    fn gaps(&self) -> Vec<Gap> {
+        self.log.gaps()
+    }
+
+    fn damaged_files(&self) -> u16 {
+        self.log.damaged_files()
+    }
+
+    fn save_totals(&mut self, totals: &[u8]) -> io::Result<()> {
+        if self.full || self.failed { Err(io::ErrorKind::StorageFull.into()) } else { self.log.save_totals(totals) }
+    }
+
+    fn totals(&self) -> Option<Vec<u8>> {
+        self.log.totals()
     }
 }

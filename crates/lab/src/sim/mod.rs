@@ -25,6 +25,7 @@ mod rows;
 mod script;
 mod sensors;
 mod site;
+mod storage;
 pub(crate) mod tap;
 mod trial;
 mod truth;
@@ -91,7 +92,9 @@ pub fn run(args: Args) -> Result<bool> {
         println!("{} of \"{kind}\", first in seeds {:?}", seeds.len(), &seeds[..seeds.len().min(24)]);
     }
     let first = outcome.violations.first().map(|violation| violation.0);
-    let violations = outcome.violations.len();
+    let never_met = storage::never_met(args.seeds, &outcome.exercised);
+    never_met.iter().for_each(|name| println!("faults had no effect: no seed met {name}"));
+    let violations = outcome.violations.len() + never_met.iter().count();
     let Outcome { exercised, excused, .. } = outcome;
     println!(
         "{}",
@@ -122,8 +125,8 @@ impl Outcome {
 fn run_seed(args: &Args, seed: u64) -> Outcome {
     let mut plan = Plan { forbidden: args.forbid.clone(), ..Plan::random(seed).with_copy() };
     args.tune.iter().for_each(|setting| plan.tuning.set(setting).expect("the settings were tried first"));
-    let second = plan.with_wrong_boots();
-    [plan].into_iter().chain(second).map(|plan| run_plan(args, plan)).fold(Outcome::default(), Outcome::and)
+    let others = plan.with_wrong_boots().into_iter().chain(plan.with_storage_faults());
+    [plan].into_iter().chain(others).map(|plan| run_plan(args, plan)).fold(Outcome::default(), Outcome::and)
 }
 
 fn run_plan(args: &Args, mut plan: Plan) -> Outcome {

@@ -36,6 +36,7 @@ pub struct Demands {
     pub no_holds: bool,
 }
 
+#[derive(Clone)]
 pub struct Oracle {
     /// The fleet as the root has committed it.
     pub roster: Roster,
@@ -84,6 +85,12 @@ impl Oracle {
                 self.roster = roster;
             }
         }
+    }
+
+    /// The roots have forgotten all that happened since `backup`, though the depots have not.
+    pub fn go_back_to(&mut self, backup: Oracle) {
+        self.truths.iter_mut().zip(backup.truths).for_each(|(truth, then)| truth.go_back_to(then));
+        (self.watches, self.version) = (backup.watches, backup.version);
     }
 
     pub fn check(&mut self, now: Instant, state: &State, answers: &Answers, all: bool, demands: Demands) -> Result<()> {

@@ -57,6 +57,12 @@ impl Progress {
         self.shocks[0].is_none_or(|at| now - at >= millis)
     }
 
+    /// Hubs start afresh under restored roots, just as if each had lost its memory.
+    pub fn lose_every_hub(&mut self, now: Instant) {
+        self.lost_until.values_mut().for_each(|until| *until = now.max(*until));
+        self.disturb(now);
+    }
+
     pub fn disturb(&mut self, now: Instant) {
         self.disturbed_at = now;
     }
@@ -136,7 +142,7 @@ impl World {
                     *linked_at = self.now;
                 }
                 let was_lost = truth.confirmed_at.unwrap_or(0) <= lost_until.min(*linked_at + LOOK);
-                depots |= u64::from(was_lost && truth.is_estranged()) << depot;
+                depots |= u64::from(was_lost && (truth.is_estranged() || truth.may_reset_for_a_gap())) << depot;
             }
         }
         depots

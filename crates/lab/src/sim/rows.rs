@@ -26,6 +26,7 @@ pub struct Scene<'a> {
     pub must_be_current: bool,
 }
 
+#[derive(Clone)]
 struct Group {
     labels: BTreeMap<String, String>,
     /// The depots that can contribute, each with the sensors that can.
@@ -33,7 +34,7 @@ struct Group {
 }
 
 /// How a row was last seen.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Seen {
     /// In the order of its group's members.
     coverage: Vec<(usize, Time)>,
@@ -42,6 +43,7 @@ struct Seen {
     released: u64,
 }
 
+#[derive(Clone)]
 pub struct Watch {
     question: Question,
     /// The times between which `since` must lie. `None` if it must be null.

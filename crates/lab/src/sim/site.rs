@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use fastrand::Rng;
 use tiertrack_protocol::depot::{Config, Depot, Incoming};
-use tiertrack_query::{Millis, Reading};
+use tiertrack_query::{Log, Millis, Reading};
 
 use super::clock::{Clock, DAY, EPOCH, Instant, NEVER};
 use super::disk::Disk;
@@ -99,6 +99,6 @@ impl Site {
         let clock = if (now.wall - log_time).abs() > 7 * DAY { log_time } else { now.wall };
         let known = depot.charter().map_or(0, |charter| charter.layout.sensors.len());
         let sensors = &|sensor: usize| sensor >= known || entry.retired || entry.sensors[sensor].retired;
-        truth.receipt(&batch, &receipt, boot, at, Excuses { sensors, clock, trimmed: depot.log().trimmed })
+        truth.receipt(&batch, &receipt, boot, at, Excuses { sensors, clock, has_gaps: !depot.log().gaps().is_empty() })
     }
 }

@@ -8,10 +8,10 @@
 use std::collections::VecDeque;
 
 use anyhow::{Context, Result, bail, ensure};
-use tiertrack_protocol::Cursor;
 use tiertrack_protocol::answers::Source;
 use tiertrack_protocol::depot::Receipt;
-use tiertrack_query::{Reading, Time, Version};
+use tiertrack_protocol::{Cursor, LostRange};
+use tiertrack_query::{Gap, Reading, Time, Version};
 
 use super::clock::Instant;
 
@@ -34,6 +34,9 @@ pub struct History {
     last_times: Vec<Option<Time>>,
     /// It was restored from a backup, so the depot may not know what has been covered.
     is_copy: bool,
+    /// What was damaged, each with whether its saved totals stood in for that.
+    damaged: Vec<(Gap, bool)>,
+    trimmed: Option<Gap>,
 }
 
 /// A reading that the root has covered.
@@ -48,9 +51,10 @@ pub struct Excuses<'a> {
     /// By sensor: it may not know of it yet, or it has been retired.
     pub sensors: &'a dyn Fn(usize) -> bool,
     pub clock: Time,
-    pub trimmed: bool,
+    pub has_gaps: bool,
 }
 
+#[derive(Clone)]
 pub struct DepotTruth {
     /// The last is in the depot now.
     disks: Vec<History>,
@@ -68,13 +72,37 @@ pub struct DepotTruth {
     /// The cursor times that it has reported, each with when it really did, and from which disk.
     reports: VecDeque<(Time, Instant, usize)>,
     pub confirmed_at: Option<Instant>,
+    lost: Vec<LostRange>,
+    /// The roots have been restored, so they may ask for what it had every right to forget.
+    has_gone_back: bool,
+    /// And they have counted nothing since.
+    is_at_backup: bool,
+    /// How many of `resets` were not for a lost disk.
+    resets_for_gaps: usize,
+    /// The newest reading time that was ever covered, even by roots that have since gone back.
+    newest_covered: Time,
 }
 
 impl DepotTruth {
     pub fn new() -> DepotTruth {
         let (facts, by_sensor, resets, versions, reports) = Default::default();
         let (disks, counted) = (vec![History::default()], (0, 0));
-        DepotTruth { disks, facts, by_sensor, covered_to: -1, resets, versions, counted, reports, confirmed_at: None }
+        DepotTruth {
+            disks,
+            facts,
+            by_sensor,
+            covered_to: -1,
+            resets,
+            versions,
+            counted,
+            reports,
+            confirmed_at: None,
+            lost: Vec::new(),
+            has_gone_back: false,
+            is_at_backup: false,
+            resets_for_gaps: 0,
+            newest_covered: -1,
+        }
     }
 
     pub fn backup(&self) -> History {
@@ -88,6 +116,70 @@ impl DepotTruth {
     /// Whether it has lost a disk, and the root has counted nothing from the one that it has now.
     pub fn is_estranged(&self) -> bool {
         self.counted.0 + 1 < self.disks.len()
+    }
+
+    pub fn damaged(&mut self, gap: Gap, is_harmless: bool) {
+        self.disks.last_mut().expect("a depot has a disk").damaged.push((gap, is_harmless));
+    }
+
+    pub fn trimmed(&mut self, gap: Gap) {
+        self.disks.last_mut().expect("a depot has a disk").trimmed = Some(gap);
+    }
+
+    pub fn damaged_files(&self) -> usize {
+        self.disk().damaged.len()
+    }
+
+    pub fn go_back_to(&mut self, then: DepotTruth) {
+        let (disks, reports) = (std::mem::take(&mut self.disks), std::mem::take(&mut self.reports));
+        *self = DepotTruth {
+            disks,
+            reports,
+            has_gone_back: true,
+            is_at_backup: true,
+            newest_covered: self.newest_covered,
+            ..then
+        };
+    }
+
+    /// Ranges lost to damage and to trimming, damage that changed nothing, and resets for gaps.
+    pub fn storage_outcomes(&self) -> [usize; 4] {
+        let damaged = &self.disk().damaged;
+        let to_damage = self.lost.iter().filter(|range| damaged.iter().any(|it| it.0.holds(range.1))).count();
+        [to_damage, self.lost.len() - to_damage, damaged.iter().filter(|it| it.1).count(), self.resets_for_gaps]
+    }
+
+    /// Whether the root's cursor may rest on readings that are gone, and that nothing stands in for.
+    pub fn may_reset_for_a_gap(&self) -> bool {
+        let is_needed = |&(gap, is_harmless): &(Gap, bool)| {
+            gap.after < self.covered_to && (!is_harmless || self.has_gone_back) && !self.is_lost(gap.to)
+        };
+        // A cursor lists only its last four ranges.
+        let is_gone =
+            |disk: &History| disk.damaged.iter().any(is_needed) || self.is_at_backup && disk.trimmed.is_some();
+        self.lost.len() > 4 || self.disks.iter().any(is_gone)
+    }
+
+    fn is_lost(&self, logged_at: Time) -> bool {
+        self.lost.iter().any(|range| (range.0..=range.1).contains(&logged_at))
+    }
+
+    /// A range may be listed only in time that was not yet covered, and only as far as a log really has nothing.
+    fn follow_losses(&mut self, source: &Source) -> Result<()> {
+        let new =
+            source.lost.strip_prefix(&self.lost[..]).with_context(|| format!("a loss was forgotten: {source:?}"))?;
+        for &(from, to) in new {
+            ensure!(from > self.covered_to && Some(to) <= source.covered_to, "covered time was lost: {source:?}");
+            let is_gone = |disk: &History| {
+                let gaps = || disk.damaged.iter().map(|it| it.0).chain(disk.trimmed.filter(|_| self.has_gone_back));
+                let mut ends =
+                    std::iter::successors(Some(from - 1), |end| Some(gaps().find(|gap| gap.holds(end + 1))?.to));
+                ends.any(|end| end >= to)
+            };
+            ensure!(self.disks.iter().any(is_gone), "a loss is wider than its damage: {source:?}");
+        }
+        self.lost.clone_from(&source.lost);
+        Ok(())
     }
 
     pub fn reported(&mut self, time: Time, at: Instant) {
@@ -126,10 +218,15 @@ impl DepotTruth {
             if let Some((_, why)) = receipt.rejected.iter().find(|rejected| rejected.0 == index) {
                 let predates_loss =
                     || self.disks[..self.disks.len() - 1].iter().any(|disk| disk.newest() >= reading.time);
+                let predates_reset = may.has_gaps
+                    && reading.time <= self.newest_covered
+                    && (self.resets_for_gaps > 0 || self.has_gone_back || self.may_reset_for_a_gap());
                 let is_excused = match is_old {
                     _ if reading.time < YEAR_2000 => true,
-                    true => !is_logged || may.trimmed,
-                    false => (may.sensors)(sensor) || reading.time > may.clock + 60_000 || predates_loss(),
+                    true => !is_logged || may.has_gaps,
+                    false => {
+                        (may.sensors)(sensor) || reading.time > may.clock + 60_000 || predates_loss() || predates_reset
+                    }
                 };
                 ensure!(is_excused, "a good reading was rejected: {reading:?}: {why}");
             } else if is_old {
@@ -150,14 +247,19 @@ impl DepotTruth {
     pub fn follow(&mut self, source: &Source, cursor: Cursor) -> Result<()> {
         let covered_to = source.covered_to.unwrap_or(-1);
         ensure!(covered_to >= self.covered_to, "coverage moved backward: from {} to {source:?}", self.covered_to);
+        self.follow_losses(source)?;
         if source.reset_at != self.resets.last().map(|reset| reset.0) {
-            ensure!(self.resets.len() + 1 < self.disks.len(), "a reset without a lost disk: {source:?}");
+            if self.resets.len() - self.resets_for_gaps + 1 >= self.disks.len() {
+                ensure!(self.may_reset_for_a_gap(), "a reset without a lost disk: {source:?}");
+                self.resets_for_gaps += 1;
+            }
             ensure!(source.reset_at == Some(self.covered_to), "reset_at is not the last covered time: {source:?}");
             let newest = self.facts.iter().map(|fact| fact.logged.reading.time).max();
             self.resets.push((self.covered_to, newest.unwrap_or(-1)));
             self.counted.1 = 0;
         } else if covered_to > self.covered_to {
             self.count(covered_to, cursor)?;
+            self.is_at_backup = false;
             self.reports.retain(|report| report.0 >= covered_to);
         }
         if let Some(report) = self.reports.iter().rfind(|report| report.0 == covered_to) {
@@ -192,7 +294,8 @@ impl DepotTruth {
             self.facts[from..].iter().any(|fact| fact.logged == **logged)
         };
         // "Any such readings that it logs first are not counted."
-        let mut due = disk.logged.iter().filter(|logged| !disk.is_copy || self.is_past_reset(logged));
+        let is_due = |logged: &&Logged| !disk.is_copy && self.resets_for_gaps == 0 || self.is_past_reset(logged);
+        let mut due = disk.logged.iter().filter(is_due).filter(|logged| !self.is_lost(logged.logged_at));
         match due.find(|logged| !is_counted(logged)) {
             Some(lost) => bail!("an acknowledged reading was never counted: {lost:?}"),
             None => Ok(()),
@@ -216,7 +319,8 @@ impl DepotTruth {
         self.counted = (number, prefix(&self.disks[number]));
         for index in from..self.counted.1 {
             let logged = self.disks[number].logged[index];
-            if self.is_past_reset(&logged) {
+            if self.is_past_reset(&logged) && !self.is_lost(logged.logged_at) {
+                self.newest_covered = self.newest_covered.max(logged.reading.time);
                 ensure!(logged.logged_at > self.covered_to, "a reading appeared in covered time: {logged:?}");
                 let sensor = usize::from(logged.reading.sensor);
                 let previous = self.chain(sensor, logged.logged_at).next().map(|fact| fact.logged.reading.value);

@@ -24,6 +24,7 @@ use super::plan::Plan;
 use super::progress::Progress;
 use super::roster::Node;
 use super::site::Site;
+use super::storage::RootBackup;
 use super::tap::{Tap, Tracer};
 
 pub struct Relay {
@@ -53,6 +54,7 @@ pub struct World {
     pub copies: BTreeMap<usize, Copy>,
     pub oracle: Oracle,
     pub progress: Progress,
+    pub root_backup: Option<RootBackup>,
     /// Faults that wait for a move, each with the most that it then waits; and the one that a move has set off.
     pub ambushes: Vec<(Millis, Action)>,
     pub sprung: Option<(Instant, Action)>,
@@ -85,6 +87,7 @@ impl World {
             copies: BTreeMap::new(),
             oracle: Oracle::new(plan.roster.clone(), &plan.questions),
             progress: Progress::default(),
+            root_backup: None,
             ambushes: Vec::new(),
             sprung: None,
             feeding: true,
@@ -100,6 +103,7 @@ impl World {
         };
         (0..world.plan.roots).try_for_each(|root| world.start(Node::Root(root)))?;
         world.follow_fleet()?;
+        world.back_up_roots();
         Ok(world)
     }
 
@@ -207,6 +211,7 @@ impl World {
         let (now, answers) = (self.now, self.control.answers(self.now, all_windows.then_some(0))?);
         self.throttled_snapshots += u64::from(!answers.throttled.is_empty());
         let demands = self.demands(&answers);
+        self.note_trimming();
         self.oracle.check(now, &self.control.state, &answers, all_windows, demands)?;
         if let Some(gap) = self.plan.forbidden.iter().find(|gap| self.oracle.gaps.contains(gap)) {
             let stale: Vec<_> = answers.sources.iter().filter(|source| source.stale).collect();

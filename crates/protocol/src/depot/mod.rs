@@ -3,12 +3,14 @@
 //! It promises nothing that is not on disk. It keeps no record of what it has sent, either: each welcome names a cursor,
 //! and the depot recomputes its state there from the log. That is why replay cannot overlap what was already counted.
 
+mod counted;
 mod dialer;
 mod intake;
 mod numbering;
 mod retirement;
 mod search;
 mod session;
+mod snapshots;
 mod vigil;
 mod witness;
 
@@ -16,16 +18,18 @@ use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Floor, Layout, Log, Millis, SensorNo, Time};
+use tiertrack_query::{Floor, Layout, Log, Millis, SensorNo, Time, is_gone};
 
+use self::counted::Counted;
 use self::dialer::Dialer;
 pub use self::intake::{Incoming, IntakeError, Receipt};
 use self::numbering::Numbering;
-use self::session::{Session, Snapshots};
+use self::session::Session;
+use self::snapshots::Snapshots;
 use crate::clock::{LogClock, PeerClock};
 use crate::io::Outbox;
 use crate::message::{DepotToHub, HubPulse, HubToDepot, ProcessId, Welcome};
-use crate::{Charter, Conn, Effects, Event, Leeway, Now, Route};
+use crate::{Charter, Conn, Cursor, Effects, Event, Leeway, Now, Route};
 
 /// A depot may report coverage this far past its last write, and after a restart logs nothing within it. With a batch
 /// every second, sealing then needs no write of its own.
@@ -80,6 +84,10 @@ pub struct Status {
     pub log_time: Time,
     /// How far the root is known to cover it, since this start.
     pub confirmed: Option<Time>,
+    /// No existing answer needs the readings logged by this time, even after a restart.
+    pub totals_saved_to: Option<Time>,
+    /// Why its last attempt to report failed, if none has succeeded since.
+    pub fault: Option<String>,
 }
 
 pub struct Depot<L> {
@@ -106,6 +114,9 @@ pub struct Depot<L> {
     dialer: Dialer,
     session: Option<Session>,
     snapshots: Snapshots,
+    /// A cursor from which it cannot report, because that would need readings that are gone.
+    dead_end: Option<Cursor>,
+    fault: Option<String>,
     out: Outbox,
 }
 
@@ -133,7 +144,9 @@ impl<L: Log> Depot<L> {
                 now.mono + if note.is_some() { RESTART_WAIT } else { FIRST_WAIT },
             ),
             session: None,
-            snapshots: Snapshots::default(),
+            snapshots: Snapshots::load(&log),
+            dead_end: None,
+            fault: None,
             out: Outbox::default(),
             note,
             log,
@@ -183,16 +196,22 @@ impl<L: Log> Depot<L> {
             hub: self.dialer.active_hub().map(str::to_owned),
             log_time: self.clock.at(now),
             confirmed: (self.confirmed >= 0).then_some(self.confirmed),
+            totals_saved_to: self.snapshots.saved_to(),
+            fault: self.fault.clone(),
         }
     }
 
     pub fn step(&mut self, now: Now, event: Event) -> Effects {
         if let Err(error) = self.handle(now, event).and_then(|()| self.report_if_due(now)) {
             // The next welcome starts again from what is on disk.
-            tracing::error!(%error, "cannot report");
+            self.note_failure(&error, "cannot report");
+            self.fault = Some(error.to_string());
             self.dialer.give_up(now.mono, &mut self.out);
         }
         self.testify(now.mono);
+        if let Err(error) = self.snapshots.save_if_due(&mut self.log, self.confirmed) {
+            tracing::warn!(%error, "cannot save the totals of open windows");
+        }
         self.trim_if_due(now);
         let charter = self.charter().map(|charter| charter.digest);
         let dial_at = self.dialer.tick(now.mono, charter, &mut self.out);
@@ -291,11 +310,17 @@ impl<L: Log> Depot<L> {
         let charter = charter.ok_or_else(|| io::Error::other("the hub sent no charter"))?;
         let cursor = welcome.cursor;
         self.is_copy = false;
-        let intact = match cursor.mark {
-            // Every report rests on a write, so an empty log is a lost one even if it never held a reading.
-            Some(mark) => self.log.last_time().is_some() && self.log.tip_at(cursor.time)?.mark == mark,
-            None => true,
+        // Restored roots cover less than they had confirmed.
+        self.confirmed = self.confirmed.min(cursor.time);
+        let numbering = Arc::new(Numbering::new(&charter.layout, self.numbering.names())?);
+        let resumed = loop {
+            match self.resume(conn, hub, &welcome, numbering.clone()) {
+                Err(error) if is_gone(&error) => break None,
+                Err(error) if self.log.recover(&error)? => {}
+                outcome => break outcome?,
+            }
         };
+        let intact = resumed.is_some();
 
         // What the root has covered, from this log or a lost one, must never be logged into or logged again.
         let start = if intact { cursor } else { cursor.after_loss() };
@@ -313,20 +338,48 @@ impl<L: Log> Depot<L> {
             let time = if self.log.last_time().is_some() { start.time } else { self.clock.at(now) - LEASE };
             self.seal(time.max(start.time).max(0))?;
         }
-        if !intact {
+        let Some((session, opening)) = resumed else {
             tracing::warn!(covered_to = cursor.time, "the root covers readings that this disk does not have");
             self.dialer.send(now.mono, conn, &DepotToHub::Lost { session: welcome.session }, &mut self.out);
             return Ok(());
-        }
+        };
 
-        let evaluator = self.snapshots.rewind(&self.log, &self.numbering.layout, cursor)?;
-        let (session, opening) = Session::open(conn, hub, &welcome, self.numbering.clone(), evaluator, &self.log)?;
         self.session = Some(session);
         // A clock that waited out a pause would make a new report look old. The opening fetches a better one.
         self.pulsed(now, conn, HubPulse { hold: welcome.pulse.hold || !is_timely, ..welcome.pulse });
         // Only now, or the welcome's own pulse would pass for the answer to it.
         self.dialer.send(now.mono, conn, &opening, &mut self.out);
         Ok(())
+    }
+
+    /// A session from the welcome's cursor, and its opening. `None` if that is not a place in this log to carry on from.
+    fn resume(
+        &self,
+        conn: Conn,
+        hub: PeerClock,
+        welcome: &Welcome,
+        numbering: Arc<Numbering>,
+    ) -> io::Result<Option<(Session, DepotToHub)>> {
+        let (cursor, layout) = (welcome.cursor, numbering.layout.clone());
+        let is_ours = match cursor.mark {
+            // Every report rests on a write, so an empty log is a lost one even if it never held a reading.
+            Some(mark) => self.log.last_time().is_some() && self.log.tip_at(cursor.time)?.mark == mark,
+            None => true,
+        };
+        if !is_ours || self.dead_end == Some(cursor) {
+            return Ok(None);
+        }
+        let log = Counted::new(&self.log, &layout, cursor);
+        let evaluator = self.snapshots.rewind(&log, &layout, cursor)?;
+        Session::open(conn, hub, welcome, numbering, evaluator, &log).map(Some)
+    }
+
+    /// Logs a failure. If damage caused it, has the log deal with that, so that the next attempt gets further.
+    fn note_failure(&mut self, error: &io::Error, what: &str) {
+        tracing::error!(%error, "{what}");
+        if let Err(error) = self.log.recover(error) {
+            tracing::error!(%error, "cannot set the damage aside");
+        }
     }
 
     fn report_if_due(&mut self, now: Now) -> io::Result<()> {
@@ -350,15 +403,25 @@ impl<L: Log> Depot<L> {
             let must_wait = is_reported || (to - self.sealed < UNVOUCHED && self.leans_on_earlier_boot(self.sealed)?);
             if let Some(session) = self.session.as_mut().filter(|_| must_wait) {
                 tracing::error!(%error, "cannot seal the log");
+                self.fault = Some(error.to_string());
                 session.await_beat(now.mono);
                 self.dialer.skipped_report(now.mono, session.conn);
                 return Ok(());
             }
         }
         let session = self.session.as_mut().expect("it was there a moment ago");
-        let mut report = session.report(now.mono, &self.log, to, self.sealed)?;
-        let conn = session.conn;
-        self.snapshots.keep(session);
+        let (conn, from) = (session.conn, session.cursor);
+        let limit = Counted::new(&self.log, &self.numbering.layout, from).limit(to.min(self.sealed), self.confirmed);
+        if limit <= from.time {
+            session.await_beat(now.mono);
+            self.dialer.skipped_report(now.mono, conn);
+            return Ok(());
+        }
+        let report = session.report(now.mono, &self.log, to, limit);
+        self.dead_end = report.as_ref().is_err_and(is_gone).then_some(from);
+        let mut report = report?;
+        self.snapshots.keep(&session.evaluator, session.cursor);
+        self.fault = None;
         if report.behind && self.leans_on_earlier_boot(report.cursor.time)? {
             report.confirmed = 0;
         }
@@ -371,8 +434,13 @@ impl<L: Log> Depot<L> {
     /// This ends when each sensor has spoken, or after 3 s.
     fn leans_on_earlier_boot(&self, time: Time) -> io::Result<bool> {
         let recent = time - Leeway::QUIET..=self.inherited;
-        Ok(!recent.is_empty()
-            && self.log.tip_at(time)?.last.iter().flatten().any(|last| recent.contains(&last.logged_at)))
+        if recent.is_empty() {
+            return Ok(false);
+        }
+        match self.log.tip_at(time) {
+            Err(error) if is_gone(&error) => Ok(true),
+            tip => Ok(tip?.last.iter().flatten().any(|last| recent.contains(&last.logged_at))),
+        }
     }
 
     fn testify(&mut self, mono: Millis) {
@@ -380,7 +448,7 @@ impl<L: Log> Depot<L> {
         match session.testify(&self.log) {
             Ok(Some(answer)) => self.dialer.send(mono, session.conn, &answer, &mut self.out),
             Ok(None) => {}
-            Err(error) => tracing::error!(%error, "cannot answer a question"),
+            Err(error) => self.note_failure(&error, "cannot answer a question"),
         }
     }
 
@@ -411,14 +479,16 @@ impl<L: Log> Depot<L> {
         self.trim_at = now.mono + TRIM_EVERY;
         // An older layout cannot say what this one's windows need.
         let confirmed = self.snapshots.at_or_before(self.confirmed);
-        if let Some((evaluator, version)) = confirmed.filter(|(evaluator, _)| evaluator.is_of(&self.numbering.layout)) {
+        if let Some((evaluator, cursor)) = confirmed.filter(|(evaluator, _)| evaluator.is_of(&self.numbering.layout)) {
             // Every clock must agree that a reading is old. The root's decides where a new query's windows start.
             let expired = self.clock.at(now).min(now.wall).min(self.root_time).saturating_sub(self.retention);
             // A query that is yet to be added may start with a window that a reading from the future is already in.
-            let expired = expired.min(self.log.before(expired));
-            let time = evaluator.trimmable(&self.log, *version, expired, self.longest_for);
+            let log = Counted::new(&self.log, &self.numbering.layout, *cursor);
+            let expired = expired.min(log.before(expired));
+            let time = evaluator.trimmable(&log, cursor.version, expired, self.longest_for);
+            let time = time.and_then(|time| time.map(|time| log.trimmable(time)).transpose());
             if let Err(error) = time.and_then(|time| time.map_or(Ok(()), |time| self.log.trim(time))) {
-                tracing::error!(%error, "cannot trim the log");
+                self.note_failure(&error, "cannot trim the log");
             }
         }
     }

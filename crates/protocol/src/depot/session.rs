@@ -3,12 +3,12 @@
 //! A backlog is folded, not replayed: twenty minutes of readings cost one report of open values and one entry per ended
 //! window. A much longer one goes up in steps, each waiting for the hub, so that nobody's memory grows with the outage.
 
-use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
-use tiertrack_query::{Allowance, Evaluator, Layout, Log, MeasureNo, Millis, SensorNo, Time, Version};
+use tiertrack_query::{Allowance, Evaluator, Log, MeasureNo, Millis, SensorNo, Time};
 
+use super::counted::Counted;
 use super::numbering::Numbering;
 use super::witness::Witness;
 use crate::clock::PeerClock;
@@ -30,8 +30,8 @@ pub(super) struct Session {
     tuning: Tuning,
     numbering: Arc<Numbering>,
     hub: PeerClock,
-    cursor: Cursor,
-    evaluator: Evaluator,
+    pub cursor: Cursor,
+    pub evaluator: Evaluator,
     /// The hub's copies.
     tracks: Tracks<MeasureNo>,
     silent: Silent,
@@ -137,14 +137,15 @@ impl Session {
         self.next_beat = (self.hub.at(mono).div_euclid(self.tuning.beat) + 1) * self.tuning.beat;
     }
 
-    /// Moves towards `to`, but not past what is `sealed`.
-    pub fn report(&mut self, mono: Millis, log: &dyn Log, to: Time, sealed: Time) -> io::Result<DepotReport> {
+    /// Moves towards `to`, but not past `limit`.
+    pub fn report(&mut self, mono: Millis, disk: &dyn Log, to: Time, limit: Time) -> io::Result<DepotReport> {
+        let log = &Counted::new(disk, &self.numbering.layout, self.cursor);
         let (old, measures) = (self.cursor, &self.numbering.layout.measures);
         let mut entries = Default::default();
         if self.numbering.layout.version > old.version {
             entries = self.evaluator.backfill(log, old.version)?;
         }
-        let step = self.evaluator.advance(log, to.min(sealed), STEP_ENTRIES, STEP_READINGS)?;
+        let step = self.evaluator.advance(log, to.min(limit), STEP_ENTRIES, STEP_READINGS)?;
         for (key, span) in step.entries {
             merge_into(&mut entries, key, measures[key.id as usize].rule, span);
         }
@@ -154,8 +155,9 @@ impl Session {
             version: old.version.max(self.numbering.layout.version),
             readings: old.readings + step.counted,
             newest: old.newest.max(step.newest.unwrap_or(-1)),
-            mark: Some(log.tip_at(time)?.mark),
+            mark: Some(disk.tip_at(time)?.mark),
             floor: old.floor,
+            losses: log.losses_at(time),
             leeway: Leeway::of(
                 lasts(&self.numbering, &self.evaluator).filter_map(|(_, last)| Some(time - last.since?)),
             ),
@@ -190,48 +192,4 @@ fn lasts(numbering: &Numbering, evaluator: &Evaluator) -> impl Iterator<Item = (
 fn silent(numbering: &Numbering, evaluator: &Evaluator) -> Silent {
     let is_quiet = |last: Silence| last.since.is_none_or(|since| evaluator.time() - since > Leeway::QUIET);
     Silent(lasts(numbering, evaluator).filter(|&(_, last)| is_quiet(last)).collect())
-}
-
-/// The evaluator at recent cursors. The next welcome will almost always name one of them, and then a move to another
-/// hub reads nothing from disk, and a new layout only what it adds.
-#[derive(Default)]
-pub(super) struct Snapshots {
-    /// Each with its cursor's version.
-    kept: VecDeque<(Evaluator, Version)>,
-}
-
-impl Snapshots {
-    /// The root confirms within five beats or so. Beyond this many, the oldest stays and the next ones go.
-    const MOST: usize = 12;
-
-    pub fn keep(&mut self, Session { evaluator, cursor, .. }: &Session) {
-        self.kept.retain(|(kept, _)| kept.time() < evaluator.time() && kept.floor() == evaluator.floor());
-        if self.kept.len() == Self::MOST {
-            self.kept.remove(1);
-        }
-        self.kept.push_back((evaluator.clone(), cursor.version));
-    }
-
-    pub fn forget_before(&mut self, confirmed: Time) {
-        while self.kept.get(1).is_some_and(|next| next.0.time() <= confirmed) {
-            self.kept.pop_front();
-        }
-    }
-
-    pub fn at_or_before(&self, time: Time) -> Option<&(Evaluator, Version)> {
-        self.kept.iter().rfind(|kept| kept.0.time() <= time)
-    }
-
-    pub fn rewind(&self, log: &dyn Log, layout: &Arc<Layout>, cursor: Cursor) -> io::Result<Evaluator> {
-        match self.at_or_before(cursor.time) {
-            Some((kept, _)) if kept.floor() == cursor.floor => {
-                let mut evaluator = kept.under(log, layout)?;
-                if evaluator.time() < cursor.time {
-                    evaluator.advance(log, cursor.time, usize::MAX, u64::MAX)?;
-                }
-                Ok(evaluator)
-            }
-            _ => Evaluator::at(log, layout.clone(), cursor.floor, cursor.time),
-        }
-    }
 }

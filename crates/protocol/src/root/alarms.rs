@@ -40,6 +40,8 @@ pub enum Trouble {
     Undelivered(String),
     /// The named root is not answering, or has just had to set its data aside.
     RootFault(String),
+    /// The named depot has set damaged files aside.
+    Damaged(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -85,6 +87,7 @@ impl Trouble {
                 ("undelivered", "TiertrackUndelivered", "critical", "cannot deliver alarms", Root(root))
             }
             Self::RootFault(root) => ("root_fault", "TiertrackRootFault", "warning", "has a fault", Root(root)),
+            Self::Damaged(depot) => ("damaged", "TiertrackDepotDamaged", "warning", "has a damaged log", Depot(depot)),
         };
         Description { kind, alert_name, severity, summary, subject }
     }

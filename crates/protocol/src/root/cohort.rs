@@ -32,6 +32,8 @@ pub(super) struct Depot {
     /// A lower bound on when it last confirmed in, and the epoch of the monotonic clock that this is on.
     pub confirmed: Option<(u64, Millis)>,
     pub reset_at: Option<Time>,
+    /// The ranges that its cursors have left out, in order.
+    pub lost: Vec<crate::LostRange>,
     /// After a lost disk: readings as new as this were covered under this catalog version, and no later query can ever
     /// be told about them.
     pub forgotten: Vec<(Version, Time)>,
@@ -53,10 +55,23 @@ impl Default for Depot {
             waiting_until: 0,
             confirmed: None,
             reset_at: None,
+            lost: vec![],
             forgotten: vec![],
             evicted: false,
             released: false,
         }
+    }
+}
+
+impl Depot {
+    /// A disk that has failed this often has long needed replacing. Beyond it, the oldest ranges are forgotten.
+    const MOST_LOST: usize = 256;
+
+    /// Call before its cursor moves to `next`.
+    pub fn note_losses(&mut self, next: Cursor) {
+        let covered_to = self.standing.cursor.time;
+        self.lost.extend(next.losses.ranges().filter(|range| range.0 > covered_to));
+        self.lost.drain(..self.lost.len().saturating_sub(Self::MOST_LOST));
     }
 }
 

@@ -80,6 +80,7 @@ impl State {
     /// Moves a depot's cursor, together with the values that the root keeps for it alone.
     pub(super) fn move_depot(&mut self, depot: DepotId, cursor: Cursor, direct: &Changes<MeasureNo>) {
         self.touch_cursor(depot);
+        self.depots[depot as usize].note_losses(cursor);
         let layout = self.index.layout(depot).clone();
         let standing = &mut self.depots[depot as usize].standing;
         let was = std::mem::replace(&mut standing.cursor, cursor).version;

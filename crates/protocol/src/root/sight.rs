@@ -57,6 +57,7 @@ pub(super) struct Glimpse {
     pub stale: bool,
     pub via: Option<HubId>,
     pub reset_at: Option<Time>,
+    pub lost: Vec<crate::LostRange>,
     pub released: bool,
 }
 
@@ -124,6 +125,7 @@ impl State {
             stale: !is_fresh(depot),
             via: depot.via,
             reset_at: depot.reset_at,
+            lost: depot.lost.clone(),
             released: depot.released,
         };
         let sheet = |(&(query, _), windows): (&(QueryId, _), Vec<Option<Time>>)| {

@@ -151,6 +151,8 @@ impl Sight {
             stale: depot.stale,
             silent: silent.collect(),
             reset_at: depot.reset_at,
+            lost: depot.lost.clone(),
+            damaged_files: depot.cursor.losses.damaged_files,
         }
     }
 }

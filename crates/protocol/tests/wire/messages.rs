@@ -9,7 +9,7 @@ use proptest::prelude::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tiertrack_protocol::message::*;
-use tiertrack_protocol::{Changes, Charter, Cursor, Leeway, Role, Silence, Silent, Token, Tracks};
+use tiertrack_protocol::{Changes, Charter, Cursor, Leeway, Losses, Role, Silence, Silent, Token, Tracks};
 use tiertrack_query::{Cell, Feed, Floor, Fold, Key, Layout, Mark, Measure, Recipe, Rule, Scale, Sensor, Span, Spans};
 
 macro_rules! number {
@@ -73,6 +73,7 @@ fn cursor() -> BoxedStrategy<Cursor> {
         mark,
         floor,
         leeway: Leeway(time as u8),
+        losses: Losses { latest: [None, None, None, mark.map(|_| (newest, time))], damaged_files: version as u16 },
     });
     let steady = (0..3_u64).prop_map(|beat| {
         let (time, mark) = (beat as i64 * 2000, Some(Mark { count: beat * 80, boot: 7 }));

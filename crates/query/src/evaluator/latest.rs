@@ -9,14 +9,16 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::ControlFlow;
 
+use serde::{Deserialize, Serialize};
+
 use super::plan::{Plan, Watch};
-use crate::{Floor, Log, Logged, Millis, PredicateNo, SensorNo, Time};
+use crate::{Floor, Log, Logged, Millis, PredicateNo, SensorNo, Time, gone};
 
 /// How much of the log is read at a time when going back: a little at first, as most chains are one reading long.
 const FIRST_REACH: Millis = 2_000;
 const LONGEST_REACH: Millis = 64_000;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Latest {
     /// By sensor.
     last: Vec<Option<Logged>>,
@@ -50,15 +52,17 @@ impl Latest {
                 last.filter(|_| needed || plan.watches_of(sensor).next().is_some()).map(|last| (sensor, last))
             });
         let lasts: BTreeMap<_, _> = wanted.collect();
+        let mut missing = None;
         follow_chains(log, floor, lasts.clone(), |sensor, reading, before| {
             let last = lasts[&sensor];
             if reading == last {
                 previous[usize::from(sensor)] = before.flatten();
             }
-            let mut go_on = false;
+            let (mut go_on, mut needs_previous) = (false, reading == last && plan.needs_previous[usize::from(sensor)]);
             for (index, watch) in plan.watches_of(sensor) {
                 let predicate = plan.predicate(watch.predicate);
                 let can_tell = before.is_some() || !predicate.reads_previous();
+                needs_previous |= searching[index] && !can_tell;
                 searching[index] &= can_tell && predicate.holds(reading.value, before.flatten());
                 if searching[index] {
                     runs[index] = Some(reading.time);
@@ -66,9 +70,15 @@ impl Latest {
                 }
                 go_on |= searching[index];
             }
+            // Trimming keeps nothing for a retired sensor, which no longer counts.
+            let is_trimmed = || log.gaps().first().is_some_and(|gap| gap.after < 0 && gap.holds(reading.logged_at));
+            let is_retired = plan.layout.sensors[usize::from(sensor)].retired.is_some();
+            if before.is_none() && (go_on || needs_previous) && !(is_retired && is_trimmed()) {
+                missing = Some(reading.logged_at);
+            }
             go_on
         })?;
-        Ok(Latest { last, previous, runs })
+        missing.map_or(Ok(Latest { last, previous, runs }), |time| Err(gone(time)))
     }
 
     /// The run of one of `new`'s watches, if `plan` has the same watch.
@@ -125,7 +135,7 @@ pub(super) fn admitted(reading: Option<Logged>, floor: Floor) -> Option<Logged> 
 }
 
 /// Visits each sensor's readings backward from its entry in `chains`, for as long as `visit` says to go on. With each
-/// reading comes its `previous`, or `None` if the reading was trimmed away. Stretches of the log that no chain points
+/// reading comes its `previous`, or `None` if the reading is in a gap. Stretches of the log that no chain points
 /// into are skipped, so a sensor that fell silent a year ago costs no more than one that did not.
 fn follow_chains(
     log: &dyn Log,

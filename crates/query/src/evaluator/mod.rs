@@ -2,10 +2,12 @@
 //!
 //! Everything here is a pure function of the log, the layout and the floor. However an evaluator got to a log time,
 //! in one step or many, by [`Evaluator::at`] or from another layout, it gives the same values: that is what lets a depot
-//! tell a new hub exactly what it had told the old one.
+//! tell a new hub exactly what it had told the old one. Where it would need readings that are in a gap of the log, it
+//! fails with [`gone`] and never gives other values.
 
 mod latest;
 mod plan;
+mod saved;
 mod trimming;
 mod windows;
 
@@ -15,9 +17,11 @@ use std::sync::Arc;
 
 use self::latest::{Latest, admitted};
 use self::plan::Plan;
+pub use self::saved::SavedEvaluator;
 use self::windows::Windows;
 use crate::{
-    Floor, Key, Layout, Log, Logged, Measure, MeasureNo, Reading, Replayed, SensorNo, Span, Spans, Time, Version,
+    Floor, Gap, Key, Layout, Log, Logged, Measure, MeasureNo, Reading, Replayed, SensorNo, Span, Spans, Time, Version,
+    gone,
 };
 
 /// The start of a window that no reading is in.
@@ -96,6 +100,9 @@ impl Evaluator {
     /// After an error the evaluator must be dropped.
     pub fn advance(&mut self, log: &dyn Log, to: Time, max_entries: usize, max_readings: u64) -> io::Result<Step> {
         let Evaluator { plan, floor, time, latest, windows } = self;
+        if let Some(gap) = log.gaps().iter().find(|gap| gap.to > floor.logged_at.max(*time) && gap.after < to) {
+            return Err(gone(gap.to));
+        }
         let firsts: Vec<_> = plan.rhythms.iter().map(|rhythm| rhythm.since).collect();
         let (mut step, mut read, mut reached) = (Step::default(), 0, to.max(*time));
         log.replay(*time, to, &mut |logged_at, batch| {
@@ -193,6 +200,10 @@ fn first_open(plan: &Plan, time: Time) -> Vec<Time> {
 fn gather(log: &dyn Log, plan: &Plan, floor: Floor, firsts: &[Time], time: Time) -> io::Result<Windows> {
     let mut windows = Windows::new(plan);
     let first = firsts.iter().copied().min().unwrap_or(NEVER);
+    let is_needed = |gap: &Gap| gap.after < time && gap.newest >= first && floor.admits(gap.to, gap.newest);
+    if let Some(gap) = log.gaps().into_iter().find(is_needed) {
+        return Err(gone(gap.to));
+    }
     let after = if first == NEVER { time } else { log.before(first).max(floor.logged_at) };
     if after < time {
         log.replay(after, time, &mut |logged_at, batch| {

@@ -9,7 +9,7 @@ use std::io;
 
 use super::latest::admitted;
 use super::{Evaluator, first_open};
-use crate::{Log, Millis, SensorNo, Time, Version};
+use crate::{Log, Millis, SensorNo, Time, Version, is_gone};
 
 impl Evaluator {
     /// A log time, no later than `wish`, before which the log may be trimmed. [`Evaluator::at`] can then still rebuild
@@ -32,7 +32,7 @@ impl Evaluator {
         let mut step = 0;
         while time >= 0 {
             let tip = match log.tip_at(time) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => break,
+                Err(error) if is_gone(&error) => break,
                 tip => tip?,
             };
             let working = (0..=SensorNo::MAX).zip(tip.last).filter(|&(sensor, _)| is_working(sensor));

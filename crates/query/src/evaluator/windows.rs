@@ -5,12 +5,13 @@
 use std::collections::BTreeMap;
 
 use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
 
 use super::plan::{Plan, Rhythm};
 use crate::{Fold, Key, MeasureNo, Predicate, Reading, SensorNo, Span, Spans, Time};
 
 /// A [`Span`] that is exact, and knows whether anything is in it.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Total {
     value: i128,
     readings: i64,
@@ -33,7 +34,7 @@ impl Total {
 type Open = BTreeMap<Time, Vec<Total>>;
 
 /// By rhythm.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Windows(Vec<Open>);
 
 impl Windows {

@@ -188,10 +188,10 @@ fn a_new_query_or_sensor_does_not_read_the_open_hour_again() {
     let layout = Arc::new(catalog.compiler().layout(0));
     let fresh = |log| Evaluator::at(log, layout.clone(), Floor::NONE, 3_500_000).unwrap().open(layout.version);
 
-    // Whatever was read from before this would be missed.
+    // Whatever was read from before this is gone, and asking for it fails.
     let mut trimmed = log.clone();
     trimmed.trim(3_495_000).unwrap();
-    assert_ne!(fresh(&trimmed), fresh(&log));
+    assert!(tiertrack_query::is_gone(&Evaluator::at(&trimmed, layout.clone(), Floor::NONE, 3_500_000).unwrap_err()));
     assert_eq!(old.under(&trimmed, &layout).unwrap().open(layout.version), fresh(&log));
 }
 

@@ -3,16 +3,17 @@
 //! It waits for the disk but never for a client: it is handed only batches that are authorised, complete and parsed.
 //! Between any two of them it attends to the link and the clock, so a report is late by one batch at most.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicI64};
 use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwapOption;
-use tiertrack_log::{DiskLog, Lookup, Reader};
+use tiertrack_log::{DiskLog, Lookup, Reader, Scrub};
 use tiertrack_protocol::Charter;
 use tiertrack_protocol::depot::{Depot, IntakeError, Receipt};
-use tiertrack_query::{Layout, Reading, Time};
+use tiertrack_query::{Layout, Log, Reading, Time};
 use tokio::sync::{mpsc, oneshot};
 
 use super::chores::Chores;
@@ -24,6 +25,9 @@ use crate::link::Links;
 /// Callers beyond this wait in turn. Each connection has one call at most.
 const QUEUE: usize = 16;
 
+/// The log is checked a file at a time, at this pace: 400 days of it in about an hour.
+const SCRUB_STEP: Duration = Duration::from_millis(250);
+
 type Call = Box<dyn FnOnce(&mut Keeper) + Send>;
 
 pub struct Keeper {
@@ -31,6 +35,9 @@ pub struct Keeper {
     calls: mpsc::Receiver<Call>,
     shown: Arc<Shown>,
     metrics: Metrics,
+    scrub: Scrub,
+    /// The log time of the log's end when a write last failed. The disk works again once the log has grown.
+    failed_at: Option<Option<Time>>,
 }
 
 /// What other threads may know without asking.
@@ -39,6 +46,8 @@ struct Shown {
     charter: ArcSwapOption<Charter>,
     warm: AtomicBool,
     takes_readings: AtomicBool,
+    /// Its last attempt to log or to report failed.
+    failing: AtomicBool,
     /// Log time less monotonic time.
     clock: AtomicI64,
 }
@@ -57,7 +66,7 @@ impl Keeper {
         let shown = Arc::<Shown>::default();
         let handle =
             Handle { calls: sender, shown: shown.clone(), chores: Chores::default(), metrics: metrics.clone().into() };
-        let mut keeper = Keeper { depot, calls, shown, metrics };
+        let mut keeper = Keeper { depot, calls, shown, metrics, scrub: Scrub::default(), failed_at: None };
         keeper.show();
         (keeper, handle)
     }
@@ -67,12 +76,15 @@ impl Keeper {
         // Calls wait out the warm-up: a client would rather be answered a second late than refused.
         let mut warm_up =
             std::pin::pin!(tokio::time::sleep(Duration::from_millis(self.depot.warm_up(clock::now()) as u64)));
+        let mut scrub_pace = tokio::time::interval(SCRUB_STEP);
+        scrub_pace.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
             self.depot.charter().into_iter().for_each(|charter| links.shun(&*charter.revoked));
             let warm = self.shown.warm.load(Relaxed);
             tokio::select! {
                 arrival = links.next() => links.apply(self.depot.step(clock::now(), arrival.event())),
                 () = &mut warm_up, if !warm => self.shown.warm.store(true, Relaxed),
+                _ = scrub_pace.tick(), if warm => self.scrub(),
                 call = self.calls.recv(), if warm => {
                     let Some(call) = call else { return };
                     call(&mut self);
@@ -86,12 +98,33 @@ impl Keeper {
         }
     }
 
+    fn scrub(&mut self) {
+        let now = clock::now();
+        let saved_to = self.depot.status(now).totals_saved_to;
+        if let Err(error) = self.scrub.step(self.depot.log_mut(), now.mono, saved_to) {
+            self.note_failure(&error, "cannot check the log");
+        }
+    }
+
+    /// Ever more rarely, since clients keep trying and the disk may be full.
+    fn note_failure(&mut self, error: &io::Error, what: &str) {
+        if (self.metrics.log_failures.inc() + 1).is_power_of_two() {
+            tracing::error!(%error, times = self.metrics.log_failures.get(), "{what}");
+        }
+        if let Err(error) = self.depot.log_mut().recover(error) {
+            tracing::error!(%error, "cannot set the damage aside");
+        }
+    }
+
     fn show(&mut self) {
         let now = clock::now();
         let status = self.depot.status(now);
         self.shown.clock.store(status.log_time - now.mono, Relaxed);
         let takes_readings = self.shown.warm.load(Relaxed) && self.depot.check_ready().is_ok();
         self.shown.takes_readings.store(takes_readings, Release);
+        self.failed_at.take_if(|end| *end != self.depot.log().last_time());
+        self.shown.failing.store(status.fault.is_some() || self.failed_at.is_some(), Relaxed);
+        self.metrics.damaged_files.set(self.depot.log().damaged_files().into());
         self.metrics.connected.set(status.hub.is_some().into());
         self.metrics.confirmed.set(status.confirmed.unwrap_or(0) / 1000);
         let shown = self.shown.charter.load().as_ref().map(|charter| charter.digest);
@@ -117,9 +150,9 @@ impl Keeper {
                 self.metrics.duplicate.inc_by(receipt.duplicate as u64);
                 self.metrics.rejected.inc_by(receipt.rejected.len() as u64);
             }
-            // Ever more rarely, since clients keep trying and the disk may be full.
-            Err(IntakeError::Log(error)) if (self.metrics.log_failures.inc() + 1).is_power_of_two() => {
-                tracing::error!(%error, times = self.metrics.log_failures.get(), "cannot log a batch");
+            Err(IntakeError::Log(error)) => {
+                self.failed_at = Some(self.depot.log().last_time());
+                self.note_failure(error, "cannot log a batch");
             }
             Err(_) => {}
         }
@@ -135,6 +168,20 @@ impl Handle {
 
     pub fn is_ready(&self) -> bool {
         self.shown.takes_readings.load(Acquire) && self.charter().is_some()
+    }
+
+    /// Whether it is ready, and its last attempts to log and to report both worked.
+    pub fn is_working(&self) -> bool {
+        self.is_ready() && !self.shown.failing.load(Relaxed)
+    }
+
+    /// Tells the keeper that reading the log failed on another thread, so that a second attempt gets past any damage.
+    pub async fn report_failure(&self, error: io::Error) -> io::Error {
+        self.call(move |keeper| {
+            keeper.note_failure(&error, "cannot read the log");
+            error
+        })
+        .await
     }
 
     pub fn log_time(&self) -> Time {
@@ -165,7 +212,10 @@ impl Handle {
             (Err(unfinished), held) => (unfinished, held),
         };
         while !lookup.is_done() {
-            lookup = self.chores.run(move || lookup.step().map(|()| lookup)).await?;
+            lookup = match self.chores.run(move || lookup.step().map(|()| lookup)).await {
+                Ok(lookup) => lookup,
+                Err(error) => return Err(self.report_failure(error).await.into()),
+            };
         }
         self.call(move |keeper| {
             keeper.depot.log_mut().prime(lookup);

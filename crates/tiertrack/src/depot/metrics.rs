@@ -14,6 +14,7 @@ pub struct Metrics {
     pub ingest: Histogram,
     pub connected: Gauge,
     pub confirmed: Gauge,
+    pub damaged_files: Gauge,
     pub mqtt_connected: Gauge,
     pub mqtt_messages: Counter,
     pub mqtt_unusable: Counter,
@@ -31,6 +32,7 @@ impl Metrics {
         };
         let connected = gauge("connected", "Whether it is reporting to a hub");
         let confirmed = gauge("confirmed_timestamp_seconds", "The log time up to which the root has confirmed it");
+        let damaged_files = gauge("damaged_files", "Files that were found damaged, and are still set aside");
         let mqtt_connected = gauge("mqtt_connected", "Whether it is subscribed to its broker");
         let mut counter = |name, help| {
             let counter = Counter::default();
@@ -41,12 +43,13 @@ impl Metrics {
             accepted: counter("readings_accepted", "Readings logged"),
             duplicate: counter("readings_duplicate", "Readings that the log already had"),
             rejected: counter("readings_rejected", "Readings refused, each with a reason"),
-            log_failures: counter("log_failures", "Batches refused because the disk was full or failed"),
+            log_failures: counter("log_failures", "Writes and reads of the log that failed"),
             mqtt_messages: counter("mqtt_messages", "MQTT messages dealt with"),
             mqtt_unusable: counter("mqtt_unusable", "MQTT messages that were not logged in full"),
             ingest,
             connected,
             confirmed,
+            damaged_files,
             mqtt_connected,
         }
     }

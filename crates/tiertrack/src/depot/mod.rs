@@ -80,7 +80,7 @@ pub fn run(Args { node, hubs, retention, mqtt }: Args) -> anyhow::Result<()> {
                 if let Some(broker) = broker {
                     tokio::spawn(mqtt::subscribe(broker, handle.clone(), shelf));
                 }
-                server.serve(routes.merge(http::operations(registry, move || handle.is_ready()))).await;
+                server.serve(routes.merge(http::operations(registry, move || handle.is_working()))).await;
                 Ok(())
             })
         })?;

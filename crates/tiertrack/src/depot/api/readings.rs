@@ -78,7 +78,7 @@ pub async fn post(State(api): State<Api>, _: MaySend, request: Request) -> Resul
 /// Stream the log as CSV
 ///
 /// In log order, under the header `logged_at,sensor,time,value`. If the log turns out to be damaged, the response is
-/// broken off, never ended as if complete.
+/// broken off, never ended as if complete. The depot then repairs the damage or sets it aside, so try again.
 #[utoipa::path(get, path = "/api/v1/readings", params(Selection), responses(
     (status = 200, body = String, content_type = "text/csv"),
     (status = 429, description = "Too many exports are running"),
@@ -91,13 +91,17 @@ pub async fn get(
     let turn = tokio::time::timeout(EXPORT_WAIT, api.exports.clone().acquire_owned()).await;
     let turn = turn.map_err(|_| ApiError::new(StatusCode::TOO_MANY_REQUESTS, "too many exports are running"))?;
     let (reader, layout) = api.keeper.reader().await?;
-    let chores = api.keeper.chores.clone();
-    let csv = chores.run(move || Csv::new(&reader, &layout, selection)).await.map_err(ApiError::internal)?;
+    let csv = match api.keeper.chores.run(move || Csv::new(&reader, &layout, selection)).await {
+        Ok(csv) => csv,
+        Err(error) => return Err(ApiError::internal(api.keeper.report_failure(error).await)),
+    };
 
-    let pieces = stream::try_unfold((csv, chores, turn), async |(mut csv, chores, turn)| {
-        let (piece, csv) = chores.run(move || (csv.next().transpose(), csv)).await;
-        let piece = piece.inspect_err(|error| tracing::error!(%error, "broke off an export"))?;
-        io::Result::Ok(piece.map(|piece| (piece, (csv, chores, turn))))
+    let pieces = stream::try_unfold((csv, api.keeper, turn), async |(mut csv, keeper, turn)| {
+        let (piece, csv) = keeper.chores.run(move || (csv.next().transpose(), csv)).await;
+        match piece {
+            Ok(piece) => io::Result::Ok(piece.map(|piece| (piece, (csv, keeper, turn)))),
+            Err(error) => Err(keeper.report_failure(error).await),
+        }
     });
     Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], Body::from_stream(pieces)))
 }

@@ -46,6 +46,7 @@ impl Signs {
         for source in &answers.sources {
             signs.of.insert(Trouble::Stale(source.depot.clone()), staleness(source, answers.time));
             signs.of.insert(Trouble::Silent(source.depot.clone()), silence(source, answers.time));
+            signs.of.insert(Trouble::Damaged(source.depot.clone()), damage(source));
         }
         let is_starting = answers.sources.iter().all(|source| source.covered_to.is_none());
         for hub in hubs {
@@ -83,6 +84,15 @@ fn staleness(source: &Source, now: Time) -> Sign {
         }
         Some(time) => Sign::Absent(time),
     }
+}
+
+fn damage(source: &Source) -> Sign {
+    if source.damaged_files == 0 {
+        return source.covered_to.map_or(Sign::Unknown, Sign::Absent);
+    }
+    let lost = source.lost.last().map(|(from, to)| format!(", and last lost the readings logged from {from} to {to}"));
+    let reason = format!("it has set aside {} of its files{}", source.damaged_files, lost.unwrap_or_default());
+    Sign::Present { reason, patience: 0 }
 }
 
 fn silence(source: &Source, now: Time) -> Sign {

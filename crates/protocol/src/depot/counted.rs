@@ -1,0 +1,178 @@
+//! The log as it counts from one cursor on.
+//!
+//! The part of a gap that lies after the cursor can never be reported, so it is **left out**: here it looks as if nothing
+//! had been logged then, and a sensor's `previous` and last reading skip over it. The part before the cursor has been
+//! counted, unless the cursor lists it as lost. That part is still shown as a gap, and the evaluator refuses any work
+//! that would need it.
+
+use std::io;
+use std::ops::ControlFlow;
+
+use tiertrack_query::{Gap, Layout, Log, Logged, Reading, SensorNo, Time, Tip, Visitor, gone, is_gone};
+
+use crate::{Cursor, Losses, LostRange};
+
+pub(super) struct Counted<'a> {
+    log: &'a dyn Log,
+    layout: &'a Layout,
+    cursor: Cursor,
+    gaps: Vec<Gap>,
+    /// In order: those that the cursor lists, and then those that lie ahead of it.
+    left_out: Vec<LostRange>,
+}
+
+impl<'a> Counted<'a> {
+    pub fn new(log: &'a dyn Log, layout: &'a Layout, cursor: Cursor) -> Counted<'a> {
+        let (gaps, mut left_out) = (log.gaps(), Vec::from_iter(cursor.losses.ranges()));
+        for gap in gaps.iter().filter(|gap| gap.to > cursor.time) {
+            match left_out.last_mut().filter(|last| last.1 > cursor.time && gap.after <= last.1) {
+                Some(last) => last.1 = last.1.max(gap.to),
+                None => left_out.push((gap.after.max(cursor.time) + 1, gap.to)),
+            }
+        }
+        Counted { log, layout, cursor, gaps, left_out }
+    }
+
+    fn ahead(&self) -> impl Iterator<Item = LostRange> {
+        self.left_out.iter().copied().filter(|range| range.0 > self.cursor.time)
+    }
+
+    /// How far the next report may go towards `to`. A cursor never falls inside a range, and keeps each range until the
+    /// root has `confirmed` it, since a hub passes on only the newest cursor.
+    pub fn limit(&self, to: Time, confirmed: Time) -> Time {
+        let mut losses = self.cursor.losses;
+        for range in self.ahead().take_while(|range| range.0 <= to) {
+            if range.1 > to || losses.oldest_if_full().is_some_and(|oldest| oldest.1 > confirmed) {
+                return range.0 - 1;
+            }
+            losses.push(range);
+        }
+        to
+    }
+
+    /// What a cursor at `time` has to say.
+    pub fn losses_at(&self, time: Time) -> Losses {
+        let mut losses = Losses { damaged_files: self.log.damaged_files(), ..self.cursor.losses };
+        self.ahead().take_while(|range| range.1 <= time).for_each(|range| losses.push(range));
+        losses
+    }
+
+    /// A time no later than `time` at which to trim, so that whatever skips over a range can still find what is before it.
+    pub fn trimmable(&self, mut time: Time) -> io::Result<Time> {
+        for &(from, to) in self.left_out.iter().rev().filter(|range| range.0 - 1 > self.cursor.floor.logged_at) {
+            if time >= from {
+                let lasts = self.log.tip_at((time - 1).max(to))?.last.into_iter().zip(0..);
+                let mut working = lasts.filter(|&(_, sensor)| !self.is_retired(sensor)).filter_map(|(last, _)| last);
+                if time <= to || working.any(|last| (from..=to).contains(&last.logged_at)) {
+                    time = from - 1;
+                }
+            }
+        }
+        Ok(time)
+    }
+
+    fn range_at(&self, time: Time) -> Option<LostRange> {
+        self.left_out.iter().copied().find(|range| (range.0..=range.1).contains(&time))
+    }
+
+    fn is_retired(&self, sensor: SensorNo) -> bool {
+        self.layout.sensors.get(usize::from(sensor)).is_none_or(|it| it.is_retired_by(self.cursor.version))
+    }
+
+    /// The log's own tip, which need not be read where nothing is above the floor.
+    fn logged_tip(&self, time: Time) -> io::Result<Tip> {
+        if time <= self.cursor.floor.logged_at { Ok(Tip::default()) } else { self.log.tip_at(time) }
+    }
+
+    /// A sensor's last reading that counts, of `reading` and those before it.
+    fn skip_back(&self, sensor: SensorNo, mut reading: Option<Logged>) -> io::Result<Option<Logged>> {
+        while let Some((from, _)) = reading.and_then(|reading| self.range_at(reading.logged_at)) {
+            reading = match self.logged_tip(from - 1) {
+                Err(error) if is_gone(&error) && self.is_retired(sensor) => None,
+                tip => tip?.last.get(usize::from(sensor)).copied().flatten(),
+            };
+        }
+        // The cursor no longer says whether a damaged stretch that is older than all its ranges was counted.
+        let oldest = self.cursor.losses.oldest_if_full().map_or(Time::MIN, |oldest| oldest.0);
+        let is_in_doubt = |time: Time| {
+            (self.cursor.floor.logged_at + 1..oldest).contains(&time)
+                && self.gaps.iter().any(|gap| gap.after >= 0 && gap.holds(time))
+        };
+        match reading {
+            Some(reading) if is_in_doubt(reading.logged_at) && !self.is_retired(sensor) => Err(gone(reading.logged_at)),
+            _ => Ok(reading),
+        }
+    }
+}
+
+impl Log for Counted<'_> {
+    fn tip_at(&self, time: Time) -> io::Result<Tip> {
+        let mut tip = self.logged_tip(self.range_at(time).map_or(time, |range| range.0 - 1))?;
+        for (last, sensor) in tip.last.iter_mut().zip(0..=SensorNo::MAX) {
+            *last = self.skip_back(sensor, *last)?;
+        }
+        Ok(tip)
+    }
+
+    fn replay(&self, after: Time, to: Time, visit: &mut Visitor) -> io::Result<()> {
+        if self.left_out.is_empty() {
+            return self.log.replay(after, to, visit);
+        }
+        let mut outcome = Ok(());
+        self.log.replay(after, to, &mut |logged_at, batch| {
+            if self.range_at(logged_at).is_some() {
+                return ControlFlow::Continue(());
+            }
+            let mut batch = batch.to_vec();
+            outcome = batch.iter_mut().try_for_each(|replayed| {
+                self.skip_back(replayed.reading.sensor, replayed.previous).map(|previous| replayed.previous = previous)
+            });
+            if outcome.is_ok() { visit(logged_at, &batch) } else { ControlFlow::Break(()) }
+        })?;
+        outcome
+    }
+
+    /// Only the parts that have been counted.
+    fn gaps(&self) -> Vec<Gap> {
+        let mut gaps = self.gaps.clone();
+        for &(from, to) in &self.left_out {
+            let sides = |gap: Gap| [Gap { to: gap.to.min(from - 1), ..gap }, Gap { after: gap.after.max(to), ..gap }];
+            gaps = gaps.into_iter().flat_map(sides).filter(|gap| gap.after < gap.to).collect();
+        }
+        gaps
+    }
+
+    /// A gap's newest reading is all that is known of it. Trimming up to a later time would make more of the log look as new.
+    fn before(&self, reading_time: Time) -> Time {
+        let reaching = self.gaps.iter().filter(|gap| gap.newest >= reading_time);
+        reaching.map(|gap| gap.after).fold(self.log.before(reading_time), Time::min)
+    }
+
+    fn last_time(&self) -> Option<Time> {
+        self.log.last_time()
+    }
+
+    fn tip(&self) -> &Tip {
+        self.log.tip()
+    }
+
+    fn contains(&self, reading: Reading) -> io::Result<bool> {
+        self.log.contains(reading)
+    }
+
+    fn note(&self) -> Option<&[u8]> {
+        self.log.note()
+    }
+
+    fn append(&mut self, _: Time, _: u64, _: &[Reading]) -> io::Result<()> {
+        Err(io::ErrorKind::ReadOnlyFilesystem.into())
+    }
+
+    fn trim(&mut self, _: Time) -> io::Result<()> {
+        Err(io::ErrorKind::ReadOnlyFilesystem.into())
+    }
+
+    fn save_note(&mut self, _: &[u8]) -> io::Result<()> {
+        Err(io::ErrorKind::ReadOnlyFilesystem.into())
+    }
+}

@@ -1,0 +1,102 @@
+//! The evaluator at recent cursors.
+//!
+//! The next welcome will almost always name one of them, and then a move to another hub reads nothing from disk, and a
+//! new layout only what it adds. One that the root has confirmed is also saved beside the log. A restart carries on from
+//! it, so open windows keep their totals even if the readings behind them have since been damaged.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use tiertrack_query::{Evaluator, Layout, Log, Millis, SavedEvaluator, Time, is_gone};
+
+use crate::Cursor;
+
+/// Totals of another format are ignored. Raise this whenever [`SavedEvaluator`] or [`Cursor`] changes.
+const TOTALS_VERSION: u8 = 1;
+/// Totals are saved once the root has confirmed this much more log time, or this many more readings. Both are a small
+/// part of a segment, which holds about 35 minutes or 80,000 readings.
+const SAVE_AFTER: (Millis, u64) = (60_000, 10_000);
+
+#[derive(Default)]
+pub(super) struct Snapshots {
+    kept: VecDeque<(Evaluator, Cursor)>,
+    /// The cursor of the totals that were last saved, or that there was an attempt to save.
+    attempted: Cursor,
+    saved_to: Option<Time>,
+}
+
+impl Snapshots {
+    /// The root confirms within five beats or so. Beyond this many, the oldest stays and the next ones go.
+    const MOST: usize = 12;
+
+    /// Starts with the saved totals, if they are readable and were made from this log.
+    pub fn load(log: &dyn Log) -> Snapshots {
+        let read = |bytes: Vec<u8>| {
+            let (cursor, saved): (Cursor, SavedEvaluator) =
+                postcard::from_bytes(bytes.strip_prefix(&[TOTALS_VERSION])?).ok()?;
+            let is_ours = log.last_time().is_some() && Some(log.tip_at(cursor.time).ok()?.mark) == cursor.mark;
+            Some((Evaluator::load(saved).ok().filter(|_| is_ours)?, cursor))
+        };
+        let Some((evaluator, cursor)) = log.totals().and_then(read) else { return Snapshots::default() };
+        Snapshots { kept: [(evaluator, cursor)].into(), attempted: cursor, saved_to: Some(cursor.time) }
+    }
+
+    pub fn save_if_due(&mut self, log: &mut dyn Log, confirmed: Time) -> io::Result<()> {
+        let Some((evaluator, cursor)) = self.at_or_before(confirmed) else { return Ok(()) };
+        let (cursor, last) = (*cursor, self.attempted);
+        let is_recent = (0..SAVE_AFTER.0).contains(&(cursor.time - last.time))
+            && cursor.readings.abs_diff(last.readings) < SAVE_AFTER.1;
+        if is_recent && (cursor.floor, cursor.losses) == (last.floor, last.losses) {
+            return Ok(());
+        }
+        let bytes = postcard::to_stdvec(&(TOTALS_VERSION, cursor, evaluator.save())).expect("totals can be serialised");
+        self.attempted = cursor;
+        log.save_totals(&bytes)?;
+        self.saved_to = Some(cursor.time);
+        Ok(())
+    }
+
+    /// The log time of the saved totals.
+    pub fn saved_to(&self) -> Option<Time> {
+        self.saved_to
+    }
+
+    pub fn keep(&mut self, evaluator: &Evaluator, cursor: Cursor) {
+        self.kept.retain(|(_, kept)| kept.time < cursor.time && leads_to(*kept, cursor));
+        if self.kept.len() == Self::MOST {
+            self.kept.remove(1);
+        }
+        self.kept.push_back((evaluator.clone(), cursor));
+    }
+
+    pub fn forget_before(&mut self, confirmed: Time) {
+        while self.kept.get(1).is_some_and(|next| next.1.time <= confirmed) {
+            self.kept.pop_front();
+        }
+    }
+
+    pub fn at_or_before(&self, time: Time) -> Option<&(Evaluator, Cursor)> {
+        self.kept.iter().rfind(|kept| kept.1.time <= time)
+    }
+
+    pub fn rewind(&self, log: &dyn Log, layout: &Arc<Layout>, cursor: Cursor) -> io::Result<Evaluator> {
+        let carry_on = |kept: &Evaluator| {
+            let mut evaluator = kept.under(log, layout)?;
+            if evaluator.time() < cursor.time {
+                evaluator.advance(log, cursor.time, usize::MAX, u64::MAX)?;
+            }
+            Ok(evaluator)
+        };
+        let kept = self.kept.iter().rfind(|(_, kept)| kept.time <= cursor.time && leads_to(*kept, cursor));
+        // A gap since the snapshot may hold nothing that is still needed.
+        let outcome = kept.map(|kept| carry_on(&kept.0)).filter(|outcome| !outcome.as_ref().is_err_and(is_gone));
+        outcome.unwrap_or_else(|| Evaluator::at(log, layout.clone(), cursor.floor, cursor.time))
+    }
+}
+
+/// Whether both count the same readings, as far as the earlier goes. A report that never arrived may have counted some
+/// that were then lost.
+fn leads_to(earlier: Cursor, later: Cursor) -> bool {
+    earlier.floor == later.floor && earlier.losses.last_by(earlier.time) == later.losses.last_by(earlier.time)
+}

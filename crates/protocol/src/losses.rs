@@ -1,0 +1,50 @@
+//! What a depot's disk has lost, as its cursor tells it.
+//!
+//! Whether the readings in a gap count depends on whether the root had covered them first, and only the chain of
+//! cursors that the root accepts can settle that. So the ranges that were left out travel in the cursor.
+
+use serde::{Deserialize, Serialize};
+use tiertrack_query::Time;
+
+/// The first and the last log time of some readings that do not count.
+pub type LostRange = (Time, Time);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Losses {
+    /// The latest ranges, oldest first, after any empty places. The root keeps the whole list.
+    pub latest: [Option<LostRange>; 4],
+    /// How many damaged files the depot has set aside, and nobody has yet removed.
+    pub damaged_files: u16,
+}
+
+impl Losses {
+    pub const NONE: Losses = Losses { latest: [None; 4], damaged_files: 0 };
+
+    pub fn ranges(self) -> impl DoubleEndedIterator<Item = LostRange> {
+        self.latest.into_iter().flatten()
+    }
+
+    /// The range that the next one would push out.
+    pub(crate) fn oldest_if_full(self) -> Option<LostRange> {
+        self.latest[0]
+    }
+
+    pub(crate) fn push(&mut self, range: LostRange) {
+        self.latest[0] = Some(range);
+        self.latest.rotate_left(1);
+    }
+
+    /// The last range that starts by `time`.
+    pub(crate) fn last_by(self, time: Time) -> Option<LostRange> {
+        self.ranges().rfind(|range| range.0 <= time)
+    }
+
+    /// Whether the ranges are in order, and those that `earlier` lacks lie in `after < time <= to`. Coverage that has been
+    /// given is never taken back.
+    pub(crate) fn can_follow(self, earlier: Losses, after: Time, to: Time) -> bool {
+        self.ranges().is_sorted_by(|a, b| a.1 < b.0)
+            && self.ranges().all(|range| {
+                earlier.latest.contains(&Some(range)) || (after < range.0 && range.0 <= range.1 && range.1 <= to)
+            })
+    }
+}

@@ -1,0 +1,30 @@
+//! An evaluator in a form that can be written to disk.
+
+use std::io;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Evaluator, Latest, Plan, Windows};
+use crate::{Floor, Layout, Time};
+
+/// All of an [`Evaluator`] but what it derives from its layout.
+#[derive(Serialize, Deserialize)]
+pub struct SavedEvaluator {
+    layout: Arc<Layout>,
+    floor: Floor,
+    time: Time,
+    latest: Latest,
+    windows: Windows,
+}
+
+impl Evaluator {
+    pub fn save(&self) -> SavedEvaluator {
+        let Evaluator { plan, floor, time, latest, windows } = self.clone();
+        SavedEvaluator { layout: plan.layout.clone(), floor, time, latest, windows }
+    }
+
+    pub fn load(SavedEvaluator { layout, floor, time, latest, windows }: SavedEvaluator) -> io::Result<Evaluator> {
+        Ok(Evaluator { plan: Arc::new(Plan::new(layout)?), floor, time, latest, windows })
+    }
+}
