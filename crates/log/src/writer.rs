@@ -156,6 +156,8 @@ impl DiskLog {
             gaps.push(Gap { after: -1, to: last_time.unwrap_or(-1), newest: newest.unwrap_or(-1) });
         }
         for number in folder::marked_with_gaps(&**disk)?.into_iter().filter(|number| segments.contains(number)) {
+            // A new head may have been made without the one before it, and a search would then pass over that damage.
+            head(number.saturating_sub(1).max(segments.start))?;
             gaps.extend(head(number)?.gap);
         }
         gaps.retain(|gap| gap.after < gap.to);

@@ -5,4 +5,5 @@ mod damage;
 mod faults;
 mod faulty_disk;
 mod real_disk;
+mod recovery;
 mod workload;

@@ -45,6 +45,8 @@ const TIMELY: Millis = 450;
 const UNVOUCHED: Millis = 8000;
 /// How often to see whether the log can be trimmed.
 const TRIM_EVERY: Millis = 60_000;
+/// As long as the root keeps a depot's place against a proven copy.
+const COPY_STAYS_OUT: Millis = 3_600_000;
 const NOTE_VERSION: u8 = 5;
 /// This one ended before `names`.
 const OLDER_NOTE_VERSION: u8 = 4;
@@ -107,6 +109,8 @@ pub struct Depot<L> {
     doubted: Option<Time>,
     /// The root has refused this process as a copy, and has not admitted it since.
     is_copy: bool,
+    /// When it was last refused.
+    refused_at: Millis,
     confirmed: Time,
     /// The root's wall time, when last heard.
     root_time: Time,
@@ -135,6 +139,7 @@ impl<L: Log> Depot<L> {
             inherited: log.last_time().unwrap_or(-1),
             doubted: None,
             is_copy: false,
+            refused_at: 0,
             confirmed: -1,
             root_time: -1,
             trim_at: now.mono + TRIM_EVERY,
@@ -241,7 +246,7 @@ impl<L: Log> Depot<L> {
 
     fn hear(&mut self, now: Now, conn: Conn, message: HubToDepot) -> io::Result<()> {
         match message {
-            HubToDepot::Welcome(welcome) if self.lacks_sensors(&welcome) => {
+            HubToDepot::Welcome(welcome) if self.lacks_sensors(&welcome) || self.is_forgotten_copy(now, &welcome) => {
                 self.dialer.hang_up(now.mono, conn, &mut self.out);
             }
             HubToDepot::Welcome(welcome) if self.dialer.declines(now.mono, conn, &welcome, &mut self.out) => {}
@@ -260,7 +265,7 @@ impl<L: Log> Depot<L> {
                 tracing::error!(
                     "another process is reporting with this depot's key; switch off the one that is a copy"
                 );
-                self.is_copy = true;
+                (self.is_copy, self.refused_at) = (true, now.mono);
             }
             HubToDepot::Retired => self.retire(conn)?,
             HubToDepot::GoHome(home) => self.dialer.go_home(now.mono, &home, &mut self.out),
@@ -299,6 +304,13 @@ impl<L: Log> Depot<L> {
         self.note.as_ref().zip(welcome.charter.as_ref()).is_some_and(|(note, charter)| {
             note.lineage == welcome.lineage && charter.layout.sensors.len() < note.charter.layout.sensors.len()
         })
+    }
+
+    /// Restored roots no longer know which of two processes is the copy, so the copy leaves the place to the original.
+    fn is_forgotten_copy(&self, now: Now, welcome: &Welcome) -> bool {
+        self.is_copy
+            && now.mono - self.refused_at < COPY_STAYS_OUT
+            && self.note.as_ref().is_some_and(|note| note.lineage != welcome.lineage)
     }
 
     fn welcomed(&mut self, now: Now, conn: Conn, welcome: Welcome) -> io::Result<()> {

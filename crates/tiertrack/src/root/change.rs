@@ -117,7 +117,7 @@ mod tests {
 
     fn source(depot: &str, readings: u64) -> Value {
         json!({"depot": depot, "hub": "h", "home": "h", "covered_to": 5, "readings": readings, "stale": false,
-               "silent": {}, "reset_at": null})
+               "silent": {}, "reset_at": null, "lost": []})
     }
 
     fn answer(query: &str, id: u32, rows: &[Value]) -> Value {

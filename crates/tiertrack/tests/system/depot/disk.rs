@@ -62,7 +62,7 @@ fn an_empty_depot_answers_503_until_it_has_reached_the_root() {
 }
 
 #[test]
-fn a_torn_tail_is_cut_off_but_damage_stops_the_depot() {
+fn a_torn_tail_is_cut_off_and_a_flipped_bit_is_named_and_repaired() {
     let mut network = Network::start();
     let start = now() - 1000;
     for n in 0..10 {
@@ -82,12 +82,14 @@ fn a_torn_tail_is_cut_off_but_damage_stops_the_depot() {
     network.kill("d1");
     let middle = bytes.len() / 2;
     bytes[middle] ^= 1;
-    fs::write(&segment, bytes).unwrap();
-    let command = &network.node("d1").command;
-    for output in [offline(&network, "verify"), Command::new(&command[0]).args(&command[1..]).output().unwrap()] {
-        let complaint = String::from_utf8(output.stderr).unwrap();
-        assert!(!output.status.success() && complaint.contains("0000000000.log, offset "), "{complaint}");
-    }
+    fs::write(&segment, &bytes).unwrap();
+    let output = offline(&network, "verify");
+    let complaint = String::from_utf8(output.stderr).unwrap();
+    assert!(!output.status.success() && complaint.contains("0000000000.log, offset "), "{complaint}");
+    network.restart("d1");
+    network.await_ready("d1");
+    assert_eq!(export(&network, ""), csv);
+    assert_eq!(fs::read(segment.with_extension("log.damaged")).unwrap(), bytes);
 }
 
 #[test]

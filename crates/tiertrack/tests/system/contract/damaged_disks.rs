@@ -1,0 +1,107 @@
+//! A depot whose log is damaged beyond repair, or whose disk refuses writes.
+
+use std::fs;
+use std::path::PathBuf;
+
+use serde_json::{Value, json};
+
+use super::{covering, list, log, rows, source, start};
+use crate::common::{DEPOTS, Flow, Network, SENSORS, now, until};
+
+const QUERIES: &str = "[day]\nsql = 'SELECT count(*) FROM readings'\nevery = '1d'\nwithin = 0\n\
+                       [total]\nsql = 'SELECT sum(value) FROM latest'\nwithin = 0\n\
+                       [rises]\nsql = 'SELECT count(*) FROM latest WHERE previous = 1'\nwithin = 0\n";
+/// More than fills a segment, so that the next write starts another.
+const SEGMENT: i64 = 100_000;
+
+/// Logs a segment's worth of readings of `t1`, starting at `from`.
+fn fill(network: &Network, from: i64, value: f64) -> i64 {
+    log(network, "d1", &Vec::from_iter((from..from + SEGMENT).map(|time| ("t1", time, value))))
+}
+
+/// Zeroes the second half of a segment. Returns where the depot will set it aside.
+fn ruin(network: &Network, number: u32) -> PathBuf {
+    let path = network.node("d1").data.join(format!("{number:010}.log"));
+    let mut bytes = fs::read(&path).unwrap();
+    let half = bytes.len() / 2;
+    bytes[half..].fill(0);
+    fs::write(&path, bytes).unwrap();
+    path.with_extension("log.damaged")
+}
+
+/// Waits until all that `d1` has logged is covered. Returns its source, and the sum of each query's rows.
+fn state(network: &Network) -> (Value, [i64; 3]) {
+    let snapshot = covering(network, now());
+    let sum = |name| rows(&snapshot, name).iter().map(|row| row["value"].as_i64().unwrap()).sum();
+    (source(&snapshot, "d1").clone(), ["day", "total", "rises"].map(sum))
+}
+
+fn await_alarm(network: &Network, stands: bool) {
+    until(&format!("it is {stands} that the alarm stands"), || {
+        let Ok(reply) = network.api("r1").get("/api/v1/alarms") else { return false };
+        let is_it = |alarm: &Value| alarm["kind"] == "damaged" && alarm["depot"] == "d1";
+        list(&reply["active"]).iter().any(is_it) == stands
+    });
+}
+
+#[test]
+fn damage_to_covered_readings_changes_no_answer_and_raises_an_alarm() {
+    let mut network = start(DEPOTS, SENSORS, QUERIES);
+    let (from, totals) = (now() - 3 * SEGMENT, network.node("d1").data.join("totals"));
+    fill(&network, from, 1.0);
+    state(&network);
+    let saved = || fs::metadata(&totals).and_then(|file| file.modified()).ok();
+    // The first save may be of the first segment alone. The second is past its end for certain.
+    for round in [1, 2] {
+        let before = saved();
+        fill(&network, from + round * SEGMENT, 1.0);
+        until("the depot has saved its totals", || saved() > before);
+    }
+    network.kill("d1");
+    let aside = ruin(&network, 0);
+    network.restart("d1");
+    network.await_ready("d1");
+    log(&network, "d1", &[("t1", now(), 5.0)]);
+
+    await_alarm(&network, true);
+    network.kill("d1");
+    network.restart("d1");
+    let (d1, values) = state(&network);
+    assert_eq!((&d1["lost"], &d1["reset_at"], values), (&json!([]), &Value::Null, [3 * SEGMENT + 1, 5, 1]));
+    fs::remove_file(aside).unwrap();
+    await_alarm(&network, false);
+}
+
+#[test]
+fn readings_that_are_damaged_before_they_are_covered_are_listed_as_lost_and_left_out() {
+    let mut network = start(DEPOTS, SENSORS, QUERIES);
+    let (relays, from) = (network.relay("d1", ["h1", "h2"]), now() - 3 * SEGMENT);
+    state(&network);
+    relays.iter().for_each(|relay| relay.set(Flow::Cut));
+    let kept = fill(&network, from, 1.0);
+    log(&network, "d1", &[("door1", from, 70.0)]);
+    let lost = fill(&network, from + SEGMENT, 2.0);
+    log(&network, "d1", &[("t1", from + 2 * SEGMENT, 5.0)]);
+    network.kill("d1");
+    ruin(&network, 1);
+    relays.iter().for_each(|relay| relay.set(Flow::Open));
+    network.restart("d1");
+
+    for _ in 0..2 {
+        let (d1, values) = state(&network);
+        assert_eq!((&d1["lost"], &d1["reset_at"]), (&json!([[kept + 1, lost]]), &Value::Null));
+        assert_eq!((&d1["readings"], values), (&json!(SEGMENT + 1), [SEGMENT + 1, 5, 1]));
+        await_alarm(&network, true);
+        network.kill("d1");
+        network.restart("d1");
+    }
+}
+
+#[test]
+fn a_depot_that_cannot_write_is_not_ready_until_it_can() {
+    let network = start(DEPOTS, SENSORS, QUERIES);
+    network.limit_file_size("d1", Some(0));
+    until("the depot is not ready", || !network.is_ready("d1"));
+    network.limit_file_size("d1", None);
+    network.await_ready("d1");
+}
