@@ -106,7 +106,7 @@ pub struct Status {
     pub held_rows: usize,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct HubStatus {
     pub hub: String,
     pub connected: bool,

@@ -2,6 +2,8 @@
 //!
 //! It writes nothing to disk and holds no tokens of its own, so losing it, or its machine, loses nothing.
 
+mod readiness;
+
 use std::net::SocketAddr;
 
 use prometheus_client::metrics::counter::Counter;
@@ -44,8 +46,7 @@ pub fn run(Args { node, listen, roots }: Args) -> anyhow::Result<()> {
 
         let server = Server::bind(&node.http)?;
         tracing::info!("hub {} takes depots on {listen} and serves its API on {}", node.name, server.address());
-        // A hub without a root still has work to do: it tells its depots to wait or to look elsewhere.
-        tokio::spawn(server.serve(http::operations(registry, || true)));
+        tokio::spawn(server.serve(http::operations(registry, readiness::watch(meters.rooted.clone()))));
 
         let config = Config { roots: roots.into_iter().map(Into::into).collect(), run: rand::random() };
         tokio::select! {

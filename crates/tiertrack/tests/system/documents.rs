@@ -60,3 +60,22 @@ fn every_command_in_any_document_has_options_that_exist() {
     }
     assert!(checked > 10);
 }
+
+#[test]
+fn the_examples_about_vaccines_watch_thermometers_and_not_doors() {
+    let sensors = "sensor,depot,kind,product_line\nt1,d1,temperature,vaccines\ndoor2,d2,door,vaccines\n";
+    for document in ["docs/queries.md", "docs/alarms.md"] {
+        let text = fs::read_to_string(repository().join(document)).unwrap();
+        let (_, example) =
+            blocks(&text).find(|(language, text)| *language == "toml" && text.contains("'vaccines'")).unwrap();
+        let folder = tempfile::tempdir().unwrap();
+        let depots = "depot,hub,region\nd1,h1,north\nd2,h1,south\n";
+        for (name, text) in [("depots.csv", depots), ("sensors.csv", sensors), ("queries.toml", example)] {
+            fs::write(folder.path().join(name), text).unwrap();
+        }
+        let (fleet, queries) = tiertrack_query::load(folder.path()).unwrap();
+        let catalog = tiertrack_query::Catalog::found(&fleet, &queries).unwrap();
+        let query = catalog.queries.values().find(|query| query.name.contains("vaccine")).unwrap();
+        assert_eq!(query.groups.len(), 1, "{document} counts the door of the second depot");
+    }
+}

@@ -133,3 +133,13 @@ fn an_alertmanager_that_cannot_be_reached_raises_an_alarm() {
     let network = Network::start_with(write_fleet, &["--no-sensors", "--alertmanager", &url]);
     await_alarm(&network.api("r1"), json!({"kind": "undelivered", "root": "r1"}));
 }
+
+#[test]
+fn a_hub_with_no_root_is_not_ready() {
+    let mut network = Network::start();
+    network.kill("r1");
+    until("h1 says that it is not ready", || !network.is_ready("h1"));
+    assert!(network.api("h1").stream("/-/healthy").is_ok());
+    network.restart("r1");
+    network.await_ready("h1");
+}

@@ -56,7 +56,7 @@ impl Judge {
 
 #[cfg(test)]
 mod tests {
-    use tiertrack_protocol::root::AlarmRecord;
+    use tiertrack_protocol::root::{AlarmRecord, Episode};
 
     use super::*;
 
@@ -86,6 +86,18 @@ mod tests {
         assert_eq!(standing([(0, present(0)), (1, well(0)), (7, well(1)), (8, well(6))]), [true, true, true, false]);
         let broken = [(0, present(0)), (1, well(1)), (2, Some(Sign::Unknown)), (9000, well(9000)), (9005, well(9005))];
         assert_eq!(standing(broken), [true, true, true, true, false]);
+    }
+
+    #[test]
+    fn an_alarm_for_an_ended_window_stands_until_alertmanager_has_paged() {
+        let trouble = Trouble::Stale("d1".into());
+        let late = Episode { raised_at: 0, cleared_at: None, reason: String::new(), is_late: true, windows: None };
+        let (mut judge, alarms) = (Judge::default(), Alarms::from([(trouble.clone(), late)]));
+        let cleared = [1000, 45_000, 60_000].map(|time| {
+            let of = [(trouble.clone(), Sign::Absent(time))].into();
+            judge.weigh(&alarms, Signs { time, of, waiting: Vec::new() }).clear.len()
+        });
+        assert_eq!(cleared, [0, 0, 1]);
     }
 
     #[test]

@@ -97,19 +97,23 @@ fn read_overdue(
         let page = root.group.read(|state| {
             let query = state.0.catalog().queries.get(&run.query)?;
             let (every, windows) = (query.rule.every?, (PAGE_ROWS / query.groups.len().max(1)).max(1) as Millis);
-            // A clock that steps by years leaves a long run, and most of it is not kept.
-            let (now, newest) = (root.time(), run.times.end - every);
-            let from = newest.min(now - now.rem_euclid(every)) - (windows - 1) * every;
+            // Windows enter by the leader's wall clock. After a step, some have not yet ended by the time that answers show.
+            let now = root.time();
+            run.times.end = run.times.end.min(now - now.rem_euclid(every));
+            if run.times.is_empty() {
+                return None;
+            }
+            let (newest, from) = (run.times.end - every, run.times.end - windows * every);
+            // A step of years leaves a long run. What is too old to be kept goes with the last page.
             if from > now - kept_for(every) - WINDOWS_SHOWN as Millis * every {
                 run.times.start = run.times.start.max(from);
             }
             let windows = Selection { from: Some(run.times.start.max(from)), to: Some(newest), queries: None };
             Some(look(root, &state.0, &[run.query], windows))
         });
-        if let Some(page) = page.transpose()? {
-            rows += page.sight.rows() + page.sight.catalog().depots.len();
-            page.for_each(|table| breaches.extend(table.read_overdue(record)));
-        }
+        let Some(page) = page.transpose()? else { continue };
+        rows += page.sight.rows() + page.sight.catalog().depots.len();
+        page.for_each(|table| breaches.extend(table.read_overdue(record)));
         if breaches.len() > MOST_VERDICTS {
             breaches.truncate(MOST_VERDICTS);
             break;

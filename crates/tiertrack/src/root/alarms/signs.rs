@@ -127,3 +127,17 @@ fn throttling(hub: &HubStatus, answers: &Answers) -> Sign {
     let reason = "its reports were being delayed to stay within the traffic limit".into();
     Sign::Present { reason, patience: THROTTLED_FOR }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hub_that_is_named_as_throttled_is_a_trouble_of_its_own() {
+        let hub = |name: &str| HubStatus { hub: name.into(), connected: true, ..HubStatus::default() };
+        let answers = Answers { time: 7, throttled: vec!["h2".into()], ..Answers::default() };
+        let signs = Signs::read(&answers, &[hub("h1"), hub("h2")]).of;
+        assert_eq!(signs[&Trouble::HubThrottled("h1".into())], Sign::Absent(7));
+        assert!(matches!(signs[&Trouble::HubThrottled("h2".into())], Sign::Present { patience: THROTTLED_FOR, .. }));
+    }
+}

@@ -1,0 +1,17 @@
+# What readers can make a root hold
+
+**Problem.** Six streams of a week's history, read slowly with a `view` token, grew a root to 3 GB. Each held two million rows
+and their JSON. The same was open for every large reply: 1,024 connections may each stall on a different one.
+
+| Option | Outcome |
+|---|---|
+| Lower the limit on rows | Not built. It is still multiplied by 1,024 connections, and it refuses history that is promised. |
+| A budget, with 503 when it is spent | Not built. Whoever hoards the budget then locks out every other reader. |
+| A budget for each token | Not built. All the screens of a control room share one token, and they share frames. |
+| A budget that ends the oldest replies | Built. A screen that keeps up always holds the newest, so stalled ones lose first. |
+
+Current windows and history have separate budgets, so that no amount of history ends a screen's stream. A snapshot of history
+is written 20,000 rows at a time from the ledger's packed pages. A stream of history is rebuilt five times a second, so it is
+limited to 100,000 rows.
+
+MEASURED
