@@ -57,8 +57,10 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 
 **The control room**
 - [Serving answers to many screens](serving-answers.md)
+- [What readers can make a root hold](reply-memory.md)
 - [A page that cannot look current when it is not](control-room-page.md)
 - [Missing data must not clear an alarm](alarms.md)
+- [Judging every window, however late](late-windows.md)
 
 **Security**
 - [Connection caps that strangers cannot turn against us](strangers-and-caps.md)

@@ -34,6 +34,8 @@ pub enum Trouble {
     Copied(String),
     /// The named hub has no link to the roots.
     HubDown(String),
+    /// The named hub has a link, but its own depots all report through other hubs, as they do when it hangs.
+    HubBypassed(String),
     /// The named hub's reports are being delayed to stay within the traffic limit.
     HubThrottled(String),
     /// The named root leads, and cannot reach one of its Alertmanagers.
@@ -82,6 +84,7 @@ impl Trouble {
             Self::Silent(depot) => ("silent", "TiertrackSensorsSilent", "warning", "has silent sensors", Depot(depot)),
             Self::Copied(depot) => ("copied", "TiertrackDepotCopied", "critical", "has a copy running", Depot(depot)),
             Self::HubDown(hub) => ("hub_down", "TiertrackHubDown", "warning", "is out of touch", Hub(hub)),
+            Self::HubBypassed(hub) => ("hub_bypassed", "TiertrackHubBypassed", "warning", "is not in use", Hub(hub)),
             Self::HubThrottled(hub) => ("hub_throttled", "TiertrackHubThrottled", "warning", "is throttled", Hub(hub)),
             Self::Undelivered(root) => {
                 ("undelivered", "TiertrackUndelivered", "critical", "cannot deliver alarms", Root(root))

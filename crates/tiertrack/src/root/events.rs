@@ -91,7 +91,7 @@ mod tests {
     #[test]
     fn each_shared_piece_can_be_read_as_it_comes_and_the_whole_is_valid_gzip() {
         let texts = ["[1]".to_owned(), "[2,2]".repeat(50_000), (0..50_000).map(|n| format!("{n:x}")).collect()];
-        let pool = Pool::new(usize::MAX);
+        let pool = Pool::new(usize::MAX, 1);
         let pieces = texts.each_ref().map(|text| Piece::new("change", text.as_bytes(), Coding::Gzip, &pool));
         let (mut envelope, header) = Envelope::open(Coding::Gzip);
         let (mut reader, mut expected) = (flate2::write::GzDecoder::new(Vec::new()), String::new());

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use tiertrack_protocol::answers::{Answers, Row, Source};
 use tiertrack_protocol::root::{Selection, SelectionError, State};
-use tokio::sync::{Mutex, OnceCell, Semaphore};
+use tokio::sync::{Mutex, OnceCell};
 
 use super::change::{Change, Names};
 use super::events::{Coding, Piece};
@@ -25,14 +25,15 @@ use super::{Root, Sure};
 use crate::http::ApiError;
 
 const BEAT: Duration = Duration::from_millis(200);
-/// Threads that may serialise at once.
-const WRITERS: usize = 4;
+/// Threads that may serialise at once: the current windows, and past ones.
+const CURRENT_WRITERS: usize = 4;
+const PAST_WRITERS: usize = 2;
 /// How long a query stays in frames after it was last asked for.
 const INTEREST: Duration = Duration::from_millis(500);
 /// Bytes for frames of the current windows, and their JSON. A frame takes about 3 MB at Coldway, and screens that keep up
 /// share one.
 const CURRENT_BUDGET: usize = 256 << 20;
-/// Bytes for past windows and other large replies. They are kept apart so that no amount of them ends a screen's stream.
+/// Bytes for past windows and other large replies. They are kept apart so that no amount of them ends or delays a screen's stream.
 const PAST_BUDGET: usize = 128 << 20;
 /// A stream of past windows makes all of its rows five times a second. A snapshot may have far more.
 const MOST_STREAMED_ROWS: usize = 100_000;
@@ -46,8 +47,7 @@ pub(super) struct Feed {
     latest: Arc<Mutex<Latest>>,
     /// Held while a frame of other windows is built.
     history: Arc<Mutex<()>>,
-    writers: Arc<Semaphore>,
-    current: Arc<Pool>,
+    pub current: Arc<Pool>,
     pub past: Arc<Pool>,
 }
 
@@ -56,8 +56,9 @@ impl Default for Feed {
         let (frames, latest, history) = Default::default();
         let started = Instant::now();
         let surest = Sure { asked: started }.into();
-        let [current, past] = [CURRENT_BUDGET, PAST_BUDGET].map(|budget| Arc::new(Pool::new(budget)));
-        Self { started, frames, surest, latest, history, writers: Arc::new(Semaphore::new(WRITERS)), current, past }
+        let [current, past] = [(CURRENT_BUDGET, CURRENT_WRITERS), (PAST_BUDGET, PAST_WRITERS)]
+            .map(|(budget, writers)| Arc::new(Pool::new(budget, writers)));
+        Self { started, frames, surest, latest, history, current, past }
     }
 }
 
@@ -161,22 +162,14 @@ impl Feed {
     ) -> Result<T, Evicted> {
         let (old, new, names) = (since.map(|since| since.answers.clone()), frame.seen.answers.clone(), names.clone());
         let pool = frame.pool.clone();
-        self.in_turn(move || {
-            let (old, new) = (old.map(|old| old.get()).transpose()?, new.get()?);
-            let change = Change::between(old.as_deref(), &new, &names);
-            Ok(wrap(&pool, serde_json::to_vec(&change).expect("answers can be serialised")))
-        })
-        .await
-    }
-
-    /// Runs work that needs much memory, a few at a time. The turn is the work's own, so hanging up does not free it.
-    pub async fn in_turn<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        let turn = self.writers.clone().acquire_owned().await;
-        blocking(move || {
-            let _turn = turn;
-            work()
-        })
-        .await
+        frame
+            .pool
+            .in_turn(move || {
+                let (old, new) = (old.map(|old| old.get()).transpose()?, new.get()?);
+                let change = Change::between(old.as_deref(), &new, &names);
+                Ok(wrap(&pool, serde_json::to_vec(&change).expect("answers can be serialised")))
+            })
+            .await
     }
 }
 

@@ -75,7 +75,7 @@ impl Root {
             let size = sight.size();
             Ok(root.feed.past.keep(sight, size))
         };
-        let sight = self.feed.in_turn(look).await.map_err(refusal)?;
+        let sight = self.feed.past.in_turn(look).await.map_err(refusal)?;
         let parts = stream::try_unfold(Some((self.clone(), sight, Progress::default())), async |reply| {
             let Some((root, sight, mut progress)) = reply else { return Ok(None) };
             let feed = root.feed.clone();
@@ -83,7 +83,7 @@ impl Root {
                 let (json, is_last) = progress.write(&*sight.get()?);
                 Ok::<_, Evicted>(Some((root.feed.past.keep_bytes(json), (!is_last).then_some((root, sight, progress)))))
             };
-            feed.in_turn(write).await.map_err(io::Error::other)
+            feed.past.in_turn(write).await.map_err(io::Error::other)
         });
         Ok(parts.map(|part| part.map(|json| json.slices())).try_flatten())
     }

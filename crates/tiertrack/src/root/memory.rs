@@ -11,7 +11,9 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use futures_util::{Stream, stream};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
+use super::handle::blocking;
 use crate::http::ApiError;
 
 /// A budget stretches to this many of the largest thing in the pool. A screen needs two frames and the change between
@@ -22,6 +24,8 @@ const SLICE: usize = 32 << 10;
 
 pub struct Pool {
     budget: usize,
+    /// What is being made is not yet counted, so only a few things are made at once.
+    turns: Arc<Semaphore>,
     /// Oldest first, each with its size.
     leases: Mutex<VecDeque<(Weak<dyn Evict>, usize)>>,
 }
@@ -45,8 +49,18 @@ impl<T: Send + Sync> Evict for Mutex<Option<Arc<T>>> {
 }
 
 impl Pool {
-    pub const fn new(budget: usize) -> Pool {
-        Pool { budget, leases: Mutex::new(VecDeque::new()) }
+    pub fn new(budget: usize, makers: usize) -> Pool {
+        Pool { budget, turns: Arc::new(Semaphore::new(makers)), leases: Mutex::default() }
+    }
+
+    /// Runs work that makes something large, off the async threads. Hanging up does not free its turn before it ends.
+    pub async fn in_turn<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let turn = self.turns.clone().acquire_owned().await;
+        blocking(move || {
+            let _turn = turn;
+            work()
+        })
+        .await
     }
 
     pub fn keep<T: Send + Sync + 'static>(&self, value: T, size: usize) -> Lease<T> {
@@ -113,7 +127,7 @@ mod tests {
 
     #[test]
     fn the_oldest_leases_end_when_the_pool_is_full_and_those_given_back_take_no_room() {
-        let pool = Pool::new(100);
+        let pool = Pool::new(100, 1);
         let first = pool.keep((), 10);
         (0..50).for_each(|_| drop(pool.keep((), 10)));
         let mut leases: Vec<_> = (0..9).map(|_| pool.keep((), 10)).collect();
@@ -125,14 +139,14 @@ mod tests {
 
     #[test]
     fn a_value_larger_than_the_budget_is_kept_but_not_many_of_them() {
-        let pool = Pool::new(100);
+        let pool = Pool::new(100, 1);
         let leases: Vec<_> = (0..9).map(|_| pool.keep((), 1000)).collect();
         assert_eq!(leases.iter().filter(|lease| lease.get().is_ok()).count(), ROOM_FOR_LARGEST);
     }
 
     #[test]
     fn a_body_whose_lease_ends_fails_and_does_not_just_stop() {
-        let pool = Pool::new(0);
+        let pool = Pool::new(0, 1);
         let mut body = Box::pin(pool.keep_bytes(vec![7; 2 * SLICE]).slices());
         assert_eq!(body.next().now_or_never().unwrap().unwrap().unwrap().len(), SLICE);
         let _newer: Vec<_> = (0..ROOM_FOR_LARGEST).map(|_| pool.keep((), 2 * SLICE)).collect();

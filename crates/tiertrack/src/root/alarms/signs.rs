@@ -12,6 +12,8 @@ use tiertrack_query::{Millis, Time};
 const STALE_FOR: Millis = 5000;
 /// Longer than an election or a restart takes.
 const HUB_DOWN_FOR: Millis = 10_000;
+/// Longer than depots take to go home to a hub that has come back.
+const BYPASSED_FOR: Millis = 120_000;
 /// A burst is throttled for some seconds by design, and a hub stays named for 20 s after it.
 const THROTTLED_FOR: Millis = 30_000;
 /// Twice the time within which a new depot or query is promised to be covered.
@@ -49,7 +51,14 @@ impl Signs {
             signs.of.insert(Trouble::Damaged(source.depot.clone()), damage(source));
         }
         let is_starting = answers.sources.iter().all(|source| source.covered_to.is_none());
+        // For each hub that has a current depot of its own, whether any such depot reports through it.
+        let mut is_used = BTreeMap::<&str, bool>::new();
+        for source in answers.sources.iter().filter(|source| !source.stale) {
+            *is_used.entry(&source.home).or_default() |= source.hub == source.home;
+        }
         for hub in hubs {
+            let bypass = bypass(hub, is_used.get(hub.hub.as_str()).copied(), answers.time);
+            signs.of.insert(Trouble::HubBypassed(hub.hub.clone()), bypass);
             signs.of.insert(Trouble::HubDown(hub.hub.clone()), disconnection(hub, answers.time, is_starting));
             signs.of.insert(Trouble::HubThrottled(hub.hub.clone()), throttling(hub, answers));
         }
@@ -120,6 +129,15 @@ fn disconnection(hub: &HubStatus, now: Time, is_starting: bool) -> Sign {
     }
 }
 
+/// A hub that hangs keeps its link, since its kernel still answers.
+fn bypass(hub: &HubStatus, is_used: Option<bool>, now: Time) -> Sign {
+    match is_used {
+        _ if !hub.connected => Sign::Unknown,
+        Some(false) => Sign::Present { reason: "its depots were all using other hubs".into(), patience: BYPASSED_FOR },
+        Some(true) | None => Sign::Absent(now),
+    }
+}
+
 fn throttling(hub: &HubStatus, answers: &Answers) -> Sign {
     if !answers.throttled.contains(&hub.hub) {
         return Sign::Absent(answers.time);
@@ -131,6 +149,26 @@ fn throttling(hub: &HubStatus, answers: &Answers) -> Sign {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_hub_whose_current_depots_have_all_left_it_is_bypassed() {
+        let source = |home: &str, hub: &str, stale: bool| {
+            let source = serde_json::json!({"depot": "d", "hub": hub, "home": home, "covered_to": 5, "readings": 0,
+                                            "stale": stale, "silent": {}, "reset_at": null});
+            serde_json::from_value(source).unwrap()
+        };
+        let sources = vec![
+            source("h1", "h1", false),
+            source("h1", "h3", false),
+            source("h2", "h1", false),
+            source("h2", "h2", true),
+        ];
+        let hubs =
+            ["h1", "h2", "h3"].map(|name| HubStatus { hub: name.into(), connected: true, ..HubStatus::default() });
+        let signs = Signs::read(&Answers { sources, ..Answers::default() }, &hubs).of;
+        let is_bypassed = hubs.map(|hub| matches!(signs[&Trouble::HubBypassed(hub.hub)], Sign::Present { .. }));
+        assert_eq!(is_bypassed, [false, true, false]);
+    }
 
     #[test]
     fn a_hub_that_is_named_as_throttled_is_a_trouble_of_its_own() {

@@ -1,6 +1,6 @@
 //! Watching over the control room itself: readiness, metrics, status and backups.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -11,7 +11,6 @@ use prometheus_client::encoding::text::{encode, encode_registry};
 use prometheus_client::registry::Registry;
 use serde::Serialize;
 use tiertrack_protocol::answers::Status;
-use tokio::sync::Mutex;
 use utoipa::ToSchema;
 
 use super::{Admin, Refusal, Viewer, leased};
@@ -48,7 +47,7 @@ pub(super) async fn metrics(
         encode_registry(&mut text, &registry).and_then(|()| encode(&mut text, &node)).map_err(ApiError::internal)?;
         Ok::<_, ApiError>(text)
     };
-    let text = if has_answers { feed.in_turn(write).await } else { blocking(write).await };
+    let text = if has_answers { feed.current.in_turn(write).await } else { blocking(write).await };
     Ok(([(CONTENT_TYPE, OPEN_METRICS)], text?))
 }
 
@@ -77,14 +76,10 @@ pub(super) async fn status(State(root): State<Root>, _: Viewer) -> Json<NetworkS
 #[utoipa::path(get, path = "/api/v1/backup",
     responses((status = 200, content_type = "application/octet-stream"), (status = "default", body = Refusal)))]
 pub(super) async fn backup(State(root): State<Root>, _: Admin) -> Result<impl IntoResponse, ApiError> {
-    /// Making one takes three times the state's size.
-    static ONE_AT_A_TIME: Mutex<()> = Mutex::const_new(());
-    /// A pool of their own, so that no viewer's requests can end a download.
-    static DOWNLOADS: Pool = Pool::new(64 << 20);
-    let turn = ONE_AT_A_TIME.lock().await;
-    let snapshot = root.read(|state| state.capture()).await;
-    let backup = blocking(move || {
-        let _turn = turn;
+    /// A pool of their own, so that no viewer can end a download. Making one takes three times the state's size.
+    static DOWNLOADS: LazyLock<Pool> = LazyLock::new(|| Pool::new(64 << 20, 1));
+    let backup = DOWNLOADS.in_turn(move || {
+        let snapshot = root.group.read(|state| state.0.capture());
         DOWNLOADS.keep_bytes(crate::root::backup::seal(&snapshot()))
     });
     Ok(([(CONTENT_TYPE, "application/octet-stream")], leased(backup.await)?))
