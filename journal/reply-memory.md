@@ -14,4 +14,13 @@ Current windows and history have separate budgets, so that no amount of history 
 is written 20,000 rows at a time from the ledger's packed pages. A stream of history is rebuilt five times a second, so it is
 limited to 100,000 rows.
 
-MEASURED
+**Measured** on a development build, with 191 groups and 9,900 windows. Each step includes the ones before it.
+
+| Load | The root's peak memory |
+|---|---|
+| One snapshot of all history, 286 MB of JSON | 34 MB |
+| 200 such snapshots, none of them read | 193 MB |
+| 100 streams of 95,000 rows, none of them read | 257 MB |
+
+**Wrong guess.** I first let history share the four threads that serialise current answers. Behind 200 requests for history,
+a current snapshot then took up to 4.9 s. With threads of its own for each pool, the slowest took 0.02 s.
