@@ -64,6 +64,8 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 
 **Security**
 - [Connection caps that strangers cannot turn against us](strangers-and-caps.md)
+- [A copy of a depot is switched on](copied-depots.md)
+- [Messages from a stolen key](hostile-messages.md)
 - [Revoking a parent](revoked-parents.md)
 
 **Scale**

@@ -63,7 +63,8 @@ impl Cursor {
         (earlier.time + 1..END_OF_TIME).contains(&self.time)
             && (earlier.newest..END_OF_TIME).contains(&self.newest)
             && self.version >= earlier.version
-            && self.readings >= earlier.readings
+            // Only a liar gets a count near the top. It then wraps, so that the true depot can carry on.
+            && (self.readings >= earlier.readings || earlier.readings > u64::MAX / 2)
             && self.floor == earlier.floor
             && self.losses.can_follow(earlier.losses, earlier.time, self.time)
             && self.mark.is_some()

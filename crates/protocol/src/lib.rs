@@ -23,6 +23,7 @@ pub mod root;
 mod shared;
 mod tracks;
 mod tuning;
+mod validate;
 pub mod wire;
 
 pub use charter::{Charter, Digest, Role, Token, TokenHash};
@@ -33,3 +34,4 @@ pub use losses::{Losses, LostRange};
 pub use root::clock::{SteadyClock, Voter};
 pub use tracks::{Changes, Tracks};
 pub use tuning::{Split, Tuning, TuningError};
+pub use validate::Horizon;

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{Allowance, Cell, DepotId, MeasureNo, Millis, SensorNo, Spans, Time};
 
 use crate::inquiry::{Question, Sample, Testimony};
-use crate::{Changes, Charter, Cursor, Digest, Silence, Silent, Tracks, Tuning};
+use crate::{Changes, Charter, Cursor, Digest, Horizon, Silence, Silent, Tracks, Tuning};
 
 /// The depots that one run of one hub speaks for, or one parked depot. Never reused.
 pub type CohortId = u64;
@@ -293,6 +293,7 @@ pub struct Sync {
     pub tuning: Tuning,
     /// It changes when the roots are restored from a backup or start anew. Only then can a layout lose sensors.
     pub lineage: u64,
+    pub horizon: Horizon,
     pub members: BTreeMap<DepotId, Membership>,
     pub tracks: Tracks<Cell>,
     pub grant: u64,

@@ -117,6 +117,10 @@ impl<I: Ord + Copy> Tracks<I> {
         self.windows(id).map(|(key, track)| (*key, track.after(0)))
     }
 
+    pub(crate) fn keys(&self) -> impl Iterator<Item = Key<I>> + Clone + '_ {
+        self.0.iter().map(|&(key, _)| key)
+    }
+
     pub(crate) fn rows(&self) -> BTreeMap<Key<I>, Track> {
         self.0.iter().copied().collect()
     }

@@ -1,5 +1,7 @@
 //! The protocol's few choices. The root is founded with them, and they flow down the tree.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Allowance, Measure, Millis, Rule, Scale};
 
@@ -41,6 +43,8 @@ impl Default for Tuning {
 #[error("cannot use `{0}`; the settings are {SETTINGS}")]
 pub struct TuningError(String);
 
+const BEATS: RangeInclusive<Millis> = 500..=4000;
+const PULSES: RangeInclusive<i64> = 1..=4;
 const SETTINGS: &str = "beat=500..4000 (ms), pulse=1..4 (beats), limit=0.1..100 (percent of raw), predict=true|false, \
                         split=everything|exact|even|adaptive, lend=0..100 (percent)";
 
@@ -52,8 +56,8 @@ impl Tuning {
         }
         let mut apply = || {
             match setting.split_once('=')? {
-                ("beat", value) => self.beat = within(value, 500, 4000)?,
-                ("pulse", value) => self.pulse_beats = within(value, 1, 4)?,
+                ("beat", value) => self.beat = within(value, *BEATS.start(), *BEATS.end())?,
+                ("pulse", value) => self.pulse_beats = within(value, *PULSES.start(), *PULSES.end())?,
                 ("limit", value) => self.limit_ppm = (within(value, 0.1, 100.0)? * 10_000.0_f64) as u64,
                 ("predict", value) => self.predict = value.parse().ok()?,
                 ("lend", value) => self.lend_percent = within(value, 0, 100)?,
@@ -66,6 +70,11 @@ impl Tuning {
             Some(())
         };
         apply().ok_or_else(|| TuningError(setting.to_owned()))
+    }
+
+    /// Whether every number is one that [`Tuning::set`] allows.
+    pub(crate) fn is_valid(self) -> bool {
+        BEATS.contains(&self.beat) && PULSES.contains(&self.pulse_beats) && self.lend_percent <= 100
     }
 
     pub(crate) fn pulse(self) -> Millis {

@@ -53,6 +53,8 @@ pub struct ControlRoom {
     pub leader: Option<usize>,
     /// The longest that a command takes to commit.
     pub commit_delay: Millis,
+    /// In bytes, of all that have been committed.
+    pub largest_command: usize,
     proposed: VecDeque<Proposal>,
     snapshot: Vec<u8>,
     /// The commands since, as they would be on disk.
@@ -67,7 +69,7 @@ impl ControlRoom {
         let mut state = State::default();
         state.apply(founding);
         let (snapshot, proposed, journal) = (state.snapshot(), VecDeque::new(), Vec::new());
-        ControlRoom { rng, state, roots, leader: None, commit_delay, proposed, snapshot, journal }
+        ControlRoom { rng, state, roots, leader: None, commit_delay, largest_command: 0, proposed, snapshot, journal }
     }
 
     pub fn step(&mut self, at: Instant, number: usize, arrival: &Arrival) -> Effects {
@@ -108,6 +110,7 @@ impl ControlRoom {
 
     pub fn apply(&mut self, command: Command) -> Applied {
         self.journal.push(postcard::to_stdvec(&command).expect("a command can be serialised"));
+        self.largest_command = self.largest_command.max(self.journal.last().map_or(0, Vec::len));
         let applied = self.state.apply(command);
         if self.rng.u32(0..Self::SNAPSHOT_ODDS) == 0 {
             (self.snapshot, self.journal) = (self.state.capture()(), Vec::new());

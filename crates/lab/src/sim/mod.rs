@@ -13,6 +13,7 @@ mod control;
 mod copies;
 mod disk;
 mod gap;
+pub mod hostile;
 mod ingress;
 mod net;
 mod oracle;

@@ -184,7 +184,8 @@ impl Net {
         match effect {
             Effect::Dial(conn, route) => {
                 self.dialled += 1;
-                let target = route.address.parse().expect("an address is a node's name");
+                // A hostile hub can name any address, and nothing listens there.
+                let target = route.address.parse().unwrap_or(Node::Hub(usize::MAX));
                 self.links
                     .insert(self.dialled, [End::new(node, conn, true), End::new(target, self.dialled * 2, false)]);
                 assert!(

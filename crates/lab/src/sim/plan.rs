@@ -62,7 +62,6 @@ enum Theme {
 
 impl Plan {
     /// One root, default tuning and no faults. Each hub is home to so many `depots`, which have so many `sensors` each.
-    #[cfg(test)]
     pub fn quiet(depots: &[usize], sensors: usize, questions: BTreeMap<String, Question>) -> Plan {
         let mut roster = Roster { hubs: vec![true; depots.len()], depots: Vec::new() };
         for (hub, &count) in depots.iter().enumerate() {

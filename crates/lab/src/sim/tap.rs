@@ -68,6 +68,14 @@ impl Tap<RootToHub> {
     }
 }
 
+/// The messages in one effect.
+pub enum Sent {
+    Depot(Vec<DepotToHub>),
+    HubDown(Vec<HubToDepot>),
+    HubUp(Vec<HubToRoot>),
+    Root(Vec<RootToHub>),
+}
+
 /// Taps on every kind of stream.
 #[derive(Default)]
 pub struct Tracer {
@@ -91,19 +99,29 @@ impl Tracer {
         }
     }
 
+    pub fn read(&mut self, node: Node, effect: &Effect) -> Sent {
+        let (Effect::Dial(conn, _) | Effect::Send(conn, _) | Effect::Close(conn)) = *effect;
+        if !matches!(effect, Effect::Send(..)) {
+            self.arrivals.read(node, effect);
+        }
+        match node {
+            Node::Depot(_) | Node::Copy(_) => Sent::Depot(self.depots.read(node, effect)),
+            Node::Hub(_) if conn % 2 == 0 => Sent::HubDown(self.hubs_down.read(node, effect)),
+            Node::Hub(_) => Sent::HubUp(self.hubs_up.read(node, effect)),
+            Node::Root(_) => Sent::Root(self.roots.read_with(&mut self.charters, node, effect)),
+        }
+    }
+
     pub fn describe(&mut self, node: Node, effect: &Effect) -> Vec<String> {
         fn lines(conn: Conn, messages: Vec<impl Debug>) -> Vec<String> {
             messages.iter().map(|message| format!("#{conn} sends {message:?}")).collect()
         }
         let (Effect::Dial(conn, _) | Effect::Send(conn, _) | Effect::Close(conn)) = *effect;
-        if !matches!(effect, Effect::Send(..)) {
-            self.arrivals.read(node, effect);
-        }
-        let sent = match node {
-            Node::Depot(_) | Node::Copy(_) => lines(conn, self.depots.read(node, effect)),
-            Node::Hub(_) if conn % 2 == 0 => lines(conn, self.hubs_down.read(node, effect)),
-            Node::Hub(_) => lines(conn, self.hubs_up.read(node, effect)),
-            Node::Root(_) => lines(conn, self.roots.read_with(&mut self.charters, node, effect)),
+        let sent = match self.read(node, effect) {
+            Sent::Depot(messages) => lines(conn, messages),
+            Sent::HubDown(messages) => lines(conn, messages),
+            Sent::HubUp(messages) => lines(conn, messages),
+            Sent::Root(messages) => lines(conn, messages),
         };
         match effect {
             Effect::Dial(_, route) => vec![format!("#{conn} dials {}", route.name)],

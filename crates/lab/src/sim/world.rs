@@ -17,6 +17,7 @@ use super::clock::{Clock, EPOCH, Instant, NEVER};
 use super::control::{ControlRoom, Root};
 use super::copies::Copy;
 use super::gap::Gap;
+use super::hostile::Forger;
 use super::ingress::Ingress;
 use super::net::{Arrival, Host, Net};
 use super::oracle::{Demands, Edit, Oracle};
@@ -52,6 +53,8 @@ pub struct World {
     pub sites: Vec<Site>,
     /// By the number of the original.
     pub copies: BTreeMap<usize, Copy>,
+    /// Rewrites one node's messages. The promises are then not checked, since they assume honest nodes.
+    pub forger: Option<Forger>,
     pub oracle: Oracle,
     pub progress: Progress,
     pub root_backup: Option<RootBackup>,
@@ -85,6 +88,7 @@ impl World {
             relays: Vec::new(),
             sites: Vec::new(),
             copies: BTreeMap::new(),
+            forger: None,
             oracle: Oracle::new(plan.roster.clone(), &plan.questions),
             progress: Progress::default(),
             root_backup: None,
@@ -200,7 +204,8 @@ impl World {
         site.feed_at = if self.feeding { self.now + self.rng.i64(950..1050) } else { NEVER };
         if self.feeding && self.net.host(node) != Host::Paused {
             let (entry, truth) = (&self.oracle.roster.depots[depot], &mut self.oracle.truths[depot]);
-            site.feed(self.now, entry, truth, self.plan.true_clocks).context(node)?;
+            let verdict = site.feed(self.now, entry, truth, self.plan.true_clocks).context(node);
+            self.unless_lied_to(verdict)?;
             self.survives_its_write(depot);
         }
         Ok(())
@@ -208,6 +213,9 @@ impl World {
 
     /// Checks what the root would answer now.
     pub fn look(&mut self, all_windows: bool) -> Result<()> {
+        if self.forger.is_some() {
+            return self.control.answers(self.now, all_windows.then_some(0)).map(drop);
+        }
         let (now, answers) = (self.now, self.control.answers(self.now, all_windows.then_some(0))?);
         self.throttled_snapshots += u64::from(!answers.throttled.is_empty());
         let demands = self.demands(&answers);
@@ -220,6 +228,10 @@ impl World {
         self.shown = (answers, demands);
         self.check_copies()?;
         self.control.state.audit_allowances(false).map_err(|why| anyhow!("allowance is overdrawn: {why}"))
+    }
+
+    fn unless_lied_to(&self, verdict: Result<()>) -> Result<()> {
+        if self.forger.is_some() { Ok(()) } else { verdict }
     }
 
     fn next_due(&self) -> (Instant, Due) {
@@ -264,13 +276,15 @@ impl World {
             self.note(format_args!("{node} {arrival:?}"));
         }
         self.tracer.iter_mut().for_each(|tracer| tracer.hear(node, &arrival));
+        self.forger.iter_mut().filter(|forger| forger.node == node).for_each(|forger| forger.hear(&arrival));
         let now = self.clock(node).to_owned().now(self.now);
         let effects = match node {
             Node::Root(root) => self.control.step(self.now, root, &arrival),
             Node::Hub(hub) => {
                 let process = self.relays[hub].process.as_mut().expect("only a running hub is stepped");
                 let effects = process.step(now, arrival.event());
-                self.ingress.count(self.now, hub, &process.status(), &arrival, &effects.actions)?;
+                let verdict = self.ingress.count(self.now, hub, &process.status(), &arrival, &effects.actions);
+                self.unless_lied_to(verdict)?;
                 self.oracle.gaps.extend(self.ingress.is_over_in_a_crash_loop.then_some(Gap::OverLimitInCrashLoop));
                 effects
             }
@@ -316,6 +330,10 @@ impl World {
                     }
                 }
             }
+            let effect = match self.forger.as_mut().filter(|forger| forger.node == node) {
+                Some(forger) => forger.rewrite(effect),
+                None => effect,
+            };
             self.net.apply(now, node, effect);
         }
         Ok(())

@@ -25,6 +25,8 @@ const ABANDON: Millis = 20_000;
 const ROOTING: Millis = 1200;
 /// Fallbacks kept waiting at once, when none of them has a root.
 const MOST_ASKED: usize = 2;
+/// No more homes are learned once the depot knows of this many hubs.
+const MOST_HUBS: usize = 1024;
 const LONGEST_BACKOFF: Millis = 20_000;
 /// A home that fails again this soon after a return is flapping, and the next return waits.
 const FLAP: Millis = 120_000;
@@ -104,6 +106,10 @@ impl Dialer {
 
     pub fn active(&self) -> Option<Conn> {
         self.links.iter().find(|(_, link)| link.stage == Stage::Active).map(|(&conn, _)| conn)
+    }
+
+    pub fn has(&self, conn: Conn) -> bool {
+        self.links.contains_key(&conn)
     }
 
     pub fn active_hub(&self) -> Option<&str> {
@@ -420,11 +426,11 @@ impl Dialer {
     fn learn_home(&mut self, home: &Home) -> bool {
         match (self.hubs.iter().position(|hub| hub.route.name == home.name), &home.address) {
             (Some(known), _) => self.home = known,
-            (None, Some(address)) => {
+            (None, Some(address)) if self.hubs.len() < MOST_HUBS => {
                 self.home = self.hubs.len();
                 self.hubs.push(Hub::new(Route { name: home.name.clone(), address: address.clone() }));
             }
-            (None, None) => return false,
+            (None, _) => return false,
         }
         true
     }

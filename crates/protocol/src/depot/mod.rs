@@ -11,6 +11,7 @@ mod retirement;
 mod search;
 mod session;
 mod snapshots;
+mod suspicion;
 mod vigil;
 mod witness;
 
@@ -26,10 +27,11 @@ pub use self::intake::{Incoming, IntakeError, Receipt};
 use self::numbering::Numbering;
 use self::session::Session;
 use self::snapshots::Snapshots;
+use self::suspicion::Suspicion;
 use crate::clock::{LogClock, PeerClock};
 use crate::io::Outbox;
 use crate::message::{DepotToHub, HubPulse, HubToDepot, ProcessId, Welcome};
-use crate::{Charter, Conn, Cursor, Effects, Event, Leeway, Now, Route};
+use crate::{Charter, Conn, Cursor, Effects, Event, Horizon, Leeway, Now, Route, validate};
 
 /// A depot may report coverage this far past its last write, and after a restart logs nothing within it. With a batch
 /// every second, sealing then needs no write of its own.
@@ -115,6 +117,7 @@ pub struct Depot<L> {
     /// The root's wall time, when last heard.
     root_time: Time,
     trim_at: Millis,
+    suspicion: Suspicion,
     dialer: Dialer,
     session: Option<Session>,
     snapshots: Snapshots,
@@ -143,6 +146,7 @@ impl<L: Log> Depot<L> {
             confirmed: -1,
             root_time: -1,
             trim_at: now.mono + TRIM_EVERY,
+            suspicion: Suspicion::new(now, log.last_time()),
             dialer: Dialer::new(
                 config.boot as ProcessId,
                 config.hubs,
@@ -236,7 +240,14 @@ impl<L: Log> Depot<L> {
             Event::Closed(conn) => self.dialer.closed(now.mono, conn),
             Event::Received(conn, bytes) => {
                 for message in self.dialer.receive(now.mono, conn, bytes, &mut self.out) {
-                    self.hear(now, conn, message)?;
+                    if let Err(why) = validate::from_hub_to_depot(&message, Horizon(now.wall)) {
+                        tracing::error!(why, "closing the link to a hub");
+                        self.dialer.hang_up(now.mono, conn, &mut self.out);
+                    }
+                    // What came after a message that closed the link is not heard.
+                    if self.dialer.has(conn) {
+                        self.hear(now, conn, message)?;
+                    }
                 }
             }
         }
@@ -246,12 +257,19 @@ impl<L: Log> Depot<L> {
 
     fn hear(&mut self, now: Now, conn: Conn, message: HubToDepot) -> io::Result<()> {
         match message {
-            HubToDepot::Welcome(welcome) if self.lacks_sensors(&welcome) || self.is_forgotten_copy(now, &welcome) => {
+            HubToDepot::Welcome(welcome)
+                if self.suspects(now, conn, &welcome) || self.is_forgotten_copy(now, &welcome) =>
+            {
                 self.dialer.hang_up(now.mono, conn, &mut self.out);
             }
             HubToDepot::Welcome(welcome) if self.dialer.declines(now.mono, conn, &welcome, &mut self.out) => {}
             HubToDepot::Welcome(welcome) => self.welcomed(now, conn, *welcome)?,
-            HubToDepot::Pulse(pulse) => self.pulsed(now, conn, pulse),
+            HubToDepot::Pulse(pulse) => {
+                self.pulsed(now, conn, pulse);
+                if let Err(error) = self.lower_floor(conn, pulse) {
+                    tracing::error!(%error, "cannot save the root's floor");
+                }
+            }
             HubToDepot::Lend { number, slices } => {
                 if let Some(session) = self.session.as_mut().filter(|session| session.conn == conn) {
                     session.borrow(number, &slices);
@@ -278,7 +296,7 @@ impl<L: Log> Depot<L> {
         self.set_clock(now, pulse);
         if let Some(session) = self.session.as_mut().filter(|session| session.conn == conn) {
             session.pulsed(now.mono, pulse);
-            self.confirmed = self.confirmed.max(pulse.confirmed);
+            self.confirmed = self.confirmed.max(pulse.confirmed.min(self.sealed));
             self.snapshots.forget_before(self.confirmed);
             if let Some(offset) = pulse.wall_offset {
                 self.root_time = session.hub_clock().at(now.mono).saturating_add(offset);
@@ -296,14 +314,15 @@ impl<L: Log> Depot<L> {
         }
     }
 
-    /// Whether a hub has yet to hear of sensors that another hub brought. Readings of theirs may be in the log already, and
-    /// a report under its layout would cover them without counting them.
-    ///
-    /// Roots that were restored from a backup may never hear of them, so their word has to be taken.
-    fn lacks_sensors(&self, welcome: &Welcome) -> bool {
-        self.note.as_ref().zip(welcome.charter.as_ref()).is_some_and(|(note, charter)| {
-            note.lineage == welcome.lineage && charter.layout.sensors.len() < note.charter.layout.sensors.len()
-        })
+    /// A welcome can only raise the floor, since it may be from a hub that is out of date. But once the root has confirmed a
+    /// report of this session, the session's floor is the root's. That undoes a false one.
+    fn lower_floor(&mut self, conn: Conn, pulse: HubPulse) -> io::Result<()> {
+        let floor =
+            self.session.as_ref().filter(|it| it.conn == conn).and_then(|it| it.confirmed_floor(pulse.confirmed));
+        match floor.zip(self.note.as_ref()).filter(|(floor, note)| *floor != note.floor) {
+            Some((floor, note)) => self.save_note(note.charter.clone(), floor, note.lineage),
+            None => Ok(()),
+        }
     }
 
     /// Restored roots no longer know which of two processes is the copy, so the copy leaves the place to the original.
@@ -324,7 +343,7 @@ impl<L: Log> Depot<L> {
         self.is_copy = false;
         // Restored roots cover less than they had confirmed.
         self.confirmed = self.confirmed.min(cursor.time);
-        let numbering = Arc::new(Numbering::new(&charter.layout, self.numbering.names())?);
+        let numbering = Arc::new(self.renumber(&charter.layout)?);
         let resumed = loop {
             match self.resume(conn, hub, &welcome, numbering.clone()) {
                 Err(error) if is_gone(&error) => break None,
@@ -473,8 +492,15 @@ impl<L: Log> Depot<L> {
         Ok(())
     }
 
+    fn renumber(&self, layout: &Arc<Layout>) -> io::Result<Numbering> {
+        // A false charter may have used up the numbers. Those after the last sensor that has a reading are free.
+        let in_use = self.log.tip().last.iter().rposition(Option::is_some).map_or(0, |last| last + 1);
+        Numbering::new(layout, self.numbering.names())
+            .or_else(|_| Numbering::new(layout, self.numbering.names().take(in_use)))
+    }
+
     fn save_note(&mut self, charter: Arc<Charter>, floor: Floor, lineage: u64) -> io::Result<()> {
-        let numbering = Numbering::new(&charter.layout, self.numbering.names())?;
+        let numbering = self.renumber(&charter.layout)?;
         let differs = numbering.layout.sensors != charter.layout.sensors;
         let note = Note { charter, floor, lineage, names: numbering.names().filter(|_| differs).cloned().collect() };
         if self.note.as_ref() != Some(&note) {

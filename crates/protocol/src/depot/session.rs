@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::Arc;
 
-use tiertrack_query::{Allowance, Evaluator, Log, MeasureNo, Millis, SensorNo, Time};
+use tiertrack_query::{Allowance, Evaluator, Floor, Log, MeasureNo, Millis, SensorNo, Time};
 
 use super::counted::Counted;
 use super::numbering::Numbering;
@@ -30,6 +30,8 @@ pub(super) struct Session {
     tuning: Tuning,
     numbering: Arc<Numbering>,
     hub: PeerClock,
+    /// The time of the welcome's cursor.
+    opened_at: Time,
     pub cursor: Cursor,
     pub evaluator: Evaluator,
     /// The hub's copies.
@@ -65,6 +67,7 @@ impl Session {
             conn,
             tuning: welcome.tuning,
             hub,
+            opened_at: cursor.time,
             cursor,
             tracks: values.iter().chain(direct).map(|(&key, &span)| (key, span)).collect(),
             silent: silent.clone(),
@@ -132,6 +135,11 @@ impl Session {
         self.cursor.time
     }
 
+    /// Its floor, if the root is known to cover one of its reports.
+    pub fn confirmed_floor(&self, confirmed: Time) -> Option<Floor> {
+        (self.opened_at + 1..=self.cursor.time).contains(&confirmed).then_some(self.cursor.floor)
+    }
+
     /// Nothing more is due until the hub's next beat.
     pub fn await_beat(&mut self, mono: Millis) {
         self.next_beat = (self.hub.at(mono).div_euclid(self.tuning.beat) + 1) * self.tuning.beat;
@@ -153,7 +161,7 @@ impl Session {
         self.cursor = Cursor {
             time,
             version: old.version.max(self.numbering.layout.version),
-            readings: old.readings + step.counted,
+            readings: old.readings.wrapping_add(step.counted),
             newest: old.newest.max(step.newest.unwrap_or(-1)),
             mark: Some(disk.tip_at(time)?.mark),
             floor: old.floor,

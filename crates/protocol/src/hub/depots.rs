@@ -10,9 +10,10 @@ use std::sync::Arc;
 use tiertrack_query::{DepotId, Millis, Time};
 
 use super::Hub;
-use super::member::{Fault, Member};
+use super::member::Member;
 use crate::clock::Lateness;
 use crate::message::{DepotToHub, Home, HubPulse, HubToDepot, HubToRoot, Lookup, Place, ProcessId, Verdict, Welcome};
+use crate::validate::Fault;
 use crate::wire::{Decoder, Encoder};
 use crate::{Charter, Conn, Digest, Peer, Tuning};
 
@@ -190,7 +191,7 @@ impl Hub {
     }
 
     fn hear_depot(&mut self, conn: Conn, message: DepotToHub) -> Result<(), Fault> {
-        let (clock, beat) = (self.clock, self.beat());
+        let (clock, beat, horizon) = (self.clock, self.beat(), self.horizon());
         let link = self.links.get_mut(&conn).expect("a link outlives the reading of its messages");
         link.heard_at = clock;
         link.messages = (beat, if link.messages.0 == beat { link.messages.1 + 1 } else { 1 });
@@ -211,11 +212,11 @@ impl Hub {
             (DepotToHub::Hello { .. }, _) | (_, Stage::New) => return Err("its hello is out of turn"),
             (DepotToHub::Opening { session, values, silent }, Stage::Welcomed) if session == link.session => {
                 if let Some(member) = member {
-                    member.open(values, silent, self.tuning)?;
+                    member.open(values, silent, self.tuning, horizon)?;
                 } else if let Some((place, charter)) = link.place.take() {
                     let depot = place.depot;
                     let mut member = Member::new(link.peer.name.clone(), place, charter, self.tuning, clock);
-                    member.open(values, silent, self.tuning)?;
+                    member.open(values, silent, self.tuning, horizon)?;
                     self.members.insert(depot, member);
                     link.depot = Some(depot);
                 }
@@ -238,7 +239,7 @@ impl Hub {
                 let member = member.ok_or("it is not a member")?;
                 let (was_behind, told_confirmed) = (member.behind, member.told_confirmed);
                 link.lateness.note(clock, if report.behind { clock } else { report.confirmed });
-                member.absorb(report, self.tuning, clock)?;
+                member.absorb(report, self.tuning, horizon, clock)?;
                 // One that was welcomed again only for a new charter has missed nothing.
                 let can_wait =
                     self.rhythm.is_thrifty() && link.session > 1 && told_confirmed.is_some() && !member.behind;

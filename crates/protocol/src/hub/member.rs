@@ -13,12 +13,11 @@ use super::lending::Loan;
 use crate::charter::{ancestors, by_cell};
 use crate::message::{CohortId, DepotReport, Home, Place, ProcessId, Standing};
 use crate::tracks::{is_sane, merge_into};
-use crate::{Charter, Cursor, Digest, Silent, Tracks, Tuning};
+use crate::validate::{Fault, has_few_windows};
+use crate::{Charter, Cursor, Digest, Horizon, Silent, Tracks, Tuning};
 
 /// The most that one depot's value can honestly be: 2^36 readings of the greatest size.
 const DEPOT_LIMIT: i128 = 1 << 76;
-/// Windows that one measure can have open. A clock that is a day ahead opens 8,640 of the shortest.
-const MOST_OPEN_WINDOWS: usize = 10_000;
 /// With more unacknowledged entries than this, a depot is told to hold. They wait in its log instead.
 const BACKLOG: usize = 5000;
 
@@ -66,9 +65,6 @@ pub(super) struct Member {
     pub parking: bool,
 }
 
-/// Why a depot's message cannot be believed.
-pub(super) type Fault = &'static str;
-
 impl Member {
     pub fn new(name: String, place: Place, charter: Arc<Charter>, tuning: Tuning, clock: Millis) -> Member {
         Member {
@@ -101,8 +97,17 @@ impl Member {
     }
 
     /// Takes the depot's exact state at the cursor that it was welcomed at.
-    pub fn open(&mut self, values: Spans<MeasureNo>, silent: Silent, tuning: Tuning) -> Result<(), Fault> {
-        if !values.iter().all(|(&key, &span)| self.is_exact(key, span)) || !self.knows_sensors(silent.0.keys()) {
+    pub fn open(
+        &mut self,
+        values: Spans<MeasureNo>,
+        silent: Silent,
+        tuning: Tuning,
+        horizon: Horizon,
+    ) -> Result<(), Fault> {
+        let is_open = |key| horizon.admits_window(key) && !self.has_ended(key, self.cursor);
+        let fits = |(&key, &span)| self.is_exact(key, span) && is_open(key);
+        if !values.iter().all(fits) || !has_few_windows(values.keys().copied()) || !self.knows_sensors(silent.0.keys())
+        {
             return Err("its opening does not fit its layout");
         }
         if let Some(quote) = self.quote.as_mut().filter(|quote| quote.time == self.cursor.time) {
@@ -115,15 +120,26 @@ impl Member {
     }
 
     /// Takes all of a report, or none of it.
-    pub fn absorb(&mut self, report: DepotReport, tuning: Tuning, clock: Millis) -> Result<(), Fault> {
+    pub fn absorb(
+        &mut self,
+        report: DepotReport,
+        tuning: Tuning,
+        horizon: Horizon,
+        clock: Millis,
+    ) -> Result<(), Fault> {
         let layout = self.charter.layout.clone();
         if !report.cursor.can_follow(self.cursor) || report.cursor.version != self.cursor.version.max(layout.version) {
             return Err("its cursor does not follow its last");
         }
+        if !horizon.admits(report.cursor) {
+            return Err("its readings or its log are too far ahead of the root's clock");
+        }
         if self.backlog() > 10 * BACKLOG {
             return Err("it will not hold");
         }
-        let is_entry = |(&key, &span): (&Key<MeasureNo>, &Span)| key.window.is_some() && self.is_exact(key, span);
+        let is_entry = |(&key, &span): (&Key<MeasureNo>, &Span)| {
+            self.is_exact(key, span) && self.has_ended(key, report.cursor) && horizon.admits_window(key)
+        };
         if !report.changes.iter().all(|&(key, span)| self.is_sane(key, span.unwrap_or_default()))
             || !report.entries.iter().all(is_entry)
             || !self.knows_sensors(report.silent.iter().map(|change| &change.0))
@@ -135,8 +151,12 @@ impl Member {
         let fits = |(key, span): (Key<MeasureNo>, Span)| {
             self.is_sane(key, span) && span.width() <= rule(key.id).scale.room(self.loan.reserve(key.id), span)
         };
-        if tracks.len() > MOST_OPEN_WINDOWS * layout.measures.len() || !tracks.iter().all(fits) {
+        if !tracks.iter().all(fits) {
             return Err("its intervals are wider than its slices");
+        }
+        let is_open = |key| horizon.admits_window(key) && !self.has_ended(key, report.cursor);
+        if !tracks.keys().all(is_open) || !has_few_windows(tracks.keys()) {
+            return Err("it has windows open that cannot be");
         }
 
         let mut entries = Spans::new();
@@ -188,6 +208,12 @@ impl Member {
 
     fn is_sane(&self, key: Key<MeasureNo>, span: Span) -> bool {
         self.charter.layout.measures.get(key.id as usize).is_some_and(|m| is_sane(key, span, m.rule, DEPOT_LIMIT))
+    }
+
+    /// Whether a sane key is of a window that has ended at `cursor`.
+    fn has_ended(&self, key: Key<MeasureNo>, cursor: Cursor) -> bool {
+        let window = key.window.zip(self.charter.layout.measures[key.id as usize].rule.every);
+        window.is_some_and(|(start, every)| start + every <= cursor.time)
     }
 
     fn is_exact(&self, key: Key<MeasureNo>, span: Span) -> bool {

@@ -29,7 +29,7 @@ use self::uplink::Uplink;
 use crate::clock::PeerClock;
 use crate::io::Outbox;
 use crate::message::{HubToRoot, ROOT_PULSE, RootPulse, RootToHub, Sync};
-use crate::{Conn, Effects, Event, Now, Route, Traffic, Tuning};
+use crate::{Conn, Effects, Event, Horizon, Now, Route, Traffic, Tuning};
 
 /// A hub tells its depots to look elsewhere once it has had no leader for longer than an election takes, or sooner if
 /// its leader has stopped answering without a word.
@@ -104,6 +104,8 @@ pub struct Hub {
     clock: Millis,
     tuning: Tuning,
     lineage: u64,
+    /// The root's horizon in the last sync, less the hub's clock then.
+    horizon_offset: Millis,
     wall_offset: Option<Millis>,
     /// This machine's wall clock. Its only use is as a second opinion for a root that doubts its own.
     wall: Time,
@@ -137,6 +139,7 @@ impl Hub {
             clock,
             tuning: Tuning::default(),
             lineage: 0,
+            horizon_offset: 0,
             wall_offset: None,
             wall: now.wall,
             revoked: BTreeSet::new(),
@@ -232,6 +235,10 @@ impl Hub {
             self.hearings.clear();
             self.uplink.governor.is_ample = false;
         }
+    }
+
+    fn horizon(&self) -> Horizon {
+        Horizon(self.clock + self.horizon_offset.max(self.wall_offset.unwrap_or(0)))
     }
 
     fn has_root(&self) -> bool {
@@ -452,6 +459,7 @@ impl Hub {
         self.rhythm.start_again(self.clock, has_news);
         (self.book.grants, self.book.granted, self.book.honoured) = (sync.grants.into_iter().collect(), sync.grant, 0);
         (self.tuning, self.lineage) = (sync.tuning, sync.lineage);
+        self.horizon_offset = sync.horizon.0 - self.clock;
         self.uplink.governor.set_budget(sync.budget);
         for &(age, bytes) in sync.spent.iter().filter(|_| !self.inherited) {
             self.uplink.governor.spend(self.clock - age, bytes);

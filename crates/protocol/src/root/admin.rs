@@ -53,6 +53,7 @@ impl State {
         if !self.is_founded() {
             (self.founded_at, self.catalog, self.tuning) = (Some(time), catalog.into(), tuning);
             self.lineage = time as u64;
+            self.horizon.advance(0, time);
             let token = Token { hash: admin, role: Role::Admin };
             self.tokens.insert("admin".to_owned(), TokenEntry { token, created_at: time });
             self.reindex(self.catalog.layouts());

@@ -213,6 +213,7 @@ impl State {
             answers,
             tuning: self.tuning,
             lineage: self.lineage,
+            horizon: self.horizon,
             members: cohort.members.iter().map(membership).collect(),
             tracks: cohort.tracks.clone(),
             grant: cohort.granted,

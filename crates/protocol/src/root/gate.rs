@@ -325,6 +325,7 @@ impl Gate {
             if link.heard_this_tick > MOST_MESSAGES {
                 return Err("it is flooding".to_owned());
             }
+            crate::validate::from_hub_to_root(&message)?;
             // While this root is behind, lateness is its own doing.
             if let HubToRoot::Report(report) = &mut message {
                 let ticked_at = self.tick_at - TICK;

@@ -138,6 +138,7 @@ impl State {
             && !adoption.depots.is_empty()
             && adoption.depots.is_sorted_by(|a, b| a.0 < b.0)
             && adoption.depots.iter().all(is_as_quoted)
+            && self.has_room(to, &adoption.depots, adoption.values.as_ref().map_or(0, Spans::len))
             && match (adoption.from, &adoption.values) {
                 (None, _) => true,
                 (Some(from), None) => self.cohorts[&from].members.len() == adoption.depots.len(),

@@ -81,12 +81,12 @@ use crate::message::{CohortId, HubToRoot};
 use crate::packets::ACK_BYTES;
 use crate::rebalance::Credit;
 use crate::shared::Shared;
-use crate::{Cursor, Tuning};
+use crate::{Cursor, Horizon, Tuning};
 
 /// The rhythm of [`Command::Tick`], which is the only time that [`State`] measures.
 pub const TICK: Millis = 500;
 /// A change to [`Command`], or to what applying one does, must raise the versions of the group's log and wire as well.
-const SNAPSHOT_VERSION: u8 = 6;
+const SNAPSHOT_VERSION: u8 = 7;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct State {
@@ -97,6 +97,7 @@ pub struct State {
     /// The leader's time at the last tick.
     ticked_at: Option<Time>,
     lineage: u64,
+    horizon: Horizon,
     tuning: Tuning,
     catalog: Shared<Catalog>,
     tokens: BTreeMap<String, TokenEntry>,
@@ -268,6 +269,7 @@ impl State {
         self.ticks += 1;
         self.ticked_at = Some(time);
         self.applied.ticked = true;
+        self.horizon.advance(TICK, time);
         // Links end with the leader that had them.
         self.seats.iter_mut().filter(|seat| seat.link.is_some_and(|link| link.epoch != epoch)).for_each(Seat::leave);
         traffic.iter().for_each(|&(hub, bytes)| self.charge_hub(hub, bytes));

@@ -4,12 +4,14 @@
 //! twice. It is therefore taken only as the very next of its cohort's current term. Anything that changes a cohort
 //! behind its hub's back starts a new term.
 
-use tiertrack_query::{DepotId, Key, Measure, MeasureNo, Millis, Span};
+use tiertrack_query::{Cell, DepotId, Key, Measure, MeasureNo, Millis, Span, Time};
 
+use super::cohort::Cohort;
 use super::command::Mail;
 use super::{LinkId, State, TICK};
 use crate::message::{AGE_UNIT, CohortId, HubReport, MemberReport};
 use crate::tracks::is_sane;
+use crate::validate::{MOST_OPEN_WINDOWS, has_few_windows};
 use crate::{Changes, Cursor};
 
 impl State {
@@ -124,12 +126,13 @@ impl State {
         let measure_is_sane = |depot, direct, key: Key<MeasureNo>, span| {
             let rule = self.index.layout(depot).measures.get(key.id as usize).map(|measure| measure.rule);
             rule.is_some_and(|rule| self.tuning.is_direct(rule) == direct && is_sane(key, span, rule, Span::LIMIT))
+                && self.horizon.for_hubs().admits_window(key)
         };
         let member_is_sane = |member: &MemberReport| {
             members.contains(&member.depot) && {
                 let (old, new) = (self.cursor(member.depot), member.cursor);
                 let sensors = self.index.layout(member.depot).sensors.len();
-                (new == old || new.can_follow(old))
+                (new == old || (new.can_follow(old) && self.horizon.for_hubs().admits(new)))
                     && new.version <= self.catalog.version
                     && member.silent.iter().all(|(sensor, _)| usize::from(*sensor) < sensors)
                     && member
@@ -138,17 +141,44 @@ impl State {
                         .all(|&(k, span)| measure_is_sane(member.depot, true, k, span.unwrap_or_default()))
             }
         };
+        let covered_to = report.members.iter().map(|member| member.cursor.time).max();
+        let has_ended = |key: Key<Cell>| {
+            let end = key.window.zip(self.rule(key.id).and_then(|rule| rule.every)).map(|(start, every)| start + every);
+            end.is_some() && end <= covered_to
+        };
         report.members.is_sorted_by(|a, b| a.depot < b.depot)
             && report.members.iter().all(member_is_sane)
             && report.changes.iter().all(|&(key, span)| span.is_none_or(|span| self.cell_is_sane(key, span)))
-            && report.entries.iter().all(|(&key, &span)| self.cell_is_sane(key, span) && span.width() == 0)
+            && report
+                .entries
+                .iter()
+                .all(|(&key, &span)| self.cell_is_sane(key, span) && span.width() == 0 && has_ended(key))
+            && self.has_room(id, &[], report.changes.len())
             && report.parked.is_sorted_by(|a, b| a.0 < b.0)
             && report.parked.iter().all(|(depot, spans)| {
-                members.contains(depot) && spans.iter().all(|(&key, &span)| measure_is_sane(*depot, false, key, span))
+                members.contains(depot)
+                    && has_few_windows(spans.keys().copied())
+                    && spans.iter().all(|(&key, &span)| measure_is_sane(*depot, false, key, span))
             })
     }
 
-    pub(super) fn cell_is_sane(&self, key: Key<tiertrack_query::Cell>, span: Span) -> bool {
+    pub(super) fn cell_is_sane(&self, key: Key<Cell>, span: Span) -> bool {
         self.rule(key.id).is_some_and(|rule| !self.tuning.is_direct(rule) && is_sane(key, span, rule, Span::LIMIT))
+            && self.horizon.for_hubs().admits_window(key)
+    }
+
+    /// Whether a cohort, with the depots that are `joining` it, could honestly have this many `changes` to its intervals.
+    /// It may end every window that its members can have open, and open as many.
+    pub(super) fn has_room(&self, id: CohortId, joining: &[(DepotId, Time)], changes: usize) -> bool {
+        let Cohort { members, tracks, .. } = &self.cohorts[&id];
+        let depots = members.iter().copied().chain(joining.iter().map(|&(depot, _)| depot));
+        let measures = depots.flat_map(|depot| &self.index.layout(depot).measures);
+        let (needed, mut room) = (tracks.len() + changes, 0);
+        // The first measure is nearly always enough.
+        needed <= MOST_OPEN_WINDOWS
+            || measures.into_iter().any(|measure| {
+                room += 3 * MOST_OPEN_WINDOWS * measure.feeds.len();
+                needed <= room
+            })
     }
 }

@@ -20,7 +20,7 @@ use crate::message::{Applicant, CohortId, ProcessId, Verdict};
 const SECOND: u64 = (1000 / TICK) as u64;
 /// A holder keeps its place until it would be shown as stale.
 const HOLD: u64 = 10 * SECOND;
-/// Against a proven copy, it keeps its place through an outage of this length. A copy that is restarted is not yet proven.
+/// Against a proven copy, or while its hub is throttled, it keeps its place through an outage of this length. A copy that is restarted is not yet proven.
 const HOLD_AGAINST_COPY: u64 = 3600 * SECOND;
 /// A report's age is rounded down to ticks, and counts from the tick before it came.
 const ROUNDING: u64 = 2;

@@ -27,7 +27,7 @@ use self::sealed::Format;
 use crate::Charter;
 use crate::message::{HubToRoot, RootToHub, Sync};
 
-const VERSION: u8 = 11;
+const VERSION: u8 = 12;
 
 /// A frame starts with its length plus [`MARKS`], unless one of these marks comes first. See [`Queue`].
 const PIECE: u8 = 0;

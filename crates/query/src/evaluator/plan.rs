@@ -1,10 +1,15 @@
 //! A layout turned inside out, so that a reading finds what it feeds without searching.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
 use crate::{Fold, Layout, Measure, MeasureNo, Millis, Predicate, PredicateNo, SensorNo, Time};
+
+/// A plan has a list for each rhythm and sensor. This is 256 rhythms over as many sensors as a depot can have.
+const MOST_TAP_LISTS: usize = 1 << 24;
+/// Over thirty years, and far from overflowing when it is added to a time.
+const LONGEST: Millis = 1 << 40;
 
 #[derive(Debug)]
 pub(super) struct Plan {
@@ -92,9 +97,17 @@ impl Plan {
     }
 }
 
+impl Layout {
+    /// Whether it can be evaluated without a panic, and in bounded memory.
+    pub fn is_sound(&self) -> bool {
+        let rhythms: BTreeSet<_> = self.measures.iter().map(|measure| (measure.rule.every, measure.since)).collect();
+        rhythms.len() * self.sensors.len() <= MOST_TAP_LISTS && self.measures.iter().all(|it| is_sound(it, self))
+    }
+}
+
 fn is_sound(measure: &Measure, layout: &Layout) -> bool {
-    measure.rule.every.is_none_or(|every| every > 0)
-        && measure.held_for.is_none_or(|held_for| held_for >= 0)
+    measure.rule.every.is_none_or(|every| (1..=LONGEST).contains(&every))
+        && measure.held_for.is_none_or(|held_for| (0..=LONGEST).contains(&held_for))
         && [1, measure.sensors.len()].contains(&measure.filter.len())
         && measure.sensors.iter().all(|&sensor| usize::from(sensor) < layout.sensors.len())
         && measure.filter.iter().all(|&predicate| (predicate as usize) < layout.predicates.len())

@@ -1,0 +1,68 @@
+//! Welcomes that are well formed, but that a depot should not act on at one hub's first word.
+//!
+//! The depot cannot be sure that such a welcome is false, since its own clock or note may be what is wrong. So it hangs
+//! up and asks other hubs. Any ordinary welcome ends the suspicion, and one that goes on coming with no other is believed.
+
+use tiertrack_query::{Log, Millis, Time};
+
+use super::Depot;
+use crate::message::Welcome;
+use crate::{Conn, Now};
+
+/// More than any time zone. A log time can never be taken back.
+const GREATEST_LEAP: Millis = 25 * 3_600_000;
+/// Time enough to reach another hub, and short enough that a depot whose own clock is wrong is current within 30 s.
+const LEAP_PATIENCE: Millis = 10_000;
+/// A hub has the newest charter within seconds of reaching a root, and welcomes nobody while it has none.
+const LAYOUT_PATIENCE: Millis = 120_000;
+/// A hub that was hung up on is dialled again within 20 s. After a longer gap the wait starts afresh.
+const LONGEST_GAP: Millis = 45_000;
+
+pub(super) struct Suspicion {
+    /// The end of the log at this start, less the monotonic time then. No peer can move it.
+    log_offset: Option<Time>,
+    /// When the first and the last of a run of suspect welcomes came.
+    run: Option<(Millis, Millis)>,
+}
+
+impl Suspicion {
+    pub fn new(now: Now, last_logged: Option<Time>) -> Suspicion {
+        Suspicion { log_offset: last_logged.map(|last| last - now.mono), run: None }
+    }
+}
+
+impl<L: Log> Depot<L> {
+    /// Whether to hang up on this welcome for now.
+    pub(super) fn suspects(&mut self, now: Now, conn: Conn, welcome: &Welcome) -> bool {
+        let (why, patience) = if self.lacks_sensors(welcome) {
+            ("it lacks sensors that another hub brought", LAYOUT_PATIENCE)
+        } else if self.leaps(now, welcome) {
+            ("it is over a day ahead of this depot's log and clock", LEAP_PATIENCE)
+        } else {
+            self.suspicion.run = None;
+            return false;
+        };
+        let has_other_hub = self.session.as_ref().is_some_and(|session| session.conn != conn);
+        let run = self.suspicion.run.filter(|&(_, last)| now.mono - last <= LONGEST_GAP && !has_other_hub);
+        let since = run.map_or(now.mono, |(first, _)| first);
+        self.suspicion.run = (now.mono - since < patience).then_some((since, now.mono));
+        tracing::warn!(believed = self.suspicion.run.is_none(), "a welcome is suspect: {why}");
+        self.suspicion.run.is_some()
+    }
+
+    /// Whether a hub has yet to hear of sensors that another hub brought. Readings of theirs may be in the log already, and
+    /// a report under its layout would cover them without counting them.
+    ///
+    /// Roots that were restored from a backup may never hear of them, so their word has to be taken.
+    fn lacks_sensors(&self, welcome: &Welcome) -> bool {
+        self.note.as_ref().zip(welcome.charter.as_ref()).is_some_and(|(note, charter)| {
+            note.lineage == welcome.lineage && charter.layout.sensors.len() < note.charter.layout.sensors.len()
+        })
+    }
+
+    /// Whether it would carry the log far beyond any time that the depot knows of. An empty log has nothing to lose.
+    fn leaps(&self, now: Now, welcome: &Welcome) -> bool {
+        let known = self.suspicion.log_offset.map_or(now.wall, |offset| now.wall.max(now.mono + offset));
+        self.log.last_time().is_some() && welcome.cursor.time > (self.sealed + 1).max(known + GREATEST_LEAP)
+    }
+}

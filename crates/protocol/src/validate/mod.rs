@@ -1,0 +1,104 @@
+//! What a message must satisfy before it is committed, saved or acted on.
+//!
+//! A peer with a stolen key can send anything that the wire format can carry. These checks cannot tell whether it is
+//! true. They see to it that it cannot cause a panic, take unbounded memory, or outlast the key's revocation. Checks that
+//! need a node's state are made where that is, in `hub::member`, `root::report` and `depot::suspicion`, with the limits
+//! that are set here.
+
+mod downward;
+mod upward;
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tiertrack_query::{Key, Millis, Time};
+
+pub(crate) use self::downward::from_hub_to_depot;
+pub(crate) use self::upward::from_hub_to_root;
+use crate::Cursor;
+use crate::cursor::END_OF_TIME;
+
+/// Why a message cannot be believed.
+pub(crate) type Fault = &'static str;
+
+const DAY: Millis = 86_400_000;
+/// Windows that one measure can have open at one depot. A clock that is a day ahead opens 8,640 of the shortest.
+pub(crate) const MOST_OPEN_WINDOWS: usize = 10_000;
+/// Longer than any node's name or address.
+const LONGEST_NAME: usize = 300;
+
+fn require(holds: bool, fault: Fault) -> Result<(), Fault> {
+    holds.then_some(()).ok_or(fault)
+}
+
+/// Whether sums and differences of a few such times are safe.
+fn is_time(time: Time) -> bool {
+    (-END_OF_TIME..END_OF_TIME).contains(&time)
+}
+
+fn has_sane_losses(cursor: Cursor) -> bool {
+    cursor.losses.ranges().all(|(from, to)| is_time(from) && is_time(to))
+}
+
+/// Whether no measure has more than its share of open windows among these keys.
+pub(crate) fn has_few_windows<I: Ord>(keys: impl Iterator<Item = Key<I>> + Clone) -> bool {
+    let mut counts = BTreeMap::<I, usize>::new();
+    keys.clone().count() <= MOST_OPEN_WINDOWS || {
+        keys.for_each(|key| *counts.entry(key.id).or_default() += 1);
+        counts.values().all(|&count| count <= MOST_OPEN_WINDOWS)
+    }
+}
+
+/// The latest time that any leader has shown, counted on since then. It bounds how far ahead a report may reach.
+///
+/// The roots forget old windows, so bounding new ones bounds their memory. The bounds move with time and never move back,
+/// so a depot that is at one can carry on, and a root whose clock has gone back refuses nobody.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Horizon(pub Time);
+
+impl Horizon {
+    /// A depot takes readings after a boot with its clock 7 days ahead, and they must count.
+    const READINGS_AHEAD: Millis = 8 * DAY;
+    /// A log time costs no memory and can never be taken back, so a log that a wrong clock has dated is still heard.
+    const LOG_AHEAD: Millis = 1000 * 365 * DAY;
+
+    pub(crate) fn advance(&mut self, elapsed: Millis, wall: Time) {
+        self.0 = (self.0 + elapsed).max(wall.min(END_OF_TIME));
+    }
+
+    /// What the root allows a hub. It is more than a hub allows a depot, so that no depot can get its hub refused.
+    pub(crate) fn for_hubs(self) -> Horizon {
+        Horizon(self.0 + DAY)
+    }
+
+    pub(crate) fn admits_window<I>(self, key: Key<I>) -> bool {
+        key.window.is_none_or(|start| start <= self.0 + Self::READINGS_AHEAD)
+    }
+
+    pub(crate) fn admits_log_time(self, time: Time) -> bool {
+        time <= self.0 + Self::LOG_AHEAD
+    }
+
+    pub(crate) fn admits(self, cursor: Cursor) -> bool {
+        cursor.newest <= self.0 + Self::READINGS_AHEAD && self.admits_log_time(cursor.time) && has_sane_losses(cursor)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const T: Time = 1_800_000_000_000;
+
+    #[test]
+    fn wrong_clocks_at_either_end_keep_no_depot_out() {
+        let mut horizon = Horizon(T);
+        horizon.advance(500, 0);
+        assert!(horizon.admits(Cursor { time: T + 30 * 365 * DAY, newest: T + 7 * DAY + 60_000, ..Cursor::START }));
+
+        let too_new = Cursor { time: T, newest: T + 9 * DAY, ..Cursor::START };
+        assert!(!horizon.admits(too_new));
+        horizon.advance(DAY, 0);
+        assert!(horizon.admits(too_new));
+    }
+}

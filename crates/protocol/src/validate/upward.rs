@@ -1,0 +1,56 @@
+//! What a hub says to the root. Whatever passes goes into the replicated log, and is applied by every root at every replay.
+
+use std::collections::BTreeMap;
+
+use super::{Fault, LONGEST_NAME, is_time, require};
+use crate::Changes;
+use crate::message::{Adoption, HubReport, HubToRoot, Lookup};
+
+/// Depots named in one message. It is four times as many links as a hub takes.
+const MOST_DEPOTS: usize = 16_384;
+/// A hub asks at once for at most two processes that claim one depot.
+const MOST_APPLICANTS: usize = 2;
+
+pub(crate) fn from_hub_to_root(message: &HubToRoot) -> Result<(), Fault> {
+    match message {
+        HubToRoot::Lookup(lookups) => check_lookups(lookups),
+        HubToRoot::Adopt(adoptions) => check_adoptions(adoptions),
+        HubToRoot::Report(report) => check_report(report),
+        // The others have a fixed size or are never committed.
+        _ => Ok(()),
+    }
+}
+
+fn check_lookups(lookups: &[Lookup]) -> Result<(), Fault> {
+    require(lookups.len() <= MOST_DEPOTS, "it looks up too many depots")?;
+    require(lookups.iter().all(|lookup| lookup.name.len() <= LONGEST_NAME), "it looks up a name that is too long")?;
+    require(most_repeats(lookups.iter().map(|it| &it.name)) <= MOST_APPLICANTS, "it looks up one depot many times")
+}
+
+fn check_adoptions(adoptions: &[Adoption]) -> Result<(), Fault> {
+    let depots = || adoptions.iter().flat_map(|adoption| &adoption.depots).map(|&(depot, _)| depot);
+    require(adoptions.iter().all(|adoption| !adoption.depots.is_empty()), "it adopts nobody")?;
+    require(depots().count() <= MOST_DEPOTS, "it adopts too many depots")?;
+    require(most_repeats(depots()) <= 1, "it adopts one depot twice")?;
+    require(most_repeats(adoptions.iter().map(|adoption| adoption.from)) <= 1, "it adopts twice from one cohort")
+}
+
+fn check_report(report: &HubReport) -> Result<(), Fault> {
+    require(is_time(report.stamp), "its report's stamp is no time")?;
+    require(report.members.len().max(report.parked.len()) <= MOST_DEPOTS, "its report has too many depots")?;
+    require(is_in_order(&report.changes), "its changes are out of order")?;
+    report.members.iter().try_for_each(|member| {
+        require(is_in_order(&member.direct), "a member's changes are out of order")?;
+        require(member.silent.is_sorted_by(|a, b| a.0 < b.0), "a member's sensors are out of order")
+    })
+}
+
+fn is_in_order<I: Ord>(changes: &Changes<I>) -> bool {
+    changes.is_sorted_by(|a, b| a.0 < b.0)
+}
+
+fn most_repeats<T: Ord>(items: impl Iterator<Item = T>) -> usize {
+    let mut counts = BTreeMap::<T, usize>::new();
+    items.for_each(|item| *counts.entry(item).or_default() += 1);
+    counts.into_values().max().unwrap_or(0)
+}

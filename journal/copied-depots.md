@@ -1,0 +1,24 @@
+# A copy of a depot is switched on
+
+**Problem.** An image of a depot's card has its key and a prefix of its log. Switched on for 20 s beside the real depot, it said
+that the disk was lost. The root believed it, and readings that were safe on the real disk were never counted.
+
+**Choice.** Each start of a depot draws a random id, and the root lets the process that is reporting keep its place
+([`tenure.rs`](../crates/protocol/src/root/tenure.rs)). With the same fault, 650 readings were acknowledged and 650 counted.
+
+| Option | Why not, or why |
+|---|---|
+| An id in the data folder | The copy has it too. |
+| The machine's id | A card that is moved to a new machine would be refused, and the id is often on the card. |
+| Ignore "lost" while the depot is reporting | An image that is up to date never says it. It takes over, and then the *real* log is the one that does not match. |
+| Let the hub decide | The copy may dial another hub. |
+| **An id for each process, judged at the root** | Chosen. It costs four bytes in each lookup. |
+
+A restart has a new id too. It is admitted at once if its hub saw the old link close, and otherwise when the old process has been
+silent for 10 s. A copy is proven when the holder confirms in after the newcomer was first heard of, and then waits for an hour
+of silence. It does not wait for ever, because the process that is refused may be the real one, with nobody on site.
+
+**Wrong guess.** A holder behind a throttled hub was given 30 s. In 4 of 5,000 simulated seeds its reports were held back for longer,
+and the copy got in. It now keeps its place while that hub is throttled and still there.
+
+**Left.** A copy that first appears while the original is out of reach cannot be told from a restore.
