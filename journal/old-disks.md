@@ -35,7 +35,7 @@ something outside its data.
   reboot, so the witness now carries the kernel's boot id, and after a reboot the root asks its peers.
 - We let an unproven root follow a leader, and only withheld its vote. But it may have forgotten a vote, and its
   acknowledgement would then confirm a deposed leader. It now says nothing in Raft until it has a lower bound for both
-  its vote and its log. Removing the bound on the log fails `when_nobody_has_a_witness_the_longest_log_wins`.
+  its vote and its log. Removing the bound on the log fails `when_nobody_has_a_rollback_marker_the_longest_log_wins`.
 
 **The price.** If the whole control room loses power and one machine never returns, the other two wait for it, until an
 operator vouches for their disks (`--trust-disk`). A copy of the data *and* the witness put back without a reboot is not

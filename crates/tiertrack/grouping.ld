@@ -7,8 +7,8 @@
 SECTIONS {
     .text.elsewhere : {
         *(.text.*openraft* .text.*redb* .text.*tiertrack_group* .text.*sqlparser*)
-        *(.text.*tiertrack?root* .text.*tiertrack..root* .text.*tiertrack_protocol?root* .text.*tiertrack_protocol..root*)
-        *(.text.*tiertrack?hub* .text.*tiertrack..hub* .text.*tiertrack_protocol?hub* .text.*tiertrack_protocol..hub*)
+        *(.text.*tiertrack?daemon?root* .text.*tiertrack..daemon..root* .text.*tiertrack_protocol?root* .text.*tiertrack_protocol..root*)
+        *(.text.*tiertrack?daemon?hub* .text.*tiertrack..daemon..hub* .text.*tiertrack_protocol?hub* .text.*tiertrack_protocol..hub*)
         *(.text.*reqwest* .text.*toml* .text.*rcgen* .text.*indicatif* .text.*clap_complete*)
     }
 } INSERT AFTER .text;

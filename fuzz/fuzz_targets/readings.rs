@@ -2,7 +2,7 @@
 #![no_main]
 
 use libfuzzer_sys::fuzz_target;
-use tiertrack::depot::parse::{Precision, json, line_protocol};
+use tiertrack::daemon::depot::parse::{Precision, json, line_protocol};
 
 fuzz_target!(|body: &[u8]| {
     for batch in [json(body, None), json(body, Some("s")), line_protocol(body, Precision::S, 0)].iter().flatten() {

@@ -1,4 +1,4 @@
-//! What a member must establish at start before it may take part. The witness judges its disk:
+//! What a member must establish at start before it may take part. The rollback marker judges its disk:
 //!
 //! - **Intact:** an ordinary restart, which Raft already handles.
 //! - **New or wiped:** it has a new id, so it has no vote until `roster` gives it one. A group is
@@ -31,11 +31,11 @@ use crate::log::Log;
 use crate::peers::PATIENCE;
 use crate::recovery::{SetAside, set_aside};
 use crate::replica::Replica;
+use crate::rollback_marker::{self, Disk, RollbackMarker};
 use crate::room::Room;
 use crate::snapshot::{Snapshots, sync_parent};
 use crate::types::{Id, LogId, Member, Membership, Meta, Vote};
 use crate::wire::{Call, Reply, Request};
-use crate::witness::{self, Disk, Witness};
 use crate::{Error, Machine, Unavailable, barrier};
 
 pub(crate) const FOLDER: &str = "group";
@@ -114,8 +114,8 @@ async fn open<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(Store, Replica<M>)
         room.wait_for(|| fs::create_dir_all(&folder)).map_err(Error::at(&folder))?;
         let replica = Replica::open(folder.join(SNAPSHOT), shared.machine.clone(), room.clone(), health.clone())?;
         let proven = Arc::new(AtomicBool::new(false));
-        let witness = Witness::new(shared.config.witness.clone(), proven.clone());
-        let log = Log::open(&folder.join(LOG), witness, room.clone(), health.clone())?;
+        let rollback_marker = RollbackMarker::new(shared.config.rollback_marker.clone(), proven.clone());
+        let log = Log::open(&folder.join(LOG), rollback_marker, room.clone(), health.clone())?;
         if log.purged() > replica.applied() {
             let why = "it is missing, or older than the start of the log".into();
             return Err(Error::Damaged { path: folder.join(SNAPSHOT), why });
@@ -124,7 +124,7 @@ async fn open<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(Store, Replica<M>)
         let disk = match (shared.config.trust_disk, log.writes_at_open()) {
             (true, 0) => Disk::New,
             (true, _) => Disk::Intact,
-            (false, writes) => witness::judge(&shared.config.witness, log.id(), writes)?,
+            (false, writes) => rollback_marker::judge(&shared.config.rollback_marker, log.id(), writes)?,
         };
         Ok((Store { log, disk, proven }, replica))
     });
@@ -214,7 +214,7 @@ pub(crate) async fn found<M: Machine>(shared: &Shared<M>, running: &Running<M>) 
 
 /// Makes `data` the only member of a new group that holds `state`, a [`Machine`]'s snapshot.
 /// The members that it is then started with join it, from empty disks.
-pub async fn restore(name: &str, data: &Path, witness: &Path, state: &[u8]) -> Result<(), Error> {
+pub async fn restore(name: &str, data: &Path, rollback_marker: &Path, state: &[u8]) -> Result<(), Error> {
     let folder = data.join(FOLDER);
     if folder.exists() {
         return Err(Error::Occupied(folder));
@@ -223,8 +223,8 @@ pub async fn restore(name: &str, data: &Path, witness: &Path, state: &[u8]) -> R
     // Somebody is waiting at a terminal, so a full disk is an error.
     let room = Room::default();
     room.give_up();
-    let witness = Witness::new(witness.into(), Arc::new(AtomicBool::new(true)));
-    let mut log = Log::open(&folder.join(LOG), witness, room.clone(), Health::default())?;
+    let rollback_marker = RollbackMarker::new(rollback_marker.into(), Arc::new(AtomicBool::new(true)));
+    let mut log = Log::open(&folder.join(LOG), rollback_marker, room.clone(), Health::default())?;
     let id = log.id();
     let vote = Vote::new(1, id);
     let last = LogId::new(vote.leader_id.to_committed(), 1);

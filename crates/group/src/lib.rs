@@ -2,7 +2,7 @@
 //!
 //! Consensus is openraft's. This crate adds what openraft leaves to its user: storage (`log`,
 //! `snapshot`, `replica`, `replay`, `room`), a network (`wire`, `peers`, `serve`), linearizable reads from any member
-//! (`barrier`), and a life cycle that needs no operator (`admission`, `witness`, `roster`).
+//! (`barrier`), and a life cycle that needs no operator (`admission`, `rollback_marker`, `roster`).
 //!
 //! Raft assumes that a disk never forgets. Disks do, so a member here is a *name*, which the transport
 //! authenticates, held by an *id*, which is drawn at random with each data directory. Messages are
@@ -26,13 +26,13 @@ mod peers;
 mod recovery;
 mod replay;
 mod replica;
+mod rollback_marker;
 mod room;
 mod roster;
 mod serve;
 mod snapshot;
 mod types;
 mod wire;
-mod witness;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -87,7 +87,7 @@ pub struct Config {
     pub advertise: Option<String>,
     pub data: PathBuf,
     /// A small file that must not be wiped or restored together with `data`.
-    pub witness: PathBuf,
+    pub rollback_marker: PathBuf,
     /// The operator's word that `data` is the best there is: an old or unproven disk takes part at
     /// once, and an emptied one may found a group. If that is wrong, committed entries are lost.
     pub trust_disk: bool,

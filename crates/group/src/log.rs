@@ -27,9 +27,9 @@ use tokio::sync::{mpsc, oneshot};
 use crate::Error;
 use crate::health::{Fault, Health};
 use crate::pace::Pace;
+use crate::rollback_marker::RollbackMarker;
 use crate::room::Room;
 use crate::types::{Entry, Id, LogId, Types, Vote, decode, encode};
-use crate::witness::Witness;
 
 /// Entries mean what the machine makes of them, so this rises when that changes too. Replayed by another machine, they
 /// could lead to a state that was never served.
@@ -48,7 +48,7 @@ const CACHE_BYTES: usize = 4 << 20;
 struct Header {
     version: u64,
     id: Id,
-    /// Transactions committed so far, for the witness.
+    /// Transactions committed so far, for the rollback marker.
     writes: u64,
     vote: Option<Vote>,
     purged: Option<LogId>,
@@ -76,7 +76,7 @@ pub(crate) struct Log {
 
 impl Log {
     /// Opens the log, or makes an empty one with a new id. Blocks.
-    pub fn open(path: &Path, witness: Witness, room: Room, health: Health) -> Result<Self, Error> {
+    pub fn open(path: &Path, rollback_marker: RollbackMarker, room: Room, health: Health) -> Result<Self, Error> {
         let is_new = !path.try_exists().map_err(Error::at(path))?;
         // Half of a new file would pass for a damaged log.
         let discard = |_: &Error| drop(is_new.then(|| std::fs::remove_file(path)));
@@ -84,7 +84,7 @@ impl Log {
         let (disk, changes) = mpsc::channel(QUEUE);
         let pace = Arc::<Mutex<Pace>>::default();
         let (database, header) = (Some(database), memory.header.clone());
-        let writer = Writer { path: path.into(), database, header, witness, pace: pace.clone() };
+        let writer = Writer { path: path.into(), database, header, rollback_marker, pace: pace.clone() };
         std::thread::Builder::new()
             .name("raft-log".into())
             .spawn(|| writer.run(changes, room, health))
@@ -212,7 +212,7 @@ struct Writer {
     /// `None` after a failed write, since redb must then be opened again.
     database: Option<Database>,
     header: Header,
-    witness: Witness,
+    rollback_marker: RollbackMarker,
     pace: Arc<Mutex<Pace>>,
 }
 
@@ -276,7 +276,7 @@ impl Writer {
         transaction.open_table(HEADER)?.insert(VERSION, to_row(&self.header).as_slice())?;
         transaction.commit()?;
         self.database = Some(database);
-        Ok(self.witness.note(self.header.id, self.header.writes)?)
+        Ok(self.rollback_marker.note(self.header.id, self.header.writes)?)
     }
 }
 
@@ -358,10 +358,11 @@ mod tests {
     const HEADER_BYTES: usize = 320;
 
     #[tokio::test]
-    async fn a_flip_in_the_head_of_the_file_is_harmless_or_damage_or_loses_a_write_that_the_witness_counted() {
+    async fn a_flip_in_the_head_of_the_file_is_harmless_or_damage_or_loses_a_write_that_the_rollback_marker_counted() {
         let dir = tempfile::tempdir().unwrap();
-        let (path, witness) = (dir.path().join("log"), Witness::new(dir.path().join("witness"), Arc::default()));
-        let mut log = Log::open(&path, witness, Room::default(), Health::default()).unwrap();
+        let (path, rollback_marker) =
+            (dir.path().join("log"), RollbackMarker::new(dir.path().join("witness"), Arc::default()));
+        let mut log = Log::open(&path, rollback_marker, Room::default(), Health::default()).unwrap();
         for term in 1..=3 {
             log.save_vote(&Vote::new(term, 7)).await.unwrap();
         }

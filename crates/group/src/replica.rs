@@ -181,7 +181,7 @@ mod tests {
 
     use super::*;
     use crate::log::Log;
-    use crate::witness::Witness;
+    use crate::rollback_marker::RollbackMarker;
 
     #[derive(Default)]
     struct Nothing;
@@ -208,8 +208,8 @@ mod tests {
     impl StoreBuilder<Types, Log, Replica<Nothing>, TempDir> for Nothing {
         async fn build(&self) -> Result<(TempDir, Log, Replica<Nothing>), StorageError<Types>> {
             let dir = tempfile::tempdir().unwrap();
-            let witness = Witness::new(dir.path().join("witness"), Arc::default());
-            let log = Log::open(&dir.path().join("log"), witness, Room::default(), Health::default()).unwrap();
+            let rollback_marker = RollbackMarker::new(dir.path().join("witness"), Arc::default());
+            let log = Log::open(&dir.path().join("log"), rollback_marker, Room::default(), Health::default()).unwrap();
             let replica =
                 Replica::open(dir.path().join("snapshot"), Arc::default(), Room::default(), Health::default()).unwrap();
             Ok((dir, log, replica))

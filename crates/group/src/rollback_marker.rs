@@ -2,9 +2,9 @@
 //!
 //! An old copy of a data directory looks perfectly valid from inside. So the log counts its durable
 //! writes, and copies the count here after each sync and before anyone is told of the write. The
-//! witness is never ahead of honest data, so data that is behind it has gone back in time.
+//! rollback marker is never ahead of honest data, so data that is behind it has gone back in time.
 //!
-//! Only a run's first note is synced, and a machine's image can be restored witness and all. Both
+//! Only a run's first note is synced, and a machine's image can be restored rollback marker and all. Both
 //! take a reboot, so agreement is believed only from a note written since the machine last booted.
 //!
 //! The file is one line of text of constant length: `version id writes boot checksum`. The checksum is the CRC-32 of
@@ -81,7 +81,7 @@ fn boot() -> Option<String> {
     fs::read_to_string("/proc/sys/kernel/random/boot_id").ok().map(|id| id.trim().to_owned())
 }
 
-pub(crate) struct Witness {
+pub(crate) struct RollbackMarker {
     path: PathBuf,
     file: Option<File>,
     boot: Option<String>,
@@ -89,7 +89,7 @@ pub(crate) struct Witness {
     proven: Arc<AtomicBool>,
 }
 
-impl Witness {
+impl RollbackMarker {
     pub fn new(path: PathBuf, proven: Arc<AtomicBool>) -> Self {
         Self { path, file: None, boot: boot(), proven }
     }
@@ -117,11 +117,11 @@ mod tests {
         assert_eq!((judged(7, 0), judged(7, 5)), (Disk::New, Disk::Unproven));
 
         let proven = Arc::new(AtomicBool::new(false));
-        let mut witness = Witness::new(path.clone(), proven.clone());
-        witness.note(7, 4).unwrap();
+        let mut rollback_marker = RollbackMarker::new(path.clone(), proven.clone());
+        rollback_marker.note(7, 4).unwrap();
         assert_eq!(judged(7, 4), Disk::Unproven);
         proven.store(true, Ordering::Release);
-        witness.note(7, 5).unwrap();
+        rollback_marker.note(7, 5).unwrap();
         let agreed = if boot().is_some() { Disk::Intact } else { Disk::Unproven };
         assert_eq!((judged(7, 5), judged(7, 6)), (agreed, agreed));
         assert_eq!((judged(7, 4), judged(7, 0), judged(8, 9)), (Disk::Old, Disk::Old, Disk::Old));
@@ -132,7 +132,7 @@ mod tests {
     fn a_note_with_any_bit_flipped_proves_nothing() {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("witness");
-        Witness::new(path.clone(), Arc::new(AtomicBool::new(true))).note(7, 5).unwrap();
+        RollbackMarker::new(path.clone(), Arc::new(AtomicBool::new(true))).note(7, 5).unwrap();
         let note = fs::read(&path).unwrap();
         for bit in 0..8 * note.len() {
             let mut damaged = note.clone();

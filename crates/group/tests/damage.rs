@@ -24,7 +24,7 @@ const NEVER: Duration = Duration::from_secs(86_400);
 type Locate = fn(&Cluster, &str) -> PathBuf;
 const LOG: Locate = |cluster, name| cluster.data(name).join("group/log.redb");
 const SNAPSHOT: Locate = |cluster, name| cluster.data(name).join("group/snapshot");
-const WITNESS: Locate = |cluster, name| cluster.witness(name);
+const MARKER: Locate = |cluster, name| cluster.rollback_marker(name);
 
 /// Most of a log's file is unused zeros, so this flips a bit of a byte that is not zero, or of its neighbour.
 fn flip(path: &Path, rng: &mut StdRng) -> String {
@@ -55,8 +55,7 @@ fn flip_in_an_entry(path: &Path, rng: &mut StdRng) -> String {
 
 /// The member's files as they are now. Those of a running member are as a crash would leave them.
 fn image(cluster: &Cluster, name: &str) -> Vec<(PathBuf, Vec<u8>)> {
-    let read =
-        || [LOG, SNAPSHOT, WITNESS].map(|file| fs::read(file(cluster, name)).map(|it| (file(cluster, name), it)));
+    let read = || [LOG, SNAPSHOT, MARKER].map(|file| fs::read(file(cluster, name)).map(|it| (file(cluster, name), it)));
     let read = || read().into_iter().flatten().collect::<Vec<_>>();
     std::iter::repeat_with(|| (read(), read())).find(|(first, second)| first == second).unwrap().0
 }
@@ -88,7 +87,7 @@ async fn flips_in_a_group(file: Locate, flip: fn(&Path, &mut StdRng) -> String) 
             cluster.cut(&name, true);
             let crashed = image(&cluster, &name);
             cluster.stop(&name).await;
-            if round % 2 == 1 && fs::read(WITNESS(&cluster, &name)).unwrap() == crashed.last().unwrap().1 {
+            if round % 2 == 1 && fs::read(MARKER(&cluster, &name)).unwrap() == crashed.last().unwrap().1 {
                 put_back(&crashed);
             }
             println!("flipped {}", flip(&file(&cluster, &name), &mut rng));
@@ -143,8 +142,8 @@ async fn every_flip_in_a_snapshot_leads_to_a_rebuild() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn no_flip_in_a_witness_costs_a_member_its_data() {
-    assert_eq!(flips_in_a_group(WITNESS, flip).await, 0);
+async fn no_flip_in_a_rollback_marker_costs_a_member_its_data() {
+    assert_eq!(flips_in_a_group(MARKER, flip).await, 0);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -172,7 +171,7 @@ async fn a_lone_member_with_a_flipped_bit_is_right_or_refuses_and_keeps_its_data
                         assert!(why.starts_with(&format!("{} is damaged", path.display())), "{flipped}: {why}");
                         refused += 1;
                     }
-                    // redb went back to its last transaction but one, and the witness noticed.
+                    // redb went back to its last transaction but one, and the rollback marker noticed.
                     Err(_) => assert_eq!(path, LOG(&cluster, "r1"), "{flipped}"),
                 }
                 cluster.stop("r1").await;

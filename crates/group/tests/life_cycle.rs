@@ -125,20 +125,20 @@ async fn an_old_disk_does_not_vote() {
 }
 
 #[tokio::test]
-async fn an_old_disk_without_its_witness_does_not_vote() {
+async fn an_old_disk_without_its_rollback_marker_does_not_vote() {
     let forget = |cluster: &Cluster, name: &str| {
         cluster.put_copy_back(name);
-        fs::remove_file(cluster.witness(name)).unwrap();
+        fs::remove_file(cluster.rollback_marker(name)).unwrap();
     };
     forgetting_loses_nothing(forget, Unavailable::Unproven).await;
 }
 
 #[tokio::test]
-async fn when_nobody_has_a_witness_the_longest_log_wins() {
+async fn when_nobody_has_a_rollback_marker_the_longest_log_wins() {
     let mut cluster = Cluster::started(3).await;
     let (ranks, list) = commit_on_two_of_three(&mut cluster).await;
     cluster.put_copy_back(&ranks[1]);
-    ranks.iter().for_each(|name| fs::remove_file(cluster.witness(name)).unwrap());
+    ranks.iter().for_each(|name| fs::remove_file(cluster.rollback_marker(name)).unwrap());
     cluster.start_all();
     // All have heard from all, and then the only whole log goes away before it can be elected.
     eventually(async || ranks.iter().all(|name| !cluster.member(name).status().members.is_empty()).then_some(())).await;
@@ -179,8 +179,8 @@ async fn a_group_that_lost_every_disk_is_founded_again_only_when_told() {
 async fn a_restored_member_gathers_a_whole_group() {
     let mut cluster = Cluster::stopped(3);
     let state = postcard::to_stdvec(&vec![0u64, 1]).unwrap();
-    tiertrack_group::restore("r2", &cluster.data("r2"), &cluster.witness("r2"), &state).await.unwrap();
-    assert!(tiertrack_group::restore("r2", &cluster.data("r2"), &cluster.witness("r2"), &state).await.is_err());
+    tiertrack_group::restore("r2", &cluster.data("r2"), &cluster.rollback_marker("r2"), &state).await.unwrap();
+    assert!(tiertrack_group::restore("r2", &cluster.data("r2"), &cluster.rollback_marker("r2"), &state).await.is_err());
     cluster.start_all();
     cluster.expect_everywhere(&[0, 1]).await;
     cluster.healed().await;
@@ -235,7 +235,7 @@ async fn measure_commits_and_elections() {
 async fn measure_large_snapshots() {
     let mut cluster = Cluster::stopped(3);
     let state = postcard::to_stdvec(&vec![u64::MAX; 25_000_000]).unwrap();
-    tiertrack_group::restore("r1", &cluster.data("r1"), &cluster.witness("r1"), &state).await.unwrap();
+    tiertrack_group::restore("r1", &cluster.data("r1"), &cluster.rollback_marker("r1"), &state).await.unwrap();
     let start = Instant::now();
     cluster.start_all();
     cluster.healed().await;

@@ -1,8 +1,8 @@
 //! A listening port whose connections are capped in a way that strangers cannot use to lock others out.
 //!
 //! Refusing newcomers at the cap would hand the port to whoever opens connections and sits on them. So a newcomer is
-//! always let in, and someone else is shown out: one who has not proved who they are if there is any, from the address
-//! that holds the most seats, the longest seated first. To displace an honest client, a stranger must share its address
+//! always let in, and someone else is disconnected: one who has not proved who they are if there is any, from the address
+//! that holds the most connections, the oldest first. To displace an honest client, a stranger must share its address
 //! and open a whole cap of connections in the time that it takes to authenticate.
 
 use std::cmp::Reverse;
@@ -23,30 +23,30 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 
 /// Lets a connection say that its client has authenticated.
 #[derive(Clone, Default)]
-pub struct Pass(Arc<AtomicBool>);
+pub struct AuthFlag(Arc<AtomicBool>);
 
-impl Pass {
-    pub fn grant(&self) {
+impl AuthFlag {
+    pub fn set(&self) {
         self.0.store(true, Ordering::Relaxed);
     }
 
-    pub fn granted(&self) -> bool {
+    pub fn is_set(&self) -> bool {
         self.0.load(Ordering::Relaxed)
     }
 }
 
 /// A bound port.
-pub struct Door(TcpListener);
+pub struct CappedListener(TcpListener);
 
-struct Seat {
+struct Slot {
     from: IpAddr,
-    pass: Pass,
+    authenticated: AuthFlag,
     task: AbortHandle,
 }
 
-impl Door {
+impl CappedListener {
     /// Listens on `address`, even if a process that has just died left connections on it. Blocks while it is in use.
-    pub fn open(address: SocketAddr) -> io::Result<Self> {
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
         let listen = || {
             let socket = socket_for(address)?;
             socket.set_reuseaddr(true)?;
@@ -68,31 +68,31 @@ impl Door {
         self.0.local_addr().expect("a bound socket has an address")
     }
 
-    /// Runs `attend` as a task for each connection, `seats` at most. Dropping the future ends them all.
-    pub async fn serve<F>(self, seats: usize, mut attend: impl FnMut(TcpStream, SocketAddr, Pass) -> F)
+    /// Runs `attend` as a task for each connection, `limit` at most. Dropping the future ends them all.
+    pub async fn serve<F>(self, limit: usize, mut attend: impl FnMut(TcpStream, SocketAddr, AuthFlag) -> F)
     where
         F: Future<Output = ()> + Send + 'static,
     {
         let mut tasks = JoinSet::new();
-        let mut seated = BTreeMap::<u64, Seat>::new();
+        let mut slots = BTreeMap::<u64, Slot>::new();
         let mut arrivals = HashMap::<Id, u64>::new();
         for arrival in 0.. {
             tokio::select! {
                 biased;
                 Some(ended) = tasks.join_next_with_id() => {
                     let id = ended.map_or_else(|error| error.id(), |(id, ())| id);
-                    arrivals.remove(&id).and_then(|arrival| seated.remove(&arrival));
+                    arrivals.remove(&id).and_then(|arrival| slots.remove(&arrival));
                 }
                 accepted = self.0.accept() => match accepted {
                     Ok((stream, from)) => {
-                        if seated.len() >= seats {
-                            show_one_out(&mut seated);
+                        if slots.len() >= limit {
+                            evict_one(&mut slots);
                         }
-                        let pass = Pass::default();
-                        let task = tasks.spawn(attend(stream, from, pass.clone()));
+                        let authenticated = AuthFlag::default();
+                        let task = tasks.spawn(attend(stream, from, authenticated.clone()));
                         arrivals.insert(task.id(), arrival);
-                        seated.insert(arrival, Seat { from: from.ip(), pass, task });
-                        // Let those already seated be served between arrivals, however fast they come.
+                        slots.insert(arrival, Slot { from: from.ip(), authenticated, task });
+                        // Let those already connected be served between arrivals, however fast they come.
                         tokio::task::yield_now().await;
                     }
                     Err(error) => {
@@ -105,14 +105,14 @@ impl Door {
     }
 }
 
-fn show_one_out(seated: &mut BTreeMap<u64, Seat>) {
+fn evict_one(slots: &mut BTreeMap<u64, Slot>) {
     let mut held = HashMap::<IpAddr, usize>::new();
-    for seat in seated.values() {
-        *held.entry(seat.from).or_default() += 1;
+    for slot in slots.values() {
+        *held.entry(slot.from).or_default() += 1;
     }
-    let chosen = seated.iter().min_by_key(|(_, seat)| (seat.pass.granted(), Reverse(held[&seat.from])));
-    if let Some(seat) = chosen.map(|(&arrival, _)| arrival).and_then(|arrival| seated.remove(&arrival)) {
-        seat.task.abort();
+    let chosen = slots.iter().min_by_key(|(_, slot)| (slot.authenticated.is_set(), Reverse(held[&slot.from])));
+    if let Some(slot) = chosen.map(|(&arrival, _)| arrival).and_then(|arrival| slots.remove(&arrival)) {
+        slot.task.abort();
     }
 }
 

@@ -1,24 +1,22 @@
 //! The daemons and tools of tiertrack: where the state machines meet sockets, disks and clocks.
 //!
 //! What a node decides is in `tiertrack-protocol`. This crate only carries those decisions out.
+//!
+//! It has three parts. [`daemon`] is what runs on a node, [`cli`] is what an operator runs, and [`workload`] makes up
+//! fleets and readings for demonstrations and benchmarks. The other modules are shared by them, and use none of them.
 
-pub mod check;
+pub mod capped_listener;
+pub mod cli;
 pub mod client;
 pub mod clock;
-pub mod depot;
-pub mod door;
+pub mod daemon;
 pub mod files;
-pub mod generate;
 mod heap;
 pub mod http;
-pub mod hub;
-pub mod launch;
 pub mod link;
 pub mod node;
-pub mod operator;
 pub mod pki;
 mod predecessor;
 pub mod relay;
-pub mod root;
-pub mod sensors;
 pub mod utc;
+pub mod workload;

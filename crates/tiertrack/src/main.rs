@@ -17,60 +17,60 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     /// Write a made-up fleet in Coldway's proportions.
-    Generate(tiertrack::generate::Args),
+    Generate(tiertrack::workload::generate::Args),
     /// Check a fleet folder and its queries without starting anything.
-    Check(tiertrack::check::Args),
+    Check(tiertrack::cli::check::Args),
     /// Start a small live network, or stage a failure in the one that is running.
-    Demo(tiertrack::launch::demo::Args),
+    Demo(tiertrack::cli::launch::demo::Args),
     /// Run a whole network on this machine, each node as its own process.
-    Up(tiertrack::launch::up::Args),
+    Up(tiertrack::cli::launch::up::Args),
     /// Write the keys, command lines and systemd units of a network on many machines.
-    Deploy(tiertrack::launch::deploy::Args),
+    Deploy(tiertrack::cli::launch::deploy::Args),
     #[command(flatten)]
-    Operator(tiertrack::operator::Command),
+    Operator(tiertrack::cli::operator::Command),
     /// Run one hub.
-    Hub(tiertrack::hub::Args),
+    Hub(tiertrack::daemon::hub::Args),
     /// Run one depot.
-    Depot(Box<tiertrack::depot::Args>),
+    Depot(Box<tiertrack::daemon::depot::Args>),
     /// Print or check the log in a depot's folder.
     #[command(subcommand)]
-    Log(tiertrack::depot::offline::Command),
+    Log(tiertrack::daemon::depot::offline::Command),
     /// Run one root of the control room.
-    Root(tiertrack::root::Args),
+    Root(tiertrack::daemon::root::Args),
     /// Create, list and revoke API tokens.
     #[command(subcommand)]
-    Token(tiertrack::operator::token::Command),
+    Token(tiertrack::cli::operator::token::Command),
     /// Change the fleet of a running network.
     #[command(subcommand)]
-    Fleet(tiertrack::operator::fleet::Command),
+    Fleet(tiertrack::cli::operator::fleet::Command),
     /// Save the control room's state in a file.
-    Backup(tiertrack::operator::backup::Args),
+    Backup(tiertrack::cli::operator::backup::Args),
     /// Found a root group again from a backup.
-    Restore(tiertrack::root::backup::RestoreArgs),
+    Restore(tiertrack::daemon::root::backup::RestoreArgs),
     /// Create the authority, and issue, renew and revoke node certificates.
     #[command(subcommand)]
-    Cert(tiertrack::operator::cert::Command),
+    Cert(tiertrack::cli::operator::cert::Command),
     /// Print a script that completes these commands in a shell.
     Completions { shell: clap_complete::Shell },
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
-        Command::Generate(args) => tiertrack::generate::run(args),
-        Command::Check(args) => tiertrack::check::run(args),
-        Command::Demo(args) => tiertrack::launch::demo::run(args),
-        Command::Up(args) => tiertrack::launch::up::run(args),
-        Command::Deploy(args) => tiertrack::launch::deploy::run(args),
-        Command::Operator(command) => tiertrack::operator::run(command),
-        Command::Hub(args) => tiertrack::hub::run(args),
-        Command::Depot(args) => tiertrack::depot::run(*args),
-        Command::Log(command) => tiertrack::depot::offline::run(command),
-        Command::Root(args) => tiertrack::root::run(args),
-        Command::Token(command) => tiertrack::operator::token::run(command),
-        Command::Fleet(command) => tiertrack::operator::fleet::run(command),
-        Command::Backup(args) => tiertrack::operator::backup::run(args),
-        Command::Restore(args) => tiertrack::root::backup::restore(args),
-        Command::Cert(command) => tiertrack::operator::cert::run(command),
+        Command::Generate(args) => tiertrack::workload::generate::run(args),
+        Command::Check(args) => tiertrack::cli::check::run(args),
+        Command::Demo(args) => tiertrack::cli::launch::demo::run(args),
+        Command::Up(args) => tiertrack::cli::launch::up::run(args),
+        Command::Deploy(args) => tiertrack::cli::launch::deploy::run(args),
+        Command::Operator(command) => tiertrack::cli::operator::run(command),
+        Command::Hub(args) => tiertrack::daemon::hub::run(args),
+        Command::Depot(args) => tiertrack::daemon::depot::run(*args),
+        Command::Log(command) => tiertrack::daemon::depot::offline::run(command),
+        Command::Root(args) => tiertrack::daemon::root::run(args),
+        Command::Token(command) => tiertrack::cli::operator::token::run(command),
+        Command::Fleet(command) => tiertrack::cli::operator::fleet::run(command),
+        Command::Backup(args) => tiertrack::cli::operator::backup::run(args),
+        Command::Restore(args) => tiertrack::daemon::root::backup::restore(args),
+        Command::Cert(command) => tiertrack::cli::operator::cert::run(command),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "tiertrack", &mut script);

@@ -11,9 +11,9 @@ use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::door::Door;
+use crate::capped_listener::CappedListener;
 
-const SEATS: usize = 4096;
+const MAX_CONNECTIONS: usize = 4096;
 
 /// What a relay does with its connections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,12 +36,12 @@ pub struct Relay {
 impl Relay {
     /// Starts relaying to `target`, on the current runtime.
     pub fn open(target: String) -> io::Result<Self> {
-        let door = Door::open((Ipv4Addr::LOCALHOST, 0).into())?;
-        let address = door.address();
+        let listener = CappedListener::bind((Ipv4Addr::LOCALHOST, 0).into())?;
+        let address = listener.address();
         let (flow, watched) = watch::channel(Flow::Open);
         let carried = Arc::new([AtomicU64::new(0), AtomicU64::new(0)]);
         let counters = carried.clone();
-        let serve = door.serve(SEATS, move |client, _, _| {
+        let serve = listener.serve(MAX_CONNECTIONS, move |client, _, _| {
             let (target, flow, counters) = (target.clone(), watched.clone(), counters.clone());
             async move { drop(join(client, &target, flow, &counters).await) }
         });

@@ -135,14 +135,15 @@ impl Cluster {
         self.dir.path().join(name)
     }
 
-    pub fn witness(&self, name: &str) -> PathBuf {
+    pub fn rollback_marker(&self, name: &str) -> PathBuf {
         self.dir.path().join(format!("{name}.witness"))
     }
 
     /// Like the root daemon, it starts the member again whenever that asks for it.
     pub fn start(&mut self, name: &str) {
         let peers = self.names.iter().filter(|peer| *peer != name).map(|peer| (peer.clone(), String::new()));
-        let (peers, data, witness) = (peers.collect::<BTreeMap<_, _>>(), self.data(name), self.witness(name));
+        let (peers, data, rollback_marker) =
+            (peers.collect::<BTreeMap<_, _>>(), self.data(name), self.rollback_marker(name));
         let (trust_disk, compare_every) = (self.trust_disks, self.compare_every);
         let (network, own) = (self.network.clone(), name.to_owned());
         let launch = move || {
@@ -152,7 +153,7 @@ impl Cluster {
                 peers: peers.clone(),
                 advertise: None,
                 data: data.clone(),
-                witness: witness.clone(),
+                rollback_marker: rollback_marker.clone(),
                 trust_disk,
                 snapshot_every: SNAPSHOT_EVERY,
                 compare_every,

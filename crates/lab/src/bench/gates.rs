@@ -1,6 +1,6 @@
 //! The figures that each scenario must reach.
 
-use tiertrack::generate::Workload;
+use tiertrack::workload::generate::Workload;
 
 use super::feeder::PATIENCE;
 use super::plan::{Scenario, Variant};

@@ -33,7 +33,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tiertrack::generate::{self, Shape};
+use tiertrack::workload::generate::{self, Shape};
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::client::Role;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use serde::Serialize;
-use tiertrack::generate;
+use tiertrack::workload::generate;
 
 use super::client::Role;
 use super::edits::{Change, Edit};

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use anyhow::Result;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
-use tiertrack::generate;
-use tiertrack::sensors::{DepotTrace, Profile, Traces};
+use tiertrack::workload::generate;
+use tiertrack::workload::sensors::{DepotTrace, Profile, Traces};
 
 use super::harsh::{self, HISTORY_AGE, HISTORY_READINGS_PER_SECOND, HISTORY_SECONDS};
 use super::plan::{Dice, Plan, Scenario, Variant};

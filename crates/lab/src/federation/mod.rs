@@ -18,7 +18,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde_json::{Value, json};
-use tiertrack::generate::Shape;
+use tiertrack::workload::generate::Shape;
 
 use self::observe::Observer;
 use self::system::System;

@@ -12,7 +12,7 @@ use futures_util::future::select_all;
 use tiertrack::clock;
 use tiertrack::link::{Arrival, Dialer, Links};
 use tiertrack::pki::Role;
-use tiertrack::sensors::DepotTrace;
+use tiertrack::workload::sensors::DepotTrace;
 use tiertrack_protocol::depot::{self, Depot, Incoming};
 use tiertrack_protocol::hub::{self, Hub};
 use tiertrack_protocol::{Conn, Effect, Effects, Peer, Route};

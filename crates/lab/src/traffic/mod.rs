@@ -11,8 +11,8 @@ mod run;
 pub mod tape;
 
 use rayon::prelude::*;
-use tiertrack::generate::Shape;
-use tiertrack::sensors::Profile;
+use tiertrack::workload::generate::Shape;
+use tiertrack::workload::sensors::Profile;
 use tiertrack_protocol::{Tuning, TuningError};
 
 use self::run::{Fault, Outcome};

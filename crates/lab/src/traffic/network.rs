@@ -21,7 +21,7 @@ const HANDSHAKE: i64 = 900;
 /// A node's number, and its name for a connection.
 type End = (usize, Conn);
 
-struct Link {
+struct TcpEnd {
     peer: End,
     /// When data last arrived at this end, if the acknowledgement is still owed.
     owes_ack: Option<Millis>,
@@ -36,7 +36,7 @@ pub struct Bytes {
 
 pub struct Network {
     numbers: HashMap<String, usize>,
-    links: HashMap<End, Link>,
+    links: HashMap<End, TcpEnd>,
     accepted: Conn,
     /// By node. Packets to or from a node are lost until this time.
     pub cut_until: Vec<Millis>,
@@ -89,7 +89,7 @@ impl Network {
         self.accepted += 2;
         let (peer, name) = ((to, self.accepted), nodes[end.0].name.clone());
         for (from, to) in [(end, peer), (peer, end)] {
-            self.links.insert(from, Link { peer: to, owes_ack: None });
+            self.links.insert(from, TcpEnd { peer: to, owes_ack: None });
             self.count(from, to, HANDSHAKE);
         }
         nodes[end.0].expect(at + 4 * LATENCY, Arrival::Connected(end.1));
@@ -114,7 +114,7 @@ impl Network {
     }
 
     fn close(&mut self, nodes: &mut [Node], at: Millis, end: End) {
-        let Some(Link { peer, .. }) = self.links.remove(&end) else { return };
+        let Some(TcpEnd { peer, .. }) = self.links.remove(&end) else { return };
         self.links.remove(&peer);
         if !self.is_cut(at, end.0, peer.0) {
             self.count(end, peer, PACKET);

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tiertrack::sensors::DepotTrace;
+use tiertrack::workload::sensors::DepotTrace;
 use tiertrack_protocol::depot::{Depot, Incoming};
 use tiertrack_protocol::hub::Hub;
 use tiertrack_protocol::root::{Gate, State};

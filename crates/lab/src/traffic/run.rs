@@ -6,7 +6,7 @@ use anyhow::anyhow;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
-use tiertrack::sensors::Traces;
+use tiertrack::workload::sensors::Traces;
 use tiertrack_protocol::root::{Command, Gate, State};
 use tiertrack_protocol::{Route, Tuning, depot, hub};
 use tiertrack_query::{Catalog, Fleet, MemoryLog, Millis, Within};

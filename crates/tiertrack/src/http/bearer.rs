@@ -6,7 +6,7 @@ use axum::http::request::Parts;
 use ring::digest::{SHA256, digest};
 
 use super::ApiError;
-use crate::door::Pass;
+use crate::capped_listener::AuthFlag;
 
 /// Extracts the token of `Authorization: Bearer`, or refuses with 401. It has no `Debug`, to keep it out of logs.
 ///
@@ -26,7 +26,7 @@ pub fn new_token() -> String {
 
 /// Placed in each request by the server, and granted when a handler takes its token.
 #[derive(Clone, Default)]
-pub(super) struct TokenSeen(pub Pass);
+pub(super) struct TokenSeen(pub AuthFlag);
 
 impl<S: Sync> FromRequestParts<S> for Bearer {
     type Rejection = ApiError;
@@ -38,7 +38,7 @@ impl<S: Sync> FromRequestParts<S> for Bearer {
             .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
             .ok_or_else(ApiError::unauthorized)?;
         if let Some(TokenSeen(seen)) = parts.extensions.get() {
-            seen.grant();
+            seen.set();
         }
         Ok(Self(token.trim().into()))
     }

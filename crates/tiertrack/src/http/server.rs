@@ -1,6 +1,6 @@
 //! Serves a router so that a slow, idle or oversized client costs a bounded amount and delays nobody else.
 //!
-//! At worst, strangers hold `SEATS` connections of `MAX_HEAD` bytes each, 32 MiB in all. Bodies are limited by the
+//! At worst, strangers hold `MAX_CONNECTIONS` connections of `MAX_HEAD` bytes each, 32 MiB in all. Bodies are limited by the
 //! router (2 MiB unless a route says otherwise), and handlers read them only after checking the token.
 
 use std::convert::Infallible;
@@ -26,10 +26,10 @@ use tower_http::timeout::TimeoutBody;
 
 use super::bearer::TokenSeen;
 use super::error;
-use crate::door::{Door, Pass};
+use crate::capped_listener::{AuthFlag, CappedListener};
 use crate::pki::{provider, read_certificates, read_pem};
 
-const SEATS: usize = 1024;
+const MAX_CONNECTIONS: usize = 1024;
 const MAX_HEAD: usize = 32 << 10;
 /// The time allowed for a TLS handshake, and then for the head of the first request.
 const GREETING: Duration = Duration::from_secs(10);
@@ -54,7 +54,7 @@ pub struct HttpArgs {
 
 /// A bound API port.
 pub struct Server {
-    door: Door,
+    listener: CappedListener,
     tls: Option<TlsAcceptor>,
 }
 
@@ -74,42 +74,50 @@ impl Server {
         if tls.is_none() && !args.address.ip().is_loopback() {
             tracing::warn!("tokens sent to {} cross the network in the clear; consider --http-cert", args.address);
         }
-        Ok(Self { door: Door::open(args.address)?, tls })
+        Ok(Self { listener: CappedListener::bind(args.address)?, tls })
     }
 
     /// The address, with the port that the kernel chose if it was zero.
     pub fn address(&self) -> SocketAddr {
-        self.door.address()
+        self.listener.address()
     }
 
     /// Serves until dropped.
     pub async fn serve(self, router: Router) {
         // Builds the routes once, instead of on every request.
         let router = router.with_state(());
-        self.door.serve(SEATS, move |stream, _, pass| attend(stream, self.tls.clone(), router.clone(), pass)).await;
+        self.listener
+            .serve(MAX_CONNECTIONS, move |stream, _, authenticated| {
+                attend(stream, self.tls.clone(), router.clone(), authenticated)
+            })
+            .await;
     }
 }
 
-async fn attend(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router, pass: Pass) {
+async fn attend(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router, authenticated: AuthFlag) {
     if stream.set_nodelay(true).and_then(|()| SockRef::from(&stream).set_tcp_user_timeout(Some(STALL))).is_err() {
         return;
     }
     match tls {
-        None => converse(stream, router, pass).await,
+        None => converse(stream, router, authenticated).await,
         Some(tls) => {
             // Boxed, so that plain connections do not pay for the room that TLS needs.
             if let Ok(Ok(stream)) = Box::pin(timeout(GREETING, tls.accept(stream))).await {
-                converse(Box::new(stream), router, pass).await;
+                converse(Box::new(stream), router, authenticated).await;
             }
         }
     }
 }
 
-async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, router: Router, pass: Pass) {
-    let spoke = Pass::default();
+async fn converse(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    router: Router,
+    authenticated: AuthFlag,
+) {
+    let spoke = AuthFlag::default();
     let service = service_fn(|request| {
-        spoke.grant();
-        respond(request, router.clone(), pass.clone())
+        spoke.set();
+        respond(request, router.clone(), authenticated.clone())
     });
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
@@ -118,7 +126,7 @@ async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, 
         .serve_connection(TokioIo::new(stream), service);
     let mute = async {
         sleep(GREETING).await;
-        if spoke.granted() {
+        if spoke.is_set() {
             std::future::pending::<()>().await;
         }
     };
@@ -133,14 +141,14 @@ async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, 
 async fn respond(
     request: Request<Incoming>,
     router: Router,
-    pass: Pass,
+    authenticated: AuthFlag,
 ) -> Result<axum::response::Response, Infallible> {
     let seen = TokenSeen::default();
     let mut request = request.map(|body| TimeoutBody::new(STALL, body));
     request.extensions_mut().insert(seen.clone());
     let response = router.oneshot(request).await?;
-    if seen.0.granted() && response.status().is_success() {
-        pass.grant();
+    if seen.0.is_set() && response.status().is_success() {
+        authenticated.set();
     }
     Ok(error::as_json(response).await)
 }

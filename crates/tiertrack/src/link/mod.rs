@@ -72,7 +72,7 @@ pub struct Links {
     runtime: Handle,
     parents: Option<(Dialer, Role)>,
     children: Option<Listener>,
-    open: BTreeMap<Conn, Link>,
+    open: BTreeMap<Conn, Connection>,
     revoked: Vec<u64>,
     last_accepted: Conn,
     /// Bounded by the links: each has at most its opening, one chunk and its end in here.
@@ -83,7 +83,7 @@ pub struct Links {
     meters: Meters,
 }
 
-struct Link {
+struct Connection {
     child: Option<Peer>,
     /// The serial number of a parent's certificate, once it has been shown.
     parent: Option<u64>,
@@ -256,7 +256,7 @@ impl Links {
     }
 
     fn admit(&mut self, stream: Stream, peer: Peer) -> Arrival {
-        let is_theirs = |link: &Link| link.child.as_ref().is_some_and(|child| child.name == peer.name);
+        let is_theirs = |link: &Connection| link.child.as_ref().is_some_and(|child| child.name == peer.name);
         for (&conn, _) in self.open.iter().rev().filter(|(_, link)| is_theirs(link)).skip(LINKS_PER_CHILD - 1) {
             self.end(conn, "it has too many links");
         }
@@ -277,7 +277,7 @@ impl Links {
         let (outgoing, to_send) = mpsc::unbounded_channel();
         let task = self.runtime.spawn(run(Pump { conn, to_send, news: self.tell.clone() }));
         let room = Arc::new(Semaphore::new(MAX_BACKLOG));
-        self.open.insert(conn, Link { child, parent: None, outgoing, room, task: AbortOnDropHandle::new(task) });
+        self.open.insert(conn, Connection { child, parent: None, outgoing, room, task: AbortOnDropHandle::new(task) });
     }
 
     fn send(&mut self, conn: Conn, bytes: Vec<u8>) {

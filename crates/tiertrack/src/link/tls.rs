@@ -13,7 +13,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Remote;
-use crate::door::{Door, socket_for};
+use crate::capped_listener::{CappedListener, socket_for};
 use crate::pki::{Identity, Peer, Role};
 
 /// An open, authenticated stream.
@@ -21,7 +21,7 @@ pub type Stream = tokio_rustls::TlsStream<TcpStream>;
 
 /// Three round trips on a poor cellular link, with room for a few lost packets.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Handshakes in progress on one port. Each holds under 64 KiB; beyond this, see [`Door`].
+/// Handshakes in progress on one port. Each holds under 64 KiB; beyond this, see [`CappedListener`].
 const HANDSHAKES: usize = 512;
 /// A link is dead once something sent on it has gone unacknowledged for this long. Children send every beat, so this
 /// notices silent loss without a single extra packet.
@@ -76,16 +76,16 @@ pub struct Listener {
 impl Listener {
     /// Listens on `address` for nodes of this role.
     pub fn bind(address: SocketAddr, identity: Identity, role: Role) -> io::Result<Self> {
-        let door = Door::open(address)?;
-        door.delay_acks()?;
-        let address = door.address();
+        let listener = CappedListener::bind(address)?;
+        listener.delay_acks()?;
+        let address = listener.address();
         let (admit, admitted) = mpsc::channel(1);
-        let serve = door.serve(HANDSHAKES, move |tcp, from, pass| {
+        let serve = listener.serve(HANDSHAKES, move |tcp, from, authenticated| {
             let (identity, admit) = (identity.clone(), admit.clone());
             async move {
                 match greet(tcp, &identity, role).await {
                     Ok(link) => {
-                        pass.grant();
+                        authenticated.set();
                         admit.send(link).await.ok();
                     }
                     // Anyone can cause this, so it must not fill the log unasked. The dialler logs its side.
@@ -103,7 +103,7 @@ impl Listener {
 
     /// The next node to prove itself. Safe to cancel. Whether it has been revoked is for the caller to check.
     pub async fn accept(&mut self) -> (Stream, Peer) {
-        self.admitted.recv().await.expect("the door is open for as long as the listener lives")
+        self.admitted.recv().await.expect("the port is served for as long as the listener lives")
     }
 }
 

@@ -5,8 +5,8 @@ use std::path::Path;
 use std::process::Stdio;
 
 use serde_json::{Value, json};
+use tiertrack::cli::launch::Ports;
 use tiertrack::client::Client;
-use tiertrack::launch::Ports;
 
 use crate::common::{Group, Network, Sensors, eventually, now, outside, until, write_fleet};
 

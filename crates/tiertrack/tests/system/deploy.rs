@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::process::{Command, Output};
 
-use tiertrack::launch::{Folder, Node};
+use tiertrack::cli::launch::{Folder, Node};
 
 use crate::common::{DEPOTS, PROGRAM, succeeded, write_fleet};
 

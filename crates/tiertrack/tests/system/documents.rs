@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use tiertrack::launch::Ports;
+use tiertrack::cli::launch::Ports;
 
 use crate::common::{Group, PROGRAM, tiertrack};
 

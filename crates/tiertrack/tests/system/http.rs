@@ -7,9 +7,9 @@ use std::net::{SocketAddr, TcpStream};
 use axum::routing::post;
 use axum::{Json, Router};
 use serde_json::{Value, json};
+use tiertrack::cli::operator::ClientArgs;
 use tiertrack::client::Client;
 use tiertrack::http::{self, ApiError, Bearer, HttpArgs, Server};
-use tiertrack::operator::ClientArgs;
 
 use crate::common::{PATIENCE, RUNTIME, refusal};
 

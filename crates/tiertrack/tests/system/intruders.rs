@@ -134,7 +134,7 @@ fn a_certificate_for_a_node_outside_the_fleet_gets_nothing() {
         let tls = network.path(name);
         authority.issue(role, name, 1, &tls).unwrap();
         let stranger =
-            tiertrack::launch::Node { name: name.into(), role, tls, pid: None, ..network.node("d1").clone() };
+            tiertrack::cli::launch::Node { name: name.into(), role, tls, pid: None, ..network.node("d1").clone() };
         network.nodes.push(stranger);
     }
     assert!(Intruder::replace(&mut network, "h9", "r1").hung_up(PROMPTLY).is_some());

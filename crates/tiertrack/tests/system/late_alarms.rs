@@ -129,7 +129,7 @@ fn a_dead_hub_raises_an_alarm_each_time_and_the_history_has_every_one() {
 
 #[test]
 fn an_alertmanager_that_cannot_be_reached_raises_an_alarm() {
-    let url = format!("http://127.0.0.1:{}", tiertrack::launch::Ports::default().take(1).unwrap());
+    let url = format!("http://127.0.0.1:{}", tiertrack::cli::launch::Ports::default().take(1).unwrap());
     let network = Network::start_with(write_fleet, &["--no-sensors", "--alertmanager", &url]);
     await_alarm(&network.api("r1"), json!({"kind": "undelivered", "root": "r1"}));
 }

@@ -4,8 +4,8 @@ use std::fs;
 use std::process::Stdio;
 
 use serde_json::json;
+use tiertrack::cli::launch::Ports;
 use tiertrack::client::Client;
-use tiertrack::launch::Ports;
 
 use crate::common::{DEPOTS, Group, Network, Sensors, outside, until, write_fleet};
 
@@ -18,7 +18,7 @@ fn nodes_and_answers_are_scraped_with_prometheus() {
     let mut network = Network::start_with(fleet, &["--no-sensors"]);
     let sensors = Sensors::start(&network);
     sensors.set("t3", 9.0);
-    let job = |node: &tiertrack::launch::Node| {
+    let job = |node: &tiertrack::cli::launch::Node| {
         let targets = [node.http.trim_start_matches("http://")];
         json!({"job_name": node.name, "authorization": {"credentials": network.token}, "static_configs": [{"targets": targets}]})
     };

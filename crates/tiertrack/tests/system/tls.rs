@@ -162,7 +162,7 @@ async fn strangers_who_stall_or_babble_do_not_keep_a_depot_out() {
         strangers.push(stranger);
     }
     call(&keys.dialer(Role::Depot, "d1"), &mut listener, &hub).await.unwrap();
-    // Even the last to come is dropped in the end, although nobody needs its seat.
+    // Even the last to come is dropped in the end, although nobody needs its slot.
     assert_eq!(strangers[1197].read(&mut [0]).await.unwrap(), 0);
 }
 

@@ -20,10 +20,10 @@ use tokio::time::{Instant, sleep, timeout};
 use super::folder::unless_missing;
 use super::up::{self, Launch};
 use crate::client::Client;
-use crate::generate::Shape;
 use crate::pki::Role;
 use crate::relay::{Flow, Relay};
-use crate::sensors::Profile;
+use crate::workload::generate::Shape;
+use crate::workload::sensors::Profile;
 
 /// Where the demo is unless told otherwise, and so where other commands look for it.
 pub const FOLDER: &str = "demo";

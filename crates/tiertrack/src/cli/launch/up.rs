@@ -14,10 +14,10 @@ use super::plan::members;
 use super::ports::Ports;
 use super::supervisor::Supervisor;
 use super::{Folder, Network, Plan, Site};
-use crate::generate::Workload;
 use crate::node;
 use crate::pki::Role;
-use crate::sensors::{self, Profile, Traces};
+use crate::workload::generate::Workload;
+use crate::workload::sensors::{self, Profile, Traces};
 
 /// Options of `tiertrack up`.
 #[derive(clap::Args, Default)]

@@ -2,7 +2,7 @@
 
 use super::Output;
 use super::text::{group, table};
-use crate::root::api::alarms::{Alarm, AlarmList};
+use crate::daemon::root::api::alarms::{Alarm, AlarmList};
 use crate::utc::rfc3339;
 
 pub fn run(output: &Output) -> anyhow::Result<()> {

@@ -6,8 +6,8 @@ use std::path::PathBuf;
 use anyhow::Context;
 
 use super::ClientArgs;
+use crate::daemon::root::backup::open;
 use crate::files::{self, Readers};
-use crate::root::backup::open;
 
 #[derive(clap::Args, Debug)]
 pub struct Args {

@@ -5,9 +5,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 
+use crate::cli::launch::demo::FOLDER as DEMO;
+use crate::cli::launch::{Folder, Network};
 use crate::client::{Client, public_authorities};
-use crate::launch::demo::FOLDER as DEMO;
-use crate::launch::{Folder, Network};
 use crate::pki::{Role, read_authorities};
 
 const TOKEN_VARIABLE: &str = "TIERTRACK_TOKEN";

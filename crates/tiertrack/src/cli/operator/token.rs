@@ -6,7 +6,7 @@ use serde_json::{from_value, to_value};
 use tiertrack_protocol::Role;
 
 use super::ClientArgs;
-use crate::root::api::access::{NewToken, TokenList};
+use crate::daemon::root::api::access::{NewToken, TokenList};
 
 #[derive(Subcommand)]
 pub enum Command {

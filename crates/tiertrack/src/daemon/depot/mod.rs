@@ -1,22 +1,22 @@
 //! `tiertrack depot`: takes readings in, keeps them on disk, and reports to a hub.
 //!
 //! ```text
-//!  HTTP, MQTT ──▶ front thread ── parsed batches ──▶ keeper thread ──▶ hub
+//!  HTTP, MQTT ──▶ front thread ── parsed batches ──▶ depot thread ───▶ hub
 //!                      │                                  │
-//!                   chores ────── reads history ──────▶  log
+//!                   background ── reads history ──────▶  log
 //! ```
 //!
-//! Whatever clients do lands on the front thread and its chores, and so cannot hold up a report. A slow disk stops only
-//! the keeper, and so cannot hold up `/metrics`.
+//! Whatever clients do lands on the front thread and its background jobs, and so cannot hold up a report. A slow disk stops only
+//! the depot's thread, and so cannot hold up `/metrics`.
 
 mod api;
-mod chores;
+mod background;
 mod csv;
-mod keeper;
 mod metrics;
 mod mqtt;
 pub mod offline;
 pub mod parse;
+mod task;
 
 use std::thread;
 use std::time::Duration;
@@ -27,9 +27,9 @@ use tiertrack_protocol::Route;
 use tiertrack_protocol::depot::{Config, Depot};
 use tiertrack_query::Millis;
 
-use self::keeper::Keeper;
 use self::metrics::Metrics;
-use self::mqtt::{Broker, Shelf};
+use self::mqtt::{Broker, DeadLetters};
+use self::task::DepotTask;
 use crate::clock;
 use crate::http::{self, Server};
 use crate::link::{Links, Remote};
@@ -69,16 +69,16 @@ pub fn run(Args { node, hubs, retention, mqtt }: Args) -> anyhow::Result<()> {
         let links = Links::new(Some((dialer, Role::Hub)), None);
         let mut registry = http::node_registry();
         links.register(&mut registry);
-        let (keeper, handle) = Keeper::new(depot, Metrics::register(&mut registry));
+        let (task, handle) = DepotTask::new(depot, Metrics::register(&mut registry));
 
         let front = thread::Builder::new().name("front".into()).spawn(move || {
             node::block_on(async {
                 let server = Server::bind(&node.http)?;
                 tracing::info!("depot {} serves its API on {}", node.name, server.address());
-                let shelf = Shelf::new(&node.data);
-                let routes = api::router(handle.clone(), shelf.clone());
+                let dead_letters = DeadLetters::new(&node.data);
+                let routes = api::router(handle.clone(), dead_letters.clone());
                 if let Some(broker) = broker {
-                    tokio::spawn(mqtt::subscribe(broker, handle.clone(), shelf));
+                    tokio::spawn(mqtt::subscribe(broker, handle.clone(), dead_letters));
                 }
                 server.serve(routes.merge(http::operations(registry, move || handle.is_working()))).await;
                 Ok(())
@@ -88,7 +88,7 @@ pub fn run(Args { node, hubs, retention, mqtt }: Args) -> anyhow::Result<()> {
         // Every write is synced before it is acknowledged, so there is nothing to finish before stopping.
         tokio::select! {
             () = stop => Ok(()),
-            () = keeper.run(links) => match front.join() {
+            () = task.run(links) => match front.join() {
                 Ok(outcome) => outcome,
                 Err(_) => bail!("the API's thread panicked"),
             },

@@ -16,7 +16,7 @@ use tiertrack_protocol::depot::{Depot, IntakeError, Receipt};
 use tiertrack_query::{Layout, Log, Reading, Time};
 use tokio::sync::{mpsc, oneshot};
 
-use super::chores::Chores;
+use super::background::Background;
 use super::metrics::Metrics;
 use super::parse::Batch;
 use crate::clock;
@@ -28,9 +28,9 @@ const QUEUE: usize = 16;
 /// The log is checked a file at a time, at this pace: 400 days of it in about an hour.
 const SCRUB_STEP: Duration = Duration::from_millis(250);
 
-type Call = Box<dyn FnOnce(&mut Keeper) + Send>;
+type Call = Box<dyn FnOnce(&mut DepotTask) + Send>;
 
-pub struct Keeper {
+pub struct DepotTask {
     depot: Depot<DiskLog>,
     calls: mpsc::Receiver<Call>,
     shown: Arc<Shown>,
@@ -56,19 +56,23 @@ struct Shown {
 pub struct Handle {
     calls: mpsc::Sender<Call>,
     shown: Arc<Shown>,
-    pub chores: Chores,
+    pub background: Background,
     pub metrics: Arc<Metrics>,
 }
 
-impl Keeper {
-    pub fn new(depot: Depot<DiskLog>, metrics: Metrics) -> (Keeper, Handle) {
+impl DepotTask {
+    pub fn new(depot: Depot<DiskLog>, metrics: Metrics) -> (DepotTask, Handle) {
         let (sender, calls) = mpsc::channel(QUEUE);
         let shown = Arc::<Shown>::default();
-        let handle =
-            Handle { calls: sender, shown: shown.clone(), chores: Chores::default(), metrics: metrics.clone().into() };
-        let mut keeper = Keeper { depot, calls, shown, metrics, scrub: Scrub::default(), failed_at: None };
-        keeper.show();
-        (keeper, handle)
+        let handle = Handle {
+            calls: sender,
+            shown: shown.clone(),
+            background: Background::default(),
+            metrics: metrics.clone().into(),
+        };
+        let mut task = DepotTask { depot, calls, shown, metrics, scrub: Scrub::default(), failed_at: None };
+        task.show();
+        (task, handle)
     }
 
     /// Runs until every handle is gone.
@@ -175,10 +179,10 @@ impl Handle {
         self.is_ready() && !self.shown.failing.load(Relaxed)
     }
 
-    /// Tells the keeper that reading the log failed on another thread, so that a second attempt gets past any damage.
+    /// Tells the depot's task that reading the log failed on another thread, so that a second attempt gets past any damage.
     pub async fn report_failure(&self, error: io::Error) -> io::Error {
-        self.call(move |keeper| {
-            keeper.note_failure(&error, "cannot read the log");
+        self.call(move |task| {
+            task.note_failure(&error, "cannot read the log");
             error
         })
         .await
@@ -193,18 +197,18 @@ impl Handle {
         if self.is_ready() {
             return Ok(self.log_time());
         }
-        self.call(|Keeper { depot, .. }| depot.check_ready().map(|()| depot.status(clock::now()).log_time)).await
+        self.call(|DepotTask { depot, .. }| depot.check_ready().map(|()| depot.status(clock::now()).log_time)).await
     }
 
     /// See [`Depot::could_misjudge`].
     pub async fn could_misjudge(&self, time: Time) -> bool {
-        time > self.log_time() && self.call(move |keeper| keeper.depot.could_misjudge(clock::now(), time)).await
+        time > self.log_time() && self.call(move |task| task.depot.could_misjudge(clock::now(), time)).await
     }
 
     /// Logs a batch. `held` travels with it, so that whatever accounts for its memory lasts as long as it does.
     pub async fn ingest<H: Send + 'static>(&self, batch: Batch, held: H) -> Result<(Receipt, H), IntakeError> {
-        let attempt = self.call(move |keeper| match keeper.lookup(&batch) {
-            None => (Ok(keeper.ingest(&batch)), held),
+        let attempt = self.call(move |task| match task.lookup(&batch) {
+            None => (Ok(task.ingest(&batch)), held),
             Some(lookup) => (Err((batch, lookup)), held),
         });
         let ((batch, mut lookup), held) = match attempt.await {
@@ -212,32 +216,32 @@ impl Handle {
             (Err(unfinished), held) => (unfinished, held),
         };
         while !lookup.is_done() {
-            lookup = match self.chores.run(move || lookup.step().map(|()| lookup)).await {
+            lookup = match self.background.run(move || lookup.step().map(|()| lookup)).await {
                 Ok(lookup) => lookup,
                 Err(error) => return Err(self.report_failure(error).await.into()),
             };
         }
-        self.call(move |keeper| {
-            keeper.depot.log_mut().prime(lookup);
-            Ok((keeper.ingest(&batch)?, held))
+        self.call(move |task| {
+            task.depot.log_mut().prime(lookup);
+            Ok((task.ingest(&batch)?, held))
         })
         .await
     }
 
     /// The log as it is now, with a layout that names every sensor in it.
     pub async fn reader(&self) -> Result<(Reader, Arc<Layout>), IntakeError> {
-        self.call(|Keeper { depot, .. }| {
+        self.call(|DepotTask { depot, .. }| {
             Ok((depot.log().reader(), depot.layout().ok_or(IntakeError::NotAdmitted)?.clone()))
         })
         .await
     }
 
-    async fn call<T: Send + 'static>(&self, call: impl FnOnce(&mut Keeper) -> T + Send + 'static) -> T {
+    async fn call<T: Send + 'static>(&self, call: impl FnOnce(&mut DepotTask) -> T + Send + 'static) -> T {
         let (reply, answer) = oneshot::channel();
-        self.calls.send(Box::new(move |keeper| drop(reply.send(call(keeper))))).await.ok();
+        self.calls.send(Box::new(move |task| drop(reply.send(call(task))))).await.ok();
         match answer.await {
             Ok(answer) => answer,
-            // The keeper is gone, so the process is ending, and the client will see its connection close.
+            // The depot's task is gone, so the process is ending, and the client will see its connection close.
             Err(_) => std::future::pending().await,
         }
     }

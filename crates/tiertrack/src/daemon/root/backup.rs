@@ -49,8 +49,8 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     let mut state = open(&backup).with_context(unusable)?;
     state.branch(rand::random());
     let (version, state) = (state.version(), state.snapshot());
-    let witness = super::witness(&args.tls);
-    node::block_on(async { Ok(tiertrack_group::restore(&args.name, &args.data, &witness, &state).await?) })?;
+    let rollback_marker = super::rollback_marker(&args.tls);
+    node::block_on(async { Ok(tiertrack_group::restore(&args.name, &args.data, &rollback_marker, &state).await?) })?;
     println!("restored version {version}; start {} as usual, then the other roots on empty disks", args.name);
     Ok(())
 }

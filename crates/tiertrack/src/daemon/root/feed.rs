@@ -110,14 +110,14 @@ pub(super) struct Seen {
 type Edition = (Option<u64>, Names);
 
 /// Each is made once. There is at most one for each reader of the frame.
-type Shelf<K, T> = parking_lot::Mutex<HashMap<K, Arc<OnceCell<Result<T, Evicted>>>>>;
+type Cache<K, T> = parking_lot::Mutex<HashMap<K, Arc<OnceCell<Result<T, Evicted>>>>>;
 
 pub(super) struct Frame {
     pub seen: Seen,
     pub asked: Instant,
     pool: Arc<Pool>,
-    snapshots: Shelf<Names, Lease<Vec<u8>>>,
-    events: Shelf<(Edition, Coding), Arc<Piece>>,
+    snapshots: Cache<Names, Lease<Vec<u8>>>,
+    events: Cache<(Edition, Coding), Arc<Piece>>,
 }
 
 impl Feed {

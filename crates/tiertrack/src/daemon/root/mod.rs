@@ -118,7 +118,7 @@ fn runtime(name: &str, threads: usize) -> std::io::Result<Runtime> {
 }
 
 /// Where a root notes how far its data had got. It is with the certificate because that outlives the data.
-fn witness(tls: &Path) -> PathBuf {
+fn rollback_marker(tls: &Path) -> PathBuf {
     tls.join("witness")
 }
 
@@ -153,7 +153,7 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
         peers: others,
         advertise: args.advertise,
         data: args.node.data,
-        witness: witness(&args.node.tls),
+        rollback_marker: rollback_marker(&args.node.tls),
         trust_disk: args.trust_disk,
         snapshot_every: SNAPSHOT_EVERY,
         compare_every: COMPARE_EVERY,

@@ -11,7 +11,7 @@ use axum::routing::get;
 const POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
 macro_rules! files {
-    ($($name:literal)*) => { [$(($name, include_bytes!(concat!("../../page/", $name)).as_slice())),*] };
+    ($($name:literal)*) => { [$(($name, include_bytes!(concat!("../../../page/", $name)).as_slice())),*] };
 }
 
 pub(super) fn router() -> Router {

@@ -158,8 +158,8 @@ fn random(rng: &mut impl Rng, family: Family, by_depot: bool) -> (&'static str, 
 mod tests {
     use ring::digest::{Context, SHA256};
 
-    use crate::generate::{Shape, Workload, queries::POSSIBLE};
-    use crate::sensors::{Profile, Traces};
+    use crate::workload::generate::{Shape, Workload, queries::POSSIBLE};
+    use crate::workload::sensors::{Profile, Traces};
 
     fn hard(hubs: usize) -> Shape {
         Shape { workload: Workload::Hard, ..Shape::new(hubs, 1) }

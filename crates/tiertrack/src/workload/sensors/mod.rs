@@ -21,7 +21,7 @@ use tiertrack_query::{Fleet, Time};
 
 pub use self::feeder::feed;
 use self::model::{Dock, Model, Mood, Probe};
-use crate::generate::{Workload, hard};
+use crate::workload::generate::{Workload, hard};
 
 /// Coldway has 60,000 sensors, of which 300 thrash.
 const SENSORS_PER_VOLATILE: usize = 200;

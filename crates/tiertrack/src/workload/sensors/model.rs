@@ -9,7 +9,7 @@
 use rand::Rng;
 use rand_distr::StandardNormal;
 
-use crate::generate::PRODUCT_LINES;
+use crate::workload::generate::PRODUCT_LINES;
 
 const DEFROST_EVERY_S: f64 = 21_600.0;
 const DEFROST_LASTS_S: f64 = 1_500.0;

@@ -10,8 +10,8 @@ use serde_json::Value;
 use tokio::sync::{mpsc, watch};
 
 use super::*;
-use crate::generate::Shape;
 use crate::http::Bearer;
+use crate::workload::generate::Shape;
 
 const PERIOD_S: u32 = 20;
 

@@ -10,8 +10,8 @@ use std::thread;
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit, test_kill_process};
 use serde_json::{Value, json};
 use tempfile::TempDir;
+use tiertrack::cli::launch::{Folder, Node};
 use tiertrack::client::Client;
-use tiertrack::launch::{Folder, Node};
 use tiertrack::pki::Role;
 
 use super::{Group, PROGRAM, RUNTIME, Relay, eventually, now, until, write_fleet};

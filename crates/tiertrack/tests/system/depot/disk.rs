@@ -5,8 +5,8 @@ use std::fs;
 use std::process::{Command, Output};
 
 use serde_json::{Value, json};
-use tiertrack::generate::Shape;
-use tiertrack::sensors::{Profile, Traces};
+use tiertrack::workload::generate::Shape;
+use tiertrack::workload::sensors::{Profile, Traces};
 use tiertrack_log::DiskLog;
 use tiertrack_query::{Log, Reading};
 

@@ -209,7 +209,7 @@ fn an_old_disk_makes_no_majority_with_a_root_that_was_away() {
 fn all_roots_restart_at_once() {
     let mut network = start();
     let watch = Watch::start(&network);
-    // The second time, without their witnesses, they must doubt their disks as they would after a power cut.
+    // The second time, without their rollback markers, they must doubt their disks as they would after a power cut.
     for doubt in [false, true] {
         watch.await_progress(&ROOTS);
         for root in ROOTS {

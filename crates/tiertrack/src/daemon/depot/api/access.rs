@@ -1,5 +1,5 @@
 //! Who may do what. Tokens are checked against the last charter, on the API's own thread and before the body is read,
-//! so a stranger never costs the keeper anything.
+//! so a stranger never costs the depot's task anything.
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
@@ -36,7 +36,7 @@ impl FromRequestParts<Api> for MayRead {
 
 /// A charter lists only the tokens that are good at its depot.
 async fn role(parts: &mut Parts, api: &Api) -> Result<Role, ApiError> {
-    let charter = api.keeper.charter().ok_or(IntakeError::NotAdmitted)?;
+    let charter = api.task.charter().ok_or(IntakeError::NotAdmitted)?;
     if charter.is_retired() {
         return Err(IntakeError::Retired.into());
     }

@@ -12,7 +12,7 @@ use futures_util::StreamExt;
 
 use super::Api;
 use super::budget::{Account, FREE};
-use crate::depot::parse::{BadBody, Batch};
+use crate::daemon::depot::parse::{BadBody, Batch};
 use crate::http::ApiError;
 
 /// Before and after unzipping. It has room for 100,000 readings of 335 bytes each.
@@ -45,7 +45,7 @@ pub async fn read_batch(
         account.hold(batch.bytes())?;
         Ok((batch, account))
     };
-    if quick { work() } else { api.keeper.chores.run(work).await }
+    if quick { work() } else { api.task.background.run(work).await }
 }
 
 /// A body that is refused is still read to its end, and dropped: most clients look for the reply only after they have

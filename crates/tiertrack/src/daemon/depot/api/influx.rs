@@ -11,7 +11,7 @@ use serde_json::json;
 
 use super::access::MaySend;
 use super::{Api, body};
-use crate::depot::parse::{self, Precision};
+use crate::daemon::depot::parse::{self, Precision};
 use crate::http::ApiError;
 
 #[derive(Deserialize, utoipa::IntoParams)]
@@ -39,9 +39,9 @@ pub async fn write(
     Query(Options { precision }): Query<Options>,
     request: Request,
 ) -> Result<Response, ApiError> {
-    let now = api.keeper.time_for_readings().await?;
+    let now = api.task.time_for_readings().await?;
     let (batch, account) = body::read_batch(&api, request, move |b| parse::line_protocol(b, precision, now)).await?;
-    let (receipt, _) = api.keeper.ingest(batch, account).await?;
+    let (receipt, _) = api.task.ingest(batch, account).await?;
     let Some((index, reason)) = receipt.rejected.first() else { return Ok(StatusCode::NO_CONTENT.into_response()) };
     // Telegraf looks for these first two words, and then does not send the batch again for ever.
     let message = format!("partial write: reading {}: {reason} dropped={}", index + 1, receipt.rejected.len());

@@ -21,20 +21,21 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 
 use self::access::MayRead;
 use self::budget::Budget;
-use super::keeper::Handle;
-use super::mqtt::{Shelf, Unusable};
+use super::mqtt::{DeadLetters, Unusable};
+use super::task::Handle;
 use crate::http::ApiError;
 
 #[derive(Clone)]
 struct Api {
-    keeper: Handle,
+    task: Handle,
     budget: Budget,
     exports: Arc<Semaphore>,
-    shelf: Shelf,
+    dead_letters: DeadLetters,
 }
 
-pub fn router(keeper: Handle, shelf: Shelf) -> Router {
-    let api = Api { keeper, shelf, budget: Budget::default(), exports: Arc::new(Semaphore::new(readings::EXPORTS)) };
+pub fn router(task: Handle, dead_letters: DeadLetters) -> Router {
+    let api =
+        Api { task, dead_letters, budget: Budget::default(), exports: Arc::new(Semaphore::new(readings::EXPORTS)) };
     let write = post(influx::write).layer(map_request(influx::as_bearer));
     Router::new()
         .route("/api/v1/readings", post(readings::post).get(readings::get))
@@ -49,7 +50,7 @@ pub fn router(keeper: Handle, shelf: Shelf) -> Router {
 /// List the latest MQTT messages that could not be logged in full
 #[utoipa::path(get, path = "/api/v1/mqtt/unusable", responses((status = 200, description = "Oldest first", body = Vec<Unusable>)))]
 async fn unusable(State(api): State<Api>, _: MayRead) -> Result<Json<Vec<Unusable>>, ApiError> {
-    api.keeper.chores.run(move || api.shelf.list()).await.map(Json).map_err(ApiError::internal)
+    api.task.background.run(move || api.dead_letters.list()).await.map(Json).map_err(ApiError::internal)
 }
 
 #[derive(OpenApi)]

@@ -14,8 +14,8 @@ use utoipa::ToSchema;
 
 use super::access::{MayRead, MaySend};
 use super::{Api, body};
-use crate::depot::csv::{Csv, Selection};
-use crate::depot::parse;
+use crate::daemon::depot::csv::{Csv, Selection};
+use crate::daemon::depot::parse;
 use crate::http::ApiError;
 
 /// Each export holds one segment and one batch: under 1 MB as a rule.
@@ -64,7 +64,7 @@ struct Rejection {
 ))]
 pub async fn post(State(api): State<Api>, _: MaySend, request: Request) -> Result<impl IntoResponse, ApiError> {
     let (batch, account) = body::read_batch(&api, request, |bytes| parse::json(bytes, None)).await?;
-    let (receipt, account) = api.keeper.ingest(batch, account).await?;
+    let (receipt, account) = api.task.ingest(batch, account).await?;
     let receipt = Receipt {
         logged_at: receipt.logged_at,
         accepted: receipt.accepted,
@@ -90,17 +90,17 @@ pub async fn get(
 ) -> Result<impl IntoResponse, ApiError> {
     let turn = tokio::time::timeout(EXPORT_WAIT, api.exports.clone().acquire_owned()).await;
     let turn = turn.map_err(|_| ApiError::new(StatusCode::TOO_MANY_REQUESTS, "too many exports are running"))?;
-    let (reader, layout) = api.keeper.reader().await?;
-    let csv = match api.keeper.chores.run(move || Csv::new(&reader, &layout, selection)).await {
+    let (reader, layout) = api.task.reader().await?;
+    let csv = match api.task.background.run(move || Csv::new(&reader, &layout, selection)).await {
         Ok(csv) => csv,
-        Err(error) => return Err(ApiError::internal(api.keeper.report_failure(error).await)),
+        Err(error) => return Err(ApiError::internal(api.task.report_failure(error).await)),
     };
 
-    let pieces = stream::try_unfold((csv, api.keeper, turn), async |(mut csv, keeper, turn)| {
-        let (piece, csv) = keeper.chores.run(move || (csv.next().transpose(), csv)).await;
+    let pieces = stream::try_unfold((csv, api.task, turn), async |(mut csv, task, turn)| {
+        let (piece, csv) = task.background.run(move || (csv.next().transpose(), csv)).await;
         match piece {
-            Ok(piece) => io::Result::Ok(piece.map(|piece| (piece, (csv, keeper, turn)))),
-            Err(error) => Err(keeper.report_failure(error).await),
+            Ok(piece) => io::Result::Ok(piece.map(|piece| (piece, (csv, task, turn)))),
+            Err(error) => Err(task.report_failure(error).await),
         }
     });
     Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], Body::from_stream(pieces)))

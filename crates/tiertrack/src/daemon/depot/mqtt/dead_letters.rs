@@ -30,14 +30,14 @@ impl Unusable {
 
 /// Two files of JSON lines in the depot's folder.
 #[derive(Clone)]
-pub struct Shelf {
+pub struct DeadLetters {
     older: PathBuf,
     newer: PathBuf,
 }
 
-impl Shelf {
-    pub fn new(data: &Path) -> Shelf {
-        Shelf { older: data.join("unusable.old.jsonl"), newer: data.join("unusable.jsonl") }
+impl DeadLetters {
+    pub fn new(data: &Path) -> DeadLetters {
+        DeadLetters { older: data.join("unusable.old.jsonl"), newer: data.join("unusable.jsonl") }
     }
 
     pub fn keep(&self, messages: &[Unusable]) -> io::Result<()> {
@@ -76,9 +76,9 @@ mod tests {
     #[test]
     fn it_keeps_the_latest_and_forgets_the_rest() {
         let dir = tempfile::tempdir().unwrap();
-        let shelf = Shelf::new(dir.path());
-        (0..200).for_each(|time| shelf.keep(&[Unusable::new(time, b"topic", &[b'x'; 5000], "why")]).unwrap());
-        let times: Vec<i64> = shelf.list().unwrap().iter().map(|message| message.time).collect();
+        let dead_letters = DeadLetters::new(dir.path());
+        (0..200).for_each(|time| dead_letters.keep(&[Unusable::new(time, b"topic", &[b'x'; 5000], "why")]).unwrap());
+        let times: Vec<i64> = dead_letters.list().unwrap().iter().map(|message| message.time).collect();
         assert!((60..130).contains(&times.len()));
         assert!(times.iter().copied().eq(200 - times.len() as i64..200));
     }

@@ -1,7 +1,7 @@
 //! MQTT 3.1.1 packets on a stream, with a way past those that are too large.
 //!
 //! The usual answer to an oversized packet is to hang up. In a persistent session the broker would then send it again
-//! for ever, and nothing behind it would arrive. So its start is passed on, to be shelved and acknowledged, and the rest
+//! for ever, and nothing behind it would arrive. So its start is passed on, to be kept as a dead letter and acknowledged, and the rest
 //! is dropped as it comes.
 
 use rumqttc::mqttbytes::Error;

@@ -15,8 +15,8 @@ use tokio::time::sleep;
 
 use super::ROUND;
 use super::health::FAILING_FOR;
-use crate::root::Root;
-use crate::root::metrics::label_name;
+use crate::daemon::root::Root;
+use crate::daemon::root::metrics::label_name;
 use crate::utc::rfc3339;
 
 /// Alertmanager keeps alerts only in memory, so after its restart it needs them again.

@@ -10,7 +10,7 @@ use tiertrack_query::{Millis, Query, QueryId};
 use super::judge::Judge;
 use super::rows::Table;
 use super::signs::Signs;
-use crate::root::Root;
+use crate::daemon::root::Root;
 
 /// About 20 MB while they are judged.
 const PAGE_ROWS: usize = 100_000;

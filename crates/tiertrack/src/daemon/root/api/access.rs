@@ -11,8 +11,8 @@ use tiertrack_protocol::{Role, Token};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{Admin, Refusal, parse};
+use crate::daemon::root::Root;
 use crate::http::{ApiError, hash_token, new_token};
-use crate::root::Root;
 
 const LONGEST_NAME: usize = 100;
 const AUDIT_PAGE: usize = 1000;

@@ -11,7 +11,7 @@ use tiertrack_protocol::root::{AlarmRecord, Description, Episode, Subject, Troub
 use utoipa::{IntoParams, ToSchema};
 
 use super::{Refusal, Viewer};
-use crate::root::Root;
+use crate::daemon::root::Root;
 
 const MOST_CLEARED: usize = 200;
 

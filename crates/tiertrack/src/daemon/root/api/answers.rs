@@ -15,11 +15,11 @@ use tiertrack_protocol::root::{Selection, SelectionError};
 use utoipa::IntoParams;
 
 use super::{Refusal, Viewer, leased};
+use crate::daemon::root::Root;
+use crate::daemon::root::change::Names;
+use crate::daemon::root::events::{Coding, Envelope, Piece};
+use crate::daemon::root::feed::{Frame, Seen};
 use crate::http::ApiError;
-use crate::root::Root;
-use crate::root::change::Names;
-use crate::root::events::{Coding, Envelope, Piece};
-use crate::root::feed::{Frame, Seen};
 
 /// A change that took this long to make is not sent: the root may have been paused meanwhile. The next is allowed twice
 /// as long, since it may be the size of the fleet that takes the time.

@@ -6,8 +6,8 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use tiertrack_protocol::{Role, TokenHash};
 
+use crate::daemon::root::{Root, Sure};
 use crate::http::{ApiError, Bearer, hash_token};
-use crate::root::{Root, Sure};
 
 /// A request that may read.
 pub struct Viewer {

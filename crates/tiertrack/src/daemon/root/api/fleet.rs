@@ -9,9 +9,9 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::{Admin, Refusal, parse};
+use crate::daemon::root::Root;
+use crate::daemon::root::handle::blocking;
 use crate::http::ApiError;
-use crate::root::Root;
-use crate::root::handle::blocking;
 
 /// Over ten times Coldway's fleet, at about 80 bytes a sensor. Only an administrator's body is ever read.
 const MOST_BYTES: usize = 64 << 20;

@@ -8,8 +8,8 @@ use tiertrack_protocol::inquiry::{Findings, History, Inquiry, Units};
 use utoipa::IntoParams;
 
 use super::{Refusal, Viewer, parse};
+use crate::daemon::root::Root;
 use crate::http::ApiError;
-use crate::root::Root;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]

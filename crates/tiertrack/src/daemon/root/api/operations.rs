@@ -14,10 +14,10 @@ use tiertrack_protocol::answers::Status;
 use utoipa::ToSchema;
 
 use super::{Admin, Refusal, Viewer, leased};
+use crate::daemon::root::handle::blocking;
+use crate::daemon::root::memory::Pool;
+use crate::daemon::root::{Root, metrics};
 use crate::http::{self, ApiError, OPEN_METRICS};
-use crate::root::handle::blocking;
-use crate::root::memory::Pool;
-use crate::root::{Root, metrics};
 
 pub(super) async fn ready(State(root): State<Root>) -> Result<&'static str, ApiError> {
     root.be_sure().await?;
@@ -80,7 +80,7 @@ pub(super) async fn backup(State(root): State<Root>, _: Admin) -> Result<impl In
     static DOWNLOADS: LazyLock<Pool> = LazyLock::new(|| Pool::new(64 << 20, 1));
     let backup = DOWNLOADS.in_turn(move || {
         let snapshot = root.group.read(|state| state.0.capture());
-        DOWNLOADS.keep_bytes(crate::root::backup::seal(&snapshot()))
+        DOWNLOADS.keep_bytes(crate::daemon::root::backup::seal(&snapshot()))
     });
     Ok(([(CONTENT_TYPE, "application/octet-stream")], leased(backup.await)?))
 }

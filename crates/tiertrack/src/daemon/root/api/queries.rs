@@ -10,8 +10,8 @@ use tiertrack_query::{Query, QueryId, QueryText};
 use utoipa::ToSchema;
 
 use super::{Admin, Refusal, Viewer, parse};
+use crate::daemon::root::Root;
 use crate::http::ApiError;
-use crate::root::Root;
 
 #[derive(Serialize, ToSchema)]
 pub(super) struct StandingQuery {

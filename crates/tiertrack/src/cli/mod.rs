@@ -1,0 +1,5 @@
+//! The commands that an operator runs: checking a fleet, starting a network, and working with a running one.
+
+pub mod check;
+pub mod launch;
+pub mod operator;
