@@ -43,6 +43,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 
 **Depots**
 - [The log](depot-log.md)
+- [A log with damaged or trimmed readings](damaged-logs.md)
 - [Compressing the log](log-compression.md)
 - [Clients cannot hold up reports](depot-daemon.md)
 - [A depot's memory is mostly code](footprint.md)

@@ -10,6 +10,7 @@
 use std::io;
 use std::ops::Range;
 
+use crate::checkpoint::Checkpoint;
 use crate::{Disk, Fault, frame};
 
 const SEGMENT: &str = ".log";
@@ -19,7 +20,7 @@ const GAP: &str = ".gap";
 const DAMAGED: &str = ".damaged";
 pub const NOTE: &str = "note";
 pub const NOTE_COPY: &str = "note.copy";
-pub const TOTALS: &str = "totals";
+const TOTALS: &str = "totals";
 const SCRATCH: &str = "scratch.tmp";
 
 pub fn segment_name(number: u64) -> String {
@@ -161,4 +162,14 @@ pub fn write_note(disk: &dyn Disk, name: &str, note: &[u8]) -> io::Result<()> {
         return Err(io::Error::new(io::ErrorKind::InvalidInput, "the note is too long"));
     }
     replace(disk, name, &frame::begin_file(&payload))
+}
+
+/// The totals, with the checkpoint at their time. They can be done without, so any failure only means that there are none.
+pub fn read_totals(disk: &dyn Disk) -> Option<(Checkpoint, Vec<u8>)> {
+    let file = read_note(disk, TOTALS).inspect_err(|error| tracing::warn!(%error, "ignoring the saved totals"));
+    postcard::from_bytes(&file.ok()??).ok()
+}
+
+pub fn write_totals(disk: &dyn Disk, checkpoint: &Checkpoint, totals: &[u8]) -> io::Result<()> {
+    write_note(disk, TOTALS, &postcard::to_stdvec(&(checkpoint, totals)).expect("integers always serialise"))
 }

@@ -8,7 +8,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use tiertrack_query::{Replayed, Time, Tip, gone};
+use tiertrack_query::{Gap, Replayed, Time, Tip, gone};
 
 use crate::checkpoint::Checkpoint;
 use crate::segment::{Head, Segment};
@@ -36,6 +36,12 @@ impl Reader {
     /// The note as it is on disk now.
     pub fn note(&self) -> io::Result<Option<Vec<u8>>> {
         folder::read_note(&*self.disk, folder::NOTE)
+    }
+
+    /// What has been lost to damage, with the name of the segment that held it.
+    pub fn damaged_gaps(&self) -> io::Result<Vec<(String, Gap)>> {
+        let gap = |number| Ok(Head::read(&*self.disk, number)?.gap.map(|gap| (folder::segment_name(number), gap)));
+        self.segments.clone().filter_map(|number| gap(number).transpose()).collect()
     }
 
     pub fn tip(&self) -> &Tip {

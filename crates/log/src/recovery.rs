@@ -1,8 +1,9 @@
 //! What is done with a damaged file: it is set aside, and replaced by what can be saved of it.
 //!
 //! Small damage is [repaired](crate::repair). Otherwise the replacement has a [`Gap`] in its head, and keeps the batches
-//! before the damage. The next segment's checkpoint says how the log goes on. The last segment has no next one, so it keeps
-//! the batches after the damage too, and goes on as if those between had never been logged.
+//! before the damage. The next segment's checkpoint says how the log goes on. The last segment is given a next one, if the
+//! checkpoint that was saved with the totals is past the damage. Failing that, it keeps the batches after the damage too,
+//! and goes on as if those between had never been logged.
 //!
 //! Each step leaves a folder from which the same steps can start again, so a power cut may come at any point.
 
@@ -109,6 +110,15 @@ fn recover_last(disk: &dyn Disk, segments: Range<u64>) -> io::Result<bool> {
         // Nothing says how far the damage runs, so it can only be cut off, as a torn write is.
         return replace(disk, number, &file, &encode(&head, &batches), head.gap).map(|()| true);
     };
+    if let Some((checkpoint, _)) = folder::read_totals(disk).filter(|(saved, _)| saved.last_time >= Some(to)) {
+        let rest = Vec::from_iter(later.iter().filter(|batch| Some(batch.logged_at) > checkpoint.last_time).cloned());
+        let next =
+            encode(&Head { number: number + 1, salt: boot ^ head.salt, packed: false, checkpoint, gap: None }, &rest);
+        if read_through(number + 1, &next).is_some() {
+            folder::replace(disk, &folder::segment_name(number + 1), &next)?;
+            return recover_sealed(disk, segments.start..number + 2, number).map(|_| true);
+        }
+    }
     drop_last_time(&mut batches);
     let after = last_time(&head, &batches);
     let to = to.max(after);

@@ -417,12 +417,13 @@ impl Log for DiskLog {
         self.damaged_files
     }
 
-    fn save_totals(&mut self, totals: &[u8]) -> io::Result<()> {
-        folder::write_note(&*self.synced.disk, folder::TOTALS, totals)
+    fn save_totals(&mut self, time: Time, totals: &[u8]) -> io::Result<()> {
+        let tip = self.tip_at(time)?;
+        let newest = tip.last.iter().flatten().map(|last| last.time).max();
+        folder::write_totals(&*self.synced.disk, &Checkpoint { last_time: Some(time), newest, tip }, totals)
     }
 
     fn totals(&self) -> Option<Vec<u8>> {
-        let totals = folder::read_note(&*self.synced.disk, folder::TOTALS);
-        totals.inspect_err(|error| tracing::warn!(%error, "ignoring the saved totals")).ok().flatten()
+        folder::read_totals(&*self.synced.disk).map(|(_, totals)| totals)
     }
 }

@@ -144,8 +144,8 @@ pub trait Log {
         0
     }
 
-    /// Atomically replaces a second blob. It only saves work, so a log need not keep it.
-    fn save_totals(&mut self, _totals: &[u8]) -> io::Result<()> {
+    /// Atomically replaces a second blob, which sums up the log to a `time` that is sealed. A log need not keep it.
+    fn save_totals(&mut self, _time: Time, _totals: &[u8]) -> io::Result<()> {
         Ok(())
     }
 

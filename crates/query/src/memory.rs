@@ -146,7 +146,7 @@ impl Log for MemoryLog {
         u16::try_from(self.damaged.len()).unwrap_or(u16::MAX)
     }
 
-    fn save_totals(&mut self, totals: &[u8]) -> io::Result<()> {
+    fn save_totals(&mut self, _: Time, totals: &[u8]) -> io::Result<()> {
         self.totals = Some(totals.to_vec());
         Ok(())
     }

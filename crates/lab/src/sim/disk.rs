@@ -94,8 +94,12 @@ impl Log for Disk {
         self.log.damaged_files()
     }
 
-    fn save_totals(&mut self, totals: &[u8]) -> io::Result<()> {
-        if self.full || self.failed { Err(io::ErrorKind::StorageFull.into()) } else { self.log.save_totals(totals) }
+    fn save_totals(&mut self, time: Time, totals: &[u8]) -> io::Result<()> {
+        if self.full || self.failed {
+            Err(io::ErrorKind::StorageFull.into())
+        } else {
+            self.log.save_totals(time, totals)
+        }
     }
 
     fn totals(&self) -> Option<Vec<u8>> {

@@ -31,7 +31,7 @@ fn sample() -> (Files, Batches, BTreeMap<String, Vec<Time>>) {
     let (disk, mut rng) = (FaultyDisk::default(), Rng::with_seed(1));
     let mut log = open(&disk).unwrap();
     let mut contents = BTreeMap::<_, Vec<_>>::new();
-    log.save_note(NOTE).and_then(|()| log.save_totals(TOTALS)).unwrap();
+    log.save_note(NOTE).and_then(|()| log.save_totals(0, TOTALS)).unwrap();
     for time in (10..=LAST_TIME).step_by(10) {
         log.append(time, 7, &[0, 1, 2].map(|sensor| Reading { sensor, time, value: rng.i64(0..9000) })).unwrap();
         contents.entry(segments(&disk.files()).pop().unwrap()).or_default().push(time);
@@ -136,6 +136,24 @@ fn wider_damage_leaves_a_gap_that_is_no_wider_than_its_file() {
         garble(damaged.get_mut(last).unwrap(), rng, files[last].len() - 70);
         let lost = check_losses(&FaultyDisk::holding(damaged), &truth);
         assert!(lost.first() >= contents[last].first() && lost.last() < Some(&LAST_TIME), "{lost:?}");
+    }
+}
+
+#[test]
+fn damage_in_the_last_segment_that_the_totals_are_past_leaves_later_tips_as_they_were() {
+    let ((files, truth, _), rng) = (sample(), &mut Rng::with_seed(5));
+    let (disk, saved_at) = (FaultyDisk::holding(files), LAST_TIME - 15);
+    let mut log = open(&disk).unwrap();
+    log.save_totals(saved_at, TOTALS).unwrap();
+    let tips = |log: &DiskLog| [saved_at, LAST_TIME].map(|time| log.tip_at(time).unwrap());
+    for _ in 0..200 {
+        let mut files = disk.files();
+        let last = files.get_mut(&segments(&files).pop().unwrap()).unwrap();
+        let end = last.len() - 100;
+        garble(last, rng, end);
+        let damaged = FaultyDisk::holding(files);
+        assert_eq!(tips(&open(&damaged).unwrap()), tips(&log));
+        assert!(check_losses(&damaged, &truth).last() < Some(&saved_at));
     }
 }
 

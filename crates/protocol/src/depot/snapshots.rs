@@ -52,7 +52,7 @@ impl Snapshots {
         }
         let bytes = postcard::to_stdvec(&(TOTALS_VERSION, cursor, evaluator.save())).expect("totals can be serialised");
         self.attempted = cursor;
-        log.save_totals(&bytes)?;
+        log.save_totals(cursor.time, &bytes)?;
         self.saved_to = Some(cursor.time);
         Ok(())
     }

@@ -43,6 +43,8 @@ function Depot({ source }) {
         <dt>Covered to</dt><dd>${source.covered_to === null ? "nothing yet" : `${moment(source.covered_to)} UTC`}</dd>
         <dt>Readings</dt><dd>${number(source.readings)}</dd>
         ${source.reset_at !== null && html`<dt>Disk lost after</dt><dd>${moment(source.reset_at)} UTC</dd>`}
+        ${source.lost.map(([from, to]) => html`<dt>Readings lost</dt><dd>${moment(from)} to ${moment(to)} UTC</dd>`)}
+        ${source.damaged_files > 0 && html`<dt>Damaged files</dt><dd>${number(source.damaged_files)}</dd>`}
         ${Object.entries(source.silent).map(silent)}
       </dl>
     <//>

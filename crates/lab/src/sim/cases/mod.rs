@@ -3,6 +3,7 @@
 
 mod answers;
 mod clocks;
+mod storage;
 mod thrift;
 
 use std::collections::BTreeMap;

@@ -47,6 +47,9 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             }
             let span = times.map(|(first, last)| format!(", logged from {first} to {last}")).unwrap_or_default();
             println!("sound: {readings} readings kept of {} ever logged{span}", reader.tip().mark.count);
+            for (file, gap) in reader.damaged_gaps()?.into_iter().filter(|(_, gap)| gap.after < gap.to) {
+                println!("{file} was damaged, and lacks the readings logged from {} to {}", gap.after + 1, gap.to);
+            }
             Ok(())
         }
     }

@@ -1,0 +1,54 @@
+//! Plans in which a depot no longer has readings that the root may ask for.
+
+use tiertrack_protocol::answers::Source;
+
+use super::{after, calm};
+use crate::sim::action::Action;
+use crate::sim::plan::Plan;
+use crate::sim::roster::Node;
+use crate::sim::trial::come_to_rest;
+use crate::sim::world::World;
+
+const DEPOT: Node = Node::Depot(0);
+
+/// Acts, lets the network come to rest, and returns the first depot's source.
+fn outcome(mut world: World, actions: &[(Action, i64)]) -> Source {
+    actions.iter().for_each(|&(action, millis)| after(&mut world, action, millis));
+    come_to_rest(&mut world).unwrap();
+    world.shown.0.sources[0].clone()
+}
+
+fn running(plan: Plan, millis: i64) -> World {
+    let mut world = World::new(plan, false).unwrap();
+    world.run_for(millis).unwrap();
+    world
+}
+
+#[test]
+fn damage_to_covered_readings_is_neither_a_loss_nor_a_reset() {
+    let damage = Action::Damage { depot: 0, percent: 50, batches: 20 };
+    let source = outcome(running(calm(1, 2), 200_000), &[(damage, 45_000)]);
+    assert_eq!((source.damaged_files, source.lost.len(), source.reset_at), (1, 0, None));
+}
+
+#[test]
+fn more_losses_in_one_outage_than_a_cursor_holds_are_all_listed() {
+    let mut actions = vec![(Action::cut(DEPOT, None), 100_000)];
+    actions.extend([40, 50, 60, 70, 80, 90].map(|percent| (Action::Damage { depot: 0, percent, batches: 2 }, 0)));
+    actions.push((Action::Mend { node: DEPOT }, 60_000));
+    let source = outcome(running(calm(1, 2), 20_000), &actions);
+    assert_eq!((source.lost.len(), source.reset_at), (6, None));
+}
+
+#[test]
+fn roots_that_are_restored_from_before_a_trim_list_what_was_trimmed_and_reset_the_depot() {
+    let actions = [(Action::BackupRoots, 400_000), (Action::RestoreRoots, 45_000)];
+    let source = outcome(running(Plan { retention: 0, ..calm(1, 2) }, 20_000), &actions);
+    assert!(source.lost.len() == 1 && source.reset_at.is_some(), "{source:?}");
+}
+
+#[test]
+fn roots_that_start_anew_count_all_that_a_depot_has_kept() {
+    let source = outcome(running(Plan { retention: 0, ..calm(1, 2) }, 400_000), &[(Action::RestoreRoots, 45_000)]);
+    assert!(matches!(source.lost[..], [(0, _)]) && source.reset_at.is_none(), "{source:?}");
+}
