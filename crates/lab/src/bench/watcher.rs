@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use super::client::{Api, Nodes, Role};
 use super::clock::{Stopwatch, now};
+use super::edits::Additions;
 use super::edits::{self, Editor};
 use super::evidence::Evidence;
 use crate::check::api::Frame;
@@ -50,7 +51,7 @@ pub struct Watcher {
     /// Streams are dialled again at each change of the queries, so that each reads one known set of them.
     pub(super) queries_changed: watch::Sender<()>,
     /// Held through each edit of the queries, each backup and each restore, so that their order is known.
-    pub(super) turn: Arc<Mutex<()>>,
+    pub(super) turn: Arc<Mutex<Additions>>,
     /// The queries to ask for. None means all of them.
     pub(super) only: Option<watch::Sender<BTreeSet<String>>>,
     events: mpsc::Sender<Event>,

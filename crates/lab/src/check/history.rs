@@ -69,6 +69,8 @@ pub struct History {
     /// The `logged_at` of every batch that was sent, and of those that are left out as lost.
     log_times: Vec<Option<Ms>>,
     left_out: Vec<Ms>,
+    /// As in [`Sent`].
+    pub mistimed: Vec<(Ms, Ms)>,
 }
 
 /// What the roots said that a depot had lost, between one restore and the next. It is checked with the sources.
@@ -145,7 +147,7 @@ impl Histories {
 
 impl History {
     fn new(name: &str, depot: usize, sent: Sent, claim: Claim, faults: &Faults, found: &mut Violations) -> History {
-        let (Sent { batches: mut before, loss, destroyed, .. }, reset_at) = (sent, claim.reset_at);
+        let (Sent { batches: mut before, loss, destroyed, mistimed, .. }, reset_at) = (sent, claim.reset_at);
         let log_times = before.iter().map(|batch| batch.logged_at).collect();
         let mut after = before.split_off(loss.map_or(before.len(), |loss| loss.batches));
         let mut refused: Vec<Reading> = before.iter().flat_map(|batch| &batch.rejected).copied().collect();
@@ -184,7 +186,16 @@ impl History {
         for (_, readings) in &batches {
             counts.push(counts[counts.len() - 1] + readings.len() as u64);
         }
-        History { batches, lost_at: loss.map(|loss| loss.at), reset_at, counts, destroyed, log_times, left_out }
+        History {
+            batches,
+            lost_at: loss.map(|loss| loss.at),
+            reset_at,
+            counts,
+            destroyed,
+            log_times,
+            left_out,
+            mistimed,
+        }
     }
 
     pub fn check_lost(&self, name: &str, seen: &Sighting, found: &mut Violations) {

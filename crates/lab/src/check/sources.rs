@@ -118,12 +118,26 @@ impl Case<'_> {
         }
     }
 
+    /// How far ahead of true time the depot's log is known to have been, around one of its times. A wrong clock can put it
+    /// there, and it comes back only slowly. A time that was seen before it had come shows by how much, at least.
+    fn lead(&self, log_time: Option<Ms>, moment: Ms) -> Ms {
+        let Some(log_time) = log_time.filter(|_| may_be_mistimed(&self.wrong_clocks, moment, true)) else { return 0 };
+        let sightings = self.watched.depots[self.depot].sightings.iter();
+        let shown = sightings.filter_map(|seen| Some((seen.from, seen.source.covered_to?)));
+        let near =
+            self.history.mistimed.iter().copied().chain(shown).filter(|it| (it.1 - log_time).abs() <= STALE_AFTER);
+        near.map(|(seen, time)| time - seen).max().unwrap_or(0).max(0)
+    }
+
     /// `reset_at` is the last covered time before the loss: nothing later was shown without it, and it never moves.
     fn check_reset(&self, Sighting { source, from, .. }: &Sighting, found: &mut Violations) {
         let History { reset_at, lost_at, .. } = *self.history;
         let right = match source.reset_at {
             None => !self.history.is_afresh(source.covered_to),
-            shown => shown == reset_at && shown <= lost_at.map(|at| at + LOG_TIME_SLACK) && shown <= source.covered_to,
+            shown => {
+                let latest = lost_at.map(|at| at + LOG_TIME_SLACK + self.lead(shown, at));
+                shown == reset_at && shown <= latest && shown <= source.covered_to
+            }
         };
         if !right {
             let name = self.name;
@@ -135,7 +149,7 @@ impl Case<'_> {
         let (name, home) = (self.name, self.fleet.depots[self.depot].home);
         let age = source.covered_to.map(|to| first - to);
         let ahead = age.is_some_and(|age| age < 0);
-        if age.is_some_and(|age| age < MAY_BE_STALE_AFTER - LOG_TIME_SLACK)
+        if age.is_some_and(|age| age + self.lead(source.covered_to, *from) < MAY_BE_STALE_AFTER - LOG_TIME_SLACK)
             && !may_be_mistimed(&self.wrong_clocks, *from, ahead)
         {
             found.add(Kind::WronglyStale, *from, || format!("{name} is stale too soon: {source:?}"));

@@ -211,3 +211,16 @@ fn a_wrong_year_excuses_no_rejection_and_no_time_that_is_years_out() {
     };
     assert_eq!([3_600_000, YEAR].map(answers_behind), [false, true]);
 }
+
+#[test]
+fn a_log_that_a_wrong_clock_left_ahead_may_turn_stale_sooner_by_that_much_and_no_more() {
+    let too_soon = |lead: Ms, was_wrong: bool| {
+        let mut run = HONEST.clone();
+        run.outages.extend(was_wrong.then(|| outage("r1", Fault::Clock, 1, 2)));
+        run.sent[1].mistimed.push((at(38) - lead, at(38)));
+        // d2 is covered to 39 s.
+        run.frames[43].sources[1].stale = true;
+        run.judge().violations.to_string().contains("stale too soon")
+    };
+    assert_eq!([(1750, true), (1749, true), (1750, false)].map(|(lead, it)| too_soon(lead, it)), [false, true, true]);
+}

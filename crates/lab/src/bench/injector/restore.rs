@@ -16,6 +16,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::bench::client::{Api, Node, Nodes, Role};
+use crate::bench::edits::Additions;
 use crate::bench::watcher::Watcher;
 use crate::check::observer::Event;
 
@@ -31,7 +32,7 @@ pub struct Restore {
     watcher: Arc<Watcher>,
     backup: JoinHandle<()>,
     /// Held while the roots are down, so that each edit of the queries comes clearly before the restore or after it.
-    turn: Option<OwnedMutexGuard<()>>,
+    turn: Option<OwnedMutexGuard<Additions>>,
 }
 
 impl Restore {
@@ -63,8 +64,9 @@ impl Restore {
     }
 
     /// Fills the empty folder of the first root, before any is started. Returns the proof, which waits for a root to answer.
-    pub async fn end(self, root: &Node) -> Result<impl Future<Output = Result<()>> + use<>> {
+    pub async fn end(mut self, root: &Node) -> Result<impl Future<Output = Result<()>> + use<>> {
         tokio::task::block_in_place(|| restore(root, &self.file))?;
+        self.turn.iter_mut().for_each(|additions| additions.restored());
         self.watcher.tell(Event::Restored).await;
         self.watcher.queries_changed.send_replace(());
         let Restore { roots, marker, .. } = self;
@@ -76,7 +78,8 @@ impl Restore {
 }
 
 async fn back_up(mut commands: Vec<tokio::process::Command>, roots: Vec<Api>, watcher: Arc<Watcher>, marker: String) {
-    let turn = watcher.turn.lock().await;
+    let mut turn = watcher.turn.lock().await;
+    turn.backed_up();
     watcher.tell(Event::BackingUp).await;
     for root in (0..roots.len()).cycle() {
         if let Ok(Ok(output)) = timeout(TURN_WITHIN / 3, commands[root].output()).await
