@@ -43,7 +43,9 @@ apart. Agreeing on the date is now enough to make a time eligible, and closer ag
 ## Certificates
 
 They last 825 days, so a clock three years fast refuses every peer that could correct it. Skipping the check of expiry would let old keys
-in everywhere. A node therefore distrusts its clock only when that says that its *own* certificate has ended. [SECURITY.md](../SECURITY.md) has the cost.
+in everywhere. A node therefore distrusts its clock only when that says that its *own* certificate has ended. At first it then went by the time
+at which its certificate was installed. That was wrong: certificates are issued together and so expire together, and every such node
+would have let every expired key in. It now goes by the network's time. [SECURITY.md](../SECURITY.md) has what remains.
 
 ## Unknowable windows
 

@@ -245,6 +245,11 @@ impl<M: Machine> Group<M> {
         self.0.health.fault().is_some()
     }
 
+    /// Whether its data has been opened, so that the state is at least that of its last snapshot.
+    pub fn is_open(&self) -> bool {
+        self.0.store.lock().is_some()
+    }
+
     /// Every member, with the reason if it is not doing its job or has just had to rebuild.
     pub fn troubles(&self) -> BTreeMap<String, Option<String>> {
         self.0.troubles.lock().clone()

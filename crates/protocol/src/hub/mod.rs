@@ -179,6 +179,11 @@ impl Hub {
         self.traffic
     }
 
+    /// The root's time, counted on since it was last heard.
+    pub fn root_time(&self) -> Option<Time> {
+        self.wall_offset.map(|offset| self.clock + offset)
+    }
+
     /// What it would tell a root that asked for the time.
     pub fn wall_clock(&self) -> Time {
         self.wall

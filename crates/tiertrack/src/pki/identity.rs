@@ -6,7 +6,7 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::time::SystemTime;
 
 use rustls::client::Resumption;
@@ -14,6 +14,7 @@ use rustls::crypto::{CryptoProvider, ring};
 use rustls::server::NoServerSessionStorage;
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tiertrack_query::Time;
 
 use super::verify::Expect;
 use super::{CA_FILE, CERT_FILE, Error, KEY_FILE, Peer, Role, read_authorities, read_pem};
@@ -28,6 +29,7 @@ struct Shared {
     folder: PathBuf,
     provider: Arc<CryptoProvider>,
     current: Mutex<(Stamps, Loaded)>,
+    network_time: OnceLock<Box<dyn Fn() -> Option<Time> + Send + Sync>>,
 }
 
 /// Tells whether any of the three files has been replaced or rewritten.
@@ -51,7 +53,13 @@ impl Identity {
             ..super::provider()
         });
         let current = Mutex::new((stamps(folder), read(folder, role, name, &provider)?));
-        Ok(Self(Arc::new(Shared { folder: folder.into(), provider, current })))
+        Ok(Self(Arc::new(Shared { folder: folder.into(), provider, current, network_time: OnceLock::new() })))
+    }
+
+    /// Says where to find the latest time that the network is known to have reached. Peers are judged at that time if this
+    /// machine's clock is past the end of its own certificate. While it gives `None`, listeners go by the clock all the same.
+    pub fn set_network_time(&self, source: impl Fn() -> Option<Time> + Send + Sync + 'static) {
+        assert!(self.0.network_time.set(Box::new(source)).is_ok(), "a node has one source of the network's time");
     }
 
     /// What this node's current certificate says.
@@ -88,14 +96,18 @@ impl Identity {
 
     fn parts(&self, role: Role, name: Option<String>) -> (Arc<SingleCertAndKey>, Arc<Expect>) {
         let Loaded { key, authorities, holder, installed } = self.current();
-        let own_life = installed..=holder.expires.try_into().unwrap_or(0);
+        let own_end = holder.expires.try_into().unwrap_or(0);
+        let network_time = self.0.network_time.get().and_then(|source| source());
+        let known_time = network_time.map(|time| installed.max((time / 1000).try_into().unwrap_or(0)));
+        // A node that knows no time at all must still be able to dial one that does.
+        let known_time = known_time.or(name.is_some().then_some(installed));
         let algorithms = self.0.provider.signature_verification_algorithms;
-        (key, Arc::new(Expect { authorities, algorithms, role, name, own_life }))
+        (key, Arc::new(Expect { authorities, algorithms, role, name, own_end, known_time }))
     }
 
     /// The files as they are now or, if those are unusable, as they last were when usable.
     fn current(&self) -> Loaded {
-        let Shared { folder, provider, current } = &*self.0;
+        let Shared { folder, provider, current, .. } = &*self.0;
         let (seen, loaded) = &mut *current.lock().unwrap_or_else(PoisonError::into_inner);
         let now = stamps(folder);
         if *seen != now {

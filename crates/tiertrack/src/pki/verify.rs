@@ -2,7 +2,6 @@
 //!
 //! Signatures and dates are left to rustls. This adds the role and name, in place of the host name that the web checks.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,8 +26,10 @@ pub(super) struct Expect {
     pub role: Role,
     /// A dialler knows which node it called. A listener takes any of the role.
     pub name: Option<String>,
-    /// From when this node's own certificate was installed until it ends, in Unix seconds.
-    pub own_life: RangeInclusive<u64>,
+    /// When this node's own certificate ends, in Unix seconds.
+    pub own_end: u64,
+    /// A time that has certainly come, in Unix seconds, if the node knows of one without its clock.
+    pub known_time: Option<u64>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -37,12 +38,11 @@ struct Unexpected(Role, String);
 
 impl Expect {
     /// A clock by which this node's own certificate has ended may be years fast, and would keep it from every peer that
-    /// could tell it the time. It then goes by the last time that it can be sure of. If its clock is right, peers refuse it.
+    /// could tell it the time. It then goes by the network's time. If its clock is right, that is the same time, so nodes
+    /// whose certificates expire together do not let each other in.
     fn credible(&self, now: UnixTime) -> UnixTime {
-        match now.as_secs() > *self.own_life.end() {
-            true => now.min(UnixTime::since_unix_epoch(Duration::from_secs(*self.own_life.start()))),
-            false => now,
-        }
+        let known = self.known_time.filter(|_| now.as_secs() > self.own_end);
+        known.map_or(now, |known| now.min(UnixTime::since_unix_epoch(Duration::from_secs(known))))
     }
 
     fn check(&self, der: &CertificateDer<'_>, now: UnixTime) -> Result<(), Error> {

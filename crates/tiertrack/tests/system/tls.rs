@@ -1,16 +1,19 @@
 //! Who gets a link and who does not. Each refusal is set beside a case that differs only in what is refused.
 
 use std::fs;
+use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use rustls::pki_types::ServerName;
 use tiertrack::link::{Dialer, Listener, Remote};
-use tiertrack::pki::{Identity, Peer, Role};
+use tiertrack::pki::{Authority, Identity, Peer, Role};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
-use crate::common::{Keys, Relay};
+use crate::common::wrong_clock::YEAR;
+use crate::common::{Keys, Network, Relay, now, until};
 
 /// Whom the listener admits when `dialer` calls, or why the dialler was turned away or gave up.
 async fn call(dialer: &Dialer, listener: &mut Listener, hub: &Remote) -> Result<Peer, String> {
@@ -108,6 +111,50 @@ async fn an_expired_certificate_is_refused_until_it_is_renewed_in_place() {
         keys.authority.renew(1, &keys.folder(name)).unwrap();
         assert_eq!(call(&depot, &mut listener, &hub).await.unwrap().serial, serial);
     }
+}
+
+/// Makes a certificate one that was installed a year ago and ended yesterday.
+fn age(authority: &Authority, folder: &Path) {
+    authority.renew(-1, folder).unwrap();
+    let file = fs::File::open(folder.join("cert.pem")).unwrap();
+    file.set_modified(SystemTime::now() - Duration::from_millis(YEAR as u64)).unwrap();
+}
+
+#[tokio::test]
+async fn nodes_whose_certificates_have_both_ended_judge_each_other_at_the_networks_time() {
+    let (today, last_week) = (Some(now()), Some(now() - YEAR / 52));
+    for (hub_knows, depot_knows, refuser) in [
+        (last_week, last_week, None),
+        (today, last_week, Some("listener")),
+        (None, last_week, Some("listener")),
+        (last_week, today, Some("dialler")),
+    ] {
+        let keys = Keys::default();
+        let (identity, depot) = (keys.dialer(Role::Hub, "h1").identity, keys.dialer(Role::Depot, "d1"));
+        ["h1", "d1"].into_iter().for_each(|name| age(&keys.authority, &keys.folder(name)));
+        identity.set_network_time(move || hub_knows);
+        depot.identity.set_network_time(move || depot_knows);
+        let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), identity, Role::Depot).unwrap();
+        let hub = Remote { name: "h1".into(), address: listener.address().to_string() };
+        let outcome = call(&depot, &mut listener, &hub).await;
+        match refuser {
+            Some(by) => assert_refused(outcome, by, "xpired"),
+            None => assert_eq!(outcome.unwrap().name, "d1"),
+        }
+    }
+}
+
+#[test]
+fn a_root_whose_certificate_has_expired_admits_no_hub_whose_certificate_has_too() {
+    let mut network = Network::start();
+    let authority = Authority::open(&network.folder().authority()).unwrap();
+    let folders = ["r1", "h1"].map(|name| network.node(name).tls.clone());
+    folders.iter().for_each(|folder| age(&authority, folder));
+    network.restart("h1");
+    network.await_ready("h1");
+    until("the hub gives up hope of a root", || !network.is_ready("h1"));
+    folders.iter().for_each(|folder| drop(authority.renew(1, folder).unwrap()));
+    network.await_ready("h1");
 }
 
 #[tokio::test]

@@ -66,10 +66,12 @@ pub fn run(Args { node, hubs, retention, mqtt }: Args) -> anyhow::Result<()> {
 
     node::block_on(async {
         let stop = node::stop_signal()?;
-        let links = Links::new(Some((dialer, Role::Hub)), None);
+        let links = Links::new(Some((dialer.clone(), Role::Hub)), None);
         let mut registry = http::node_registry();
         links.register(&mut registry);
         let (task, handle) = DepotTask::new(depot, Metrics::register(&mut registry));
+        let log_time = handle.log_clock();
+        dialer.identity.set_network_time(move || Some(log_time()));
 
         let front = thread::Builder::new().name("front".into()).spawn(move || {
             node::block_on(async {

@@ -52,6 +52,12 @@ struct Shown {
     clock: AtomicI64,
 }
 
+impl Shown {
+    fn log_time(&self) -> Time {
+        clock::now().mono + self.clock.load(Relaxed)
+    }
+}
+
 #[derive(Clone)]
 pub struct Handle {
     calls: mpsc::Sender<Call>,
@@ -189,7 +195,13 @@ impl Handle {
     }
 
     pub fn log_time(&self) -> Time {
-        clock::now().mono + self.shown.clock.load(Relaxed)
+        self.shown.log_time()
+    }
+
+    /// Tells log time, as a handle does, but does not keep the task running.
+    pub fn log_clock(&self) -> impl Fn() -> Time + Send + Sync + use<> {
+        let shown = self.shown.clone();
+        move || shown.log_time()
     }
 
     /// The date for readings that come without one. Just after a start the clock may yet change, and that is waited for.

@@ -5,13 +5,16 @@
 mod readiness;
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use tiertrack_protocol::Traffic;
 use tiertrack_protocol::hub::{Config, Hub, Status};
+use tiertrack_query::Time;
 
 use crate::clock;
 use crate::http::{self, Server};
@@ -39,6 +42,9 @@ pub fn run(Args { node, listen, roots }: Args) -> anyhow::Result<()> {
         let stop = node::stop_signal()?;
         let dialer = node.dialer(Role::Hub)?;
         let mut registry = http::node_registry();
+        let root_time = Arc::<Mutex<Option<Time>>>::default();
+        let heard = root_time.clone();
+        dialer.identity.set_network_time(move || *heard.lock());
         let depots = Listener::bind(listen, dialer.identity.clone(), Role::Depot)?;
         let links = Links::new(Some((dialer, Role::Root)), Some(depots));
         links.register(&mut registry);
@@ -51,17 +57,18 @@ pub fn run(Args { node, listen, roots }: Args) -> anyhow::Result<()> {
         let config = Config { roots: roots.into_iter().map(Into::into).collect(), run: rand::random() };
         tokio::select! {
             () = stop => Ok(()),
-            () = drive(Hub::new(config, clock::now()), links, meters) => Ok(()),
+            () = drive(Hub::new(config, clock::now()), links, meters, &root_time) => Ok(()),
         }
     })
 }
 
-async fn drive(mut hub: Hub, mut links: Links, meters: Meters) {
+async fn drive(mut hub: Hub, mut links: Links, meters: Meters, root_time: &Mutex<Option<Time>>) {
     let mut root = None;
     loop {
         let arrival = links.next().await;
         links.apply(hub.step(clock::now(), arrival.event()));
         links.shun(hub.revoked());
+        *root_time.lock() = hub.root_time();
         let status = hub.status();
         meters.show(&status, hub.traffic());
         if status.root != root {

@@ -145,7 +145,7 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
     };
     let server = Server::bind(&args.node.http)?;
 
-    let (peers, office) = (Arc::new(Peers::new(dialer)), Arc::new(Office::default()));
+    let (peers, office) = (Arc::new(Peers::new(dialer.clone())), Arc::new(Office::default()));
     let clock = Arc::new(parking_lot::Mutex::new(SteadyClock::new(crate::clock::now())));
     let (stamper, wall) = (office.clone(), clock.clone());
     let (group, questions, member) = Group::new(Config {
@@ -161,6 +161,10 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
         stamp: Arc::new(move || stamper.stamp(&wall)),
     });
     let root = Root::new(args.node.name, group.clone(), clock);
+    // A root that has opened its data and found no time there has nothing to protect yet, and must let its leader in.
+    let state = group.clone();
+    let recorded = move || state.is_open().then(|| state.try_read(|state| state.0.recorded_time().unwrap_or(0)))?;
+    dialer.identity.set_network_time(recorded);
 
     let mut registry = http::node_registry();
     links.register(&mut registry);
