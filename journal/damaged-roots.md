@@ -58,7 +58,8 @@ A root rebuilds by replacing its own process, so no cache of the bad state survi
 
 - A root that goes wrong in memory answers until the next comparison. If it leads, and another root copies its snapshot in that
   time, the wrong state has a majority.
-- The layouts and the counts of peaks are not in the digest. A fault there is noticed only when it reaches the totals or what is saved.
+- The counts of peaks are not in the digest. A fault there is noticed only when it reaches the totals or what is saved.
+- Each comparison has every charter's digest but reads only a sixteenth of the charters, so damage to a layout in memory takes about 16 comparisons to notice.
 - An entry that no root can apply stops them all, with a clear message. Nothing skips it, so the way out is a fixed release or a backup.
 - After a crash, damage to the log's last write looks like a write that never finished. The witness tells them apart, except
   on a lone root whose machine also lost power.

@@ -1,7 +1,7 @@
 //! A digest of the state, by which roots check that they agree.
 //!
-//! It covers all that a snapshot holds, and the totals, since every answer is read from those. The rest of what is
-//! derived is left out: the layouts alone are most of a root's memory.
+//! It covers all that a snapshot holds, the totals, since every answer is read from those, and each charter's digest. The
+//! charters themselves are most of a root's memory, so each comparison reads only some of them, chosen by the version.
 
 use std::io::{BufWriter, Write};
 
@@ -10,14 +10,21 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use super::State;
 
+/// One charter in this many is read at each comparison.
+const CHARTER_STRIDE: usize = 16;
+
 impl State {
     /// Works out the digest of this moment, later. Commands wait as they do for a snapshot, and for a pass over the totals.
     pub fn digest(&self) -> impl FnOnce() -> u64 + Send + use<> {
         let (saved, totals) = (self.saved(), self.digest_of_totals());
+        let charters = self.index.charters.clone();
         move || {
+            let digests = Vec::from_iter(charters.iter().map(|charter| charter.digest));
+            let first = xxh3_64(&saved.version.to_le_bytes()) as usize % CHARTER_STRIDE;
+            let sample = Vec::from_iter(charters.iter().skip(first).step_by(CHARTER_STRIDE));
             // The state may be gigabytes, so it is hashed as it is encoded.
             let mut hasher = Xxh3Default::new();
-            let encoded = postcard::to_io(&(saved, totals), BufWriter::new(&mut hasher));
+            let encoded = postcard::to_io(&(saved, totals, digests, sample), BufWriter::new(&mut hasher));
             encoded.expect("the state can be serialised").flush().expect("hashing cannot fail");
             hasher.digest()
         }
@@ -37,5 +44,26 @@ impl State {
             xxh3_64(words.map(i128::to_le_bytes).as_flattened())
         };
         self.totals.iter().map(of_row).fold(0, u64::wrapping_add)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::Charter;
+    use crate::root::index::Index;
+
+    #[test]
+    fn a_charter_that_changed_by_itself_is_noticed_within_a_few_comparisons() {
+        let digest = |version, charter: &Charter| {
+            let mut index = Index::default();
+            index.charters.push(Arc::new(charter.clone()));
+            State { version, index: index.into(), ..State::default() }.digest()()
+        };
+        let (sound, changed) = (Charter::default(), Charter { revoked: [1].into(), ..Charter::default() });
+        assert!((0..100).any(|version| digest(version, &sound) != digest(version, &changed)));
+        assert_ne!(digest(0, &sound), digest(0, &Charter { digest: 1, ..Charter::default() }));
     }
 }
