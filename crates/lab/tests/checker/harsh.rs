@@ -224,3 +224,16 @@ fn a_log_that_a_wrong_clock_left_ahead_may_turn_stale_sooner_by_that_much_and_no
     };
     assert_eq!([(1750, true), (1749, true), (1750, false)].map(|(lead, it)| too_soon(lead, it)), [false, true, true]);
 }
+
+#[test]
+fn a_log_that_a_wrong_clock_left_ahead_may_be_reset_later_by_that_much_and_no_more() {
+    let too_late = |lead: Ms, was_wrong: bool| {
+        let mut run = HONEST.clone();
+        run.outages.extend(was_wrong.then(|| outage("r1", Fault::Clock, 1, 2)));
+        run.sent[3].mistimed.push((at(93) - lead, at(93)));
+        // d4 is reset at 94 s.
+        run.sent[3].loss.as_mut().unwrap().at = at(91);
+        run.judge().violations.to_string().contains("reset_at")
+    };
+    assert_eq!([(2750, true), (2749, true), (2750, false)].map(|(lead, it)| too_late(lead, it)), [false, true, true]);
+}

@@ -76,6 +76,22 @@ fn a_root_that_boots_years_out_misleads_no_depot_that_has_no_clock_of_its_own() 
     }
 }
 
+/// A depot that has yet to agree with a root cannot tell a root that is ahead from its own clock having stood still. So it
+/// is for the root to keep a wrong year to itself, whether its clock is wrong at boot or steps later.
+#[test]
+fn a_depot_that_has_just_started_with_a_true_clock_is_not_led_into_next_year() {
+    let (node, error) = (Node::Root(0), YEAR);
+    for fault in [Action::BootYearsOut { node, error }, Action::SetClock { node, error }] {
+        let mut world = network(1);
+        after(&mut world, fault, 0);
+        // These span the time that a root takes to believe a step.
+        for _ in 0..14 {
+            after(&mut world, Action::Reboot { depot: 0, error: 0 }, 60_000);
+            assert_current(&mut world);
+        }
+    }
+}
+
 #[test]
 fn a_depot_that_boots_days_ahead_with_a_hub_in_reach_keeps_true_time() {
     let mut world = network(1);
@@ -95,6 +111,7 @@ fn a_network_that_was_switched_off_for_a_month_takes_up_the_new_date() {
         let now = world.control.roots[0].clock.now(world.now).wall;
         assert!((world.control.time(world.now) - now).abs() < 2000);
         assert!(world.shown.1.current_rows && world.shown.0.sources.iter().all(|source| !source.stale));
+        assert!(world.shown.0.sources.iter().all(|source| source.covered_to > Some(now - 5000)));
         if true_clocks {
             assert_current(&mut world);
         }

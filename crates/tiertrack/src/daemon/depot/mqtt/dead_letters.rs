@@ -82,4 +82,21 @@ mod tests {
         assert!((60..130).contains(&times.len()));
         assert!(times.iter().copied().eq(200 - times.len() as i64..200));
     }
+
+    #[test]
+    fn a_flipped_bit_spoils_two_messages_at_most_and_later_ones_are_kept() {
+        let dir = tempfile::tempdir().unwrap();
+        let dead_letters = DeadLetters::new(dir.path());
+        let message = |time| Unusable::new(time, b"topic", b"payload", "why");
+        dead_letters.keep(&[0, 1, 2, 3].map(message)).unwrap();
+        dead_letters.keep(&[message(9)]).unwrap();
+        let sound = fs::read(&dead_letters.newer).unwrap();
+        for bit in 0..8 * (sound.len() / 5 * 4) {
+            let mut damaged = sound.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            fs::write(&dead_letters.newer, damaged).unwrap();
+            let listed = dead_letters.list().unwrap();
+            assert!(listed.len() >= 3 && listed.last().unwrap().time == 9, "bit {bit}");
+        }
+    }
 }
