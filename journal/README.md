@@ -46,6 +46,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [A log with damaged or trimmed readings](damaged-logs.md)
 - [Compressing the log](log-compression.md)
 - [Clients cannot hold up reports](depot-daemon.md)
+- [Readings that arrive out of order](back-fill.md): a design that is not built
 - [A depot's memory is mostly code](footprint.md)
 
 **Roots and their disks**

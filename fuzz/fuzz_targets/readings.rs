@@ -5,7 +5,8 @@ use libfuzzer_sys::fuzz_target;
 use tiertrack::daemon::depot::parse::{Precision, json, line_protocol};
 
 fuzz_target!(|body: &[u8]| {
-    for batch in [json(body, None), json(body, Some("s")), line_protocol(body, Precision::S, 0)].iter().flatten() {
+    let lines = line_protocol(body, Precision::S, 0, &|name| name.starts_with('s'));
+    for batch in [json(body, None), json(body, Some("s")), lines].iter().flatten() {
         assert!(batch.iter().flatten().all(|reading| reading.value.abs() <= 1_000_000_000_000));
     }
 });

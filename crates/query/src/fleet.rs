@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
+use tiertrack_mapping::{Definition, Problem};
 
 use crate::SensorNo;
 
@@ -13,7 +14,7 @@ const MAX_NAME: usize = 200;
 /// One mistake can spoil every row of a file, so only this many problems are listed.
 const MAX_PROBLEMS: usize = 50;
 
-/// `depots.csv`, `sensors.csv` and the optional `hubs.csv` (`hub,address`).
+/// `depots.csv`, `sensors.csv` and the optional `hubs.csv` (`hub,address`) and `mappings.toml`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Fleet {
     pub hubs: Vec<FleetHub>,
@@ -21,6 +22,9 @@ pub struct Fleet {
     pub depots: Vec<FleetDepot>,
     pub sensor_labels: Vec<String>,
     pub sensors: Vec<FleetSensor>,
+    /// The text of `mappings.toml`.
+    #[serde(default)]
+    pub mappings: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -68,9 +72,20 @@ pub(crate) enum Place {
     Depot(usize),
     SensorHeader,
     Sensor(usize),
+    /// A line of `mappings.toml`, counting from one.
+    Mappings(usize),
 }
 
 impl Fleet {
+    pub fn mapping_definitions(&self) -> Result<Vec<Definition>, Problems> {
+        self.parse_mappings().map_err(|problems| Problems(problems.into_iter().map(|it| it.message).collect()))
+    }
+
+    fn parse_mappings(&self) -> Result<Vec<Definition>, Vec<Problem>> {
+        let depots: HashSet<_> = self.depots.iter().map(|depot| depot.name.as_str()).collect();
+        tiertrack_mapping::parse_file(&self.mappings, &|name| depots.contains(name))
+    }
+
     /// Everything that is wrong with it. A fleet may come through the API, so this assumes nothing.
     pub(crate) fn flaws(&self) -> Vec<(Place, String)> {
         let mut flaws = Vec::new();
@@ -118,6 +133,8 @@ impl Fleet {
             ];
             note(Place::Sensor(row), checks.into_iter().collect());
         }
+        let problems = self.parse_mappings().err().into_iter().flatten();
+        flaws.extend(problems.map(|Problem { line, message }| (Place::Mappings(line), message)));
         flaws
     }
 }

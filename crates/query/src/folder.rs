@@ -97,7 +97,13 @@ fn read_fleet(dir: &Path, problems: &mut Vec<String>) -> Option<Fleet> {
         }
     }
 
-    let fleet = Fleet { hubs, depot_labels: depot_table.labels, depots, sensor_labels: sensor_table.labels, sensors };
+    let mappings_path = dir.join("mappings.toml");
+    let mappings = match fs::read_to_string(&mappings_path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => String::new(),
+        outcome => outcome.map_err(|error| problems.push(unreadable(&mappings_path, &error))).ok()?,
+    };
+    let (depot_labels, sensor_labels) = (depot_table.labels, sensor_table.labels);
+    let fleet = Fleet { hubs, depot_labels, depots, sensor_labels, sensors, mappings };
     for (place, flaw) in fleet.flaws() {
         let (path, line) = match place {
             Place::Hub(row) => hub_places[row],
@@ -105,6 +111,7 @@ fn read_fleet(dir: &Path, problems: &mut Vec<String>) -> Option<Fleet> {
             Place::Depot(row) => (&depot_table.path, depot_table.lines[row]),
             Place::SensorHeader => (&sensor_table.path, 1),
             Place::Sensor(row) => (&sensor_table.path, sensor_table.lines[row]),
+            Place::Mappings(line) => (&mappings_path, line),
         };
         problems.push(at(path, line, flaw));
     }

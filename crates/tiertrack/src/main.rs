@@ -20,6 +20,9 @@ enum Command {
     Generate(tiertrack::workload::generate::Args),
     /// Check a fleet folder and its queries without starting anything.
     Check(tiertrack::cli::check::Args),
+    /// Try a mapping on a sample message, or print a preset.
+    #[command(subcommand)]
+    Mapping(tiertrack::cli::mapping::Command),
     /// Start a small live network, or stage a failure in the one that is running.
     Demo(tiertrack::cli::launch::demo::Args),
     /// Run a whole network on this machine, each node as its own process.
@@ -58,6 +61,7 @@ fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Generate(args) => tiertrack::workload::generate::run(args),
         Command::Check(args) => tiertrack::cli::check::run(args),
+        Command::Mapping(command) => tiertrack::cli::mapping::run(command),
         Command::Demo(args) => tiertrack::cli::launch::demo::run(args),
         Command::Up(args) => tiertrack::cli::launch::up::run(args),
         Command::Deploy(args) => tiertrack::cli::launch::deploy::run(args),

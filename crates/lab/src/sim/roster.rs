@@ -123,6 +123,7 @@ impl Roster {
             depots: self.working_depots().map(depot).collect(),
             sensor_labels: vec!["kind".to_owned()],
             sensors: sensors.map(sensor).collect(),
+            mappings: String::new(),
         }
     }
 }

@@ -19,6 +19,7 @@ fn fleet<S: AsRef<str>>(depots: &[S], sensors: &[S]) -> Fleet {
     let depots: Vec<_> = depots.iter().map(split).map(|(name, hub, labels)| FleetDepot { name, hub, labels }).collect();
     let hubs: std::collections::BTreeSet<_> = depots.iter().map(|depot| depot.hub.clone()).collect();
     Fleet {
+        mappings: String::new(),
         hubs: hubs.into_iter().map(|name| FleetHub { name, address: None }).collect(),
         depot_labels: vec!["region".into()],
         depots,

@@ -2,4 +2,5 @@
 
 pub mod check;
 pub mod launch;
+pub mod mapping;
 pub mod operator;

@@ -19,6 +19,7 @@ mod intruders;
 mod large_replies;
 mod late_alarms;
 mod links;
+mod mappings;
 mod outages;
 mod page_with_chromium;
 mod prometheus;

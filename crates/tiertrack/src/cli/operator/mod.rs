@@ -11,7 +11,7 @@ mod export;
 pub mod fleet;
 mod queries;
 mod status;
-mod text;
+pub(super) mod text;
 pub mod token;
 mod units;
 

@@ -17,6 +17,7 @@ mod mqtt;
 pub mod offline;
 pub mod parse;
 mod task;
+mod vocabulary;
 
 use std::thread;
 use std::time::Duration;

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicI64};
 use std::time::{Duration, Instant};
 
-use arc_swap::ArcSwapOption;
+use arc_swap::{ArcSwap, ArcSwapOption};
 use tiertrack_log::{DiskLog, Lookup, Reader, Scrub};
 use tiertrack_protocol::Charter;
 use tiertrack_protocol::depot::{Depot, IntakeError, Receipt};
@@ -19,6 +19,7 @@ use tokio::sync::{mpsc, oneshot};
 use super::background::Background;
 use super::metrics::Metrics;
 use super::parse::Batch;
+use super::vocabulary::Vocabulary;
 use crate::clock;
 use crate::link::Links;
 
@@ -44,6 +45,7 @@ pub struct DepotTask {
 #[derive(Default)]
 struct Shown {
     charter: ArcSwapOption<Charter>,
+    vocabulary: ArcSwap<Vocabulary>,
     warm: AtomicBool,
     takes_readings: AtomicBool,
     /// Its last attempt to log or to report failed.
@@ -139,6 +141,7 @@ impl DepotTask {
         self.metrics.confirmed.set(status.confirmed.unwrap_or(0) / 1000);
         let shown = self.shown.charter.load().as_ref().map(|charter| charter.digest);
         if let Some(charter) = self.depot.charter().filter(|charter| Some(charter.digest) != shown) {
+            self.shown.vocabulary.store(Vocabulary::new(&charter.layout).into());
             self.shown.charter.store(Some(charter.clone()));
         }
     }
@@ -174,6 +177,10 @@ impl Handle {
     /// `None` until the depot has been admitted.
     pub fn charter(&self) -> Option<Arc<Charter>> {
         self.shown.charter.load_full()
+    }
+
+    pub fn vocabulary(&self) -> Arc<Vocabulary> {
+        self.shown.vocabulary.load_full()
     }
 
     pub fn is_ready(&self) -> bool {

@@ -20,7 +20,7 @@ fn each_kind_of_client_can_write() {
     }
     // Its influxdb output, and then Node-RED's InfluxDB 1 node.
     let basic = format!("Basic {}", BASE64_STANDARD.encode(format!("telegraf:{token}")));
-    let line = format!("t1 value=5i {}", s + 1);
+    let line = format!("t1 value=5i,battery=90 {}", s + 1);
     assert_eq!(post(&network, "/write?db=d&precision=s", &[("authorization", &basic)], line.as_bytes()).0, 204);
     let line = format!("t1 value=6 {}001", s + 1);
     assert_eq!(post(&network, &format!("/write?db=d&u=u&p={token}&precision=ms&rp="), &[], line.as_bytes()).0, 204);

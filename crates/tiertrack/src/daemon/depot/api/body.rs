@@ -40,7 +40,9 @@ pub async fn read_batch(
         let bytes = if zipped { unzip(&bytes)? } else { bytes };
         let batch = parse(&bytes).map_err(|bad| match bad {
             BadBody::TooMany => ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, bad),
-            BadBody::Json(_) | BadBody::Text(_) => ApiError::bad_request(format!("{:.300}", bad.to_string())),
+            BadBody::Json(_) | BadBody::Text(_) | BadBody::Unmappable(_) => {
+                ApiError::bad_request(format!("{:.300}", bad.to_string()))
+            }
         })?;
         account.hold(batch.bytes())?;
         Ok((batch, account))

@@ -5,6 +5,8 @@
 //! s17 value=4.25                       by the measurement, for the field `value`
 //! modbus s17=4.25,s18=true             by each other field's key
 //! ```
+//!
+//! Fields that name no sensor, such as `battery`, are left out of a line that has a reading without them.
 
 use influxdb_line_protocol::{FieldValue, ParsedLine, parse_lines};
 use serde::Deserialize;
@@ -45,7 +47,12 @@ impl Precision {
 }
 
 /// A line with no timestamp is given the time `now`.
-pub fn line_protocol(body: &[u8], precision: Precision, now: Time) -> Result<Batch, BadBody> {
+pub fn line_protocol(
+    body: &[u8],
+    precision: Precision,
+    now: Time,
+    is_sensor: &dyn Fn(&str) -> bool,
+) -> Result<Batch, BadBody> {
     let mut batch = Batch::default();
     for line in influxdb_line_protocol::split_lines(str::from_utf8(body)?) {
         if line.len() > MAX_LINE {
@@ -53,7 +60,10 @@ pub fn line_protocol(body: &[u8], precision: Precision, now: Time) -> Result<Bat
             continue;
         }
         match parse_lines(line.trim_end_matches('\r')).next() {
-            Some(Ok(line)) => push(&mut batch, &line, line.timestamp.map_or(now, |stamp| precision.to_millis(stamp)))?,
+            Some(Ok(line)) => {
+                let time = line.timestamp.map_or(now, |stamp| precision.to_millis(stamp));
+                push(&mut batch, &line, time, is_sensor)?;
+            }
             Some(Err(_)) => batch.push(Err(Flaw::Line))?,
             None => {}
         }
@@ -61,7 +71,7 @@ pub fn line_protocol(body: &[u8], precision: Precision, now: Time) -> Result<Bat
     Ok(batch)
 }
 
-fn push(batch: &mut Batch, line: &ParsedLine, time: Time) -> Result<(), BadBody> {
+fn push(batch: &mut Batch, line: &ParsedLine, time: Time, is_sensor: &dyn Fn(&str) -> bool) -> Result<(), BadBody> {
     let reading = |sensor, field| Ok(Incoming { sensor, time, value: value(field)? });
     if let Some(sensor) = line.tag_value("sensor") {
         let field = match line.field_set.as_slice() {
@@ -70,10 +80,16 @@ fn push(batch: &mut Batch, line: &ParsedLine, time: Time) -> Result<(), BadBody>
         };
         return batch.push(field.ok_or(Flaw::Fields).and_then(|field| reading(sensor.as_str(), field)));
     }
-    line.field_set.iter().try_for_each(|(key, field)| {
-        let sensor = if key.as_str() == "value" { &line.series.measurement } else { key };
-        batch.push(reading(sensor.as_str(), field))
-    })
+    let is_meant = |key: &str| key == "value" || is_sensor(key);
+    let has_reading = line.field_set.iter().any(|(key, _)| is_meant(key));
+    for (key, field) in &line.field_set {
+        match key.as_str() {
+            "value" => batch.push(reading(line.series.measurement.as_str(), field))?,
+            key if has_reading && !is_meant(key) => batch.note_extra(key),
+            key => batch.push(reading(key, field))?,
+        }
+    }
+    Ok(())
 }
 
 fn value(field: &FieldValue) -> Result<i64, Flaw> {
@@ -107,6 +123,14 @@ mod tests {
             Err(Flaw::Line),
             Err(Flaw::Range),
         ];
-        assert_eq!(items(&line_protocol(body.as_bytes(), Precision::Ns, 55).unwrap()), expected);
+        assert_eq!(items(&line_protocol(body.as_bytes(), Precision::Ns, 55, &|_| true).unwrap()), expected);
+    }
+
+    #[test]
+    fn extra_fields_are_left_out_unless_the_line_has_nothing_else() {
+        let body = b"s1 value=1,battery=90,state=\"ok\"\nmodbus rssi=-70,s2=2\nmodbus typo=3";
+        let batch = line_protocol(body, Precision::Ns, 5, &|name| name == "s2").unwrap();
+        assert_eq!(items(&batch), [Ok(("s1", 5, 1000)), Ok(("s2", 5, 2000)), Ok(("typo", 5, 3000))]);
+        assert_eq!(Vec::from_iter(batch.extras), ["battery", "rssi", "state"]);
     }
 }

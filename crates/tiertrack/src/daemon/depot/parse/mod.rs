@@ -6,15 +6,22 @@
 mod decimal;
 mod json;
 mod lines;
+mod mapped;
 
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 
 pub use decimal::Thousandths;
 pub use json::json;
 pub use lines::{Precision, line_protocol};
+pub use mapped::mapped;
 use tiertrack_log::MAX_BATCH;
+use tiertrack_mapping::{BadReading, Unusable};
 use tiertrack_protocol::depot::Incoming;
 use tiertrack_query::Time;
+
+/// A batch remembers the names of this many fields that are not sensors.
+const MOST_EXTRAS: usize = 64;
 
 /// Why one item is not a reading.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -33,6 +40,8 @@ pub enum Flaw {
     Line,
     #[error("a line with a `sensor` tag needs a field named `value`, or only one field")]
     Fields,
+    #[error(transparent)]
+    Mapped(#[from] BadReading),
 }
 
 /// Why a whole body is refused.
@@ -44,25 +53,31 @@ pub enum BadBody {
     Text(#[from] std::str::Utf8Error),
     #[error("a batch holds at most {MAX_BATCH} readings; split it")]
     TooMany,
+    #[error(transparent)]
+    Unmappable(#[from] Unusable),
 }
 
 struct Item {
     sensor: Range<usize>,
     time: Time,
     value: i64,
+    /// It came without a time, so [`Batch::date`] gives it one.
+    is_undated: bool,
 }
 
-/// Readings in order, some perhaps flawed. It owns its data, so it can cross threads, in two allocations.
+/// Readings in order, some perhaps flawed. It owns its data, so it can cross threads.
 #[derive(Default)]
 pub struct Batch {
     names: String,
     items: Vec<Result<Item, Flaw>>,
+    /// Fields that came beside the readings, such as `battery`, and that name no sensor.
+    pub extras: BTreeSet<String>,
 }
 
 impl Batch {
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Result<Incoming<'_>, Flaw>> {
         self.items.iter().map(|item| match item {
-            Ok(Item { sensor, time, value }) => {
+            Ok(Item { sensor, time, value, .. }) => {
                 Ok(Incoming { sensor: &self.names[sensor.clone()], time: *time, value: *value })
             }
             Err(flaw) => Err(*flaw),
@@ -81,9 +96,31 @@ impl Batch {
         self.items.push(item.map(|Incoming { sensor, time, value }| {
             let start = self.names.len();
             self.names.push_str(sensor);
-            Item { sensor: start..self.names.len(), time, value }
+            Item { sensor: start..self.names.len(), time, value, is_undated: false }
         }));
         Ok(())
+    }
+
+    pub fn is_undated(&self, index: usize) -> bool {
+        self.items[index].as_ref().is_ok_and(|item| item.is_undated)
+    }
+
+    /// Gives the time `now` to each reading that came without one. A broker hands over its backlog in a burst, so where
+    /// that would not be after the sensor's reading before, it is one millisecond after that instead.
+    pub fn date(&mut self, now: Time, last_logged: impl Fn(&str) -> Option<Time>) {
+        let mut lasts = HashMap::new();
+        for item in self.items.iter_mut().flatten().filter(|item| item.is_undated) {
+            let name = &self.names[item.sensor.clone()];
+            let last = lasts.entry(name).or_insert_with(|| last_logged(name).unwrap_or(0));
+            item.time = now.max(*last + 1);
+            *last = item.time;
+        }
+    }
+
+    fn note_extra(&mut self, name: &str) {
+        if self.extras.len() < MOST_EXTRAS {
+            self.extras.insert(format!("{name:.200}"));
+        }
     }
 }
 
@@ -103,7 +140,7 @@ mod tests {
     proptest! {
         #[test]
         fn no_input_panics(bytes in prop_oneof![any::<Vec<u8>>(), NEARLY_VALID.prop_map(String::into_bytes)]) {
-            for batch in [json(&bytes, None), json(&bytes, Some("s")), line_protocol(&bytes, Precision::H, 0)] {
+            for batch in [json(&bytes, None), json(&bytes, Some("s")), line_protocol(&bytes, Precision::H, 0, &|_| false)] {
                 prop_assert!(batch.map_or(0, |batch| items(&batch).len()) <= bytes.len());
             }
         }

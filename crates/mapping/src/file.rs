@@ -1,0 +1,82 @@
+//! Reads `mappings.toml`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use toml::{Spanned, Table, Value};
+
+use crate::Mapping;
+
+/// Each is the body of a table. A mapping that names one has its keys, unless it sets them itself.
+pub const PRESETS: [(&str, &str); 3] = [
+    ("chirpstack", include_str!("../presets/chirpstack.toml")),
+    ("the-things-stack", include_str!("../presets/the-things-stack.toml")),
+    ("zigbee2mqtt", include_str!("../presets/zigbee2mqtt.toml")),
+];
+
+/// A mapping that has been checked, in the form in which it is kept and sent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Definition {
+    pub name: String,
+    /// The depots that use it, or `None` for all.
+    pub depots: Option<Vec<String>>,
+    /// For [`crate::Mappings::load`]. It has no comments and names no preset.
+    pub text: Arc<str>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Problem {
+    pub line: usize,
+    pub message: String,
+}
+
+/// The mappings in the order of the file. `is_depot` says whether the fleet has a depot of that name.
+pub fn parse_file(text: &str, is_depot: &dyn Fn(&str) -> bool) -> Result<Vec<Definition>, Vec<Problem>> {
+    let line = |offset| 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
+    let tables: BTreeMap<Spanned<String>, Table> = toml::from_str(text).map_err(|error| {
+        let message = format!("{}; each mapping is a table", error.message());
+        vec![Problem { line: line(error.span().unwrap_or_default().start), message }]
+    })?;
+    let mut tables = Vec::from_iter(tables);
+    tables.sort_by_key(|(name, _)| name.span().start);
+
+    let (mut definitions, mut problems) = (Vec::new(), Vec::new());
+    for (name, table) in tables {
+        match define(name.get_ref(), table, is_depot) {
+            Ok(definition) => definitions.push(definition),
+            Err(why) => {
+                problems.push(Problem { line: line(name.span().start), message: format!("mapping `{name}`: {why}") })
+            }
+        }
+    }
+    if problems.is_empty() { Ok(definitions) } else { Err(problems) }
+}
+
+fn define(name: &str, mut table: Table, is_depot: &dyn Fn(&str) -> bool) -> Result<Definition, String> {
+    let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
+    if !(1..=100).contains(&name.len()) || !name.bytes().all(is_plain) {
+        return Err("its name is part of a URL; use up to 100 letters, digits, `-` and `_`".into());
+    }
+    let depots: Option<Vec<String>> =
+        table.remove("depots").map(Value::try_into).transpose().map_err(|_| "`depots` must be a list of names")?;
+    if let Some(unknown) = depots.iter().flatten().find(|depot| !is_depot(depot)) {
+        return Err(format!("there is no depot named `{unknown}`; list that depot, or drop it from `depots`"));
+    }
+    if let Some(wanted) = table.remove("preset") {
+        let Some((_, preset)) = PRESETS.iter().find(|(name, _)| wanted.as_str() == Some(name)) else {
+            return Err(format!(
+                "there is no preset {wanted}; use one of {}",
+                PRESETS.map(|(name, _)| name).join(", ")
+            ));
+        };
+        table = preset.parse::<Table>().expect("presets are valid").into_iter().chain(table).collect();
+    }
+    // TOML has no null, so this is how a preset's key is taken away.
+    table.retain(|_, value| value.as_bool() != Some(false));
+
+    let mapping: Mapping = table.try_into().map_err(|error: toml::de::Error| error.message().to_owned())?;
+    mapping.check()?;
+    let text = serde_json::to_string(&(name, mapping)).expect("a mapping can be serialised");
+    Ok(Definition { name: name.to_owned(), depots, text: text.into() })
+}

@@ -1,0 +1,67 @@
+//! A sensor's name with gaps to fill in, such as `{deviceInfo.deviceName}/{key}`.
+
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use crate::path::Path;
+use crate::{BadReading, Captures};
+
+/// Stands for the key of the value that is being read.
+pub(crate) const KEY: &str = "key";
+/// As in a fleet.
+const LONGEST_NAME: usize = 200;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub(crate) struct Template {
+    /// Each gap, after the text that comes before it.
+    gaps: Vec<(String, Path)>,
+    tail: String,
+}
+
+impl TryFrom<String> for Template {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Template, String> {
+        let (mut gaps, mut rest) = (Vec::new(), text.as_str());
+        while let Some((before, after)) = rest.split_once('{') {
+            let (gap, after) = after.split_once('}').ok_or_else(|| format!("{text:?} has a `{{` with no `}}`"))?;
+            gaps.push((before.to_owned(), Path::from(gap.to_owned())));
+            rest = after;
+        }
+        Ok(Template { gaps, tail: rest.to_owned() })
+    }
+}
+
+impl From<Template> for String {
+    fn from(Template { gaps, tail }: Template) -> String {
+        gaps.iter().map(|(before, gap)| format!("{before}{{{gap}}}")).chain([tail]).collect()
+    }
+}
+
+impl Template {
+    pub fn uses(&self, name: &str) -> bool {
+        self.gaps.iter().any(|(_, gap)| gap.as_str() == name)
+    }
+
+    /// A gap takes the value's key, or else a capture of that name, or else what is at that path in the record.
+    pub fn fill(&self, key: &str, captures: &Captures, record: &Value) -> Result<String, BadReading> {
+        let mut name = String::new();
+        let mut push = |part: &str| {
+            let fits = name.len() + part.len() <= LONGEST_NAME;
+            fits.then(|| name.push_str(part)).ok_or(BadReading::Sensor)
+        };
+        for (before, gap) in &self.gaps {
+            push(before)?;
+            let mut named = [(KEY, key)].into_iter().chain(captures.iter().copied());
+            match (named.find(|(name, _)| *name == gap.as_str()), gap.get(record)) {
+                (Some((_, text)), _) => push(text)?,
+                (None, Some(Value::String(text))) => push(text)?,
+                (None, Some(Value::Number(number))) => push(&number.to_string())?,
+                (None, _) => return Err(BadReading::Sensor),
+            }
+        }
+        push(&self.tail)?;
+        Ok(name)
+    }
+}

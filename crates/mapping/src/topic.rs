@@ -1,0 +1,105 @@
+//! MQTT topic filters whose wildcards may have names: `site/+room/#device`.
+
+use serde::{Deserialize, Serialize};
+
+/// The names of a pattern's wildcards, each with what it matched.
+pub type Captures<'a> = Vec<(&'a str, &'a str)>;
+
+/// `+` matches one level, and `#` one or more. Unlike in a filter, levels may follow the `#`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub(crate) struct Pattern(String);
+
+impl TryFrom<String> for Pattern {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Pattern, String> {
+        let is_misplaced = |level: &str| level.chars().skip(1).any(|c| matches!(c, '+' | '#'));
+        if text.is_empty() || text.len() > 1024 || text.contains(char::is_control) {
+            Err(format!("{text:?} is not a topic; use 1 to 1,024 bytes and no control characters"))
+        } else if text.split('/').any(is_misplaced) || text.matches('#').count() > 1 {
+            Err(format!("{text:?} is not a topic pattern; `+` and `#` must start a level, and one `#` is the most"))
+        } else {
+            Ok(Pattern(text))
+        }
+    }
+}
+
+impl From<Pattern> for String {
+    fn from(pattern: Pattern) -> String {
+        pattern.0
+    }
+}
+
+impl Pattern {
+    pub fn matches<'a>(&'a self, topic: &'a str) -> Option<Captures<'a>> {
+        let (mut captures, mut rest) = (Vec::new(), Some(topic));
+        let mut levels = self.0.split('/');
+        while let Some(level) = levels.next() {
+            let text = rest?;
+            // A `#` takes all but the levels that the rest of the pattern needs.
+            let taken =
+                if level.starts_with('#') { text.split('/').count().checked_sub(levels.clone().count())? } else { 1 };
+            let end = text.match_indices('/').nth(taken.checked_sub(1)?).map_or(text.len(), |(at, _)| at);
+            rest = text.get(end + 1..);
+            match level.strip_prefix(['+', '#']) {
+                Some(name) => captures.push((name, &text[..end])),
+                None if level == &text[..end] => {}
+                None => return None,
+            }
+        }
+        rest.is_none().then_some(captures)
+    }
+
+    /// What to subscribe to.
+    pub fn filter(&self) -> String {
+        let levels = self.0.split('/').map(|level| if level.starts_with(['+', '#']) { &level[..1] } else { level });
+        let mut filter = levels.collect::<Vec<_>>().join("/");
+        filter.truncate(filter.find('#').map_or(filter.len(), |at| at + 1));
+        filter
+    }
+}
+
+/// The filters in order, less any that another includes. A broker may send a message once for each filter that it matches.
+pub fn without_overlap(filters: impl IntoIterator<Item = String>) -> Vec<String> {
+    let all = std::collections::BTreeSet::from_iter(filters);
+    all.iter().filter(|&own| !all.iter().any(|other| other != own && includes(other, own))).cloned().collect()
+}
+
+fn includes(wide: &str, narrow: &str) -> bool {
+    // A leading wildcard does not match a topic that starts with `$`.
+    if wide.starts_with(['+', '#']) && narrow.starts_with('$') {
+        return false;
+    }
+    let mut narrow = narrow.split('/');
+    for level in wide.split('/') {
+        match (level, narrow.next()) {
+            ("#", _) => return true,
+            ("+", Some(other)) if other != "#" => {}
+            (_, other) if other == Some(level) => {}
+            _ => return false,
+        }
+    }
+    narrow.next().is_none()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn wildcards_capture_levels() {
+        let pattern = Pattern::try_from("site/+room/#device/state".to_owned()).unwrap();
+        assert_eq!(pattern.matches("site/a/b/c/state").unwrap(), [("room", "a"), ("device", "b/c")]);
+        for topic in ["site/a/state", "site/a/b", "site/a/b/state/x", "other/a/b/state", "site", ""] {
+            assert_eq!(pattern.matches(topic), None, "{topic}");
+        }
+        assert_eq!(pattern.filter(), "site/+/#");
+    }
+
+    #[test]
+    fn a_filter_that_another_includes_is_dropped() {
+        let filters = ["a/b", "a/+", "a/+", "a/b/c", "x/#", "x/+/y", "x"].map(String::from);
+        assert_eq!(without_overlap(filters), ["a/+", "a/b/c", "x/#"]);
+    }
+}

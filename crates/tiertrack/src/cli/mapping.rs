@@ -1,0 +1,114 @@
+//! `tiertrack mapping`: runs a depot's own parser on one message, without starting anything.
+
+use std::collections::HashSet;
+use std::io::{self};
+use std::path::PathBuf;
+
+use anyhow::{Context, bail, ensure};
+use clap::builder::PossibleValuesParser;
+use tiertrack_mapping::{Mappings, PRESETS, Route};
+use tiertrack_protocol::YEAR_2000;
+
+use super::operator::text::table;
+use crate::daemon::depot::parse::{self, Thousandths};
+use crate::{clock, utc};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Show the readings that a fleet's mappings find in a message. Fails if any would be rejected.
+    Try(Trial),
+    /// Print what a preset sets.
+    Preset {
+        #[arg(value_parser = PossibleValuesParser::new(PRESETS.map(|(name, _)| name)))]
+        name: String,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Trial {
+    /// The fleet folder, with its mappings.toml.
+    dir: PathBuf,
+    /// The message. By default, it is read from standard input.
+    message: Option<String>,
+    /// The MQTT topic that it is published on.
+    #[arg(long, required_unless_present = "webhook")]
+    topic: Option<String>,
+    /// The mapping whose webhook it is posted to.
+    #[arg(long, value_name = "NAME", conflicts_with = "topic")]
+    webhook: Option<String>,
+    /// Use only this depot's mappings and sensors.
+    #[arg(long, value_name = "NAME")]
+    depot: Option<String>,
+}
+
+pub fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Try(trial) => try_message(trial),
+        Command::Preset { name } => {
+            PRESETS.iter().filter(|preset| preset.0 == name).for_each(|preset| print!("{}", preset.1));
+            Ok(())
+        }
+    }
+}
+
+fn try_message(Trial { dir, message, topic, webhook, depot }: Trial) -> anyhow::Result<()> {
+    let fleet = tiertrack_query::load(&dir)?.0;
+    let is_chosen = |name: &String| depot.as_ref().is_none_or(|depot| depot == name);
+    ensure!(fleet.depots.iter().any(|it| is_chosen(&it.name)), "the fleet has no such depot");
+    let definitions = fleet.mapping_definitions()?;
+    let used = definitions.iter().filter(|it| it.depots.as_ref().is_none_or(|depots| depots.iter().any(is_chosen)));
+    let (mappings, _) = Mappings::load(used.map(|definition| &*definition.text));
+    let sensors: HashSet<_> = fleet.sensors.iter().filter(|it| is_chosen(&it.depot)).map(|it| &*it.name).collect();
+
+    let (mapping, captures) = match (topic.as_deref().map(|topic| mappings.route(topic)), webhook) {
+        (Some(Route::Mapped(mapping, captures)), _) => (mapping, captures),
+        (Some(Route::Ignored), _) => {
+            println!("No readings: the topic is in a mapping's `ignore`.");
+            return Ok(());
+        }
+        (Some(Route::Unmapped), _) => bail!("no mapping has a `topic` that matches this one"),
+        (None, name) => {
+            let mapping = name.and_then(|name| mappings.webhook(&name));
+            (mapping.context("no mapping of that name has `webhook = true`")?, Vec::new())
+        }
+    };
+    let message = match message {
+        Some(text) => text.into_bytes(),
+        None => io::read_to_string(io::stdin())?.into_bytes(),
+    };
+    let batch = parse::mapped(mapping, &captures, &message, &|name| sensors.contains(name))?;
+
+    let (mut rows, mut rejected) = (Vec::new(), 0);
+    for (index, item) in batch.iter().enumerate() {
+        let (fields, refusal) = match item {
+            Ok(reading) => {
+                let time = if batch.is_undated(index) { "on arrival".to_owned() } else { utc::rfc3339(reading.time) };
+                let refusal = if !sensors.contains(reading.sensor) {
+                    Some("there is no such sensor".to_owned())
+                } else {
+                    let is_dated_well = (YEAR_2000..=clock::now().wall + 60_000).contains(&reading.time);
+                    (!is_dated_well && !batch.is_undated(index))
+                        .then(|| "it is before 2000, or in the future".to_owned())
+                };
+                ([reading.sensor.to_owned(), time, Thousandths(reading.value).to_string()], refusal)
+            }
+            Err(flaw) => (["-"; 3].map(String::from), Some(flaw.to_string())),
+        };
+        rejected += usize::from(refusal.is_some());
+        let [sensor, time, value] = fields;
+        rows.push([sensor, time, value, refusal.map_or("accepted".to_owned(), |why| format!("rejected: {why}"))]);
+    }
+    match rows.is_empty() {
+        true => println!("No readings."),
+        false => print!("{}", table(["sensor", "time", ">value", "outcome"], rows)),
+    }
+    if !batch.extras.is_empty() {
+        let names = Vec::from_iter(batch.extras.iter().map(|name| name.escape_debug().to_string()));
+        println!("Left out, because they are not in sensors.csv: {}.", names.join(", "));
+    }
+    if (0..batch.iter().len()).any(|index| batch.is_undated(index)) {
+        println!("The message has no time, so it would count twice if it were delivered twice.");
+    }
+    ensure!(rejected == 0, "{rejected} of its readings would be rejected");
+    Ok(())
+}

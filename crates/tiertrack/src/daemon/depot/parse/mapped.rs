@@ -1,0 +1,27 @@
+//! Messages in a gateway's own shape, read by one of the fleet's mappings.
+
+use tiertrack_mapping::{Captures, Extracted, Mapping};
+use tiertrack_protocol::depot::Incoming;
+
+use super::{BadBody, Batch, Flaw, decimal};
+
+pub fn mapped(
+    mapping: &Mapping,
+    captures: &Captures,
+    message: &[u8],
+    is_sensor: &dyn Fn(&str) -> bool,
+) -> Result<Batch, BadBody> {
+    let (extraction, mut batch) = (mapping.extract(captures, message, is_sensor)?, Batch::default());
+    extraction.extras.iter().for_each(|name| batch.note_extra(name));
+    for reading in &extraction.readings {
+        batch.push(reading.as_ref().map_err(|&bad| Flaw::from(bad)).and_then(
+            |Extracted { sensor, time, value }| {
+                Ok(Incoming { sensor, time: time.unwrap_or(0), value: decimal::value(value)? })
+            },
+        ))?;
+        if let (Ok(Extracted { time: None, .. }), Some(Ok(item))) = (reading, batch.items.last_mut()) {
+            item.is_undated = true;
+        }
+    }
+    Ok(batch)
+}
