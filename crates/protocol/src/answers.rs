@@ -51,7 +51,10 @@ pub struct Answer {
     /// Changes when the query does. Rows with different ids belong to different answers.
     pub id: u32,
     pub since: Option<i64>,
-    /// By window, then in an order of groups that is only ever appended to.
+    /// Whether it is a ranking, whose rows come and go, and so are always sent whole.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub ranked: bool,
+    /// By window, then in an order of groups that is only ever appended to. A ranking has its first place first.
     pub rows: Vec<Row>,
 }
 
@@ -67,6 +70,9 @@ pub struct Row {
     #[serde(serialize_with = "plain_number")]
     pub high: Option<f64>,
     pub settled: bool,
+    /// Only in a ranking: whether the row certainly belongs in it. Otherwise groups that are left out may truly beat it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub certain: Option<bool>,
     /// Newer data cannot yet be proved within bound, so the row keeps its last value and its last coverage.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub held: bool,

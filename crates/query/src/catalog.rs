@@ -6,6 +6,7 @@ use std::thread;
 
 use serde::{Deserialize, Serialize};
 
+use crate::condition::Label;
 use crate::matcher::Matcher;
 use crate::query::Flaw;
 use crate::sql::Schema;
@@ -138,6 +139,16 @@ impl Catalog {
         Compiler::new(self, 0)
     }
 
+    /// One of the labels of a depot's sensor.
+    pub(crate) fn label<'a>(&'a self, depot: &'a DepotEntry, sensor: usize, label: Label) -> &'a str {
+        match label {
+            Label::Sensor => &depot.sensors[sensor].name,
+            Label::Depot => &depot.name,
+            Label::OfSensor(column) => &self.label_sets[depot.label_sets[sensor]][column],
+            Label::OfDepot(column) => &depot.labels[column],
+        }
+    }
+
     fn has_room(&self) -> Result<(), Flaw> {
         if self.queries.len() < MAX_QUERIES {
             return Ok(());
@@ -167,6 +178,8 @@ impl Catalog {
 }
 
 pub(crate) fn too_many_groups() -> Flaw {
-    let message = format!("it would have over {MAX_GROUPS} groups; narrow its WHERE, or group by fewer columns");
+    let message = format!(
+        "it would have over {MAX_GROUPS} groups; narrow its WHERE, group by fewer columns, or rank sensors with LIMIT"
+    );
     Flaw { key: "sql", message }
 }

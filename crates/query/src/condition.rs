@@ -4,10 +4,12 @@
 //! all there is to SQL's three-valued logic here.
 
 use std::cmp::Ordering;
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Predicate;
+use crate::predicate::Number;
+use crate::{MAX_VALUE, Predicate};
 
 /// A column that holds text.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -19,7 +21,7 @@ pub(crate) enum Label {
 }
 
 /// Which orderings of a column against a constant make a comparison true.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Comparison {
     pub less: bool,
     pub equal: bool,
@@ -40,6 +42,15 @@ impl Comparison {
         Comparison { less: self.less != negate, equal: self.equal != negate, greater: self.greater != negate }
     }
 
+    /// The readings whose `column` compares like this with `number`.
+    pub fn against(self, column: Number, number: f64) -> Predicate {
+        let (equal, greater) = (least(|value| value >= number), least(|value| value > number));
+        [(self.less, i64::MIN, equal), (self.equal, equal, greater), (self.greater, greater, i64::MAX)]
+            .into_iter()
+            .filter(|(accepted, ..)| *accepted)
+            .fold(Predicate::constant(false), |whole, (_, from, to)| whole.or(&Predicate::range(column, from, to)))
+    }
+
     fn accepts(self, ordering: Ordering) -> bool {
         match ordering {
             Ordering::Less => self.less,
@@ -49,13 +60,33 @@ impl Comparison {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// The least count of thousandths whose value passes a rising test. Searching with the same floating-point comparison
+/// that SQLite makes leaves no rounding to argue about.
+fn least(passes: impl Fn(f64) -> bool) -> i64 {
+    let (mut low, mut high) = (-MAX_VALUE, MAX_VALUE + 1);
+    while low < high {
+        let middle = low + (high - low) / 2;
+        if passes(middle as f64 / 1000.0) { high = middle } else { low = middle + 1 }
+    }
+    low
+}
+
+/// What SQLite turns text into when it is compared with a number. `None` if it stays text, which sorts after every number.
+pub(crate) fn as_number(text: &str) -> Option<f64> {
+    let text = text.trim_matches([' ', '\t', '\n', '\x0b', '\x0c', '\r']);
+    let is_decimal = text.bytes().all(|byte| byte.is_ascii_digit() || b"+-.eE".contains(&byte));
+    text.parse().ok().filter(|_| is_decimal)
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Condition {
     All(Vec<Condition>),
     Any(Vec<Condition>),
     /// Text compares byte by byte, as under SQLite's default collation.
     Text(Label, Comparison, String),
     Numbers(Predicate),
+    /// A number compared with a label, as in `value > max_c`.
+    Limit(Number, Comparison, Label),
 }
 
 impl Condition {
@@ -72,6 +103,9 @@ impl Condition {
                 return Predicate::constant(comparison.accepts(text(*label).cmp(constant)));
             }
             Condition::Numbers(predicate) => return predicate.clone(),
+            Condition::Limit(column, comparison, label) => {
+                return comparison.against(*column, as_number(text(*label)).unwrap_or(f64::INFINITY));
+            }
         };
         let mut whole = Predicate::constant(all);
         for part in parts.iter().map(|part| part.residue(text)) {
@@ -88,11 +122,59 @@ impl Condition {
     pub fn labels(&self) -> Vec<Label> {
         let mut labels = match self {
             Condition::All(parts) | Condition::Any(parts) => parts.iter().flat_map(Condition::labels).collect(),
-            Condition::Text(label, ..) => vec![*label],
+            Condition::Text(label, ..) | Condition::Limit(.., label) => vec![*label],
             Condition::Numbers(_) => Vec::new(),
         };
         labels.sort_unstable();
         labels.dedup();
         labels
+    }
+
+    /// A range that has every `value` for which it can hold, whatever the labels are.
+    pub fn values(&self) -> RangeInclusive<i64> {
+        let ends = |parts: &[Condition]| parts.iter().map(|part| part.values().into_inner()).collect::<Vec<_>>();
+        let (least, greatest) = match self {
+            Condition::All(parts) => {
+                ends(parts).into_iter().fold((-MAX_VALUE, MAX_VALUE), |a, b| (a.0.max(b.0), a.1.min(b.1)))
+            }
+            Condition::Any(parts) => {
+                ends(parts).into_iter().fold((i64::MAX, i64::MIN), |a, b| (a.0.min(b.0), a.1.max(b.1)))
+            }
+            Condition::Numbers(predicate) => return predicate.values(),
+            Condition::Text(..) | Condition::Limit(..) => (-MAX_VALUE, MAX_VALUE),
+        };
+        least..=greatest
+    }
+
+    pub fn has_limits(&self) -> bool {
+        match self {
+            Condition::All(parts) | Condition::Any(parts) => parts.iter().any(Condition::has_limits),
+            other => matches!(other, Condition::Limit(..)),
+        }
+    }
+
+    /// Its outcome for a sensor, if the comparisons between texts decide that by themselves.
+    pub fn decided_by_text<'a>(&self, text: &impl Fn(Label) -> &'a str) -> Option<bool> {
+        let (parts, all) = match self {
+            Condition::All(parts) => (parts, true),
+            Condition::Any(parts) => (parts, false),
+            Condition::Text(label, comparison, constant) => {
+                return Some(comparison.accepts(text(*label).cmp(constant)));
+            }
+            Condition::Numbers(_) | Condition::Limit(..) => return None,
+        };
+        let outcomes: Vec<_> = parts.iter().map(|part| part.decided_by_text(text)).collect();
+        if outcomes.contains(&Some(!all)) { Some(!all) } else { (!outcomes.contains(&None)).then_some(all) }
+    }
+
+    /// Adds the labels that a sensor's readings are compared with, and that are not numbers.
+    pub fn limits_that_are_text<'a>(&self, text: &impl Fn(Label) -> &'a str, found: &mut Vec<Label>) {
+        match self {
+            Condition::All(parts) | Condition::Any(parts) if self.decided_by_text(text).is_none() => {
+                parts.iter().for_each(|part| part.limits_that_are_text(text, found));
+            }
+            Condition::Limit(.., label) if as_number(text(*label)).is_none() => found.push(*label),
+            _ => {}
+        }
     }
 }

@@ -91,7 +91,7 @@ impl Fleet {
         let mut flaws = Vec::new();
         let mut note = |place, outcome: Result<(), String>| flaws.extend(outcome.err().map(|flaw| (place, flaw)));
 
-        let mut columns: HashSet<_> = ["sensor", "depot", "value", "previous"].map(String::from).into();
+        let mut columns: HashSet<_> = ["sensor", "depot", "value", "previous", "elapsed"].map(String::from).into();
         for (place, labels) in [(Place::DepotHeader, &self.depot_labels), (Place::SensorHeader, &self.sensor_labels)] {
             for label in labels {
                 let is_new = columns.insert(label.to_ascii_lowercase());

@@ -137,7 +137,7 @@ fn read_queries(path: &Path, fleet: Option<&Fleet>, problems: &mut Vec<String>) 
         match QueryText::deserialize(table.clone().into_deserializer()) {
             Ok(query) => drop(queries.insert(name.get_ref().to_string(), query)),
             Err(error) => {
-                let mend = "a query is a table with `sql`, `within`, and perhaps `every`, `for` and `alarm`";
+                let mend = "a query is a table with `sql`, `within`, and perhaps `every`, `over`, `for` and `alarm`";
                 let offset = error.span().unwrap_or(name.span()).start;
                 found.push((offset, format!("query `{name}`: {}; {mend}", error.message())));
             }

@@ -21,11 +21,11 @@ pub type PredicateNo = u32;
 /// Never reused: a changed query gets a new id.
 pub type QueryId = u32;
 
-/// One group of one query.
+/// One group of one query, or for a percentile, one bucket of such a group.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Cell {
     pub query: QueryId,
-    /// An index into the query's groups, which are only ever appended to.
+    /// An index into the query's groups, which are only ever appended to. See also [`crate::Query::cells_per_group`].
     pub group: u32,
 }
 

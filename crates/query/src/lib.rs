@@ -3,23 +3,28 @@
 //! The root compiles the fleet and the queries (the [`Catalog`]) into one [`Layout`] per depot. A depot runs an
 //! [`Evaluator`] over its [`Log`] to get a [`Span`] per measure, so only the root ever sees SQL or labels.
 
+mod aggregate;
 mod catalog;
 mod compiler;
 mod condition;
 mod evaluator;
 mod fleet;
 mod folder;
+mod histogram;
 mod history;
 mod layout;
 mod matcher;
 mod memory;
 mod predicate;
 mod query;
+mod ranking;
 mod refleet;
 mod revision;
 mod span;
 mod sql;
+mod warnings;
 
+pub use aggregate::*;
 pub use catalog::*;
 pub use compiler::*;
 pub use evaluator::*;
@@ -30,6 +35,7 @@ pub use layout::*;
 pub use memory::*;
 pub use predicate::*;
 pub use query::*;
+pub use ranking::*;
 pub use refleet::*;
 pub use revision::*;
 pub use span::*;

@@ -4,11 +4,12 @@
 //! sensor is *projected* once onto each list of columns that some query reads, and a `WHERE` is worked out once for each
 //! different projection. What is left per sensor and query is one look-up in an array.
 
+use foldhash::HashMap;
 use foldhash::fast::RandomState;
 use indexmap::{IndexMap, IndexSet};
 
 use crate::condition::Label;
-use crate::{Catalog, DepotEntry, MAX_GROUPS, Predicate, Query, SensorNo};
+use crate::{Catalog, DepotEntry, Predicate, Query, SensorNo};
 
 /// The number of the predicate that never holds.
 const NEVER: u32 = 0;
@@ -16,7 +17,7 @@ const NEVER: u32 = 0;
 /// A sensor that can contribute to a query.
 #[derive(Clone, Copy)]
 pub(crate) struct Match {
-    /// An index into the query's groups. One past their end is a group that the query does not have yet.
+    /// The number of one of the query's cells. One past their end is of a group that the query does not have yet.
     pub group: u32,
     pub sensor: SensorNo,
     /// An index into [`Matcher::predicates`].
@@ -44,6 +45,8 @@ struct Memo<'a> {
     /// The projection that its `WHERE` reads, and the predicate for each of that projection's rows.
     filtered_by: usize,
     predicates: Vec<Option<u32>>,
+    /// For each of those predicates, what it is in each cell of a group.
+    by_cell: HashMap<u32, Vec<u32>>,
     /// The projection that it is grouped by, and the group for each of that projection's rows.
     grouped_by: usize,
     groups: Vec<Option<u32>>,
@@ -55,7 +58,7 @@ impl<'a> Matcher<'a> {
     pub fn new(catalog: &'a Catalog, queries: impl IntoIterator<Item = &'a Query>) -> Matcher<'a> {
         let mut projections = IndexMap::<_, Projection>::new();
         let memos = queries.into_iter().map(|query| {
-            let [filtered_by, grouped_by] = [query.condition.labels(), query.group_by.clone()].map(|columns| {
+            let [filtered_by, grouped_by] = [query.labels(), query.group_by.clone()].map(|columns| {
                 let entry = projections.entry(columns);
                 let index = entry.index();
                 entry.or_default();
@@ -66,7 +69,15 @@ impl<'a> Matcher<'a> {
                 let (row, _) = projections[grouped_by].rows.insert_full(labels.iter().map(String::as_str).collect());
                 *slot(&mut groups, row) = Some(group);
             }
-            Memo { query, filtered_by, predicates: Vec::new(), grouped_by, groups, new_groups: Vec::new() }
+            Memo {
+                query,
+                filtered_by,
+                predicates: Vec::new(),
+                by_cell: HashMap::default(),
+                grouped_by,
+                groups,
+                new_groups: Vec::new(),
+            }
         });
         let memos = memos.collect();
         Matcher { catalog, projections, memos, predicates: IndexSet::from([Predicate::constant(false)]) }
@@ -78,13 +89,8 @@ impl<'a> Matcher<'a> {
 
     /// Calls `visit` for each query in turn, with its matches in this depot in order of sensor.
     pub fn scan(&mut self, depot: &'a DepotEntry, mut visit: impl FnMut(&mut [Match])) {
-        let label_sets = &self.catalog.label_sets;
-        let text = |number: usize, label| match label {
-            Label::Sensor => depot.sensors[number].name.as_str(),
-            Label::Depot => depot.name.as_str(),
-            Label::OfSensor(column) => label_sets[depot.label_sets[number]][column].as_str(),
-            Label::OfDepot(column) => depot.labels[column].as_str(),
-        };
+        let catalog = self.catalog;
+        let text = |number: usize, label| catalog.label(depot, number, label);
         let mut row = Vec::new();
         for (columns, Projection { rows, of_sensor }) in &mut self.projections {
             of_sensor.clear();
@@ -96,12 +102,13 @@ impl<'a> Matcher<'a> {
         }
 
         let mut matches = Vec::new();
-        for Memo { query, filtered_by, predicates, grouped_by, groups, new_groups } in &mut self.memos {
+        for Memo { query, filtered_by, predicates, by_cell, grouped_by, groups, new_groups } in &mut self.memos {
             matches.clear();
+            let cells = query.cells_per_group() as u32;
             let group_rows = &self.projections[*grouped_by].of_sensor;
             for (number, &row) in self.projections[*filtered_by].of_sensor.iter().enumerate() {
                 let predicate = *slot(predicates, row).get_or_insert_with(|| {
-                    self.predicates.insert_full(query.condition.residue(&|label| text(number, label))).0 as u32
+                    self.predicates.insert_full(query.predicate(&|label| text(number, label))).0 as u32
                 });
                 if predicate == NEVER || depot.sensors[number].is_retired_by(query.born) {
                     continue;
@@ -110,7 +117,20 @@ impl<'a> Matcher<'a> {
                     new_groups.push(group_rows[number]);
                     (query.groups.len() + new_groups.len() - 1) as u32
                 });
-                matches.push(Match { group, sensor: number as SensorNo, predicate });
+                let sensor = number as SensorNo;
+                if cells == 1 {
+                    matches.push(Match { group, sensor, predicate });
+                    continue;
+                }
+                let in_cells = by_cell.entry(predicate).or_insert_with(|| {
+                    let each = query.by_cell(&self.predicates[predicate as usize]).into_iter();
+                    each.map(|predicate| self.predicates.insert_full(predicate).0 as u32).collect()
+                });
+                matches.extend((group * cells..).zip(&*in_cells).map(|(group, &predicate)| Match {
+                    group,
+                    sensor,
+                    predicate,
+                }));
             }
             visit(&mut matches);
         }
@@ -128,7 +148,7 @@ impl<'a> Matcher<'a> {
             groups.sort_unstable();
             groups
         };
-        let fits = |memo: &Memo| memo.query.groups.len() + memo.new_groups.len() <= MAX_GROUPS;
+        let fits = |memo: &Memo| memo.query.groups.len() + memo.new_groups.len() <= memo.query.max_groups();
         self.memos.iter().map(|memo| fits(memo).then(|| of_query(memo))).collect()
     }
 }

@@ -3,12 +3,15 @@
 //! SQL here compares a column only with constants, so a condition is a step function of `value` whose steps are step
 //! functions of `previous`. With equal neighbours merged, two conditions that hold for the same readings are equal as
 //! data. So `==` finds twins, and also tells whether a condition could ever hold.
+//!
+//! Each step also says what a reading there contributes to the aggregate, which is how one fold serves several aggregates.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::MAX_VALUE;
+use crate::{Logged, MAX_VALUE, Time};
 
 /// Stands for a `previous` that is NULL: one below every real value.
 const NULL: i64 = -MAX_VALUE - 1;
@@ -20,43 +23,91 @@ pub(crate) enum Number {
     Previous,
 }
 
-/// The pairs of `value` and `previous`, in thousandths, for which a `WHERE` is true.
+/// What a reading contributes. Depots keep layouts on disk, where the first two are written as `false` and `true` are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Term {
+    /// It does not satisfy the `WHERE`. With any other term, it does.
+    Rejected,
+    Value,
+    /// Nothing, as with a NULL in SQL.
+    Null,
+    Zero,
+    One,
+    /// The seconds since its sensor's reading before.
+    Elapsed,
+}
+
+impl Term {
+    fn value_if(holds: bool) -> Term {
+        if holds { Term::Value } else { Term::Rejected }
+    }
+
+    fn holds(self) -> bool {
+        self != Term::Rejected
+    }
+}
+
+/// The pairs of `value` and `previous`, in thousandths, for which a `WHERE` is true, and what each contributes.
 ///
 /// Every depot's layout has much the same ones, so copies share their steps.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Predicate(Arc<Steps<Steps<bool>>>);
+pub struct Predicate(Arc<Steps<Steps<Term>>>);
 
 impl Predicate {
     pub(crate) fn constant(holds: bool) -> Predicate {
-        Predicate(Steps::flat(Steps::flat(holds)).into())
+        Predicate(Steps::flat(Steps::flat(Term::value_if(holds))).into())
     }
 
     /// True where `from <= column < to`, and so never for NULL.
     pub(crate) fn range(column: Number, from: i64, to: i64) -> Predicate {
         let from = from.max(-MAX_VALUE);
         match column {
-            Number::Value => Predicate(Steps::pulse(-MAX_VALUE, from, to, Steps::flat).into()),
-            Number::Previous => Predicate(Steps::flat(Steps::pulse(NULL, from, to, |holds| holds)).into()),
+            Number::Value => Predicate(Steps::pulse(-MAX_VALUE, from, to, |it| Steps::flat(Term::value_if(it))).into()),
+            Number::Previous => Predicate(Steps::flat(Steps::pulse(NULL, from, to, Term::value_if)).into()),
         }
     }
 
     pub(crate) fn is_null(column: Number) -> Predicate {
         match column {
             Number::Value => Predicate::constant(false),
-            Number::Previous => Predicate(Steps::flat(Steps::pulse(NULL, NULL, NULL + 1, |holds| holds)).into()),
+            Number::Previous => Predicate(Steps::flat(Steps::pulse(NULL, NULL, NULL + 1, Term::value_if)).into()),
         }
     }
 
     pub(crate) fn and(&self, other: &Predicate) -> Predicate {
-        Predicate(self.0.zip(&other.0, |a, b| a.zip(b, |a, b| *a && *b)).into())
+        self.zip(other, |a, b| Term::value_if(a.holds() && b.holds()))
     }
 
     pub(crate) fn or(&self, other: &Predicate) -> Predicate {
-        Predicate(self.0.zip(&other.0, |a, b| a.zip(b, |a, b| *a || *b)).into())
+        self.zip(other, |a, b| Term::value_if(a.holds() || b.holds()))
+    }
+
+    /// The same condition, under which the readings that also satisfy `other` contribute `term`.
+    pub(crate) fn giving(&self, term: Term, other: &Predicate) -> Predicate {
+        self.zip(other, |a, b| if a.holds() && b.holds() { term } else { a })
+    }
+
+    fn zip(&self, other: &Predicate, join: impl Fn(Term, Term) -> Term) -> Predicate {
+        Predicate(self.0.zip(&other.0, |a, b| a.zip(b, |a, b| join(*a, *b))).into())
+    }
+
+    /// From the least to the greatest `value` for which it can hold.
+    pub(crate) fn values(&self) -> RangeInclusive<i64> {
+        let Steps { first, cuts } = &*self.0;
+        let never = Steps::flat(Term::Rejected);
+        let least = if *first == never { cuts.first().map_or(i64::MAX, |cut| cut.0) } else { -MAX_VALUE };
+        let greatest =
+            if *self.0.at(MAX_VALUE) == never { cuts.last().map_or(i64::MIN, |cut| cut.0 - 1) } else { MAX_VALUE };
+        least..=greatest
+    }
+
+    /// Whether some readings satisfy it and yet contribute nothing.
+    pub fn has_nulls(&self) -> bool {
+        self.0.levels().flat_map(Steps::levels).any(|&term| term == Term::Null)
     }
 
     pub(crate) fn is_constant(&self, holds: bool) -> bool {
-        self.0.cuts.is_empty() && self.0.first.cuts.is_empty() && self.0.first.first == holds
+        self.0.cuts.is_empty() && self.0.first.cuts.is_empty() && self.0.first.first == Term::value_if(holds)
     }
 
     pub(crate) fn reads_previous(&self) -> bool {
@@ -65,7 +116,19 @@ impl Predicate {
 
     #[inline]
     pub fn holds(&self, value: i64, previous: Option<i64>) -> bool {
-        *self.0.at(value).at(previous.unwrap_or(NULL))
+        self.0.at(value).at(previous.unwrap_or(NULL)).holds()
+    }
+
+    /// What a reading contributes, in thousandths.
+    #[inline]
+    pub(crate) fn term(&self, time: Time, value: i64, previous: Option<Logged>) -> Option<i64> {
+        match self.0.at(value).at(previous.map_or(NULL, |previous| previous.value)) {
+            Term::Rejected | Term::Null => None,
+            Term::Value => Some(value),
+            Term::Zero => Some(0),
+            Term::One => Some(1000),
+            Term::Elapsed => previous.map(|previous| time - previous.time),
+        }
     }
 }
 
@@ -104,6 +167,10 @@ impl<T: PartialEq> Steps<T> {
             }
         }
         steps
+    }
+
+    fn levels(&self) -> impl Iterator<Item = &T> {
+        std::iter::once(&self.first).chain(self.cuts.iter().map(|(_, level)| level))
     }
 
     #[inline]

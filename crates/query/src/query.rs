@@ -1,17 +1,26 @@
 //! A standing query: as its author wrote it, and as the catalog keeps it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use crate::aggregate::Aggregate;
 use crate::condition::{Condition, Label};
-use crate::sql::{self, Schema};
-use crate::{Allowance, Fold, Millis, Problems, Rule, Scale, Time, Version};
+use crate::histogram::Histogram;
+use crate::sql::{self, Parsed, Schema};
+use crate::{
+    Allowance, Estimate, Fold, MAX_GROUPS, MAX_VALUE, Millis, Predicate, Problems, Ranking, Rule, Scale, Span, Time,
+    Version,
+};
 
 const DAY: Millis = 86_400_000;
 /// Depots keep this much of each sensor's readings, so that a `for` can be added at any time.
 pub const LONGEST_FOR: Millis = DAY;
 const SHORTEST_WINDOW: Millis = 10_000;
+/// The most windows that a sliding row may cover.
+pub const MAX_SLIDING_WINDOWS: Millis = 1_000;
+/// A percentile's range of values is at most this many times its bound, which makes about half as many buckets.
+const MAX_BOUNDS_IN_RANGE: f64 = 1_000.0;
 /// A wider absolute bound is kept as this many of the span's units, so that allowances can be added without overflow.
 const WIDEST: f64 = 1e12;
 
@@ -23,6 +32,8 @@ pub struct QueryText {
     pub within: Within,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub every: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub over: Option<String>,
     #[serde(default, rename = "for", skip_serializing_if = "Option::is_none")]
     pub held_for: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -62,8 +73,10 @@ pub struct Query {
     pub born: Version,
     /// The first window, for a windowed query that was added later: the next one to start.
     pub since: Option<Time>,
+    /// How its cells are merged.
     pub rule: Rule,
-    /// The whole bound as a width in `rule.scale`. Always even: twice the bound, rounded down to the span's units.
+    /// How wide each cell may be, in `rule.scale`. That is twice the bound, rounded down to the span's units, or zero where a
+    /// row is made from several cells whose errors would add up.
     pub allowance: Allowance,
     /// The `GROUP BY` columns.
     pub columns: Vec<String>,
@@ -71,7 +84,12 @@ pub struct Query {
     pub groups: Vec<Vec<String>>,
     /// Its `for`.
     pub held_for: Option<Millis>,
+    /// The length of time that a sliding row covers.
+    pub over: Option<Millis>,
+    pub ranking: Option<Ranking>,
     pub alarm: Option<Alarm>,
+    pub(crate) aggregate: Aggregate,
+    histogram: Option<Histogram>,
     pub(crate) condition: Condition,
     pub(crate) group_by: Vec<Label>,
     source: Source,
@@ -83,6 +101,7 @@ struct Source {
     sql: String,
     within: Bound,
     every: Option<String>,
+    over: Option<String>,
     held_for: Option<String>,
 }
 
@@ -117,7 +136,14 @@ impl Query {
         let parsed = sql::parse(&text.sql, schema).map_err(blame("sql"))?;
         let every = window(parsed.windowed, text.every.as_deref()).map_err(blame("every"))?;
         let held_for = text.held_for.as_deref().map(|text| hold(parsed.windowed, text));
-        let (scale, allowance) = allowance(parsed.fold, &text.within).map_err(blame("within"))?;
+        let over = text.over.as_deref().map(|text| slide(every, text)).transpose().map_err(blame("over"))?;
+        if over.is_some() {
+            return Err(blame("over")("`over` is not supported; add up the windows of `every`".into()));
+        }
+        let Cells { fold, scale, allowance, histogram } = cells(&parsed, &text.within, over.is_some())?;
+        if parsed.ranking.is_some() && text.alarm.is_some() {
+            return Err(blame("alarm")("a ranking takes no `alarm`; set it on a query without LIMIT".into()));
+        }
         let within = match &text.within {
             Within::Absolute(bound) => Bound::Absolute(*bound),
             Within::Text(bound) => Bound::Relative(bound.clone()),
@@ -126,11 +152,15 @@ impl Query {
             name: name.into(),
             born: 0,
             since: None,
-            rule: Rule { fold: parsed.fold, scale, every },
+            rule: Rule { fold, scale, every },
             allowance,
             columns: parsed.group_by.iter().map(|&label| schema.name(label).into()).collect(),
             groups: if parsed.group_by.is_empty() { vec![Vec::new()] } else { Vec::new() },
             held_for: held_for.transpose().map_err(blame("for"))?,
+            over,
+            ranking: parsed.ranking,
+            aggregate: parsed.aggregate,
+            histogram,
             alarm: text.alarm.as_ref().map(alarm).transpose().map_err(blame("alarm"))?,
             condition: parsed.condition,
             group_by: parsed.group_by,
@@ -138,9 +168,62 @@ impl Query {
                 sql: text.sql.clone(),
                 within,
                 every: text.every.clone(),
+                over: text.over.clone(),
                 held_for: text.held_for.clone(),
             },
         })
+    }
+
+    /// How many cells each group has. Those of group `g` are numbered from `g` times this.
+    pub fn cells_per_group(&self) -> usize {
+        self.histogram.map_or(1, Histogram::buckets)
+    }
+
+    /// One of its groups, by column.
+    pub fn group(&self, group: usize) -> impl Iterator<Item = (&String, &String)> {
+        self.columns.iter().zip(&self.groups[group])
+    }
+
+    /// The most rows that it has in one window.
+    pub fn rows(&self) -> usize {
+        self.ranking.map_or(usize::MAX, |ranking| ranking.limit).min(self.groups.len())
+    }
+
+    /// A row's numbers, from the cells of its group. `None` stands for SQL's NULL.
+    pub fn estimate(&self, cells: &[Option<Span>]) -> Option<Estimate> {
+        self.aggregate.estimate(self.rule.fold, self.histogram, cells)
+    }
+
+    /// How a row's value responds to more readings. A percentile can move either way, as a mean can.
+    pub fn row_fold(&self) -> Fold {
+        if self.histogram.is_some() { Fold::Mean } else { self.aggregate.fold() }
+    }
+
+    /// The length of its windows, if each window has rows of its own.
+    pub fn tumbles_every(&self) -> Option<Millis> {
+        self.rule.every.filter(|_| self.over.is_none())
+    }
+
+    /// The labels that its predicates depend on, in order.
+    pub(crate) fn labels(&self) -> Vec<Label> {
+        let conditions = self.aggregate.conditions().into_iter().chain([&self.condition]);
+        conditions.flat_map(Condition::labels).collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// What is left to decide for a sensor with these labels.
+    pub(crate) fn predicate<'a>(&self, text: &impl Fn(Label) -> &'a str) -> Predicate {
+        self.aggregate.terms(self.rule.fold, &self.condition.residue(text), text)
+    }
+
+    /// A sensor's predicate in each cell of its group.
+    pub(crate) fn by_cell(&self, predicate: &Predicate) -> Vec<Predicate> {
+        let of_cell = |cell| self.histogram.map_or_else(|| predicate.clone(), |it| it.restrict(predicate, cell));
+        (0..self.cells_per_group()).map(of_cell).collect()
+    }
+
+    /// A ranking shows few of its groups, so it may have one for every sensor.
+    pub(crate) fn max_groups(&self) -> usize {
+        if self.ranking.is_some() && self.group_by.contains(&Label::Sensor) { usize::MAX } else { MAX_GROUPS }
     }
 
     /// Whether nothing but the alarm differs.
@@ -149,13 +232,13 @@ impl Query {
     }
 
     pub fn text(&self) -> QueryText {
-        let Source { sql, within, every, held_for } = self.source.clone();
+        let Source { sql, within, every, over, held_for } = self.source.clone();
         let within = match within {
             Bound::Absolute(bound) => Within::Absolute(bound),
             Bound::Relative(bound) => Within::Text(bound),
         };
         let alarm = self.alarm.map(|Alarm { above, below }| AlarmText { above, below });
-        QueryText { sql, within, every, held_for, alarm }
+        QueryText { sql, within, every, over, held_for, alarm }
     }
 }
 
@@ -186,6 +269,57 @@ fn hold(windowed: bool, text: &str) -> Result<Millis, String> {
     }
     let length = duration(text).filter(|&length| length <= LONGEST_FOR);
     length.ok_or_else(|| format!("`for` is {text:?}; use a length of up to \"1d\", such as \"30m\""))
+}
+
+fn slide(every: Option<Millis>, text: &str) -> Result<Millis, String> {
+    let every = every.ok_or("`latest` takes no `over`; drop it, or select FROM readings with an `every`")?;
+    let length =
+        duration(text).filter(|length| length % every == 0 && (1..=MAX_SLIDING_WINDOWS).contains(&(length / every)));
+    length.ok_or_else(|| format!("`over` is {text:?}; use a multiple of `every`, up to {MAX_SLIDING_WINDOWS} times it"))
+}
+
+/// How a query's cells are kept.
+struct Cells {
+    fold: Fold,
+    scale: Scale,
+    allowance: Allowance,
+    histogram: Option<Histogram>,
+}
+
+fn cells(parsed: &Parsed, within: &Within, slides: bool) -> Result<Cells, Flaw> {
+    let blame = |key, message: &str| Flaw { key, message: message.into() };
+    // Over one reading every aggregate is a maximum, and the root keeps a depot's maxima without any allowance to share.
+    let ranks_sensors = parsed.ranking.is_some() && parsed.group_by.contains(&Label::Sensor);
+    let is_percentile = matches!(parsed.aggregate, Aggregate::Percentile(_));
+    let fold = Some(parsed.aggregate.fold()).filter(|fold| fold.is_extreme() || !ranks_sensors).unwrap_or(Fold::Max);
+    let (scale, allowance) =
+        allowance(if is_percentile { Fold::Max } else { fold }, within).map_err(|it| blame("within", &it))?;
+    if parsed.ranking.is_some() && scale == Scale::Relative {
+        return Err(blame("within", "a ranking needs an absolute `within`; use a number, such as 0.5"));
+    }
+    if is_percentile {
+        let &Within::Absolute(bound @ f64::MIN_POSITIVE..) = within else {
+            return Err(blame("within", "a percentile needs an absolute `within` above zero; use one such as 0.5"));
+        };
+        let (least, greatest) = parsed.condition.values().into_inner();
+        let values = if least <= greatest { least..=greatest } else { 0..=0 };
+        let is_open = least == -MAX_VALUE || greatest == MAX_VALUE;
+        // The slack is for a product such as 1,000 × 0.057, which falls just short in floating point.
+        if (values.end() - values.start()) as f64 / 1000.0 > MAX_BOUNDS_IN_RANGE * bound * (1.0 + 1e-12) {
+            let problem = if is_open { "has no range of values" } else { "has too wide a range of values" };
+            let fix = format!(
+                "put `value BETWEEN a AND b` in its WHERE, spanning at most {MAX_BOUNDS_IN_RANGE} times `within`"
+            );
+            return Err(blame("sql", &format!("this percentile {problem}; {fix}")));
+        }
+        if !ranks_sensors {
+            return Ok(Cells { fold, scale, allowance: 0, histogram: Some(Histogram::new(values, allowance)) });
+        }
+    }
+    // A sliding row merges every window that any depot still has open. Only an absolute bound on a maximum or minimum
+    // survives that, however many there are.
+    let is_exact = (slides || parsed.ranking.is_some()) && !(fold.is_extreme() && scale == Scale::Flat);
+    Ok(Cells { fold, scale, allowance: if is_exact { 0 } else { allowance }, histogram: None })
 }
 
 fn allowance(fold: Fold, within: &Within) -> Result<(Scale, Allowance), String> {

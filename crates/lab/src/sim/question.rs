@@ -165,7 +165,14 @@ impl Question {
             Bound::Percent(percent) => Within::Text(format!("{percent}%")),
         };
         let seconds = |length: Millis| format!("{}s", length / 1000);
-        QueryText { sql, within, every: self.every.map(seconds), held_for: self.held_for.map(seconds), alarm: None }
+        QueryText {
+            sql,
+            within,
+            every: self.every.map(seconds),
+            over: None,
+            held_for: self.held_for.map(seconds),
+            alarm: None,
+        }
     }
 
     pub fn passes(&self, labels: &Labels, value: i64, previous: Option<i64>) -> bool {

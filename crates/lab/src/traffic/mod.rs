@@ -36,6 +36,9 @@ pub struct Args {
     /// Multiplies every query's bound.
     #[arg(long, default_value_t = 1.0)]
     bounds: f64,
+    /// Also runs the queries in this file, which is written as `queries.toml` is.
+    #[arg(long, value_name = "FILE")]
+    also: Option<std::path::PathBuf>,
     /// Befalls the first hub, half way through.
     #[arg(long)]
     fault: Option<Fault>,
@@ -97,6 +100,7 @@ mod tests {
             warm_up: 30,
             tune,
             bounds: 1.0,
+            also: None,
             fault: None,
             parts: true,
             record: None,

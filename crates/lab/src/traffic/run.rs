@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use tiertrack::workload::sensors::Traces;
 use tiertrack_protocol::root::{Command, Gate, State};
 use tiertrack_protocol::{Route, Tuning, depot, hub};
-use tiertrack_query::{Catalog, Fleet, MemoryLog, Millis, Within};
+use tiertrack_query::{Catalog, Fleet, MemoryLog, Millis, Queries, Within};
 
 use super::Args;
 use super::network::{LATENCY, Network};
@@ -139,6 +139,9 @@ impl World {
                     Within::Text(format!("{}%", text.trim_end_matches('%').parse::<f64>()? * args.bounds))
                 }
             };
+        }
+        if let Some(file) = &args.also {
+            queries.extend(toml::from_str::<Queries>(&std::fs::read_to_string(file)?)?);
         }
         let catalog = Box::new(Catalog::found(fleet, &queries).map_err(|problems| anyhow!("{problems}"))?);
         let mut state = Box::<State>::default();

@@ -25,8 +25,10 @@ pub(super) struct Index {
     pub hubs: HashMap<String, HubId>,
     /// Working sensors under each home hub, by hub id.
     pub sensors: Vec<u64>,
-    /// For each query, by group.
+    /// For each query, by cell. A percentile has several cells in a row for each of its groups.
     pub groups: BTreeMap<QueryId, Vec<Group>>,
+    /// For each ranking, all of its groups as one.
+    pub rankings: BTreeMap<QueryId, Group>,
     /// For each query, with its number of groups. Every value in every report looks here.
     terms: foldhash::HashMap<QueryId, (Terms, u32)>,
     /// The distinct sets of depots that contribute to some cell. Thousands of rows share a few hundred.
@@ -44,7 +46,7 @@ pub(super) struct Terms {
 
 #[derive(Clone, Debug)]
 pub(super) struct Group {
-    /// Shared by all queries that have this group.
+    /// Shared by all queries that have this group. Empty in a ranking, which shows few of its groups and may have a million.
     pub labels: Arc<BTreeMap<String, String>>,
     /// An index into [`Index::sets`].
     pub set: usize,
@@ -92,20 +94,35 @@ impl Index {
         }
 
         let (mut sets, mut set_numbers) = (Vec::new(), foldhash::HashMap::default());
-        let (mut groups, mut known_labels) = (BTreeMap::new(), foldhash::HashMap::default());
+        let mut number = |depots: Vec<DepotId>| {
+            *set_numbers.entry(depots).or_insert_with_key(|depots| {
+                sets.push(depots.clone());
+                sets.len() - 1
+            })
+        };
+        let (mut groups, mut rankings) = (BTreeMap::new(), BTreeMap::new());
+        let (mut known_labels, no_labels) = (foldhash::HashMap::default(), Arc::default());
         for (&id, query) in &catalog.queries {
-            let of_query = (0..).zip(&query.groups).map(|(group, values)| {
-                let (depots, measures, versions) = feeders.remove(&Cell { query: id, group }).unwrap_or_default();
-                let set = *set_numbers.entry(depots).or_insert_with_key(|depots: &Vec<DepotId>| {
-                    sets.push(depots.clone());
-                    sets.len() - 1
-                });
-                let labels = known_labels
-                    .entry((&query.columns, values))
-                    .or_insert_with(|| Arc::new(query.columns.iter().cloned().zip(values.iter().cloned()).collect()));
-                Group { labels: Arc::clone(labels), set, measures, versions }
+            let (mut all_depots, mut all_versions) = (BTreeSet::<DepotId>::new(), SensorVersions::default());
+            let of_query = (0..query.groups.len() * query.cells_per_group()).map(|cell| {
+                let group = cell / query.cells_per_group();
+                let (depots, measures, versions) =
+                    feeders.remove(&Cell { query: id, group: cell as u32 }).unwrap_or_default();
+                let labels = if query.ranking.is_some() {
+                    all_depots.extend(&depots);
+                    all_versions = all_versions.and(versions);
+                    &no_labels
+                } else {
+                    let known = known_labels.entry((&query.columns, &query.groups[group]));
+                    known.or_insert_with(|| labels(query, group))
+                };
+                Group { labels: Arc::clone(labels), set: number(depots), measures, versions }
             });
             groups.insert(id, of_query.collect());
+            if query.ranking.is_some() {
+                let (labels, set) = (no_labels.clone(), number(Vec::from_iter(all_depots)));
+                rankings.insert(id, Group { labels, set, measures: Vec::new(), versions: all_versions });
+            }
         }
 
         let terms = |id: QueryId, &Query { rule, allowance, .. }: &Query| {
@@ -122,6 +139,7 @@ impl Index {
             hubs: catalog.hubs.iter().map(|hub| hub.name.clone()).zip(0..).collect(),
             sensors,
             groups,
+            rankings,
             sets,
         };
         index.issue_charters(catalog, layouts, tokens, revoked);
@@ -178,6 +196,10 @@ impl Index {
         let queries = self.groups.range(first..);
         queries.flat_map(|(&query, groups)| (0..groups.len() as u32).map(move |group| Cell { query, group }))
     }
+}
+
+pub(super) fn labels(query: &Query, group: usize) -> Arc<BTreeMap<String, String>> {
+    Arc::new(query.group(group).map(|(column, label)| (column.clone(), label.clone())).collect())
 }
 
 /// For each cell, the depots that feed it in order, and the rest of its [`Group`].

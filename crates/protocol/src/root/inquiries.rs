@@ -97,9 +97,11 @@ impl State {
                         "{name} is over windows; only a row over `latest` has units"
                     )));
                 }
-                let group = self.index.groups[&id].iter().position(|known| *known.labels == *group);
-                let group = group.ok_or_else(|| InquiryError::NotFound(format!("such group in {name}")))? as u32;
-                let cell = Cell { query: id, group };
+                let is_it = |&known: &usize| query.group(known).all(|(column, label)| group.get(column) == Some(label));
+                let group = (0..query.groups.len()).find(is_it).filter(|_| group.len() == query.columns.len());
+                let group = group.ok_or_else(|| InquiryError::NotFound(format!("such group in {name}")))?;
+                // Every bucket of a percentile has the same units.
+                let cell = Cell { query: id, group: (group * query.cells_per_group()) as u32 };
                 let depots =
                     self.index.contributors(cell).iter().filter(|&&depot| !self.depots[depot as usize].released);
                 let lowest = query.rule.fold == Fold::Min;

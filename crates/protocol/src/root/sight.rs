@@ -64,7 +64,7 @@ pub(super) struct Glimpse {
 /// The parts of one query's rows.
 pub(super) struct Sheet {
     pub query: QueryId,
-    /// In order, and what the ledger has of each.
+    /// In order, and what the ledger has of each. Those of a sliding query are the panes of its one window.
     pub windows: Vec<Option<Time>>,
     pub pages: Vec<Option<Shared<Page>>>,
     pub open: Vec<(Key<Cell>, Span)>,
@@ -77,7 +77,7 @@ impl Sight {
 
     /// How many rows [`Sight::answers`] would make.
     pub fn rows(&self) -> usize {
-        self.sheets.iter().map(|sheet| sheet.windows.len() * self.index.groups[&sheet.query].len()).sum()
+        self.sheets.iter().map(|sheet| most_rows(&self.catalog.queries[&sheet.query], &sheet.windows)).sum()
     }
 
     /// Roughly the bytes that it holds, apart from those that it shares with the state.
@@ -87,6 +87,10 @@ impl Sight {
         let holds = self.holds.keys().len() * size_of::<(Key<Cell>, Option<Span>, u64)>();
         self.sheets.iter().map(sheet).chain(self.depots.iter().map(depot)).sum::<usize>() + holds
     }
+}
+
+fn most_rows(query: &Query, windows: &[Option<Time>]) -> usize {
+    query.rows() * if query.over.is_some() { 1 } else { windows.len() }
 }
 
 impl State {
@@ -105,7 +109,7 @@ impl State {
         let (mut windows, mut rows) = (Vec::new(), 0);
         for &(id, query) in &queries {
             let of_query = self.windows(id, query, selection, time);
-            rows += query.groups.len().max(1) * of_query.len();
+            rows += most_rows(query, &of_query).max(of_query.len());
             if rows > MOST_ROWS {
                 return Err(SelectionError::TooManyRows(MOST_ROWS));
             }
@@ -162,6 +166,10 @@ impl State {
     fn windows(&self, id: QueryId, query: &Query, selection: &Selection, time: Time) -> Vec<Option<Time>> {
         let Some(every) = query.rule.every else { return vec![None] };
         let (current, horizon) = (time.div_euclid(every) * every, self.ledger.horizon(every));
+        if let Some(over) = query.over {
+            let first = (current + every - over).max(query.since.unwrap_or(0));
+            return (first..=current).step_by(every as usize).map(Some).collect();
+        }
         let recent = current - 2 * every;
         let first = match selection.from {
             None => recent,

@@ -1,15 +1,17 @@
 //! Sources and rows as operators see them, made from a [`Sight`] of the state.
 
+mod answer;
+
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use foldhash::{HashMap, HashSet};
-use tiertrack_query::{Cell, DepotId, Fold, Key, Millis, Query, QueryId, SensorNo, Span, Time, Version};
+use tiertrack_query::{Cell, DepotId, Estimate, Key, Millis, Query, QueryId, SensorNo, Span, Time, Version};
 
 use super::index::Group;
-use super::rows::merge_parts;
-use super::sight::{Sheet, Sight};
+use super::rows::Coverage;
+use super::sight::Sight;
 use crate::answers::{Answer, Answers, Row, Source};
 
 /// A held row counts a depot as stale once it covers it no further than this.
@@ -43,7 +45,8 @@ struct Reach {
 
 struct View<'a> {
     sight: &'a Sight,
-    /// The depots, not mute themselves, that have a silent sensor which can contribute. In order.
+    /// The depots, not mute themselves, that have a silent sensor which can contribute. In order. A ranking has
+    /// those of all its cells under the first.
     silent: HashMap<Cell, Vec<DepotId>>,
     /// By depot id, as if it were a set by itself; and by set number, once a row has needed it.
     depots: Vec<Reach>,
@@ -76,7 +79,9 @@ impl Sight {
         let (view, mut answers) = (View::new(self), Vec::new());
         while let Some(sheet) = self.sheets.get(position.sheet).filter(|_| enough > 0) {
             let groups = self.index.groups[&sheet.query].len().max(1);
-            let end = sheet.windows.len().min(position.window.saturating_add(enough.div_ceil(groups)));
+            let slides = self.catalog.queries[&sheet.query].over.is_some();
+            let windows = if slides { usize::MAX } else { enough.div_ceil(groups) };
+            let end = sheet.windows.len().min(position.window.saturating_add(windows));
             answers.push(view.answer(sheet, position.window..end));
             enough = enough.saturating_sub((end - position.window) * groups);
             *position = match end == sheet.windows.len() {
@@ -89,7 +94,8 @@ impl Sight {
 
     /// By group, in the order of an answer's rows.
     pub fn lifetimes(&self, query: QueryId) -> Vec<Lifetime> {
-        let mut sets = HashMap::default();
+        let (mut sets, asked) = (HashMap::default(), &self.catalog.queries[&query]);
+        let slides_from = asked.over.and(asked.since);
         let of_group = |group: &Group| {
             let (first, furthest) = *sets.entry(group.set).or_insert_with(|| {
                 let depots = self.index.sets[group.set].iter();
@@ -97,9 +103,10 @@ impl Sight {
                 let furthest = depots.map(|&id| self.depots[id as usize].cursor.time).max();
                 (first.unwrap_or(Time::MAX), furthest.unwrap_or(-1))
             });
-            Lifetime { times: first.max(self.timeline.time_of(group.versions.added))..self.retired_at(group), furthest }
+            let start = first.max(self.timeline.time_of(group.versions.added)).max(slides_from.unwrap_or(Time::MIN));
+            Lifetime { times: start..self.retired_at(group), furthest }
         };
-        self.index.groups[&query].iter().map(of_group).collect()
+        self.index.groups[&query].iter().step_by(asked.cells_per_group()).map(of_group).collect()
     }
 
     fn retired_at(&self, group: &Group) -> Time {
@@ -167,7 +174,11 @@ impl<'a> View<'a> {
                 let measures = sight.index.layout(id).measures.iter();
                 for measure in measures.filter(|measure| measure.sensors.iter().any(|no| quiet.contains_key(no))) {
                     let feeds = measure.feeds.iter().filter(|feed| shown.contains(&feed.cell.query));
-                    feeds.for_each(|feed| silent.entry(feed.cell).or_default().push(id));
+                    for Cell { query, group } in feeds.map(|feed| feed.cell) {
+                        let group = if sight.index.rankings.contains_key(&query) { 0 } else { group };
+                        let depots = silent.entry(Cell { query, group }).or_default();
+                        depots.extend((depots.last() != Some(&id)).then_some(id));
+                    }
                 }
             }
         }
@@ -183,39 +194,30 @@ impl<'a> View<'a> {
         View { sight, silent, depots: depots.collect(), sets: vec![OnceCell::new(); sight.index.sets.len()] }
     }
 
-    fn answer(&self, Sheet { query: id, windows, pages, open }: &Sheet, part: Range<usize>) -> Answer {
-        let (windows, pages) = (&windows[part.clone()], &pages[part]);
-        let (query, groups) = (&self.sight.catalog.queries[id], &self.sight.index.groups[id]);
-        let mut spans = vec![None; windows.len() * groups.len()];
-        let mut add = |window: usize, group: u32, span| {
-            let row = &mut spans[window * groups.len() + group as usize];
-            *row = merge_parts(query.rule.fold, *row, Some(span));
-        };
-        for &(key, span) in open {
-            windows.binary_search(&key.window).into_iter().for_each(|window| add(window, key.id.group, span));
-        }
-        for (window, page) in pages.iter().enumerate().filter_map(|(window, page)| Some((window, page.as_ref()?))) {
-            page.spans().iter().for_each(|(&group, &span)| add(window, group, span));
-        }
-        let row = |(at, span)| {
-            let (window, group) = (windows[at / groups.len()], at % groups.len());
-            self.row(query, &groups[group], Key { id: Cell { query: *id, group: group as u32 }, window }, span)
-        };
-        Answer {
-            query: query.name.clone(),
-            id: *id,
-            since: query.since,
-            rows: spans.into_iter().enumerate().map(row).collect(),
-        }
+    fn reach(&self, group: &Group) -> Reach {
+        let contributors = self.sight.index.sets[group.set].iter().map(|&id| self.depots[id as usize]);
+        *self.sets[group.set].get_or_init(|| contributors.fold(Reach::NOBODY, Reach::and))
     }
 
-    fn row(&self, query: &Query, group: &Group, key: Key<Cell>, span: Option<Span>) -> Row {
-        let (sight, held) = (self.sight, self.sight.holds.get(key));
+    /// Whether all of a group's sensors are retired, and their depots know it.
+    fn has_retired(&self, group: &Group) -> bool {
+        group.versions.retired != Version::MAX && self.reach(group).version >= group.versions.retired
+    }
+
+    /// `key` is that of the first of the row's `cells`. If they are `held`, they are as they were at that coverage.
+    fn row(
+        &self,
+        query: &Query,
+        group: &Group,
+        key: Key<Cell>,
+        cells: &[Option<Span>],
+        held: Option<&Coverage>,
+    ) -> Row {
+        let sight = self.sight;
         let contributors = &sight.index.sets[group.set];
         let silent = self.silent.get(&key.id).map_or(&[][..], Vec::as_slice);
-        let window_end = key.window.zip(query.rule.every).map(|(start, every)| start + every);
-        let mut reach = *self.sets[group.set]
-            .get_or_init(|| contributors.iter().map(|&id| self.depots[id as usize]).fold(Reach::NOBODY, Reach::and));
+        let window_end = key.window.zip(query.over.or(query.rule.every)).map(|(start, length)| start + length);
+        let mut reach = self.reach(group);
         reach.stale += silent.len() as u32;
         let (mut coverage, mut lacks) = (BTreeMap::new(), Vec::new());
 
@@ -225,7 +227,7 @@ impl<'a> View<'a> {
             for &id in contributors {
                 let (entry, depot) = (&sight.catalog.depots[id as usize], &sight.depots[id as usize]);
                 let (time, version) = match held {
-                    Some((_, then)) => then.get(id as usize).copied().unwrap_or((-1, 0)),
+                    Some(then) => then.get(id as usize).copied().unwrap_or((-1, 0)),
                     None => (depot.cursor.time, depot.cursor.version),
                 };
                 let time = if version < query.born { -1 } else { time };
@@ -241,26 +243,27 @@ impl<'a> View<'a> {
             }
         }
 
-        let span = held.map_or(span, |(span, _)| span);
-        let [low, value, high] = numbers(query.rule.fold, span);
+        let estimate = query.estimate(cells);
         // Retired sensors cannot contribute once their depots know of it. A depot that was slow to hear may have logged
         // readings for a window that began after the retirement, and such a row keeps its coverage.
-        let is_empty = low == high && low == numbers(query.rule.fold, None)[0];
+        let is_empty = estimate == query.estimate(&[None]);
         if held.is_none()
-            && group.versions.retired != Version::MAX
-            && reach.version >= group.versions.retired
+            && self.has_retired(group)
             && key.window.is_none_or(|start| is_empty && start >= sight.retired_at(group))
         {
             reach = Reach::NOBODY;
         }
         let is_past = |end| if reach.time == Time::MAX { sight.time > end } else { reach.time > end };
+        let is_exact = || cells.iter().flatten().all(|span| span.width() == 0);
+        let [low, value, high] = numbers(estimate);
         Row {
             group: group.labels.clone(),
             window: key.window,
             value,
             low,
             high,
-            settled: window_end.is_some_and(is_past) && span.is_none_or(|span| span.width() == 0),
+            settled: query.over.is_none() && window_end.is_some_and(is_past) && is_exact(),
+            certain: None,
             held: held.is_some(),
             covered_to: (0..Time::MAX).contains(&reach.time).then_some(reach.time),
             stale_sources: reach.stale,
@@ -270,18 +273,7 @@ impl<'a> View<'a> {
     }
 }
 
-/// The lower limit, the value and the upper limit, in the units that people use.
-fn numbers(fold: Fold, span: Option<Span>) -> [Option<f64>; 3] {
-    let all = |span: Span| [span.low, span.middle(), span.high];
-    let thousandths = |value: i128| Some(value as f64 / 1000.0);
-    match (fold, span) {
-        (Fold::Count, span) => all(span.unwrap_or_default()).map(|count| Some(count.max(0) as f64)),
-        (Fold::Sum, span) => all(span.unwrap_or_default()).map(thousandths),
-        (Fold::Mean, Some(span)) if span.count > 0 => {
-            all(span).map(|sum| Some(sum as f64 / (span.count as f64 * 1000.0)))
-        }
-        (Fold::Max, Some(span)) => all(span).map(thousandths),
-        (Fold::Min, Some(span)) => [span.high, span.middle(), span.low].map(|value| thousandths(-value)),
-        (Fold::Mean | Fold::Max | Fold::Min, _) => [None; 3],
-    }
+/// The lower limit, the value and the upper limit.
+fn numbers(estimate: Option<Estimate>) -> [Option<f64>; 3] {
+    estimate.map_or([None; 3], |Estimate { low, value, high }| [low, value, high].map(Some))
 }

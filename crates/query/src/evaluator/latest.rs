@@ -23,7 +23,7 @@ pub(super) struct Latest {
     /// By sensor.
     last: Vec<Option<Logged>>,
     /// By sensor of the layout. Only kept true where the plan needs it.
-    previous: Vec<Option<i64>>,
+    previous: Vec<Option<Logged>>,
     /// By watch, if the sensor's last reading passes: the time of a proof that its run is long enough, or else of the
     /// run's first reading.
     runs: Vec<Option<Time>>,
@@ -63,7 +63,7 @@ impl Latest {
                 let predicate = plan.predicate(watch.predicate);
                 let can_tell = before.is_some() || !predicate.reads_previous();
                 needs_previous |= searching[index] && !can_tell;
-                searching[index] &= can_tell && predicate.holds(reading.value, before.flatten());
+                searching[index] &= can_tell && predicate.holds(reading.value, before.flatten().map(|it| it.value));
                 if searching[index] {
                     runs[index] = Some(reading.time);
                     searching[index] = !proves(reading.time, last, watch);
@@ -90,7 +90,7 @@ impl Latest {
     }
 
     #[inline]
-    pub fn add(&mut self, plan: &Plan, sensor: SensorNo, reading: Logged, previous: Option<i64>) {
+    pub fn add(&mut self, plan: &Plan, sensor: SensorNo, reading: Logged, previous: Option<Logged>) {
         let number = usize::from(sensor);
         if self.last.len() <= number {
             self.last.resize(number + 1, None);
@@ -100,7 +100,7 @@ impl Latest {
             *kept = previous;
         }
         for (index, watch) in plan.watches_of(sensor) {
-            let passes = plan.predicate(watch.predicate).holds(reading.value, previous);
+            let passes = plan.predicate(watch.predicate).holds(reading.value, previous.map(|it| it.value));
             self.runs[index] = passes.then(|| self.runs[index].unwrap_or(reading.time));
         }
     }
@@ -109,24 +109,24 @@ impl Latest {
         *self.last.get(usize::from(sensor))?
     }
 
-    /// The last value of one of the layout's sensors, if it counts.
+    /// `None` unless one of the layout's sensors satisfies its predicate, and then what it contributes, if anything.
     pub fn counted(
         &self,
         plan: &Plan,
         sensor: SensorNo,
         predicate: PredicateNo,
         held_for: Option<Millis>,
-    ) -> Option<i64> {
-        let last = self.last(sensor)?;
+    ) -> Option<Option<i64>> {
+        let (last, previous) = (self.last(sensor)?, self.previous[usize::from(sensor)]);
         let counts = match held_for {
-            None => plan.predicate(predicate).holds(last.value, self.previous[usize::from(sensor)]),
+            None => plan.predicate(predicate).holds(last.value, previous.map(|it| it.value)),
             Some(held_for) => {
                 let watch = Watch { sensor, predicate, held_for };
                 let index = plan.watches.binary_search(&watch).expect("the plan watches every member under `for`");
                 self.runs[index].is_some_and(|began| proves(began, last, &watch))
             }
         };
-        counts.then_some(last.value)
+        counts.then(|| plan.predicate(predicate).term(last.time, last.value, previous))
     }
 }
 
@@ -141,7 +141,7 @@ fn follow_chains(
     log: &dyn Log,
     floor: Floor,
     mut chains: BTreeMap<SensorNo, Logged>,
-    mut visit: impl FnMut(SensorNo, Logged, Option<Option<i64>>) -> bool,
+    mut visit: impl FnMut(SensorNo, Logged, Option<Option<Logged>>) -> bool,
 ) -> io::Result<()> {
     let mut reach = FIRST_REACH;
     while let Some(to) = chains.values().map(|reading| reading.logged_at).max() {
@@ -157,7 +157,7 @@ fn follow_chains(
                 continue;
             };
             let previous = admitted(replayed.previous, floor);
-            let go_on = visit(sensor, reading, Some(previous.map(|previous| previous.value)));
+            let go_on = visit(sensor, reading, Some(previous));
             match previous.filter(|_| go_on) {
                 Some(previous) => chains.insert(sensor, previous),
                 None => chains.remove(&sensor),

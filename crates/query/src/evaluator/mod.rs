@@ -138,7 +138,7 @@ impl Evaluator {
         let over_latest = (0..).zip(&self.plan.layout.measures).filter(|(_, measure)| measure.rule.every.is_none());
         let over_latest = over_latest.filter_map(|(id, measure)| {
             let fold = measure.rule.fold;
-            let parts = self.counted(measure, version).map(|(_, value)| fold.of(value));
+            let parts = self.counted(measure, version).filter_map(|(_, term)| Some(fold.of(term?)));
             let span = parts.reduce(|a, b| fold.merge(a, b)).or((!fold.is_extreme()).then_some(Span::ZERO))?;
             Some((Key { id, window: None }, span))
         });
@@ -172,8 +172,8 @@ impl Evaluator {
         measure.into_iter().flat_map(|measure| self.counted(measure, version)).map(|(sensor, _)| sensor).collect()
     }
 
-    /// The sensors that count in a measure over `latest`, with their values.
-    fn counted(&self, measure: &Measure, version: Version) -> impl Iterator<Item = (SensorNo, i64)> {
+    /// The sensors that satisfy a measure over `latest`, with what they contribute.
+    fn counted(&self, measure: &Measure, version: Version) -> impl Iterator<Item = (SensorNo, Option<i64>)> {
         measure.members().filter_map(move |(sensor, predicate)| {
             let value = self.latest.counted(&self.plan, sensor, predicate, measure.held_for)?;
             (!self.plan.layout.sensors[usize::from(sensor)].is_retired_by(version)).then_some((sensor, value))
@@ -215,7 +215,7 @@ fn gather(log: &dyn Log, plan: &Plan, floor: Floor, firsts: &[Time], time: Time)
 }
 
 /// A batch's readings above the floor, each with its `previous`.
-fn above(floor: Floor, logged_at: Time, batch: &[Replayed]) -> impl Iterator<Item = (Reading, Option<i64>)> {
+fn above(floor: Floor, logged_at: Time, batch: &[Replayed]) -> impl Iterator<Item = (Reading, Option<Logged>)> {
     let counted = batch.iter().filter(move |replayed| floor.admits(logged_at, replayed.reading.time));
-    counted.map(move |replayed| (replayed.reading, admitted(replayed.previous, floor).map(|previous| previous.value)))
+    counted.map(move |replayed| (replayed.reading, admitted(replayed.previous, floor)))
 }

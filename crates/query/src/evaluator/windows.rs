@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
 use super::plan::{Plan, Rhythm};
-use crate::{Fold, Key, MeasureNo, Predicate, Reading, SensorNo, Span, Spans, Time};
+use crate::{Fold, Key, Logged, MeasureNo, Predicate, Reading, SensorNo, Span, Spans, Time};
 
 /// A [`Span`] that is exact, and knows whether anything is in it.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -68,7 +68,7 @@ impl Windows {
 
     /// Adds a reading to its window in each rhythm, unless that window starts before the rhythm's entry in `firsts`.
     #[inline]
-    pub fn add(&mut self, plan: &Plan, firsts: &[Time], reading: Reading, previous: Option<i64>) {
+    pub fn add(&mut self, plan: &Plan, firsts: &[Time], reading: Reading, previous: Option<Logged>) {
         for ((rhythm, windows), &first) in plan.rhythms.iter().zip(&mut self.0).zip(firsts) {
             let taps = rhythm.taps.get(usize::from(reading.sensor)).map_or(&[][..], Vec::as_slice);
             if taps.is_empty() || reading.time < first {
@@ -77,8 +77,8 @@ impl Windows {
             let start = reading.time - reading.time % rhythm.every;
             let totals = windows.entry(start).or_insert_with(|| vec![Total::default(); rhythm.measures.len()]);
             for tap in taps {
-                if plan.predicate(tap.predicate).holds(reading.value, previous) {
-                    totals[tap.slot as usize].add(tap.fold, reading.value);
+                if let Some(term) = plan.predicate(tap.predicate).term(reading.time, reading.value, previous) {
+                    totals[tap.slot as usize].add(tap.fold, term);
                 }
             }
         }

@@ -3,6 +3,7 @@
 use sqlparser::ast::{Expr, UnaryOperator, Value};
 
 use super::bare;
+use crate::condition::as_number;
 
 pub(super) enum Constant {
     Null,
@@ -41,11 +42,7 @@ impl Constant {
             // Exact up to 2^53, and far outside the range of readings beyond that.
             Constant::Integer(integer) => Some(*integer as f64),
             Constant::Real(real) => Some(*real),
-            Constant::Text(text) => {
-                let text = text.trim_matches([' ', '\t', '\n', '\x0b', '\x0c', '\r']);
-                let is_decimal = text.bytes().all(|byte| byte.is_ascii_digit() || b"+-.eE".contains(&byte));
-                Some(text.parse().ok().filter(|_| is_decimal).unwrap_or(f64::INFINITY))
-            }
+            Constant::Text(text) => Some(as_number(text).unwrap_or(f64::INFINITY)),
         }
     }
 

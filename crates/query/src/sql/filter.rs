@@ -5,17 +5,18 @@ use sqlparser::ast::{BinaryOperator, Expr, InTarget, UnaryOperator};
 use super::bare;
 use super::constant::Constant;
 use super::scope::{Column, Scope};
+use crate::Predicate;
 use crate::condition::{Comparison, Condition};
-use crate::predicate::Number;
-use crate::{MAX_VALUE, Predicate};
 
 /// Comparisons with `value` and `previous`. A predicate can have this many steps squared, and goes to every depot.
 const MAX_NUMBERS: usize = 200;
 
-const MEND: &str = "compare a column with constants by = <> < <= > >= IN BETWEEN or IS NULL, joined by AND OR NOT";
+const CONDITIONS: &str = "compare a column with constants, or `value` or `previous` with a label, by = <> < <= > >= IN \
+                          BETWEEN or IS NULL, joined by AND OR NOT";
 
-pub(super) fn compile(expr: &Expr, scope: &Scope) -> Result<Condition, String> {
-    Filter { scope, numbers: 0 }.condition(expr, false)
+/// The condition under which `expr` is true, or with `not`, under which it is false.
+pub(super) fn compile(expr: &Expr, scope: &Scope, not: bool) -> Result<Condition, String> {
+    Filter { scope, numbers: 0 }.condition(expr, not)
 }
 
 struct Filter<'a> {
@@ -24,7 +25,6 @@ struct Filter<'a> {
 }
 
 impl Filter<'_> {
-    /// The condition under which `expr` is true, or with `not`, under which it is false.
     fn condition(&mut self, expr: &Expr, not: bool) -> Result<Condition, String> {
         let join = |all: bool, parts| if all { Condition::All(parts) } else { Condition::Any(parts) };
         match bare(expr) {
@@ -52,7 +52,11 @@ impl Filter<'_> {
                 Ok(join(inside, vec![low, high]))
             }
             Expr::In { expr: subject, target: InTarget::List(list), negated, global: false } => {
-                self.scope.column(subject)?.ok_or_else(|| unsupported(expr))?;
+                // Here SQLite would turn a listed number into text, and not the label into a number as it does elsewhere.
+                let is_label = matches!(self.scope.column(subject)?.ok_or_else(|| unsupported(expr))?, Column::Text(_));
+                if is_label && list.iter().any(|item| Constant::of(item).is_none()) {
+                    return Err(unsupported(expr));
+                }
                 let outside = *negated != not;
                 let parts =
                     list.iter().map(|item| self.compare(expr, subject, Comparison::EQ.negated_if(outside), item));
@@ -67,6 +71,7 @@ impl Filter<'_> {
     fn nullness(&self, whole: &Expr, subject: &Expr, null: bool) -> Result<Condition, String> {
         Ok(match self.scope.column(subject)?.ok_or_else(|| unsupported(whole))? {
             Column::Text(_) => Condition::constant(!null),
+            Column::Elapsed => return Err(only_summed(whole)),
             Column::Number(column) if null => Condition::Numbers(Predicate::is_null(column)),
             Column::Number(column) => Condition::Numbers(Predicate::range(column, i64::MIN, i64::MAX)),
         })
@@ -79,21 +84,30 @@ impl Filter<'_> {
         comparison: Comparison,
         right: &Expr,
     ) -> Result<Condition, String> {
-        let (column, comparison, constant) = match (self.scope.column(left)?, self.scope.column(right)?) {
-            (Some(column), None) => (column, comparison, right),
-            (None, Some(column)) => (column, comparison.mirrored(), left),
-            _ => return Err(unsupported(whole)),
+        let (column, comparison, other, constant) = match (self.scope.column(left)?, self.scope.column(right)?) {
+            (Some(column @ Column::Number(_)), other) | (Some(column), other @ None) => {
+                (column, comparison, other, right)
+            }
+            (other, Some(column)) => (column, comparison.mirrored(), other, left),
+            (None, None) => return Err(unsupported(whole)),
         };
-        let constant = Constant::of(constant).ok_or_else(|| unsupported(whole))?;
-        let condition = match column {
-            Column::Text(label) => constant.text()?.map(|text| Condition::Text(label, comparison, text)),
-            Column::Number(_) if self.numbers == MAX_NUMBERS => {
-                return Err(format!("`value` and `previous` are compared over {MAX_NUMBERS} times; use ranges"));
+        let constant = || Constant::of(constant).ok_or_else(|| unsupported(whole));
+        self.numbers += usize::from(matches!(column, Column::Number(_)));
+        if self.numbers > MAX_NUMBERS {
+            return Err(format!("`value` and `previous` are compared over {MAX_NUMBERS} times; use ranges"));
+        }
+        let condition = match (column, other) {
+            (Column::Text(label), None) => constant()?.text()?.map(|text| Condition::Text(label, comparison, text)),
+            (Column::Number(column), None) => {
+                constant()?.number().map(|number| Condition::Numbers(comparison.against(column, number)))
             }
-            Column::Number(column) => {
-                self.numbers += 1;
-                constant.number().map(|number| Condition::Numbers(against(column, comparison, number)))
+            (Column::Number(column), Some(Column::Text(label))) => Some(Condition::Limit(column, comparison, label)),
+            (Column::Elapsed, _) | (_, Some(Column::Elapsed)) => return Err(only_summed(whole)),
+            (Column::Number(_), Some(Column::Number(_))) => {
+                let nearest = "compare each with a limit, as in `value > 8 AND previous <= 8`";
+                return Err(format!("`{whole}` is not supported; {nearest}"));
             }
+            (Column::Text(_), Some(_)) => return Err(unsupported(whole)),
         };
         // A comparison with NULL is neither true nor false.
         Ok(condition.unwrap_or_else(|| Condition::constant(false)))
@@ -114,25 +128,16 @@ fn chain<'a>(mut expr: &'a Expr, joiner: &BinaryOperator) -> Vec<&'a Expr> {
     parts
 }
 
-fn against(column: Number, comparison: Comparison, number: f64) -> Predicate {
-    let (equal, greater) = (least(|value| value >= number), least(|value| value > number));
-    [(comparison.less, i64::MIN, equal), (comparison.equal, equal, greater), (comparison.greater, greater, i64::MAX)]
-        .into_iter()
-        .filter(|(accepted, ..)| *accepted)
-        .fold(Predicate::constant(false), |whole, (_, from, to)| whole.or(&Predicate::range(column, from, to)))
-}
-
-/// The least count of thousandths whose value passes a rising test. Searching with the same floating-point comparison
-/// that SQLite makes leaves no rounding to argue about.
-fn least(passes: impl Fn(f64) -> bool) -> i64 {
-    let (mut low, mut high) = (-MAX_VALUE, MAX_VALUE + 1);
-    while low < high {
-        let middle = low + (high - low) / 2;
-        if passes(middle as f64 / 1000.0) { high = middle } else { low = middle + 1 }
-    }
-    low
+fn only_summed(expr: &Expr) -> String {
+    format!("`{expr}` is not supported; `elapsed` can only be added up, as in sum(elapsed)")
 }
 
 fn unsupported(expr: &Expr) -> String {
-    format!("`{expr}` is not supported in WHERE; {MEND}")
+    let nearest = match bare(expr) {
+        Expr::Like { .. } | Expr::ILike { .. } | Expr::RLike { .. } => {
+            "list the texts with IN, or give the sensors a label"
+        }
+        _ => CONDITIONS,
+    };
+    format!("`{expr}` is not supported in a condition; {nearest}")
 }

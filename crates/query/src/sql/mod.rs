@@ -4,30 +4,31 @@
 //! the common clauses by name, we print back the parts that we understood and require that to be the whole statement.
 //! A clause that the parser learns in some later release is then refused too.
 
+mod aggregate;
 mod constant;
 mod filter;
 mod scope;
 
 use serde::{Deserialize, Serialize};
-use sqlparser::ast::{
-    self, Expr, FunctionArguments, GroupByExpr, Select, SelectItem, SetExpr, Statement, TableFactor, Value,
-};
+use sqlparser::ast::{self, Expr, GroupByExpr, Select, SelectItem, SetExpr, Statement, TableFactor};
 use sqlparser::dialect::SQLiteDialect;
+use sqlparser::keywords::Keyword;
 use sqlparser::parser::Parser;
-use sqlparser::tokenizer::{Token, Tokenizer};
+use sqlparser::tokenizer::{Token, Tokenizer, Word};
 
+use self::aggregate::{AGGREGATES, RANKING, aggregate, ranking};
 use self::scope::{Column, Scope};
-use crate::Fold;
+use crate::Ranking;
+use crate::aggregate::Aggregate;
 use crate::condition::{Condition, Label};
-use crate::predicate::Number;
 
 /// Room for an `IN` list of some thousands of sensors.
 const MAX_BYTES: usize = 64 << 10;
 /// Words and operators. This bounds the depth of the syntax tree, which is walked recursively.
 const MAX_WORDS: usize = 1_000;
 
-const SHAPE: &str = "write SELECT [columns,] aggregate FROM latest|readings [WHERE ...] [GROUP BY columns]";
-const AGGREGATES: &str = "use one of count(*), sum(value), avg(value), min(value) and max(value)";
+const SHAPE: &str = "write SELECT [columns,] aggregate FROM latest|readings [WHERE ...] [GROUP BY columns] \
+                     [ORDER BY aggregate [DESC] LIMIT k]";
 
 /// The names of a fleet's labels.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -37,11 +38,12 @@ pub(crate) struct Schema {
 }
 
 pub(crate) struct Parsed {
-    pub fold: Fold,
+    pub aggregate: Aggregate,
     /// Whether it is over `readings` rather than `latest`.
     pub windowed: bool,
     pub condition: Condition,
     pub group_by: Vec<Label>,
+    pub ranking: Option<Ranking>,
 }
 
 /// The error says what is wrong, and then how to mend it.
@@ -63,25 +65,33 @@ pub(crate) fn parse(sql: &str, schema: &Schema) -> Result<Parsed, String> {
             group_by.push(label);
         }
     }
-    let mut folds = Vec::new();
+    let mut aggregates = Vec::new();
     let columns_only = Scope { items: &[], ..scope };
     for (expr, _) in &items {
         match (expr, columns_only.column(expr)?) {
-            (Expr::Function(function), _) => folds.push(aggregate(function, &columns_only)?),
+            (Expr::Function(function), _) => aggregates.push(aggregate(function, &columns_only)?),
             (_, Some(Column::Text(label))) if group_by.contains(&label) => {}
+            (_, Some(_)) if query.order_by.is_some() => {
+                return Err(format!("selecting `{expr}` without grouping is not supported; {RANKING}"));
+            }
             (_, Some(_)) => return Err(format!("`{expr}` is selected but not grouped; add it to GROUP BY or drop it")),
             (_, None) => return Err(format!("selecting `{expr}` is not supported; {AGGREGATES}")),
         }
     }
-    let [fold] = folds[..] else {
-        return Err(format!("a query needs exactly one aggregate, and this has {}; {AGGREGATES}", folds.len()));
-    };
+    let [aggregate] = <[Aggregate; 1]>::try_from(aggregates).map_err(|all| {
+        let nearest = if all.is_empty() { AGGREGATES } else { "write one query for each" };
+        format!("a query needs exactly one aggregate, and this has {}; {nearest}", all.len())
+    })?;
+    let ranking = ranking(&query, &scope, &aggregate)?;
+    if ranking.is_some() && windowed {
+        return Err("a ranking over `readings` is not supported; rank `latest`, or drop ORDER BY and LIMIT".into());
+    }
     let condition = match &select.selection {
-        Some(expr) => filter::compile(expr, &scope)?,
+        Some(expr) => filter::compile(expr, &scope, false)?,
         None => Condition::constant(true),
     };
     nothing_else(&query, select)?;
-    Ok(Parsed { fold, windowed, condition, group_by })
+    Ok(Parsed { aggregate, windowed, condition, group_by, ranking })
 }
 
 fn statement(sql: &str) -> Result<Box<ast::Query>, String> {
@@ -89,12 +99,19 @@ fn statement(sql: &str) -> Result<Box<ast::Query>, String> {
         return Err(format!("the SQL is over {MAX_BYTES} bytes; give those sensors a label, and test that"));
     }
     let invalid = |error: &dyn std::error::Error| format!("the SQL does not parse ({error}); {SHAPE}");
-    let tokens = Tokenizer::new(&SQLiteDialect {}, sql).tokenize_with_location().map_err(|error| invalid(&error))?;
+    let mut tokens =
+        Tokenizer::new(&SQLiteDialect {}, sql).tokenize_with_location().map_err(|error| invalid(&error))?;
     let is_filler = |token: &Token| {
         matches!(token, Token::Whitespace(_) | Token::Comma | Token::Number(..) | Token::SingleQuotedString(_))
     };
     if tokens.iter().filter(|token| !is_filler(&token.token)).count() > MAX_WORDS {
         return Err(format!("the SQL has over {MAX_WORDS} words and operators; use IN in place of a chain of ORs"));
+    }
+    // The parser would take `avg(NOT value ...)` for an argument named NOT, as in JSON_OBJECT(name VALUE ...).
+    for token in &mut tokens {
+        if let Token::Word(word @ Word { keyword: Keyword::VALUE, .. }) = &mut token.token {
+            word.keyword = Keyword::NoKeyword;
+        }
     }
     let mut parser = Parser::new(&SQLiteDialect {}).with_tokens_with_locations(tokens);
     match <[Statement; 1]>::try_from(parser.parse_statements().map_err(|error| invalid(&error))?) {
@@ -118,16 +135,15 @@ fn plain_select(query: &ast::Query) -> Result<&Select, String> {
         SetExpr::SetOperation { op, .. } => return Err(unsupported(op)),
         other => return Err(unsupported(format_args!("`{other}`"))),
     };
+    let is_join = select.from.len() > 1 || select.from.iter().any(|table| !table.joins.is_empty());
     let clauses = [
-        ("WITH", query.with.is_some()),
-        ("DISTINCT", select.distinct.is_some()),
-        ("JOIN", select.from.len() > 1 || select.from.iter().any(|table| !table.joins.is_empty())),
-        ("HAVING", select.having.is_some()),
-        ("ORDER BY", query.order_by.is_some()),
-        ("LIMIT", query.limit_clause.is_some()),
+        ("WITH", query.with.is_some(), SHAPE),
+        ("DISTINCT", select.distinct.is_some(), "GROUP BY gives one row for each label"),
+        ("JOIN", is_join, "a sensor's labels and its depot's are already columns"),
+        ("HAVING", select.having.is_some(), "set an `alarm` on the rows, or rank them with ORDER BY and LIMIT"),
     ];
-    match clauses.iter().find(|(_, present)| *present) {
-        Some((clause, _)) => Err(unsupported(clause)),
+    match clauses.iter().find(|(_, present, _)| *present) {
+        Some((clause, _, nearest)) => Err(format!("{clause} is not supported; {nearest}")),
         None => Ok(select),
     }
 }
@@ -175,38 +191,15 @@ fn group_exprs(select: &Select) -> &[Expr] {
 }
 
 fn grouped(expr: &Expr, scope: &Scope) -> Result<Label, String> {
-    let mut column = scope.column(expr)?;
-    if let Expr::Value(literal) = bare(expr)
-        && let Value::Number(position, _) = &literal.value
-        && let Some((selected, _)) = position.parse().ok().and_then(|n: usize| scope.items.get(n.checked_sub(1)?))
-    {
-        column = scope.column(selected)?;
-    }
+    let column = match (scope.column(expr)?, scope.selected(expr)) {
+        (None, Some(selected)) => scope.column(selected)?,
+        (column, _) => column,
+    };
     match column {
         Some(Column::Text(label)) => Ok(label),
-        _ => Err(format!("`GROUP BY {expr}` is not supported; group by `sensor`, `depot` or labels")),
-    }
-}
-
-fn aggregate(function: &ast::Function, scope: &Scope) -> Result<Fold, String> {
-    let refused = || format!("`{function}` is not supported; {AGGREGATES}");
-    let FunctionArguments::List(list) = &function.args else { return Err(refused()) };
-    let [ast::FunctionArg::Unnamed(argument)] = &list.args[..] else { return Err(refused()) };
-    // DISTINCT, FILTER, OVER and the like would all show in the printed call.
-    if function.to_string() != format!("{}({argument})", function.name) {
-        return Err(refused());
-    }
-    let of_value = match argument {
-        ast::FunctionArgExpr::Expr(expr) => scope.column(expr)? == Some(Column::Number(Number::Value)),
-        _ => false,
-    };
-    match function.name.to_string().to_ascii_lowercase().as_str() {
-        "count" if matches!(argument, ast::FunctionArgExpr::Wildcard) => Ok(Fold::Count),
-        "sum" if of_value => Ok(Fold::Sum),
-        "avg" if of_value => Ok(Fold::Mean),
-        "min" if of_value => Ok(Fold::Min),
-        "max" if of_value => Ok(Fold::Max),
-        _ => Err(refused()),
+        _ => Err(format!(
+            "`GROUP BY {expr}` is not supported; group by `sensor`, `depot` or labels, and set `every` for windows of time"
+        )),
     }
 }
 
@@ -219,7 +212,9 @@ fn nothing_else(query: &ast::Query, select: &Select) -> Result<(), String> {
     let understood = clause("SELECT", &select.projection)
         + &clause(" FROM", &select.from)
         + &clause(" WHERE", select.selection.as_slice())
-        + &clause(" GROUP BY", group_exprs(select));
+        + &clause(" GROUP BY", group_exprs(select))
+        + &clause("", query.order_by.as_slice())
+        + &query.limit_clause.as_ref().map(ToString::to_string).unwrap_or_default();
     let whole = query.to_string();
     if whole == understood {
         return Ok(());

@@ -1,6 +1,6 @@
 //! Resolves names as SQLite does: without regard to ASCII case, and columns before the select list's aliases.
 
-use sqlparser::ast::{Expr, Ident};
+use sqlparser::ast::{Expr, Ident, Value};
 
 use super::{Schema, bare};
 use crate::condition::Label;
@@ -10,6 +10,7 @@ use crate::predicate::Number;
 pub(super) enum Column {
     Text(Label),
     Number(Number),
+    Elapsed,
 }
 
 impl Schema {
@@ -19,6 +20,7 @@ impl Schema {
             ("depot", Column::Text(Label::Depot)),
             ("value", Column::Number(Number::Value)),
             ("previous", Column::Number(Number::Previous)),
+            ("elapsed", Column::Elapsed),
         ];
         let labels = (0..self.sensor_labels.len()).map(Label::OfSensor);
         let labels = labels.chain((0..self.depot_labels.len()).map(Label::OfDepot));
@@ -45,7 +47,22 @@ pub(super) struct Scope<'a> {
     pub items: &'a [(&'a Expr, Option<&'a Ident>)],
 }
 
-impl Scope<'_> {
+impl<'a> Scope<'a> {
+    /// The item of the select list that `expr` names by its position or its alias.
+    pub fn selected(&self, expr: &Expr) -> Option<&'a Expr> {
+        let item = match bare(expr) {
+            Expr::Value(literal) => match &literal.value {
+                Value::Number(position, _) => self.items.get(position.parse::<usize>().ok()?.checked_sub(1)?),
+                _ => None,
+            },
+            Expr::Identifier(name) => {
+                self.items.iter().find(|(_, alias)| alias.is_some_and(|it| it.value.eq_ignore_ascii_case(&name.value)))
+            }
+            _ => None,
+        };
+        item.map(|(expr, _)| *expr)
+    }
+
     /// The column that `expr` names, or `None` if it is something other than a column.
     pub fn column(&self, expr: &Expr) -> Result<Option<Column>, String> {
         let same = |ident: &Ident, name: &str| ident.value.eq_ignore_ascii_case(name);

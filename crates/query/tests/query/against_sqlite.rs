@@ -1,21 +1,25 @@
 //! The definition of right: what SQLite returns for the same text.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
 use rusqlite::{Connection, params};
-use tiertrack_query::{Catalog, Evaluator, Fleet, Floor, Fold, Span, Time};
+use tiertrack_query::{Catalog, Cell, Estimate, Evaluator, Fleet, Floor, Fold, Query, QueryId, Span, Time};
 
 use crate::random::{self, Asked, DEPOTS, History, SENSORS_EACH};
 
-/// By window and group.
-type Rows = BTreeMap<(Option<Time>, Vec<String>), f64>;
+/// By group.
+type Rows<T> = BTreeMap<Vec<String>, T>;
+/// By cell and window.
+type Cells = BTreeMap<(Cell, Option<Time>), Span>;
 
 fn database(fleet: &Fleet, histories: &[History], floor: Floor, time: Time) -> rusqlite::Result<Connection> {
     let db = Connection::open_in_memory()?;
     db.execute_batch(
-        "CREATE TABLE log (sensor TEXT, depot TEXT, region TEXT, kind TEXT, line TEXT, time INT, value REAL, previous REAL)",
+        "CREATE TABLE log (sensor TEXT, depot TEXT, region TEXT, kind TEXT, line TEXT, time INT, value REAL,
+                           previous REAL, elapsed REAL)",
     )?;
     for (d, history) in histories.iter().enumerate() {
         for (logged_at, readings) in &history.0 {
@@ -27,7 +31,8 @@ fn database(fleet: &Fleet, histories: &[History], floor: Floor, time: Time) -> r
                 let (labels, value) = (&sensor.labels, reading.value as f64 / 1000.0);
                 db.execute(
                     "INSERT INTO log SELECT ?1, ?2, ?3, ?4, ?5, ?6, ?7,
-                        (SELECT value FROM log WHERE sensor = ?1 ORDER BY time DESC LIMIT 1)",
+                        (SELECT value FROM log WHERE sensor = ?1 ORDER BY time DESC LIMIT 1),
+                        (SELECT (?6 - max(time)) / 1000.0 FROM log WHERE sensor = ?1)",
                     params![sensor.name, depot.name, depot.labels[0], labels[0], labels[1], reading.time, value],
                 )?;
             }
@@ -36,10 +41,11 @@ fn database(fleet: &Fleet, histories: &[History], floor: Floor, time: Time) -> r
     Ok(db)
 }
 
-fn truth(db: &Connection, asked: &Asked, every: Option<Time>) -> rusqlite::Result<Rows> {
+/// Over `latest`, or else over the readings of these `times`. Null rows are left out.
+fn truth(db: &Connection, asked: &Asked, times: Option<Range<Time>>) -> rusqlite::Result<Rows<f64>> {
     let is_last = "time = (SELECT max(time) FROM log WHERE sensor = last.sensor)";
-    let views = match (every, asked.held_for) {
-        (None, None) => vec![(None, format!("latest AS SELECT * FROM log last WHERE {is_last}"))],
+    let view = match (times, asked.held_for) {
+        (None, None) => format!("latest AS SELECT * FROM log last WHERE {is_last}"),
         (None, Some(held_for)) => {
             let broken = format!(
                 "SELECT 1 FROM log t WHERE sensor = last.sensor AND time >= first.time AND ({}) IS NOT TRUE",
@@ -49,33 +55,27 @@ fn truth(db: &Connection, asked: &Asked, every: Option<Time>) -> rusqlite::Resul
                 "SELECT 1 FROM log first
                  WHERE sensor = last.sensor AND time <= last.time - {held_for} AND NOT EXISTS ({broken})"
             );
-            vec![(None, format!("latest AS SELECT * FROM log last WHERE {is_last} AND EXISTS ({run})"))]
+            format!("latest AS SELECT * FROM log last WHERE {is_last} AND EXISTS ({run})")
         }
-        (Some(every), _) => {
-            let mut starts = db.prepare("SELECT DISTINCT time - time % ?1 FROM log")?;
-            let view = |start| format!("readings AS SELECT * FROM log WHERE time - time % {every} = {start}");
-            starts
-                .query_map([every], |row| row.get(0).map(|start| (Some(start), view(start))))?
-                .collect::<Result<_, _>>()?
+        (Some(Range { start, end }), _) => {
+            format!("readings AS SELECT * FROM log WHERE time >= {start} AND time < {end}")
         }
     };
-    let mut truth = Rows::new();
-    for (window, view) in views {
-        db.execute_batch(&format!("DROP VIEW IF EXISTS latest; DROP VIEW IF EXISTS readings; CREATE VIEW {view}"))?;
-        let mut statement = db.prepare(&asked.text.sql)?;
-        let columns = statement.column_count();
-        let mut rows = statement.query([])?;
-        while let Some(row) = rows.next()? {
-            let group = (1..columns).map(|column| row.get(column)).collect::<Result<_, _>>()?;
-            truth.extend(row.get::<_, Option<f64>>(0)?.map(|value| ((window, group), value)));
-        }
+    db.execute_batch(&format!("DROP VIEW IF EXISTS latest; DROP VIEW IF EXISTS readings; CREATE VIEW {view}"))?;
+    db.prepare(&asked.text.sql)?;
+    let (mut statement, mut truth) = (db.prepare(&asked.unranked)?, Rows::new());
+    let columns = statement.column_count();
+    let mut rows = statement.query([])?;
+    while let Some(row) = rows.next()? {
+        let group = (1..columns).map(|column| row.get(column)).collect::<Result<_, _>>()?;
+        truth.extend(row.get::<_, Option<f64>>(0)?.map(|value| (group, value)));
     }
     Ok(truth)
 }
 
-/// Every query's rows, by name, merged from what each depot would send.
-fn answers(catalog: &Catalog, histories: &[History], floor: Floor, time: Time) -> BTreeMap<String, Rows> {
-    let mut cells = BTreeMap::<_, Span>::new();
+/// Every query's cells, merged from what each depot would send.
+fn cells(catalog: &Catalog, histories: &[History], floor: Floor, time: Time) -> Cells {
+    let mut cells = Cells::new();
     for (layout, history) in catalog.layouts().into_iter().zip(histories) {
         let log = history.log();
         let mut evaluator = Evaluator::at(&log, layout.clone(), floor, 0).unwrap();
@@ -88,22 +88,28 @@ fn answers(catalog: &Catalog, histories: &[History], floor: Floor, time: Time) -
             }
         }
     }
-    let mut answers = BTreeMap::<_, Rows>::new();
-    for ((cell, window), span) in cells {
-        let query = &catalog.queries[&cell.query];
-        let value = match query.rule.fold {
-            Fold::Count => span.low as f64,
-            Fold::Sum | Fold::Max => span.low as f64 / 1000.0,
-            Fold::Min => -span.low as f64 / 1000.0,
-            Fold::Mean if span.count == 0 => continue,
-            Fold::Mean => span.low as f64 / 1000.0 / span.count as f64,
-        };
-        answers
-            .entry(query.name.clone())
-            .or_default()
-            .insert((window, query.groups[cell.group as usize].clone()), value);
-    }
-    answers
+    cells
+}
+
+/// By group number, over `latest` or over the windows that start at these `times`. Null rows are left out.
+fn estimates(cells: &Cells, id: QueryId, query: &Query, times: Option<Range<Time>>) -> Vec<(u32, Estimate)> {
+    let size = query.cells_per_group() as u32;
+    let span = |group| {
+        let cell = Cell { query: id, group };
+        let panes =
+            cells.range((cell, times.as_ref().map(|it| it.start))..(cell, Some(times.as_ref().map_or(0, |it| it.end))));
+        panes.map(|(_, &span)| span).reduce(|a, b| query.rule.fold.merge(a, b))
+    };
+    let estimate = |group: u32| query.estimate(&(group * size..(group + 1) * size).map(span).collect::<Vec<_>>());
+    (0..query.groups.len() as u32).filter_map(|group| Some((group, estimate(group)?))).collect()
+}
+
+/// Each window that either side has anything in, alone and as the last of three that slide.
+fn stretches(db: &Connection, cells: &Cells, every: Time) -> rusqlite::Result<Vec<Option<Range<Time>>>> {
+    let mut starts = db.prepare("SELECT time - time % ?1 FROM log")?;
+    let mut starts = starts.query_map([every], |row| row.get(0))?.collect::<Result<BTreeSet<Time>, _>>()?;
+    starts.extend(cells.keys().filter_map(|(_, window)| window.filter(|start| start % every == 0)));
+    Ok(starts.into_iter().flat_map(|start| [0, 2].map(|before| Some(start - before * every..start + every))).collect())
 }
 
 proptest! {
@@ -118,16 +124,36 @@ proptest! {
         let queries = asked.iter().enumerate().map(|(n, asked)| (n.to_string(), asked.text.clone())).collect();
         let catalog = Catalog::found(&fleet, &queries)?;
         let catalog: Catalog = postcard::from_bytes(&postcard::to_stdvec(&catalog)?)?;
-        let mut answers = answers(&catalog, &histories, floor, time);
+        let cells = cells(&catalog, &histories, floor, time);
         let db = database(&fleet, &histories, floor, time)?;
-        for query in catalog.queries.values() {
-            let ours = answers.remove(&query.name).unwrap_or_default();
-            let truth = truth(&db, &asked[query.name.parse::<usize>()?], query.rule.every)?;
-            let over_nothing = matches!(query.rule.fold, Fold::Count | Fold::Sum).then_some(&0.0);
-            for row in ours.keys().chain(truth.keys()).collect::<BTreeSet<_>>() {
-                let (ours, truth) = (ours.get(row).or(over_nothing), truth.get(row).or(over_nothing));
-                let agree = ours.zip(truth).is_some_and(|(a, b)| (a - b).abs() <= 1e-6 + 1e-15 * b.abs());
-                prop_assert!(agree, "{:?}, row {row:?}: ours {ours:?}, SQLite's {truth:?}", query.text());
+        for (&id, query) in &catalog.queries {
+            let asked = &asked[query.name.parse::<usize>()?];
+            let over_nothing = matches!(query.row_fold(), Fold::Count | Fold::Sum).then_some(0.0);
+            for times in query.rule.every.map_or(Ok(vec![None]), |every| stretches(&db, &cells, every))? {
+                let (estimates, truth) = (estimates(&cells, id, query, times.clone()), truth(&db, asked, times.clone())?);
+                let name = |group: u32| &query.groups[group as usize];
+                let ours: Rows<_> = estimates.iter().map(|&(group, estimate)| (name(group).clone(), estimate)).collect();
+                let truth_of = |group: &Vec<String>| truth.get(group).copied().or(over_nothing);
+                for group in ours.keys().chain(truth.keys()) {
+                    let (ours, truth) = (ours.get(group), truth_of(group));
+                    let agree = ours.zip(truth).is_some_and(|(&Estimate { low, value, high }, truth)| {
+                        let slack = 1e-6 + 1e-15 * truth.abs();
+                        (low - slack..=high + slack).contains(&truth) && (value - low).max(high - value) <= asked.bound + slack
+                    });
+                    prop_assert!(agree, "{:?}, {group:?} in {times:?}: ours {ours:?}, SQLite's {truth:?}", query.text());
+                }
+
+                let Some(ranking) = query.ranking else { continue };
+                let (places, sign) = (ranking.places(estimates), if asked.text.sql.contains(" desc") { 1.0 } else { -1.0 });
+                let merit = |group| sign * truth_of(group).unwrap();
+                prop_assert_eq!(asked.text.sql.rsplit(' ').next(), Some(&*format!("{};", ranking.limit)));
+                prop_assert_eq!(places.len(), ranking.limit.min(ours.len()));
+                prop_assert!(places.is_sorted_by_key(|place| -sign * place.estimate.value));
+                for place in &places {
+                    let ahead = |by: f64| ours.keys().filter(move |it| merit(it) > merit(name(place.group)) + by + 1e-6);
+                    prop_assert!(ahead(2.0 * asked.bound).all(|group| places.iter().any(|it| name(it.group) == group)));
+                    prop_assert!(!place.certain || ahead(0.0).count() < ranking.limit, "{:?}", query.text());
+                }
             }
         }
     }

@@ -3,12 +3,12 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::{select, subsequence};
-use tiertrack_query::{Fleet, Floor, Log, MAX_VALUE, MemoryLog, QueryText, Reading, SensorNo, Time};
+use tiertrack_query::{Fleet, Floor, Log, MAX_VALUE, MemoryLog, QueryText, Reading, SensorNo, Time, Within};
 
 pub const DEPOTS: usize = 2;
 pub const SENSORS_EACH: usize = 4;
 
-const LABELS: &[&str] = &["", "a", "A", "b", "é", "1", "10", "2", "1.5", "-3", "100.0", "it's"];
+const LABELS: &[&str] = &["", "a", "A", "b", "é", "1", "10", "2", "1.5", "-3", "100.0", "it's", "\t8", "1e0"];
 const VALUES: &[i64] =
     &[0, 0, 1_000, 1_000, 1, -1, 100, 300, 1_001, 1_500, -3_000, 8_000, 8_001, MAX_VALUE, -MAX_VALUE];
 #[rustfmt::skip]
@@ -18,6 +18,7 @@ const CONSTANTS: &[&str] = &[
     "'inf'", "'.'", "'it''s'", "'s01'", "'d1'",
 ];
 const TEXT_COLUMNS: &[&str] = &["sensor", "depot", "region", "kind", "line"];
+const NUMBER_COLUMNS: &[&str] = &["value", "value", "previous"];
 const COLUMNS: &[&str] = &[
     "value",
     "value",
@@ -44,6 +45,7 @@ pub fn fleet() -> impl Strategy<Value = Fleet> {
 
 fn condition() -> impl Strategy<Value = String> {
     let (column, constant, not) = (|| select(COLUMNS), || select(CONSTANTS), || select(&["", "NOT "][..]));
+    let (number, label) = (|| select(NUMBER_COLUMNS), || select(&TEXT_COLUMNS[1..]));
     let operator = || select(&["=", "==", "<>", "!=", "<", "<=", ">", ">="][..]);
     let comparison = prop_oneof![
         4 => (column(), operator(), constant()).prop_map(|(a, op, b)| format!("{a} {op} {b}")),
@@ -51,6 +53,9 @@ fn condition() -> impl Strategy<Value = String> {
         2 => (column(), not(), vec(constant(), 0..4)).prop_map(|(a, not, list)| format!("{a} {not}IN ({})", list.join(", "))),
         2 => (column(), not(), constant(), constant()).prop_map(|(a, not, b, c)| format!("{a} {not}BETWEEN {b} AND {c}")),
         1 => (constant(), not(), column(), column()).prop_map(|(a, not, b, c)| format!("{a} {not}BETWEEN {b} AND {c}")),
+        2 => (number(), operator(), label()).prop_map(|(a, op, b)| format!("{a} {op} {b}")),
+        1 => (label(), operator(), number()).prop_map(|(a, op, b)| format!("{a} {op} {b}")),
+        1 => (number(), not(), label(), label()).prop_map(|(a, not, b, c)| format!("{a} {not}BETWEEN {b} AND {c}")),
         1 => (column(), not()).prop_map(|(a, not)| format!("{a} IS {not}NULL")),
     ];
     comparison.prop_recursive(3, 8, 2, |inner| {
@@ -67,18 +72,41 @@ fn condition() -> impl Strategy<Value = String> {
 pub struct Asked {
     /// Selects the aggregate, and then the group.
     pub text: QueryText,
+    /// The same without `ORDER BY` and `LIMIT`.
+    pub unranked: String,
     pub filter: String,
     pub held_for: Option<Time>,
+    /// How far the answer may be from the truth, even though it is made from exact cells.
+    pub bound: f64,
+}
+
+/// An aggregate, with what it adds to the `WHERE` and its bound.
+fn aggregate() -> impl Strategy<Value = (String, &'static str, f64)> {
+    let plain = select(&["count(*)", "SUM(value)", "avg(t.value)", "min(value)", "max(Value)", "sum(elapsed)"][..]);
+    let fraction = select(&["0", "1", "0.5", "0.95", ".3", "0.1", "1.0"][..]);
+    let ranges = [
+        ("value BETWEEN -3 AND 8 AND ", 0.5),
+        ("value BETWEEN 0 AND 8.001 AND ", 0.15),
+        ("value BETWEEN 0 AND 1.5 AND ", 40.0),
+        ("value BETWEEN -0.001 AND 0.1 AND ", 0.0004),
+    ];
+    prop_oneof![
+        5 => plain.prop_map(|call| (call.to_owned(), "", 0.0)),
+        2 => condition().prop_map(|condition| (format!("avg({condition})"), "", 0.0)),
+        2 => (fraction, select(ranges.to_vec()))
+            .prop_map(|(fraction, (range, bound))| (format!("percentile_disc(value, {fraction})"), range, bound)),
+    ]
 }
 
 pub fn query() -> impl Strategy<Value = Asked> {
-    let aggregate = select(&["count(*)", "SUM(value)", "avg(t.value)", "min(value)", "max(Value)"][..]);
     let every = select(&[None, None, Some("10s"), Some("1m")][..]);
     let held_for = select(&[None, None, None, Some(0), Some(2_000), Some(9_000), Some(90_000)][..]);
     let groups = subsequence(TEXT_COLUMNS, 0..3).prop_shuffle();
-    (aggregate, every, held_for, condition(), groups, 0..3).prop_map(
-        |(aggregate, every, held_for, filter, groups, style)| {
-            let held_for = held_for.filter(|_| every.is_none());
+    let ranking = proptest::option::weighted(0.4, (select(&["", " ASC", " desc"][..]), 1..5));
+    (aggregate(), every, held_for, condition(), groups, 0..3_usize, ranking).prop_map(
+        |((aggregate, range, bound), every, held_for, filter, groups, style, ranking)| {
+            let (held_for, ranking) = (held_for.filter(|_| every.is_none()), ranking.filter(|_| every.is_none()));
+            let filter = if range.is_empty() { filter } else { format!("{range}({filter})") };
             let selected: String = groups.iter().enumerate().map(|(n, column)| format!(", {column} AS g{n}")).collect();
             let grouped = groups.iter().enumerate().map(|(n, column)| match style {
                 0 => column.to_uppercase(),
@@ -88,12 +116,16 @@ pub fn query() -> impl Strategy<Value = Asked> {
             let group_by =
                 if groups.is_empty() { "" } else { " GROUP BY " }.to_owned() + &grouped.collect::<Vec<_>>().join(", ");
             let table = if every.is_some() { "readings" } else { "Latest" };
+            let unranked = format!("SELECT {aggregate} n{selected} FROM {table} t WHERE {filter}{group_by}");
+            let key = [&aggregate, "n", "1"][style];
+            let ranking = ranking.map(|(direction, limit)| format!(" ORDER BY {key}{direction} LIMIT {limit}"));
             let text = QueryText {
+                within: Within::Absolute(bound),
                 every: every.map(Into::into),
                 held_for: held_for.map(|millis| format!("{millis}ms")),
-                ..crate::exact(&format!("SELECT {aggregate} n{selected} FROM {table} t WHERE {filter}{group_by};"))
+                ..crate::exact(&format!("{unranked}{};", ranking.unwrap_or_default()))
             };
-            Asked { text, filter, held_for }
+            Asked { text, unranked, filter, held_for, bound }
         },
     )
 }

@@ -75,6 +75,78 @@ fn unsupported_sql() {
 }
 
 #[test]
+fn a_refusal_names_the_nearest_thing_that_works() {
+    let ranked = |ending: &str| format!("SELECT sensor, max(value) FROM latest GROUP BY sensor {ending}");
+    let counted = |ending: &str| format!("SELECT count(*) FROM latest {ending}");
+    let selected = |call: &str| format!("SELECT {call} FROM latest");
+    let cases = [
+        ("SELECT sensor, value FROM latest ORDER BY value DESC LIMIT 10".into(), "ORDER BY max(value) DESC LIMIT 10"),
+        ("SELECT depot, count(*) FROM readings GROUP BY depot ORDER BY 2 LIMIT 3".into(), "rank `latest`"),
+        (ranked("ORDER BY sensor LIMIT 3"), "order by the selected aggregate"),
+        (ranked("ORDER BY min(value) LIMIT 3"), "order by the selected aggregate"),
+        (ranked("ORDER BY 2, 1 LIMIT 3"), "order by the selected aggregate"),
+        (ranked("ORDER BY 2 NULLS FIRST LIMIT 3"), "order by the selected aggregate"),
+        (ranked("ORDER BY 2 LIMIT 0"), "from 1 to 100"),
+        (ranked("ORDER BY 2 LIMIT 101"), "from 1 to 100"),
+        (ranked("ORDER BY 2 LIMIT 3 OFFSET 1"), "no OFFSET"),
+        (ranked("ORDER BY 2 LIMIT 1, 3"), "no OFFSET"),
+        (ranked("HAVING max(value) > 8"), "set an `alarm`"),
+        (selected("median(value)"), "percentile_disc(value, 0.5)"),
+        (selected("percentile_cont(value, 0.5)"), "percentile_disc(value, P)"),
+        (selected("percentile_disc(value, 95)"), "is 0.95"),
+        (selected("count(value > 8)"), "condition in WHERE"),
+        (selected("sum(value > 8)"), "condition in WHERE"),
+        (selected("avg(elapsed)"), "sum(elapsed)"),
+        (selected("avg(previous)"), "avg(value)"),
+        (selected("avg(value * 2)"), "`value * 2` is not supported"),
+        (selected("avg(value) OVER ()"), "set `over`"),
+        (selected("min(value), max(value)"), "one query for each"),
+        (counted("WHERE elapsed > 60"), "sum(elapsed)"),
+        (counted("WHERE value > previous"), "previous <= 8"),
+        (counted("WHERE kind = line"), "`kind = line` is not"),
+        (counted("WHERE kind LIKE 'd%'"), "with IN"),
+    ];
+    for (sql, nearest) in cases {
+        assert_refused(exact(&sql), nearest);
+    }
+}
+
+#[test]
+fn rankings_and_percentiles_need_the_right_bounds() {
+    let percent = || Within::Text("1%".into());
+    let ranking = || exact("SELECT depot, max(value) FROM latest GROUP BY depot ORDER BY 2 LIMIT 3");
+    assert_refused(QueryText { within: percent(), ..ranking() }, "needs an absolute `within`");
+    let alarm = Some(AlarmText { above: Some(1.0), below: None });
+    assert_refused(QueryText { alarm, ..ranking() }, "takes no `alarm`");
+
+    let median = |filter: &str, within| QueryText {
+        within,
+        ..exact(&format!("SELECT percentile_disc(value, 0.5) FROM latest WHERE {filter}"))
+    };
+    for within in [percent(), Within::Absolute(0.0)] {
+        assert_refused(median("value BETWEEN 0 AND 9", within), "above zero");
+    }
+    for open in ["value > 0", "value BETWEEN 0 AND 9 OR kind = 'door'", "value NOT BETWEEN 0 AND 9"] {
+        assert_refused(median(open, Within::Absolute(1.0)), "has no range");
+    }
+    assert_refused(median("value BETWEEN 0 AND 57.001", Within::Absolute(0.057)), "too wide");
+    let widest = median("value BETWEEN 0 AND 57", Within::Absolute(0.057));
+    Catalog::found(&fleet(&DEPOTS, &SENSORS), &[("q".into(), widest)].into()).unwrap();
+}
+
+#[test]
+fn a_limit_that_is_no_number_is_a_warning() {
+    let sensors = ["s1 d1 temperature 8", "s2 d1 door ", "s3 d2 temperature n/a", "s4 d2 temperature n/a"];
+    let catalog = Catalog::found(&fleet(&DEPOTS, &sensors), &Default::default()).unwrap();
+    let warnings = |sql: &str| catalog.warnings(&exact(sql));
+    let expected = ["label `line` is 'n/a' for sensor `s3` and 1 more; that is no number, so it is above every value"];
+    assert_eq!(warnings("SELECT count(*) FROM latest WHERE kind = 'temperature' AND value > line"), expected);
+    assert_eq!(warnings("SELECT avg(value > line) FROM latest WHERE kind = 'temperature'"), expected);
+    assert_eq!(warnings("SELECT count(*) FROM latest WHERE value > line").len(), 2);
+    assert!(warnings("SELECT count(*) FROM latest WHERE sensor = 's1' AND value > line").is_empty());
+}
+
+#[test]
 fn huge_sql() {
     let hostile = [
         ("1+".repeat(40_000), "bytes"),

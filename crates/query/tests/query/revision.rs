@@ -22,7 +22,7 @@ proptest! {
             let before: Vec<_> = catalog.queries.keys().copied().collect();
             match texts.get(text) {
                 Some(asked) => {
-                    let text = QueryText { within: Within::Absolute(bound.into()), ..asked.text.clone() };
+                    let text = QueryText { within: Within::Absolute(asked.bound + f64::from(bound)), ..asked.text.clone() };
                     catalog.put_query(&name.to_string(), &text, 0).unwrap();
                 }
                 None => _ = catalog.delete_query(&name.to_string()),

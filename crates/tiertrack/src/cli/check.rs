@@ -26,6 +26,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     for query in unanswerable.values() {
         eprintln!("warning: no sensor can contribute to query `{}`; check the labels in its WHERE", query.name);
     }
+    for (name, text) in &queries {
+        catalog.warnings(text).iter().for_each(|warning| eprintln!("warning: query `{name}`: {warning}"));
+    }
     let rows: usize = catalog.queries.values().map(|query| query.groups.len()).sum();
     let (hubs, depots, sensors) = (fleet.hubs.len(), fleet.depots.len(), fleet.sensors.len());
     println!("ok: {hubs} hubs, {depots} depots, {sensors} sensors, {} queries with {rows} groups", queries.len());

@@ -99,6 +99,7 @@ fn state(row: &Row) -> String {
         (row.held && !row.settled).then(|| "HELD".into()),
         (row.stale_sources > 0 && !row.settled).then(|| format!("{} STALE", row.stale_sources)),
         row.window.map(|_| if row.settled { "settled" } else { "unsettled" }.into()),
+        row.certain.map(|certain| if certain { "certain" } else { "possible" }.into()),
         (!row.lacks.is_empty()).then(|| format!("LACKS {}", row.lacks.join(" "))),
     ];
     let words: Vec<String> = words.into_iter().flatten().collect();

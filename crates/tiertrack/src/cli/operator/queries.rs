@@ -30,6 +30,9 @@ enum Change {
         /// The length of a window over `readings`, such as 1h.
         #[arg(long, value_name = "LENGTH")]
         every: Option<String>,
+        /// Give each group one row that slides by `--every` and covers this long, such as 24h.
+        #[arg(long, value_name = "LENGTH")]
+        over: Option<String>,
         /// Count a sensor only once the WHERE has held for this long, such as 30m.
         #[arg(long = "for", value_name = "LENGTH")]
         held_for: Option<String>,
@@ -56,6 +59,7 @@ struct Listed {
     sql: String,
     within: Within,
     every: Option<String>,
+    over: Option<String>,
     #[serde(rename = "for")]
     held_for: Option<String>,
     alarm: Option<AlarmText>,
@@ -73,10 +77,14 @@ pub fn run(Args { change, output }: Args) -> anyhow::Result<()> {
             }
             output.print(list, describe)
         }
-        Some(Change::Put { name, sql, within, every, held_for, above, below }) => {
+        Some(Change::Put { name, sql, within, every, over, held_for, above, below }) => {
             let within = within.parse().map_or(Within::Text(within), Within::Absolute);
             let alarm = above.or(below).map(|_| AlarmText { above, below });
-            let saved = client.put(&path(&name), &to_value(QueryText { sql, within, every, held_for, alarm })?)?;
+            let saved =
+                client.put(&path(&name), &to_value(QueryText { sql, within, every, over, held_for, alarm })?)?;
+            for warning in saved["warnings"].as_array().into_iter().flatten().filter_map(Value::as_str) {
+                eprintln!("warning: {warning}");
+            }
             output.print(saved, |saved: Value| match saved["since"].as_i64() {
                 Some(since) => format!("Saved {name}. Its first window starts at {}.\n", rfc3339(since)),
                 None => format!("Saved {name}.\n"),
@@ -100,6 +108,7 @@ fn describe(List { mut queries }: List) -> String {
         let (above, below) = query.alarm.map_or((None, None), |alarm| (alarm.above, alarm.below));
         let options = [
             query.every.map(|length| format!("every {length}")),
+            query.over.map(|length| format!("over {length}")),
             query.held_for.map(|length| format!("for {length}")),
             above.map(|limit| format!("above {limit}")),
             below.map(|limit| format!("below {limit}")),

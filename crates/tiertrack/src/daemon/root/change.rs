@@ -33,6 +33,8 @@ struct AnswerChange<'a> {
     query: &'a str,
     id: u32,
     since: Option<i64>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    ranked: bool,
     rows: Vec<&'a Row>,
     /// Forget this query's earlier rows: `rows` is all of them.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -76,9 +78,19 @@ impl<'a> AnswerChange<'a> {
     /// `None` if nothing differs.
     fn between(old: Option<&Answer>, new: &'a Answer) -> Option<Self> {
         let change = |rows, replaced, dropped_windows| {
-            Some(Self { query: &new.query, id: new.id, since: new.since, rows, replaced, dropped_windows })
+            Some(Self {
+                query: &new.query,
+                id: new.id,
+                since: new.since,
+                ranked: new.ranked,
+                rows,
+                replaced,
+                dropped_windows,
+            })
         };
-        match old.filter(|old| old.id == new.id).and_then(|old| amendments(&old.rows, &new.rows)) {
+        // A ranking's rows come and go, and their order matters, so any change replaces them all.
+        let can_amend = |old: &&Answer| old.id == new.id && (!new.ranked || old.rows == new.rows);
+        match old.filter(can_amend).and_then(|old| amendments(&old.rows, &new.rows)) {
             None => change(new.rows.iter().collect(), old.is_some(), Vec::new()),
             Some((rows, dropped)) if rows.is_empty() && dropped.is_empty() => None,
             Some((rows, dropped)) => change(rows, false, dropped),
@@ -140,6 +152,22 @@ mod tests {
         assert_eq!(change(None, &all, &[]), all);
         assert_eq!(change(None, &all, &["b"]), snapshot(&[source("d1", 1)], &[answer("b", 1, &[])]));
         assert_eq!(change(Some(&all), &all, &[]), snapshot(&[], &[]));
+    }
+
+    #[test]
+    fn a_ranking_is_sent_whole_if_any_of_it_changed() {
+        let ranking = |rows: &[Value]| {
+            let mut all = snapshot(&[], &[answer("a", 0, rows)]);
+            all["answers"][0]["ranked"] = json!(true);
+            all
+        };
+        let old = ranking(&[row(0, "x", 2), row(0, "y", 1)]);
+        assert_eq!(change(Some(&old), &old, &[]), snapshot(&[], &[]));
+        for mut new in [ranking(&[row(0, "x", 3), row(0, "y", 1)]), ranking(&[])] {
+            let sent = change(Some(&old), &new, &[]);
+            new["answers"][0]["replaced"] = json!(true);
+            assert_eq!(sent, new);
+        }
     }
 
     #[test]

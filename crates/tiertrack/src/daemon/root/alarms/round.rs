@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tiertrack_protocol::root::{
     AlarmRecord, Breach, Selection, SelectionError, Sight, State, Subject, Trouble, Verdicts, WindowRun, kept_for,
 };
-use tiertrack_query::{Millis, Query, QueryId};
+use tiertrack_query::{Millis, QueryId, Rule};
 
 use super::judge::Judge;
 use super::rows::Table;
@@ -141,7 +141,9 @@ fn look(root: &Root, state: &State, ids: &[QueryId], windows: Selection) -> Resu
 impl Page {
     fn for_each(&self, mut read: impl FnMut(Table)) {
         for answer in &self.sight.next_rows(&mut Default::default(), usize::MAX) {
-            if let Query { alarm: Some(alarm), rule, .. } = self.sight.catalog().queries[&answer.id] {
+            let query = &self.sight.catalog().queries[&answer.id];
+            if let Some(alarm) = query.alarm {
+                let rule = Rule { fold: query.row_fold(), every: query.tumbles_every(), ..query.rule };
                 read(Table { answer, alarm, rule, lifetimes: self.sight.lifetimes(answer.id) });
             }
         }

@@ -23,6 +23,7 @@ const WARM_UP: Millis = 5000;
 pub struct Table<'a> {
     pub answer: &'a Answer,
     pub alarm: Alarm,
+    /// Its rows' rule. A sliding row has no `every`, since it never ends and is judged as one over `latest` is.
     pub rule: Rule,
     /// By group.
     pub lifetimes: Vec<Lifetime>,
@@ -152,7 +153,7 @@ impl Test<'_> {
                 true if !is_final && row.stale_sources > 0 => PARTIAL_FOR,
                 true => 0,
                 // One depot that never reports must not hide the others' trouble for ever.
-                false if row.window.is_none() && !(self.certainly && is_shortfall) => STARTING_FOR,
+                false if self.rule.every.is_none() && !(self.certainly && is_shortfall) => STARTING_FOR,
                 false => return None,
             };
             Some((reason, patience))
@@ -174,10 +175,8 @@ impl Test<'_> {
     fn crossings(&self, row: &Row) -> impl Iterator<Item = Crossing> {
         let (Alarm { above, below }, fold) = (self.alarm, self.rule.fold);
         let times = &self.life.times;
-        let was_there = row
-            .window
-            .zip(self.end(row))
-            .is_none_or(|(start, end)| times.start.saturating_add(WARM_UP) <= start && end <= times.end);
+        let was_there = row.window.is_none_or(|start| times.start.saturating_add(WARM_UP) <= start)
+            && self.end(row).is_none_or(|end| end <= times.end);
         [("above", above), ("below", below)].into_iter().filter_map(move |(side, limit)| {
             let (limit, (low, high)) = limit.zip(row.low.zip(row.high))?;
             let (least, most) = if self.certainly { (low, high) } else { (high, low) };

@@ -25,6 +25,14 @@ pub(super) struct StandingQuery {
 }
 
 #[derive(Serialize, ToSchema)]
+pub(super) struct SavedQuery {
+    #[serde(flatten)]
+    query: StandingQuery,
+    /// What is probably not meant: labels that it compares with a number, and that are not numbers.
+    warnings: Vec<String>,
+}
+
+#[derive(Serialize, ToSchema)]
 pub(super) struct QueryList {
     queries: Vec<StandingQuery>,
 }
@@ -59,17 +67,24 @@ pub(super) async fn get(
 ///
 /// A new or changed query is a new answer, whose coverage starts from null.
 #[utoipa::path(put, path = "/api/v1/queries/{name}", operation_id = "put_query", params(("name" = String, Path)),
-    request_body = QueryText, responses((status = 200, body = StandingQuery), (status = "default", body = Refusal)))]
+    request_body = QueryText, responses((status = 200, body = SavedQuery), (status = "default", body = Refusal)))]
 pub(super) async fn put(
     State(root): State<Root>,
     Admin(who): Admin,
     Path(name): Path<String>,
     body: Bytes,
-) -> Result<Json<StandingQuery>, ApiError> {
+) -> Result<Json<SavedQuery>, ApiError> {
     let text: QueryText = parse(&body)?;
+    let warnings = root.read({
+        let text = text.clone();
+        move |state| state.catalog().warnings(&text)
+    });
+    let warnings = warnings.await;
     // The reply comes from the outcome. Looking the query up again could fail, or give 404, after the change was made.
     match root.change(&who, Change::PutQuery { name: name.clone(), text: text.clone() }).await? {
-        Outcome::Query { id, since } => Ok(Json(StandingQuery { name, id, since, text })),
+        Outcome::Query { id, since } => {
+            Ok(Json(SavedQuery { query: StandingQuery { name, id, since, text }, warnings }))
+        }
         other => Err(ApiError::internal(format!("the leader answered {other:?}"))),
     }
 }

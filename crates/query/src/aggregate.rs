@@ -1,0 +1,104 @@
+//! A query's aggregate: what each reading contributes to its cells, and how a row's numbers are read from them.
+//!
+//! Hubs know only the five ways to [`Fold`]. Everything richer is a choice of what is folded, made in the predicates of a
+//! depot's layout, and a choice of how to read the result, made at the root.
+
+use serde::{Deserialize, Serialize};
+
+use crate::condition::{Condition, Label};
+use crate::histogram::Histogram;
+use crate::predicate::{Number, Term};
+use crate::{Fold, Predicate, Span};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Aggregate {
+    /// `count(*)`, or a sum, mean, maximum or minimum of `value`.
+    Plain(Fold),
+    /// `avg(CONDITION)`, which is a mean of ones and zeros. Where the condition is NULL, it neither holds nor fails.
+    Share { holds: Condition, fails: Condition },
+    /// `sum(elapsed)`.
+    Elapsed,
+    /// `percentile_disc(value, fraction)`. Its cells are the counts of a [`Histogram`].
+    Percentile(f64),
+}
+
+/// A row's numbers, in the units that people use. The truth is between `low` and `high`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Estimate {
+    pub low: f64,
+    pub value: f64,
+    pub high: f64,
+}
+
+impl Estimate {
+    pub const ZERO: Estimate = Estimate { low: 0.0, value: 0.0, high: 0.0 };
+
+    /// `None` stands for SQL's NULL.
+    fn of(fold: Fold, span: Option<Span>) -> Option<Estimate> {
+        let in_units = |span: Span, unit: f64| {
+            let [low, value, high] = [span.low, span.middle(), span.high].map(|it| it as f64 / unit);
+            Estimate { low, value, high }
+        };
+        match fold {
+            Fold::Count => Some(in_units(span.unwrap_or_default(), 1.0).clamp(0.0, f64::MAX)),
+            Fold::Sum => Some(in_units(span.unwrap_or_default(), 1000.0)),
+            Fold::Mean => span.filter(|span| span.count > 0).map(|span| in_units(span, span.count as f64 * 1000.0)),
+            Fold::Max => span.map(|span| in_units(span, 1000.0)),
+            Fold::Min => span.map(|span| {
+                let [low, value, high] = [span.high, span.middle(), span.low].map(|it| -it as f64 / 1000.0);
+                Estimate { low, value, high }
+            }),
+        }
+    }
+
+    fn clamp(self, least: f64, most: f64) -> Estimate {
+        let [low, value, high] = [self.low, self.value, self.high].map(|it| it.clamp(least, most));
+        Estimate { low, value, high }
+    }
+}
+
+impl Aggregate {
+    /// How its cells are folded when they may be over many readings.
+    pub fn fold(&self) -> Fold {
+        match self {
+            Aggregate::Plain(fold) => *fold,
+            Aggregate::Share { .. } => Fold::Mean,
+            Aggregate::Elapsed => Fold::Sum,
+            Aggregate::Percentile(_) => Fold::Count,
+        }
+    }
+
+    pub fn conditions(&self) -> Vec<&Condition> {
+        if let Aggregate::Share { holds, fails } = self { vec![holds, fails] } else { Vec::new() }
+    }
+
+    /// Says what each reading that passes `filter` contributes to a cell that is folded by `fold`.
+    pub fn terms<'a>(&self, fold: Fold, filter: &Predicate, text: &impl Fn(Label) -> &'a str) -> Predicate {
+        let everything = Predicate::constant(true);
+        match self {
+            Aggregate::Plain(Fold::Count) if fold != Fold::Count => filter.giving(Term::One, &everything),
+            Aggregate::Plain(_) | Aggregate::Percentile(_) => filter.clone(),
+            Aggregate::Share { holds, fails } => filter
+                .giving(Term::Null, &everything)
+                .giving(Term::One, &holds.residue(text))
+                .giving(Term::Zero, &fails.residue(text)),
+            Aggregate::Elapsed => {
+                filter.giving(Term::Elapsed, &everything).giving(Term::Null, &Predicate::is_null(Number::Previous))
+            }
+        }
+    }
+
+    /// The numbers of one group, from its cells. `None` stands for SQL's NULL.
+    pub fn estimate(&self, fold: Fold, histogram: Option<Histogram>, cells: &[Option<Span>]) -> Option<Estimate> {
+        if let (Aggregate::Percentile(fraction), Some(histogram)) = (self, histogram) {
+            return histogram.percentile(*fraction, cells);
+        }
+        let is_zero_if_empty = matches!(self, Aggregate::Plain(Fold::Count | Fold::Sum) | Aggregate::Elapsed);
+        let estimate = Estimate::of(fold, cells[0]).or(is_zero_if_empty.then_some(Estimate::ZERO))?;
+        Some(match self {
+            Aggregate::Share { .. } => estimate.clamp(0.0, 1.0),
+            Aggregate::Elapsed | Aggregate::Plain(Fold::Count) => estimate.clamp(0.0, f64::MAX),
+            Aggregate::Plain(_) | Aggregate::Percentile(_) => estimate,
+        })
+    }
+}
