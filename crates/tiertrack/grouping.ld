@@ -10,5 +10,6 @@ SECTIONS {
         *(.text.*tiertrack?daemon?root* .text.*tiertrack..daemon..root* .text.*tiertrack_protocol?root* .text.*tiertrack_protocol..root*)
         *(.text.*tiertrack?daemon?hub* .text.*tiertrack..daemon..hub* .text.*tiertrack_protocol?hub* .text.*tiertrack_protocol..hub*)
         *(.text.*reqwest* .text.*toml* .text.*rcgen* .text.*indicatif* .text.*clap_complete*)
+        *(.text.*object_store* .text.*quick_xml* .text.*chrono* .text.*tiertrack_archive* .text.*operator?archive*)
     }
 } INSERT AFTER .text;

@@ -3,7 +3,10 @@
 //! A frame is a fraction in base 256. The decoder reads zeros past its end, so the encoder picks the shortest fraction
 //! in its final range, and may pad it with zeros. That matters on the wire, where most frames are a few bytes.
 //!
-//! The wire format and the depot's log both rest on this arithmetic, so changing it needs a new version of each.
+//! The wire format, the depot's log and the archive all rest on this arithmetic, and the last two on [`adaptive`] as well.
+//! Archives are never rewritten, so neither may change.
+
+pub mod adaptive;
 
 use std::borrow::Cow;
 

@@ -1,11 +1,10 @@
 //! Compression of a full segment's batches, in log order, so that they stream back out in constant memory.
 
-mod coder;
 mod model;
 
 use tiertrack_query::{Reading, Time};
+use tiertrack_range::adaptive::{Coder, Integers, Odds};
 
-use self::coder::{Coder, Integers};
 use self::model::Model;
 use crate::{Batch, Fault, MAX_BATCH};
 
@@ -23,7 +22,7 @@ struct Stream {
 #[derive(Default)]
 struct Field {
     last: i64,
-    same: coder::Odds,
+    same: Odds,
     others: Integers,
 }
 

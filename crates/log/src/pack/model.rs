@@ -7,8 +7,7 @@
 use std::array;
 
 use tiertrack_query::{Reading, SensorNo, Time};
-
-use super::coder::{Coder, Integers, Odds};
+use tiertrack_range::adaptive::{Coder, Integers, Odds};
 
 /// Misses are coded apart by how large they have lately been: 0 bits, 1 bit, and so on up to this.
 const CLASSES: usize = 16;

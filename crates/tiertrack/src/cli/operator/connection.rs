@@ -44,6 +44,11 @@ impl ClientArgs {
         Ok(Some(network))
     }
 
+    /// For a command that can do without a root, and so must not fall back on the demo's.
+    pub fn connect_if_named(&self) -> anyhow::Result<Option<Client>> {
+        (self.url.is_some() || self.network.is_some()).then(|| self.connect()).transpose()
+    }
+
     /// Reads the token and the authority. Of a local network's roots, it picks one that is ready.
     pub fn connect(&self) -> anyhow::Result<Client> {
         if let Some(Network { token, nodes }) = self.network()? {

@@ -4,6 +4,7 @@
 
 mod alarms;
 mod answers;
+mod archive;
 pub mod backup;
 pub mod cert;
 mod connection;
@@ -38,6 +39,13 @@ pub enum Command {
     /// Write settled windows, or a sensor's record, as CSV.
     #[command(subcommand)]
     Export(export::Command),
+    /// Print a sensor's readings from the archive, by their own times, as CSV.
+    Record(archive::record::Args),
+    /// Write a printable report from the archive, on a sensor, a depot or a label.
+    Report(archive::report::Args),
+    /// Check the archive.
+    #[command(subcommand)]
+    Archive(archive::Command),
 }
 
 pub fn run(command: Command) -> anyhow::Result<()> {
@@ -48,6 +56,9 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Queries(args) => queries::run(args),
         Command::Units(args) => units::run(args),
         Command::Export(command) => export::run(command),
+        Command::Record(args) => archive::record::run(args),
+        Command::Report(args) => archive::report::run(args),
+        Command::Archive(command) => archive::run(command),
     }
 }
 

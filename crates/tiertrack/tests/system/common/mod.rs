@@ -3,6 +3,7 @@
 mod browser;
 mod keys;
 mod network;
+mod s3;
 mod sensors;
 pub mod wrong_clock;
 
@@ -19,6 +20,7 @@ pub use browser::Browser;
 pub use keys::Keys;
 pub use network::Network;
 use rustix::process::{Pid, Signal, kill_process_group};
+pub use s3::S3;
 pub use sensors::Sensors;
 use tiertrack::client;
 pub use tiertrack::relay::{Flow, Relay};

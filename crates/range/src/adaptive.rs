@@ -3,7 +3,7 @@
 //! Encoding and decoding are one operation, [`Odds::code`]: it takes the bit if that is known, and returns it either
 //! way. A model written once against it therefore cannot disagree with itself.
 
-pub type Coder = tiertrack_range::RangeCoder<'static>;
+pub type Coder = crate::RangeCoder<'static>;
 
 /// The chance that a bit is one, in 65,536ths. It learns fast at first, and then settles.
 #[derive(Clone, Copy)]
@@ -20,6 +20,7 @@ impl Default for Odds {
 
 impl Odds {
     /// A decoder ignores `bit`.
+    #[inline]
     pub fn code(&mut self, coder: &mut Coder, bit: bool) -> bool {
         let bit = coder.bit(self.one, bit);
         let shift = (u32::from(self.seen) + 2).ilog2();

@@ -1,0 +1,64 @@
+//! The second copy of every reading, in an object store.
+//!
+//! ```text
+//! incoming/HUB/…         a minute of all one hub's depots         merged within the hour into
+//! hours/DEPOT/…          an hour of one depot                     merged after a day into
+//! days/DEPOT/…           a day of one depot                       never changed or deleted
+//! sensors/SENSOR/DEPOT   says where to look for a sensor
+//! ```
+//!
+//! **The archive is the union of its objects.** An object is written once, under a name that comes from its content, and
+//! is deleted only after all that it holds has been written one level down. Readers look at the levels in that same order,
+//! and drop repeats. So any number of hubs may write and merge at once, and die at any point, with no lock and no
+//! conditional write: the worst that can happen is that a reading is stored twice.
+//!
+//! Each object also says which stretches of a depot's log it accounts for. They must join up, which is how a missing
+//! object is found. `docs/formats/archive.md` draws the bytes.
+
+mod compact;
+mod merge;
+mod names;
+mod object;
+mod read;
+mod store;
+mod verify;
+mod write;
+
+pub use tiertrack_series::{Encoder, Piece, Point, Ranges};
+
+pub use self::compact::Compactor;
+pub use self::object::Coverage;
+pub use self::read::{Selection, Wanted};
+pub use self::store::{Archive, Location};
+pub use self::verify::{Findings, Problem};
+pub use self::write::{Stored, Upload};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{0}")]
+    Location(String),
+    #[error("cannot use the archive: {0}")]
+    Store(object_store::Error),
+    #[error("the object {name} is damaged: {why}")]
+    Damaged { name: String, why: &'static str },
+    #[error("the object {name} has format {version}, which is from a later release")]
+    Newer { name: String, version: u8 },
+}
+
+impl From<object_store::Error> for Error {
+    fn from(error: object_store::Error) -> Error {
+        Error::Store(error)
+    }
+}
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+/// Runs work that takes the processor for a while, without holding up requests.
+async fn compute<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await.map_err(tokio::task::JoinError::try_into_panic) {
+        Ok(outcome) => outcome,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and will drop the caller too.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}

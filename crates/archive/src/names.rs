@@ -1,0 +1,88 @@
+//! What objects are called.
+
+use std::fmt::Write;
+use std::ops::RangeInclusive;
+
+use object_store::path::Path;
+
+use crate::object::{Digest, digest};
+
+pub(crate) const INCOMING: &str = "incoming";
+pub(crate) const HOURS: &str = "hours";
+pub(crate) const DAYS: &str = "days";
+pub(crate) const SENSORS: &str = "sensors";
+
+/// File systems allow 255 bytes.
+const LONGEST_SEGMENT: usize = 120;
+
+/// A name from the fleet as one segment of a path, which is safe in any store.
+pub(crate) fn segment(name: &str) -> String {
+    let mut text = String::new();
+    for byte in name.bytes() {
+        match byte {
+            b'0'..=b'9' | b'A'..=b'Z' | b'a'..=b'z' | b'-' | b'_' => text.push(byte.into()),
+            _ => write!(text, "={byte:02x}").expect("a string can grow"),
+        }
+    }
+    if text.is_empty() || text.len() > LONGEST_SEGMENT {
+        text.truncate(LONGEST_SEGMENT - 34);
+        text = format!("{text}=={}", hex(&digest(name.as_bytes())));
+    }
+    text
+}
+
+/// The name that a segment stands for. A long one cannot be recovered.
+pub(crate) fn name_of(segment: &str) -> Option<String> {
+    let mut parts = segment.split('=');
+    let mut bytes = Vec::from(parts.next()?);
+    for part in parts {
+        let (code, rest) = part.split_at_checked(2)?;
+        bytes.push(u8::from_str_radix(code, 16).ok()?);
+        bytes.extend(rest.bytes());
+    }
+    String::from_utf8(bytes).ok()
+}
+
+/// The folder of a hub, depot or sensor at one level.
+pub(crate) fn folder(level: &str, name: &str) -> Path {
+    Path::from_iter([level, &segment(name)])
+}
+
+/// The object that says that a depot's folders hold readings of a sensor.
+pub(crate) fn marker(sensor: &str, depot: &str) -> Path {
+    folder(SENSORS, sensor).join(segment(depot))
+}
+
+/// The segment that names the hub, depot or sensor.
+pub(crate) fn owner(path: &Path) -> &str {
+    path.as_ref().split('/').nth(1).unwrap_or_default()
+}
+
+/// The last segment of an object's path. With it, a reader can pass over most objects without opening them.
+pub(crate) struct Name {
+    /// The first and last log time that it accounts for.
+    pub logged: RangeInclusive<i64>,
+    /// The first and last time of a reading in it, or zeros if it has none.
+    pub read: RangeInclusive<i64>,
+    /// Of its index, in hexadecimal.
+    pub digest: String,
+}
+
+impl Name {
+    pub fn parse(path: &Path) -> Option<Name> {
+        let fields: Vec<_> = path.filename()?.strip_suffix(".tta")?.split('_').collect();
+        let [first_logged, last_logged, first, last, digest] = fields[..] else { return None };
+        let range = |first: &str, last: &str| Some(first.parse().ok()?..=last.parse().ok()?);
+        Some(Name { logged: range(first_logged, last_logged)?, read: range(first, last)?, digest: digest.into() })
+    }
+
+    pub fn text(&self) -> String {
+        let range = |range: &RangeInclusive<i64>| format!("{:013}_{:013}", range.start(), range.end());
+        format!("{}_{}_{}.tta", range(&self.logged), range(&self.read), self.digest)
+    }
+}
+
+/// The first 128 bits.
+pub(crate) fn hex(digest: &Digest) -> String {
+    digest[..16].iter().map(|byte| format!("{byte:02x}")).collect()
+}

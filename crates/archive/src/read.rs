@@ -1,0 +1,204 @@
+//! Finding sensors' readings, by their own times, while hubs go on writing and merging.
+//!
+//! The levels are read in the order in which readings move through them, so one that moves meanwhile is met again further
+//! on. Blocks of the first two levels are fetched at once, because their objects may be deleted. Those of the last can wait
+//! until they are wanted, so a record of any length is read in little memory.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use object_store::ObjectMeta;
+use object_store::path::Path;
+use tiertrack_series::Point;
+
+use crate::merge::Union;
+use crate::names::{DAYS, HOURS, INCOMING, Name, SENSORS, folder, name_of, owner, segment};
+use crate::object::{Block, Coverage};
+use crate::store::{REQUESTS, unless_gone};
+use crate::{Archive, Result, compute};
+
+/// Blocks that are being fetched or decoded at once.
+const BLOCKS_AHEAD: usize = 8;
+
+pub enum Wanted {
+    /// At whichever depots they have been.
+    Sensors(BTreeSet<String>),
+    /// Every sensor, while it was at this depot.
+    Depot(String),
+}
+
+/// The blocks that hold what is wanted, over a period.
+pub struct Selection {
+    archive: Archive,
+    wanted: Wanted,
+    period: Range<i64>,
+    /// The depots that each wanted sensor is known to have been at. Both are named by their segments.
+    depots: BTreeMap<String, BTreeSet<String>>,
+    sources: BTreeMap<String, Vec<Arc<Source>>>,
+    coverage: BTreeMap<String, Coverage>,
+}
+
+struct Source {
+    path: Path,
+    depot: String,
+    block: Block,
+    bytes: Option<Bytes>,
+}
+
+impl Archive {
+    /// It fails if an object that might hold such readings is damaged.
+    pub async fn select(&self, wanted: Wanted, period: Range<i64>) -> Result<Selection> {
+        self.check_folder()?;
+        let (depots, sources, coverage) = Default::default();
+        let mut selection = Selection { archive: self.clone(), wanted, period, depots, sources, coverage };
+        selection.search(vec![INCOMING.into()], true).await?;
+        let depots: BTreeSet<String> = match &selection.wanted {
+            Wanted::Depot(depot) => [segment(depot)].into(),
+            Wanted::Sensors(sensors) => {
+                let folders: Vec<_> = sensors.iter().map(|sensor| folder(SENSORS, sensor)).collect();
+                let lists = stream::iter(folders).map(|folder| self.list(folder));
+                for ObjectMeta { location, .. } in lists.buffer_unordered(REQUESTS).try_concat().await? {
+                    selection
+                        .depots
+                        .entry(owner(&location).into())
+                        .or_default()
+                        .extend(location.filename().map(Into::into));
+                }
+                selection.depots.values().flatten().cloned().collect()
+            }
+        };
+        for level in [HOURS, DAYS] {
+            let folders = depots.iter().map(|depot| Path::from_iter([level, depot])).collect();
+            selection.search(folders, level != DAYS).await?;
+        }
+        selection.sources.values_mut().for_each(|sources| sources.sort_by_key(|source| source.block.first));
+        Ok(selection)
+    }
+
+    /// The sensors that have ever been at a depot, leaving out those that are new in the last hour.
+    pub async fn sensors_at(&self, depot: &str) -> Result<BTreeSet<String>> {
+        let (markers, depot) = (self.list(SENSORS).await?, segment(depot));
+        let own = markers.iter().filter(|marker| marker.location.filename() == Some(&depot));
+        Ok(own.filter_map(|marker| name_of(owner(&marker.location))).collect())
+    }
+}
+
+impl Selection {
+    /// The sensors that may have readings in the period.
+    pub fn sensors(&self) -> impl Iterator<Item = &str> {
+        self.sources.keys().map(String::as_str)
+    }
+
+    /// No reading in the selection is earlier than this.
+    pub fn first_time(&self) -> Option<i64> {
+        self.sources.values().flatten().map(|source| source.block.first.max(self.period.start)).min()
+    }
+
+    pub fn depots_of(&self, sensor: &str) -> BTreeSet<&str> {
+        self.sources.get(sensor).into_iter().flatten().map(|source| source.depot.as_str()).collect()
+    }
+
+    /// For each depot that a sensor has been at, what the objects that touch the period account for.
+    pub fn coverage_of(&self, sensor: &str) -> impl Iterator<Item = (&str, &Coverage)> {
+        let depots = self.depots.get(&segment(sensor));
+        let has_been_at = move |depot: &str| match self.wanted {
+            Wanted::Depot(_) => true,
+            Wanted::Sensors(_) => depots.is_some_and(|depots| depots.contains(&segment(depot))),
+        };
+        self.coverage.iter().map(|(depot, coverage)| (depot.as_str(), coverage)).filter(move |it| has_been_at(it.0))
+    }
+
+    /// A sensor's readings in the period, in order and each once.
+    pub fn readings<'a>(&'a self, sensor: &'a str) -> impl Stream<Item = Result<Vec<Point>>> + 'a {
+        let (sources, mut union) = (self.sources.get(sensor).map_or(&[][..], Vec::as_slice), Union::default());
+        let decoded = stream::iter(sources).map(move |source| self.decode(source.clone(), sensor.into()));
+        decoded.buffered(BLOCKS_AHEAD).enumerate().map(move |(place, points)| {
+            union.add(points?);
+            Ok(union.take_before(sources.get(place + 1).map_or(i64::MAX, |next| next.block.first)))
+        })
+    }
+
+    async fn decode(&self, source: Arc<Source>, sensor: String) -> Result<Vec<Point>> {
+        let bytes = match &source.bytes {
+            Some(bytes) => bytes.clone(),
+            None => self.archive.get_range(&source.path, source.block.range()).await?,
+        };
+        let period = self.period.clone();
+        compute(move || {
+            let mut found = Vec::new();
+            for run in source.block.clone().decode(source.path.clone(), &bytes)? {
+                match run? {
+                    (name, _) if name > sensor => break,
+                    (name, _) if name < sensor => {}
+                    (_, points) => found.extend(points.into_iter().filter(|point| period.contains(&point.time))),
+                }
+            }
+            Ok(found)
+        })
+        .await
+    }
+
+    async fn search(&mut self, folders: Vec<Path>, may_vanish: bool) -> Result<()> {
+        let lists = stream::iter(folders).map(|folder| self.archive.objects(folder));
+        let mut objects: Vec<(ObjectMeta, Name)> = lists.buffer_unordered(REQUESTS).try_concat().await?;
+        let touches = |times: &std::ops::RangeInclusive<i64>| self.touches(*times.start(), *times.end());
+        objects.retain(|(_, name)| touches(&name.read) || touches(&name.logged));
+
+        let (mut sources, mut coverage) = (Vec::new(), BTreeMap::<String, Coverage>::new());
+        let mut opened = stream::iter(&objects).map(|(meta, _)| self.open(meta, may_vanish)).buffered(REQUESTS);
+        while let Some(outcome) = opened.next().await {
+            let Some((found, covered)) = (if may_vanish { unless_gone(outcome)? } else { Some(outcome?) }) else {
+                continue;
+            };
+            sources.extend(found.into_iter().map(Arc::new));
+            covered.into_iter().for_each(|(depot, covered)| coverage.entry(depot).or_default().add(&covered));
+        }
+        drop(opened);
+        coverage.into_iter().for_each(|(depot, covered)| self.coverage.entry(depot).or_default().add(&covered));
+        for source in sources {
+            for sensor in source.block.sensors.iter().filter(|sensor| self.wanted.has_sensor(sensor)) {
+                self.depots.entry(segment(sensor)).or_default().insert(segment(&source.depot));
+                self.sources.entry(sensor.clone()).or_default().push(source.clone());
+            }
+        }
+        Ok(())
+    }
+
+    /// An object's wanted blocks, and what it accounts for.
+    async fn open(&self, meta: &ObjectMeta, fetch_now: bool) -> Result<(Vec<Source>, Vec<(String, Coverage)>)> {
+        let (sections, start) = self.archive.get_index(meta).await?;
+        let (mut sources, mut coverage) = (Vec::new(), Vec::new());
+        for section in sections.into_iter().filter(|section| self.wanted.has_depot(&section.depot)) {
+            for block in section.blocks {
+                if self.touches(block.first, block.last) && block.sensors.iter().any(|it| self.wanted.has_sensor(it)) {
+                    let bytes = match block.within(&start) {
+                        // A copy, so that the rest of what was fetched is freed.
+                        Some(bytes) if fetch_now => Some(Bytes::copy_from_slice(&bytes)),
+                        None if fetch_now => Some(self.archive.get_range(&meta.location, block.range()).await?),
+                        _ => None,
+                    };
+                    sources.push(Source { path: meta.location.clone(), depot: section.depot.clone(), block, bytes });
+                }
+            }
+            coverage.push((section.depot, section.coverage));
+        }
+        Ok((sources, coverage))
+    }
+
+    fn touches(&self, first: i64, last: i64) -> bool {
+        first < self.period.end && last >= self.period.start
+    }
+}
+
+impl Wanted {
+    fn has_sensor(&self, sensor: &str) -> bool {
+        !matches!(self, Wanted::Sensors(sensors) if !sensors.contains(sensor))
+    }
+
+    fn has_depot(&self, depot: &str) -> bool {
+        !matches!(self, Wanted::Depot(wanted) if wanted != depot)
+    }
+}

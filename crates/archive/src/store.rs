@@ -1,0 +1,175 @@
+//! Where an archive is, and the few requests that are made of it.
+
+use std::ffi::OsString;
+use std::fmt;
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::TryStreamExt;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{BackoffConfig, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
+use url::Url;
+
+use crate::names::Name;
+use crate::object::{Object, Section, index_end, read_index};
+use crate::{Error, Result};
+
+/// Requests in flight at once. A store answers each in tens of milliseconds, however little is asked for.
+pub(crate) const REQUESTS: usize = 64;
+/// The first request for an index asks for this much, which is enough for a hub of 3,000 sensors.
+const USUAL_INDEX: u64 = 16 << 10;
+
+/// `file:///PATH` or `s3://BUCKET[/PREFIX]`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Location(Url);
+
+impl Location {
+    pub fn of_folder(path: &std::path::Path) -> Result<Location> {
+        let url = std::path::absolute(path).ok().and_then(|path| Url::from_file_path(path).ok());
+        url.map(Location).ok_or_else(|| Error::Location(format!("{} cannot be written as a URL", path.display())))
+    }
+
+    pub fn folder(&self) -> Option<PathBuf> {
+        self.0.to_file_path().ok().filter(|_| self.0.scheme() == "file")
+    }
+}
+
+impl FromStr for Location {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Location> {
+        // A password in a URL would be on a command line, where other users can read it.
+        let is_bucket = |url: &Url| url.scheme() == "s3" && url.has_host() && url.authority().find('@').is_none();
+        let is_usable = |it: &Location| (it.folder().is_some() || is_bucket(&it.0)) && it.0.query().is_none();
+        let location = Url::parse(text).ok().map(Location).filter(is_usable);
+        location.ok_or_else(|| Error::Location("write it as file:///ABSOLUTE/PATH or s3://BUCKET/PREFIX".into()))
+    }
+}
+
+impl fmt::Display for Location {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+#[derive(Clone)]
+pub struct Archive {
+    store: Arc<dyn ObjectStore>,
+    folder: Option<PathBuf>,
+    has_written: Arc<AtomicBool>,
+}
+
+impl Archive {
+    /// Makes no request, so it succeeds while the store is down. S3's settings come from the usual `AWS_` variables.
+    pub fn open(location: &Location) -> Result<Archive> {
+        let text = |(name, value): (OsString, OsString)| name.into_string().ok().zip(value.into_string().ok());
+        Archive::open_with(location, std::env::vars_os().filter_map(text))
+    }
+
+    /// The same, with the variables given.
+    pub fn open_with(location: &Location, variables: impl IntoIterator<Item = (String, String)>) -> Result<Archive> {
+        let prefix = Path::from_url_path(location.0.path()).map_err(|error| Error::Location(error.to_string()))?;
+        let folder = location.folder();
+        let store: Arc<dyn ObjectStore> = if folder.is_some() {
+            Arc::new(PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix))
+        } else {
+            #[expect(deprecated, reason = "ring has no post-quantum key exchange; SECURITY.md says why we do without")]
+            rustls::crypto::ring::default_provider().install_default().ok();
+            let own = variables.into_iter().filter(|(name, _)| name.starts_with("AWS_"));
+            let settings = own.filter_map(|(name, value)| Some((name.to_ascii_lowercase().parse().ok()?, value)));
+            let s3 = settings.fold(AmazonS3Builder::new(), |s3, (key, value)| s3.with_config(key, value));
+            let endpoints = [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint];
+            let is_plain = |key| s3.get_config_value(key).is_some_and(|endpoint| endpoint.starts_with("http://"));
+            let s3 = if endpoints.iter().any(is_plain) { s3.with_allow_http(true) } else { s3 };
+            // A hub tries again by itself, and a person would rather be told.
+            let backoff = BackoffConfig { max_backoff: Duration::from_secs(1), ..BackoffConfig::default() };
+            let retry = RetryConfig { backoff, max_retries: 4, retry_timeout: Duration::from_secs(30) };
+            let bucket = s3.with_bucket_name(location.0.host_str().unwrap_or_default()).with_retry(retry).build()?;
+            Arc::new(PrefixStore::new(bucket, prefix))
+        };
+        Ok(Archive { store, folder, has_written: Arc::default() })
+    }
+
+    /// An archive in any store.
+    pub fn in_store(store: Arc<dyn ObjectStore>) -> Archive {
+        Archive { store, folder: None, has_written: Arc::default() }
+    }
+
+    /// A folder that is not there, perhaps because it is not mounted, must not pass for an empty archive.
+    pub(crate) fn check_folder(&self) -> Result<()> {
+        match &self.folder {
+            Some(folder) if !folder.is_dir() => Err(Error::Location(format!("{} is not a folder", folder.display()))),
+            _ => Ok(()),
+        }
+    }
+
+    /// Durable when it returns. The first write makes the archive's folder, but no later one makes it again.
+    pub(crate) async fn put(&self, path: &Path, bytes: Bytes) -> Result<()> {
+        if self.has_written.load(Relaxed) {
+            self.check_folder()?;
+        }
+        self.store.put(path, bytes.into()).await?;
+        self.has_written.store(true, Relaxed);
+        Ok(())
+    }
+
+    pub(crate) async fn delete(&self, path: &Path) -> Result<()> {
+        unless_gone(self.store.delete(path).await.map_err(Error::from)).map(drop)
+    }
+
+    /// Everything under a folder, in order of name.
+    pub(crate) async fn list(&self, folder: impl Into<Path>) -> Result<Vec<ObjectMeta>> {
+        let mut found: Vec<_> = self.store.list(Some(&folder.into())).try_collect().await?;
+        found.sort_unstable_by(|a, b| a.location.cmp(&b.location));
+        Ok(found)
+    }
+
+    /// The objects of readings under a folder. Whatever else is there is not ours.
+    pub(crate) async fn objects(&self, folder: impl Into<Path>) -> Result<Vec<(ObjectMeta, Name)>> {
+        let named = |meta: ObjectMeta| Name::parse(&meta.location).map(|name| (meta, name));
+        Ok(self.list(folder).await?.into_iter().filter_map(named).collect())
+    }
+
+    /// The folders that are directly in one.
+    pub(crate) async fn folders(&self, folder: &str) -> Result<Vec<Path>> {
+        Ok(self.store.list_with_delimiter(Some(&folder.into())).await?.common_prefixes)
+    }
+
+    pub(crate) async fn get(&self, path: &Path) -> Result<Object> {
+        Object::parse(path.clone(), self.store.get(path).await?.bytes().await?)
+    }
+
+    pub(crate) async fn get_range(&self, path: &Path, range: std::ops::Range<u64>) -> Result<Bytes> {
+        Ok(if range.is_empty() { Bytes::new() } else { self.store.get_range(path, range).await? })
+    }
+
+    /// An object's index, and as much of the start of the object as was fetched with it.
+    pub(crate) async fn get_index(&self, meta: &ObjectMeta) -> Result<(Vec<Section>, Bytes)> {
+        // Asked for a range that is the whole object, some servers answer in a way that passes for ignoring it.
+        let first = async |length| match length < meta.size {
+            true => self.get_range(&meta.location, 0..length).await,
+            false => Ok(self.store.get(&meta.location).await?.bytes().await?),
+        };
+        let mut start = first(USUAL_INDEX).await?;
+        let end = index_end(&meta.location, &start)?;
+        if end.min(meta.size) > start.len() as u64 {
+            start = first(end).await?;
+        }
+        Ok((read_index(&meta.location, &start, meta.size)?, start))
+    }
+}
+
+/// An object that was listed may have been merged into the next level since.
+pub(crate) fn unless_gone<T>(outcome: Result<T>) -> Result<Option<T>> {
+    match outcome {
+        Err(Error::Store(object_store::Error::NotFound { .. })) => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}

@@ -1,0 +1,145 @@
+//! Reading a whole archive, to find objects that are damaged or missing.
+//!
+//! A depot's objects account for all of its log time from the beginning, so a missing one leaves a hole. Only the last ones
+//! can vanish without a trace. The root knows how far they should reach.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
+
+use futures_util::{StreamExt, stream};
+use object_store::path::Path;
+use tiertrack_series::Ranges;
+
+use crate::names::{DAYS, HOURS, INCOMING, SENSORS, folder, marker, owner, segment};
+use crate::object::{Coverage, Object, damaged};
+use crate::store::unless_gone;
+use crate::{Archive, Error, Result, compute};
+
+/// Objects that are being fetched or decoded at once.
+const OBJECTS_AHEAD: usize = 16;
+
+#[derive(Debug, Default)]
+pub struct Findings {
+    pub objects: u64,
+    pub bytes: u64,
+    /// A reading that is stored twice is counted twice.
+    pub readings: u64,
+    pub depots: BTreeMap<String, Coverage>,
+    pub problems: Vec<Problem>,
+}
+
+#[derive(Debug)]
+pub enum Problem {
+    /// An object cannot be read.
+    Unreadable(Error),
+    /// No object accounts for what the depot logged later than `after`, up to and including `to`.
+    Hole { depot: String, after: i64, to: i64 },
+    /// This object is missing, so a sensor's readings would not be found. An empty one restores it.
+    Unmarked(String),
+    /// A marker points to this folder of a depot, which has nothing in it.
+    Empty(String),
+}
+
+impl Archive {
+    /// `expected` is how far each depot is said to be archived. It must have been learned before this is called.
+    pub async fn verify(&self, expected: &BTreeMap<String, i64>) -> Result<Findings> {
+        self.check_folder()?;
+        let (mut findings, mut needed) = (Findings::default(), BTreeSet::new());
+        // Hubs go on writing, so a later level may have readings that are newer than this look at an earlier one. Each
+        // hole is therefore looked for again, and is real only if it is still there.
+        self.check_levels(None, &mut findings, &mut needed).await?;
+        let holes = holes(&findings, expected);
+        if !holes.is_empty() {
+            let mut again = Findings::default();
+            self.check_levels(Some(&holes), &mut again, &mut BTreeSet::new()).await?;
+            again.depots.into_iter().for_each(|(depot, found)| findings.depots.entry(depot).or_default().add(&found));
+        }
+        for (depot, hole) in holes {
+            let found = findings.depots.get(&depot).map(Coverage::all).unwrap_or_default();
+            let missing = hole.without(&found);
+            findings.problems.extend(missing.iter().map(|(after, to)| Problem::Hole {
+                depot: depot.clone(),
+                after,
+                to,
+            }));
+        }
+
+        let markers: BTreeSet<Path> = self.list(SENSORS).await?.into_iter().map(|meta| meta.location).collect();
+        findings.objects += markers.len() as u64;
+        findings.problems.extend(needed.difference(&markers).map(|marker| Problem::Unmarked(marker.to_string())));
+        let known: BTreeSet<String> = findings.depots.keys().chain(expected.keys()).map(|it| segment(it)).collect();
+        let marked: BTreeSet<String> = markers.iter().filter_map(|it| Some(it.filename()?.to_owned())).collect();
+        findings.problems.extend(marked.difference(&known).map(|depot| Problem::Empty(format!("{DAYS}/{depot}"))));
+        Ok(findings)
+    }
+
+    /// Checks the objects of all depots, or only those that could fill some holes. Notes the markers that they need.
+    async fn check_levels(
+        &self,
+        holes: Option<&BTreeMap<String, Ranges>>,
+        findings: &mut Findings,
+        needed: &mut BTreeSet<Path>,
+    ) -> Result<()> {
+        for level in [INCOMING, HOURS, DAYS] {
+            let folders = match holes {
+                _ if level == INCOMING => vec![(level.into(), None)],
+                Some(holes) => holes.iter().map(|(depot, hole)| (folder(level, depot), hole.span())).collect(),
+                None => self.folders(level).await?.into_iter().map(|folder| (folder, None)).collect(),
+            };
+            for (folder, span) in folders {
+                let mut objects = self.objects(folder).await?;
+                objects.retain(|(_, it)| {
+                    span.is_none_or(|(after, to)| *it.logged.start() <= to && *it.logged.end() > after)
+                });
+                let checks = stream::iter(objects).map(async |(meta, _)| {
+                    let object = self.get(&meta.location).await?;
+                    compute(move || check(object, level)).await
+                });
+                let mut checks = pin!(checks.buffered(OBJECTS_AHEAD));
+                while let Some(outcome) = checks.next().await {
+                    match unless_gone(outcome) {
+                        Err(error @ (Error::Damaged { .. } | Error::Newer { .. })) => {
+                            findings.problems.push(Problem::Unreadable(error));
+                        }
+                        outcome => outcome?.into_iter().for_each(|object| tally(&object, level, findings, needed)),
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Decodes every reading, since a checksum shows only that the bytes are those that were written.
+fn check(object: Object, level: &str) -> Result<Object> {
+    for section in &object.sections {
+        let decoded: Result<u64> = object.runs(section).map(|run| Ok(run?.1.len() as u64)).sum();
+        if decoded? != section.blocks.iter().map(|block| block.readings).sum::<u64>() {
+            return Err(damaged(&object.path, "it does not have as many readings as its index says"));
+        }
+        if level != INCOMING && segment(&section.depot) != owner(&object.path) {
+            return Err(damaged(&object.path, "it is in another depot's folder"));
+        }
+    }
+    Ok(object)
+}
+
+fn tally(object: &Object, level: &str, findings: &mut Findings, needed: &mut BTreeSet<Path>) {
+    (findings.objects, findings.bytes) = (findings.objects + 1, findings.bytes + object.bytes.len() as u64);
+    for section in &object.sections {
+        findings.depots.entry(section.depot.clone()).or_default().add(&section.coverage);
+        for block in &section.blocks {
+            findings.readings += block.readings;
+            needed.extend(block.sensors.iter().filter(|_| level != INCOMING).map(|it| marker(it, &section.depot)));
+        }
+    }
+}
+
+fn holes(findings: &Findings, expected: &BTreeMap<String, i64>) -> BTreeMap<String, Ranges> {
+    let hole = |depot: &String| {
+        let found = findings.depots.get(depot).map(Coverage::all).unwrap_or_default();
+        let end = found.span().map(|span| span.1).max(expected.get(depot).copied())?;
+        Some((depot.clone(), Ranges::of(-1, end).without(&found))).filter(|(_, hole)| !hole.is_empty())
+    };
+    findings.depots.keys().chain(expected.keys()).filter_map(hole).collect()
+}

@@ -1,0 +1,68 @@
+//! Storing what a hub's depots have sent. It all goes in one object, since a store charges for each write.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tiertrack_series::{Decoder, Piece, Point, Ranges};
+
+use crate::names::{INCOMING, folder};
+use crate::object::{Builder, Coverage};
+use crate::{Archive, Result, compute};
+
+/// Several times what a depot puts in one piece, with the largest batch that it can log.
+const MOST_READINGS: usize = 2 << 20;
+/// The year 10889, beyond which no node accepts a time.
+const END_OF_TIME: i64 = 1 << 48;
+
+#[derive(Clone, Debug)]
+pub struct Upload {
+    pub depot: String,
+    /// The depot's sensors, by their keys in the piece. It can store readings under no other name.
+    pub sensors: Arc<[String]>,
+    pub piece: Piece,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Stored {
+    pub bytes: u64,
+    /// The places of the uploads that were malformed, and were left out.
+    pub refused: Vec<usize>,
+}
+
+impl Archive {
+    /// Durable when it returns. Repeating it does no harm.
+    pub async fn store(&self, hub: &str, uploads: Vec<Upload>) -> Result<Stored> {
+        let (folder, count) = (folder(INCOMING, hub), uploads.len());
+        let ((path, bytes), refused) = compute(move || {
+            let mut builder = Builder::default();
+            let refused: Vec<_> = (0..count).filter(|&place| add(&mut builder, &uploads[place]).is_none()).collect();
+            (builder.finish(folder), refused)
+        })
+        .await;
+        if refused.len() == count {
+            return Ok(Stored { bytes: 0, refused });
+        }
+        let stored = Stored { bytes: bytes.len() as u64, refused };
+        self.put(&path, bytes).await.map(|()| stored)
+    }
+}
+
+/// Decodes the whole piece before it adds any, so that nothing is stored that could not be read back.
+fn add(builder: &mut Builder, Upload { depot, sensors, piece }: &Upload) -> Option<()> {
+    let (mut series, mut room) = (BTreeMap::<&str, Vec<Point>>::new(), MOST_READINGS);
+    for run in Decoder::new(piece.block.clone()) {
+        let run = run.ok()?;
+        room = room.checked_sub(run.points.len())?;
+        series.entry(sensors.get(run.key as usize)?).or_default().extend(run.points);
+    }
+    series.values_mut().for_each(|points| points.sort());
+    let is_dated = |point: &Point| (0..END_OF_TIME).contains(&point.time);
+    let whole = Ranges::of(piece.after, piece.to);
+    let is_placed = piece.after >= -1 && piece.to < END_OF_TIME && !whole.is_empty();
+    if !is_placed || !piece.lost.without(&whole).is_empty() || !series.values().flatten().all(is_dated) {
+        return None;
+    }
+    builder.begin_section(depot, Coverage { kept: whole.without(&piece.lost), lost: piece.lost.clone() });
+    series.into_iter().for_each(|(sensor, points)| builder.push(sensor, &points));
+    Some(())
+}

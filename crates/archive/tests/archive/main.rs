@@ -1,0 +1,59 @@
+//! The archive against a plain list of what was put in it.
+
+mod damage;
+mod format;
+mod merging;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use futures_util::TryStreamExt;
+use tiertrack_archive::{Archive, Encoder, Location, Piece, Point, Result, Upload, Wanted};
+
+const HOUR: i64 = 3_600_000;
+/// The start of 2027.
+const START: i64 = 1_798_761_600_000;
+
+fn in_folder(folder: &Path) -> Archive {
+    Archive::open(&Location::of_folder(folder).unwrap()).unwrap()
+}
+
+/// What a sensor reads in an hour, counted from `START`. Its values differ from every other's.
+fn readings(sensor: &str, hour: i64) -> Vec<Point> {
+    let own = sensor.bytes().map(i64::from).sum::<i64>() * 100;
+    let point = |minute| Point { time: START + hour * HOUR + minute * 60_000, value: own + (hour + minute) % 7 * 63 };
+    (1..=60).map(point).collect()
+}
+
+fn upload(depot: &str, sensors: &[&str], hours: Range<i64>) -> Upload {
+    let mut encoder = Encoder::default();
+    for (key, sensor) in (0..).zip(sensors) {
+        encoder.push(key, &expected(sensor, hours.clone()));
+    }
+    let after = if hours.start == 0 { -1 } else { START + hours.start * HOUR };
+    let piece = Piece { after, to: START + hours.end * HOUR, block: encoder.finish(), ..Piece::default() };
+    Upload { depot: depot.into(), sensors: sensors.iter().map(|&name| name.into()).collect(), piece }
+}
+
+fn expected(sensor: &str, hours: Range<i64>) -> Vec<Point> {
+    hours.flat_map(|hour| readings(sensor, hour)).collect()
+}
+
+async fn record(archive: &Archive, sensor: &str) -> Result<Vec<Point>> {
+    let selection = archive.select(Wanted::Sensors([sensor.into()].into()), 0..i64::MAX).await?;
+    selection.readings(sensor).try_concat().await
+}
+
+async fn problems(archive: &Archive, expected: &[(&str, i64)]) -> Vec<String> {
+    let expected: BTreeMap<_, _> = expected.iter().map(|&(depot, to)| (depot.into(), to)).collect();
+    archive.verify(&expected).await.unwrap().problems.iter().map(|problem| format!("{problem:?}")).collect()
+}
+
+/// In order of name.
+fn files(folder: &Path) -> Vec<PathBuf> {
+    let entries = std::fs::read_dir(folder).into_iter().flatten().map(|entry| entry.unwrap().path());
+    let mut found: Vec<_> = entries.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect();
+    found.sort();
+    found
+}

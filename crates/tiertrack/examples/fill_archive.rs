@@ -1,0 +1,79 @@
+//! Fills an archive with a fleet's simulated history, up to the present, by the code that hubs use. For measuring an
+//! archive's size and the time to read it without waiting a month.
+//!
+//!     cargo run --release --example fill_archive -- FLEET file:///tmp/archive DAYS
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tiertrack::workload::sensors::{DepotTrace, Profile, Traces};
+use tiertrack_archive::{Archive, Compactor, Encoder, Piece, Point, Upload};
+
+const MINUTE: i64 = 60_000;
+const HOUR: i64 = 60 * MINUTE;
+const DEPOTS_AT_ONCE: usize = 6;
+
+#[tokio::main]
+async fn main() -> Result<()> {
+    let arguments: Vec<String> = std::env::args().skip(1).collect();
+    let [fleet, url, days] = <[String; 3]>::try_from(arguments).ok().context("give a fleet, a URL and days")?;
+    let (fleet, archive) = (tiertrack_query::load(fleet.as_ref())?.0, Archive::open(&url.parse()?)?);
+    let last_hour = tiertrack::clock::now().wall / MINUTE * MINUTE - HOUR;
+    let start = last_hour + HOUR - days.parse::<i64>()? * 24 * HOUR;
+
+    // History goes an hour at a time, and is merged as it would have been.
+    let traces = Traces::new(&fleet, 1, Profile::Calm).depots.into_iter().zip(fleet.depots.clone());
+    let history = stream::iter(traces).map(|(mut trace, depot)| {
+        let archive = archive.clone();
+        let fill = async move || {
+            let mut compactor = Compactor::new(archive.clone(), &depot.name);
+            for after in (start..last_hour).step_by(HOUR as usize) {
+                let mut upload = upload(&mut trace, &depot.name, after, after + HOUR);
+                upload.piece.after = if after == start { -1 } else { after };
+                archive.store(&depot.name, vec![upload]).await?;
+                compactor.run(SystemTime::now()).await?;
+            }
+            anyhow::Ok((trace, depot))
+        };
+        tokio::task::spawn_blocking(|| tokio::runtime::Handle::current().block_on(fill()))
+    });
+    let mut depots: Vec<_> = history.buffered(DEPOTS_AT_ONCE).map(|done| done?).try_collect().await?;
+
+    // The last hour is left unmerged, which is the most that a reader can meet.
+    let (mut sent, mut stored) = (0, 0);
+    for after in (last_hour..last_hour + HOUR).step_by(MINUTE as usize) {
+        for hub in &fleet.hubs {
+            let own = depots.iter_mut().filter(|(_, depot)| depot.hub == hub.name);
+            let uploads: Vec<_> = own.map(|(trace, depot)| upload(trace, &depot.name, after, after + MINUTE)).collect();
+            sent += uploads.iter().map(|upload| upload.piece.block.len()).sum::<usize>();
+            stored += archive.store(&hub.name, uploads).await?.bytes;
+        }
+    }
+    let each = |bytes: f64| bytes / (3600 * fleet.sensors.len()) as f64;
+    println!(
+        "By the minute: {:.3} bytes a reading as sent, {:.3} as first stored.",
+        each(sent as f64),
+        each(stored as f64)
+    );
+    Ok(())
+}
+
+fn upload(trace: &mut DepotTrace, depot: &str, after: i64, to: i64) -> Upload {
+    let (mut names, mut series) = (Vec::new(), Vec::<Vec<Point>>::new());
+    for time in (after + 1000..=to).step_by(1000) {
+        let samples = trace.step(time);
+        if names.is_empty() {
+            names = samples.iter().map(|sample| sample.sensor.to_string()).collect();
+            series.resize(names.len(), Vec::new());
+        }
+        for (points, sample) in series.iter_mut().zip(samples) {
+            points.push(Point { time, value: (sample.value * 1000.0).round() as i64 });
+        }
+    }
+    let mut encoder = Encoder::default();
+    (0..).zip(&series).for_each(|(key, points)| encoder.push(key, points));
+    let piece = Piece { after, to, block: encoder.finish(), ..Piece::default() };
+    Upload { depot: depot.into(), sensors: Arc::from(names), piece }
+}

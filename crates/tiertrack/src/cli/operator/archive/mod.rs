@@ -1,0 +1,62 @@
+//! The commands that read the archive. They need no running node, though two of them can say more when given a root.
+
+pub mod record;
+pub mod report;
+mod verify;
+
+use std::ops::Range;
+
+use anyhow::ensure;
+use tiertrack_archive::Location;
+use tiertrack_query::Time;
+
+use crate::utc::{self, rfc3339};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Read every object, and report any that is damaged or missing. Given a root, also find a missing tail.
+    Verify(verify::Args),
+}
+
+pub fn run(Command::Verify(args): Command) -> anyhow::Result<()> {
+    verify::run(args)
+}
+
+#[derive(clap::Args)]
+struct ArchiveArgs {
+    /// file:///PATH or s3://BUCKET/PREFIX. S3's address and keys are taken from the usual AWS_ variables.
+    #[arg(long, value_name = "URL", env = "TIERTRACK_ARCHIVE")]
+    archive: Location,
+}
+
+/// By the readings' own times, so that a late upload counts where it belongs.
+#[derive(clap::Args)]
+struct Period {
+    /// The earliest time of a reading: 2027-01-04, 2027-01-04T09:30:00.000Z, or Unix milliseconds.
+    #[arg(long, value_name = "TIME", value_parser = utc::parse)]
+    from: Option<Time>,
+    /// The latest time of a reading. A date alone means the midnight with which it starts.
+    #[arg(long, value_name = "TIME", value_parser = utc::parse)]
+    to: Option<Time>,
+}
+
+impl Period {
+    fn range(&self) -> anyhow::Result<Range<Time>> {
+        let range = self.from.unwrap_or(0)..self.to.map_or(Time::MAX, |to| to + 1);
+        ensure!(!range.is_empty(), "--from is later than --to");
+        Ok(range)
+    }
+}
+
+/// The log times that are later than `after`, up to and including `to`, in words.
+fn stretch((after, to): (Time, Time)) -> String {
+    match after {
+        ..0 => format!("up to {}", rfc3339(to)),
+        _ => format!("from {} to {}", rfc3339(after + 1), rfc3339(to)),
+    }
+}
+
+/// Decoding is most of the work, so unlike a node these commands use every core.
+fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?.block_on(work)
+}

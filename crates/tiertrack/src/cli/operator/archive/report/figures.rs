@@ -1,0 +1,213 @@
+//! What a report says of one sensor, worked out in one pass over its readings.
+//!
+//! Samples may be uneven, so each reading is weighted by how long it stood: until the next one. A longer wait than the
+//! sensor should ever make is a *gap*. Nothing is assumed about a gap, so it counts neither in range nor out of it.
+
+use std::ops::Range;
+
+use tiertrack_archive::Point;
+use tiertrack_query::{Millis, Time};
+
+/// The activation energy of 83.144 kJ/mol that pharmacopoeias assume, over the gas constant.
+const ACTIVATION_KELVIN: f64 = 10_000.0;
+const FREEZING_KELVIN: f64 = 273.15;
+/// The chart's resolution, which is about that of a printed page.
+pub const COLUMNS: usize = 720;
+
+/// In thousandths. A value on a limit is in range.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Limits {
+    pub low: Option<i64>,
+    pub high: Option<i64>,
+}
+
+/// The readings outside one limit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Outside {
+    pub readings: u64,
+    pub time: Millis,
+}
+
+/// The readings in one column of the chart.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Column {
+    pub least: i64,
+    pub greatest: i64,
+    /// A gap comes before its first reading, so no line may join it to the last column.
+    pub follows_gap: bool,
+}
+
+#[derive(Debug)]
+pub struct Figures {
+    pub period: Range<Time>,
+    pub limits: Limits,
+    /// The longest wait that is not a gap.
+    pub longest_wait: Millis,
+    pub readings: u64,
+    pub least: Option<Point>,
+    pub greatest: Option<Point>,
+    pub below: Outside,
+    pub above: Outside,
+    pub gaps: Vec<Range<Time>>,
+    pub columns: Vec<Option<Column>>,
+    /// The time for which some reading stood.
+    pub watched: Millis,
+    /// Each of these is summed over that time.
+    value_sum: f64,
+    rate_sum: f64,
+    last: Option<Point>,
+}
+
+impl Figures {
+    pub fn new(period: Range<Time>, limits: Limits, longest_wait: Millis) -> Figures {
+        Figures {
+            period,
+            limits,
+            longest_wait,
+            readings: 0,
+            least: None,
+            greatest: None,
+            below: Outside::default(),
+            above: Outside::default(),
+            gaps: Vec::new(),
+            columns: vec![None; COLUMNS],
+            watched: 0,
+            value_sum: 0.0,
+            rate_sum: 0.0,
+            last: None,
+        }
+    }
+
+    /// Readings must be in the period, and in order of time.
+    pub fn add(&mut self, point: Point) {
+        let follows_gap = self.reach(point.time);
+        self.readings += 1;
+        self.least = self.least.filter(|least| least.value <= point.value).or(Some(point));
+        self.greatest = self.greatest.filter(|greatest| greatest.value >= point.value).or(Some(point));
+        if let Some(outside) = self.outside(point.value) {
+            outside.readings += 1;
+        }
+        let place = ((self.share_of_period(point.time) * COLUMNS as f64) as usize).min(COLUMNS - 1);
+        let Point { value, .. } = point;
+        let column = self.columns[place].get_or_insert(Column { least: value, greatest: value, follows_gap });
+        (column.least, column.greatest) = (column.least.min(value), column.greatest.max(value));
+        self.last = Some(point);
+    }
+
+    pub fn finish(mut self) -> Figures {
+        // However short the period is, one with no readings at all must not look complete.
+        if !self.reach(self.period.end - 1) && self.readings == 0 {
+            self.gaps.push(self.period.start..self.period.end - 1);
+        }
+        self
+    }
+
+    /// From 0 at the period's start to 1 at its end.
+    pub fn share_of_period(&self, time: Time) -> f64 {
+        (time - self.period.start) as f64 / (self.period.end - self.period.start) as f64
+    }
+
+    pub fn time_in_gaps(&self) -> Millis {
+        self.gaps.iter().map(|gap| gap.end - gap.start).sum()
+    }
+
+    pub fn mean(&self) -> Option<f64> {
+        (self.watched > 0).then(|| self.value_sum / self.watched as f64)
+    }
+
+    /// The steady temperature that would have aged a product as much, if the values are degrees Celsius.
+    pub fn mean_kinetic_temperature(&self) -> Option<f64> {
+        let is_physical = self.least?.value as f64 / 1000.0 > -FREEZING_KELVIN && self.rate_sum > 0.0;
+        is_physical.then(|| ACTIVATION_KELVIN / -(self.rate_sum / self.watched as f64).ln() - FREEZING_KELVIN)
+    }
+
+    /// Accounts for the time since the last reading. Returns whether it was a gap.
+    fn reach(&mut self, time: Time) -> bool {
+        let since = self.last.map_or(self.period.start, |last| last.time);
+        let wait = time - since;
+        let is_gap = wait > self.longest_wait;
+        match self.last {
+            _ if is_gap => self.gaps.push(since..time),
+            Some(Point { value, .. }) => {
+                let degrees = value as f64 / 1000.0;
+                self.watched += wait;
+                self.value_sum += degrees * wait as f64;
+                self.rate_sum += (-ACTIVATION_KELVIN / (degrees + FREEZING_KELVIN)).exp() * wait as f64;
+                if let Some(outside) = self.outside(value) {
+                    outside.time += wait;
+                }
+            }
+            None => {}
+        }
+        is_gap
+    }
+
+    fn outside(&mut self, value: i64) -> Option<&mut Outside> {
+        let Limits { low, high } = self.limits;
+        let below = low.is_some_and(|low| value < low).then_some(&mut self.below);
+        below.or(high.is_some_and(|high| value > high).then_some(&mut self.above))
+    }
+}
+
+/// The longest wait that is not a gap, for a sensor that normally waits `period`. It is the rule for showing one as silent.
+pub fn longest_wait(period: Option<Millis>) -> Millis {
+    2 * period.unwrap_or(0) + 10_000
+}
+
+/// A guess at a sensor's period from some of its readings. `None` for one that reads about every second.
+pub fn usual_wait(points: &[Point]) -> Option<Millis> {
+    /// Vaccine stores must read this often. Without a cap, two readings a month apart would leave no gap.
+    const SLOWEST: Millis = 30 * 60_000;
+    let mut waits: Vec<_> = points.windows(2).map(|pair| pair[1].time - pair[0].time).collect();
+    waits.sort_unstable();
+    let median = *waits.get(waits.len().checked_sub(1)? / 2)?;
+    (median > 2000).then_some(median.min(SLOWEST))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOUR: Millis = 3_600_000;
+
+    fn figures(period: Range<Time>, wait: Millis, readings: &[(Time, i64)]) -> Figures {
+        let mut figures = Figures::new(period, Limits { low: Some(2000), high: Some(8000) }, wait);
+        readings.iter().for_each(|&(time, degrees)| figures.add(Point { time, value: degrees * 1000 }));
+        figures.finish()
+    }
+
+    #[test]
+    fn readings_are_weighted_by_how_long_they_stood() {
+        // Three hours at 5 °C in one reading, and one hour at 25 °C in sixty.
+        let hot = (0..60).map(|minute| (3 * HOUR + minute * 60_000, 25));
+        let found = figures(0..4 * HOUR + 1, 3 * HOUR, &[(0, 5)].into_iter().chain(hot).collect::<Vec<_>>());
+        assert_eq!((found.mean(), found.above), (Some(10.0), Outside { readings: 60, time: HOUR }));
+        // 10,000 / -ln(0.75 exp(-10,000 / 278.15) + 0.25 exp(-10,000 / 298.15)) - 273.15
+        assert!(
+            (found.mean_kinetic_temperature().unwrap() - 15.132).abs() < 0.001,
+            "{:?}",
+            found.mean_kinetic_temperature()
+        );
+        assert!(found.gaps.is_empty() && found.below == Outside::default());
+    }
+
+    #[test]
+    fn gaps_at_either_end_and_between_count_for_nothing() {
+        let found = figures(0..101, 10, &[(20, 8), (30, 1), (41, 2), (51, 9)]);
+        assert_eq!(found.gaps, [0..20, 30..41, 51..100]);
+        assert_eq!((found.watched, found.time_in_gaps(), found.mean()), (20, 80, Some(5.0)));
+        assert_eq!([found.below, found.above], [Outside { readings: 1, time: 0 }; 2]);
+    }
+
+    #[test]
+    fn no_readings_are_one_gap_however_short_the_period() {
+        let found = figures(0..5, 10, &[]);
+        assert_eq!((found.gaps.len(), found.mean(), found.mean_kinetic_temperature()), (1, None, None));
+    }
+
+    #[test]
+    fn a_guessed_period_cannot_hide_a_long_silence() {
+        let every = |wait: Millis| usual_wait(&[0, 1, 2].map(|step| Point { time: step * wait, value: 0 }));
+        assert_eq!([every(1000), every(300_000), every(700 * HOUR)], [None, Some(300_000), Some(HOUR / 2)]);
+    }
+}

@@ -1,0 +1,236 @@
+//! A report as one HTML file, with no script and nothing to fetch.
+
+use maud::{DOCTYPE, Markup, PreEscaped, html};
+use tiertrack_archive::Point;
+use tiertrack_query::{Millis, Time};
+
+use super::chart::chart;
+use super::figures::{Figures, Outside};
+use super::{Cause, Excursion, Report, Section};
+use crate::daemon::depot::parse::Thousandths;
+use crate::utc::rfc3339;
+
+const NONE: &str = "–";
+
+pub fn page(report: &Report) -> Markup {
+    let Report { title, archive, period, made_at, sections } = report;
+    html! {
+        (DOCTYPE)
+        html lang="en" {
+            head {
+                meta charset="utf-8";
+                meta name="viewport" content="width=device-width";
+                title { "Record of " (title) }
+                style { (PreEscaped(include_str!("style.css"))) }
+            }
+            body {
+                h1 { "Record of " (title) }
+                p.period { (when(period.start)) " to " (when(period.end - 1)) " UTC" }
+                p.note {
+                    "Made at " (when(*made_at)) " by tiertrack " (env!("CARGO_PKG_VERSION")) " from " (archive) ". "
+                    "Every reading used was checked against its SHA-256 checksum."
+                }
+                @if sections.len() > 1 { (summary(sections)) }
+                @for it in sections { (section(it)) }
+                (method())
+            }
+        }
+    }
+}
+
+fn summary(sections: &[Section]) -> Markup {
+    html! {
+        table.figures {
+            thead { tr {
+                @for heading in ["Sensor", "Readings", "Least", "Greatest", "Mean", "MKT, °C", "Out of range", "In gaps", "Excursions"] {
+                    th { (heading) }
+                }
+            } }
+            @for section @ Section { sensor, figures, excursions, .. } in sections {
+                tr {
+                    td { (sensor.name) }
+                    td.flag[figures.readings == 0] { (grouped(figures.readings)) }
+                    td { (value(figures.least)) }
+                    td { (value(figures.greatest)) }
+                    td { (decimal(figures.mean())) }
+                    td { (decimal(kinetic(section))) }
+                    td.flag[figures.below.readings + figures.above.readings > 0] { (out_of_range(figures)) }
+                    td.flag[!figures.gaps.is_empty()] { (span(figures.time_in_gaps())) }
+                    td.flag[excursions.as_ref().is_some_and(|found| !found.is_empty())] {
+                        @match excursions {
+                            Some(found) if found.is_empty() && figures.readings == 0 => "unknown",
+                            Some(found) => (found.len()),
+                            None => "not asked",
+                        }
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn section(section: &Section) -> Markup {
+    let Section { sensor, depots, figures, causes, excursions } = section;
+    let labels = sensor.labels.iter().filter(|(column, value)| *column != "depot" && !value.is_empty());
+    let depots = if depots.is_empty() { sensor.labels.get("depot").cloned() } else { Some(depots.join(", ")) };
+    let about: Vec<_> = depots
+        .map(|it| format!("depot {it}"))
+        .into_iter()
+        .chain(labels.map(|it| format!("{} {}", it.0, it.1)))
+        .collect();
+    html! {
+        section {
+            div.together {
+                h2 { (sensor.name) " " small { (about.join(" · ")) } }
+                @if figures.readings == 0 {
+                    p.flag { "No readings in this period. Nothing can be said of this sensor." }
+                } @else {
+                    (chart(figures))
+                    (facts(section))
+                }
+            }
+            h3 { "Gaps of over " (span(figures.longest_wait)) ": " (figures.gaps.len()) }
+            @if !figures.gaps.is_empty() {
+                table {
+                    thead { tr { th { "From" } th { "To" } th { "Length" } th { "What the archive shows" } } }
+                    @for (gap, cause) in figures.gaps.iter().zip(causes) {
+                        tr {
+                            td.time { (when(gap.start)) }
+                            td.time { (when(gap.end)) }
+                            td.time { (span(gap.end - gap.start)) }
+                            td { @match cause {
+                                Cause::NothingLogged => "The depot logged nothing from it.",
+                                Cause::Lost => "The depot's log was lost for some or all of it.",
+                                Cause::NotArchived => "Some or all of it is not archived yet, or is missing.",
+                            } }
+                        }
+                    }
+                }
+            }
+            @match excursions {
+                Some(found) if found.is_empty() && figures.readings == 0 => h3 { "Excursions: unknown" },
+                Some(found) => (excursion_list(found)),
+                None => h3 { "Excursions: not looked up, since no control room was given" },
+            }
+        }
+    }
+}
+
+fn facts(section: &Section) -> Markup {
+    let figures = &section.figures;
+    let share = 1.0 - figures.time_in_gaps() as f64 / (figures.period.end - figures.period.start) as f64;
+    let extreme = |name, point: Option<Point>| {
+        html! {
+            div { dt { (name) } dd { (value(point)) } @if let Some(point) = point { dd.note { (when(point.time)) } } }
+        }
+    };
+    let outside = |name, limit: Option<i64>, outside: Outside| {
+        html! {
+            div {
+                dt { (name) " " @if let Some(limit) = limit { (Thousandths(limit)) } @else { "the limit" } }
+                @if limit.is_some() {
+                    dd.flag[outside.readings > 0] { (span(outside.time)) }
+                    dd.note { (grouped(outside.readings)) " readings" }
+                } @else {
+                    dd { "no limit given" }
+                }
+            }
+        }
+    };
+    html! {
+        dl {
+            (extreme("Least", figures.least))
+            (extreme("Greatest", figures.greatest))
+            div { dt { "Mean" } dd { (decimal(figures.mean())) } }
+            div { dt { "Mean kinetic temperature, °C" } dd { (decimal(kinetic(section))) } }
+            (outside("Time below", figures.limits.low, figures.below))
+            (outside("Time above", figures.limits.high, figures.above))
+            div { dt { "Readings" } dd { (grouped(figures.readings)) } }
+            div {
+                dt { "Period on record" }
+                // Rounded down, so that only a whole record shows 100%.
+                dd.flag[!figures.gaps.is_empty()] { (format!("{:.2}%", (share * 10_000.0).floor() / 100.0)) }
+                dd.note { (span(figures.time_in_gaps())) " in gaps" }
+            }
+        }
+    }
+}
+
+fn excursion_list(excursions: &[Excursion]) -> Markup {
+    html! {
+        h3 { "Excursions: " (excursions.len()) }
+        @if !excursions.is_empty() {
+            table {
+                thead { tr { th { "Rule" } th { "From" } th { "To" } th { "Values" } th { "Acknowledged" } } }
+                @for Excursion { rule, start, end, cut, min, max, acknowledged } in excursions {
+                    tr {
+                        td { (rule) }
+                        td.time { (when(*start)) }
+                        td.time { (end.map_or("still open".into(), when)) @if *cut { br; "cut short" } }
+                        td.time { (min) " to " (max) }
+                        @match acknowledged {
+                            Some(it) => td { (it.by) ", " (when(it.at)) br; q { (it.note) } },
+                            None => td.flag { "By nobody" },
+                        }
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn method() -> Markup {
+    html! {
+        footer.together {
+            p.note {
+                "Times are the sensors' own, in UTC. Each reading is weighted by the time until the next. Nothing is assumed "
+                "about a gap: it is shaded in the chart, and left out of the means and of the time out of range. A value on "
+                "a limit is in range. The chart spans each moment's least and greatest value. Mean kinetic temperature "
+                "(MKT) takes the values as °C, with an activation energy of 83.144 kJ/mol. Labels are as the fleet has "
+                "them now. Excursions are those of the control room's rules, whose limits may differ from the chart's. "
+                "It keeps them for 400 days, so older ones are not listed."
+            }
+            p.signature { span { "Reviewed by" } span { "Date" } span { "Signature" } }
+        }
+    }
+}
+
+fn kinetic(section: &Section) -> Option<f64> {
+    section.figures.mean_kinetic_temperature().filter(|_| section.sensor.is_thermometer())
+}
+
+fn out_of_range(figures: &Figures) -> String {
+    match figures.limits.low.or(figures.limits.high) {
+        None => "no limits".into(),
+        Some(_) if figures.readings == 0 => "unknown".into(),
+        Some(_) => span(figures.below.time + figures.above.time),
+    }
+}
+
+/// To the second.
+fn when(time: Time) -> String {
+    rfc3339(time)[.."2027-01-04T09:30:00".len()].replace('T', " ")
+}
+
+/// In its two largest units. Any time at all is at least a second.
+fn span(length: Millis) -> String {
+    let seconds = ((length + 500) / 1000).max(length.min(1));
+    match (seconds / 86_400, seconds / 3600 % 24, seconds / 60 % 60, seconds % 60) {
+        (0, 0, 0, seconds) => format!("{seconds} s"),
+        (0, 0, minutes, seconds) => format!("{minutes} min {seconds} s"),
+        (0, hours, minutes, _) => format!("{hours} h {minutes} min"),
+        (days, hours, ..) => format!("{days} d {hours} h"),
+    }
+}
+
+fn value(point: Option<Point>) -> String {
+    point.map_or(NONE.into(), |point| Thousandths(point.value).to_string())
+}
+
+fn decimal(value: Option<f64>) -> String {
+    value.map_or(NONE.into(), |value| format!("{value:.2}"))
+}
+
+fn grouped(count: u64) -> String {
+    indicatif::HumanCount(count).to_string()
+}

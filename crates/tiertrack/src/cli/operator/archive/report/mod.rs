@@ -1,0 +1,174 @@
+//! `tiertrack report`: one printable HTML file for an auditor, made from the archive.
+//!
+//! It must never make missing data look like compliance. So a sensor with no readings is listed, every gap is listed, and
+//! where excursions were not looked up it says so.
+
+mod chart;
+mod figures;
+mod html;
+mod subject;
+
+use std::fs;
+use std::io::{self, Write};
+use std::ops::Range;
+use std::path::PathBuf;
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::Context;
+use futures_util::TryStreamExt;
+use serde::Deserialize;
+use tiertrack_archive::{Archive, Ranges, Selection};
+use tiertrack_query::{Millis, Time};
+
+use self::figures::{Figures, longest_wait, usual_wait};
+use self::subject::{Sensor, Subject};
+use super::{ArchiveArgs, Period, block_on};
+use crate::cli::operator::text::spinner;
+use crate::cli::operator::{ClientArgs, escape};
+use crate::client::Client;
+use crate::clock;
+
+/// A sensor's period is guessed from this many of its first readings.
+const READINGS_TO_GUESS_FROM: usize = 1000;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    subject: Subject,
+    #[command(flatten)]
+    archive: ArchiveArgs,
+    #[command(flatten)]
+    period: Period,
+    /// The longest wait between readings that is not a gap. Without it, twice the sensor's period and 10 s.
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    gap: Option<Duration>,
+    /// The file to write. Without it, the report goes to standard output.
+    #[arg(long, short, value_name = "FILE")]
+    output: Option<PathBuf>,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+struct Report {
+    title: String,
+    archive: String,
+    period: Range<Time>,
+    made_at: Time,
+    sections: Vec<Section>,
+}
+
+/// One sensor's part of a report.
+struct Section {
+    sensor: Sensor,
+    depots: Vec<String>,
+    figures: Figures,
+    /// One for each of the gaps.
+    causes: Vec<Cause>,
+    /// `None` if no root was asked.
+    excursions: Option<Vec<Excursion>>,
+}
+
+/// What the archive knows about a gap. It judges by log time, which is the readings' own unless they came late.
+#[derive(Clone, Copy)]
+enum Cause {
+    NothingLogged,
+    Lost,
+    NotArchived,
+}
+
+#[derive(Deserialize)]
+struct Excursion {
+    rule: String,
+    start: Time,
+    end: Option<Time>,
+    cut: bool,
+    min: f64,
+    max: f64,
+    acknowledged: Option<Acknowledgement>,
+}
+
+#[derive(Deserialize)]
+struct Acknowledgement {
+    by: String,
+    at: Time,
+    note: String,
+}
+
+pub fn run(Args { subject, archive, period, gap, output, client }: Args) -> anyhow::Result<()> {
+    let (root, made_at) = (client.connect_if_named()?, clock::now().wall);
+    let asked = Period { to: period.to.or(Some(made_at)), ..period }.range()?;
+    let waiting = spinner("Reading the archive");
+    let mut report = block_on(async {
+        let (selection, sensors) = subject.select(&Archive::open(&archive.archive)?, asked.clone()).await?;
+        let start = period.from.or(selection.first_time());
+        let period = start.context("the archive has no such readings; give --from to report that as a gap")?..asked.end;
+        let mut sections = Vec::new();
+        for sensor in sensors {
+            sections.push(section(&selection, sensor, period.clone(), gap.map(|gap| gap.as_millis() as Millis)).await?);
+        }
+        Ok(Report { title: subject.to_string(), archive: archive.archive.to_string(), period, made_at, sections })
+    })?;
+    if let Some(root) = root {
+        for section in &mut report.sections {
+            let found = excursions(&root, &section.sensor.name, &report.period);
+            section.excursions = Some(found.context("cannot get the excursions from the root")?);
+        }
+    }
+    drop(waiting);
+    let page = html::page(&report).into_string();
+    match output {
+        Some(path) => fs::write(&path, page).with_context(|| format!("cannot write {}", path.display())),
+        None => Ok(io::stdout().write_all(page.as_bytes())?),
+    }
+}
+
+async fn section(
+    selection: &Selection,
+    sensor: Sensor,
+    period: Range<Time>,
+    gap: Option<Millis>,
+) -> anyhow::Result<Section> {
+    let name = sensor.name.clone();
+    let (mut readings, mut first) = (pin!(selection.readings(&name)), Vec::new());
+    while first.len() < READINGS_TO_GUESS_FROM
+        && let Some(points) = readings.try_next().await?
+    {
+        first.extend(points);
+    }
+    let usual = sensor.period.or_else(|| usual_wait(&first[..first.len().min(READINGS_TO_GUESS_FROM)]));
+    let mut figures = Figures::new(period, sensor.limits, gap.unwrap_or(longest_wait(usual)));
+    first.into_iter().for_each(|point| figures.add(point));
+    while let Some(points) = readings.try_next().await? {
+        points.into_iter().for_each(|point| figures.add(point));
+    }
+    let figures = figures.finish();
+
+    let (mut lost, mut known) = (Ranges::default(), Ranges::default());
+    for (_, coverage) in selection.coverage_of(&name) {
+        (lost, known) = (lost.union(&coverage.lost), known.union(&coverage.all()));
+    }
+    let cause = |gap: &Range<Time>| match Ranges::of(gap.start, gap.end) {
+        gap if !gap.within(&lost).is_empty() => Cause::Lost,
+        gap if !gap.without(&known).is_empty() => Cause::NotArchived,
+        _ => Cause::NothingLogged,
+    };
+    let depots = selection.depots_of(&name).into_iter().map(String::from).collect();
+    Ok(Section { sensor, depots, causes: figures.gaps.iter().map(cause).collect(), figures, excursions: None })
+}
+
+/// Oldest first.
+fn excursions(root: &Client, sensor: &str, period: &Range<Time>) -> anyhow::Result<Vec<Excursion>> {
+    let path = format!("/api/v1/excursions?sensor={}&from={}&to={}", escape(sensor), period.start, period.end - 1);
+    let (mut found, mut after) = (Vec::new(), String::new());
+    loop {
+        let mut reply = root.get(&format!("{path}{after}"))?;
+        found.extend(serde_json::from_value::<Vec<Excursion>>(reply["excursions"].take())?);
+        after = match &reply["next"] {
+            serde_json::Value::Null => break,
+            next => format!("&after={}", escape(&next.as_str().map_or_else(|| next.to_string(), String::from))),
+        };
+    }
+    found.reverse();
+    Ok(found)
+}

@@ -1,0 +1,135 @@
+//! `record`, `report` and `archive verify`, on an archive that the test has filled itself.
+
+use std::fs;
+use std::path::Path;
+use std::process::Output;
+use std::time::SystemTime;
+
+use axum::extract::Query;
+use axum::routing::get;
+use axum::{Json, Router};
+use serde_json::{Value, json};
+use tiertrack_archive::{Archive, Compactor, Encoder, Location, Piece, Point, Ranges, Upload};
+
+use crate::common::{Browser, RUNTIME, S3, succeeded, tiertrack, write_fleet};
+
+const MINUTE: i64 = 60_000;
+/// 2026-12-01T00:00:00Z.
+const START: i64 = 1_796_083_200_000;
+const DAY: [&str; 4] = ["--from", "2026-12-01", "--to", "2026-12-02"];
+
+/// A day of `t1`, every five minutes, at 4.25 °C but for an hour at 12. It was uploaded a month late. The sensor was quiet
+/// from 02:00 to 03:00, and the depot lost 10:00 to 12:00.
+fn fill(archive: &Archive) {
+    let minutes = (0..=1440).step_by(5).filter(|minute| !(121..180).contains(minute) && !(601..720).contains(minute));
+    let point = |minute| Point { time: START + minute * MINUTE, value: if minute / 60 == 15 { 12_000 } else { 4250 } };
+    let mut encoder = Encoder::default();
+    encoder.push(0, &minutes.map(point).collect::<Vec<_>>());
+    let (to, lost) = (START + 31 * 1440 * MINUTE, Ranges::of(START + 600 * MINUTE, START + 719 * MINUTE));
+    let piece = Piece { after: -1, to, lost, block: encoder.finish() };
+    let upload = Upload { depot: "d1".into(), sensors: ["t1".into()].into(), piece };
+    RUNTIME.block_on(async {
+        archive.store("h1", vec![upload.clone()]).await.unwrap();
+        Compactor::new(archive.clone(), "h1").run(SystemTime::now()).await.unwrap();
+        archive.store("h2", vec![upload]).await.unwrap();
+    });
+}
+
+fn filled(folder: &Path) -> String {
+    let location = Location::of_folder(&folder.join("archive")).unwrap();
+    fill(&Archive::open(&location).unwrap());
+    location.to_string()
+}
+
+fn check_record(run: impl Fn(&[&str]) -> Output) {
+    let record = run(&["record", "t1", "--from", "2026-12-01T15:55:00.000Z", "--to", "2026-12-01T17:00:00+01:00"]);
+    assert_eq!(succeeded(record), "time,value\n2026-12-01T15:55:00.000Z,12\n2026-12-01T16:00:00.000Z,4.25\n");
+    let whole = run(&["record", "t1"]);
+    assert!(String::from_utf8_lossy(&whole.stderr).contains("from 2026-12-01T10:00:00.001Z to 2026-12-01T11:59"));
+    assert_eq!(succeeded(whole).lines().count(), 1 + 289 - 11 - 23);
+    assert_eq!(succeeded(run(&["record", "t2"])), "time,value\n");
+    assert!(succeeded(run(&["archive", "verify"])).contains("Checked 3 objects"));
+}
+
+#[test]
+fn a_record_is_by_the_readings_own_times_and_damage_fails_it() {
+    let scratch = tempfile::tempdir().unwrap();
+    let url = filled(scratch.path());
+    let run = |args: &[&str]| tiertrack([args, &["--archive", &url]].concat());
+    check_record(run);
+
+    let object = fs::read_dir(scratch.path().join("archive/hours/d1")).unwrap().next().unwrap().unwrap();
+    let mut bytes = fs::read(object.path()).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(object.path(), bytes).unwrap();
+    let verdict = run(&["archive", "verify"]);
+    assert!(!verdict.status.success() && !run(&["record", "t1"]).status.success());
+    assert!(String::from_utf8_lossy(&verdict.stdout).contains(object.file_name().to_str().unwrap()));
+}
+
+#[test]
+fn the_commands_read_from_s3_with_rclone() {
+    let s3 = S3::start();
+    fill(&s3.archive());
+    assert!(s3.folder().join("hours/d1").is_dir());
+    check_record(|args| s3.tiertrack(args));
+}
+
+/// A root that has two pages of excursions.
+fn root_with_excursions() -> String {
+    let list = async |Query(asked): Query<Value>| {
+        let (start, page) = (START + 900 * MINUTE, asked["after"].as_str());
+        let seen = page.map(|_| json!({"by": "ana", "at": start + 5 * MINUTE, "note": "<b>Door</b> left open"}));
+        let excursion = json!({"id": "1", "rule": "heat", "start": start, "end": start + 60 * MINUTE, "cut": false,
+                               "min": 12, "max": 12, "acknowledged": seen});
+        match asked["sensor"] == "t1" {
+            true => Json(json!({"excursions": [excursion], "next": page.is_none().then_some("a b")})),
+            false => Json(json!({"excursions": [], "next": null})),
+        }
+    };
+    let listener = RUNTIME.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    RUNTIME.spawn(axum::serve(listener, Router::new().route("/api/v1/excursions", get(list))).into_future());
+    url
+}
+
+#[test]
+fn a_report_shows_every_gap_and_excursion_with_chromium() {
+    let scratch = tempfile::tempdir().unwrap();
+    let path = |name: &str| scratch.path().join(name).to_str().unwrap().to_owned();
+    let (url, root) = (filled(scratch.path()), root_with_excursions());
+    write_fleet(&scratch.path().join("fleet"));
+    fs::write(path("token"), "token").unwrap();
+    let subject = ["report", "--label", "kind=temperature", "--label", "region=north", "--min", "2", "--max", "8"];
+    let sources = ["--archive", &url, "--fleet", &path("fleet"), "--url", &root, "--token-file", &path("token")];
+    succeeded(tiertrack([&subject[..], &sources, &DAY, &["--output", &path("report.html")]].concat()));
+
+    let mut browser = Browser::start();
+    browser.open(&format!("file://{}", path("report.html")));
+    crate::common::until("the report has loaded", || browser.evaluate("!!document.querySelector('footer')") == true);
+    let text = browser.evaluate("document.body.innerText").as_str().unwrap().replace(['\t', '\n'], "|");
+    // Of the 21 hours on record, one was at 12 °C.
+    for expected in [
+        "t1|255|4.25|12|4.62|4.84|1 h 0 min|3 h 0 min|2|",
+        "t2|0|–|–|–|–|unknown|1 d 0 h|unknown|",
+        "2026-12-01 02:00:00|2026-12-01 03:00:00|1 h 0 min|The depot logged nothing",
+        "2026-12-01 10:00:00|2026-12-01 12:00:00|2 h 0 min|The depot's log was lost",
+        "ana, 2026-12-01 15:05:00|<b>Door</b> left open",
+        "By nobody",
+        "No readings in this period",
+    ] {
+        assert!(text.contains(expected), "{expected} is not in {text}");
+    }
+    assert!(!text.contains("door1") && !text.contains("t3"));
+    assert_eq!(browser.evaluate("document.querySelectorAll('svg .gap, svg line.limit').length"), 4);
+    assert_eq!(browser.evaluate("performance.getEntriesByType('resource').length"), 0);
+}
+
+#[test]
+fn a_report_on_a_depot_lists_a_sensor_that_was_silent_throughout() {
+    let scratch = tempfile::tempdir().unwrap();
+    let url = filled(scratch.path());
+    let page = succeeded(tiertrack(["report", "--depot", "d1", "--archive", &url, "--from", "2026-12-05"]));
+    assert!(page.contains("<h2>t1") && page.contains("No readings in this period") && page.contains("not looked up"));
+    assert!(!tiertrack(["report", "--depot", "d9", "--archive", &url, "--from", "2026-12-05"]).status.success());
+}
