@@ -5,13 +5,14 @@
 //! as [lost](super::losses) do not count either.
 //!
 //! Restored roots have covered less than the roots before them, and so may be unable to get readings that those had
-//! counted. So a depot can have another history after each restore.
+//! counted. So a depot can have another history after each restore. If they name a point in its log that it has trimmed, it
+//! cannot work out what it had reported there, and is reset as for a lost disk.
 
 use serde::{Deserialize, Serialize};
 
 use super::faults::{Fault, Faults, Node, may_be_mistimed};
 use super::fleet::Fleet;
-use super::losses::{self, Destroyed, LostRange};
+use super::losses::{self, Cause, Destroyed, LostRange};
 use super::record::{Sighting, Watched};
 use super::violation::{Kind, Violations};
 use super::{GRACE, Ms, WORST_TIME_ERROR};
@@ -151,7 +152,9 @@ impl History {
         let log_times = before.iter().map(|batch| batch.logged_at).collect();
         let mut after = before.split_off(loss.map_or(before.len(), |loss| loss.batches));
         let mut refused: Vec<Reading> = before.iter().flat_map(|batch| &batch.rejected).copied().collect();
-        let reset_at = reset_at.filter(|_| loss.is_some());
+        let has_trimmed = destroyed.is_some_and(|it| matches!(it.cause, Cause::Trimming));
+        let was_trimmed_past = |time: Ms| has_trimmed && claim.lost.first().is_some_and(|range| time < range.0);
+        let reset_at = reset_at.filter(|&time| loss.is_some() || was_trimmed_past(time));
         match (loss, reset_at) {
             (Some(_), Some(reset_at)) => before.retain(|batch| batch.logged_at <= Some(reset_at)),
             (Some(_), None) if claim.ends_before_loss => after.clear(),

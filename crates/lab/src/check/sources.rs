@@ -136,7 +136,8 @@ impl Case<'_> {
             None => !self.history.is_afresh(source.covered_to),
             shown => {
                 let latest = lost_at.map(|at| at + LOG_TIME_SLACK + self.lead(shown, at));
-                shown == reset_at && shown <= latest && shown <= source.covered_to
+                // With no lost disk, the history has a reset only just before readings that were trimmed.
+                shown == reset_at && latest.is_none_or(|at| shown <= Some(at)) && shown <= source.covered_to
             }
         };
         if !right {

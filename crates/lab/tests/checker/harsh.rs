@@ -165,6 +165,25 @@ fn restored_roots_may_lack_what_was_trimmed_if_they_say_so() {
 }
 
 #[test]
+fn a_depot_that_has_trimmed_may_be_reset_only_just_before_readings_that_restored_roots_lack() {
+    let is_refused = |reset_at: Ms, has_trimmed: bool, has_lost: bool| {
+        let mut run = restored();
+        run.sent[0].destroyed =
+            has_trimmed.then_some(Destroyed { cause: Cause::Trimming, after: None, until: Some(at(106)) });
+        if has_lost {
+            lose(&mut run, 0, 104..=105, 111);
+        }
+        run.frames[111..].iter_mut().for_each(|frame| frame.sources[0].reset_at = Some(at(reset_at)));
+        found_with_backup(&run, Some(106)).contains(&Reset)
+    };
+    assert!(!is_refused(104, true, true));
+    assert!(is_refused(103, true, true), "earlier than what was covered");
+    assert!(is_refused(105, true, true), "later than what was covered");
+    assert!(is_refused(104, true, false), "with nothing lost");
+    assert!(is_refused(104, false, true), "with nothing trimmed");
+}
+
+#[test]
 fn a_clone_a_trim_and_a_wrong_year_excuse_no_staleness_and_no_reset() {
     for fault in [Fault::Clone, Fault::Trim, Fault::WrongYear] {
         assert_eq!(found(|run| run.outages[0].fault = fault), [Progress]);
