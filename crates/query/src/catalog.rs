@@ -10,7 +10,9 @@ use crate::condition::Label;
 use crate::matcher::Matcher;
 use crate::query::Flaw;
 use crate::sql::Schema;
-use crate::{Compiler, Fleet, Layout, Problems, Queries, Query, QueryId, QueryText, Sensor, Time, Version};
+use crate::{
+    Compiler, Fleet, Layout, Problems, Queries, Query, QueryId, QueryText, RuleSet, Sensor, SensorNo, Time, Version,
+};
 
 /// An index into [`Catalog::depots`]. Never reused.
 pub type DepotId = u32;
@@ -33,6 +35,7 @@ pub struct Catalog {
     pub depots: Vec<DepotEntry>,
     pub queries: BTreeMap<QueryId, Query>,
     next_query: QueryId,
+    pub rules: RuleSet,
     pub(crate) schema: Schema,
     /// The different rows of sensor labels, of which a fleet has far fewer than it has sensors.
     pub(crate) label_sets: Vec<Vec<String>>,
@@ -137,6 +140,13 @@ impl Catalog {
     /// For making layouts one at a time.
     pub fn compiler(&self) -> Compiler<'_> {
         Compiler::new(self, 0)
+    }
+
+    /// The name and text of each of a sensor's labels, and then of its depot's.
+    pub fn labels(&self, depot: DepotId, sensor: SensorNo) -> impl Iterator<Item = (&str, &str)> {
+        let own = (0..self.schema.sensor_labels.len()).map(Label::OfSensor);
+        let all = own.chain((0..self.schema.depot_labels.len()).map(Label::OfDepot));
+        all.map(move |label| (self.schema.name(label), self.label(&self.depots[depot as usize], sensor.into(), label)))
     }
 
     /// One of the labels of a depot's sensor.

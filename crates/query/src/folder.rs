@@ -5,19 +5,31 @@ use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use serde::de::{Deserialize, IntoDeserializer};
+use serde::de::{DeserializeOwned, IntoDeserializer};
 use toml::de::DeTable;
 
 use crate::fleet::Place;
-use crate::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, Problems, Queries, QueryText};
+use crate::query::Flaw;
+use crate::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, Problems, Queries, Rules};
 
-/// Reads a fleet folder and checks its queries against its fleet.
+/// Reads a fleet folder and checks its queries and rules against its fleet.
 pub fn load(dir: &Path) -> Result<(Fleet, Queries), Problems> {
+    load_all(dir).map(|(fleet, queries, _)| (fleet, queries))
+}
+
+/// The catalog that a network is founded with.
+pub fn load_catalog(dir: &Path) -> Result<Catalog, Problems> {
+    let (fleet, queries, rules) = load_all(dir)?;
+    Catalog::found(&fleet, &queries)?.with_rules(&rules)
+}
+
+fn load_all(dir: &Path) -> Result<(Fleet, Queries, Rules), Problems> {
     let mut problems = Vec::new();
     let fleet = read_fleet(dir, &mut problems);
     let queries = read_queries(&dir.join("queries.toml"), fleet.as_ref(), &mut problems);
+    let rules = read_rules(&dir.join("rules.toml"), fleet.as_ref(), &mut problems);
     Problems::check(problems)?;
-    Ok((fleet.expect("only a problem leaves no fleet"), queries))
+    Ok((fleet.expect("only a problem leaves no fleet"), queries, rules))
 }
 
 fn at(path: &Path, line: usize, problem: impl Display) -> String {
@@ -119,9 +131,32 @@ fn read_fleet(dir: &Path, problems: &mut Vec<String>) -> Option<Fleet> {
 }
 
 fn read_queries(path: &Path, fleet: Option<&Fleet>, problems: &mut Vec<String>) -> Queries {
-    let mut queries = Queries::new();
+    let shape = "a query is a table with `sql`, `within`, and perhaps `every`, `over`, `for` and `alarm`";
+    read_tables(path, ("query", shape), problems, |queries| {
+        fleet.map(|fleet| Catalog::build(fleet, queries).1).unwrap_or_default()
+    })
+}
+
+/// The file is optional.
+fn read_rules(path: &Path, fleet: Option<&Fleet>, problems: &mut Vec<String>) -> Rules {
+    if !path.exists() {
+        return Rules::new();
+    }
+    read_tables(path, ("rule", "a rule is a table with `when`, `for`, and perhaps `unit`"), problems, |rules| {
+        fleet.map(|fleet| Catalog::build(fleet, &Queries::new()).0.found_rules(rules)).unwrap_or_default()
+    })
+}
+
+/// Reads a TOML file that has a table for each name, and has them checked.
+fn read_tables<T: DeserializeOwned>(
+    path: &Path,
+    (what, shape): (&str, &str),
+    problems: &mut Vec<String>,
+    check: impl FnOnce(&BTreeMap<String, T>) -> Vec<(&str, Flaw)>,
+) -> BTreeMap<String, T> {
+    let mut items = BTreeMap::new();
     let Ok(text) = fs::read_to_string(path).map_err(|error| problems.push(unreadable(path, &error))) else {
-        return queries;
+        return items;
     };
     let line = |offset| 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
     let tables = DeTable::parse(&text).map(toml::Spanned::into_inner).unwrap_or_else(|error| {
@@ -134,21 +169,21 @@ fn read_queries(path: &Path, fleet: Option<&Fleet>, problems: &mut Vec<String>) 
     let mut found = Vec::new();
     let mut places = BTreeMap::new();
     for (name, table) in &tables {
-        match QueryText::deserialize(table.clone().into_deserializer()) {
-            Ok(query) => drop(queries.insert(name.get_ref().to_string(), query)),
+        match T::deserialize(table.clone().into_deserializer()) {
+            Ok(item) => drop(items.insert(name.get_ref().to_string(), item)),
             Err(error) => {
-                let mend = "a query is a table with `sql`, `within`, and perhaps `every`, `over`, `for` and `alarm`";
                 let offset = error.span().unwrap_or(name.span()).start;
-                found.push((offset, format!("query `{name}`: {}; {mend}", error.message())));
+                found.push((offset, format!("{what} `{name}`: {}; {shape}", error.message())));
             }
         }
         places.insert(name.get_ref().as_ref(), (name.span().start, table.get_ref()));
     }
-    for (name, flaw) in fleet.map(|fleet| Catalog::build(fleet, &queries).1).unwrap_or_default() {
+    for (name, flaw) in check(&items) {
         let (header, table) = places[name];
-        found.push((table.get(flaw.key).map_or(header, |value| value.span().start), flaw.describe(name)));
+        let offset = table.get(flaw.key).map_or(header, |value| value.span().start);
+        found.push((offset, format!("{what} `{name}`: {}", flaw.message)));
     }
     found.sort();
     problems.extend(found.into_iter().map(|(offset, problem)| at(path, line(offset), problem)));
-    queries
+    items
 }

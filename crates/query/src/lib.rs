@@ -20,6 +20,7 @@ mod query;
 mod ranking;
 mod refleet;
 mod revision;
+mod rules;
 mod span;
 mod sql;
 mod warnings;
@@ -38,6 +39,7 @@ pub use query::*;
 pub use ranking::*;
 pub use refleet::*;
 pub use revision::*;
+pub use rules::*;
 pub use span::*;
 
 /// Unix milliseconds.

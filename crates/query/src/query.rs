@@ -242,7 +242,7 @@ impl Query {
     }
 }
 
-fn duration(text: &str) -> Option<Millis> {
+pub(crate) fn duration(text: &str) -> Option<Millis> {
     humantime::parse_duration(text)
         .ok()
         .filter(|length| length.subsec_nanos() % 1_000_000 == 0)?

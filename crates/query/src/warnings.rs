@@ -3,20 +3,37 @@
 use std::collections::BTreeMap;
 
 use crate::condition::{Condition, Label};
-use crate::{Catalog, QueryText, sql};
+use crate::{Catalog, DepotEntry, QueryText, RuleText, sql};
 
 /// One wrong column can have a different text for every sensor.
 const MAX_WARNINGS: usize = 20;
 
 impl Catalog {
-    /// Names the labels that a query compares with a number, and that are not numbers. A query that would be refused has none.
+    /// Says if a query matches no sensor, and names the labels that it compares with a number and that are not numbers. A
+    /// query that would be refused has none.
     pub fn warnings(&self, text: &QueryText) -> Vec<String> {
         let Ok(parsed) = sql::parse(&text.sql, &self.schema) else { return Vec::new() };
-        self.warn_of_labels(&parsed.condition, &parsed.aggregate.conditions())
+        self.warn_of(&parsed.condition, &parsed.aggregate.conditions())
+    }
+
+    /// The same for a rule.
+    pub fn rule_warnings(&self, text: &RuleText) -> Vec<String> {
+        sql::parse_condition(&text.when, &self.schema).map_or_else(|_| Vec::new(), |it| self.warn_of(&it, &[]))
+    }
+
+    fn warn_of(&self, filter: &Condition, inner: &[&Condition]) -> Vec<String> {
+        let has_match = |depot: &DepotEntry| {
+            self.residues(depot, filter).any(|(sensor, _)| depot.sensors[usize::from(sensor)].retired.is_none())
+        };
+        let mut warnings = self.warn_of_labels(filter, inner);
+        if !self.depots.iter().any(has_match) {
+            warnings.push("it matches no sensor; check the spelling of the labels in its condition".to_owned());
+        }
+        warnings
     }
 
     /// The conditions in `inner` are looked at only for the sensors that `filter` could accept.
-    pub(crate) fn warn_of_labels(&self, filter: &Condition, inner: &[&Condition]) -> Vec<String> {
+    fn warn_of_labels(&self, filter: &Condition, inner: &[&Condition]) -> Vec<String> {
         if !filter.has_limits() && !inner.iter().any(|condition| condition.has_limits()) {
             return Vec::new();
         }

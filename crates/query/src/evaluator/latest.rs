@@ -137,7 +137,7 @@ pub(super) fn admitted(reading: Option<Logged>, floor: Floor) -> Option<Logged> 
 /// Visits each sensor's readings backward from its entry in `chains`, for as long as `visit` says to go on. With each
 /// reading comes its `previous`, or `None` if the reading is in a gap. Stretches of the log that no chain points
 /// into are skipped, so a sensor that fell silent a year ago costs no more than one that did not.
-fn follow_chains(
+pub(super) fn follow_chains(
     log: &dyn Log,
     floor: Floor,
     mut chains: BTreeMap<SensorNo, Logged>,

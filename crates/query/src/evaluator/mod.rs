@@ -5,6 +5,7 @@
 //! tell a new hub exactly what it had told the old one. Where it would need readings that are in a gap of the log, it
 //! fails with [`gone`] and never gives other values.
 
+mod excursions;
 mod latest;
 mod plan;
 mod saved;
@@ -15,6 +16,7 @@ use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
+pub use self::excursions::{CHECKPOINT, Events, ExcursionEvent, ExcursionFinder, Extremes, Stage};
 use self::latest::{Latest, admitted};
 use self::plan::Plan;
 pub use self::saved::SavedEvaluator;

@@ -94,11 +94,21 @@ pub(crate) fn parse(sql: &str, schema: &Schema) -> Result<Parsed, String> {
     Ok(Parsed { aggregate, windowed, condition, group_by, ranking })
 }
 
-fn statement(sql: &str) -> Result<Box<ast::Query>, String> {
+/// A `WHERE` by itself, as a rule has it.
+pub(crate) fn parse_condition(sql: &str, schema: &Schema) -> Result<Condition, String> {
+    let invalid = |error: &dyn std::error::Error| {
+        format!("the condition does not parse ({error}); write it like a WHERE, as in kind = 'fridge' AND value > 8")
+    };
+    let mut parser = parser(sql, &invalid)?;
+    let expr = parser.parse_expr().and_then(|expr| parser.expect_token(&Token::EOF).map(|_| expr));
+    let scope = Scope { schema, table: &ast::Ident::new("readings"), items: &[] };
+    filter::compile(&expr.map_err(|error| invalid(&error))?, &scope, false)
+}
+
+fn parser(sql: &str, invalid: &dyn Fn(&dyn std::error::Error) -> String) -> Result<Parser<'static>, String> {
     if sql.len() > MAX_BYTES {
         return Err(format!("the SQL is over {MAX_BYTES} bytes; give those sensors a label, and test that"));
     }
-    let invalid = |error: &dyn std::error::Error| format!("the SQL does not parse ({error}); {SHAPE}");
     let mut tokens =
         Tokenizer::new(&SQLiteDialect {}, sql).tokenize_with_location().map_err(|error| invalid(&error))?;
     let is_filler = |token: &Token| {
@@ -113,7 +123,12 @@ fn statement(sql: &str) -> Result<Box<ast::Query>, String> {
             word.keyword = Keyword::NoKeyword;
         }
     }
-    let mut parser = Parser::new(&SQLiteDialect {}).with_tokens_with_locations(tokens);
+    Ok(Parser::new(&SQLiteDialect {}).with_tokens_with_locations(tokens))
+}
+
+fn statement(sql: &str) -> Result<Box<ast::Query>, String> {
+    let invalid = |error: &dyn std::error::Error| format!("the SQL does not parse ({error}); {SHAPE}");
+    let mut parser = parser(sql, &invalid)?;
     match <[Statement; 1]>::try_from(parser.parse_statements().map_err(|error| invalid(&error))?) {
         Ok([Statement::Query(query)]) => Ok(query),
         Ok([other]) => Err(unsupported(first_word(&other.to_string()))),

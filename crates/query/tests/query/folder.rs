@@ -78,3 +78,11 @@ fn the_examples_in_the_reference_are_a_fleet() {
     let (fleet, queries) = load(dir.path()).unwrap();
     assert_eq!((fleet.hubs.len(), fleet.sensors.len(), queries.len()), (3, 4, 4));
 }
+
+#[test]
+fn problems_in_rules_name_their_lines() {
+    let rules = "[a]\nwhen = 'value > 8'\nfor = '4s'\n[b]\nwhen = 'value > 8 GROUP BY kind'\nfor = '5s'\n\
+                 [c]\nwhen = 'knd = 1'\nfor = '1d'\n[d]\nwhen = 'value > 8'\n";
+    let expected = [(3, "from \"5s\" to"), (5, "does not parse"), (8, "no column `knd`"), (10, "missing field `for`")];
+    assert_problems("rules.toml", rules, &expected);
+}

@@ -2,6 +2,7 @@
 
 mod against_sqlite;
 mod catalog;
+mod excursions;
 mod folder;
 mod purity;
 mod random;

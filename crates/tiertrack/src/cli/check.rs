@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use tiertrack_query::Catalog;
+use tiertrack_query::ExcursionRule;
 
 #[derive(clap::Args, Debug)]
 pub struct Args {
@@ -11,23 +11,12 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let (fleet, queries) = tiertrack_query::load(&args.dir)?;
-    let catalog = Catalog::found(&fleet, &queries)?;
-    let mut compiler = catalog.compiler();
-    let mut unanswerable = catalog.queries.clone();
-    for depot in 0..catalog.depots.len() {
-        if unanswerable.is_empty() {
-            break;
-        }
-        for feed in compiler.layout(depot.try_into()?).measures.iter().flat_map(|measure| &measure.feeds) {
-            unanswerable.remove(&feed.cell.query);
-        }
-    }
-    for query in unanswerable.values() {
-        eprintln!("warning: no sensor can contribute to query `{}`; check the labels in its WHERE", query.name);
-    }
+    let ((fleet, queries), catalog) = (tiertrack_query::load(&args.dir)?, tiertrack_query::load_catalog(&args.dir)?);
     for (name, text) in &queries {
         catalog.warnings(text).iter().for_each(|warning| eprintln!("warning: query `{name}`: {warning}"));
+    }
+    for (_, ExcursionRule { name, text, .. }) in catalog.rules.in_force() {
+        catalog.rule_warnings(text).iter().for_each(|warning| eprintln!("warning: rule `{name}`: {warning}"));
     }
     let rows: usize = catalog.queries.values().map(|query| query.groups.len()).sum();
     let (hubs, depots, sensors) = (fleet.hubs.len(), fleet.depots.len(), fleet.sensors.len());

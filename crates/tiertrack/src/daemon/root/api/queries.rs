@@ -28,7 +28,7 @@ pub(super) struct StandingQuery {
 pub(super) struct SavedQuery {
     #[serde(flatten)]
     query: StandingQuery,
-    /// What is probably not meant: labels that it compares with a number, and that are not numbers.
+    /// What is probably not meant: a `WHERE` that matches no sensor, or a label that is compared with a number and is none.
     warnings: Vec<String>,
 }
 
@@ -53,14 +53,18 @@ pub(super) async fn list(State(root): State<Root>, _: Viewer) -> Json<QueryList>
 
 /// One query.
 #[utoipa::path(get, path = "/api/v1/queries/{name}", operation_id = "get_query", params(("name" = String, Path)),
-    responses((status = 200, body = StandingQuery), (status = "default", body = Refusal)))]
+    responses((status = 200, body = SavedQuery), (status = "default", body = Refusal)))]
 pub(super) async fn get(
     State(root): State<Root>,
     _: Viewer,
     Path(name): Path<String>,
-) -> Result<Json<StandingQuery>, ApiError> {
+) -> Result<Json<SavedQuery>, ApiError> {
     let missing = ApiError::not_found(format!("there is no query named {name}"));
-    root.read(move |state| state.catalog().query(&name).map(describe)).await.map(Json).ok_or(missing)
+    let found = root.read(move |state| {
+        let query = describe(state.catalog().query(&name)?);
+        Some(SavedQuery { warnings: state.catalog().warnings(&query.text), query })
+    });
+    found.await.map(Json).ok_or(missing)
 }
 
 /// Add or replace a query.

@@ -1,0 +1,373 @@
+//! Finds excursions in a log.
+//!
+//! The events between two log times are a function of the log, as a window's entries are. So they reach the root exactly
+//! once by the same means: a depot starts again from the root's cursor, and reports what follows it.
+//!
+//! A run may last for months, so the state at a cursor must not depend on where the run began. The root keeps that. Once
+//! a run is confirmed, the depot needs to know only that it is, which the last `for` of its readings prove. The root also
+//! keeps the run's extremes, and is brought up to date at every multiple of [`CHECKPOINT`] in log time. So the depot needs
+//! them only since the last of those. Extremes merge by minimum and maximum, and repeating one does no harm.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::ControlFlow;
+
+use serde::{Deserialize, Serialize};
+
+use super::above;
+use super::latest::{admitted, follow_chains};
+use crate::{Floor, LONGEST_FOR, Log, Logged, Millis, Monitor, RuleId, SensorNo, Time, is_gone};
+
+/// How often the root hears that an open excursion has got worse. Ten thousand that all do cost about 2 kB a second.
+pub const CHECKPOINT: Millis = 30_000;
+
+/// The least and the greatest of some values, in thousandths.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extremes {
+    pub min: i64,
+    pub max: i64,
+}
+
+impl Extremes {
+    pub fn of(value: i64) -> Extremes {
+        Extremes { min: value, max: value }
+    }
+
+    #[must_use]
+    pub fn merge(self, other: Extremes) -> Extremes {
+        Extremes { min: self.min.min(other.min), max: self.max.max(other.max) }
+    }
+}
+
+/// News of one sensor's run under one rule. A sensor's events under a rule are in the order that they happened.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExcursionEvent {
+    pub rule: RuleId,
+    pub sensor: SensorNo,
+    /// The log time at which it happened.
+    pub at: Time,
+    pub stage: Stage,
+    /// Of some of the run's readings. With the earlier events' they cover all of them up to `at`.
+    pub extremes: Option<Extremes>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    /// The run that began with a reading of this time has become an excursion.
+    Confirmed(Time),
+    #[default]
+    Continuing,
+    /// A reading of this time failed the condition.
+    Ended(Time),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Run {
+    /// Its first reading. Once it is confirmed, any of its readings.
+    first: Logged,
+    last: Logged,
+    extremes: Extremes,
+    is_confirmed: bool,
+    /// Whether the last checkpoint's event had these extremes.
+    is_reported: bool,
+}
+
+/// One sensor under one rule.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Track {
+    sensor: SensorNo,
+    /// An index into the finder's monitors.
+    monitor: usize,
+    run: Option<Run>,
+    /// The log no longer shows whether the root has an open excursion, so the next reading that fails is reported anyway.
+    is_in_doubt: bool,
+}
+
+/// The runs in progress at one log time.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ExcursionFinder {
+    monitors: std::sync::Arc<[Monitor]>,
+    /// In order of sensor.
+    tracks: Vec<Track>,
+    time: Time,
+}
+
+/// The events of one step. A checkpoint's event replaces the one before it, so a long outage costs one for each run.
+#[derive(Default)]
+pub struct Events {
+    list: Vec<ExcursionEvent>,
+    continuing: BTreeMap<(RuleId, SensorNo), usize>,
+}
+
+impl Events {
+    pub fn len(&self) -> usize {
+        self.list.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.list.is_empty()
+    }
+
+    pub fn into_list(self) -> Vec<ExcursionEvent> {
+        self.list
+    }
+
+    fn push(&mut self, event: ExcursionEvent) {
+        let key = (event.rule, event.sensor);
+        let place = self.continuing.remove(&key).unwrap_or(self.list.len());
+        if event.stage == Stage::Continuing {
+            self.continuing.insert(key, place);
+        }
+        match self.list.get_mut(place) {
+            Some(earlier) => *earlier = event,
+            None => self.list.push(event),
+        }
+    }
+}
+
+impl ExcursionFinder {
+    /// The state over the batches logged by `time`. What `earlier`, which must be at the same time and floor, already
+    /// knows is not looked up again.
+    pub fn at(
+        log: &dyn Log,
+        monitors: &[Monitor],
+        floor: Floor,
+        time: Time,
+        earlier: Option<&ExcursionFinder>,
+    ) -> io::Result<ExcursionFinder> {
+        let mut finder = ExcursionFinder::blank(monitors, time);
+        let mut unknown = Vec::new();
+        for (place, track) in finder.tracks.iter_mut().enumerate() {
+            let monitor = &monitors[track.monitor];
+            match earlier.and_then(|earlier| earlier.track_like(monitor, track.sensor)) {
+                Some(known) => (track.run, track.is_in_doubt) = (known.run, known.is_in_doubt),
+                None => unknown.extend(monitor.terms.until.is_none_or(|until| time < until).then_some(place)),
+            }
+        }
+        finder.look_back(log, floor, unknown, false)?;
+        Ok(finder)
+    }
+
+    /// The events up to `time` of monitors that the root has had none from.
+    pub fn backfill(log: &dyn Log, new: &[Monitor], floor: Floor, time: Time) -> io::Result<Vec<ExcursionEvent>> {
+        let mut events = Events::default();
+        for of_rule in new.chunk_by(|a, b| a.terms == b.terms) {
+            let from = of_rule[0].terms.since.unwrap_or(-1).max(floor.logged_at).min(time);
+            let mut finder = ExcursionFinder::blank(of_rule, from);
+            finder.look_back(log, floor, (0..finder.tracks.len()).collect(), true)?;
+            let to = of_rule[0].terms.until.map_or(time, |until| until.clamp(from, time));
+            finder.advance(log, floor, to, &mut events)?;
+        }
+        Ok(events.list)
+    }
+
+    /// Moves on to `to`, which is no earlier than where it is.
+    pub fn advance(&mut self, log: &dyn Log, floor: Floor, to: Time, events: &mut Events) -> io::Result<()> {
+        log.replay(self.time, to, &mut |logged_at, batch| {
+            self.reach(logged_at - 1, events);
+            for (reading, previous) in above(floor, logged_at, batch) {
+                let logged = Logged { logged_at, time: reading.time, value: reading.value };
+                self.add(reading.sensor, logged, previous, events);
+            }
+            ControlFlow::Continue(())
+        })?;
+        self.finish(to, events);
+        Ok(())
+    }
+
+    /// Call before the readings of each batch, with the log time just before it.
+    #[inline]
+    pub(super) fn reach(&mut self, time: Time, events: &mut Events) {
+        let checkpoint = last_checkpoint(time);
+        if checkpoint > self.time {
+            self.finish(checkpoint, events);
+        }
+    }
+
+    /// Call once every reading logged by `time` has been added.
+    pub(super) fn finish(&mut self, time: Time, events: &mut Events) {
+        let checkpoint = Some(last_checkpoint(time)).filter(|&checkpoint| checkpoint > self.time);
+        for track in &mut self.tracks {
+            let monitor = &self.monitors[track.monitor];
+            if let Some(checkpoint) = checkpoint {
+                track.wait_until(monitor, checkpoint, events);
+                track.report_extremes(monitor, checkpoint, events);
+            }
+            track.wait_until(monitor, time, events);
+        }
+        self.time = self.time.max(time);
+    }
+
+    #[inline]
+    pub(super) fn add(&mut self, sensor: SensorNo, reading: Logged, previous: Option<Logged>, events: &mut Events) {
+        let first = self.tracks.partition_point(|track| track.sensor < sensor);
+        for track in self.tracks[first..].iter_mut().take_while(|track| track.sensor == sensor) {
+            track.add(&self.monitors[track.monitor], reading, previous, events);
+        }
+    }
+
+    fn blank(monitors: &[Monitor], time: Time) -> ExcursionFinder {
+        let members =
+            monitors.iter().enumerate().flat_map(|(no, it)| it.sensors.iter().map(move |&sensor| (sensor, no)));
+        let mut tracks: Vec<_> =
+            members.map(|(sensor, monitor)| Track { sensor, monitor, run: None, is_in_doubt: false }).collect();
+        tracks.sort_by_key(|track| track.sensor);
+        ExcursionFinder { monitors: monitors.into(), tracks, time }
+    }
+
+    fn places_of(&self, sensor: SensorNo) -> std::ops::Range<usize> {
+        let place = |is_before: &dyn Fn(&Track) -> bool| self.tracks.partition_point(is_before);
+        place(&|track| track.sensor < sensor)..place(&|track| track.sensor <= sensor)
+    }
+
+    fn track_like(&self, monitor: &Monitor, sensor: SensorNo) -> Option<&Track> {
+        self.tracks[self.places_of(sensor)].iter().find(|track| {
+            let old = &self.monitors[track.monitor];
+            let terms = crate::RuleTerms { until: old.terms.until.or(monitor.terms.until), ..old.terms };
+            (old.rule, terms, &old.predicate) == (monitor.rule, monitor.terms, &monitor.predicate)
+        })
+    }
+
+    /// Finds the runs of the tracks at `places` by going back through the log. If they are `new` to the root, their runs
+    /// have yet to be confirmed, however long they are.
+    fn look_back(&mut self, log: &dyn Log, floor: Floor, places: Vec<usize>, new: bool) -> io::Result<()> {
+        if places.is_empty() {
+            return Ok(());
+        }
+        let lasts = match log.tip_at(self.time) {
+            Err(error) if is_gone(&error) => {
+                places.into_iter().for_each(|place| self.tracks[place].is_in_doubt = !new);
+                return Ok(());
+            }
+            tip => tip?.last,
+        };
+        let last_of = |sensor: SensorNo| admitted(*lasts.get(usize::from(sensor))?, floor).map(|last| (sensor, last));
+        let chains = places.iter().filter_map(|&place| last_of(self.tracks[place].sensor)).collect();
+        let mut searching = vec![false; self.tracks.len()];
+        places.iter().for_each(|&place| searching[place] = true);
+
+        let checkpoint = last_checkpoint(self.time);
+        follow_chains(log, floor, chains, |sensor, reading, before| {
+            let mut go_on = false;
+            for place in self.places_of(sensor) {
+                let track = &mut self.tracks[place];
+                let monitor = &self.monitors[track.monitor];
+                searching[place] = searching[place] && track.extend_back(monitor, reading, before, checkpoint, new);
+                go_on |= searching[place];
+            }
+            go_on
+        })?;
+        for place in places.into_iter().filter(|_| !new) {
+            let track = &mut self.tracks[place];
+            let monitor = &self.monitors[track.monitor];
+            track.run.iter_mut().for_each(|run| run.is_confirmed = run.confirmed_at(monitor, self.time).is_some());
+        }
+        Ok(())
+    }
+}
+
+pub(super) fn last_checkpoint(time: Time) -> Time {
+    time - time.rem_euclid(CHECKPOINT)
+}
+
+impl Run {
+    fn of(reading: Logged) -> Run {
+        let extremes = Extremes::of(reading.value);
+        Run { first: reading, last: reading, extremes, is_confirmed: false, is_reported: false }
+    }
+
+    fn is_covered(&self, monitor: &Monitor) -> bool {
+        monitor.terms.since.is_none_or(|since| self.last.logged_at > since)
+    }
+
+    /// If it is an excursion once the log has reached `time` without ending it, the log time that shows it to be one.
+    fn confirmed_at(&self, monitor: &Monitor, time: Time) -> Option<Time> {
+        let (held_for, deadline) = (monitor.terms.held_for, self.first.logged_at + monitor.terms.held_for);
+        let at = if self.last.time - self.first.time >= held_for {
+            Some(self.last.logged_at)
+        } else {
+            (monitor.is_periodic && deadline <= time).then_some(deadline.max(self.last.logged_at))
+        };
+        at.filter(|_| self.is_covered(monitor))
+    }
+}
+
+impl Track {
+    fn add(&mut self, monitor: &Monitor, reading: Logged, previous: Option<Logged>, events: &mut Events) {
+        self.wait_until(monitor, reading.logged_at - 1, events);
+        if monitor.predicate.holds(reading.value, previous.map(|it| it.value)) {
+            let run = self.run.get_or_insert(Run::of(reading));
+            let extremes = run.extremes.merge(Extremes::of(reading.value));
+            run.is_reported &= extremes == run.extremes;
+            (run.last, run.extremes) = (reading, extremes);
+            return self.wait_until(monitor, reading.logged_at - 1, events);
+        }
+        let has_lasted = |run: &Run| reading.time - run.first.time >= monitor.terms.held_for && run.is_covered(monitor);
+        if monitor.is_periodic && self.run.as_ref().is_some_and(|run| !run.is_confirmed && has_lasted(run)) {
+            self.confirm(monitor, reading.logged_at, events);
+        }
+        if self.is_in_doubt || self.run.is_some_and(|run| run.is_confirmed) {
+            self.emit(monitor, reading.logged_at, Stage::Ended(reading.time), events);
+        }
+        (self.run, self.is_in_doubt) = (None, false);
+    }
+
+    /// Confirms the run if it is due, given that nothing logged by `time` has ended it.
+    #[inline]
+    fn wait_until(&mut self, monitor: &Monitor, time: Time, events: &mut Events) {
+        let unconfirmed = self.run.as_ref().filter(|run| !run.is_confirmed);
+        if let Some(at) = unconfirmed.and_then(|run| run.confirmed_at(monitor, time)) {
+            self.confirm(monitor, at, events);
+        }
+    }
+
+    fn confirm(&mut self, monitor: &Monitor, at: Time, events: &mut Events) {
+        let run = self.run.as_mut().expect("only a run is confirmed");
+        run.is_confirmed = true;
+        let stage = Stage::Confirmed(run.first.time);
+        self.emit(monitor, at, stage, events);
+    }
+
+    fn report_extremes(&mut self, monitor: &Monitor, checkpoint: Time, events: &mut Events) {
+        if let Some(run) = self.run.as_mut().filter(|run| run.is_confirmed && !run.is_reported) {
+            run.is_reported = true;
+            self.emit(monitor, checkpoint, Stage::Continuing, events);
+        }
+    }
+
+    fn emit(&self, monitor: &Monitor, at: Time, stage: Stage, events: &mut Events) {
+        if monitor.terms.until.is_none_or(|until| at <= until) {
+            let extremes = self.run.map(|run| run.extremes);
+            events.push(ExcursionEvent { rule: monitor.rule, sensor: self.sensor, at, stage, extremes });
+        }
+    }
+
+    /// Adds the reading before those that have been seen, and returns whether the one before that is needed too.
+    /// `before` is its `previous`, or `None` if the log no longer has that.
+    fn extend_back(
+        &mut self,
+        monitor: &Monitor,
+        reading: Logged,
+        before: Option<Option<Logged>>,
+        checkpoint: Time,
+        new: bool,
+    ) -> bool {
+        if before.is_none() && monitor.predicate.reads_previous() {
+            self.is_in_doubt = !new;
+            return false;
+        }
+        if !monitor.predicate.holds(reading.value, before.flatten().map(|it| it.value)) {
+            return false;
+        }
+        let run = self.run.get_or_insert(Run::of(reading));
+        (run.first, run.extremes) = (reading, run.extremes.merge(Extremes::of(reading.value)));
+        let length = run.last.time - reading.time;
+        let is_enough = if new || !run.is_covered(monitor) {
+            length >= LONGEST_FOR
+        } else {
+            length >= monitor.terms.held_for && reading.logged_at <= checkpoint
+        };
+        self.is_in_doubt = !new && !is_enough && before.is_none();
+        !is_enough
+    }
+}

@@ -1,0 +1,213 @@
+//! Excursion rules: as their authors write them, as the catalog keeps them, and as they are compiled for one depot.
+//!
+//! A rule that is changed or deleted stays in the catalog, with the time that it ended, until every depot has reported up
+//! to that time. A depot that was offline therefore still finds the excursions that it had while the rule was in force.
+
+use std::collections::BTreeMap;
+
+use indexmap::IndexMap;
+use serde::{Deserialize, Serialize};
+
+use crate::condition::{Condition, Label};
+use crate::query::{Flaw, duration};
+use crate::sql::{self, Schema};
+use crate::{Catalog, DepotEntry, DepotId, LONGEST_FOR, Millis, Predicate, Problems, SensorNo, Time, Version};
+
+/// Never reused: a changed rule gets a new id.
+pub type RuleId = u32;
+pub type Rules = BTreeMap<String, RuleText>;
+
+/// Every rule costs each depot one test for each reading that it could apply to.
+pub const MAX_RULES: usize = 1_000;
+/// Ended rules that wait for a depot. One that never returns must not make them pile up for ever.
+const MAX_ENDED_RULES: usize = 1_000;
+const SHORTEST_FOR: Millis = 5_000;
+const LONGEST_UNIT: usize = 16;
+
+/// A rule as its author wrote it, in `rules.toml` or the API.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RuleText {
+    /// A condition, written like a query's `WHERE`.
+    pub when: String,
+    /// How long it must hold, from `"5s"` to `"1d"`.
+    #[serde(rename = "for")]
+    pub held_for: String,
+    /// The unit of measure to show beside values, such as `"°C"`.
+    #[serde(default)]
+    pub unit: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExcursionRule {
+    pub name: String,
+    pub text: RuleText,
+    pub terms: RuleTerms,
+    pub(crate) condition: Condition,
+}
+
+/// All that a depot needs to know of a rule, apart from its condition.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RuleTerms {
+    pub held_for: Millis,
+    /// The catalog version that added it.
+    pub born: Version,
+    /// For a rule that was added later: it covers the runs that have a reading logged after this.
+    pub since: Option<Time>,
+    /// When it was changed or deleted. Nothing that was logged after this counts.
+    pub until: Option<Time>,
+}
+
+/// A rule as it applies to those of a depot's sensors for which its condition comes to the same thing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Monitor {
+    pub rule: RuleId,
+    pub terms: RuleTerms,
+    pub predicate: Predicate,
+    /// Whether these sensors have a `period`, so that a value stands until the next reading.
+    pub is_periodic: bool,
+    pub sensors: Vec<SensorNo>,
+}
+
+impl ExcursionRule {
+    pub(crate) fn compile(name: &str, text: &RuleText, schema: &Schema) -> Result<ExcursionRule, Flaw> {
+        let blame = |key| move |message| Flaw { key, message };
+        crate::fleet::check_name("rule", name).map_err(blame("name"))?;
+        let condition = sql::parse_condition(&text.when, schema).map_err(blame("when"))?;
+        let held_for = duration(&text.held_for).filter(|length| (SHORTEST_FOR..=LONGEST_FOR).contains(length));
+        let wrong_length = || format!("`for` is {:?}; use a length from \"5s\" to \"1d\"", text.held_for);
+        let held_for = held_for.ok_or_else(wrong_length).map_err(blame("for"))?;
+        if text.unit.as_ref().is_some_and(|unit| unit.len() > LONGEST_UNIT || unit.contains(char::is_control)) {
+            return Err(blame("unit")(format!("`unit` is not a short symbol; use up to {LONGEST_UNIT} bytes")));
+        }
+        let terms = RuleTerms { held_for, ..RuleTerms::default() };
+        Ok(ExcursionRule { name: name.into(), text: text.clone(), terms, condition })
+    }
+
+    pub fn is_in_force(&self) -> bool {
+        self.terms.until.is_none()
+    }
+}
+
+/// A catalog's rules, ended ones included.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RuleSet {
+    pub(crate) by_id: BTreeMap<RuleId, ExcursionRule>,
+    next: RuleId,
+}
+
+impl RuleSet {
+    pub fn get(&self, id: RuleId) -> Option<&ExcursionRule> {
+        self.by_id.get(&id)
+    }
+
+    pub fn in_force(&self) -> impl Iterator<Item = (RuleId, &ExcursionRule)> {
+        self.by_id.iter().map(|(&id, rule)| (id, rule)).filter(|(_, rule)| rule.is_in_force())
+    }
+
+    pub fn named(&self, name: &str) -> Option<(RuleId, &ExcursionRule)> {
+        self.in_force().find(|(_, rule)| rule.name == name)
+    }
+
+    /// Forgets the ended rules that no depot has anything more to say about, and the oldest if there are too many.
+    /// Layouts must be compiled again afterwards.
+    pub fn forget_ended(&mut self, is_reported: impl Fn(RuleTerms) -> bool) {
+        let mut excess = (self.by_id.len() - self.in_force().count()).saturating_sub(MAX_ENDED_RULES);
+        self.by_id.retain(|_, rule| {
+            let goes = !rule.is_in_force() && (excess > 0 || is_reported(rule.terms));
+            excess = excess.saturating_sub(goes.into());
+            !goes
+        });
+    }
+
+    fn insert(&mut self, rule: ExcursionRule) -> Result<RuleId, Flaw> {
+        let replaced = self.named(&rule.name).map(|(id, _)| id);
+        if replaced.is_none() && self.in_force().count() >= MAX_RULES {
+            return Err(Flaw { key: "name", message: format!("there are already {MAX_RULES} rules; delete some") });
+        }
+        if let Some(old) = replaced.and_then(|id| self.by_id.get_mut(&id)) {
+            old.terms.until = rule.terms.since;
+        }
+        self.by_id.insert(self.next, rule);
+        self.next += 1;
+        Ok(self.next - 1)
+    }
+}
+
+fn describe_flaw(rule: &str, flaw: &Flaw) -> String {
+    format!("rule `{rule}`: {}", flaw.message)
+}
+
+impl Catalog {
+    /// Gives a catalog that has just been founded its first rules, which cover every reading.
+    pub fn with_rules(mut self, rules: &Rules) -> Result<Catalog, Problems> {
+        Problems::check(self.found_rules(rules).iter().map(|(name, flaw)| describe_flaw(name, flaw)))?;
+        Ok(self)
+    }
+
+    pub(crate) fn found_rules<'a>(&mut self, rules: &'a Rules) -> Vec<(&'a str, Flaw)> {
+        let mut add = |name, text| self.rules.insert(ExcursionRule::compile(name, text, &self.schema)?);
+        rules.iter().filter_map(|(name, text)| Some((name.as_str(), add(name, text).err()?))).collect()
+    }
+
+    /// Adds or replaces a rule. A replaced rule ends, unless nothing but its unit differs.
+    pub fn put_rule(&mut self, name: &str, text: &RuleText, now: Time) -> Result<RuleId, Problems> {
+        let refusal = |flaw| Problems(vec![describe_flaw(name, &flaw)]);
+        let mut rule = ExcursionRule::compile(name, text, &self.schema).map_err(refusal)?;
+        if let Some((id, old)) = self.rules.named(name)
+            && (&old.text.when, old.terms.held_for) == (&text.when, rule.terms.held_for)
+        {
+            self.version += Version::from(old.text != *text);
+            self.rules.by_id.entry(id).and_modify(|old| old.text = rule.text);
+            return Ok(id);
+        }
+        (rule.terms.born, rule.terms.since) = (self.version + 1, Some(now));
+        let id = self.rules.insert(rule).map_err(refusal)?;
+        self.version += 1;
+        Ok(id)
+    }
+
+    pub fn delete_rule(&mut self, name: &str, now: Time) -> Option<RuleId> {
+        let (id, _) = self.rules.named(name)?;
+        self.rules.by_id.entry(id).and_modify(|rule| rule.terms.until = Some(now));
+        self.version += 1;
+        Some(id)
+    }
+
+    /// The rules as they apply to one depot, in order of id.
+    pub fn monitors(&self, depot: DepotId) -> Vec<Monitor> {
+        let (depot, mut monitors) = (&self.depots[depot as usize], Vec::new());
+        for (&id, rule) in &self.rules.by_id {
+            let mut groups = IndexMap::<_, Vec<_>>::new();
+            for (sensor, predicate) in self.residues(depot, &rule.condition) {
+                let entry = &depot.sensors[usize::from(sensor)];
+                if !entry.is_retired_by(rule.terms.born) {
+                    groups.entry((predicate, false)).or_default().push(sensor);
+                }
+            }
+            monitors.extend(groups.into_iter().map(|((predicate, is_periodic), sensors)| Monitor {
+                rule: id,
+                terms: rule.terms,
+                predicate,
+                is_periodic,
+                sensors,
+            }));
+        }
+        monitors
+    }
+
+    /// What is left of `condition` for each of a depot's sensors that could satisfy it.
+    pub(crate) fn residues(
+        &self,
+        depot: &DepotEntry,
+        condition: &Condition,
+    ) -> impl Iterator<Item = (SensorNo, Predicate)> {
+        let (reads_name, mut known) = (condition.labels().contains(&Label::Sensor), BTreeMap::new());
+        let residue = move |number: usize| {
+            let alike = if reads_name { number } else { depot.label_sets[number] };
+            let work_out = || condition.residue(&|label| self.label(depot, number, label));
+            (number as SensorNo, Predicate::clone(known.entry(alike).or_insert_with(work_out)))
+        };
+        (0..depot.sensors.len()).map(residue).filter(|(_, predicate)| !predicate.is_constant(false))
+    }
+}

@@ -1,0 +1,175 @@
+//! Excursions, against their definition written out over whole runs.
+
+use std::collections::BTreeMap;
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::select;
+use tiertrack_query::{
+    Catalog, Events, ExcursionEvent, ExcursionFinder, Extremes, Floor, Log, Logged, MemoryLog, Monitor, Queries,
+    Reading, RuleText, SensorNo, Stage, Time,
+};
+
+use crate::random::{self, History, SENSORS_EACH};
+use crate::{DEPOTS, SENSORS, fleet};
+
+/// By sensor and start: the end, and the extremes.
+type Found = BTreeMap<(SensorNo, Time), (Option<Time>, Extremes)>;
+
+fn rule(when: &str, held_for: &str) -> RuleText {
+    RuleText { when: when.into(), held_for: held_for.into(), unit: None }
+}
+
+fn catalog() -> Catalog {
+    Catalog::found(&fleet(&DEPOTS, &SENSORS), &Queries::new()).unwrap()
+}
+
+fn monitor() -> impl Strategy<Value = Monitor> {
+    let when = select(&["value > 0", "value <> 1", "previous >= 0", "value BETWEEN -3 AND 8 OR previous > 8"][..]);
+    let times = (proptest::option::of(random::time()), proptest::option::weighted(0.2, random::time()));
+    (when, select(&["5s", "12s", "70s"][..]), any::<bool>(), times).prop_map(
+        |(when, held_for, is_periodic, (since, until))| {
+            let mut monitor =
+                catalog().with_rules(&[("r".into(), rule(when, held_for))].into()).unwrap().monitors(0).remove(0);
+            (monitor.terms.since, monitor.terms.until) = (since, until.max(since).filter(|_| until.is_some()));
+            Monitor { is_periodic, sensors: (0..SENSORS_EACH as SensorNo).collect(), ..monitor }
+        },
+    )
+}
+
+fn by_definition(history: &History, monitor: &Monitor, floor: Floor, time: Time) -> Found {
+    let (time, held_for) = (monitor.terms.until.map_or(time, |until| until.min(time)), monitor.terms.held_for);
+    let mut found = Found::new();
+    for &sensor in &monitor.sensors {
+        let all = history.0.iter().flat_map(|(logged_at, batch)| batch.iter().map(move |it| (*logged_at, it)));
+        let own = all.filter(|(at, it)| it.sensor == sensor && *at <= time && floor.admits(*at, it.time));
+        let own: Vec<_> = own.map(|(logged_at, it)| Logged { logged_at, time: it.time, value: it.value }).collect();
+        let holds = |at: &usize| monitor.predicate.holds(own[*at].value, at.checked_sub(1).map(|at| own[at].value));
+        let places: Vec<_> = (0..own.len()).filter(holds).collect();
+        for run in places.chunk_by(|a, b| a + 1 == *b) {
+            let (first, last, end) = (own[run[0]], own[run[run.len() - 1]], own.get(run[run.len() - 1] + 1));
+            let deadline = first.logged_at + held_for;
+            let has_stood = match end {
+                Some(end) => end.time - first.time >= held_for || end.logged_at > deadline,
+                None => time >= deadline,
+            };
+            let is_covered = monitor.terms.since.is_none_or(|since| last.logged_at > since);
+            if is_covered && (last.time - first.time >= held_for || (monitor.is_periodic && has_stood)) {
+                let extremes = run.iter().map(|&at| Extremes::of(own[at].value)).reduce(Extremes::merge).unwrap();
+                found.insert((sensor, first.time), (end.map(|end| end.time), extremes));
+            }
+        }
+    }
+    found
+}
+
+/// Keeps what the root would, and insists that events come in order and once.
+fn record(found: &mut Found, events: Vec<ExcursionEvent>) {
+    for ExcursionEvent { sensor, stage, extremes, .. } in events {
+        let open = found.iter_mut().find(|(key, it)| key.0 == sensor && it.0.is_none()).map(|(_, it)| it);
+        match (stage, open) {
+            (Stage::Confirmed(start), None) => {
+                assert!(found.insert((sensor, start), (None, extremes.unwrap())).is_none())
+            }
+            (Stage::Continuing, Some(open)) => open.1 = open.1.merge(extremes.unwrap()),
+            (Stage::Ended(end), Some(open)) => *open = (Some(end), open.1.merge(extremes.unwrap())),
+            other => panic!("out of turn: {other:?}"),
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(3000))]
+
+    /// At each step the depot may forget everything and start from its log. It hears of a later rule at the first.
+    #[test]
+    fn every_excursion_is_found_once_however_the_log_is_cut_into_reports(
+        history in random::history(),
+        monitor in monitor(),
+        floor in random::floor(),
+        mut steps in vec((random::time(), any::<bool>()), 1..8),
+    ) {
+        steps.sort_unstable();
+        steps.iter_mut().for_each(|step| step.0 = step.0.max(floor.logged_at));
+        steps.push((3_000_000, false));
+        let (log, monitors, mut found) = (history.log(), [monitor], Found::new());
+        let first = if monitors[0].terms.since.is_some() { steps[0].0 } else { floor.logged_at };
+        record(&mut found, ExcursionFinder::backfill(&log, &monitors, floor, first)?);
+        let mut finder = ExcursionFinder::at(&log, &monitors, floor, first, None)?;
+        for (time, forgets) in steps {
+            let mut events = Events::default();
+            finder.advance(&log, floor, time, &mut events)?;
+            record(&mut found, events.into_list());
+            finder = ExcursionFinder::at(&log, &monitors, floor, time, Some(&finder).filter(|_| !forgets))?;
+
+            let truth = by_definition(&history, &monitors[0], floor, time);
+            prop_assert_eq!(found.keys().collect::<Vec<_>>(), truth.keys().collect::<Vec<_>>());
+            for (&(end, extremes), &(true_end, widest)) in found.values().zip(truth.values()) {
+                prop_assert_eq!((end, extremes.merge(widest)), (true_end, widest));
+                prop_assert!(end.is_none() || extremes == widest);
+            }
+        }
+    }
+}
+
+/// One sensor that reads every ten seconds, and is warm from the first of `seconds` until the last.
+fn warm_between(seconds: std::ops::Range<Time>) -> (MemoryLog, Vec<Monitor>) {
+    let mut log = MemoryLog::new();
+    for second in (0..seconds.end + 20).step_by(10) {
+        let value = if seconds.contains(&second) { 9000 + second } else { 4000 };
+        log.append(second * 1000, 1, &[Reading { sensor: 0, time: second * 1000, value }]).unwrap();
+    }
+    (log, catalog().with_rules(&[("r".into(), rule("value > 8", "30s"))].into()).unwrap().monitors(0))
+}
+
+fn stages(log: &MemoryLog, monitors: &[Monitor], from: Time, to: Time) -> Vec<Stage> {
+    let (mut finder, mut events) =
+        (ExcursionFinder::at(log, monitors, Floor::NONE, from, None).unwrap(), Events::default());
+    finder.advance(log, Floor::NONE, to, &mut events).unwrap();
+    events.into_list().iter().map(|event| event.stage).collect()
+}
+
+#[test]
+fn a_week_long_excursion_costs_two_events_and_needs_only_the_end_of_the_log() {
+    let (mut log, monitors) = warm_between(100..600_000);
+    assert_eq!(stages(&log, &monitors, -1, 700_000_000), [Stage::Confirmed(100_000), Stage::Ended(600_000_000)]);
+    log.trim(599_000_000).unwrap();
+    assert_eq!(stages(&log, &monitors, 599_900_000, 700_000_000), [Stage::Ended(600_000_000)]);
+}
+
+#[test]
+fn an_excursion_still_ends_if_the_readings_that_confirmed_it_are_damaged() {
+    let (mut log, monitors) = warm_between(100..200);
+    log.damage(50_000, 180_000);
+    assert_eq!(stages(&log, &monitors, 190_000, 300_000), [Stage::Ended(200_000)]);
+}
+
+#[test]
+fn a_new_rule_looks_back_for_a_day() {
+    let (log, mut monitors) = warm_between(100..200_000);
+    monitors[0].terms.since = Some(150_000_000);
+    let events = ExcursionFinder::backfill(&log, &monitors, Floor::NONE, 150_010_000).unwrap();
+    assert_eq!((events[0].at, events[0].stage), (150_010_000, Stage::Confirmed(150_000_000 - 86_400_000)));
+}
+
+#[test]
+fn a_changed_rule_ends_and_stays_until_it_has_been_reported() {
+    let mut catalog = catalog();
+    let first = catalog.put_rule("r", &rule("value > 8", "5s"), 100).unwrap();
+    let with_unit = RuleText { unit: Some("°C".into()), ..rule("value > 8", "5000ms") };
+    assert_eq!(catalog.put_rule("r", &with_unit, 150), Ok(first));
+    catalog.put_rule("r", &rule("kind = 'door' AND value = 1", "5s"), 200).unwrap();
+    let spans = |catalog: &Catalog| -> Vec<_> {
+        catalog.monitors(0).into_iter().map(|it| (it.terms.since, it.terms.until, it.sensors)).collect()
+    };
+    assert_eq!(spans(&catalog), [(Some(100), Some(200), vec![0, 1]), (Some(200), None, vec![1])]);
+    catalog.rules.forget_ended(|_| true);
+    assert_eq!(spans(&catalog), [(Some(200), None, vec![1])]);
+}
+
+#[test]
+fn a_rule_that_matches_no_sensor_is_warned_of() {
+    for (when, warnings) in [("line = 'diary' AND value > 8", 1), ("line = 'dairy' AND value > 8", 0)] {
+        assert_eq!(catalog().rule_warnings(&rule(when, "5s")).len(), warnings);
+    }
+}
