@@ -10,6 +10,7 @@
 
 mod answering;
 pub mod api;
+pub mod excursions;
 pub mod faults;
 pub mod fleet;
 pub mod history;
@@ -27,6 +28,7 @@ mod view;
 pub mod violation;
 
 use std::ops::Range;
+use std::sync::Mutex;
 
 use anyhow::Result;
 use rayon::prelude::*;
@@ -66,6 +68,7 @@ pub struct Verdict {
     pub readings: u64,
     pub timing: Timing,
     pub excuses: Excuses,
+    pub excursions: excursions::Outcome,
     /// For each depot, when it had over an hour of readings to report.
     pub backlogs: Vec<Vec<Range<Ms>>>,
 }
@@ -81,6 +84,7 @@ pub fn judge(
 ) -> Result<Verdict> {
     let questions = Question::compile_all(fleet, &watched.definitions)?;
     let truth = truth::Truth::new(fleet, &questions, &watched.snapshots);
+    let excursions = Mutex::new(excursions::Outcome::default());
     let check_depot = |depot: usize| -> Result<_> {
         let mut found = Violations::default();
         let sent = sent(depot);
@@ -94,6 +98,8 @@ pub fn judge(
             sources::check_lost(fleet, depot, history, watched, &mut found);
             return Ok((found, 0, Timing::default(), Excuses::default(), Vec::new()));
         }
+        let of_depot = watched.excursions.check_depot(fleet, depot, &histories, faults, &mut found)?;
+        excursions.lock().expect("no thread panicked").merge(of_depot);
         let backlogs = throttling::backlogs(history, &watched.depots[depot]);
         sources::check(fleet, depot, &histories, watched, faults, (ingress, &backlogs), &mut found);
         let timing = Timing::of_depot(depot, history, watched, faults, recovery_from, !backlogs.is_empty());
@@ -110,6 +116,7 @@ pub fn judge(
         readings: 0,
         timing: Timing::default(),
         excuses: Excuses::default(),
+        excursions: excursions.into_inner().expect("no thread panicked"),
         backlogs: Vec::new(),
     };
     for (found, readings, timing, excuses, backlogs) in by_depot {
@@ -127,6 +134,7 @@ pub fn judge(
     let is_waived = |answer: &Answered| ingress.waives(answer) || ingress.drains(&backlogs, answer.moment);
     verdict.answers_while_well =
         rows::check_while_well(&questions, watched, faults, is_waived, &mut verdict.violations);
+    verdict.violations.merge(watched.excursions.check_lists(fleet, watched.end));
     answering::check(watched, faults, &mut verdict.violations);
     match watched.snapshots.last() {
         Some(last) if watched.closed => rows::check_settled(&questions, last, watched.end, &mut verdict.violations),

@@ -225,7 +225,7 @@ fn fill_trials(db: &Connection, sql: &str) -> Result<()> {
     Ok(())
 }
 
-fn duration(text: &str) -> Result<Ms> {
+pub(super) fn duration(text: &str) -> Result<Ms> {
     for (unit, length) in [('s', 1000), ('m', 60_000), ('h', 3_600_000), ('d', 86_400_000)] {
         if let Some(count) = text.strip_suffix(unit) {
             return Ok(count.parse::<Ms>()? * length);

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::Ms;
+use super::excursions::Excursions;
 use super::losses::LostRange;
 use super::questions::Definition;
 use super::uptake::Uptake;
@@ -32,6 +33,7 @@ pub struct Watched {
     pub closed: bool,
     /// How many times the roots were restored from a backup.
     pub restores: usize,
+    pub excursions: Excursions,
     /// What the observer could tell from the answers alone.
     pub violations: Violations,
 }

@@ -27,8 +27,12 @@ pub enum RecoveryFrom {
 pub struct Lags(BTreeMap<Ms, u64>);
 
 impl Lags {
-    fn add(&mut self, lag: Ms, readings: u64) {
+    pub(super) fn add(&mut self, lag: Ms, readings: u64) {
         *self.0.entry(lag).or_default() += readings;
+    }
+
+    pub(super) fn merge(&mut self, other: Lags) {
+        other.0.into_iter().for_each(|(lag, readings)| self.add(lag, readings));
     }
 
     pub fn quantile(&self, fraction: f64) -> Option<Ms> {
@@ -122,9 +126,8 @@ impl Timing {
     }
 
     pub(super) fn merge(&mut self, other: Timing) {
-        for (ours, theirs) in [(&mut self.lag, other.lag), (&mut self.lag_elsewhere, other.lag_elsewhere)] {
-            theirs.0.into_iter().for_each(|(lag, readings)| ours.add(lag, readings));
-        }
+        self.lag.merge(other.lag);
+        self.lag_elsewhere.merge(other.lag_elsewhere);
         self.coverage_age_lost_with_hub = self.coverage_age_lost_with_hub.max(other.coverage_age_lost_with_hub);
         self.coverage_age_otherwise = self.coverage_age_otherwise.max(other.coverage_age_otherwise);
         for (incident, depots) in other.recoveries {

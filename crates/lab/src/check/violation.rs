@@ -46,6 +46,8 @@ pub enum Kind {
     Alarm,
     /// A fault was injected and did not take effect, so the run shows less than it claims.
     Ineffective,
+    /// Promise 7: an excursion is missing, listed twice or misdescribed, or has lost its id or its acknowledgement.
+    Excursion,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

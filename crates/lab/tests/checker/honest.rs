@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use rusqlite::Connection;
 use tiertrack_lab::check::api::{Answer, Frame, Row, Source};
+use tiertrack_lab::check::excursions::Excursions;
 use tiertrack_lab::check::faults::{Fault, Faults, Outage};
 use tiertrack_lab::check::fleet::Fleet;
 use tiertrack_lab::check::history::{Batch, Loss, Reading, Sent};
@@ -36,7 +37,7 @@ const QUERIES: [(&str, &str, &str, &str, bool, Ms, Within); 7] = [
     ("coldest", "min(value)", "temperature", "AND NOT previous > 3", false, 20, Within::Absolute(0.0)),
     ("rare", "max(value)", "door", "AND value BETWEEN -7.5 AND -7.5", false, 0, Within::Absolute(0.0)),
 ];
-const RESET_AT: Ms = at(94);
+pub const RESET_AT: Ms = at(94);
 
 pub const fn at(second: Ms) -> Ms {
     START + second * 1000
@@ -53,9 +54,10 @@ pub struct Run {
     /// Ingress in each second, in percent of the limit.
     pub ingress: Vec<u64>,
     pub recovery_from: RecoveryFrom,
+    pub excursions: Excursions,
 }
 
-fn fleet() -> Fleet {
+pub fn fleet() -> Fleet {
     Fleet::parse(DEPOTS, SENSORS).unwrap()
 }
 
@@ -87,7 +89,7 @@ fn sent(fleet: &Fleet, depot: usize) -> Sent {
     Sent { batches: seconds.map(batch).collect(), loss, ..Sent::default() }
 }
 
-fn covered_to(depot: usize, second: Ms) -> Ms {
+pub fn covered_to(depot: usize, second: Ms) -> Ms {
     match (depot, second) {
         (1, 41..=61) => at(39),
         (3, 95..=99) => RESET_AT,
@@ -96,7 +98,7 @@ fn covered_to(depot: usize, second: Ms) -> Ms {
 }
 
 /// The readings that count, with their `logged_at` and `previous`, and whether `latest` still has them.
-fn covered(sent: &Sent, to: Ms) -> Vec<(Ms, Reading, Option<f64>, bool)> {
+pub fn covered(sent: &Sent, to: Ms) -> Vec<(Ms, Reading, Option<f64>, bool)> {
     let afresh = |time: Ms| sent.loss.is_some() && time > RESET_AT;
     let mut previous = HashMap::new();
     let mut rows = Vec::new();
@@ -216,6 +218,7 @@ impl Run {
             sent,
             ingress: vec![20; SECONDS as usize + 2],
             recovery_from: RecoveryFrom::EachFailure,
+            excursions: Excursions::default(),
             outages: vec![outage("d2", Fault::Cut, 40, 60), outage("d4", Fault::Wipe, 95, 97)],
         }
     }
@@ -242,7 +245,7 @@ impl Run {
         events.into_iter().for_each(|event| observer.observe(event).unwrap());
         let roots: Vec<_> = (1..=roots).map(|number| format!("r{number}")).collect();
         let faults = Faults::new(&fleet, &roots, START, self.outages.clone()).unwrap();
-        (observer.finish(), faults)
+        (Watched { excursions: self.excursions.clone(), ..observer.finish() }, faults)
     }
 
     /// Every tenth frame is a reply and the snapshot of a new stream, and the last is a reply. The rest are changes.
