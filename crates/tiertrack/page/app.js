@@ -11,9 +11,12 @@ import { Alarms } from "./views/alarms.js";
 import { Answers } from "./views/answers.js";
 import { Network } from "./views/network.js";
 import { Overview } from "./views/overview.js";
+import { Sensors } from "./views/sensors.js";
 
 const REDRAW_MS = 500;
-const VIEWS = new Map(Object.entries({ overview: Overview, answers: Answers, network: Network, alarms: Alarms }));
+const VIEWS = new Map(
+  Object.entries({ overview: Overview, sensors: Sensors, answers: Answers, network: Network, alarms: Alarms }),
+);
 
 function App() {
   if (!token.get()) return html`<${SignIn} />`;
@@ -32,7 +35,7 @@ function App() {
       <a class="brand" href="#/"><img src="page/icon.svg" alt="" />tiertrack</a>
       <nav>${[...VIEWS].map(tab)}</nav>
       ${link.isLive() && html`<span class="live">Live</span>`}
-      ${store.time !== null && html`<span class="dim">${store.status?.root} · ${clock(store.time)} UTC</span>`}
+      ${store.time !== null && html`<span class="dim clock">${store.status?.root} · ${clock(store.time)} UTC</span>`}
       <button class="quiet" onClick=${signOut}>Sign out</button>
     </header>
     ${isLost && html`<${Lost} />`}

@@ -6,7 +6,7 @@ import { groupKey, isCurrent, store } from "../store.js";
 import { html, useState } from "../vendor/htm-preact.js";
 import { History, Units } from "./drill.js";
 import { Editor } from "./editor.js";
-import { Badge, Card, RowState, Value } from "./parts.js";
+import { Badge, Card, RowState, Value, useFetch } from "./parts.js";
 import { pins } from "./pins.js";
 import { RowChart, RowTable, sorted } from "./rows.js";
 
@@ -18,7 +18,7 @@ export function Answers({ at }) {
   else if (at.edit && text) shown = html`<${Editor} key=${name} text=${text} />`;
   else if (answer) shown = html`<${Answer} key=${name} answer=${answer} text=${text} at=${at} />`;
   return html`
-    <div class="browse">
+    <div class="browse ${at.query || at.edit ? "chosen" : ""}">
       <${Finder} chosen=${name} search=${at.search ?? ""} />
       <div class="stack">${shown}</div>
     </div>
@@ -90,6 +90,7 @@ function Heading({ answer: { name }, text }) {
       <a class="button" href=${href({ view: "answers", query: name, edit: "yes" })}>Edit</a>
     </div>
   `;
+  const warnings = useFetch(`queries/${encodeURIComponent(name)}`, null, text?.id).data?.warnings;
   const cost = store.status?.query_bytes_per_s[name];
   const facts = [
     ["within", text?.within === 0 ? "exact" : text && `±${text.within}`],
@@ -101,6 +102,7 @@ function Heading({ answer: { name }, text }) {
   return html`
     <${Card} title=${name} class="named" aside=${actions}>
       <code class="sql">${text?.sql}</code>
+      ${warnings?.map((warning) => html`<p class="warning" role="alert">Warning: ${warning}.</p>`)}
       <p class="facts">${facts.map(([key, value]) => value && html`<span>${key} <b>${value}</b></span>`)}</p>
     <//>
   `;
@@ -111,12 +113,19 @@ function Focus({ answer, row, at }) {
   const group = groupKey(row.group);
   const isDrilling = row.window === null && at.units && at.group === group;
   const drill = amended({ query: answer.name, group, units: isDrilling ? null : "yes", sensor: null });
+  const span = (recent, label) => html`
+    <a href=${amended({ recent })} aria-current=${at.recent == recent ? "true" : null}>${label}</a>
+  `;
   const aside =
-    row.window === null && html`<a class="button" href=${drill}>${isDrilling ? "Hide units" : "Which units?"}</a>`;
+    row.window === null &&
+    html`<div class="controls">
+      <nav class="tabs">${span("yes", "10 min")}${span(null, "24 h")}</nav>
+      <a class="button" href=${drill}>${isDrilling ? "Hide units" : "Which units?"}</a>
+    </div>`;
   return html`
     <${Card} title=${groupName(row.group)} class="named focus" aside=${aside}>
-      <div class="figure"><${Value} row=${row} /> <small>${interval(row)}</small> <${RowState} row=${row} /></div>
-      <${RowChart} answer=${answer} row=${row} height=${210} />
+      <div class="figure"><${Value} row=${row} /> <small>${interval(row)}</small> <${RowState} answer=${answer} row=${row} /></div>
+      <${RowChart} answer=${answer} row=${row} height=${210} isRecent=${row.window === null && at.recent} />
     <//>
     ${
       isDrilling &&

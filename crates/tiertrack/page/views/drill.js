@@ -8,8 +8,8 @@ import { store } from "../store.js";
 import { html, useState } from "../vendor/htm-preact.js";
 import { Badge, Card, Table, useFetch } from "./parts.js";
 
-const SPANS = { "10 min": 600_000, "1 h": 3_600_000, "6 h": 21_600_000, "24 h": 86_400_000 };
-const POINTS = 120;
+const SPANS = { hour: 3_600_000, day: 86_400_000, week: 604_800_000, month: 2_678_400_000 };
+const POINTS = 240;
 
 const DepotLink = ({ depot }) => html`<a href=${href({ view: "network", depot })}>${depot}</a>`;
 
@@ -50,8 +50,8 @@ export function Units({ query, group, chosen }) {
   `;
 }
 
-export function History({ sensor }) {
-  const [{ span, to }, ask] = useState({ span: "10 min", to: store.time });
+export function History({ sensor, children }) {
+  const [{ span, to }, ask] = useState({ span: "hour", to: store.time });
   const fetched = useFetch("history", { sensor, from: to - SPANS[span], to, points: POINTS });
   const choice = (other) => html`
     <button aria-current=${other === span ? "true" : null} onClick=${() => ask({ span: other, to: store.time })}>
@@ -63,6 +63,7 @@ export function History({ sensor }) {
   const spans = html`<nav class="tabs">${Object.keys(SPANS).map(choice)}</nav>`;
   return html`
     <${Card} class="named history" title=${title} aside=${spans}>
+      ${children}
       <${Caveats} fetched=${fetched} />
       ${points.length > 0 && html`<${Chart} points=${points} height=${220} label="The readings of ${sensor}" />`}
       ${points.length === 0 && fetched.data?.unreachable.length === 0 && html`<p class="empty">No readings.</p>`}
@@ -70,10 +71,13 @@ export function History({ sensor }) {
   `;
 }
 
-/** Each point spans the least and greatest reading of its step. A line must not bridge steps that had none. */
+/** Each point spans the least and greatest reading of its step. A line must not bridge a silence that is unusual for it. */
 function withGaps(points, step) {
-  return points.flatMap(({ time, min, max }, at) => [
-    ...(time - points[at - 1]?.time > 2 * step ? [{ time: time - step, value: null }] : []),
-    { time, low: min, high: max, value: (min + max) / 2, isCurrent: true },
-  ]);
+  const pauses = points.slice(1).map(({ time }, at) => time - points[at].time);
+  const usual = Math.max(step, pauses.toSorted((a, b) => a - b)[Math.floor(pauses.length / 2)] ?? 0);
+  return points.flatMap(({ time, min, max }, at) => {
+    const point = { time, low: min, high: max, value: (min + max) / 2, isCurrent: true };
+    if (pauses[at] <= 3 * usual) return [point];
+    return [point, { ...point, time: time + step }, { time: time + step + 1, value: null }];
+  });
 }

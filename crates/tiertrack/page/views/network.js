@@ -1,13 +1,13 @@
 // The tree in detail: the map, the depots that need attention, each hub's traffic, and one depot.
 
 import { duration, moment, number, rate } from "../format.js";
-import { amended, href } from "../route.js";
+import { href } from "../route.js";
 import { store } from "../store.js";
 import { html, useState } from "../vendor/htm-preact.js";
-import { History } from "./drill.js";
 import { HubState, Legend, NetworkMap, STATES, stateOf } from "./map.js";
 import { Vitals } from "./overview.js";
 import { Badge, Card, More, Table } from "./parts.js";
+import { sensorHref } from "./sensors.js";
 
 const MOST_DEPOTS_LISTED = 100;
 
@@ -15,10 +15,9 @@ export function Network({ at }) {
   const source = store.sources.get(at.depot);
   return html`
     <${Vitals} />
-    <div class="split">
+    <div class="split ${source ? "chosen" : ""}">
       <div class="stack">
         <${Card} title="Depots by home hub" aside=${html`<${Legend} />`}><${NetworkMap} chosen=${at.depot} /><//>
-        ${at.sensor && html`<${History} key=${at.sensor} sensor=${at.sensor} />`}
         ${store.status && html`<${Hubs} status=${store.status} />`}
       </div>
       <div class="stack">${source && html`<${Depot} source=${source} />`}<${Depots} /></div>
@@ -33,7 +32,7 @@ function DepotState({ source }) {
 
 function Depot({ source }) {
   const silent = ([sensor, since]) => html`
-    <dt><a href=${amended({ sensor })}>${sensor}</a></dt>
+    <dt><a href=${sensorHref(sensor)}>${sensor}</a></dt>
     <dd>${since === null ? "has never been heard" : `silent for ${duration(store.time - since)}`}</dd>
   `;
   return html`

@@ -12,6 +12,8 @@ import { pins } from "./pins.js";
 import { RowChart, sorted } from "./rows.js";
 
 const ROWS_ON_A_CARD = 4;
+/** Two, and room for rounding. */
+const USUAL_LIMIT_PERCENT = 2.05;
 /** A chart takes the height that its card's lines leave, so that the cards end level. */
 const [CARD_PX, LINE_PX] = [208, 21];
 
@@ -56,15 +58,19 @@ export function Vitals() {
   `;
 }
 
+/** A small fleet's limit is a fixed number of bytes for each hub, so its share of raw volume would mean nothing. */
 function Traffic({ status }) {
   const limit = status.limit * 100;
   const shares = store.share.points(status.time);
+  const [isSmall, ingress] = [limit > USUAL_LIMIT_PERCENT, rate(status.ingress_bytes_per_s)];
+  const [figure, unit] = isSmall ? [ingress, ""] : [`${(status.share * 100).toFixed(2)}%`, "of raw"];
+  const allowed = rate(status.limit * status.raw_bytes_per_s);
   return html`
-    <${Vital} title="Traffic to the root" figure="${(status.share * 100).toFixed(2)}%" unit="of raw">
+    <${Vital} title="Traffic to the root" figure=${figure} unit=${unit}>
       <p>
         ${status.share > status.limit && html`<${Badge} tone="bad">over<//>`}
         ${store.throttled.length > 0 && html`<${Badge} tone="warn">${store.throttled.length} throttled<//>`}
-        ${rate(status.ingress_bytes_per_s)} · limit ${number(limit, 1)}%
+        ${isSmall ? `limit ${allowed}` : `${ingress} · limit ${number(limit, 1)}%`}
       </p>
       <${Chart} bare height=${62} points=${shares} marks=${[limit]} label="Traffic against its limit" />
     <//>
@@ -89,7 +95,7 @@ function Watched({ answer }) {
       <span>${groupName(row.group)}</span>
       <${Value} row=${row} />
       <span class="dim">${interval(row)}</span>
-      <span><${RowState} row=${row} /></span>
+      <span><${RowState} answer=${answer} row=${row} /></span>
     </a>
   `;
   const lines = rows.slice(0, ROWS_ON_A_CARD).map(line);

@@ -2,7 +2,7 @@
 
 import { get } from "../api.js";
 import { estimate, plural } from "../format.js";
-import { isCurrent } from "../store.js";
+import { isCurrent, store } from "../store.js";
 import { html, useEffect, useState } from "../vendor/htm-preact.js";
 
 /** A state is always a word and a shape as well as a colour. `tone` is good, open, warn or bad. */
@@ -38,17 +38,29 @@ export function Value({ row }) {
   return html`<span class="value ${isCurrent(row) ? "" : "doubtful"} ${isOpen ? "open" : ""}">${estimate(row)}</span>`;
 }
 
-export function RowState({ row }) {
+/** Whether the whole of a row's interval is past its query's alarm limit, or only some of it. */
+function breach(answer, { low, high }) {
+  const { above = Infinity, below = -Infinity } = store.texts.get(answer.name)?.alarm ?? {};
+  if (low === null || !(high > above || low < below)) return null;
+  return low > above || high < below ? ["bad", "past limit"] : ["warn", "maybe past limit"];
+}
+
+/** A row that is past its limit shows no green, however current its data is. */
+export function RowState({ answer, row }) {
+  const past = breach(answer, row);
+  const limit = past && html`<${Badge} tone=${past[0]}>${past[1]}<//>`;
   const badge = (tone, text, title) => html`<${Badge} tone=${tone} title=${title}>${text}<//>`;
   const lacks = row.lacks && badge("warn", `lacks ${row.lacks.join(", ")}`, "Retired before this window was complete");
-  if (row.settled) return [badge("good", "settled", "Every source is covered past the window's end: exact"), lacks];
+  const exact = "Every source is covered past the window's end: exact";
+  if (row.settled) return [limit, badge(past ? "open" : "good", "settled", exact), lacks];
   if (row.covered_to === null && !row.stale_sources) return badge("open", "no sensors", "No sensor can contribute");
   return [
+    limit,
     row.held && badge("warn", "held", "Newer data cannot yet be proved within bound, so this is an older value"),
     row.stale_sources > 0 &&
       badge("warn", `${row.stale_sources} stale`, "Depots that are behind, or have a silent sensor"),
     row.window !== null && badge("open", "unsettled", "The window is still being counted"),
-    row.window === null && isCurrent(row) && badge("good", "current"),
+    row.window === null && isCurrent(row) && !past && badge("good", "current"),
     lacks,
   ];
 }

@@ -8,9 +8,12 @@ import { html } from "../vendor/htm-preact.js";
 import { More, RowState, Table, Value, useFetch } from "./parts.js";
 
 const MOST_ROWS_LISTED = 200;
-/** A windowed query's chart goes back this many windows, or fewer if that would fetch more rows than this. */
-const [MOST_WINDOWS, MOST_PAST_ROWS] = [60, 5000];
+const DAY_MS = 86_400_000;
+/** A windowed query's chart goes back a day, or less if that would fetch more rows than this. */
+const MOST_PAST_ROWS = 10_000;
 const REFETCH_MS = 30_000;
+/** The root samples each row this often. */
+const TREND_STEP_MS = 600_000;
 
 export function sorted(rows, order) {
   const byGroup = (a, b) => byName(groupName(a.group), groupName(b.group));
@@ -20,18 +23,33 @@ export function sorted(rows, order) {
 
 const alarmLevels = (answer) => Object.values(store.texts.get(answer.name)?.alarm ?? {});
 
-export function RowChart({ answer, row, height }) {
+/** The last day, or with `isRecent` only what this page has seen, in finer detail. */
+export function RowChart({ answer, row, height, isRecent }) {
   const key = groupKey(row.group);
   const shown = { height, marks: alarmLevels(answer), label: `${answer.name} for ${groupName(row.group)}` };
-  if (row.window === null) return html`<${Chart} ...${shown} points=${answer.trace(key).points(store.time)} />`;
-  return html`<${WindowChart} answer=${answer} group=${key} shown=${shown} />`;
+  const trend = useFetch("trend", { query: answer.name, group: key }, Math.floor(store.time / TREND_STEP_MS)).data;
+  const draw = (points) => html`<${Chart} ...${shown} points=${isRecent ? points : [...before(points, trend), ...points]} />`;
+  if (row.window !== null) return html`<${Windows} answer=${answer} group=${key} draw=${draw} />`;
+  const points = answer.trace(key).points(store.time);
+  const first = points.findIndex(({ value }) => value !== null);
+  return draw(isRecent || !trend?.length ? points : points.slice(Math.max(0, first)));
+}
+
+/** The root's samples from before `points`. A line must not bridge the time that the root was not running. */
+function before(points, trend = []) {
+  const earlier = trend.filter(({ time }) => time < (points[0]?.time ?? Infinity));
+  return earlier.flatMap(({ time, low, high, current }, at) => {
+    const isLastBeforeGap = (earlier[at + 1] ?? points[0])?.time - time > 2 * TREND_STEP_MS;
+    const point = { time, low, high, value: (low + high) / 2, isCurrent: current };
+    return isLastBeforeGap ? [point, { time: time + 1, value: null }] : [point];
+  });
 }
 
 /** Past windows come from the root on request, and the newest from the stream. */
-function WindowChart({ answer, group, shown }) {
+function Windows({ answer, group, draw }) {
   const [newest, previous = newest] = answer.starts();
-  const count = Math.min(MOST_WINDOWS, Math.ceil(MOST_PAST_ROWS / answer.rows().length));
-  const wanted = { query: answer.name, from: newest - count * (newest - previous) };
+  const reach = Math.min(DAY_MS, Math.ceil(MOST_PAST_ROWS / answer.rows().length) * (newest - previous));
+  const wanted = { query: answer.name, from: newest - reach };
   const past = useFetch("answers", wanted, Math.floor(store.time / REFETCH_MS)).data?.answers[0];
   const rows = [
     ...(past?.id === answer.id ? past.rows : []),
@@ -47,7 +65,7 @@ function WindowChart({ answer, group, shown }) {
     const end = Math.max(start + 1, (starts[at + 1] ?? store.time) - 1);
     return [start, end].map((time) => ({ ...row, time, isCurrent: row.settled }));
   });
-  return html`<${Chart} ...${shown} points=${points} />`;
+  return draw(points);
 }
 
 export function RowTable({ answer, rows, chosen }) {
@@ -72,7 +90,7 @@ export function RowTable({ answer, rows, chosen }) {
         <td class="dim">${interval(row)}</td>
         <td class="wide">${row.value !== null && bar(row)}</td>
         <td class="num dim">${row.settled ? "" : duration(store.age(row))}</td>
-        <td><${RowState} row=${row} /></td>
+        <td><${RowState} answer=${answer} row=${row} /></td>
       </tr>
     `;
   };

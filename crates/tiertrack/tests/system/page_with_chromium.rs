@@ -143,3 +143,40 @@ fn a_row_leads_to_its_units_and_their_history_and_names_what_it_could_not_reach(
     page.see(".units .unreachable", "1 depot could not be reached: d2");
     assert_eq!(page.errors, [""; 0]);
 }
+
+#[test]
+fn a_breached_row_shows_no_green_and_a_misspelt_label_is_warned_of() {
+    let (network, _sensors, mut page) = open();
+    let put = |name: &str, sql: &str| {
+        let text = serde_json::json!({"sql": sql, "within": 0, "alarm": {"above": 9}});
+        network.api("r1").put(&format!("/api/v1/queries/{name}"), &text).unwrap();
+    };
+    put("warmest", "SELECT max(value) FROM latest");
+    put("typo", "SELECT count(*) FROM latest WHERE region = 'nort'");
+    go(&mut page, "#/answers?query=warmest");
+    page.see(".focus .figure", "9.5 exact past limit");
+    page.see_none(".badge.good");
+    go(&mut page, "#/answers?query=typo");
+    page.see(".warning", "matches no sensor");
+    assert_eq!(page.errors, [""; 0]);
+}
+
+#[test]
+fn a_sensor_is_found_by_its_labels_and_every_view_fits_a_phone() {
+    let (_network, _sensors, mut page) = open();
+    page.see(".vital", "limit 960 B/s");
+    page.click("nav a", "Sensors");
+    page.fill(".finder input", "NORTH t1");
+    page.see(".finder h2", "1 SENSOR");
+    page.click(".finder a", "t1");
+    page.see(".history .facts", "region north");
+    page.see(".history canvas", "");
+    for (screen, width, height) in [("desktop", 1440, 900), ("phone", 360, 740)] {
+        page.resize(width, height);
+        for view in ["sensors?sensor=t1", "overview", "answers?query=warm_units", "network?depot=d1", "alarms"] {
+            go(&mut page, &format!("#/{view}"));
+            page.check_layout(&format!("{screen}-{}", view.split('?').next().unwrap()));
+        }
+    }
+    assert_eq!(page.errors, [""; 0]);
+}

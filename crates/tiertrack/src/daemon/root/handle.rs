@@ -17,6 +17,7 @@ use tiertrack_query::Time;
 use super::alarms::Health;
 use super::feed::Feed;
 use super::leaders::Leaders;
+use super::trends::Trends;
 use crate::clock;
 use crate::http::ApiError;
 
@@ -66,6 +67,7 @@ pub struct Root {
     pub name: Arc<str>,
     pub(super) group: Group<Replicated>,
     pub(super) feed: Arc<Feed>,
+    pub(super) trends: Arc<Trends>,
     pub(super) alarm_health: Arc<Health>,
     pub(super) clock: Arc<Mutex<SteadyClock>>,
     leaders: Arc<Mutex<Leaders>>,
@@ -77,6 +79,7 @@ impl Root {
             name: name.into(),
             group,
             feed: Arc::default(),
+            trends: Arc::default(),
             alarm_health: Arc::default(),
             clock,
             leaders: Arc::default(),

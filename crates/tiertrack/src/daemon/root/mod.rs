@@ -23,6 +23,7 @@ mod memory;
 mod metrics;
 mod page;
 mod peers;
+mod trends;
 
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
@@ -176,6 +177,7 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
     duties.spawn_on(peers.serve(peer_port, root.clone()), consensus.handle());
     duties.spawn(server.serve(api::router(root.clone(), registry).merge(page::router())));
     duties.spawn(root.clone().log_trouble());
+    duties.spawn(trends::sample(root.clone()));
     duties.spawn(alarms::watch(root.clone()));
     for alertmanager in args.alertmanager {
         duties.spawn(alertmanager.deliver(root.clone()));

@@ -4,6 +4,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::os::unix::process::CommandExt;
 use std::process::{ChildStdin, ChildStdout, Command, Stdio};
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -84,6 +85,26 @@ impl Browser {
         self.see(selector, "");
         self.evaluate(&format!("{{ const it = document.querySelector({selector:?}); it.focus(); it.select(); }}"));
         self.call("Input.insertText", json!({"text": text}));
+    }
+
+    /// Makes the window as large as a screen of this many CSS pixels.
+    pub fn resize(&mut self, width: u32, height: u32) {
+        let metrics = json!({"width": width, "height": height, "deviceScaleFactor": 1, "mobile": width < 700});
+        self.call("Emulation.setDeviceMetricsOverride", metrics);
+    }
+
+    /// Asserts that nothing lies beyond the window's sides, and keeps a picture if `TIERTRACK_SCREENSHOTS` names a folder.
+    #[track_caller]
+    pub fn check_layout(&mut self, name: &str) {
+        std::thread::sleep(std::time::Duration::from_millis(600));
+        if let Some(folder) = std::env::var_os("TIERTRACK_SCREENSHOTS") {
+            let picture = self.call("Page.captureScreenshot", json!({}))["data"].take();
+            let bytes = BASE64_STANDARD.decode(picture.as_str().unwrap()).unwrap();
+            std::fs::write(std::path::Path::new(&folder).join(format!("{name}.png")), bytes).unwrap();
+        }
+        let beyond = "[...document.querySelectorAll('.top a, .top button, .card, main button')]\
+                      .filter(it => it.getBoundingClientRect().right > document.documentElement.clientWidth).map(it => it.innerText)";
+        assert_eq!(self.evaluate(beyond), json!([]), "{name}");
     }
 
     fn call(&mut self, method: &str, params: Value) -> Value {

@@ -1,4 +1,4 @@
-//! Drill-down, fetched on demand from the depots through the leader.
+//! Drill-down: a row's last day, and what is fetched on demand from the depots through the leader.
 
 use axum::Json;
 use axum::extract::{Query, State};
@@ -9,12 +9,13 @@ use utoipa::IntoParams;
 
 use super::{Refusal, Viewer, parse};
 use crate::daemon::root::Root;
+use crate::daemon::root::trends::TrendPoint;
 use crate::http::ApiError;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct Row {
-    /// The name of a query over `latest`.
+    /// The name of a query. Only one over `latest` has units.
     query: String,
     /// The row's group as a JSON object, such as `{"region":"r01"}`. Leave it out if the query has no `GROUP BY`.
     group: Option<String>,
@@ -30,6 +31,19 @@ pub(super) struct Stretch {
     to: Option<i64>,
     /// At most 500. By default, 200.
     points: Option<u16>,
+}
+
+/// A row's last 24 hours, every ten minutes, as far as this root has been running.
+#[utoipa::path(get, path = "/api/v1/trend", operation_id = "get_trend", params(Row),
+    responses((status = 200, body = Vec<TrendPoint>), (status = "default", body = Refusal)))]
+pub(super) async fn trend(
+    State(root): State<Root>,
+    _: Viewer,
+    Query(Row { query, group }): Query<Row>,
+) -> Result<Json<Vec<TrendPoint>>, ApiError> {
+    let missing = ApiError::not_found(format!("there is no query named {query}"));
+    let id = root.glance(move |state| Some(state.catalog().query(&query)?.0)).await.ok_or(missing)?;
+    Ok(Json(root.trends.of(id, parse(group.as_deref().unwrap_or("{}").as_bytes())?)))
 }
 
 /// The sensors that are in a row now.

@@ -9,6 +9,7 @@ mod fleet;
 mod inquiries;
 mod operations;
 mod queries;
+mod sensors;
 
 use axum::body::{Body, HttpBody, to_bytes};
 use axum::extract::State;
@@ -55,6 +56,8 @@ pub(super) fn router(root: Root, registry: Registry) -> Router {
         .routes(routes!(alarms::list))
         .routes(routes!(queries::list))
         .routes(routes!(queries::get, queries::put, queries::delete))
+        .routes(routes!(sensors::list))
+        .routes(routes!(inquiries::trend))
         .routes(routes!(inquiries::units))
         .routes(routes!(inquiries::history))
         .merge(fleet::routes())

@@ -1,0 +1,69 @@
+//! Finding sensors by name, depot or label.
+
+use std::collections::BTreeMap;
+
+use axum::Json;
+use axum::extract::{Query, State};
+use serde::{Deserialize, Serialize};
+use tiertrack_query::{Catalog, DepotId, SensorNo};
+use utoipa::{IntoParams, ToSchema};
+
+use super::{Refusal, Viewer};
+use crate::daemon::root::Root;
+
+const MOST_LISTED: usize = 500;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Search {
+    /// Words that must each occur in a sensor's name, its depot's, or one of its labels. Case is ignored.
+    search: Option<String>,
+    /// Only the sensors of this depot.
+    depot: Option<String>,
+    /// Only the sensor of exactly this name.
+    sensor: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct SensorList {
+    /// The first 500.
+    sensors: Vec<ListedSensor>,
+    /// How many there are in all.
+    total: usize,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct ListedSensor {
+    sensor: String,
+    depot: String,
+    /// Its own and its depot's.
+    labels: BTreeMap<String, String>,
+}
+
+fn find(catalog: &Catalog, Search { search, depot: of_depot, sensor: named }: &Search) -> SensorList {
+    let words: Vec<_> = search.iter().flat_map(|search| search.split_whitespace()).map(str::as_bytes).collect();
+    let has = |text: &str, word: &[u8]| text.as_bytes().windows(word.len()).any(|it| it.eq_ignore_ascii_case(word));
+    let mut list = SensorList { sensors: Vec::new(), total: 0 };
+    let depots = (0..=DepotId::MAX).zip(&catalog.depots);
+    for (id, depot) in depots.filter(|(_, depot)| of_depot.as_ref().is_none_or(|name| *name == depot.name)) {
+        for (no, sensor) in (0..=SensorNo::MAX).zip(&depot.sensors) {
+            let texts = || catalog.labels(id, no).map(|(_, text)| text).chain([&*sensor.name, &*depot.name]);
+            let is_wanted = sensor.retired.is_none()
+                && named.as_ref().is_none_or(|name| *name == sensor.name)
+                && words.iter().all(|word| texts().any(|text| has(text, word)));
+            list.total += usize::from(is_wanted);
+            if is_wanted && list.total <= MOST_LISTED {
+                let labels = catalog.labels(id, no).map(|(name, text)| (name.into(), text.into())).collect();
+                list.sensors.push(ListedSensor { sensor: sensor.name.clone(), depot: depot.name.clone(), labels });
+            }
+        }
+    }
+    list
+}
+
+/// The sensors in the fleet, with their labels.
+#[utoipa::path(get, path = "/api/v1/sensors", operation_id = "list_sensors", params(Search),
+    responses((status = 200, body = SensorList), (status = "default", body = Refusal)))]
+pub(super) async fn list(State(root): State<Root>, _: Viewer, Query(search): Query<Search>) -> Json<SensorList> {
+    Json(root.read(move |state| find(state.catalog(), &search)).await)
+}
