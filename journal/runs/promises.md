@@ -380,3 +380,21 @@ lab**. The cellular seed is the one that had failed.
 To trace the slow samples we added a passive counter to the `harsh` run's firewall, and listed its rules by hand. With
 the fixed lab, two minutes of `harsh` at 40 hubs on seed 73105 had gaps of 1.03 s at most, a ceiling of 1.27% and no
 violation. **That seed's full half-hour has not been run again.**
+
+## With restores, damage, copies and wrong years
+
+These are `bench chaos --variant harsh --hubs 4 --seconds 180`, seed 1, in debug builds on a very busy machine. **With the real
+limit it fails.**
+
+| Commit | Limit | Rows compared | Violations |
+|---|---|---|---|
+| a49ca19 | Real | 98,819 | 1,256 of progress, and 10 of reset |
+| 4cbab55 | Real | 95,966 | 1,295 of progress, 204 of count, bound and reset, and one trim that did not take effect |
+| 4cbab55 | `--tune limit=100` | 88,010 | None |
+
+The first run's resets were the checker's mistake. It did not know that a depot which has trimmed past restored roots is reset, and
+the later runs had that corrected. The failures of progress come while every hub is throttled and ingress is well under the limit.
+
+In the second run a copy took a depot's place, and 416 acknowledged readings were never counted. The root had covered nothing of
+the original for about 20 s when the copy started, so it [could not tell the copy from a restore](../copied-depots.md). The run without
+the limit suggests that throttling caused that silence. So a slow budget can cost readings, and not only time, while a copy is running.
