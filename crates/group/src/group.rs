@@ -103,6 +103,7 @@ pub(crate) struct Shared<M: Machine> {
     /// What the last checkup found, by member.
     pub troubles: Mutex<BTreeMap<String, Option<String>>>,
     running: OnceLock<Running<M>>,
+    watcher: crate::replica::Watcher<M>,
     barriers: mpsc::Sender<oneshot::Sender<Barrier>>,
     questions: mpsc::Sender<Question>,
     stop: watch::Sender<bool>,
@@ -180,6 +181,7 @@ impl<M: Machine> Group<M> {
             set_aside: Mutex::default(),
             troubles: Mutex::new(troubles),
             running: OnceLock::new(),
+            watcher: Arc::default(),
             barriers,
             questions,
             stop: watch::Sender::new(false),
@@ -214,6 +216,14 @@ impl<M: Machine> Group<M> {
             }
         };
         (group, asked, run)
+    }
+
+    /// The output of every command that this member applies, in order, whoever proposed it. A snapshot has none. Call it
+    /// once, before the member runs, and keep reading.
+    pub fn outputs(&self) -> mpsc::UnboundedReceiver<M::Output> {
+        let (watcher, outputs) = mpsc::unbounded_channel();
+        assert!(self.0.watcher.set(watcher).is_ok(), "outputs go to one watcher");
+        outputs
     }
 
     pub fn stop(&self) {
@@ -332,7 +342,8 @@ impl<M: Machine> Group<M> {
 }
 
 async fn take_part<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(), Error> {
-    let (store, replica, floor) = admission::admit(shared).await?;
+    let (store, mut replica, floor) = admission::admit(shared).await?;
+    replica.watcher = shared.watcher.clone();
     let reached_floor = || store.log.last() >= floor.last;
     store.proven.store(reached_floor(), Ordering::Release);
     let settings = openraft::Config {

@@ -53,7 +53,7 @@ pub use group::{Group, Leader, MemberStatus, Question, Status};
 /// The replicated state. It lives in memory, and is rebuilt from a snapshot and the log.
 pub trait Machine: Default + Send + Sync + 'static {
     type Command: Serialize + DeserializeOwned + Send + Sync;
-    type Output: Send + Sync + 'static;
+    type Output: Clone + Send + Sync + 'static;
 
     /// Must depend on nothing but the state and the command.
     fn apply(&mut self, command: Self::Command) -> Self::Output;

@@ -20,7 +20,11 @@ use crate::snapshot::{self, Snapshots};
 use crate::types::{Batch, LogId, Membership, Meta, Outputs, Snapshot, Types, decode};
 use crate::{Error, Machine};
 
-pub(crate) struct Replica<M> {
+/// Where every output goes, if anyone has asked for them.
+pub(crate) type Watcher<M> = Arc<std::sync::OnceLock<tokio::sync::mpsc::UnboundedSender<<M as Machine>::Output>>>;
+
+pub(crate) struct Replica<M: Machine> {
+    pub watcher: Watcher<M>,
     machine: Arc<RwLock<M>>,
     applied: Meta,
     snapshots: Arc<Snapshots>,
@@ -37,6 +41,7 @@ impl<M: Machine> Replica<M> {
         *machine.write() = restored.unwrap_or_default();
         let applied = snapshots.meta().unwrap_or_default();
         Ok(Self {
+            watcher: Arc::default(),
             machine,
             applied,
             snapshots: Arc::new(snapshots),
@@ -52,14 +57,19 @@ impl<M: Machine> Replica<M> {
 
     async fn apply_batch(&self, at: LogId, batch: Batch) -> io::Result<Vec<M::Output>> {
         let (machine, replay, health) = (self.machine.clone(), self.replay.clone(), self.health.clone());
+        let watcher = self.watcher.clone();
         spawn_blocking(move || {
             let commands = decode::<Vec<M::Command>>(&batch.0);
             let mut machine = machine.write();
             let began = Instant::now();
             // The fault is noted before the lock is released, so a reader can tell that the state is half changed.
-            let outputs = guarded(&health, at, || Ok(commands?.into_iter().map(|it| machine.apply(it)).collect()));
+            let outputs: Vec<_> =
+                guarded(&health, at, || Ok(commands?.into_iter().map(|it| machine.apply(it)).collect()))?;
             replay.lock().applying += began.elapsed();
-            outputs
+            if let Some(watcher) = watcher.get() {
+                outputs.iter().for_each(|output| drop(watcher.send(output.clone())));
+            }
+            Ok(outputs)
         })
         .await?
     }

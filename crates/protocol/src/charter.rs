@@ -53,11 +53,6 @@ impl Charter {
     }
 }
 
-/// Names several charters, in order.
-pub(crate) fn joint_digest(digests: impl IntoIterator<Item = Digest>) -> Digest {
-    xxhash_rust::xxh3::xxh3_64(&digests.into_iter().flat_map(Digest::to_le_bytes).collect::<Vec<_>>())
-}
-
 /// For each measure of `new`, the measure of `old` that had the same value at every cursor reported under `old`.
 ///
 /// Measures split when a sensor is added but never join, so any one shared cell identifies it.

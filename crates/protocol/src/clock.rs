@@ -41,31 +41,6 @@ impl PeerClock {
     }
 }
 
-/// Whether a child's reports keep arriving long after the time that they vouch for, on our own clock.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Lateness {
-    since: Option<Millis>,
-    slow_until: Option<Millis>,
-}
-
-impl Lateness {
-    /// Two retransmissions on a cellular link take less. This much on both links would leave a depot nearly stale.
-    const LATE: Millis = 1200;
-    /// Reports that waited out a pause of ours are all read within this time.
-    const LASTING: Millis = 1500;
-    /// A hub that has lost all its depots sends no reports, and has to be given another chance.
-    const MEMORY: Millis = 20_000;
-
-    pub fn note(&mut self, mono: Millis, stamp: Millis) {
-        self.since = (mono.saturating_sub(stamp) > Self::LATE).then(|| self.since.unwrap_or(mono));
-        self.slow_until = self.since.filter(|since| mono - since >= Self::LASTING).map(|_| mono + Self::MEMORY);
-    }
-
-    pub fn is_slow(self, mono: Millis) -> bool {
-        self.slow_until > Some(mono)
-    }
-}
-
 /// A depot's log time. It runs on the monotonic clock, and is steered towards the root's.
 ///
 /// It starts from the wall clock if that fits the end of the log. Otherwise it starts from the end of the log, and is not

@@ -38,12 +38,11 @@ pub enum Event<'a> {
     Tick,
     /// A child connected and finished its handshake.
     Accepted(Conn, Peer),
+    /// A dial has reached the other machine, and its handshake has begun. A driver that cannot tell says nothing.
+    Reached(Conn),
     /// A dial finished its handshake, with the node that the route names.
     Connected(Conn),
     Received(Conn, &'a [u8]),
-    /// Bytes sent on a dialled connection are overdue for their acknowledgement, or no longer are. Only a hint: a driver
-    /// that cannot tell says nothing.
-    Stalled(Conn, bool),
     /// A dial failed, or a connection ended.
     Closed(Conn),
 }
@@ -110,7 +109,7 @@ impl Outbox {
     }
 
     pub fn finish(&mut self, wake_at: Millis) -> Effects {
-        self.actions.extend(self.chased.drain(..).map(|conn| Effect::Send(conn, FILLER.to_vec())));
+        self.actions.extend(self.chased.drain(..).map(|conn| Effect::Send(conn, vec![FILLER])));
         Effects { actions: std::mem::take(&mut self.actions), wake_at }
     }
 }

@@ -9,9 +9,9 @@
 pub mod answers;
 mod charter;
 mod clock;
+mod credit;
 mod cursor;
 pub mod depot;
-mod envelope;
 pub mod hub;
 pub mod inquiry;
 mod io;
@@ -21,6 +21,7 @@ mod packets;
 mod rebalance;
 pub mod root;
 mod shared;
+pub mod timing;
 mod tracks;
 mod tuning;
 mod validate;

@@ -15,21 +15,27 @@ pub type CohortId = u64;
 /// Random, and new at every start of a depot. It tells a depot from a running copy of its disk.
 pub type ProcessId = u32;
 
-/// How often the leader speaks. Each time costs the hub an acknowledgement.
-pub(crate) const ROOT_PULSE: Millis = 4000;
-
 /// The unit of [`MemberReport::age`].
 pub const AGE_UNIT: Millis = 200;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "nearly every message is a report")]
 pub enum DepotToHub {
-    /// `guest` if this is not the depot's home.
+    /// The first message on a link. `rank` is the hub's place in the depot's list, with its home at zero. Of two links
+    /// from one process, the one with the greater `serial` is the newer. Answered with a pulse.
     Hello {
-        charter: Option<Digest>,
-        guest: bool,
         process: ProcessId,
+        serial: u64,
+        rank: u8,
+        need: Need,
     },
+    /// The link is idle, and any session up to this one is over. Answered with a pulse.
+    Ping {
+        session: u32,
+        need: Need,
+    },
+    /// The session goes on, though the depot has nothing that it may report. Answered with a pulse.
+    Alive,
     /// Answers a welcome: the depot's exact state at that cursor, but for what the welcome gave. Reports carry on from it.
     /// Answered with a pulse.
     Opening {
@@ -49,6 +55,18 @@ pub enum DepotToHub {
     },
 }
 
+/// What a depot wants of the hub at the other end of an idle link. The digest is of the charter that it has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Need {
+    /// Nothing, unless the root moves it here.
+    #[default]
+    Standby,
+    /// It has no hub that works.
+    Seeking(Option<Digest>),
+    /// It was called, and is ready to come.
+    Called(Option<Digest>),
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct DepotReport {
     pub cursor: Cursor,
@@ -64,6 +82,8 @@ pub struct DepotReport {
     pub loan: u32,
     /// One step of a long catch-up. The next waits for a pulse without `hold`.
     pub behind: bool,
+    /// Answer with a pulse.
+    pub wants_pulse: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -78,8 +98,12 @@ pub enum HubToDepot {
     },
     /// Report without waiting for the beat.
     Hurry,
-    /// The depot's home has been healthy for a while.
-    GoHome(Home),
+    /// The root would move the depot to this hub, if the link works. Answered with a ping.
+    Call,
+    /// The root has lost sight of one of the depot's idle links, or would like one to this home. Try them all.
+    CheckLinks(Option<Home>),
+    /// The depot is no longer this hub's member, so its session is over.
+    Released,
     Ask {
         id: u64,
         question: Question,
@@ -99,14 +123,14 @@ pub struct Welcome {
     /// The intervals that the root keeps for this depot alone, at `cursor`. If the depot chose new ones instead, nearly
     /// all of them would have to go up to the root again.
     pub direct: Spans<MeasureNo>,
-    /// Left out if the depot has it.
+    /// Of the charter to report under. A depot that lacks it answers with a ping.
+    pub digest: Digest,
+    /// Left out if the depot is thought to have it.
     pub charter: Option<Arc<Charter>>,
     pub home: Home,
     pub tuning: Tuning,
     /// As in the hub's last [`Sync`].
     pub lineage: u64,
-    /// How long ago the hello came. The rest of the depot's wait was spent on the way, and `pulse` is no older than that.
-    pub waited: Millis,
     pub pulse: HubPulse,
 }
 
@@ -128,63 +152,73 @@ pub struct HubPulse {
     pub hold: bool,
     /// The hub has had no root for a while, so look for another.
     pub adrift: bool,
-    /// Reports keep arriving late, here or at the root, so look for a quicker hub.
-    pub slow: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum HubToRoot {
-    /// `run` is random, and names this run of the hub. Answered with a sync, once this root leads.
+    /// The first message on a link. `run` is random, and names this run of the hub. It is also a ping.
     Hello {
         run: u64,
+        seeking: Option<u64>,
     },
-    /// Answered with places.
-    Lookup(Vec<Lookup>),
+    /// Answered with a pulse, by whichever root it reaches. A hub that has no link that works is `seeking`, and gives the
+    /// last term that it knows of. The root makes a link active by sending a sync on it.
+    Ping {
+        seeking: Option<u64>,
+    },
+    /// Answers a link's first sync, with what was left of the credit on the last link.
+    Resumed {
+        unspent: u64,
+    },
+    /// The next message costs this much, which is more than the hub's balance.
+    Want(u64),
+    /// Changes to the depots that have links to this hub, and are not its members.
+    Presence(Vec<Presence>),
+    /// Asks for these members' charters. Answered with places.
+    Fetch(Vec<DepotId>),
     /// Each is taken or refused on its own. Answered with a sync, which shows which.
     Adopt(Vec<Adoption>),
     Report(HubReport),
-    /// This and a claim may pass messages that are waiting.
-    Throttled(bool),
-    /// Dials and handshakes, which the leader does not see, have cost this many more bytes. Zero only tries the link.
-    Claim(u64),
+    /// The hub's own wall clock, in answer to a pulse with [`RootPulse::NO_TIME`].
+    WallClock(Time),
+    /// A beat has passed with nothing that can be reported. The stamp is as in a report, if the hub knows it yet.
+    Idle(Option<Millis>),
     Tell {
         id: u64,
         testimony: Testimony,
     },
-    /// Depots are waiting at this hub, which cannot afford to look them up.
-    Waiting(Initials),
-    /// The hub has its members' charters from before this link, and this is their joint digest. Answered
-    /// with [`RootToHub::Held`].
-    Holding(Digest),
-    /// The hub's own wall clock, in answer to a pulse with [`RootPulse::NO_TIME`].
-    WallClock(Time),
-}
-
-/// Any number of names in a few bytes: each sets one bit, which other names share.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Initials([u8; 15]);
-
-impl Initials {
-    pub(crate) fn with(mut self, name: &str) -> Initials {
-        let hash = name.bytes().fold(0, |hash, byte| (hash * 10 + usize::from(byte)) % 113);
-        self.0[hash / 8] |= 1 << (hash % 8);
-        self
-    }
-
-    pub(crate) fn may_have(self, name: &str) -> bool {
-        self.with(name) == self
-    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Lookup {
+pub struct Presence {
     pub name: String,
-    /// The charter that the hub has for it.
-    pub charter: Option<Digest>,
-    /// The depot says that the cursor at this time is not in its log.
+    /// `None` if its link has ended.
+    pub link: Option<Standby>,
+}
+
+/// A depot's idle link to a hub.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standby {
+    /// As in its hello.
+    pub rank: u8,
+    /// The [`tag`] of the charter that the hub has for it.
+    pub charter: Option<u16>,
+    pub request: Option<Request>,
+}
+
+/// Enough of a digest to guess whether a hub has a charter. A hub that is given the wrong one asks again.
+pub(crate) fn tag(digest: Digest) -> u16 {
+    digest as u16
+}
+
+/// A depot asks to be welcomed. The root decides.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    pub applicant: Applicant,
+    /// It has answered a call, or was in the middle of a move to this hub.
+    pub is_invited: bool,
+    /// It says that the cursor at this time is not in its log.
     pub lost_at: Option<Time>,
-    /// `None` if the hub wants only the charter of a member.
-    pub applicant: Option<Applicant>,
 }
 
 /// A process that has said hello to a hub, and asks to speak for a depot.
@@ -199,7 +233,7 @@ pub struct Applicant {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verdict {
     Admitted,
-    /// Another process has reported lately, and may still be running. Ask again.
+    /// Another process has reported lately, and may still be running.
     Wait,
     /// Both have been running at once, and the other keeps its place.
     Copy,
@@ -237,16 +271,6 @@ pub struct HubReport {
     pub ack_now: bool,
 }
 
-impl HubReport {
-    /// Says the same of every member, with ages that count from about `now` on the root's clock. A report that waited for
-    /// budget, or on the way, would otherwise make its depots seem current.
-    pub(crate) fn redate(&mut self, now: Millis) {
-        let late = u8::try_from(now.saturating_sub(self.stamp).max(0) / AGE_UNIT).unwrap_or(u8::MAX);
-        self.stamp += Millis::from(late) * AGE_UNIT;
-        self.members.iter_mut().for_each(|member| member.age = member.age.saturating_add(late));
-    }
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MemberReport {
     pub depot: DepotId,
@@ -262,10 +286,8 @@ pub struct MemberReport {
 pub enum RootToHub {
     /// The hub is revoked or not in the fleet.
     Refused,
-    /// The pool has paid for this many of the bytes just sent.
-    Refund(u64),
     Sync(Box<Sync>),
-    /// `None` for a depot that is not in the fleet.
+    /// Depots to welcome, and members' new charters. `None` for a depot that is not in the fleet.
     Places(Vec<(String, Option<Place>)>),
     /// `urgent` if a row is held, or is about to be, until the hub narrows.
     Grants {
@@ -279,8 +301,12 @@ pub enum RootToHub {
         question: Question,
         depots: Vec<DepotId>,
     },
-    /// Those of the charters that the hub is holding which the root has too. The next ones come as changes to these.
-    Held(Vec<(DepotId, Arc<Charter>)>),
+    /// Pass [`HubToDepot::Call`] to these depots.
+    Call(Vec<String>),
+    /// Pass [`HubToDepot::CheckLinks`] to these members.
+    CheckLinks(Vec<DepotId>, Option<Home>),
+    /// The root at the other end of the hub's idle link has fallen silent.
+    CheckStandby,
 }
 
 /// The root's whole copy of a cohort, in a term never used before. It voids every report in flight, and the hub carries
@@ -298,12 +324,8 @@ pub struct Sync {
     pub tracks: Tracks<Cell>,
     pub grant: u64,
     pub grants: BTreeMap<Cell, Allowance>,
-    /// Bytes a second, over any minute.
-    pub budget: u64,
-    /// What this hub sent in the last minute and was not refunded, as age and bytes, in case it has restarted and forgotten.
-    pub spent: Vec<(Millis, u64)>,
-    /// What the root believes, which outlasts a link.
-    pub throttled: bool,
+    /// An even part of what all hubs may send in a minute, in bytes.
+    pub share: u64,
     /// Serial numbers of revoked certificates.
     pub revoked: Vec<u64>,
 }
@@ -316,8 +338,6 @@ pub struct Membership {
     pub charter_follows: bool,
     /// It has lost its disk or left the fleet, so park it.
     pub evicted: bool,
-    /// No report of it has come through this hub yet.
-    pub is_new: bool,
 }
 
 /// What the root keeps for one depot by itself.
@@ -336,7 +356,7 @@ impl Standing {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Place {
-    /// If the lookup had an applicant. Unless that is admitted, the other fields say nothing.
+    /// The process to welcome, or to refuse. `None` if this is only a member's new charter.
     pub verdict: Option<(ProcessId, Verdict)>,
     pub depot: DepotId,
     pub cohort: Option<CohortId>,
@@ -354,7 +374,7 @@ pub struct Place {
 }
 
 impl RootPulse {
-    /// The root doubts its own clock, and asks for the hub's.
+    /// The leader doubts its own clock, and asks for the hub's.
     pub const NO_TIME: Time = -1;
 }
 
@@ -362,26 +382,16 @@ impl RootPulse {
 pub struct RootPulse {
     /// The monotonic clock of the root at this end of the connection.
     pub clock: Millis,
-    /// Its wall time, or [`RootPulse::NO_TIME`].
+    /// The leader's wall time, or [`RootPulse::NO_TIME`].
     pub wall: Time,
     /// Reports up to this term and sequence number are durable.
     pub applied: (u64, u64),
-    /// This hub's reports keep arriving late.
-    pub slow: bool,
-    /// The pool has plenty left, so whatever the hub sends will soon be refunded.
-    pub ample: bool,
-    pub strain: Strain,
-    /// Members whose homes are ready to have them back.
-    pub recall: Vec<(Home, Vec<DepotId>)>,
-}
-
-/// What a hub must give up, because hubs together are near the limit. Each includes the last.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Strain {
-    #[default]
-    Easy,
-    /// What can wait for the beat must.
-    Thrifty,
-    /// Every other beat goes unreported. The hub is then throttled, but its depots are not stale.
-    Halved,
+    /// The total of the IP bytes that the hub may send on this link.
+    pub granted: u64,
+    /// The network has budget to spare for work that can wait.
+    pub has_spare: bool,
+    /// This root is in touch with a leader, or was until a moment ago.
+    pub has_leader: bool,
+    /// Counts the leaders that there have been.
+    pub leaders: u64,
 }

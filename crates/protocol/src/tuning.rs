@@ -9,8 +9,11 @@ use tiertrack_query::{Allowance, Measure, Millis, Rule, Scale};
 pub struct Tuning {
     /// The rhythm of reports.
     pub beat: Millis,
-    /// A hub answers a depot once in this many beats. More saves uplink, and a paused hub is found later.
+    /// A hub answers a depot once in this many beats. The root finds a failed hub by itself, so this matters only
+    /// when a depot's standby hubs have failed too.
     pub pulse_beats: i64,
+    /// How many idle links a depot keeps, to hubs that it could be moved to.
+    pub standbys: u8,
     /// The limit on ingress, in millionths of raw volume.
     pub limit_ppm: u64,
     /// Whether cells that grow steadily are extrapolated.
@@ -35,7 +38,15 @@ pub enum Split {
 
 impl Default for Tuning {
     fn default() -> Tuning {
-        Tuning { beat: 2000, pulse_beats: 1, limit_ppm: 20_000, predict: true, split: Split::Adaptive, lend_percent: 0 }
+        Tuning {
+            beat: 2000,
+            pulse_beats: 2,
+            standbys: 2,
+            limit_ppm: 20_000,
+            predict: true,
+            split: Split::Adaptive,
+            lend_percent: 0,
+        }
     }
 }
 
@@ -45,8 +56,9 @@ pub struct TuningError(String);
 
 const BEATS: RangeInclusive<Millis> = 500..=4000;
 const PULSES: RangeInclusive<i64> = 1..=4;
-const SETTINGS: &str = "beat=500..4000 (ms), pulse=1..4 (beats), limit=0.1..100 (percent of raw), predict=true|false, \
-                        split=everything|exact|even|adaptive, lend=0..100 (percent)";
+const MOST_STANDBYS: u8 = 4;
+const SETTINGS: &str = "beat=500..4000 (ms), pulse=1..4 (beats), standbys=0..4, limit=0.1..100 (percent of raw), \
+                        predict=true|false, split=everything|exact|even|adaptive, lend=0..100 (percent)";
 
 impl Tuning {
     /// Applies one `key=value`.
@@ -58,6 +70,7 @@ impl Tuning {
             match setting.split_once('=')? {
                 ("beat", value) => self.beat = within(value, *BEATS.start(), *BEATS.end())?,
                 ("pulse", value) => self.pulse_beats = within(value, *PULSES.start(), *PULSES.end())?,
+                ("standbys", value) => self.standbys = within(value, 0, MOST_STANDBYS)?,
                 ("limit", value) => self.limit_ppm = (within(value, 0.1, 100.0)? * 10_000.0_f64) as u64,
                 ("predict", value) => self.predict = value.parse().ok()?,
                 ("lend", value) => self.lend_percent = within(value, 0, 100)?,
@@ -74,7 +87,10 @@ impl Tuning {
 
     /// Whether every number is one that [`Tuning::set`] allows.
     pub(crate) fn is_valid(self) -> bool {
-        BEATS.contains(&self.beat) && PULSES.contains(&self.pulse_beats) && self.lend_percent <= 100
+        BEATS.contains(&self.beat)
+            && PULSES.contains(&self.pulse_beats)
+            && self.lend_percent <= 100
+            && self.standbys <= MOST_STANDBYS
     }
 
     pub(crate) fn pulse(self) -> Millis {

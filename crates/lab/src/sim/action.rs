@@ -61,8 +61,13 @@ pub enum Action {
         #[arg(long)]
         pause: bool,
     },
-    /// Cut the leader off from the other roots, though not from the hubs.
+    /// Make the leader stand down.
     Depose,
+    /// Cut a root off from the other roots for a while, though not from the hubs.
+    Isolate {
+        root: usize,
+        millis: Millis,
+    },
     /// Set how wrong a node's wall clock is.
     SetClock {
         node: Node,
@@ -166,22 +171,12 @@ impl Action {
         Action::Cut { node, other, delay: None, deaf: false, mute: false }
     }
 
-    /// Whether it can hold up a depot's move to another hub.
-    fn is_shock(self) -> bool {
-        use Action::{Ambush, Backup, FreeDisk, Heal, Mend, SetTemper, Silence, Start, StartCopy};
-        !matches!(
-            self,
-            Start { .. }
-                | Mend { .. }
-                | FreeDisk { .. }
-                | Heal
-                | Ambush { .. }
-                | Backup { .. }
-                | StartCopy { .. }
-                | Action::BackupRoots
-                | Silence { .. }
-                | SetTemper { .. }
-        )
+    /// Whether it can hold up a depot's reports.
+    fn is_fault(self) -> bool {
+        use Action::{Ambush, Backup, BackupRoots, FreeDisk, Heal, Mend, SetTemper, Silence, Start, StartCopy};
+        let is_repair = matches!(self, Start { .. } | Mend { .. } | FreeDisk { .. } | Heal);
+        let is_preparation = matches!(self, Ambush { .. } | Backup { .. } | StartCopy { .. } | BackupRoots);
+        !is_repair && !is_preparation && !matches!(self, Silence { .. } | SetTemper { .. })
     }
 
     pub fn changes_the_fleet(self) -> bool {
@@ -202,8 +197,8 @@ impl World {
     pub fn act(&mut self, action: Action) -> Result<()> {
         self.note(format_args!("== {action:?}"));
         let now = self.now;
-        if action.is_shock() {
-            self.progress.shock(now);
+        if action.is_fault() {
+            self.faulted_at = Some(now);
             self.stop_unproven_copies();
         }
         match action {
@@ -228,6 +223,12 @@ impl World {
                 self.ambushes.push((within, if pause { Action::Pause { node } } else { Action::Unplug { node } }));
             }
             Action::Depose => self.lose_leader(),
+            Action::Isolate { root, millis } => {
+                self.control.roots[root].isolated_until = now + millis;
+                if self.control.leader == Some(root) {
+                    self.lose_leader();
+                }
+            }
             Action::SetClock { node, error } => self.clock(node).wall_error = error,
             Action::Reboot { depot, error } => {
                 self.stop(Node::Depot(depot), Host::Off);
@@ -277,6 +278,7 @@ impl World {
     fn heal(&mut self) -> Result<()> {
         self.net.troubles.clear();
         self.ambushes.clear();
+        self.control.roots.iter_mut().for_each(|root| root.isolated_until = 0);
         self.sprung = None;
         for site in &mut self.sites {
             (site.disk().full, site.disk().fails_in_write) = (false, None);
@@ -316,7 +318,7 @@ impl World {
             }
         };
         let time = self.control.time(self.now);
-        self.control.propose(self.now, Command::Admin { who: "operator".to_owned(), time, change }, edit);
+        self.control.administer(self.now, Command::Admin { who: "operator".to_owned(), time, change }, edit);
     }
 }
 

@@ -1,14 +1,16 @@
 //! The control room: one replicated log, as Raft would keep it, and the root processes in front of it.
 //!
 //! Commands commit in order, some time after they are proposed. When the leader is lost, those in flight commit up to
-//! some point and the rest never do. Its successor starts from a snapshot and the commands since.
+//! some point and the rest never do. Its successor starts from a snapshot and the commands since. A root that is paused,
+//! or cut off from the others, forwards nothing, and applies what it has missed when it is back.
 
 use std::collections::VecDeque;
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
 use tiertrack_protocol::answers::Answers;
-use tiertrack_protocol::root::{Applied, Command, Gate, Lobby, Selection, State};
+use tiertrack_protocol::root::{Applied, Command, Forward, Selection, Sequencer, Sessions, State};
+use tiertrack_protocol::timing::ROOT_HEARTBEAT;
 use tiertrack_protocol::{Effects, Now, SteadyClock, Voter};
 use tiertrack_query::{Millis, Time};
 
@@ -19,15 +21,28 @@ use super::oracle::Edit;
 pub struct Root {
     pub clock: Clock,
     steady: SteadyClock,
-    /// A leader that has lost its majority keeps its gate for a while, though nothing that it proposes commits.
-    pub gate: Option<Gate>,
+    /// `None` while it is not running.
+    pub sessions: Option<Sessions>,
+    pub is_paused: bool,
+    /// It is cut off from the other roots until then.
+    pub isolated_until: Instant,
     pub wake_at: Instant,
-    lobby: Lobby,
+    unapplied: Vec<Applied>,
 }
 
 impl Root {
-    pub fn start(clock: Clock, at: Instant) -> Root {
-        Root { clock, steady: SteadyClock::new(clock.now(at)), gate: None, wake_at: NEVER, lobby: Lobby::default() }
+    pub fn off(clock: Clock) -> Root {
+        let (steady, unapplied) = (SteadyClock::new(clock.now(0)), Vec::new());
+        Root { clock, steady, sessions: None, is_paused: false, isolated_until: 0, wake_at: NEVER, unapplied }
+    }
+
+    pub fn start(clock: Clock, at: Instant, id: u64) -> Root {
+        let (steady, sessions) = (SteadyClock::new(clock.now(at)), Some(Sessions::new(id, clock.now(at))));
+        Root { steady, sessions, wake_at: at, ..Root::off(clock) }
+    }
+
+    pub fn is_in_touch(&self, at: Instant) -> bool {
+        self.sessions.is_some() && !self.is_paused && at >= self.isolated_until
     }
 
     fn now(&mut self, at: Instant) -> Now {
@@ -51,6 +66,9 @@ pub struct ControlRoom {
     pub state: State,
     pub roots: Vec<Root>,
     pub leader: Option<usize>,
+    sequencer: Option<Sequencer>,
+    /// When the roots next send heartbeats, and the leader looks at its timers.
+    pub heartbeat_at: Instant,
     /// The longest that a command takes to commit.
     pub commit_delay: Millis,
     /// In bytes, of all that have been committed.
@@ -69,24 +87,59 @@ impl ControlRoom {
         let mut state = State::default();
         state.apply(founding);
         let (snapshot, proposed, journal) = (state.snapshot(), VecDeque::new(), Vec::new());
-        ControlRoom { rng, state, roots, leader: None, commit_delay, largest_command: 0, proposed, snapshot, journal }
+        ControlRoom {
+            rng,
+            state,
+            roots,
+            leader: None,
+            sequencer: None,
+            heartbeat_at: NEVER,
+            commit_delay,
+            largest_command: 0,
+            proposed,
+            snapshot,
+            journal,
+        }
     }
 
     pub fn step(&mut self, at: Instant, number: usize, arrival: &Arrival) -> Effects {
         let root = &mut self.roots[number];
-        let now = root.now(at);
-        let Some(gate) = &mut root.gate else {
-            return root.lobby.step(arrival.event(), |hub| self.state.credentials(hub));
-        };
-        let (commands, effects) = gate.step(now, &self.state, arrival.event());
-        gate.consult(now, &mut root.steady);
-        if self.leader == Some(number) {
-            commands.into_iter().for_each(|command| self.propose(at, command, None));
-        }
+        let sessions = root.sessions.as_mut().expect("only a running root is stepped");
+        let effects = sessions.step(root.clock.now(at), &self.state, arrival.event());
+        self.forward(at, number, false);
         effects
     }
 
-    pub fn propose(&mut self, at: Instant, command: Command, edit: Option<Edit>) {
+    /// Has a root send the leader what it has to send.
+    fn forward(&mut self, at: Instant, number: usize, is_heartbeat: bool) {
+        let Some((leader, sequencer)) = self.leader.zip(self.sequencer.as_mut()) else { return };
+        let (leaders_now, root) = (self.roots[leader].now(at), &mut self.roots[number]);
+        let (now, is_in_touch) = (root.clock.now(at), root.is_in_touch(at));
+        let Some(sessions) = root.sessions.as_mut().filter(|_| is_in_touch) else { return };
+        let mut commands = Vec::new();
+        let mut next = is_heartbeat.then(|| Forward::heartbeat(sessions.id()));
+        while let Some(forward) = next.take().or_else(|| sessions.forward(now)) {
+            let (more, receipt) = sequencer.take(leaders_now, forward);
+            commands.extend(more);
+            sessions.forwarded(now, Some(receipt));
+        }
+        commands.into_iter().for_each(|command| self.propose(at, command, None));
+    }
+
+    /// Returns what each root then does on its links.
+    pub fn send_heartbeats(&mut self, at: Instant) -> Vec<(usize, Effects)> {
+        let effects = self.catch_up(at);
+        (0..self.roots.len()).for_each(|root| self.forward(at, root, true));
+        let Some((leader, sequencer)) = self.leader.zip(self.sequencer.as_mut()) else { return effects };
+        let root = &mut self.roots[leader];
+        let now = root.now(at);
+        let commands = if sequencer.due_at() <= now.mono { sequencer.tick(now) } else { Vec::new() };
+        self.heartbeat_at = root.clock.instant_of(sequencer.due_at(), at).clamp(at + 1, at + ROOT_HEARTBEAT);
+        commands.into_iter().for_each(|command| self.propose(at, command, None));
+        effects
+    }
+
+    fn propose(&mut self, at: Instant, command: Command, edit: Option<Edit>) {
         let commits_at = at + self.rng.i64(self.commit_delay / 4..=self.commit_delay);
         self.proposed.push_back(Proposal { commits_at, command, edit });
     }
@@ -97,7 +150,15 @@ impl ControlRoom {
         let now = root.now(at);
         !is_busy
             && root.steady.can_answer(root.clock.now(at))
-            && root.gate.as_ref().is_some_and(|gate| gate.takes_changes(now))
+            && self.sequencer.as_ref().is_some_and(|sequencer| sequencer.takes_changes(now))
+    }
+
+    /// Call only if it [`ControlRoom::takes_changes`].
+    pub fn administer(&mut self, at: Instant, change: Command, mut edit: Option<Edit>) {
+        let (leader, sequencer) = self.leader.zip(self.sequencer.as_mut()).expect("there is a leader");
+        for command in sequencer.administer(self.roots[leader].now(at), change) {
+            self.propose(at, command, edit.take());
+        }
     }
 
     pub fn next_commit(&self) -> Instant {
@@ -118,12 +179,26 @@ impl ControlRoom {
         applied
     }
 
-    /// Hands a result to the leader's gate.
-    pub fn announce(&mut self, at: Instant, applied: Applied) -> Option<(usize, Effects)> {
+    /// Hands a result to every root, and returns what each then does on its links.
+    pub fn announce(&mut self, at: Instant, applied: Applied) -> Vec<(usize, Effects)> {
         self.pass_barriers(at);
-        let root = &mut self.roots[self.leader?];
-        let now = root.now(at);
-        Some((self.leader?, root.gate.as_mut()?.applied(now, &self.state, applied)))
+        if let Some((leader, sequencer)) = self.leader.zip(self.sequencer.as_mut()) {
+            let root = &mut self.roots[leader];
+            sequencer.applied(&applied);
+            sequencer.consult(root.clock.now(at), &mut root.steady);
+        }
+        self.roots.iter_mut().filter(|it| it.sessions.is_some()).for_each(|it| it.unapplied.push(applied.clone()));
+        self.catch_up(at)
+    }
+
+    fn catch_up(&mut self, at: Instant) -> Vec<(usize, Effects)> {
+        let mut effects = Vec::new();
+        for (number, root) in self.roots.iter_mut().enumerate().filter(|(_, root)| root.is_in_touch(at)) {
+            let (sessions, now) = (root.sessions.as_mut().expect("it is in touch"), root.clock.now(at));
+            effects.extend(root.unapplied.drain(..).map(|it| (number, sessions.applied(now, &self.state, it))));
+        }
+        (0..self.roots.len()).for_each(|root| self.forward(at, root, false));
+        effects
     }
 
     /// Followers learn the leader's time from their read barriers.
@@ -146,23 +221,23 @@ impl ControlRoom {
     }
 
     pub fn lose_leader(&mut self) {
+        (self.sequencer, self.heartbeat_at) = (None, NEVER);
         if self.leader.take().is_some() {
             self.proposed.truncate(self.rng.usize(0..=self.proposed.len()));
         }
     }
 
     /// Call once every earlier command has been applied.
-    pub fn elect(&mut self, at: Instant, number: usize) -> Result<Effects> {
+    pub fn elect(&mut self, at: Instant, number: usize) -> Result<()> {
         self.doubts_its_clock(at, number);
         self.recover(at)?;
         let root = &mut self.roots[number];
         let now = root.now(at);
-        let gate = root.gate.insert(Gate::new(self.rng.u64(1..), now));
-        gate.consult(now, &mut root.steady);
-        let (commands, effects) = root.lobby.admit(now, &self.state, gate);
-        self.leader = Some(number);
-        commands.into_iter().for_each(|command| self.propose(at, command, None));
-        Ok(effects)
+        let own = root.sessions.as_ref().expect("only a running root is elected").id();
+        let sequencer = self.sequencer.insert(Sequencer::new(self.rng.u64(1..), own, now, &self.state));
+        sequencer.consult(now, &mut root.steady);
+        (self.leader, self.heartbeat_at) = (Some(number), at);
+        Ok(())
     }
 
     /// Carries on with the state that a restart would find, which must be the same in every way.
@@ -197,15 +272,14 @@ impl ControlRoom {
         let Some(root) = self.leader.map(|leader| &mut self.roots[leader]) else { return false };
         let (now, time) = (root.now(at), root.time(at));
         root.steady.can_answer(root.clock.now(at))
-            && root.gate.as_ref().is_some_and(|gate| self.state.can_judge(time, &[gate.clock(now)]))
+            && self.sequencer.as_ref().is_some_and(|leader| self.state.can_judge(time, &[leader.clock(now)]))
     }
 
     /// With no leader there would be a 503, but what the state would show must be true all the same.
     pub fn answers(&mut self, at: Instant, from: Option<Time>) -> Result<Answers> {
         let root = &mut self.roots[self.leader.unwrap_or(0)];
         let (now, time) = (root.now(at), root.time(at));
-        let gate = root.gate.as_ref().filter(|_| self.leader.is_some());
-        let clock = gate.map(|gate| gate.clock(now)).unwrap_or_default();
+        let clock = self.sequencer.as_ref().map(|leader| leader.clock(now)).unwrap_or_default();
         Ok(self.state.sight(&Selection { from, ..Selection::default() }, time, &[clock])?.answers())
     }
 }

@@ -46,7 +46,7 @@ impl Plan {
 impl World {
     /// Starts a copy from the depot's last backup, or else from its disk as it is now.
     pub fn start_copy(&mut self, depot: usize) -> Result<()> {
-        let is_quiet = self.progress.is_quiet_for(self.now, QUIET_BEFORE)
+        let is_quiet = self.faulted_at.is_none_or(|at| self.now - at >= QUIET_BEFORE)
             && self.net.troubles.is_empty()
             && self.nodes().into_iter().all(|node| self.net.host(node) == Host::Up)
             && self.shown.0.throttled.is_empty()

@@ -1,135 +1,92 @@
 //! Counts the IP bytes that hubs send to the roots, and holds every sliding minute to the limit.
-//!
-//! The contract limits all hubs together. Each is also held to its own part, for what it starts once it knows that.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use anyhow::{Context, Result, ensure};
-use tiertrack_protocol::{Conn, Effect, Tuning, answers, hub};
+use tiertrack_protocol::{Conn, Effect, Tuning};
+use tiertrack_query::Millis;
 
 use super::clock::Instant;
 use super::net::Arrival;
-use super::roster::{Node, Roster};
 
 const MINUTE: Instant = 60_000;
 /// "A fleet with under 1,500 sensors a hub is allowed 480 bytes/s a hub", at a limit of 2%.
 const BYTES_A_HUB_PER_PPM: f64 = 480.0 / 20_000.0;
-/// Budgets leave a margin, for what a hub cannot hold back.
-const MARGIN: f64 = 100.0 / 92.0;
 const HEADERS: u64 = 52;
 const SEGMENT: u64 = 1448;
 const TLS_RECORD: u64 = 22;
 const SYN: u64 = 60;
 /// The rest of a TLS handshake, and the close.
 const HANDSHAKE: u64 = 1150;
+/// "If, at some moment in the last 20 s, ingress over 10 s or over 60 s ran at" some part of the limit's rate.
+const LATELY: Millis = 20_000;
 
 #[derive(Default)]
 pub struct Ingress {
-    /// Every byte.
+    /// Every byte. Until they first reach a root, hubs can only assume the default limit, so this is held to no tighter one.
     all: Meter,
-    /// All but the handshakes of hubs in a crash loop. Only this may never go over.
-    sober: Meter,
-    pub is_over_in_a_crash_loop: bool,
-    hubs: BTreeMap<usize, Sender>,
-}
-
-#[derive(Default)]
-struct Sender {
-    meter: Meter,
-    /// When each run of it began.
-    starts: Vec<Instant>,
-    /// This run has been told its budget.
-    briefed: bool,
-    /// The last connection that it dialled before then.
-    last_early_dial: Conn,
-    /// What the root's pool has paid for in this run.
-    refunded: u64,
-    /// When the current burst of segments from the root last grew, and its bytes.
-    burst: (Instant, u64),
+    /// What is sent on links once they are open, which is held to the limit however tight that is.
+    on_links: Meter,
+    /// The limit in bytes a second, and when ingress last ran at half of that, and at three quarters.
+    limit: f64,
+    is_tighter: bool,
+    at_half: Option<Instant>,
+    at_three_quarters: Option<Instant>,
+    /// By hub, when the current burst of segments from a root last grew, and its bytes.
+    bursts: BTreeMap<usize, (Instant, u64)>,
 }
 
 impl Ingress {
-    pub fn started(&mut self, at: Instant, hub: usize) {
-        let sender = self.hubs.entry(hub).or_default();
-        sender.starts.push(at);
-        (sender.briefed, sender.refunded) = (false, 0);
+    /// Takes note of the contract's limit.
+    pub fn set_limit(&mut self, at: Instant, tuning: Tuning, hubs: usize) {
+        let limit = |ppm: u64| BYTES_A_HUB_PER_PPM * ppm as f64 * hubs as f64;
+        (self.limit, self.is_tighter) = (limit(tuning.limit_ppm), tuning.limit_ppm < Tuning::default().limit_ppm);
+        self.all.limits.push_back((at, limit(tuning.limit_ppm.max(Tuning::default().limit_ppm))));
+        self.on_links.limits.push_back((at, self.limit));
     }
 
-    /// Takes note of the contract's limit, and of each hub's own budget.
-    pub fn divide(&mut self, at: Instant, tuning: Tuning, roster: &Roster, status: &answers::Status) {
-        let limit = |ppm: u64| BYTES_A_HUB_PER_PPM * ppm as f64 * status.hubs.len() as f64;
-        // Until they first reach a root, hubs can only assume the default limit.
-        for meter in [&mut self.all, &mut self.sober] {
-            meter.limits.push_back((at, limit(tuning.limit_ppm.max(Tuning::default().limit_ppm))));
-        }
-        let parts: BTreeMap<usize, _> = roster.working_hubs().zip(&status.hubs).collect();
-        // Under a tight limit, which the meters of all hubs do not apply, a budget is nearly the whole of an even part.
-        let even = BYTES_A_HUB_PER_PPM * tuning.limit_ppm as f64;
-        for (number, sender) in &mut self.hubs {
-            // A retired hub has no part, and is limited only as one of all.
-            let part = parts.get(number).map_or(f64::INFINITY, |hub| even.min(hub.budget_bytes_per_s as f64 * MARGIN));
-            sender.meter.limits.push_back((at, part));
-        }
+    /// Whether `throttled` waives promise 6. The contract's rule is for the contract's limit. Under a tighter one, what must
+    /// be kept back for handshakes can be over a quarter of it.
+    pub fn excuses_throttling(&self, now: Instant) -> bool {
+        self.is_tighter || self.at_three_quarters.is_some_and(|at| now - at <= LATELY)
     }
 
-    /// The hub cannot yet have heard of any change to its part.
-    pub fn postpone_limit(&mut self, at: Instant, hub: usize) {
-        self.hubs.entry(hub).or_default().meter.limits.iter_mut().skip(1).for_each(|limit| limit.0 = at);
+    /// Whether a depot with over an hour of readings to report may be stale.
+    pub fn excuses_backlog(&self, now: Instant) -> bool {
+        self.at_half.is_some_and(|at| now - at <= LATELY)
     }
 
     /// Counts one step of a hub: what its kernel and TLS sent in reply to `arrival`, and then its own actions.
-    pub fn count(
-        &mut self,
-        at: Instant,
-        hub: usize,
-        status: &hub::Status,
-        arrival: &Arrival,
-        actions: &[Effect],
-    ) -> Result<()> {
-        let sender = self.hubs.entry(hub).or_default();
-        sender.briefed |= status.root.is_some();
-        sender.meter.refund(status.refunded.saturating_sub(std::mem::replace(&mut sender.refunded, status.refunded)));
-        let bytes = sender.cost_of_hearing(at, arrival) + actions.iter().map(cost_of_doing).sum::<u64>();
-        for action in actions.iter().filter(|_| !sender.briefed) {
-            if let Effect::Dial(conn, _) = action {
-                sender.last_early_dial = *conn;
-            }
-        }
-        self.is_over_in_a_crash_loop |= bytes > 0 && self.all.add(at, bytes).is_err();
-        if bytes == 0 || sender.is_crash_looping(at) {
+    pub fn count(&mut self, at: Instant, hub: usize, arrival: &Arrival, actions: &[Effect]) -> Result<()> {
+        let on_links = self.cost_of_hearing(at, hub, arrival) + actions.iter().map(cost_of_sending).sum::<u64>();
+        let dials = actions.iter().filter(|action| matches!(action, Effect::Dial(..))).count() as u64;
+        let bytes = on_links + SYN * dials + if matches!(arrival, Arrival::Connected(_)) { HANDSHAKE } else { 0 };
+        if bytes == 0 {
             return Ok(());
         }
-        if sender.briefed && !matches!(arrival, Arrival::Connected(conn) if *conn <= sender.last_early_dial) {
-            sender.meter.add(at, bytes).context(Node::Hub(hub))?;
-        }
-        self.sober.add(at, bytes).context("all hubs together")
-    }
-}
-
-impl Sender {
-    /// A hub remembers nothing, so each start costs handshakes before it can learn what it has spent. Seven starts with
-    /// three roots are a whole minute's limit. This is a known gap in the limit, and its supervisor must slow it down.
-    fn is_crash_looping(&self, now: Instant) -> bool {
-        matches!(self.starts[..], [.., first, _, _, last] if last - first < MINUTE && now - last < 2000)
+        self.all.add(at, bytes).context("all hubs together")?;
+        self.on_links.add(at, on_links).context("on open links")?;
+        let recent = self.all.sent.iter().rev().take_while(|sent| at - sent.0 < 10_000).map(|sent| sent.1);
+        let rate = (recent.sum::<u64>() as f64 / 10.0).max(self.all.in_minute as f64 / 60.0);
+        self.at_half = if rate >= 0.5 * self.limit { Some(at) } else { self.at_half };
+        self.at_three_quarters = if rate >= 0.75 * self.limit { Some(at) } else { self.at_three_quarters };
+        Ok(())
     }
 
     /// The kernel acknowledges every second segment, and the end of each burst of them.
-    fn cost_of_hearing(&mut self, at: Instant, arrival: &Arrival) -> u64 {
-        match arrival {
-            Arrival::Connected(_) => HANDSHAKE,
-            Arrival::Received(conn, bytes) if is_to_a_root(*conn) => {
-                let before = if at - self.burst.0 <= 1 { self.burst.1 } else { 0 };
-                self.burst = (at, before + bytes.len() as u64);
-                HEADERS * (self.burst.1.div_ceil(2 * SEGMENT) - before.div_ceil(2 * SEGMENT))
-            }
-            _ => 0,
+    fn cost_of_hearing(&mut self, at: Instant, hub: usize, arrival: &Arrival) -> u64 {
+        let (Arrival::Received(conn, bytes), burst) = (arrival, self.bursts.entry(hub).or_default()) else { return 0 };
+        if !is_to_a_root(*conn) {
+            return 0;
         }
+        let before = if at - burst.0 <= 1 { burst.1 } else { 0 };
+        *burst = (at, before + bytes.len() as u64);
+        HEADERS * (burst.1.div_ceil(2 * SEGMENT) - before.div_ceil(2 * SEGMENT))
     }
 }
 
-fn cost_of_doing(effect: &Effect) -> u64 {
+fn cost_of_sending(effect: &Effect) -> u64 {
     match effect {
-        Effect::Dial(..) => SYN,
         Effect::Send(conn, bytes) if is_to_a_root(*conn) => {
             let payload = bytes.len() as u64 + TLS_RECORD;
             payload + HEADERS * payload.div_ceil(SEGMENT)
@@ -152,17 +109,6 @@ struct Meter {
 }
 
 impl Meter {
-    /// Takes off the newest bytes. The meter of all hubs together gets no refunds, so a false one is still caught.
-    fn refund(&mut self, mut left: u64) {
-        for (_, sent) in self.sent.iter_mut().rev() {
-            if left == 0 {
-                break;
-            }
-            let part = left.min(*sent);
-            (*sent, left, self.in_minute) = (*sent - part, left - part, self.in_minute - part);
-        }
-    }
-
     fn add(&mut self, at: Instant, bytes: u64) -> Result<()> {
         self.sent.push_back((at, bytes));
         self.in_minute += bytes;

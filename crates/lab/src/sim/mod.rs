@@ -27,7 +27,7 @@ mod script;
 mod sensors;
 mod site;
 mod storage;
-pub(crate) mod tap;
+mod tap;
 mod trial;
 mod truth;
 mod world;

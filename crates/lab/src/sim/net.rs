@@ -52,7 +52,6 @@ pub enum Arrival {
     Accepted(Conn, Node),
     Connected(Conn),
     Received(Conn, Vec<u8>),
-    Stalled(Conn, bool),
     Closed(Conn),
 }
 
@@ -63,7 +62,6 @@ impl Arrival {
             Arrival::Accepted(conn, node) => Event::Accepted(*conn, Peer { name: node.name(), serial: 1 }),
             Arrival::Connected(conn) => Event::Connected(*conn),
             Arrival::Received(conn, bytes) => Event::Received(*conn, bytes),
-            Arrival::Stalled(conn, is) => Event::Stalled(*conn, *is),
             Arrival::Closed(conn) => Event::Closed(*conn),
         }
     }
@@ -90,22 +88,11 @@ struct End {
     sent: VecDeque<(Instant, Segment)>,
     scheduled: bool,
     unacknowledged_since: Option<Instant>,
-    /// Its process was last told that it is stalled.
-    stalled: bool,
 }
 
 impl End {
     fn new(node: Node, conn: Conn, known: bool) -> End {
-        End {
-            node,
-            conn,
-            open: known,
-            known,
-            sent: VecDeque::new(),
-            scheduled: false,
-            unacknowledged_since: None,
-            stalled: false,
-        }
+        End { node, conn, open: known, known, sent: VecDeque::new(), scheduled: false, unacknowledged_since: None }
     }
 }
 
@@ -117,7 +104,6 @@ pub struct Weather {
     /// The most that a healthy path takes one way.
     pub latency: Millis,
     pub user_timeout: bool,
-    pub stall_hints: bool,
     /// The percentage of writes that arrive in pieces, and that lose a packet on the way.
     pub split_percent: u32,
     pub loss_percent: u32,
@@ -232,8 +218,6 @@ impl Net {
         let (is_lost, is_unheard) = (self.is_lost(from, to), self.is_lost(to, from));
         let times_out = self.weather.user_timeout && self.host(from) == Host::Up;
         let is_data = matches!(self.end(side).sent.front(), Some((_, Segment::Data(_) | Segment::Repeat)));
-        let hints = self.weather.stall_hints && side.1 == 0 && is_data && self.host(from) == Host::Up;
-        let is_false_alarm = self.rng.u32(0..400) < self.weather.loss_percent && !self.end(side).stalled;
 
         let end = self.end(side);
         end.unacknowledged_since = (is_lost || is_unheard).then(|| end.unacknowledged_since.unwrap_or(now));
@@ -243,12 +227,6 @@ impl Net {
             end.sent.clear();
             self.shut(now, side, false);
             return Some((from, Arrival::Closed(conn)));
-        }
-        if hints && end.open && end.stalled != (waited > 0 || is_false_alarm) {
-            end.stalled = !end.stalled;
-            let (conn, stalled) = (end.conn, end.stalled);
-            self.schedule(if stalled { now + FIRST_RETRY } else { now }, side);
-            return Some((from, Arrival::Stalled(conn, stalled)));
         }
         if is_lost {
             let longest = if times_out && end.open { (USER_TIMEOUT - waited).max(FIRST_RETRY) } else { LONGEST_RETRY };
@@ -263,7 +241,7 @@ impl Net {
         }
         let (_, segment) = self.end(side).sent.pop_front()?;
         let end = self.end(side);
-        if (is_unheard || end.stalled) && is_data && end.open && end.sent.is_empty() {
+        if is_unheard && is_data && end.open && end.sent.is_empty() {
             end.sent.push_back((now + waited.clamp(FIRST_RETRY, DIAL_RETRY), Segment::Repeat));
         }
         self.schedule(now, side);

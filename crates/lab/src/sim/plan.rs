@@ -73,7 +73,7 @@ impl Plan {
             roster,
             questions,
             tuning: Tuning::default(),
-            weather: Weather { latency: 40, user_timeout: false, stall_hints: true, split_percent: 0, loss_percent: 0 },
+            weather: Weather { latency: 40, user_timeout: false, split_percent: 0, loss_percent: 0 },
             commit_delay: 10,
             retention: DAY,
             true_clocks: true,
@@ -95,6 +95,7 @@ impl Plan {
         let tuning = Tuning {
             beat,
             pulse_beats: if beat > 2000 { 1 } else { pick(rng, &[1, 2, 2]) },
+            standbys: if seed.is_multiple_of(5) { 1 } else { 2 },
             limit_ppm: pick(rng, &[20_000, 20_000, 20_000, 20_000, 1_000_000, 1_000_000, 10_000, 6000]),
             predict: rng.u32(0..4) > 0,
             split: if seed % 4 == 3 { Split::Even } else { Split::Adaptive },
@@ -115,7 +116,6 @@ impl Plan {
             weather: Weather {
                 latency: pick(rng, &[1, 5, 30, 100, 200]),
                 user_timeout: rng.u32(0..3) > 0,
-                stall_hints: rng.u32(0..3) > 0,
                 split_percent: pick(rng, &[0, 0, 5, 25]),
                 loss_percent: pick(rng, &[0, 0, 1, 4]),
             },
@@ -208,7 +208,10 @@ impl Plan {
             (Theme::Depots, 0..3) => (Action::Tear { depot, durable: rng.bool() }, restart),
             (Theme::Depots, 3) => (Action::FillDisk { depot }, Some(Action::FreeDisk { depot })),
             (Theme::Depots, _) => crash(rng, site),
-            (Theme::Roots, 0 | 1) => once(Action::Depose),
+            (Theme::Roots, 0) => once(Action::Depose),
+            (Theme::Roots, 1 | 2) => {
+                once(Action::Isolate { root: rng.usize(0..self.roots), millis: rng.i64(100..20_000) })
+            }
             (Theme::Roots, _) => crash(rng, root),
             (Theme::Links, 0) => once(Action::Reset { node: pick(rng, &nodes) }),
             (Theme::Links, 1 | 2) => (Action::cut(site, None), Some(Action::Mend { node: site })),

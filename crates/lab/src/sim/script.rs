@@ -150,7 +150,7 @@ impl Script {
         let world = self.world()?;
         let add =
             |a: Traffic, b: Traffic| Traffic { report: a.report + b.report, rebalance: a.rebalance + b.rebalance, ..a };
-        let gates = world.control.roots.iter().filter_map(|root| Some(root.gate.as_ref()?.traffic()));
+        let gates = world.control.roots.iter().filter_map(|root| Some(root.sessions.as_ref()?.traffic()));
         let hubs = world.relays.iter().filter_map(|relay| Some(relay.process.as_ref()?.traffic()));
         let totals = [gates.fold(Traffic::default(), add), hubs.fold(Traffic::default(), add)];
         let before = std::mem::replace(&mut self.counted, totals);

@@ -2,11 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Debug;
-use std::sync::Arc;
 
 use tiertrack_protocol::message::{DepotToHub, HubToDepot, HubToRoot, RootToHub};
 use tiertrack_protocol::wire::{Decoder, Message};
-use tiertrack_protocol::{Charter, Conn, Digest, Effect};
+use tiertrack_protocol::{Conn, Effect};
 
 use super::net::Arrival;
 use super::roster::Node;
@@ -40,34 +39,6 @@ where
     }
 }
 
-/// Every charter that a root has sent, since a later link may name it.
-#[derive(Default)]
-pub struct Charters(BTreeMap<Digest, Arc<Charter>>);
-
-impl Charters {
-    pub fn offer(&self, decoder: &mut Decoder<RootToHub>) {
-        decoder.offer(self.0.values().cloned());
-    }
-
-    pub fn note(&mut self, message: &RootToHub) {
-        if let RootToHub::Places(places) = message {
-            let charters = places.iter().filter_map(|(_, place)| place.as_ref()?.charter.clone());
-            self.0.extend(charters.map(|charter| (charter.digest, charter)));
-        }
-    }
-}
-
-impl Tap<RootToHub> {
-    fn read_with(&mut self, charters: &mut Charters, node: Node, effect: &Effect) -> Vec<RootToHub> {
-        if let Effect::Send(conn, _) = effect {
-            self.0.get_mut(&(node, *conn)).into_iter().for_each(|decoder| charters.offer(decoder));
-        }
-        let messages = self.read(node, effect);
-        messages.iter().for_each(|message| charters.note(message));
-        messages
-    }
-}
-
 /// The messages in one effect.
 pub enum Sent {
     Depot(Vec<DepotToHub>),
@@ -85,14 +56,13 @@ pub struct Tracer {
     roots: Tap<RootToHub>,
     /// The same stream as it reaches a hub, whose reports are coded against the syncs in it.
     arrivals: Tap<RootToHub>,
-    charters: Charters,
 }
 
 impl Tracer {
     pub fn hear(&mut self, node: Node, arrival: &Arrival) {
         let (Node::Hub(_), Arrival::Received(conn, bytes)) = (node, arrival) else { return };
         let Some(reports) = self.hubs_up.0.get_mut(&(node, *conn)) else { return };
-        for message in self.arrivals.read_with(&mut self.charters, node, &Effect::Send(*conn, bytes.clone())) {
+        for message in self.arrivals.read(node, &Effect::Send(*conn, bytes.clone())) {
             if let RootToHub::Sync(sync) = message {
                 reports.note(&sync);
             }
@@ -108,7 +78,7 @@ impl Tracer {
             Node::Depot(_) | Node::Copy(_) => Sent::Depot(self.depots.read(node, effect)),
             Node::Hub(_) if conn % 2 == 0 => Sent::HubDown(self.hubs_down.read(node, effect)),
             Node::Hub(_) => Sent::HubUp(self.hubs_up.read(node, effect)),
-            Node::Root(_) => Sent::Root(self.roots.read_with(&mut self.charters, node, effect)),
+            Node::Root(_) => Sent::Root(self.roots.read(node, effect)),
         }
     }
 

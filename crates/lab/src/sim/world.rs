@@ -16,7 +16,6 @@ use super::action::Action;
 use super::clock::{Clock, EPOCH, Instant, NEVER};
 use super::control::{ControlRoom, Root};
 use super::copies::Copy;
-use super::gap::Gap;
 use super::hostile::Forger;
 use super::ingress::Ingress;
 use super::net::{Arrival, Host, Net};
@@ -37,6 +36,7 @@ pub struct Relay {
 enum Due {
     Network,
     Commit,
+    Heartbeat,
     Election,
     Ambush,
     Wake(Node),
@@ -55,6 +55,7 @@ pub struct World {
     pub copies: BTreeMap<usize, Copy>,
     /// Rewrites one node's messages. The promises are then not checked, since they assume honest nodes.
     pub forger: Option<Forger>,
+    pub faulted_at: Option<Instant>,
     pub oracle: Oracle,
     pub progress: Progress,
     pub root_backup: Option<RootBackup>,
@@ -69,18 +70,20 @@ pub struct World {
     election_at: Instant,
     /// When all windows are next checked, and not only those shown by default.
     audit_at: Instant,
-    ingress: Ingress,
+    pub ingress: Ingress,
     reports: Tap<DepotToHub>,
     tracer: Option<Tracer>,
 }
 
 impl World {
+    /// In a test, setting `TRACE` turns the trace on.
     pub fn new(plan: Plan, trace: bool) -> Result<World> {
+        let trace = trace || (cfg!(test) && std::env::var_os("TRACE").is_some());
         let mut rng = Rng::with_seed(plan.seed);
         let queries = plan.questions.iter().map(|(name, question)| (name.clone(), question.text())).collect();
         let catalog = Box::new(Catalog::found(&plan.roster.fleet(), &queries)?);
         let founding = Command::Found { catalog, tuning: plan.tuning, admin: [255; 32], time: EPOCH };
-        let roots = (0..plan.roots).map(|_| Root::start(Clock::new(&mut rng, plan.true_clocks), 0)).collect();
+        let roots = (0..plan.roots).map(|_| Root::off(Clock::new(&mut rng, plan.true_clocks))).collect();
         let mut world = World {
             now: 0,
             net: Net::new(rng.fork(), plan.weather),
@@ -89,6 +92,7 @@ impl World {
             sites: Vec::new(),
             copies: BTreeMap::new(),
             forger: None,
+            faulted_at: None,
             oracle: Oracle::new(plan.roster.clone(), &plan.questions),
             progress: Progress::default(),
             root_backup: None,
@@ -142,6 +146,10 @@ impl World {
                     self.net.advance(self.now).map_or(Ok(()), |(node, arrival)| self.step(node, arrival))?
                 }
                 Due::Commit => self.commit()?,
+                Due::Heartbeat => {
+                    let effects = self.control.send_heartbeats(self.now);
+                    self.perform_at_roots(effects)?;
+                }
                 Due::Election => self.elect()?,
                 Due::Ambush => self.sprung.take().map_or(Ok(()), |(_, action)| self.act(action))?,
                 Due::Wake(node) => self.step(node, Arrival::Tick)?,
@@ -153,6 +161,9 @@ impl World {
     pub fn start(&mut self, node: Node) -> Result<()> {
         let (now, was) = (self.now, self.net.host(node));
         self.net.set_host(now, node, Host::Up);
+        if let Node::Root(root) = node {
+            self.control.roots[root].is_paused = false;
+        }
         match node {
             _ if was == Host::Up => {}
             _ if was == Host::Paused => *self.wake_at(node) = now + self.rng.i64(0..2),
@@ -167,12 +178,11 @@ impl World {
                 let roots = (0..self.plan.roots).map(|root| Node::Root(root).route()).collect();
                 relay.process = Some(Hub::new(hub::Config { roots, run: self.rng.u64(..) }, relay.clock.now(now)));
                 relay.wake_at = now;
-                self.ingress.started(now, hub);
             }
             Node::Root(root) => {
                 let root = &mut self.control.roots[root];
                 root.clock.restart(&mut self.rng, now);
-                *root = Root::start(root.clock, now);
+                *root = Root::start(root.clock, now, self.rng.u64(..));
             }
         }
         Ok(())
@@ -190,7 +200,7 @@ impl World {
             Node::Depot(depot) => self.sites[depot].stop(),
             Node::Copy(depot) => self.copy(depot).stop(),
             Node::Hub(hub) => self.relays[hub].process = None,
-            Node::Root(root) => self.control.roots[root].gate = None,
+            Node::Root(root) => self.control.roots[root].sessions = None,
         }
     }
 
@@ -242,6 +252,7 @@ impl World {
             }
         };
         consider(self.control.next_commit(), Due::Commit);
+        consider(self.control.heartbeat_at, Due::Heartbeat);
         consider(self.election_at, Due::Election);
         consider(self.sprung.map_or(NEVER, |sprung| sprung.0), Due::Ambush);
         self.control.roots.iter().enumerate().for_each(|(no, root)| consider(root.wake_at, Due::Wake(Node::Root(no))));
@@ -266,6 +277,9 @@ impl World {
     fn suspend(&mut self, node: Node, host: Host) {
         self.net.set_host(self.now, node, host);
         *self.wake_at(node) = NEVER;
+        if let Node::Root(root) = node {
+            self.control.roots[root].is_paused = true;
+        }
         if self.control.leader.map(Node::Root) == Some(node) {
             self.lose_leader();
         }
@@ -283,9 +297,8 @@ impl World {
             Node::Hub(hub) => {
                 let process = self.relays[hub].process.as_mut().expect("only a running hub is stepped");
                 let effects = process.step(now, arrival.event());
-                let verdict = self.ingress.count(self.now, hub, &process.status(), &arrival, &effects.actions);
+                let verdict = self.ingress.count(self.now, hub, &arrival, &effects.actions);
                 self.unless_lied_to(verdict)?;
-                self.oracle.gaps.extend(self.ingress.is_over_in_a_crash_loop.then_some(Gap::OverLimitInCrashLoop));
                 effects
             }
             Node::Depot(depot) => {
@@ -339,17 +352,18 @@ impl World {
         Ok(())
     }
 
+    fn perform_at_roots(&mut self, effects: Vec<(usize, Effects)>) -> Result<()> {
+        effects.into_iter().try_for_each(|(root, effects)| self.perform(Node::Root(root), effects))
+    }
+
     fn commit(&mut self) -> Result<()> {
         let proposal = self.control.take_committed().expect("one was due");
         let asked_at = if let Command::Admin { time, .. } = proposal.command { time } else { 0 };
         match &proposal.command {
-            Command::Tick { .. } => self.postpone_limits(),
-            command => self.note(format_args!("commit {:.100}", format!("{command:?}"))),
+            Command::Tick { .. } => {}
+            command => self.note(format_args!("commit {:.400}", format!("{command:?}"))),
         }
-        if let Command::Heard { message, .. } = &proposal.command
-            && is_move(message)
-            && self.sprung.is_none()
-        {
+        if proposal.command.message().is_some_and(is_move) && self.sprung.is_none() {
             self.sprung = self.ambushes.pop().map(|(within, action)| (self.now + self.rng.i64(0..=within), action));
         }
         let applied = self.control.apply(proposal.command);
@@ -362,9 +376,8 @@ impl World {
                 self.follow_fleet()?;
             }
         }
-        if let Some((leader, effects)) = self.control.announce(self.now, applied) {
-            self.perform(Node::Root(leader), effects)?;
-        }
+        let effects = self.control.announce(self.now, applied);
+        self.perform_at_roots(effects)?;
         let all_windows = self.now >= self.audit_at;
         if all_windows {
             self.audit_at = self.now + 8000 + self.now / 50;
@@ -372,26 +385,19 @@ impl World {
         self.look(all_windows)
     }
 
-    /// Elects any root that is running, if most are. Earlier leaders then learn that they are not.
+    /// Elects any root that is running, if most are.
     fn elect(&mut self) -> Result<()> {
         let running: Vec<_> =
-            (0..self.plan.roots).filter(|&root| self.net.host(Node::Root(root)) == Host::Up).collect();
+            (0..self.plan.roots).filter(|&root| self.control.roots[root].is_in_touch(self.now)).collect();
         self.election_at = self.now + self.rng.i64(300..1500);
         if running.len() * 2 <= self.plan.roots || self.control.next_commit() != NEVER && self.control.leader.is_none()
         {
             return Ok(());
         }
-        for &root in &running {
-            if self.control.leader != Some(root) && self.control.roots[root].gate.take().is_some() {
-                self.net.set_host(self.now, Node::Root(root), Host::Dead);
-                self.net.set_host(self.now, Node::Root(root), Host::Up);
-            }
-        }
         if self.control.leader.is_none() {
             let leader = running[self.rng.usize(0..running.len())];
             self.note(format_args!("r{leader} leads"));
-            let effects = self.control.elect(self.now, leader)?;
-            self.perform(Node::Root(leader), effects)?;
+            self.control.elect(self.now, leader)?;
             self.survey_paths();
         }
         Ok(())
@@ -409,24 +415,16 @@ impl World {
             self.sites.push(Site::new(&mut self.rng, &self.plan, &roster, depot));
             self.start(Node::Depot(depot))?;
         }
-        self.ingress.divide(self.now, self.plan.tuning, &roster, &self.control.state.status());
+        self.ingress.set_limit(self.now, self.plan.tuning, roster.working_hubs().count());
         self.survey_paths();
         Ok(())
-    }
-
-    fn postpone_limits(&mut self) {
-        let leader = self.control.leader.map(Node::Root);
-        for hub in 0..self.relays.len() {
-            if !leader.is_some_and(|leader| self.net.is_clear(Node::Hub(hub), leader)) {
-                self.ingress.postpone_limit(self.now, hub);
-            }
-        }
     }
 }
 
 fn is_move(message: &HubToRoot) -> bool {
     match message {
         HubToRoot::Report(report) => !report.parked.is_empty(),
-        other => matches!(other, HubToRoot::Lookup(_) | HubToRoot::Adopt(_)),
+        HubToRoot::Presence(changes) => changes.iter().any(|it| it.link.is_some_and(|link| link.request.is_some())),
+        other => matches!(other, HubToRoot::Adopt(_)),
     }
 }

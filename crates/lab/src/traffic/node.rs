@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use tiertrack::workload::sensors::DepotTrace;
 use tiertrack_protocol::depot::{Depot, Incoming};
 use tiertrack_protocol::hub::Hub;
-use tiertrack_protocol::root::{Gate, State};
+use tiertrack_protocol::root::{Solo, State};
 use tiertrack_protocol::{Conn, Effect, Effects, Event, Now, Peer, Traffic};
 use tiertrack_query::{Log, MemoryLog, Millis, Time};
 
@@ -34,7 +34,7 @@ pub enum Machine {
     /// With its sensors, and when they next read.
     Depot(Box<Depot<MemoryLog>>, DepotTrace, Millis),
     Hub(Box<Hub>),
-    Root(Box<Gate>, Box<State>, Option<Tape>),
+    Root(Box<Solo>, Box<State>, Option<Tape>),
 }
 
 pub struct Node {
@@ -62,7 +62,7 @@ impl Node {
         match &self.machine {
             Machine::Depot(..) => Traffic::default(),
             Machine::Hub(hub) => hub.traffic(),
-            Machine::Root(gate, ..) => gate.traffic(),
+            Machine::Root(root, ..) => root.traffic(),
         }
     }
 
@@ -94,14 +94,8 @@ impl Node {
         let Effects { actions, wake_at } = match &mut self.machine {
             Machine::Depot(depot, ..) => depot.step(now(at), event),
             Machine::Hub(hub) => hub.step(now(at), event),
-            Machine::Root(gate, state, tape) => {
-                let (commands, mut effects) = gate.step(now(at), state, event);
-                for command in commands {
-                    tape.iter_mut().for_each(|tape| tape.note(at, &command));
-                    let applied = state.apply(command);
-                    effects.actions.extend(gate.applied(now(at), state, applied).actions);
-                }
-                effects
+            Machine::Root(root, state, tape) => {
+                root.step(now(at), state, event, |command| tape.iter_mut().for_each(|tape| tape.note(at, command)))
             }
         };
         if let Some(taps) = &mut self.taps {

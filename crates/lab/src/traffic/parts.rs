@@ -10,7 +10,6 @@ use tiertrack_protocol::wire::{Decoder, Encoder, Message};
 use tiertrack_protocol::{Conn, Cursor, Effect};
 
 use super::node::Machine;
-use crate::sim::tap::Charters;
 
 /// Messages and bytes, by name.
 pub type Parts = BTreeMap<String, (i64, i64)>;
@@ -105,7 +104,6 @@ pub fn add(parts: &mut Parts, name: String, (messages, bytes): (i64, i64)) {
 #[derive(Default)]
 pub struct Taps {
     pub parts: Parts,
-    charters: Charters,
     from_depots: HashMap<Conn, Tap<DepotToHub>>,
     from_hubs: HashMap<Conn, Tap<HubToRoot>>,
     to_depot: HashMap<Conn, Tap<HubToDepot>>,
@@ -119,7 +117,6 @@ impl Taps {
             Machine::Hub(_) if conn % 2 == 1 => {
                 let up = self.from_hubs.entry(conn).or_default();
                 for message in self.to_hub.entry(conn).or_default().hear(bytes, &mut self.parts) {
-                    self.charters.note(&message);
                     if let RootToHub::Sync(sync) = message {
                         up.decoder.note(&sync);
                         up.without.iter_mut().for_each(|encoder| encoder.note(&sync));
@@ -135,10 +132,7 @@ impl Taps {
         if let (Machine::Hub(_), Effect::Send(conn, bytes)) = (machine, effect)
             && conn % 2 == 1
         {
-            let messages = self.from_hubs.entry(*conn).or_default().hear(bytes, &mut self.parts);
-            if messages.iter().any(|message| matches!(message, HubToRoot::Holding(_))) {
-                self.charters.offer(&mut self.to_hub.entry(*conn).or_default().decoder);
-            }
+            self.from_hubs.entry(*conn).or_default().hear(bytes, &mut self.parts);
         }
     }
 }

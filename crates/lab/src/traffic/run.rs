@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use tiertrack::workload::sensors::Traces;
-use tiertrack_protocol::root::{Command, Gate, State};
+use tiertrack_protocol::root::{Command, Solo, State};
 use tiertrack_protocol::{Route, Tuning, depot, hub};
 use tiertrack_query::{Catalog, Fleet, MemoryLog, Millis, Queries, Within};
 
@@ -163,7 +163,7 @@ impl World {
             let machine = hub::Hub::new(hub::Config { roots: vec![route("root")], run: rng.random() }, now(0));
             nodes.push(Node::new(&hub.name, Machine::Hub(Box::new(machine)), args.parts));
         }
-        nodes.push(Node::new("root", Machine::Root(Box::new(Gate::new(1, now(0))), state, tape), args.parts));
+        nodes.push(Node::new("root", Machine::Root(Box::new(Solo::new(1, now(0), &state)), state, tape), args.parts));
         Ok(World { network: Network::new(&nodes), hubs: fleet.depots.len()..nodes.len() - 1, nodes })
     }
 

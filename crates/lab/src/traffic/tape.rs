@@ -92,11 +92,11 @@ fn thread_ms() -> f64 {
 }
 
 fn kind(command: &Command) -> &'static str {
-    match command {
-        Command::Tick { .. } => "tick",
-        Command::Heard { message: HubToRoot::Report(report), .. } if !report.parked.is_empty() => "parking",
-        Command::Heard { message: HubToRoot::Report(_), .. } => "report",
-        Command::Heard { message: HubToRoot::Adopt(_), .. } => "adoption",
+    match command.message() {
+        None if matches!(command, Command::Tick { .. }) => "tick",
+        Some(HubToRoot::Report(report)) if !report.parked.is_empty() => "parking",
+        Some(HubToRoot::Report(_)) => "report",
+        Some(HubToRoot::Adopt(_)) => "adoption",
         _ => "other",
     }
 }

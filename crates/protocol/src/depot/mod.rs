@@ -4,15 +4,13 @@
 //! and the depot recomputes its state there from the log. That is why replay cannot overlap what was already counted.
 
 mod counted;
-mod dialer;
 mod intake;
 mod numbering;
+mod parents;
 mod retirement;
-mod search;
 mod session;
 mod snapshots;
 mod suspicion;
-mod vigil;
 mod witness;
 
 use std::io;
@@ -22,15 +20,15 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{Floor, Layout, Log, Millis, SensorNo, Time, is_gone};
 
 use self::counted::Counted;
-use self::dialer::Dialer;
 pub use self::intake::{Incoming, IntakeError, Receipt};
 use self::numbering::Numbering;
+use self::parents::Parents;
 use self::session::Session;
 use self::snapshots::Snapshots;
 use self::suspicion::Suspicion;
 use crate::clock::{LogClock, PeerClock};
 use crate::io::Outbox;
-use crate::message::{DepotToHub, HubPulse, HubToDepot, ProcessId, Welcome};
+use crate::message::{DepotToHub, HubPulse, HubToDepot, Need, ProcessId, Welcome};
 use crate::{Charter, Conn, Cursor, Effects, Event, Horizon, Leeway, Now, Route, validate};
 
 /// A depot may report coverage this far past its last write, and after a restart logs nothing within it. With a batch
@@ -41,8 +39,6 @@ const FIRST_WAIT: Millis = 5000;
 const RESTART_WAIT: Millis = 1500;
 /// Long enough to dial a hub over a cellular link, and hear from it whether the clock has jumped.
 const CLOCK_WAIT: Millis = 2500;
-/// The longest round trip after which the hub's clock is known well enough to confirm in by.
-const TIMELY: Millis = 450;
 /// Coverage this old may be shown as stale, even by a root whose clock is a little behind.
 const UNVOUCHED: Millis = 8000;
 /// How often to see whether the log can be trimmed.
@@ -118,7 +114,7 @@ pub struct Depot<L> {
     root_time: Time,
     trim_at: Millis,
     suspicion: Suspicion,
-    dialer: Dialer,
+    parents: Parents,
     session: Option<Session>,
     snapshots: Snapshots,
     /// A cursor from which it cannot report, because that would need readings that are gone.
@@ -147,7 +143,7 @@ impl<L: Log> Depot<L> {
             root_time: -1,
             trim_at: now.mono + TRIM_EVERY,
             suspicion: Suspicion::new(now, log.last_time()),
-            dialer: Dialer::new(
+            parents: Parents::new(
                 config.boot as ProcessId,
                 config.hubs,
                 now.mono + if note.is_some() { RESTART_WAIT } else { FIRST_WAIT },
@@ -202,7 +198,7 @@ impl<L: Log> Depot<L> {
 
     pub fn status(&self, now: Now) -> Status {
         Status {
-            hub: self.dialer.active_hub().map(str::to_owned),
+            hub: self.parents.active_hub().map(str::to_owned),
             log_time: self.clock.at(now),
             confirmed: (self.confirmed >= 0).then_some(self.confirmed),
             totals_saved_to: self.snapshots.saved_to(),
@@ -215,7 +211,7 @@ impl<L: Log> Depot<L> {
             // The next welcome starts again from what is on disk.
             self.note_failure(&error, "cannot report");
             self.fault = Some(error.to_string());
-            self.dialer.give_up(now.mono, &mut self.out);
+            self.parents.give_up(now.mono, &mut self.out);
         }
         self.testify(now.mono);
         if let Err(error) = self.snapshots.save_if_due(&mut self.log, self.confirmed) {
@@ -223,46 +219,40 @@ impl<L: Log> Depot<L> {
         }
         self.trim_if_due(now);
         let charter = self.charter().map(|charter| charter.digest);
-        let dial_at = self.dialer.tick(now.mono, charter, &mut self.out);
-        self.session.take_if(|session| Some(session.conn) != self.dialer.active());
+        let dial_at = self.parents.tend(now.mono, charter, &mut self.out);
+        self.session.take_if(|session| Some(session.conn) != self.parents.active());
         let work_at = |session: &Session| session.witness.is_busy().then_some(now.mono).or(session.due_at(now.mono));
         let report_at = self.session.as_ref().and_then(work_at);
         self.out.finish(dial_at.min(report_at.unwrap_or(Millis::MAX)).max(now.mono + 1))
     }
 
     fn handle(&mut self, now: Now, event: Event) -> io::Result<()> {
-        self.dialer.expire(now.mono, &mut self.out);
+        let charter = self.charter().map(|charter| charter.digest);
         match event {
             Event::Tick => {}
             Event::Accepted(conn, _) => self.out.close(conn),
-            Event::Connected(conn) => self.dialer.connected(now.mono, conn, &mut self.out),
-            Event::Stalled(conn, stalled) => self.dialer.stalled(conn, stalled),
-            Event::Closed(conn) => self.dialer.closed(now.mono, conn),
+            Event::Connected(conn) => self.parents.connected(now.mono, conn, charter, &mut self.out),
+            Event::Reached(conn) => self.parents.reached(conn, &mut self.out),
+            Event::Closed(conn) => self.parents.closed(conn),
             Event::Received(conn, bytes) => {
-                for message in self.dialer.receive(now.mono, conn, bytes, &mut self.out) {
+                for message in self.parents.receive(now.mono, conn, bytes, &mut self.out) {
                     if let Err(why) = validate::from_hub_to_depot(&message, Horizon(now.wall)) {
                         tracing::error!(why, "closing the link to a hub");
-                        self.dialer.hang_up(now.mono, conn, &mut self.out);
+                        self.parents.hang_up(now.mono, conn, &mut self.out);
                     }
                     // What came after a message that closed the link is not heard.
-                    if self.dialer.has(conn) {
+                    if self.parents.has(conn) {
                         self.hear(now, conn, message)?;
                     }
                 }
             }
         }
-        self.session.take_if(|session| Some(session.conn) != self.dialer.active());
+        self.session.take_if(|session| Some(session.conn) != self.parents.active());
         Ok(())
     }
 
     fn hear(&mut self, now: Now, conn: Conn, message: HubToDepot) -> io::Result<()> {
         match message {
-            HubToDepot::Welcome(welcome)
-                if self.suspects(now, conn, &welcome) || self.is_forgotten_copy(now, &welcome) =>
-            {
-                self.dialer.hang_up(now.mono, conn, &mut self.out);
-            }
-            HubToDepot::Welcome(welcome) if self.dialer.declines(now.mono, conn, &welcome, &mut self.out) => {}
             HubToDepot::Welcome(welcome) => self.welcomed(now, conn, *welcome)?,
             HubToDepot::Pulse(pulse) => {
                 self.pulsed(now, conn, pulse);
@@ -284,15 +274,30 @@ impl<L: Log> Depot<L> {
                     "another process is reporting with this depot's key; switch off the one that is a copy"
                 );
                 (self.is_copy, self.refused_at) = (true, now.mono);
+                self.parents.hang_up(now.mono, conn, &mut self.out);
             }
             HubToDepot::Retired => self.retire(conn)?,
-            HubToDepot::GoHome(home) => self.dialer.go_home(now.mono, &home, &mut self.out),
+            HubToDepot::Call if self.parents.active() == Some(conn) => {}
+            HubToDepot::Call => {
+                let charter = self.charter().map(|charter| charter.digest);
+                let can_come = self.session.as_ref().is_some_and(|session| !session.is_held_up);
+                let need = self.parents.need(now.mono, charter);
+                let need = if need == Need::Standby && can_come { Need::Called(charter) } else { need };
+                self.parents.ping(now.mono, conn, need, &mut self.out);
+            }
+            HubToDepot::CheckLinks(home) => self.parents.check_links(now.mono, home.as_ref(), &mut self.out),
+            HubToDepot::Released if self.parents.active() == Some(conn) => {
+                let need = Need::Seeking(self.charter().map(|charter| charter.digest));
+                self.parents.ping(now.mono, conn, need, &mut self.out);
+                self.session = None;
+            }
+            HubToDepot::Released => {}
         }
         Ok(())
     }
 
     fn pulsed(&mut self, now: Now, conn: Conn, pulse: HubPulse) {
-        self.dialer.pulsed(now.mono, conn, pulse);
+        self.parents.pulsed(now.mono, conn, pulse);
         self.set_clock(now, pulse);
         if let Some(session) = self.session.as_mut().filter(|session| session.conn == conn) {
             session.pulsed(now.mono, pulse);
@@ -333,12 +338,20 @@ impl<L: Log> Depot<L> {
     }
 
     fn welcomed(&mut self, now: Now, conn: Conn, welcome: Welcome) -> io::Result<()> {
-        let hub = self.session.take().filter(|session| session.conn == conn).map(|session| session.hub_clock());
-        let is_timely = hub.is_some() || self.dialer.waited(now.mono, conn).saturating_sub(welcome.waited) <= TIMELY;
-        let hub = hub.unwrap_or(PeerClock::new(welcome.pulse.clock, now.mono));
-        self.dialer.welcomed(now.mono, conn, &welcome, &mut self.out);
-        let charter = self.dialer.charter(conn, welcome.charter.clone()).or_else(|| self.charter().cloned());
-        let charter = charter.ok_or_else(|| io::Error::other("the hub sent no charter"))?;
+        self.parents.pulsed(now.mono, conn, welcome.pulse);
+        let Some((hub, is_timely)) = self.parents.clock(conn) else { return Ok(()) };
+        let own = self.charter().cloned();
+        let sent = self.parents.charter(conn, &welcome);
+        let Some(charter) = sent.or(own.clone().filter(|own| own.digest == welcome.digest)) else {
+            self.parents.ping(now.mono, conn, Need::Called(own.map(|own| own.digest)), &mut self.out);
+            return Ok(());
+        };
+        if self.suspects(now, conn, &welcome, &charter) || self.is_forgotten_copy(now, &welcome) {
+            self.parents.hang_up(now.mono, conn, &mut self.out);
+            return Ok(());
+        }
+        self.session = None;
+        self.parents.welcomed(now.mono, conn, &welcome, &mut self.out);
         let cursor = welcome.cursor;
         self.is_copy = false;
         // Restored roots cover less than they had confirmed.
@@ -371,7 +384,7 @@ impl<L: Log> Depot<L> {
         }
         let Some((session, opening)) = resumed else {
             tracing::warn!(covered_to = cursor.time, "the root covers readings that this disk does not have");
-            self.dialer.send(now.mono, conn, &DepotToHub::Lost { session: welcome.session }, &mut self.out);
+            self.parents.send(now.mono, conn, DepotToHub::Lost { session: welcome.session }, &mut self.out);
             return Ok(());
         };
 
@@ -379,7 +392,7 @@ impl<L: Log> Depot<L> {
         // A clock that waited out a pause would make a new report look old. The opening fetches a better one.
         self.pulsed(now, conn, HubPulse { hold: welcome.pulse.hold || !is_timely, ..welcome.pulse });
         // Only now, or the welcome's own pulse would pass for the answer to it.
-        self.dialer.send(now.mono, conn, &opening, &mut self.out);
+        self.parents.send(now.mono, conn, opening, &mut self.out);
         Ok(())
     }
 
@@ -424,7 +437,6 @@ impl<L: Log> Depot<L> {
         let session = self.session.as_mut().expect("it was there a moment ago");
         if is_too_soon {
             session.postpone(now.mono);
-            self.dialer.skipped_report(now.mono, session.conn);
             return Ok(());
         }
         if let Err(error) = sealing {
@@ -436,7 +448,7 @@ impl<L: Log> Depot<L> {
                 tracing::error!(%error, "cannot seal the log");
                 self.fault = Some(error.to_string());
                 session.await_beat(now.mono);
-                self.dialer.skipped_report(now.mono, session.conn);
+                session.is_held_up = true;
                 return Ok(());
             }
         }
@@ -445,7 +457,6 @@ impl<L: Log> Depot<L> {
         let limit = Counted::new(&self.log, &self.numbering.layout, from).limit(to.min(self.sealed), self.confirmed);
         if limit <= from.time {
             session.await_beat(now.mono);
-            self.dialer.skipped_report(now.mono, conn);
             return Ok(());
         }
         let report = session.report(now.mono, &self.log, to, limit);
@@ -456,7 +467,7 @@ impl<L: Log> Depot<L> {
         if report.behind && self.leans_on_earlier_boot(report.cursor.time)? {
             report.confirmed = 0;
         }
-        self.dialer.send(now.mono, conn, &DepotToHub::Report(report), &mut self.out);
+        self.parents.send(now.mono, conn, DepotToHub::Report(report), &mut self.out);
         Ok(())
     }
 
@@ -477,7 +488,7 @@ impl<L: Log> Depot<L> {
     fn testify(&mut self, mono: Millis) {
         let Some(session) = &mut self.session else { return };
         match session.testify(&self.log) {
-            Ok(Some(answer)) => self.dialer.send(mono, session.conn, &answer, &mut self.out),
+            Ok(Some(answer)) => self.parents.send(mono, session.conn, answer, &mut self.out),
             Ok(None) => {}
             Err(error) => self.note_failure(&error, "cannot answer a question"),
         }

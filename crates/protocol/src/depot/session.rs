@@ -13,6 +13,7 @@ use super::numbering::Numbering;
 use super::witness::Witness;
 use crate::clock::PeerClock;
 use crate::message::{DepotReport, DepotToHub, HubPulse, Welcome};
+use crate::timing::LONG_BACKLOG;
 use crate::tracks::merge_into;
 use crate::{Conn, Cursor, Leeway, Silence, Silent, Tracks, Tuning};
 
@@ -43,6 +44,8 @@ pub(super) struct Session {
     next_beat: Millis,
     hold: bool,
     has_reported: bool,
+    /// It is catching up or cannot seal its log, so it would be no more current at another hub.
+    pub is_held_up: bool,
     pub witness: Witness,
 }
 
@@ -76,6 +79,7 @@ impl Session {
             next_beat: welcome.pulse.clock,
             hold: false,
             has_reported: false,
+            is_held_up: false,
             witness: Witness::default(),
             numbering,
             evaluator,
@@ -153,7 +157,17 @@ impl Session {
         if self.numbering.layout.version > old.version {
             entries = self.evaluator.backfill(log, old.version)?;
         }
-        let step = self.evaluator.advance(log, to.min(limit), STEP_ENTRIES, STEP_READINGS)?;
+        let mut step = self.evaluator.advance(log, to.min(limit), STEP_ENTRIES, STEP_READINGS)?;
+        // Only a long backlog may keep a depot stale, so the step that would leave a short one takes that too.
+        if (old.time + 1..=self.evaluator.time()).contains(&(to - LONG_BACKLOG))
+            && self.evaluator.time() < to.min(limit)
+        {
+            let rest = self.evaluator.advance(log, to.min(limit), 2 * STEP_ENTRIES, STEP_READINGS)?;
+            rest.entries
+                .into_iter()
+                .for_each(|(key, span)| merge_into(&mut step.entries, key, measures[key.id as usize].rule, span));
+            (step.counted, step.newest) = (step.counted + rest.counted, step.newest.max(rest.newest));
+        }
         for (key, span) in step.entries {
             merge_into(&mut entries, key, measures[key.id as usize].rule, span);
         }
@@ -180,13 +194,23 @@ impl Session {
         self.silent.apply(&silent);
 
         let (behind, hub_time) = (time < to, self.hub.at(mono));
-        (self.hold, self.has_reported) = (behind, true);
+        (self.hold, self.is_held_up, self.has_reported) = (behind, behind, true);
         if !behind {
             self.await_beat(mono);
         }
         // A step of a catch-up vouches only for the moment that it reaches.
         let confirmed = (hub_time - (to - time)).div_euclid(GRAIN) * GRAIN;
-        Ok(DepotReport { cursor: self.cursor, confirmed, beats, changes, entries, silent, loan: self.loan, behind })
+        Ok(DepotReport {
+            cursor: self.cursor,
+            confirmed,
+            beats,
+            changes,
+            entries,
+            silent,
+            loan: self.loan,
+            behind,
+            wants_pulse: false,
+        })
     }
 }
 

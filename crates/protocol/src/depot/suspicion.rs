@@ -7,7 +7,7 @@ use tiertrack_query::{Log, Millis, Time};
 
 use super::Depot;
 use crate::message::Welcome;
-use crate::{Conn, Now};
+use crate::{Charter, Conn, Now};
 
 /// More than any time zone. A log time can never be taken back.
 const GREATEST_LEAP: Millis = 25 * 3_600_000;
@@ -33,8 +33,8 @@ impl Suspicion {
 
 impl<L: Log> Depot<L> {
     /// Whether to hang up on this welcome for now.
-    pub(super) fn suspects(&mut self, now: Now, conn: Conn, welcome: &Welcome) -> bool {
-        let (why, patience) = if self.lacks_sensors(welcome) {
+    pub(super) fn suspects(&mut self, now: Now, conn: Conn, welcome: &Welcome, charter: &Charter) -> bool {
+        let (why, patience) = if self.lacks_sensors(charter, welcome.lineage) {
             ("it lacks sensors that another hub brought", LAYOUT_PATIENCE)
         } else if self.leaps(now, welcome) {
             ("it is over a day ahead of this depot's log and clock", LEAP_PATIENCE)
@@ -54,10 +54,9 @@ impl<L: Log> Depot<L> {
     /// a report under its layout would cover them without counting them.
     ///
     /// Roots that were restored from a backup may never hear of them, so their word has to be taken.
-    fn lacks_sensors(&self, welcome: &Welcome) -> bool {
-        self.note.as_ref().zip(welcome.charter.as_ref()).is_some_and(|(note, charter)| {
-            note.lineage == welcome.lineage && charter.layout.sensors.len() < note.charter.layout.sensors.len()
-        })
+    fn lacks_sensors(&self, charter: &Charter, lineage: u64) -> bool {
+        let note = self.note.as_ref().filter(|note| note.lineage == lineage);
+        note.is_some_and(|note| charter.layout.sensors.len() < note.charter.layout.sensors.len())
     }
 
     /// Whether it would carry the log far beyond any time that the depot knows of. An empty log has nothing to lose.

@@ -1,111 +1,58 @@
-//! Depots that have just arrived, and when to tell the root about them.
-//!
-//! They come in crowds, after a storm or another hub's death. Each message about them carries about as much for forty
-//! as for one, so the hub waits for a lull, but not for long: this wait is most of the recovery time.
+//! Depots that have just arrived: asks the root for those that are not yet members, and then reports them all.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use tiertrack_query::{Millis, Span, Spans};
 
 use super::Hub;
-use super::uplink::RETRY;
+use super::schedule::Crowd;
 use crate::charter::by_cell;
 use crate::message::{Adoption, CohortId, HubToRoot};
 use crate::tracks::merge_into;
 
-/// The lull that ends a crowd, when everybody is accounted for and when not; and the longest that the first one waits.
-const SHORT_LULL: Millis = 15;
-const LULL: Millis = 300;
-const LONGEST_WAIT: Millis = 1200;
-/// The same for depots whose coverage is this old. They are soon stale, so they do not wait for those who lost a packet.
-const AT_RISK: Range<Millis> = 3000..10_000;
-const BRISK_LULL: Millis = 120;
-const BRISK_WAIT: Millis = 400;
-/// Depots that were never covered are not recovering from anything, and a whole fleet may be starting.
-const NEWCOMER_LULL: Millis = 1500;
-const NEWCOMER_WAIT: Millis = 6000;
-/// Stragglers go no more often than this, or the longer time if budget is short. The last of them ends the recovery.
-const SPACING: Millis = 100;
-const THRIFTY_SPACING: Millis = 500;
-/// About how long the root takes to give 30,000 depots their charters.
-const LONGEST_BUSY: Millis = 10_000;
-
 #[derive(Default)]
 pub(super) struct Arrivals {
-    /// When the first and the last of the current crowd came.
-    crowd: Option<(Millis, Millis)>,
-    flushed_at: Millis,
-    pub looked_up_at: Millis,
-    /// After a slow lookup, the root is taken to be busy for as long again.
-    pub busy_until: Millis,
+    pub crowd: Crowd,
     /// How many depots are thought to be left in each cohort that some have come from.
     pub peers: BTreeMap<Option<CohortId>, u32>,
 }
 
-impl Arrivals {
-    pub fn note(&mut self, clock: Millis) {
-        self.crowd = Some((self.crowd.map_or(clock, |crowd| crowd.0), clock));
-    }
-
-    pub fn answered(&mut self, clock: Millis) {
-        self.busy_until = clock + (clock - self.looked_up_at).min(LONGEST_BUSY);
-    }
-}
-
 impl Hub {
-    /// Asks the root for the depots that are not yet members, or reports those that are. Returns when to call again.
+    /// Returns when to call again.
     pub(super) fn adopt_if_due(&mut self) -> Millis {
-        let Some((first, last)) = self.arrivals.crowd else { return Millis::MAX };
+        if self.arrivals.crowd.due_at(true, false).is_none() {
+            return Millis::MAX;
+        }
         let mut groups: BTreeMap<Option<CohortId>, u32> = BTreeMap::new();
-        let mut is_at_risk = false;
+        let mut are_newcomers = true;
         for quote in self.members.values().filter_map(|member| member.quote.as_ref()) {
             *groups.entry(quote.cohort).or_default() += 1;
-            is_at_risk |= self.wall_offset.is_some_and(|offset| AT_RISK.contains(&(self.clock + offset - quote.time)));
+            are_newcomers &= quote.time < 0;
         }
+        // A whole cohort moves without values, which costs next to nothing, so a large part of one waits for the rest.
         let is_whole = |(from, count): (&Option<CohortId>, &u32)| self.arrivals.peers.get(from) == Some(count);
-        let are_all_in = groups.iter().all(is_whole) && !self.is_expecting();
-        let (lull, wait) = if are_all_in {
-            (SHORT_LULL, LONGEST_WAIT)
-        } else if groups.len() == 1 && groups.contains_key(&None) {
-            (NEWCOMER_LULL, NEWCOMER_WAIT)
-        } else if is_at_risk {
-            (BRISK_LULL, BRISK_WAIT)
-        } else {
-            (LULL, LONGEST_WAIT)
-        };
-        // The rest of a cohort moves without values, which costs next to nothing.
-        let is_cheap = are_all_in && !groups.is_empty() && !self.rhythm.is_throttled();
-        let spacing = if is_cheap || self.has_spare_budget() { SPACING } else { THRIFTY_SPACING };
-        let due = (last + lull).min(first + wait).max(self.arrivals.flushed_at + spacing);
+        let is_part = |group @ (_, &count)| count > 1 && !is_whole(group);
+        let is_patient = are_newcomers && !groups.iter().all(is_whole);
+        let is_complete = !self.is_expecting() && (is_patient || !groups.iter().any(is_part));
+        let due = self.arrivals.crowd.due_at(is_complete, is_patient).unwrap_or(Millis::MAX);
         if due > self.clock {
             return due;
         }
-        if self.term().is_none() || !self.uplink.is_idle() {
-            return self.clock + RETRY;
-        }
-
-        // Nothing can be reported until this adoption is answered, so those of the last one go first.
-        if self.rhythm.has_newcomers {
+        // Nothing can be reported until an adoption is answered, so the depots of the last one go first.
+        if self.schedule.is_hurried() && !groups.is_empty() {
             self.report_if_due();
         }
-        (self.arrivals.crowd, self.arrivals.flushed_at) = (None, self.clock);
-        self.rhythm.hurry();
+        if self.term.is_none() || !self.uplink.is_free() {
+            return Millis::MAX;
+        }
+        self.arrivals.crowd.sent(self.clock);
+        self.schedule.hurry();
         if !groups.is_empty() {
             let depots: u32 = groups.values().sum();
-            tracing::info!(
-                depots,
-                are_all_in,
-                gathered_ms = self.clock - first,
-                budget = self.uplink.governor.available(self.clock),
-                "asking the root for depots"
-            );
             let adoptions = groups.into_iter().map(|(from, count)| self.adoption(from, count)).collect();
-            self.uplink.send(&HubToRoot::Adopt(adoptions));
-            self.await_sync();
-        }
-        if !self.is_expecting() {
-            self.arrivals.peers.clear();
+            let bytes = self.uplink.send(&HubToRoot::Adopt(adoptions), &mut self.out);
+            tracing::info!(depots, bytes, is_complete, "asking the root for depots");
+            self.term = None;
         }
         Millis::MAX
     }

@@ -6,9 +6,9 @@ use tiertrack_query::{DepotId, Fold, Key, Millis, Span};
 
 use super::Hub;
 use super::member::Member;
-use super::uplink::RETRY;
 use crate::inquiry::{PATIENCE, Question, Sample, Testimony};
 use crate::message::{HubToDepot, HubToRoot};
+use crate::timing::WIRED_LOSS;
 
 /// How long depots have to say which units they have. History may take all of [`PATIENCE`].
 const UNITS_WITHIN: Millis = 2000;
@@ -58,15 +58,13 @@ impl Hub {
             hearing.awaited.is_empty() || (is_units && clock - hearing.opened >= UNITS_WITHIN)
         };
         if let Some(index) = self.hearings.iter().position(is_over)
-            && self.has_root()
-            && self.uplink.is_idle()
             && self.has_spare_budget()
         {
             let Hearing { id, awaited, mut testimony, .. } = self.hearings.remove(index);
             testimony.missing.extend(awaited);
-            self.uplink.send(&HubToRoot::Tell { id, testimony });
+            self.uplink.send(&HubToRoot::Tell { id, testimony }, &mut self.out);
         }
-        if self.hearings.is_empty() { Millis::MAX } else { clock + RETRY }
+        if self.hearings.is_empty() { Millis::MAX } else { clock + WIRED_LOSS }
     }
 }
 

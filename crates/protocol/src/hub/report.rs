@@ -25,7 +25,7 @@ pub(super) struct Term {
     seq: u64,
     /// The root's copy.
     tracks: Tracks<Cell>,
-    /// A root that is silent for a few seconds is given up on, which bounds these.
+    /// Credit bounds these.
     in_flight: VecDeque<Sent>,
     honoured: u64,
 }
@@ -34,25 +34,12 @@ pub(super) struct Term {
 #[derive(Clone)]
 struct Sent {
     seq: u64,
-    at: Millis,
     cursors: Vec<(DepotId, Time)>,
 }
 
 impl Term {
     pub fn new(number: u64, tracks: Tracks<Cell>) -> Term {
         Term { number, seq: 0, tracks, in_flight: VecDeque::new(), honoured: 0 }
-    }
-
-    pub fn is_unacknowledged(&self) -> bool {
-        !self.in_flight.is_empty()
-    }
-
-    pub fn has_backlog(&self) -> bool {
-        self.in_flight.len() > 1
-    }
-
-    pub fn unacknowledged_since(&self) -> Option<Millis> {
-        self.in_flight.front().map(|report| report.at)
     }
 
     /// The cursors that are durable at the root, given the last report that it has applied.
@@ -66,8 +53,8 @@ impl Hub {
     /// The next report, unless it would say nothing.
     pub(super) fn compose(&mut self, beats: u32) -> Option<HubReport> {
         self.book.tally(&self.members, self.tuning);
-        let (contact, book, tuning) = (self.contact.as_ref()?, &self.book, self.tuning);
-        let (term, leavers) = (contact.term.as_ref()?, self.leavers());
+        let (root_clock, book, tuning) = (self.uplink.root_clock()?, &self.book, self.tuning);
+        let (term, leavers) = (self.term.as_ref()?, self.leavers());
 
         let (mut members, mut parked, mut merged, mut entries) = (Vec::new(), Vec::new(), Spans::new(), Spans::new());
         // A parked depot takes with it the allowance that its intervals use. The root does the same sum.
@@ -102,26 +89,26 @@ impl Hub {
         has_news.then(|| HubReport {
             term: term.number,
             seq: term.seq + 1,
-            stamp: contact.clock.at(self.clock),
+            stamp: root_clock.at(self.clock),
             beats,
             members,
             changes,
             entries,
             parked,
             grant: book.honoured,
-            ack_now: self.members.values().any(Member::must_hold),
+            ack_now: self.members.values().any(|member| member.must_hold() || member.behind),
         })
     }
 
     /// Makes the changes to this hub's copies that the root will make to its own.
     pub(super) fn take_as_sent(&mut self, report: &HubReport) {
-        let Some(term) = self.contact.as_mut().and_then(|contact| contact.term.as_mut()) else { return };
+        let Some(term) = &mut self.term else { return };
         term.tracks.jumps(report.beats, &report.changes).for_each(|(cell, jump)| self.book.note(cell, jump));
         let predicts = |cell| self.book.rule(cell).is_some_and(|rule| self.tuning.predicts(rule));
         term.tracks.advance(report.beats, &report.changes, predicts, |_, _, _| {});
         (term.seq, term.honoured) = (report.seq, report.grant);
         let cursors = report.members.iter().map(|news| (news.depot, news.cursor.time)).collect();
-        term.in_flight.push_back(Sent { seq: report.seq, at: self.clock, cursors });
+        term.in_flight.push_back(Sent { seq: report.seq, cursors });
         for news in &report.members {
             let member = self.members.get_mut(&news.depot).expect("the report was composed from it");
             member.told.direct.advance(0, &news.direct, |_| false, |_, _, _| {});
@@ -132,7 +119,7 @@ impl Hub {
             self.stop_hearing(depot);
             self.members.entry(depot).and_modify(|member| member.parking = true);
             self.parked_at = self.clock;
-            self.await_sync();
+            self.term = None;
         }
     }
 

@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Catalog, DepotId, HubId, LONGEST_FOR, Layout, Problems, Reviser, Time};
 
-use super::command::Mail;
+use super::hubs::Seat;
 use super::index::{DEPOTS_AT_ONCE, Index};
 use super::{Change, Depot, Outcome, State};
 use crate::answers::AuditEntry;
@@ -91,15 +91,12 @@ impl State {
             let layouts = self.index.layouts();
             self.index.issue_charters(&self.catalog, layouts, &self.tokens, &self.revoked);
         }
-        self.applied.administered = true;
-        for hub in 0..self.seats.len() {
-            if self.catalog.hubs[hub].retired {
-                self.applied.mail.extend(self.seats[hub].link.map(|link| (link, Mail::Close)));
-                self.seats[hub].leave();
-                self.orphan(hub as HubId);
-            } else if let Some(cohort) = self.seats[hub].cohort {
-                self.fence(cohort);
+        for hub in 0..self.seats.len() as HubId {
+            if self.catalog.hubs[hub as usize].retired {
+                self.dismiss(hub);
+                self.declare_down(hub, "it has left the fleet");
             }
+            self.void(hub);
         }
         outcome
     }
@@ -186,7 +183,7 @@ impl State {
         let index = Index::of(&self.catalog, layouts, &self.tokens, &self.revoked);
         let old = std::mem::replace(&mut self.index, index.into());
         self.depots.resize_with(self.catalog.depots.len(), Default::default);
-        self.seats.resize_with(self.catalog.hubs.len(), Default::default);
+        self.seats.resize(self.catalog.hubs.len(), Seat::new(self.now));
 
         let exists = |query| self.catalog.queries.contains_key(&query);
         for &query in old.groups.keys().filter(|&&query| !exists(query)) {

@@ -9,10 +9,8 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{Cell, DepotId, HubId, Millis, Time, Version};
 
 use super::allowance::Account;
-use super::command::Mail;
 use super::tenure::Tenure;
-use super::{LinkId, State, TICK};
-use crate::envelope::Spending;
+use super::{LinkId, State};
 use crate::message::{CohortId, Membership, RootToHub, Standing, Sync};
 use crate::shared::Shared;
 use crate::{Cursor, Tracks};
@@ -25,10 +23,10 @@ pub(super) struct Depot {
     pub tenure: Tenure,
     /// The hub that its last report came through.
     pub via: Option<HubId>,
-    /// The other hubs that have had a hand in it since it was last current, and at which tick. Any may be why it is late.
-    pub handled_by: Vec<(HubId, u64)>,
-    /// Until this tick it may be waiting at a throttled hub. That is only a guess, so it has to be renewed.
-    pub waiting_until: u64,
+    /// When it last confirmed in or was adopted, on the state's clock; and whether that was too long ago when its hub last
+    /// reported. They decide moves, and never what an answer shows.
+    pub heard_at: Millis,
+    pub is_overdue: bool,
     /// A lower bound on when it last confirmed in, and the epoch of the monotonic clock that this is on.
     pub confirmed: Option<(u64, Millis)>,
     pub reset_at: Option<Time>,
@@ -51,8 +49,8 @@ impl Default for Depot {
             standing,
             tenure: Tenure::default(),
             via: None,
-            handled_by: vec![],
-            waiting_until: 0,
+            heard_at: 0,
+            is_overdue: false,
             confirmed: None,
             reset_at: None,
             lost: vec![],
@@ -75,37 +73,6 @@ impl Depot {
     }
 }
 
-/// What the root knows of a hub by name.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Seat {
-    pub run: u64,
-    /// The cohort of that run.
-    pub cohort: Option<CohortId>,
-    pub link: Option<LinkId>,
-    /// In ticks.
-    pub linked_at: u64,
-    pub heard_at: u64,
-    /// When a report last moved a depot.
-    pub reported_at: u64,
-    pub recovering_until: u64,
-    pub throttled: bool,
-    /// Until when depots may be late because it was throttled; and whether it has said since that it is not.
-    pub slowing_until: u64,
-    pub has_caught_up: bool,
-    /// The root's copy of its account.
-    pub spent: Spending,
-}
-
-impl Seat {
-    pub fn leave(&mut self) {
-        self.link = None;
-    }
-
-    pub fn is_silent(&self, ticks: u64) -> bool {
-        ticks - self.heard_at >= if self.throttled { 3 } else { 1 } * SILENT_TICKS
-    }
-}
-
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Cohort {
     /// `None` for an orphan, whose intervals and cursors can never move again.
@@ -121,35 +88,14 @@ pub(super) struct Cohort {
     pub honoured: u64,
 }
 
-/// A hub that has said nothing for this long is not waited for.
-pub(super) const SILENT_TICKS: u64 = (15_000 / TICK) as u64;
-
 impl State {
-    pub(super) fn greet(&mut self, hub: HubId, link: LinkId, run: u64) {
-        if self.catalog.hubs[hub as usize].retired {
-            return self.applied.mail.push((link, Mail::Close));
-        }
-        let seat = &mut self.seats[hub as usize];
-        if let Some(older) = seat.link.replace(link).filter(|&older| older != link) {
-            self.applied.mail.push((older, Mail::Close));
-        }
-        (seat.linked_at, seat.heard_at, seat.throttled) = (self.ticks, self.ticks, seat.throttled && seat.run == run);
-        match seat.cohort {
-            Some(cohort) if seat.run == run => self.fence(cohort),
-            _ => {
-                seat.run = run;
-                self.orphan(hub);
-            }
-        }
-    }
-
     /// Parts a hub from its cohort. If it is still there, it starts again with an empty one.
     pub(super) fn orphan(&mut self, hub: HubId) {
         if let Some(old) = self.seats[hub as usize].cohort.take() {
             self.cohort(old).hub = None;
             self.fence(old);
         }
-        if self.seats[hub as usize].link.is_some() {
+        if self.seats[hub as usize].has_links() {
             let new = self.new_cohort(Some(hub));
             self.seats[hub as usize].cohort = Some(new);
             self.fence(new);
@@ -173,7 +119,7 @@ impl State {
     /// Whether the cohort can be expected to answer.
     pub(super) fn is_live(&self, cohort: &Cohort) -> bool {
         let seat = cohort.hub.map(|hub| &self.seats[hub as usize]);
-        seat.is_some_and(|seat| seat.link.is_some() && !seat.is_silent(self.ticks))
+        seat.is_some_and(|seat| seat.link.is_some() && !seat.is_down())
     }
 
     /// Voids every report in flight, by a term that no hub has seen, and tells the hub where things stand.
@@ -181,27 +127,41 @@ impl State {
         self.sync(id, false);
     }
 
-    /// A fence that says whether it `answers` the hub's own adoption.
-    pub(super) fn sync(&mut self, id: CohortId, answers: bool) {
+    /// A fence that the hub is not told of until the next [`super::Command::Resync`].
+    pub(super) fn void(&mut self, hub: HubId) {
+        if let Some(id) = self.seats[hub as usize].cohort {
+            self.new_term(id);
+            self.seats[hub as usize].is_owed_sync = true;
+        }
+    }
+
+    pub(super) fn resync(&mut self) {
+        let owed = self.seats.iter().filter(|seat| seat.is_owed_sync).filter_map(|seat| seat.cohort);
+        owed.collect::<Vec<_>>().into_iter().for_each(|id| self.fence(id));
+    }
+
+    fn new_term(&mut self, id: CohortId) -> u64 {
         self.serial += 1;
         let term = self.serial;
-        let cohort = self.cohort(id);
-        (cohort.term, cohort.seq) = (term, 0);
+        (self.cohort(id).term, self.cohort(id).seq) = (term, 0);
+        term
+    }
+
+    /// A fence that says whether it `answers` the hub's own adoption.
+    pub(super) fn sync(&mut self, id: CohortId, answers: bool) {
+        let (term, cohort) = (self.new_term(id), &self.cohorts[&id]);
         if cohort.hub.is_none() && cohort.members.is_empty() {
             self.cohorts.remove(&id);
             return;
         }
-        let cohort = &self.cohorts[&id];
-        let (Some(hub), Some(link)) = (cohort.hub, self.link_of(cohort)) else { return };
+        let Some(hub) = cohort.hub.filter(|_| self.link_of(cohort).is_some()) else { return };
         let membership = |&depot: &DepotId| {
             let standing = self.depots[depot as usize].standing.clone();
             let evicted = self.depots[depot as usize].evicted;
-            let is_new = self.depots[depot as usize].via != Some(hub);
             (
                 depot,
                 Membership {
                     charter_follows: false,
-                    is_new,
                     standing,
                     charter: self.index.charters[depot as usize].digest,
                     evicted,
@@ -218,11 +178,10 @@ impl State {
             tracks: cohort.tracks.clone(),
             grant: cohort.granted,
             grants: cohort.accounts.iter().map(|(&cell, account)| (cell, account.grant)).collect(),
-            budget: self.budget(),
-            throttled: self.seats[hub as usize].throttled,
-            spent: self.spent(hub),
+            share: self.limit().share(),
             revoked: self.revoked.iter().copied().collect(),
         };
-        self.applied.mail.push((link, Mail::Send(RootToHub::Sync(Box::new(sync)))));
+        self.seats[hub as usize].is_owed_sync = false;
+        self.tell(hub, RootToHub::Sync(Box::new(sync)));
     }
 }

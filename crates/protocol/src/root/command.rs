@@ -1,20 +1,21 @@
 //! The entries of the root's replicated log, and what applying one yields.
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Catalog, Fleet, FleetDiff, HubId, Problems, QueryId, QueryText, Time};
+use tiertrack_query::{Catalog, DepotId, Fleet, FleetDiff, HubId, Millis, Problems, QueryId, QueryText, Time};
 
+use super::LeaderClock;
+use crate::inquiry::{Question, Testimony};
 use crate::message::{HubToRoot, RootToHub};
-use crate::{Token, Tuning};
+use crate::{Conn, Token, Tuning};
 
-/// More than a routine report takes on the wire. A hub's first can take twenty times as much.
-const ORDINARY_BYTES: usize = 500;
+/// Names one run of one root's [`super::Sessions`]. It is random.
+pub type RootId = u64;
 
-/// Names one connection from a hub, across all leaders.
+/// Names one connection from a hub, across all roots.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkId {
-    /// Random, and new with each [`super::Gate`]. It also names the monotonic clock that the link's stamps are on.
-    pub epoch: u64,
-    pub conn: crate::Conn,
+    pub root: RootId,
+    pub conn: Conn,
 }
 
 /// Round-trips through postcard. It carries every time and random number that applying it needs.
@@ -32,42 +33,77 @@ pub enum Command {
         time: Time,
         change: Change,
     },
-    /// From the gate, every [`super::TICK`], with an estimate of each hub's IP bytes since the last.
+    /// Tells hubs of the operators' changes since the last of these.
+    Resync,
+    /// From the leader, which is `root`, every [`super::TICK`]. It `is_behind` if its earlier ticks are still waiting.
     Tick {
-        epoch: u64,
+        clock: LeaderClock,
+        root: RootId,
         time: Time,
-        traffic: Vec<(HubId, u64)>,
+        is_behind: bool,
     },
-    /// From the gate: a message, and its size on the wire.
-    Heard {
-        hub: HubId,
-        link: LinkId,
-        message: HubToRoot,
-        bytes: u32,
+    /// Something has happened on one of a root's links. The leader's `clock` read at least this much by then.
+    Link {
+        root: RootId,
+        clock: LeaderClock,
+        event: Forwarded,
     },
-    /// From the gate: a link has closed.
-    Left {
-        hub: HubId,
-        link: LinkId,
-    },
+    /// The leader has stopped hearing from a root.
+    RootLost(RootId),
     Alarms(super::Verdicts),
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Forwarded {
+    /// Counts from one for each root.
+    pub number: u64,
+    pub hub: HubId,
+    pub conn: Conn,
+    /// The IP bytes that the hub has sent on the link since its last event: those that it had credit for, and its
+    /// handshake, pings and acknowledgements.
+    pub on_credit: u32,
+    pub overhead: u32,
+    pub event: LinkEvent,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum LinkEvent {
+    /// A message, its cost in IP bytes, and for a report, at most how long it was on its way. It `is_timely` unless a root
+    /// may have kept it or its hub waiting.
+    Heard {
+        message: HubToRoot,
+        cost: u32,
+        transit: Millis,
+        is_timely: bool,
+    },
+    /// The hub has had credit, and has said nothing for longer than a working hub would.
+    Silent,
+    /// Only bytes.
+    Metered,
+    Closed,
+    /// An operator at this root has a question for the hub's depots, wherever its link is.
+    Ask {
+        id: u64,
+        question: Question,
+        depots: Vec<DepotId>,
+    },
+}
+
 impl Command {
-    /// Whether nobody is waiting for its result. The first report of a term may be the end of a recovery.
-    pub fn is_routine(&self) -> bool {
+    /// The message from a hub, if this is one.
+    pub fn message(&self) -> Option<&HubToRoot> {
         match self {
-            Command::Heard { message: HubToRoot::Report(report), .. } => report.seq > 1 && !report.ack_now,
-            command => matches!(command, Command::Tick { .. }),
+            Command::Link { event: Forwarded { event: LinkEvent::Heard { message, .. }, .. }, .. } => Some(message),
+            _ => None,
         }
     }
 
-    /// About how many ordinary reports could be applied in the time that this takes.
-    pub fn weight(&self) -> usize {
-        match self {
-            Command::Heard { message: HubToRoot::Adopt(_), .. } => 16,
-            Command::Heard { bytes, .. } => 1 + *bytes as usize / ORDINARY_BYTES,
-            _ => 1,
+    /// Whether nobody is waiting for its result. The first report of a term may be the end of a recovery.
+    pub fn is_routine(&self) -> bool {
+        match self.message() {
+            Some(HubToRoot::Report(report)) => report.seq > 1 && !report.ack_now,
+            Some(message) => matches!(message, HubToRoot::Idle(_)),
+            None => matches!(self, Command::Tick { .. }),
         }
     }
 }
@@ -109,22 +145,33 @@ pub enum Outcome {
     },
 }
 
-/// Hand each one to [`super::Gate::applied`], in order, if this root leads.
+/// Every root hands each one to [`super::Sessions::applied`], in order.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Applied {
     /// For [`Command::Admin`].
     pub outcome: Outcome,
+    /// The state's version afterwards.
+    pub(crate) version: u64,
     pub(crate) mail: Vec<(LinkId, Mail)>,
-    pub(crate) ticked: bool,
-    /// Its mail is the syncs that follow an operator's change.
-    pub(crate) administered: bool,
+    pub(crate) ticked: Option<LeaderClock>,
+    /// The number of a root's event that has been applied, or a root whose links the state no longer knows.
+    pub(crate) heard: Option<(RootId, u64)>,
+    pub(crate) disowned: Option<RootId>,
+    /// A hub's answer to the inquiry with this id.
+    pub(crate) testimony: Option<(u64, HubId, Testimony)>,
+    /// A hub's answer to a leader that doubts its clock.
+    pub(crate) wall_clock: Option<(HubId, Time)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Mail {
     Send(RootToHub),
-    Acknowledge { applied: (u64, u64), now: bool },
-    Refund(u64),
+    Acknowledge {
+        applied: (u64, u64),
+        now: bool,
+    },
+    /// The new total of a link's credit.
+    Credit(u64),
     Close,
 }
 

@@ -7,80 +7,80 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tiertrack_query::{Cell, DepotId, Fold, Key, MeasureNo, Span, Spans, Time};
+use tiertrack_query::{Cell, DepotId, Fold, HubId, Key, MeasureNo, Span, Spans, Time};
 
+use super::State;
 use super::cohort::Cohort;
-use super::command::Mail;
 use super::ledger::clamped;
 use super::rows::merge_parts;
-use super::{LinkId, State};
-use crate::charter::{by_cell, joint_digest};
-use crate::message::{Adoption, CohortId, Home, Lookup, Place, RootToHub, Sync, Verdict};
+use crate::charter::by_cell;
+use crate::message::{Adoption, CohortId, Home, Place, ProcessId, RootToHub, Sync, Verdict};
 use crate::{Cursor, Digest, Silence, Silent};
 
 /// A hub holds both the old and the new layout of every depot in one message, so a crowded hub is sent several.
 const CHARTERS_AT_ONCE: usize = 48;
 
-impl State {
-    pub(super) fn look_up(&mut self, asker: CohortId, link: LinkId, lookups: Vec<Lookup>) {
-        // A retired depot is known only to the hub that has yet to park it.
-        let find = |state: &State, name: &str| {
-            let id = *state.index.depots.get(name)?;
-            let is_working = state.catalog.depots[id as usize].retired_at.is_none();
-            (is_working || state.depots[id as usize].cohort == Some(asker)).then_some(id)
-        };
-        let mut verdicts = vec![None; lookups.len()];
-        for (lookup, verdict) in lookups.iter().zip(&mut verdicts) {
-            let Some(depot) = find(self, &lookup.name) else { continue };
-            *verdict = lookup.applicant.map(|applicant| (applicant.process, self.admit(asker, depot, applicant)));
-            if !matches!(verdict, Some((_, Verdict::Admitted))) {
-                continue;
-            }
-            if self.depots[depot as usize].cohort != Some(asker) {
-                self.cohorts[&asker].hub.into_iter().for_each(|hub| self.note_recovery(hub));
-            }
-            self.note_handler(depot, asker);
-            if lookup.lost_at == Some(self.cursor(depot).time) {
-                self.doom(depot);
-            }
-        }
-        self.release_doomed();
+/// What the root has decided about a depot's link to a hub.
+pub(super) struct Decision {
+    pub depot: DepotId,
+    pub verdict: (ProcessId, Verdict),
+    /// The cursor that the depot says it has lost.
+    pub lost_at: Option<Time>,
+    pub has_charter: bool,
+}
 
-        let mut unplaced = vec![0; self.seats.len()];
-        for (depot, entry) in self.depots.iter().zip(&self.catalog.depots) {
-            unplaced[entry.home as usize] += u32::from(depot.cohort.is_none() && !depot.released);
+impl State {
+    /// Tells a hub to welcome depots, or to refuse them.
+    pub(super) fn send_places(&mut self, hub: HubId, depots: Vec<Decision>) {
+        let is_lost =
+            |it: &&Decision| it.verdict.1 == Verdict::Admitted && it.lost_at == Some(self.cursor(it.depot).time);
+        let lost: Vec<_> = depots.iter().filter(is_lost).map(|it| it.depot).collect();
+        if !lost.is_empty() {
+            lost.into_iter().for_each(|depot| self.doom(depot));
+            self.release_doomed();
         }
-        let place = |lookup: &Lookup, verdict| {
-            let Some(depot) = find(self, &lookup.name) else {
-                let depot = *self.index.depots.get(&lookup.name)?;
-                return Some(Place { depot, retired: true, ..Place::default() });
-            };
-            if matches!(verdict, Some((_, Verdict::Wait | Verdict::Copy))) {
-                return Some(Place { verdict, depot, ..Place::default() });
+        let mut unplaced: BTreeMap<HubId, u32> = BTreeMap::new();
+        if depots.iter().any(|it| self.depots[it.depot as usize].cohort.is_none()) {
+            for (depot, entry) in self.depots.iter().zip(&self.catalog.depots) {
+                *unplaced.entry(entry.home).or_default() += u32::from(depot.cohort.is_none() && !depot.released);
             }
-            let (cohort, home) = (self.depots[depot as usize].cohort, self.catalog.depots[depot as usize].home);
-            Some(Place {
-                verdict,
+        }
+        let place = |Decision { depot, verdict, has_charter, .. }| {
+            let (entry, cohort) = (&self.catalog.depots[depot as usize], self.depots[depot as usize].cohort);
+            let charter = &self.index.charters[depot as usize];
+            let place = Place {
+                verdict: Some(verdict),
                 depot,
                 cohort,
-                peers: cohort.map_or(unplaced[home as usize], |id| self.cohorts[&id].members.len() as u32),
+                peers: cohort.map_or_else(|| unplaced[&entry.home], |id| self.cohorts[&id].members.len() as u32),
                 cursor: self.cursor(depot),
                 direct: self.depots[depot as usize].standing.direct.iter().collect(),
                 frozen: self.doomed.contains(&depot),
                 retired: false,
                 home: self.home(depot),
-                digest: self.index.charters[depot as usize].digest,
-                charter: Some(self.index.charters[depot as usize].clone()).filter(|c| Some(c.digest) != lookup.charter),
-            })
+                digest: charter.digest,
+                charter: Some(charter.clone()).filter(|_| !has_charter),
+            };
+            let refusal = || Place { verdict: Some(verdict), depot, ..Place::default() };
+            (entry.name.clone(), Some(if verdict.1 == Verdict::Admitted { place } else { refusal() }))
         };
-        let places = lookups.iter().zip(verdicts).map(|(it, verdict)| (it.name.clone(), place(it, verdict))).collect();
-        self.applied.mail.push((link, Mail::Send(RootToHub::Places(places))));
+        let places = depots.into_iter().map(place).collect();
+        self.tell(hub, RootToHub::Places(places));
     }
 
-    fn note_handler(&mut self, depot: DepotId, cohort: CohortId) {
-        if let Some(hub) = self.cohorts[&cohort].hub {
-            self.depots[depot as usize].note_handler(hub, self.ticks);
-        }
+    pub(super) fn send_charters(&mut self, hub: HubId, depots: Vec<DepotId>) {
+        let asked: BTreeSet<_> = depots.into_iter().collect();
+        let members =
+            self.seats[hub as usize].cohort.iter().flat_map(|id| self.cohorts[id].members.intersection(&asked));
+        let places: Vec<_> = members.map(|&depot| self.charter_of(depot)).collect();
+        places.chunks(CHARTERS_AT_ONCE).for_each(|piece| self.tell(hub, RootToHub::Places(piece.to_vec())));
+    }
+
+    fn charter_of(&self, depot: DepotId) -> (String, Option<Place>) {
+        let charter = self.index.charters[depot as usize].clone();
+        let (home, digest, charter) = (self.home(depot), charter.digest, Some(charter));
+        let place = Place { depot, home, digest, charter, ..Place::default() };
+        (self.catalog.depots[depot as usize].name.clone(), Some(place))
     }
 
     /// The charters that have changed since the `last` sync on a link, to follow this one. That spares every hub a lookup
@@ -92,20 +92,10 @@ impl State {
             let charter = &self.index.charters[depot as usize];
             if member.charter == charter.digest && last.get(&depot).is_some_and(|&old| old != charter.digest) {
                 member.charter_follows = true;
-                let (home, digest, charter) = (self.home(depot), charter.digest, Some(charter.clone()));
-                let place = Place { depot, home, digest, charter, ..Place::default() };
-                places.push((self.catalog.depots[depot as usize].name.clone(), Some(place)));
+                places.push(self.charter_of(depot));
             }
         }
         places.chunks(CHARTERS_AT_ONCE).map(|piece| RootToHub::Places(piece.to_vec())).collect()
-    }
-
-    /// The charters that the root still has, of those in the `last` sync on a link, if they are what the hub is `holding`.
-    pub(super) fn held_charters(&self, holding: Digest, last: &BTreeMap<DepotId, Digest>) -> RootToHub {
-        let is_agreed = joint_digest(last.values().copied()) == holding;
-        let present =
-            last.keys().filter(|_| is_agreed).map(|&depot| (depot, self.index.charters[depot as usize].clone()));
-        RootToHub::Held(present.filter(|(depot, charter)| charter.digest == last[depot]).collect())
     }
 
     pub(super) fn home(&self, depot: DepotId) -> Home {
@@ -114,9 +104,6 @@ impl State {
     }
 
     pub(super) fn adopt_all(&mut self, to: CohortId, adoptions: Vec<Adoption>) {
-        let hub = self.cohorts[&to].hub.expect("a linked cohort has a hub");
-        self.seats[hub as usize].heard_at = self.ticks;
-        self.note_recovery(hub);
         let mut sources = BTreeSet::new();
         for adoption in adoptions {
             if self.still_stands(to, &adoption) {
@@ -153,11 +140,11 @@ impl State {
         for &(depot, _) in &adoption.depots {
             self.transfer(depot, Some(to));
             self.doomed.remove(&depot);
-            self.note_handler(depot, to);
-            self.cohorts[&to]
-                .hub
-                .into_iter()
-                .for_each(|hub| self.depots[depot as usize].tenure.adopted_by(hub, self.ticks));
+            let hub = self.cohorts[&to].hub.expect("only a hub adopts");
+            self.placement.adopted(depot, hub);
+            let depot = &mut self.depots[depot as usize];
+            depot.tenure.adopted_by(hub, self.ticks);
+            (depot.heard_at, depot.is_overdue) = (self.now, false);
         }
         let Some(from) = adoption.from else {
             let layouts = adoption.depots.iter().map(|&(depot, _)| self.index.layout(depot));
@@ -236,7 +223,7 @@ impl State {
                 // Only its hub can part it from members that are away, so one that is between links is waited for.
                 let cohort = &self.cohorts[&id];
                 let has_others = cohort.members.iter().any(|&member| !self.depots[member as usize].evicted);
-                if self.is_live(cohort) || (has_others && !self.seats[hub as usize].is_silent(self.ticks)) {
+                if self.is_live(cohort) || (has_others && !self.seats[hub as usize].is_gone(self.now)) {
                     return;
                 }
                 self.orphan(hub);

@@ -7,7 +7,12 @@ use rayon::prelude::*;
 use tiertrack_query::{Allowance, Catalog, Cell, DepotId, HubId, Layout, MeasureNo, Query, QueryId, Rule, Version};
 
 use super::TokenEntry;
-use crate::{Charter, Role};
+use crate::{Charter, Role, Tuning};
+
+/// Raw volume, per sensor and second.
+pub(super) const RAW_BYTES: u64 = 16;
+/// A small fleet is allowed what it would be with this many sensors a hub.
+const LEAST_SENSORS_A_HUB: u64 = 1500;
 
 /// Enough work to be worth another thread.
 pub(super) const DEPOTS_AT_ONCE: usize = 200;
@@ -23,8 +28,9 @@ pub(super) struct Index {
     pub versions: Vec<Version>,
     pub depots: HashMap<String, DepotId>,
     pub hubs: HashMap<String, HubId>,
-    /// Working sensors under each home hub, by hub id.
-    pub sensors: Vec<u64>,
+    /// How many are working.
+    pub sensors: u64,
+    pub working_hubs: u64,
     /// For each query, by cell. A percentile has several cells in a row for each of its groups.
     pub groups: BTreeMap<QueryId, Vec<Group>>,
     /// For each ranking, all of its groups as one.
@@ -86,10 +92,10 @@ impl Index {
         tokens: &BTreeMap<String, TokenEntry>,
         revoked: &BTreeSet<u64>,
     ) -> Index {
-        let (mut feeders, mut sensors) = (feeders(&layouts), vec![0; catalog.hubs.len()]);
+        let (mut feeders, mut sensors) = (feeders(&layouts), 0);
         for (layout, entry) in layouts.iter().zip(&catalog.depots) {
             if entry.retired_at.is_none() {
-                sensors[entry.home as usize] += layout.sensors.iter().filter(|s| s.retired.is_none()).count() as u64;
+                sensors += layout.sensors.iter().filter(|s| s.retired.is_none()).count() as u64;
             }
         }
 
@@ -138,6 +144,7 @@ impl Index {
             depots: catalog.depots.iter().map(|depot| depot.name.clone()).zip(0..).collect(),
             hubs: catalog.hubs.iter().map(|hub| hub.name.clone()).zip(0..).collect(),
             sensors,
+            working_hubs: catalog.hubs.iter().filter(|hub| !hub.retired).count() as u64,
             groups,
             rankings,
             sets,
@@ -163,6 +170,11 @@ impl Index {
         let revoked: Arc<[u64]> = revoked.iter().copied().collect();
         let charter = |(layout, own)| Arc::new(Charter::new(layout, [common.clone(), own].concat(), revoked.clone()));
         self.charters = layouts.into_par_iter().zip(own).with_min_len(DEPOTS_AT_ONCE).map(charter).collect();
+    }
+
+    /// Bytes a second for all hubs together.
+    pub fn limit(&self, tuning: Tuning) -> u64 {
+        self.sensors.max(LEAST_SENSORS_A_HUB * self.working_hubs.max(1)) * RAW_BYTES * tuning.limit_ppm / 1_000_000
     }
 
     pub fn layouts(&self) -> Vec<Arc<Layout>> {

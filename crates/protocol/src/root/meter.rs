@@ -1,18 +1,15 @@
-//! The traffic limit, and what has been spent on what in the last minute.
+//! What has been spent on what in the last minute, for operators to see. [`super::budget`] keeps the limit.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{HubId, Millis, QueryId};
+use tiertrack_query::{HubId, QueryId};
 
+use super::index::RAW_BYTES;
 use super::{State, TICK};
 use crate::answers::{HubStatus, Status};
 use crate::message::HubReport;
 
-/// Raw volume, per sensor and second.
-const RAW_BYTES: u64 = 16;
-/// A small fleet is allowed what it would be with this many sensors a hub.
-const LEAST_SENSORS_A_HUB: u64 = 1500;
 const BUCKET_TICKS: u64 = 10;
 const BUCKETS: usize = 60_000 / (BUCKET_TICKS * TICK as u64) as usize;
 
@@ -35,6 +32,10 @@ impl Meter {
         }
     }
 
+    pub fn charge(&mut self, hub: HubId, bytes: u64) {
+        *self.filling().hubs.entry(hub).or_default() += bytes;
+    }
+
     fn filling(&mut self) -> &mut Bucket {
         if self.0.is_empty() {
             self.0.push_front(Bucket::default());
@@ -50,37 +51,6 @@ impl Meter {
 }
 
 impl State {
-    /// Bytes a second for all hubs together.
-    pub(super) fn limit(&self) -> u64 {
-        let sensors = self.sensors().max(LEAST_SENSORS_A_HUB * self.working_hubs());
-        sensors * RAW_BYTES * self.tuning.limit_ppm / 1_000_000
-    }
-
-    /// Of the limit, in the last minute.
-    pub(super) fn used_percent(&self) -> u64 {
-        let minute: u64 = self.meter.0.iter().flat_map(|bucket| bucket.hubs.values()).sum();
-        minute * 100 / (60 * self.limit()).max(1)
-    }
-
-    pub(super) fn sent_in_minute(&self, hub: HubId) -> u64 {
-        self.meter.0.iter().filter_map(|bucket| bucket.hubs.get(&hub)).sum()
-    }
-
-    /// Enters bytes that a hub has sent. Its account takes them to be as recent as any in their bucket could be.
-    pub(super) fn charge_hub(&mut self, hub: HubId, bytes: u64) {
-        let Some(seat) = self.seats.get_mut(hub as usize) else { return };
-        seat.spent.add(self.ticks.next_multiple_of(BUCKET_TICKS) as Millis * TICK, bytes);
-        *self.meter.filling().hubs.entry(hub).or_default() += bytes;
-    }
-
-    fn sensors(&self) -> u64 {
-        self.index.sensors.iter().sum()
-    }
-
-    pub(super) fn working_hubs(&self) -> u64 {
-        self.catalog.hubs.iter().filter(|hub| !hub.retired).count().max(1) as u64
-    }
-
     /// Divides a report's bytes among the queries that caused it, by the number of values that each had in it.
     pub(super) fn charge_queries(&mut self, report: &HubReport, bytes: u32) {
         let cells = report.changes.iter().map(|change| &change.0).chain(report.entries.keys());
@@ -104,20 +74,21 @@ impl State {
         let hubs: Vec<HubStatus> = working
             .map(|((id, hub), seat)| HubStatus {
                 hub: hub.name.clone(),
-                connected: seat.link.is_some(),
-                throttled: seat.throttled,
+                connected: seat.link.is_some() && !seat.is_down(),
+                throttled: self.is_throttled(id),
                 depots: seat.cohort.map_or(0, |cohort| self.cohorts[&cohort].members.len()),
                 bytes_per_s: self.meter.per_second(|bucket| bucket.hubs.get(&id)),
-                budget_bytes_per_s: self.budget(),
+                budget_bytes_per_s: self.limit().share() / 60,
             })
             .collect();
         let cost = |id| self.meter.per_second(|bucket| bucket.queries.get(id)) / 1000.0;
-        let (raw, ingress) = ((self.sensors() * RAW_BYTES) as f64, hubs.iter().map(|hub| hub.bytes_per_s).sum::<f64>());
+        let (raw, ingress) =
+            ((self.index.sensors * RAW_BYTES) as f64, hubs.iter().map(|hub| hub.bytes_per_s).sum::<f64>());
         Status {
             raw_bytes_per_s: raw,
             ingress_bytes_per_s: ingress,
             share: ingress / raw.max(1.0),
-            limit: self.limit() as f64 / raw.max(1.0),
+            limit: self.limit().bytes_per_s as f64 / raw.max(1.0),
             hubs,
             query_bytes_per_s: self.catalog.queries.iter().map(|(id, query)| (query.name.clone(), cost(id))).collect(),
             held_rows: self.holds.keys().len(),

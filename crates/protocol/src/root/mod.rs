@@ -1,48 +1,50 @@
-//! The root: a deterministic state machine ([`State`]), and the leader's door to it ([`Gate`]).
+//! The root: a deterministic state machine ([`State`]), each root's links to hubs ([`Sessions`]), and the leader's
+//! [`Sequencer`].
 //!
 //! **Invariant:** each cohort's intervals contain the truth over its members, at the cursors that the root holds for
 //! them. A command moves intervals, entries and cursors together or not at all, and nothing leaves the root except as
 //! the result of a committed command. So whatever a hub is told, and whatever an operator sees, survives any crash.
 //!
 //! ```text
-//! hub bytes -> Gate::step -> Command -> (replicate) -> State::apply -> Applied -> Gate::applied -> hub bytes
-//!                                                      State::sight -> Sight::answers -> operators
+//! hub bytes -> Sessions -> Sequencer -> Command -> (replicate) -> State::apply -> Applied -> Sessions -> hub bytes
+//!                                                                 State::sight -> Sight::answers -> operators
 //! ```
 //!
 //! | Subject | Modules |
 //! |---|---|
-//! | The leader's links, which are not replicated | `gate`, `lobby`, `press`, `inquiries` |
+//! | Links and the leader, which are not replicated | `sessions`, `press`, `inquiries`, `sequencer` |
 //! | What commands do, and so whether answers are right | `command`, `admin`, `cohort`, `report`, `handover`, `tenure`, `ledger`, `rows` |
 //! | Alarms, and which windows they have judged | `alarms`, `backlog`, `timeline` |
 //! | What is derived, and not saved | `index`, `totals`, `peaks`, `digest` |
-//! | Sharing out error and bytes, and so whether answers are on time | `allowance`, `rounds`, `meter`, `pool`, `thrift` |
-//! | Making an answer | `sight`, `view`, `throttling` |
+//! | Health, moves, error and bytes, and so whether answers are on time | `hubs`, `placement`, `allowance`, `rounds`, `budget`, `meter` |
+//! | Making an answer | `sight`, `view` |
 
 mod admin;
 mod alarms;
 mod allowance;
 mod backlog;
+mod budget;
 pub(crate) mod clock;
 mod cohort;
 mod command;
 mod digest;
-mod gate;
 mod handover;
+mod hubs;
 mod index;
 mod inquiries;
 mod ledger;
-mod lobby;
 mod meter;
 mod peaks;
-mod pool;
+mod placement;
 mod press;
 mod report;
 mod rounds;
 mod rows;
+mod sequencer;
+mod sessions;
 mod sight;
+mod solo;
 mod tenure;
-mod thrift;
-mod throttling;
 mod timeline;
 mod totals;
 mod view;
@@ -50,7 +52,7 @@ mod view;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Catalog, Cell, DepotId, HubId, Millis, Time};
+use tiertrack_query::{Catalog, Cell, DepotId, Millis, Time};
 
 pub use self::admin::TokenEntry;
 pub use self::alarms::{
@@ -58,27 +60,28 @@ pub use self::alarms::{
 };
 use self::backlog::Backlog;
 pub use self::backlog::{GRACE, WindowRun};
-use self::cohort::{Cohort, Depot, Seat};
-use self::command::Mail;
-pub use self::command::{Applied, Change, Command, LinkId, Outcome};
-pub use self::gate::{Gate, LeaderClock};
+use self::budget::Budget;
+use self::cohort::{Cohort, Depot};
+pub use self::command::{Applied, Change, Command, Forwarded, LinkEvent, LinkId, Outcome, RootId};
+use self::hubs::{Roots, Seat};
 use self::index::Index;
 use self::ledger::Ledger;
 pub use self::ledger::kept_for;
-pub use self::lobby::{Credentials, Lobby};
 use self::meter::Meter;
 use self::peaks::Peaks;
-use self::pool::Pool;
+use self::placement::Placement;
 pub use self::press::Job;
 use self::rounds::Rounds;
 use self::rows::{Coverage, Edit, Holds};
+pub use self::sequencer::{Forward, LeaderClock, Receipt, Sequencer};
+pub use self::sessions::Sessions;
 pub use self::sight::{Selection, SelectionError, Sight};
+pub use self::solo::Solo;
 use self::timeline::Timeline;
 use self::totals::Totals;
 pub use self::view::{Lifetime, Position};
 use crate::answers::AuditEntry;
-use crate::message::{CohortId, HubToRoot};
-use crate::packets::ACK_BYTES;
+use crate::message::CohortId;
 use crate::rebalance::Credit;
 use crate::shared::Shared;
 use crate::{Cursor, Horizon, Tuning};
@@ -86,13 +89,17 @@ use crate::{Cursor, Horizon, Tuning};
 /// The rhythm of [`Command::Tick`], which is the only time that [`State`] measures.
 pub const TICK: Millis = 500;
 /// A change to [`Command`], or to what applying one does, must raise the versions of the group's log and wire as well.
-const SNAPSHOT_VERSION: u8 = 7;
+const SNAPSHOT_VERSION: u8 = 8;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct State {
     /// Counts the commands applied.
     version: u64,
     ticks: u64,
+    /// The time that leaders have measured between their ticks. It stands still while there is no leader.
+    now: Millis,
+    leader: Leader,
+    is_behind: bool,
     founded_at: Option<Time>,
     /// The leader's time at the last tick.
     ticked_at: Option<Time>,
@@ -119,7 +126,9 @@ pub struct State {
     ledger: Ledger,
     holds: Holds,
     meter: Meter,
-    pool: Pool,
+    roots: Roots,
+    budget: Budget,
+    placement: Placement,
     alarms: Shared<AlarmRecord>,
     backlog: Backlog,
     timeline: Shared<Timeline>,
@@ -138,6 +147,15 @@ pub struct State {
     applied: Applied,
 }
 
+/// The leader, as of its last tick.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Leader {
+    clock: LeaderClock,
+    root: RootId,
+    /// How many there have been.
+    count: u64,
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum SnapshotError {
     #[error("the snapshot has format {0} and this release reads {SNAPSHOT_VERSION}; run the release that wrote it")]
@@ -154,14 +172,12 @@ impl State {
             _ if !self.is_founded() => self.applied.outcome = Outcome::NotFound,
             Command::Admin { who, time, change } => self.applied.outcome = self.administer(who, time, change),
             Command::Alarms(verdicts) => self.take_verdicts(verdicts),
-            Command::Tick { epoch, time, traffic } => self.tick(epoch, time, traffic),
-            Command::Heard { hub, link, message, bytes } => self.hear(hub, link, message, bytes),
-            Command::Left { hub, link } => {
-                if let Some(seat) = self.seats.get_mut(hub as usize).filter(|seat| seat.link == Some(link)) {
-                    seat.leave();
-                }
-            }
+            Command::Resync => self.resync(),
+            Command::Tick { clock, root, time, is_behind } => self.tick(clock, root, time, is_behind),
+            Command::Link { root, clock, event } => self.hear(root, clock, event),
+            Command::RootLost(root) => self.lose_root(root),
         }
+        self.applied.version = self.version;
         self.publish();
         std::mem::take(&mut self.applied)
     }
@@ -193,7 +209,9 @@ impl State {
             ledger: self.ledger.clone(),
             holds: self.holds.clone(),
             meter: self.meter.clone(),
-            pool: self.pool.clone(),
+            roots: self.roots.clone(),
+            budget: self.budget.clone(),
+            placement: self.placement.clone(),
             alarms: self.alarms.clone(),
             backlog: self.backlog.clone(),
             timeline: self.timeline.clone(),
@@ -247,43 +265,16 @@ impl State {
         self.depots[depot as usize].standing.cursor
     }
 
-    fn hear(&mut self, hub: HubId, link: LinkId, message: HubToRoot, bytes: u32) {
-        let Some(seat) = self.seats.get_mut(hub as usize) else { return };
-        match (message, seat.cohort.filter(|_| seat.link == Some(link))) {
-            (HubToRoot::Hello { run }, _) => self.greet(hub, link, run),
-            (_, None) => self.applied.mail.push((link, Mail::Close)),
-            (HubToRoot::Tell { .. } | HubToRoot::Holding(_) | HubToRoot::WallClock(_), _) => {} // The gate keeps these.
-            (HubToRoot::Throttled(throttled), _) => seat.hear_throttled(throttled, self.ticks),
-            (HubToRoot::Waiting(names), _) => self.note_waiting(hub, names),
-            (HubToRoot::Claim(bytes), _) => {
-                seat.heard_at = self.ticks;
-                self.charge_hub(hub, bytes.min(60 * self.budget()));
-            }
-            (HubToRoot::Lookup(lookups), Some(cohort)) => self.look_up(cohort, link, lookups),
-            (HubToRoot::Adopt(adoptions), Some(cohort)) => self.adopt_all(cohort, adoptions),
-            (HubToRoot::Report(report), Some(cohort)) => self.take_report(cohort, link, report, bytes),
-        }
-    }
-
-    fn tick(&mut self, epoch: u64, time: Time, traffic: Vec<(HubId, u64)>) {
-        self.ticks += 1;
+    fn tick(&mut self, clock: LeaderClock, root: RootId, time: Time, is_behind: bool) {
+        let is_new = clock.epoch != self.leader.clock.epoch;
+        let elapsed = if is_new { 0 } else { clock.mono - self.leader.clock.mono };
+        self.leader = Leader { clock, root, count: self.leader.count + u64::from(is_new) };
+        (self.ticks, self.now, self.is_behind) = (self.ticks + 1, self.now + elapsed, is_behind);
+        self.applied.ticked = Some(clock);
         self.ticked_at = Some(time);
-        self.applied.ticked = true;
-        self.horizon.advance(TICK, time);
-        // Links end with the leader that had them.
-        self.seats.iter_mut().filter(|seat| seat.link.is_some_and(|link| link.epoch != epoch)).for_each(Seat::leave);
-        traffic.iter().for_each(|&(hub, bytes)| self.charge_hub(hub, bytes));
+        self.horizon.advance(elapsed.max(TICK), time);
         self.meter.tick(self.ticks);
-        self.refund();
-        for (hub, bytes) in traffic {
-            // A large report from a throttled hub arrives in pieces, each far larger than its acknowledgements.
-            if let Some(seat) = self.seats.get_mut(hub as usize).filter(|seat| seat.throttled && bytes > 4 * ACK_BYTES)
-            {
-                seat.heard_at = self.ticks;
-            }
-        }
-        self.note_stranded();
-        self.seats.iter_mut().for_each(|seat| seat.tick(self.ticks));
+        self.tend_hubs(elapsed);
         self.release_doomed();
         self.review_allowances();
         self.backlog.sweep(time, self.version);

@@ -1,4 +1,4 @@
-//! Turns the gate's messages into bytes, and has helpers do it where that is slow.
+//! Turns a root's messages into bytes, and has helpers do it where that is slow.
 //!
 //! A hub's charters take 50 ms to encode, and after a new query every hub wants them at once. So a link's
 //! encoder is lent out with its bulky messages, as a [`Job`]. Messages keep their order, except that pulses pass those
@@ -20,7 +20,7 @@ const PLACES_AT_ONCE: usize = 6;
 /// Messages that may wait on one link. An honest hub waits for each answer before it asks again.
 const MOST_UNSENT: usize = 1000;
 
-/// Work for another thread. Give it back to [`super::Gate::finish`] once it has been run.
+/// Work for another thread. Give it back to [`super::Sessions::finish`] once it has been run.
 pub struct Job {
     conn: Conn,
     encoder: Encoder<RootToHub>,
@@ -55,8 +55,8 @@ struct Line {
     /// `None` while it is lent.
     encoder: Option<Encoder<RootToHub>>,
     unsent: Vec<RootToHub>,
-    /// Depots are moving to its hub, and may be seconds from stale.
-    is_urgent: bool,
+    /// A pulse that waits for the encoder to come back.
+    pulse: Option<RootPulse>,
     turn: Option<Turn>,
     /// What the hub has spent on acknowledging, and has not been charged for.
     acknowledgements: u64,
@@ -80,9 +80,9 @@ impl Press {
         self.lines.insert(conn, Line { encoder: Some(Encoder::default()), ..Line::default() });
     }
 
-    pub fn set_urgent(&mut self, conn: Conn, is_urgent: bool) {
-        self.lines.entry(conn).and_modify(|line| line.is_urgent = is_urgent);
-        self.requeue(conn);
+    /// Whether anything but pulses has yet to go.
+    pub fn is_busy(&self, conn: Conn) -> bool {
+        self.lines.get(&conn).is_some_and(|line| line.encoder.is_none() || !line.unsent.is_empty())
     }
 
     pub fn forget(&mut self, conn: Conn) {
@@ -99,28 +99,27 @@ impl Press {
         self.lines.get(&conn).is_some_and(|line| line.unsent.len() > MOST_UNSENT)
     }
 
-    /// Returns whether the pulse went. One that cannot go now is dropped, since it would be out of date.
-    pub fn send(&mut self, conn: Conn, pulse: RootPulse, is_behind: bool, messages: Vec<RootToHub>) -> bool {
-        let Some(line) = self.lines.get_mut(&conn) else { return false };
+    pub fn send(&mut self, conn: Conn, pulse: RootPulse, messages: Vec<RootToHub>) {
+        let Some(line) = self.lines.get_mut(&conn) else { return };
         let was_queued = !line.unsent.is_empty();
         line.unsent.extend(messages);
         // Each packet costs an acknowledgement, so the pulse shares theirs unless they have to wait for a helper.
-        if line.encoder.is_some() && !was_queued && !is_behind && self.busy + self.queue.len() < self.helpers.max(1) {
+        if line.encoder.is_some() && !was_queued && self.busy + self.queue.len() < self.helpers.max(1) {
             line.unsent.insert(0, RootToHub::Pulse(pulse));
-            self.attend(conn);
-            return true;
+            return self.attend(conn);
         }
-        let Some(encoder) = line.encoder.take() else { return false };
-        let mut messages = vec![RootToHub::Pulse(pulse)];
-        // An empty answer, since a hub gives up on a root that pulses but never answers.
-        messages.extend((was_queued || is_behind).then(|| RootToHub::Places(Vec::new())));
-        self.deliver(Job { conn, encoder, messages, bytes: Vec::new(), rebalance: 0 }.run());
-        if was_queued {
-            self.requeue(conn)
-        } else {
-            self.attend(conn)
+        line.pulse = Some(pulse);
+        self.send_pulse(conn);
+        if was_queued { self.requeue(conn) } else { self.attend(conn) }
+    }
+
+    fn send_pulse(&mut self, conn: Conn) {
+        if let Some(line) = self.lines.get_mut(&conn).filter(|line| line.pulse.is_some() && line.encoder.is_some())
+            && let Some((encoder, pulse)) = line.encoder.take().zip(line.pulse.take())
+        {
+            let messages = vec![RootToHub::Pulse(pulse)];
+            self.deliver(Job { conn, encoder, messages, bytes: Vec::new(), rebalance: 0 }.run());
         }
-        true
     }
 
     pub fn next_job(&mut self) -> Option<Job> {
@@ -143,12 +142,15 @@ impl Press {
         let conn = job.conn;
         self.busy -= 1;
         self.deliver(job);
+        self.send_pulse(conn);
         self.attend(conn);
     }
 
     /// Sends what a link has unsent, or queues it.
     fn attend(&mut self, conn: Conn) {
-        let Some(line) = self.lines.get(&conn).filter(|line| !line.unsent.is_empty()) else { return };
+        let Some(line) = self.lines.get(&conn).filter(|line| line.encoder.is_some() && !line.unsent.is_empty()) else {
+            return;
+        };
         let is_bulky = |message: &RootToHub| match message {
             RootToHub::Grants { grants, .. } => grants.len() > FEW_GRANTS,
             message => matches!(message, RootToHub::Sync(_) | RootToHub::Places(_)),
@@ -164,7 +166,9 @@ impl Press {
     fn enqueue(&mut self, conn: Conn, ticket: u64) {
         let Some(line) = self.lines.get_mut(&conn) else { return };
         let has_places = line.unsent.iter().any(|message| matches!(message, RootToHub::Places(_)));
-        self.queue.insert(*line.turn.insert(Turn { has_places, can_wait: !line.is_urgent, ticket }), conn);
+        let is_move = |message: &RootToHub| matches!(message, RootToHub::Places(places) if places.iter().flat_map(|it| &it.1).any(|it| it.verdict.is_some()));
+        self.queue
+            .insert(*line.turn.insert(Turn { has_places, can_wait: !line.unsent.iter().any(is_move), ticket }), conn);
     }
 
     /// Moves a link that is in the queue to where it now belongs.
@@ -185,7 +189,7 @@ impl Press {
     fn deliver(&mut self, Job { conn, encoder, bytes, rebalance, .. }: Job) {
         if let Some(line) = self.lines.get_mut(&conn) {
             line.encoder = Some(encoder);
-            line.acknowledgements += ack_bytes(bytes.len(), false);
+            line.acknowledgements += ack_bytes(bytes.len());
             self.traffic.rebalance += rebalance as u64;
             self.traffic.other += (bytes.len() - rebalance) as u64;
             self.out.send(conn, bytes);
@@ -197,6 +201,7 @@ impl Press {
 mod tests {
     use super::*;
     use crate::Effect;
+    use crate::message::{Place, Verdict};
     use crate::wire::Decoder;
 
     #[test]
@@ -204,7 +209,7 @@ mod tests {
         let places = |names: std::ops::Range<usize>| RootToHub::Places(names.map(|n| (n.to_string(), None)).collect());
         let mut press = Press { helpers: 2, ..Press::default() };
         press.open(2);
-        press.send(2, RootPulse::default(), false, vec![RootToHub::Refund(1), places(0..14)]);
+        press.send(2, RootPulse::default(), vec![RootToHub::CheckStandby, places(0..14)]);
         let (mut decoder, mut heard) = (Decoder::<RootToHub>::default(), Vec::new());
         while let Some(job) = press.next_job() {
             press.finish(job.run());
@@ -219,9 +224,10 @@ mod tests {
         let mut press = Press { helpers: 1, ..Press::default() };
         for conn in [2, 4, 6] {
             press.open(conn);
-            press.send(conn, RootPulse::default(), false, vec![RootToHub::Places(vec![("d".into(), None)])]);
+            press.send(conn, RootPulse::default(), vec![RootToHub::Places(vec![("d".into(), None)])]);
         }
-        press.set_urgent(6, true);
+        let place = Place { verdict: Some((0, Verdict::Admitted)), ..Place::default() };
+        press.send(6, RootPulse::default(), vec![RootToHub::Places(vec![("e".into(), Some(place))])]);
         let served = std::iter::from_fn(|| {
             let job = press.next_job()?;
             let conn = job.conn;
@@ -238,13 +244,15 @@ mod tests {
         let places = || RootToHub::Places(vec![("d".into(), None)]);
         let mut press = Press { helpers: 1, ..Press::default() };
         [2, 4].into_iter().for_each(|conn| press.open(conn));
-        assert!(press.send(2, pulse(0), false, vec![places()]) && press.send(4, pulse(1), false, vec![places()]));
+        press.send(2, pulse(0), vec![places()]);
+        press.send(4, pulse(1), vec![places()]);
         let other = press.next_job().unwrap();
-        assert!(press.next_job().is_none() && press.send(4, pulse(2), false, vec![grants(1)]));
+        assert!(press.next_job().is_none());
+        press.send(4, pulse(2), vec![grants(1)]);
         press.forget(2);
         press.finish(other.run());
         let job = press.next_job().unwrap();
-        assert!(!press.send(4, pulse(3), false, vec![grants(2)]));
+        press.send(4, pulse(3), vec![grants(2)]);
         press.finish(job.run());
 
         let (mut decoder, mut heard) = (Decoder::<RootToHub>::default(), Vec::new());
@@ -253,7 +261,7 @@ mod tests {
                 heard.extend(decoder.decode(&bytes).unwrap().into_iter().map(|(message, _)| message));
             }
         }
-        let passing = [RootToHub::Pulse(pulse(1)), RootToHub::Pulse(pulse(2)), RootToHub::Places(Vec::new())];
-        assert_eq!(heard, [passing, [places(), grants(1), grants(2)]].concat());
+        let [one, two, three] = [1, 2, 3].map(|clock| RootToHub::Pulse(pulse(clock)));
+        assert_eq!(heard, [one, two, places(), grants(1), three, grants(2)]);
     }
 }

@@ -8,24 +8,24 @@ use tiertrack_query::{Cell, DepotId, Key, Measure, MeasureNo, Millis, Span, Time
 
 use super::cohort::Cohort;
 use super::command::Mail;
-use super::{LinkId, State, TICK};
+use super::{LeaderClock, State, TICK};
 use crate::message::{AGE_UNIT, CohortId, HubReport, MemberReport};
 use crate::tracks::is_sane;
 use crate::validate::{MOST_OPEN_WINDOWS, has_few_windows};
 use crate::{Changes, Cursor};
 
 impl State {
-    pub(super) fn take_report(&mut self, id: CohortId, link: LinkId, report: HubReport, bytes: u32) {
+    /// `arrival` is a lower bound on the leader's clock when the report came, and an upper bound on its time on the way.
+    pub(super) fn take_report(&mut self, id: CohortId, report: HubReport, bytes: u32, arrival: (LeaderClock, Millis)) {
         let cohort = &self.cohorts[&id];
         let hub = cohort.hub.expect("a linked cohort has a hub");
-        self.seats[hub as usize].heard_at = self.ticks;
+        let (link, (clock, transit)) = (self.link_of(cohort).expect("it came on the active link"), arrival);
         if report.term != cohort.term {
             return; // The sync that voided it is on its way.
         }
         if report.seq != cohort.seq + 1 || !self.is_well_formed(id, &report) {
             tracing::error!(hub = self.catalog.hubs[hub as usize].name, "refusing a report that cannot be right");
-            self.seats[hub as usize].leave();
-            return self.applied.mail.push((link, Mail::Close));
+            return self.unlink(hub, link, false);
         }
         if report.members.iter().any(|member| self.outruns_a_query(member)) {
             tracing::warn!(
@@ -53,18 +53,17 @@ impl State {
             self.move_depot(member.depot, member.cursor, &member.direct);
             let depot = &mut self.depots[member.depot as usize];
             depot.standing.silent.apply(&member.silent);
-            let age = (Millis::from(member.age) * AGE_UNIT / TICK) as u64;
-            depot.note_report(hub, self.ticks, age);
+            let age = transit.min(Millis::from(u32::MAX)) + Millis::from(member.age) * AGE_UNIT;
+            (depot.via, depot.heard_at) = (Some(hub), depot.heard_at.max(self.now - age));
+            depot.is_overdue &= age > self.tuning.depot_overdue();
             if member.age < u8::MAX {
-                depot.tenure.confirm(self.ticks.saturating_sub(age));
+                depot.tenure.confirm(self.ticks.saturating_sub((age / TICK) as u64));
             }
-            self.seats[hub as usize].reported_at = self.ticks;
             // A hub that has yet to hear from a depot must not wipe out what an earlier leader knew of it. But new coverage
             // must come with this leader's clock, or a depot could keep a restarted root from ever judging it.
             if member.age < u8::MAX || has_moved {
-                let confirmed = report.stamp.saturating_sub(i64::from(member.age) * AGE_UNIT);
-                let earlier = depot.confirmed.filter(|it| it.0 == link.epoch).map_or(i64::MIN, |it| it.1);
-                depot.confirmed = Some((link.epoch, confirmed.max(earlier)));
+                let earlier = depot.confirmed.filter(|it| it.0 == clock.epoch).map_or(i64::MIN, |it| it.1);
+                depot.confirmed = Some((clock.epoch, (clock.mono - age).max(earlier)));
             }
         }
         self.honour(id, report.grant);

@@ -138,7 +138,13 @@ impl State {
             Sheet { query, windows, pages, open }
         };
         let depots: Vec<_> = self.depots.iter().map(glimpse).collect();
-        let stale = (0..).zip(&depots).filter(|(_, depot)| depot.stale).map(|(id, _)| id);
+        // A depot that is moving is shown under the hub that it is leaving, so that one is named if the move has to wait.
+        let mut throttled: Vec<_> = (0..self.seats.len() as HubId).map(|hub| self.is_throttled(hub)).collect();
+        for (id, depot) in
+            (0..).zip(&depots).filter(|(id, it)| it.stale && !it.released && self.is_held_up_by_limit(*id))
+        {
+            throttled[depot.via.unwrap_or(self.catalog.depots[id as usize].home) as usize] = true;
+        }
         Ok(Sight {
             version: self.version,
             time,
@@ -146,7 +152,7 @@ impl State {
             index: self.index.clone(),
             timeline: self.timeline.clone(),
             holds: self.holds.clone(),
-            throttled: self.throttled(stale),
+            throttled,
             depots,
             sheets: queries.iter().zip(windows).map(sheet).collect(),
         })

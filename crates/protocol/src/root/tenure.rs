@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{DepotId, HubId};
 
 use super::{State, TICK};
-use crate::message::{Applicant, CohortId, ProcessId, Verdict};
+use crate::message::{Applicant, ProcessId, Verdict};
 
 const SECOND: u64 = (1000 / TICK) as u64;
 /// A holder keeps its place until it would be shown as stale.
@@ -61,6 +61,10 @@ impl Tenure {
         self.rivals.iter_mut().for_each(|rival| rival.is_copy |= tick > rival.first_asked + ROUNDING);
     }
 
+    pub fn is_held_by(&self, process: ProcessId) -> bool {
+        self.holder == Some(process)
+    }
+
     pub fn adopted_by(&mut self, hub: HubId, now: u64) {
         std::mem::take(&mut self.admitted).remove(&hub).into_iter().for_each(|process| self.install(process, now));
     }
@@ -94,14 +98,21 @@ impl Tenure {
 }
 
 impl State {
-    /// Decides whether the hub of the cohort `asker` may welcome this process.
-    pub(super) fn admit(&mut self, asker: CohortId, depot: DepotId, applicant: Applicant) -> Verdict {
-        let cohort = self.depots[depot as usize].cohort;
-        let is_member = cohort == Some(asker);
+    /// Decides whether a hub may welcome this process. With no applicant, it is the holder that is being moved, or a
+    /// successor that the hub may already have welcomed.
+    pub(super) fn admit(
+        &mut self,
+        hub: HubId,
+        depot: DepotId,
+        applicant: Option<Applicant>,
+    ) -> Option<(ProcessId, Verdict)> {
+        let Tenure { holder, admitted, .. } = &self.depots[depot as usize].tenure;
+        let holder = admitted.get(&hub).copied().or(*holder);
+        let applicant = applicant.or(holder.map(|process| Applicant { process, is_alone: false }))?;
+        let (cohort, own) = (self.depots[depot as usize].cohort, self.hub_of(depot));
+        let is_member = own == Some(hub);
         // A hub that is short of budget may be holding back the holder's reports. It parks one that has really gone.
-        let is_throttled = cohort.map(|id| &self.cohorts[&id]).is_some_and(|cohort| {
-            self.is_live(cohort) && cohort.hub.is_some_and(|hub| self.seats[hub as usize].throttled)
-        });
+        let is_throttled = own.is_some_and(|own| self.is_throttled(own));
         let hold = match cohort {
             None => 0,
             Some(_) if is_member && applicant.is_alone => 0,
@@ -112,10 +123,10 @@ impl State {
         let verdict = tenure.judge(applicant.process, hold, self.ticks);
         match verdict {
             Verdict::Admitted if is_member => tenure.install(applicant.process, self.ticks),
-            Verdict::Admitted => tenure.admitted.extend(self.cohorts[&asker].hub.map(|hub| (hub, applicant.process))),
+            Verdict::Admitted => drop(tenure.admitted.insert(hub, applicant.process)),
             Verdict::Wait | Verdict::Copy => {}
         }
-        verdict
+        Some((applicant.process, verdict))
     }
 
     /// The names of the depots of which a copy is running, and being refused.

@@ -12,13 +12,13 @@ pub(crate) fn from_hub_to_depot(message: &HubToDepot, horizon: Horizon) -> Resul
     match message {
         HubToDepot::Welcome(welcome) => check_welcome(welcome, horizon),
         HubToDepot::Pulse(pulse) => check_pulse(pulse, horizon),
-        HubToDepot::GoHome(home) => check_home(home),
+        HubToDepot::CheckLinks(Some(home)) => check_home(home),
         _ => Ok(()),
     }
 }
 
 fn check_welcome(welcome: &Welcome, horizon: Horizon) -> Result<(), Fault> {
-    let Welcome { cursor, direct, charter, home, tuning, waited, pulse, .. } = welcome;
+    let Welcome { cursor, direct, charter, home, tuning, pulse, .. } = welcome;
     let is_logged = |time| time >= -1 && horizon.admits_log_time(time);
     let is_span = |span: &Span| -Span::LIMIT <= span.low && span.low <= span.high && span.high <= Span::LIMIT;
     require(tuning.is_valid(), "its tuning is not one that a root can have")?;
@@ -27,7 +27,6 @@ fn check_welcome(welcome: &Welcome, horizon: Horizon) -> Result<(), Fault> {
     require((-1..=cursor.newest).contains(&cursor.floor.time), "its floor is past its newest reading")?;
     require(has_sane_losses(*cursor), "its losses are at no time")?;
     require(direct.iter().all(|(key, span)| key.window.is_none() && is_span(span)), "its intervals are malformed")?;
-    require(is_time(*waited), "its wait is no time")?;
     charter.as_deref().map_or(Ok(()), check_charter)?;
     check_home(home)?;
     check_pulse(pulse, horizon)

@@ -4,16 +4,21 @@ use std::collections::BTreeMap;
 
 use super::{Fault, LONGEST_NAME, is_time, require};
 use crate::Changes;
-use crate::message::{Adoption, HubReport, HubToRoot, Lookup};
+use crate::message::{Adoption, HubReport, HubToRoot, Presence};
 
 /// Depots named in one message. It is four times as many links as a hub takes.
 const MOST_DEPOTS: usize = 16_384;
-/// A hub asks at once for at most two processes that claim one depot.
-const MOST_APPLICANTS: usize = 2;
+/// Bytes. It is more than any one message can cost.
+const MOST_WANTED: u64 = 1 << 32;
 
 pub(crate) fn from_hub_to_root(message: &HubToRoot) -> Result<(), Fault> {
     match message {
-        HubToRoot::Lookup(lookups) => check_lookups(lookups),
+        HubToRoot::Presence(changes) => check_presence(changes),
+        HubToRoot::Fetch(depots) => {
+            require(depots.len() <= MOST_DEPOTS && most_repeats(depots.iter()) <= 1, "it fetches too many charters")
+        }
+        HubToRoot::Want(bytes) => require(*bytes <= MOST_WANTED, "it wants more than any message costs"),
+        HubToRoot::WallClock(time) => require(is_time(*time), "its clock tells no time"),
         HubToRoot::Adopt(adoptions) => check_adoptions(adoptions),
         HubToRoot::Report(report) => check_report(report),
         // The others have a fixed size or are never committed.
@@ -21,10 +26,10 @@ pub(crate) fn from_hub_to_root(message: &HubToRoot) -> Result<(), Fault> {
     }
 }
 
-fn check_lookups(lookups: &[Lookup]) -> Result<(), Fault> {
-    require(lookups.len() <= MOST_DEPOTS, "it looks up too many depots")?;
-    require(lookups.iter().all(|lookup| lookup.name.len() <= LONGEST_NAME), "it looks up a name that is too long")?;
-    require(most_repeats(lookups.iter().map(|it| &it.name)) <= MOST_APPLICANTS, "it looks up one depot many times")
+fn check_presence(changes: &[Presence]) -> Result<(), Fault> {
+    require(changes.len() <= MOST_DEPOTS, "it announces too many depots")?;
+    require(changes.iter().all(|it| it.name.len() <= LONGEST_NAME), "it announces a name that is too long")?;
+    require(most_repeats(changes.iter().map(|it| &it.name)) <= 1, "it announces one depot twice")
 }
 
 fn check_adoptions(adoptions: &[Adoption]) -> Result<(), Fault> {

@@ -36,8 +36,6 @@ pub(super) struct Charters {
     by_depot: BTreeMap<DepotId, (Arc<Charter>, bool)>,
     latest: Arc<Charter>,
     common: Common,
-    /// At the hub, the charters that it has told the root it holds, until the root has answered.
-    pub offered: BTreeMap<Digest, Arc<Charter>>,
 }
 
 /// What one new query brings to many charters alike.
@@ -56,30 +54,6 @@ impl Charters {
         }
         code(coder, &mut self.common, &mut self.latest, digest, charter);
         self.by_depot.insert(depot, (self.latest.clone(), true));
-    }
-
-    /// Names charters that both ends have from before this link, so that the next can be coded against them. Only digests
-    /// are sent, and a reader that lacks one fails. `digest` guesses a depot's.
-    pub fn agree(
-        &mut self,
-        coder: &mut Coder,
-        held: &mut Vec<(DepotId, Arc<Charter>)>,
-        digest: impl Fn(DepotId) -> Digest,
-    ) {
-        let (offered, on, mut previous) = (std::mem::take(&mut self.offered), context!(Field::Layout, 8), 0);
-        coder.list(on, held, |coder, (depot, charter)| {
-            coder.int(Field::Depot, &[on], previous.into(), depot);
-            previous = *depot;
-            let mut named = charter.digest;
-            coder.digest(on, digest(*depot), &mut named);
-            if coder.is_reading() {
-                let Some(found) = offered.get(&named) else { return coder.fail() };
-                charter.clone_from(found);
-            }
-            if self.by_depot.len() < MOST_CHARTERS {
-                self.by_depot.insert(*depot, (charter.clone(), true));
-            }
-        });
     }
 
     /// Call at each sync.

@@ -14,7 +14,7 @@ use super::table::{Id, Sort, Table};
 use super::trend::Trend;
 use super::{Format, Message, charter};
 use crate::Charter;
-use crate::message::{HubPulse, HubToDepot, RootPulse, RootToHub, Strain, Welcome};
+use crate::message::{HubPulse, HubToDepot, RootPulse, RootToHub, Welcome};
 
 #[derive(Default)]
 pub struct ToDepot {
@@ -58,14 +58,13 @@ impl Format for HubToDepot {
 
 impl ToDepot {
     fn pulse(&mut self, coder: &mut Coder, pulse: &mut HubPulse) {
-        let HubPulse { clock, wall_offset, confirmed, hold, adrift, slow } = pulse;
+        let HubPulse { clock, wall_offset, confirmed, hold, adrift } = pulse;
         self.clock.code(coder, Field::Clock, 0, clock);
         self.confirmed.code_unless_still(coder, Field::Clock, 1, confirmed);
         coder.usually(0, &self.wall_offset, wall_offset);
         self.wall_offset = *wall_offset;
         *hold = coder.is(Field::Flag, &[1], *hold);
         *adrift = coder.is(Field::Flag, &[2], *adrift);
-        *slow = coder.is(Field::Flag, &[2], *slow);
     }
 
     fn welcome(&mut self, coder: &mut Coder, welcome: &mut Welcome) {
@@ -74,7 +73,7 @@ impl ToDepot {
         coder.plain(welcome);
         Table::new(Sort::Direct, 0).spans(coder, Purpose::Change, &mut direct);
         self.pulse(coder, &mut pulse);
-        charter::code(coder, &mut Common::default(), &mut self.charter, 0, &mut charter);
+        charter::code(coder, &mut Common::default(), &mut self.charter, welcome.digest, &mut charter);
         (welcome.charter, welcome.direct, welcome.pulse, self.loan) = (charter, direct, pulse, 0);
     }
 }
@@ -86,7 +85,9 @@ pub struct ToHub {
     term: u64,
     seq: Trend,
     grant: u64,
-    pub(super) charters: Charters,
+    granted: u64,
+    leaders: u64,
+    charters: Charters,
     sync: LastSync,
 }
 
@@ -104,28 +105,29 @@ impl Format for RootToHub {
 
     fn code(&mut self, coder: &mut Coder, model: &mut ToHub) {
         let grants = RootToHub::Grants { number: 0, grants: Vec::new(), urgent: false };
-        if !coder.variant(
-            [
-                Self::blank(),
-                grants,
-                RootToHub::Places(Vec::new()),
-                RootToHub::Sync(Box::default()),
-                RootToHub::Held(Vec::new()),
-            ],
-            self,
-        ) {
+        if !coder.variant([Self::blank(), grants, RootToHub::Places(Vec::new()), RootToHub::Sync(Box::default())], self)
+        {
             return;
         }
         match self {
-            RootToHub::Pulse(RootPulse { clock, wall, applied: (term, seq), slow, ample, strain, recall }) => {
+            RootToHub::Pulse(RootPulse {
+                clock,
+                wall,
+                applied: (term, seq),
+                granted,
+                has_spare,
+                has_leader,
+                leaders,
+            }) => {
                 model.clock.code(coder, Field::Clock, 0, clock);
                 coder.int(Field::Clock, &[1], i128::from(*clock) + model.wall_offset, wall);
                 coder.int(Field::Serial, &[0], model.term.into(), term);
                 model.seq.code(coder, Field::Serial, 1, seq);
-                *slow = coder.is(Field::Flag, &[2], *slow);
-                *ample = coder.is(Field::Flag, &[3], *ample);
-                coder.one_of(Field::Flag, &[4], &[Strain::Easy, Strain::Thrifty, Strain::Halved], strain);
-                coder.usually(0, &Vec::new(), recall);
+                coder.int(Field::Amount, &[1], model.granted.into(), granted);
+                *has_spare = coder.is(Field::Flag, &[2], *has_spare);
+                *has_leader = coder.is(Field::Flag, &[3], *has_leader);
+                coder.int(Field::Serial, &[3], model.leaders.into(), leaders);
+                (model.granted, model.leaders) = (*granted, *leaders);
                 (model.wall_offset, model.term) = (i128::from(*wall) - i128::from(*clock), *term);
             }
             RootToHub::Grants { number, grants, urgent } => {
@@ -139,7 +141,6 @@ impl Format for RootToHub {
                 model.sync.code(coder, sync);
                 model.charters.forget_all_but(|depot| sync.members.contains_key(&depot));
             }
-            RootToHub::Held(held) => model.charters.agree(coder, held, |depot| model.sync.digest(depot)),
             RootToHub::Places(places) => {
                 let found = places.iter_mut().filter_map(|(_, place)| place.as_mut());
                 let bulky = found.map(|place| (place.charter.take(), take(&mut place.direct), take(&mut place.digest)));

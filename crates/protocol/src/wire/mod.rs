@@ -2,39 +2,34 @@
 //!
 //! Messages carry absolute values, and the encoding is lossless, so nothing here can make an answer wrong. It is small
 //! because both ends keep the same model of what the connection has carried, and spend bits only on what that model
-//! fails to guess. The model dies with the connection, so there is nothing to resynchronise. It takes in only two things
-//! from outside its own stream: the syncs that went the other way, named by term, and charters, named by digest. A reader
-//! that lacks what is named fails. `docs/formats/wire.md` draws the bytes.
+//! fails to guess. The model dies with the connection, so there is nothing to resynchronise. It takes in only one thing
+//! from outside its own stream: the syncs that went the other way, named by term. A reader that lacks the one named
+//! fails. `docs/formats/wire.md` draws the bytes.
 
 mod charter;
 mod coder;
 mod down;
 mod mixer;
 mod name;
-mod queue;
 mod slot;
 mod sync;
 mod table;
 mod trend;
 mod up;
 
-use std::sync::Arc;
-
 use self::coder::Coder;
 use self::mixer::Mixer;
-pub use self::queue::Queue;
 use self::sealed::Format;
-use crate::Charter;
-use crate::message::{HubToRoot, RootToHub, Sync};
+use crate::message::{HubToRoot, Sync};
 
 const VERSION: u8 = 12;
 
-/// A frame starts with its length plus [`MARKS`], unless one of these marks comes first. See [`Queue`].
-const PIECE: u8 = 0;
+/// A byte that says nothing. It may follow any frame.
+pub(crate) const FILLER: u8 = 0;
+/// Starts a short frame in plain postcard, which touches no model. See [`Encoder::aside`].
 const ASIDE: u8 = 1;
+/// A frame starts with its length plus this, so that it cannot be taken for either mark.
 const MARKS: u32 = 2;
-/// An empty piece, which says nothing. It may follow any frame.
-pub(crate) const FILLER: [u8; 2] = [PIECE, MARKS as u8];
 /// The longest aside, which is all the bound that reading one needs.
 const MOST_ASIDE_BYTES: usize = 16;
 
@@ -98,6 +93,14 @@ impl<M: Message> Encoder<M> {
         bytes
     }
 
+    /// For a message of a few bytes, which may be sent ahead of frames that were encoded before it.
+    pub fn aside(&self, message: &M) -> Vec<u8> {
+        let (body, mut bytes) = (postcard::to_stdvec(message).expect("messages can be serialised"), vec![ASIDE]);
+        assert!(body.len() <= MOST_ASIDE_BYTES && self.memory.is_some(), "an aside is short, and never first");
+        put_frame(&mut bytes, &body);
+        bytes
+    }
+
     fn body(&mut self, message: &M) -> Vec<u8> {
         let Memory { mixer, model } = &mut **self.memory.get_or_insert_default();
         let mut coder = Coder::writer(mixer);
@@ -120,15 +123,6 @@ impl Decoder<HubToRoot> {
     }
 }
 
-impl Decoder<RootToHub> {
-    /// Call on sending [`HubToRoot::Holding`], with the charters that it stands for.
-    pub fn offer(&mut self, charters: impl IntoIterator<Item = Arc<Charter>>) {
-        if let Some(memory) = &mut self.memory {
-            memory.model.charters.offered = charters.into_iter().map(|charter| (charter.digest, charter)).collect();
-        }
-    }
-}
-
 fn put_frame(bytes: &mut Vec<u8>, body: &[u8]) {
     bytes.extend(postcard::to_stdvec(&(body.len() as u32 + MARKS)).expect("a length can be serialised"));
     bytes.extend(body);
@@ -138,17 +132,20 @@ pub struct Decoder<M: Message> {
     memory: Option<Box<Memory<M>>>,
     /// The start of a frame.
     buffer: Vec<u8>,
-    /// The pieces so far of a body.
-    pieces: Vec<u8>,
 }
 
 impl<M: Message> Default for Decoder<M> {
     fn default() -> Self {
-        Decoder { memory: None, buffer: Vec::new(), pieces: Vec::new() }
+        Decoder { memory: None, buffer: Vec::new() }
     }
 }
 
 impl<M: Message> Decoder<M> {
+    /// How many bytes of an unfinished frame have come.
+    pub fn buffered(&self) -> usize {
+        self.buffer.len()
+    }
+
     /// The messages that `bytes` completes, each with its size. After an error the connection must be closed.
     pub fn decode(&mut self, mut bytes: &[u8]) -> Result<Vec<(M, usize)>, WireError> {
         if self.memory.is_none() {
@@ -162,33 +159,30 @@ impl<M: Message> Decoder<M> {
         self.buffer.extend(bytes);
         let (mut messages, mut rest) = (Vec::new(), &self.buffer[..]);
         loop {
-            let mark = rest.first().copied().filter(|&mark| u32::from(mark) < MARKS);
-            let (length, tail) = match postcard::take_from_bytes::<u32>(&rest[usize::from(mark.is_some())..]) {
+            while let [FILLER, tail @ ..] = rest {
+                rest = tail;
+            }
+            let is_aside = rest.first() == Some(&ASIDE);
+            let (length, tail) = match postcard::take_from_bytes::<u32>(&rest[usize::from(is_aside)..]) {
                 Ok((header, tail)) if header >= MARKS => ((header - MARKS) as usize, tail),
                 Err(postcard::Error::DeserializeUnexpectedEnd) => break,
                 _ => return Err(WireError::Malformed),
             };
-            let most = if mark == Some(ASIDE) { MOST_ASIDE_BYTES } else { M::MOST_BYTES - self.pieces.len() };
-            if length > most {
+            if length > if is_aside { MOST_ASIDE_BYTES } else { M::MOST_BYTES } {
                 return Err(WireError::TooLarge(length));
             }
             let Some((body, tail)) = tail.split_at_checked(length) else { break };
             let size = rest.len() - tail.len();
             rest = tail;
-            match mark {
-                Some(PIECE) => self.pieces.extend(body),
-                Some(_) => messages.push((postcard::from_bytes(body).map_err(|_| WireError::Malformed)?, size)),
-                None => {
-                    let mut whole = std::mem::take(&mut self.pieces);
-                    let size = size + whole.len();
-                    whole.extend(body);
-                    let (mut message, mut coder) = (M::blank(), Coder::reader(mixer, &whole, M::MOST_ITEMS));
-                    message.code(&mut coder, model);
-                    if coder.has_failed() {
-                        return Err(WireError::Malformed);
-                    }
-                    messages.push((message, size));
+            if is_aside {
+                messages.push((postcard::from_bytes(body).map_err(|_| WireError::Malformed)?, size));
+            } else {
+                let (mut message, mut coder) = (M::blank(), Coder::reader(mixer, body, M::MOST_ITEMS));
+                message.code(&mut coder, model);
+                if coder.has_failed() {
+                    return Err(WireError::Malformed);
                 }
+                messages.push((message, size));
             }
         }
         if rest.len() < self.buffer.len() {

@@ -73,10 +73,10 @@ impl LastSync {
         let on = |part: u8| [context!(Field::Depot, part)];
         coder.list(on(0)[0], &mut members, |coder, member| {
             let (depot, member) = member.get_or_insert_with(|| (0, blank()));
-            let Membership { standing, charter, charter_follows, evicted, is_new } = member;
+            let Membership { standing, charter, charter_follows, evicted } = member;
             let next = self.depots.range(previous..).next().map_or(previous, |(&next, _)| next);
             coder.int(Field::Depot, &on(1), next.into(), depot);
-            for (part, flag) in (2..).zip([&mut *charter_follows, evicted, is_new]) {
+            for (part, flag) in (2..).zip([&mut *charter_follows, evicted]) {
                 *flag = coder.is(Field::Flag, &on(part), *flag);
             }
             let known = self.depots.remove(depot);
@@ -125,7 +125,7 @@ impl LastSync {
 
 fn blank() -> Membership {
     let standing = Standing::at(Cursor::START);
-    Membership { standing, charter: 0, charter_follows: false, evicted: false, is_new: false }
+    Membership { standing, charter: 0, charter_follows: false, evicted: false }
 }
 
 /// Codes the intervals that have a new origin, and then how each is moving. A reader starts from `old`, so

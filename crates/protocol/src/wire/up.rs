@@ -11,7 +11,8 @@ use super::table::{Sort, Table};
 use super::trend::{Cursors, Trend};
 use super::{Format, Message, name};
 use crate::message::{
-    Adoption, Applicant, DepotReport, DepotToHub, HubReport, HubToRoot, Lookup, MemberReport, Membership, Sync,
+    Adoption, Applicant, DepotReport, DepotToHub, HubReport, HubToRoot, MemberReport, Membership, Presence, Request,
+    Standby, Sync,
 };
 use crate::{Silence, Silent};
 
@@ -36,13 +37,14 @@ pub struct FromDepot {
     confirmed: Trend,
     beats: u32,
     loan: u32,
+    wanted_pulse: bool,
     values: Table<MeasureNo>,
 }
 
 impl Default for FromDepot {
     fn default() -> FromDepot {
         let (cursors, confirmed) = Default::default();
-        FromDepot { cursors, confirmed, beats: 1, loan: 0, values: Table::new(Sort::Main, 0) }
+        FromDepot { cursors, confirmed, beats: 1, loan: 0, wanted_pulse: false, values: Table::new(Sort::Main, 0) }
     }
 }
 
@@ -61,7 +63,7 @@ impl Format for DepotToHub {
     fn code(&mut self, coder: &mut Coder, model: &mut FromDepot) {
         let opening = DepotToHub::Opening { session: 0, values: BTreeMap::new(), silent: Silent::default() };
         if !coder.variant([Self::blank(), opening], self) {
-            if matches!(self, DepotToHub::Hello { guest: true, .. }) {
+            if matches!(self, DepotToHub::Hello { rank: 1.., .. }) {
                 coder.shrink(GUEST_COUNTERS);
             }
             return;
@@ -83,13 +85,14 @@ impl Format for DepotToHub {
 
 impl FromDepot {
     fn report(&mut self, coder: &mut Coder, report: &mut DepotReport) {
-        let DepotReport { cursor, confirmed, beats, changes, entries, silent, loan, behind } = report;
+        let DepotReport { cursor, confirmed, beats, changes, entries, silent, loan, behind, wants_pulse } = report;
         self.cursors.code(coder, 0, &Cursors::default(), cursor);
         self.confirmed.code(coder, Field::Clock, 0, confirmed);
         coder.int(Field::Serial, &[1, context!(1, self.beats)], 1, beats);
         coder.int(Field::Serial, &[2], self.loan.into(), loan);
         *behind = coder.is(Field::Flag, &[context!(Field::Serial)], *behind);
-        (self.beats, self.loan) = (*beats, *loan);
+        *wants_pulse = coder.is(Field::Flag, &[context!(Field::Serial, 2, self.wanted_pulse)], *wants_pulse);
+        (self.beats, self.loan, self.wanted_pulse) = (*beats, *loan, *wants_pulse);
 
         self.values.advance(*beats, DEPOT_SLOTS);
         self.values.spans(coder, Purpose::Entry, entries);
@@ -123,7 +126,7 @@ pub struct FromHub {
     stamp: Trend,
     cells: Table<Cell>,
     members: BTreeMap<DepotId, Member>,
-    /// The last name that was looked up.
+    /// The last name that was announced.
     name: String,
     /// The syncs that have gone the other way since the last report's.
     syncs: VecDeque<Sync>,
@@ -149,13 +152,13 @@ impl Format for HubToRoot {
     }
 
     fn code(&mut self, coder: &mut Coder, model: &mut FromHub) {
-        if !coder.variant([Self::blank(), HubToRoot::Adopt(Vec::new()), HubToRoot::Lookup(Vec::new())], self) {
+        if !coder.variant([Self::blank(), HubToRoot::Adopt(Vec::new()), HubToRoot::Presence(Vec::new())], self) {
             return;
         }
         match self {
             HubToRoot::Report(report) => model.report(coder, report),
             HubToRoot::Adopt(adoptions) => coder.list(context!(Sort::Adopted, 9), adoptions, adoption),
-            HubToRoot::Lookup(lookups) => model.lookups(coder, lookups),
+            HubToRoot::Presence(changes) => model.presence(coder, changes),
             _ => {}
         }
     }
@@ -191,20 +194,32 @@ impl FromHub {
         }
     }
 
-    fn lookups(&mut self, coder: &mut Coder, lookups: &mut Vec<Lookup>) {
-        let on = |part: u8| context!(Field::Depot, part);
-        coder.list(on(0), lookups, |coder, Lookup { name, charter, lost_at, applicant }| {
+    /// Depots come and go in crowds, so each is guessed to be like the one before.
+    fn presence(&mut self, coder: &mut Coder, changes: &mut Vec<Presence>) {
+        let mut previous = None::<Standby>;
+        coder.list(context!(Field::Depot, 0), changes, |coder, Presence { name, link }| {
             name::code(coder, &self.name, name);
             self.name.clone_from(name);
-            if coder.is(Field::Flag, &[on(1)], charter.is_some()) {
-                *charter = Some(coder.raw(64, charter.unwrap_or(0).into()) as u64);
+            let (was_there, last) = (previous.is_some(), previous.unwrap_or_default());
+            let is = |coder: &mut Coder, part: u8, before: bool, now: bool| {
+                coder.is(Field::Flag, &[context!(Field::Depot, part, before)], now)
+            };
+            if is(coder, 1, was_there, link.is_some()) {
+                let Standby { rank, charter, request } = link.get_or_insert_default();
+                coder.int(Field::Depot, &[context!(Field::Depot, 2)], last.rank.into(), rank);
+                if is(coder, 3, last.charter.is_some(), charter.is_some()) {
+                    *charter = Some(coder.raw(16, charter.unwrap_or(0).into()) as u16);
+                }
+                if is(coder, 4, last.request.is_some(), request.is_some()) {
+                    let Request { applicant, is_invited, lost_at } = request.get_or_insert_default();
+                    let (Applicant { process, is_alone }, last) = (applicant, last.request.unwrap_or_default());
+                    *process = coder.raw(32, (*process).into()) as u32;
+                    *is_alone = is(coder, 5, last.applicant.is_alone, *is_alone);
+                    *is_invited = is(coder, 6, last.is_invited, *is_invited);
+                    coder.usually(context!(Field::Depot, 7), &None, lost_at);
+                }
             }
-            coder.usually(on(2), &None, lost_at);
-            if coder.is(Field::Flag, &[on(3)], applicant.is_some()) {
-                let Applicant { process, is_alone } = applicant.get_or_insert_default();
-                *process = coder.raw(32, (*process).into()) as u32;
-                *is_alone = coder.is(Field::Flag, &[on(4)], *is_alone);
-            }
+            previous = *link;
         });
     }
 

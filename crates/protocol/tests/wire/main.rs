@@ -3,16 +3,12 @@
 mod messages;
 
 use std::fmt::Debug;
-use std::sync::Arc;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
-use tiertrack_protocol::message::{
-    DepotReport, DepotToHub, HubReport, HubToRoot, MemberReport, Place, RootPulse, RootToHub, Sync,
-};
-use tiertrack_protocol::wire::{Decoder, Encoder, Message, Queue, WireError};
-use tiertrack_protocol::{Charter, Role, Token};
+use tiertrack_protocol::message::{DepotReport, DepotToHub, HubReport, HubToRoot, MemberReport, RootToHub, Sync};
+use tiertrack_protocol::wire::{Decoder, Encoder, Message, WireError};
 use tiertrack_query::{Cell, Key, Span};
 
 fn encode<M: Message>(messages: &[M]) -> Vec<u8> {
@@ -31,7 +27,7 @@ fn round_trip<M: Message + Debug + PartialEq>(messages: &[M], chunk: usize) {
 
 fn greeted() -> (Encoder<HubToRoot>, Decoder<HubToRoot>) {
     let (mut encoder, mut decoder) = (Encoder::default(), Decoder::default());
-    decoder.decode(&encoder.encode(&HubToRoot::Hello { run: 1 })).unwrap();
+    decoder.decode(&encoder.encode(&HubToRoot::Hello { run: 1, seeking: None })).unwrap();
     (encoder, decoder)
 }
 
@@ -95,15 +91,14 @@ proptest! {
         }
     }
 
-    /// Syncs and reports cross on the way, the hub skips terms, and it throws drafts away.
+    /// Syncs and reports cross on the way, and the hub skips terms.
     #[test]
     fn both_ends_agree_however_syncs_and_reports_interleave(
         steps in vec((0..6_u8, messages::sync(), messages::report_after_sync()), 1..60),
         noise in vec(any::<u8>(), 1..99),
     ) {
-        let (mut queue, hello) = Queue::open(&HubToRoot::Hello { run: 1 });
-        let (mut at_root, mut down, mut at_hub) = (Decoder::default(), Encoder::default(), Decoder::default());
-        at_root.decode(&hello).unwrap();
+        let ((mut up, mut at_root), mut on_the_way) = (greeted(), Vec::new());
+        let (mut down, mut at_hub) = (Encoder::default(), Decoder::default());
         let (mut unheard, mut term, mut sent, mut read) = (std::collections::VecDeque::new(), 0, vec![], vec![]);
         for (next_term, (step, sync, report)) in (1..).zip(steps) {
             match step {
@@ -114,48 +109,31 @@ proptest! {
                 }
                 1 => for (message, _) in at_hub.decode(&unheard.pop_front().unwrap_or_default()).unwrap() {
                     let RootToHub::Sync(sync) = message else { panic!("only syncs were sent") };
-                    queue.note(&sync);
+                    up.note(&sync);
                     term = sync.term;
                 },
-                2 => read.extend(at_root.decode(&queue.take(40)).unwrap()),
+                2 => read.extend(at_root.decode(on_the_way.drain(..on_the_way.len().min(40)).as_slice()).unwrap()),
                 _ => {
                     let report = HubToRoot::Report(HubReport { term, ..report });
-                    sent.extend(queue.offer(&report, |_| step > 3).is_ok().then_some(report));
+                    on_the_way.extend(up.encode(&report));
+                    sent.push(report);
                 }
             }
         }
-        read.extend(at_root.decode(&queue.take(usize::MAX)).unwrap());
+        read.extend(at_root.decode(&on_the_way).unwrap());
         assert_eq!(read.into_iter().map(|(message, _)| message).collect::<Vec<_>>(), sent);
         let frame = [&[noise.len() as u8 + 2], &noise[..]].concat();
         let _ = (at_root.decode(&frame), at_hub.decode(&frame));
     }
 
     #[test]
-    fn asides_pass_messages_that_go_in_pieces(messages in vec(messages::hub_to_root(), 1..9), room in 6..99_usize) {
-        let (mut queue, first) = Queue::open(&messages[0]);
-        let mut decoder = Decoder::<HubToRoot>::default();
-        let mut read = decoder.decode(&first).unwrap();
-        for message in &messages[1..] {
-            queue.push(message);
+    fn an_aside_passes_a_message_that_was_encoded_before_it(messages in vec(messages::hub_to_root(), 1..9)) {
+        let ((mut encoder, mut decoder), aside) = (greeted(), HubToRoot::Want(u64::MAX));
+        for message in messages {
+            let held = encoder.encode(&message);
+            let read = decoder.decode(&[encoder.aside(&aside), held].concat()).unwrap();
+            assert_eq!(read.into_iter().map(|(message, _)| message).collect::<Vec<_>>(), [aside.clone(), message]);
         }
-        while queue.waiting() > 0 {
-            let bytes = queue.take(room);
-            assert!(bytes.len() <= room);
-            read.extend(decoder.decode(&bytes).unwrap());
-            queue.push_aside(&HubToRoot::Claim(u64::MAX));
-            assert!(matches!(decoder.decode(&queue.take(0)).unwrap()[..], [(HubToRoot::Claim(u64::MAX), _)]));
-        }
-        assert_eq!(read.into_iter().map(|(message, _)| message).collect::<Vec<_>>(), messages);
-    }
-
-    #[test]
-    fn a_message_that_is_turned_down_leaves_no_trace(offers in vec((messages::hub_to_root(), any::<bool>()), 1..9)) {
-        let hello = HubToRoot::Hello { run: 1 };
-        let ((mut offered, _), (mut pushed, _)) = (Queue::open(&hello), Queue::open(&hello));
-        for (message, fits) in &offers {
-            assert_eq!(offered.offer(message, |_| *fits).ok(), fits.then(|| pushed.push(message)));
-        }
-        assert_eq!(offered.take(usize::MAX), pushed.take(usize::MAX));
     }
 
     #[test]
@@ -222,27 +200,6 @@ fn a_report_rests_on_its_sync_and_is_refused_without_it() {
     assert!(4 * bytes.len() < greeted().0.encode(&report).len());
     decoder.note(&Sync { term: 8, ..sync });
     assert_eq!(decoder.decode(&bytes), Err(WireError::Malformed));
-}
-
-#[test]
-fn a_charter_rests_on_one_from_an_earlier_link_only_if_the_reader_has_that() {
-    let charter = |tokens: std::ops::Range<u8>| {
-        let hash = |n: u8| std::array::from_fn(|at| (u64::from(n) * 32 + at as u64 + 9).pow(5).to_le_bytes()[1]);
-        let tokens = tokens.map(|n| Token { hash: hash(n), role: Role::View }).collect();
-        Arc::new(Charter::new(Arc::default(), tokens, Arc::default()))
-    };
-    let (old, new, pulse) = (charter(0..40), charter(0..41), RootToHub::Pulse(RootPulse::default()));
-    let place = Place { depot: 3, digest: new.digest, charter: Some(new.clone()), ..Place::default() };
-    let places = RootToHub::Places(vec![("d3".into(), Some(place))]);
-    let messages = [pulse, RootToHub::Held(vec![(3, old.clone())]), places];
-    let bytes = encode(&messages);
-    assert!(4 * bytes.len() < encode(&messages[2..]).len());
-    for (offered, expected) in [(old, Ok(messages[1..].to_vec())), (new, Err(WireError::Malformed))] {
-        let (mut decoder, (first, rest)) = (Decoder::default(), bytes.split_at(encode(&messages[..1]).len()));
-        decoder.decode(first).unwrap();
-        decoder.offer([offered]);
-        assert_eq!(decoder.decode(rest).map(|read| read.into_iter().map(|it| it.0).collect()), expected);
-    }
 }
 
 #[test]

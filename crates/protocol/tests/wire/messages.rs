@@ -92,10 +92,20 @@ fn silences() -> BoxedStrategy<Vec<(u16, Option<Silence>)>> {
 
 pub fn depot_to_hub() -> impl Strategy<Value = DepotToHub> {
     let measure = || number!(u32);
-    let numbers = (number!(i64), number!(u32), number!(u32), any::<bool>());
+    let numbers = (number!(i64), number!(u32), number!(u32), any::<[bool; 2]>());
     let report = (cursor(), numbers, changes(measure()), spans(measure()), silences()).prop_map(
-        |(cursor, (confirmed, beats, loan, behind), changes, entries, silent)| {
-            DepotToHub::Report(DepotReport { cursor, confirmed, beats, changes, entries, silent, loan, behind })
+        |(cursor, (confirmed, beats, loan, [behind, wants_pulse]), changes, entries, silent)| {
+            DepotToHub::Report(DepotReport {
+                cursor,
+                confirmed,
+                beats,
+                changes,
+                entries,
+                silent,
+                loan,
+                behind,
+                wants_pulse,
+            })
         },
     );
     let opening = (number!(u32), spans(measure()), btree_map(number!(u16), silence(), 0..3))
@@ -115,18 +125,23 @@ pub fn hub_to_root() -> impl Strategy<Value = HubToRoot> {
     );
     let adoption = (of(number!(u64)), vec((number!(u32), number!(i64)), 0..3), of(spans(cell())))
         .prop_map(|(from, depots, values)| Adoption { from, depots, values });
-    let lookup = ("d?[019]{0,11}", of(number!(u64)), of(number!(i64)), of(any::<(u32, bool)>()));
-    let lookup = lookup.prop_map(|(name, charter, lost_at, applicant)| Lookup {
-        name,
+    let request =
+        (any::<(u32, bool, bool)>(), of(number!(i64))).prop_map(|((process, is_alone, is_invited), lost_at)| Request {
+            applicant: Applicant { process, is_alone },
+            is_invited,
+            lost_at,
+        });
+    let standby = (number!(u8), of(number!(u16)), of(request)).prop_map(|(rank, charter, request)| Standby {
+        rank,
         charter,
-        lost_at,
-        applicant: applicant.map(|(process, is_alone)| Applicant { process, is_alone }),
+        request,
     });
+    let presence = ("d?[019]{0,11}", of(standby)).prop_map(|(name, link)| Presence { name, link });
     prop_oneof![
         6 => report,
-        1 => vec(lookup, 0..6).prop_map(HubToRoot::Lookup),
+        1 => vec(presence, 0..6).prop_map(HubToRoot::Presence),
         1 => vec(adoption, 0..3).prop_map(HubToRoot::Adopt),
-        1 => any::<bool>().prop_map(HubToRoot::Throttled)
+        1 => of(number!(i64)).prop_map(HubToRoot::Idle)
     ]
 }
 
@@ -166,10 +181,9 @@ fn charter(measures: Vec<Measure>) -> impl Strategy<Value = Option<Arc<Charter>>
 
 pub fn to_depot() -> impl Strategy<Value = Vec<HubToDepot>> {
     vec(measure(), 0..6).prop_flat_map(|measures| {
-        let pulse = (number!(i64), of(number!(i64)), number!(i64), any::<[bool; 3]>());
+        let pulse = (number!(i64), of(number!(i64)), number!(i64), any::<[bool; 2]>());
         let pulse = pulse
-            .prop_map(|(clock, wall_offset, confirmed, [hold, adrift, slow])| HubPulse {
-                slow,
+            .prop_map(|(clock, wall_offset, confirmed, [hold, adrift])| HubPulse {
                 clock,
                 wall_offset,
                 confirmed,
@@ -188,11 +202,10 @@ pub fn to_depot() -> impl Strategy<Value = Vec<HubToDepot>> {
 
 pub fn to_hub() -> impl Strategy<Value = Vec<RootToHub>> {
     vec(measure(), 0..6).prop_flat_map(|measures| {
-        let recall = vec((Just(Home::default()), vec(number!(u32), 0..3)), 0..2);
-        let pulse = (number!(i64), number!(i64), (number!(u64), number!(u64)), any::<[bool; 4]>(), recall).prop_map(
-            |(clock, wall, applied, [slow, ample, a, b], recall)| {
-                let strain = [Strain::Easy, Strain::Thrifty, Strain::Halved][usize::from(a) + usize::from(b)];
-                RootToHub::Pulse(RootPulse { clock, wall, applied, slow, ample, strain, recall })
+        let counts = (number!(u64), number!(u64));
+        let pulse = (number!(i64), number!(i64), counts.clone(), counts, any::<[bool; 2]>()).prop_map(
+            |(clock, wall, applied, (granted, leaders), [has_spare, has_leader])| {
+                RootToHub::Pulse(RootPulse { clock, wall, applied, granted, has_spare, has_leader, leaders })
             },
         );
         let grants = (number!(u64), vec((cell(), number!(u64)), 0..5), any::<bool>())
@@ -219,10 +232,10 @@ pub fn sync() -> impl Strategy<Value = Sync> {
             .prop_map(|tracks| postcard::from_bytes(&postcard::to_stdvec(&tracks).unwrap()).unwrap())
     }
     let member =
-        (0..3_u32, cursor(), tracks(|no| no), any::<[bool; 3]>(), (0..2_u64, btree_map(0..3_u16, silence(), 0..3)));
-    let member = member.prop_map(|(depot, cursor, direct, [evicted, is_new, charter_follows], (charter, silent))| {
+        (0..3_u32, cursor(), tracks(|no| no), any::<[bool; 2]>(), (0..2_u64, btree_map(0..3_u16, silence(), 0..3)));
+    let member = member.prop_map(|(depot, cursor, direct, [evicted, charter_follows], (charter, silent))| {
         let standing = Standing { cursor, direct, silent: Silent(silent) };
-        (depot, Membership { standing, charter, evicted, is_new, charter_follows })
+        (depot, Membership { standing, charter, evicted, charter_follows })
     });
     let grants = vec((0..3_u32, 0..2_u64).prop_map(|(group, grant)| (Cell { query: 0, group }, grant)), 0..4);
     (number!(u64), vec(member, 0..4), tracks(|group| Cell { query: 1, group }), grants).prop_map(

@@ -12,7 +12,6 @@
 
 mod pump;
 mod remote;
-mod stall;
 mod tls;
 
 use std::collections::BTreeMap;
@@ -50,7 +49,7 @@ pub enum Arrival {
     Accepted(Conn, Peer),
     Connected(Conn),
     Received(Conn, Vec<u8>),
-    Stalled(Conn, bool),
+    Reached(Conn),
     Closed(Conn),
 }
 
@@ -61,7 +60,7 @@ impl Arrival {
             Self::Accepted(conn, peer) => Event::Accepted(*conn, peer.clone()),
             Self::Connected(conn) => Event::Connected(*conn),
             Self::Received(conn, bytes) => Event::Received(*conn, bytes),
-            Self::Stalled(conn, stalled) => Event::Stalled(*conn, *stalled),
+            Self::Reached(conn) => Event::Reached(*conn),
             Self::Closed(conn) => Event::Closed(*conn),
         }
     }
@@ -148,13 +147,15 @@ impl Links {
                 tokio::task::yield_now().await;
             };
             tokio::select! {
-                () = tick => return Arrival::Tick,
+                // Peers are judged by their silence, so what they have said goes first.
+                biased;
                 (stream, peer) = accept => return self.admit(stream, Peer { name: peer.name, serial: peer.serial }),
                 Some((conn, news)) = self.news.recv() => {
                     if let Some(arrival) = self.hear(conn, news) {
                         return arrival;
                     }
                 }
+                () = tick => return Arrival::Tick,
             }
         }
     }
@@ -223,8 +224,8 @@ impl Links {
     fn hear(&mut self, conn: Conn, news: News) -> Option<Arrival> {
         let ending = self.open.get(&conn)?.room.is_closed();
         match news {
-            News::Connected(_) | News::Chunk(..) | News::Stalled(_) if ending => return None,
-            News::Stalled(stalled) => return Some(Arrival::Stalled(conn, stalled)),
+            News::Connected(_) | News::Chunk(..) | News::Reached if ending => return None,
+            News::Reached => return Some(Arrival::Reached(conn)),
             News::Connected(serial) => {
                 self.open.get_mut(&conn)?.parent = Some(serial);
                 self.review(conn);

@@ -14,7 +14,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{Dialer, Remote, Stream, stall};
+use super::{Dialer, Remote, Stream};
 use crate::pki::Role;
 
 /// How long a link that the machine has closed may go on sending.
@@ -31,11 +31,11 @@ const LONGEST_ACK_DELAY: Duration = Duration::from_millis(250);
 pub(super) type Outgoing = (Vec<u8>, OwnedSemaphorePermit);
 
 pub(super) enum News {
+    Reached,
     /// With the serial number of the parent's certificate.
     Connected(u64),
     /// The link reads no more until the permit is dropped.
     Chunk(Vec<u8>, OwnedSemaphorePermit),
-    Stalled(bool),
     DialFailed(Remote, io::Error),
     Ended(io::Error),
 }
@@ -48,40 +48,34 @@ pub(super) struct Pump {
 
 impl Pump {
     pub async fn call_parent(self, dialer: Dialer, role: Role, remote: Remote) {
-        let started = Instant::now();
-        match Box::pin(dialer.dial(role, &remote)).await {
+        match Box::pin(dialer.dial_and_tell(role, &remote, || self.tell(News::Reached))).await {
             Ok((stream, parent)) => {
                 self.tell(News::Connected(parent.serial));
-                self.run(stream, Duration::ZERO, Some(started.elapsed())).await;
+                self.run(stream, Duration::ZERO).await;
             }
             Err(error) => self.tell(News::DialFailed(remote, error)),
         }
     }
 
     pub async fn serve_child(self, stream: Stream) {
-        self.run(stream, READ_COST, None).await;
+        self.run(stream, READ_COST).await;
     }
 
     fn tell(&self, news: News) {
         self.news.send((self.conn, news)).ok();
     }
 
-    /// A link is watched for stalls if it was dialled, and `handshake` is how long that took.
-    async fn run(mut self, mut stream: Stream, read_cost: Duration, handshake: Option<Duration>) {
-        if let Err(error) = self.carry(&mut stream, read_cost, handshake).await {
+    async fn run(mut self, mut stream: Stream, read_cost: Duration) {
+        if let Err(error) = self.carry(&mut stream, read_cost).await {
             self.tell(News::Ended(error));
         }
     }
 
     /// Returns `Ok` once the machine has closed the link and all that it sent is with the kernel.
-    async fn carry(&mut self, stream: &mut Stream, read_cost: Duration, handshake: Option<Duration>) -> io::Result<()> {
+    async fn carry(&mut self, stream: &mut Stream, read_cost: Duration) -> io::Result<()> {
         let socket = SockRef::from(stream.get_ref().0).try_clone()?;
         let reset = ResetOnDrop(&socket);
-        let (written, heard) = (Notify::new(), Notify::new());
-        let watch = async {
-            let Some(handshake) = handshake else { return std::future::pending().await };
-            stall::watch(&socket, handshake, &written, |is| drop(self.news.send((self.conn, News::Stalled(is))))).await
-        };
+        let heard = Notify::new();
         let (reader, writer) = tokio::io::split(&mut *stream);
         let deliver = |bytes, turn| {
             heard.notify_one();
@@ -90,8 +84,7 @@ impl Pump {
         tokio::select! {
             biased;
             ended = read(reader, read_cost, deliver) => ended?,
-            ended = write(writer, &mut self.to_send, &written) => ended?,
-            ended = watch => ended?,
+            ended = write(writer, &mut self.to_send) => ended?,
             ended = delay_acks(&socket, &heard) => ended?,
         }
         std::mem::forget(reset);
@@ -141,15 +134,10 @@ async fn read(
     }
 }
 
-async fn write(
-    mut writer: impl AsyncWrite + Unpin,
-    to_send: &mut mpsc::UnboundedReceiver<Outgoing>,
-    written: &Notify,
-) -> io::Result<()> {
+async fn write(mut writer: impl AsyncWrite + Unpin, to_send: &mut mpsc::UnboundedReceiver<Outgoing>) -> io::Result<()> {
     while let Some((bytes, _room)) = to_send.recv().await {
         writer.write_all(&bytes).await?;
         writer.flush().await?;
-        written.notify_one();
     }
     Ok(())
 }

@@ -38,8 +38,19 @@ pub struct Dialer {
 impl Dialer {
     /// Connects to `remote`, which must prove that it has this role and its name. Dropping the future cancels it.
     pub async fn dial(&self, role: Role, remote: &Remote) -> io::Result<(Stream, Peer)> {
+        self.dial_and_tell(role, remote, || ()).await
+    }
+
+    /// The same, calling `reached` once the other machine has answered and the handshake begins.
+    pub async fn dial_and_tell(
+        &self,
+        role: Role,
+        remote: &Remote,
+        reached: impl FnOnce(),
+    ) -> io::Result<(Stream, Peer)> {
         let handshake = async {
             let tcp = self.connect(&remote.address).await?;
+            reached();
             // The verifier checks the node's name. This one is neither checked nor sent.
             let unused = ServerName::from(tcp.peer_addr()?.ip());
             TlsConnector::from(self.identity.client(role, &remote.name)).connect(unused, tcp).await

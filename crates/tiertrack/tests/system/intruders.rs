@@ -7,7 +7,7 @@ use std::time::Duration;
 use tiertrack::link::{Dialer, Remote, Stream};
 use tiertrack::pki::{Authority, Identity, Role};
 use tiertrack_protocol::Cursor;
-use tiertrack_protocol::message::{DepotReport, DepotToHub, HubToDepot, Welcome};
+use tiertrack_protocol::message::{DepotReport, DepotToHub, HubToDepot, Need, Welcome};
 use tiertrack_protocol::wire::{Decoder, Encoder};
 use tiertrack_query::{Key, Mark, Span};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -17,7 +17,7 @@ use crate::common::{Network, PATIENCE, RUNTIME, now, succeeded, until};
 
 /// Shorter than the 10 s after which a hub drops a silent link anyway.
 const PROMPTLY: Duration = Duration::from_secs(6);
-const HELLO: DepotToHub = DepotToHub::Hello { charter: None, guest: false, process: 0 };
+const HELLO: DepotToHub = DepotToHub::Hello { process: 0, serial: 0, rank: 0, need: Need::Seeking(None) };
 
 /// Somebody with a node's key, on a link to another.
 struct Intruder {
@@ -141,9 +141,15 @@ fn a_certificate_for_a_node_outside_the_fleet_gets_nothing() {
 
     let mut depot = Intruder::replace(&mut network, "d9", "h1");
     depot.say(&HELLO).unwrap();
-    let bytes = depot.read(PATIENCE).unwrap().unwrap();
-    let heard = depot.decoder.decode(&bytes).unwrap();
-    assert!(matches!(heard[..], [(HubToDepot::Pulse(pulse), _)] if pulse.adrift), "{heard:?}");
+    // The hub answers before it has asked the root, and then says that it cannot help.
+    let mut is_adrift = false;
+    while !is_adrift {
+        let bytes = depot.read(PATIENCE).unwrap().unwrap();
+        for (message, _) in depot.decoder.decode(&bytes).unwrap() {
+            let HubToDepot::Pulse(pulse) = message else { panic!("{message:?}") };
+            is_adrift = pulse.adrift;
+        }
+    }
 }
 
 #[test]
@@ -237,6 +243,7 @@ fn absurd_values_crash_nothing() {
             silent: Vec::new(),
             loan: u32::MAX,
             behind: false,
+            wants_pulse: true,
         };
         let opening = DepotToHub::Opening { session, values: spans(false), silent: Default::default() };
         liar.say(&opening).and_then(|()| liar.say(&DepotToHub::Report(report))).ok();

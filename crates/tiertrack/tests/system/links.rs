@@ -58,6 +58,7 @@ async fn bytes_arrive_in_order_and_last_words_before_the_close() {
     let mut hub = Hub::new();
     let mut depot = Links::new(Some((hub.keys.dialer(Role::Depot, "d1"), Role::Hub)), None);
     apply(&mut depot, [Effect::Dial(1, Route { name: "h1".into(), address: hub.remote.address.clone() })]);
+    assert!(matches!(next(&mut depot).await, Arrival::Reached(1)));
     assert!(matches!(next(&mut depot).await, Arrival::Connected(1)));
     let Arrival::Accepted(conn, _) = next(&mut hub.links).await else { panic!("not accepted") };
 
@@ -77,6 +78,7 @@ async fn a_failed_dial_is_reported_and_a_cancelled_one_is_not() {
     let mut depot = Links::new(Some((hub.keys.dialer(Role::Depot, "d1"), Role::Hub)), None);
     let route = |name: &str| Route { name: name.into(), address: hub.remote.address.clone() };
     apply(&mut depot, [Effect::Dial(1, route("h1")), Effect::Close(1), Effect::Dial(3, route("h2"))]);
+    assert!(matches!(next(&mut depot).await, Arrival::Reached(3)));
     assert!(matches!(next(&mut depot).await, Arrival::Closed(3)));
     timeout(Duration::from_millis(300), depot.next()).await.unwrap_err();
 }

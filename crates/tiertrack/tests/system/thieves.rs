@@ -56,11 +56,14 @@ fn a_hub_tells_a_revoked_root_nothing_and_heeds_nothing_that_it_says() {
     let mut network = Network::start_with(write_fleet, &["--no-sensors", "--roots", "3"]);
     revoke(&mut network, "r3", "r1", "d1");
     let mut port = pose_as(&network, "r3", Role::Hub);
+    // A hub wants only two links.
+    network.kill("r2");
     let mut stream = call_from(&mut port, "h1");
     // It neither says hello nor hangs up, which would mean another handshake.
     RUNTIME.block_on(async { timeout(Duration::from_secs(2), stream.read_u8()).await }).unwrap_err();
 
     assert_eq!(tempt(stream, &Encoder::default().encode(&RootToHub::Refused)), [0; 0]);
+    network.restart("r2");
     assert_eq!(network.await_value("total", network.log("d1", "t1", 2.0)), Some(2.0));
     let log = std::fs::read_to_string(&network.node("h1").log).unwrap();
     assert!(!log.contains("the root says that this hub is revoked"), "{log}");

@@ -89,7 +89,7 @@ pub(super) fn put_windowed_query(world: &mut World, time: i64) {
     let question = Question::random(&mut Rng::with_seed(seed));
     let change = Change::PutQuery { name: "q1".into(), text: question.text() };
     let command = Command::Admin { who: "operator".into(), time, change };
-    world.control.propose(world.now, command, Some(Edit::Put("q1".into(), question)));
+    world.control.administer(world.now, command, Some(Edit::Put("q1".into(), question)));
 }
 
 /// A hub that is cut off goes on taking reports under the old layout, past the end of the new query's first window.

@@ -13,7 +13,6 @@ use tiertrack_protocol::{Now, Tuning};
 
 use super::action::Action;
 use super::clock::{EPOCH, HOUR};
-use super::gap::Gap;
 use super::net::Weather;
 use super::plan::Plan;
 use super::question::Question;
@@ -35,7 +34,7 @@ fn calm(hubs: usize, depots: usize) -> Plan {
     homes[0] = depots;
     let questions = BTreeMap::from([("q0".to_owned(), Question::random(&mut Rng::with_seed(1)))]);
     let plan = Plan::quiet(&homes, 2, questions);
-    Plan { weather: Weather { latency: 5, stall_hints: false, ..plan.weather }, ..plan }
+    Plan { weather: Weather { latency: 5, ..plan.weather }, ..plan }
 }
 
 /// Acts, and lets time pass.
@@ -104,7 +103,8 @@ fn depots_move_before_they_are_stale_whenever_their_hub_falls_silent() {
         for fault in [Action::Pause { node: HOME }, cut(false, false), cut(true, false), cut(false, true)] {
             let mut world = network(2, 4);
             world.run_for(phase).unwrap();
-            after(&mut world, fault, 10_000);
+            // A hub that only cannot hear the root is of use until it gives up on that link.
+            after(&mut world, fault, if matches!(fault, Action::Cut { deaf: true, .. }) { 20_000 } else { 10_000 });
             assert_all_fresh_through(&world, Node::Hub(1));
             assert!(world.oracle.gaps.is_empty());
         }
@@ -125,7 +125,7 @@ fn a_hub_reaches_a_root_that_is_seconds_away() {
 
 /// A network at rest on links that are as slow as the simulation's slowest, with a kernel that helps.
 fn cellular(plan: Plan) -> World {
-    let weather = Weather { latency: 200, user_timeout: true, stall_hints: true, ..plan.weather };
+    let weather = Weather { latency: 200, user_timeout: true, ..plan.weather };
     let mut world = World::new(Plan { weather, ..plan }, false).unwrap();
     world.run_for(40_000).unwrap();
     world
@@ -159,12 +159,12 @@ fn a_depot_that_misses_its_hubs_report_does_not_wait_for_the_next_beat() {
 #[test]
 fn the_first_hub_that_is_asked_has_little_time_to_answer() {
     for seed in [1_043_761, 1_055_935] {
-        let plan = Plan { forbidden: vec![Gap::StaleInDoubleFault], ..with_default_tuning(seed) };
+        let plan = with_default_tuning(seed);
         assert!(super::trial::run(&plan, false).is_ok(), "seed {seed}");
     }
 }
 
-/// With `pulse=2` no answer is overdue, and the hub needs several reports to see that they are late.
+/// It finds the new hub within 5 s, and is called there once a report is overdue.
 #[test]
 fn a_depot_that_is_welcomed_over_a_slow_path_goes_on_looking() {
     for phase in (0..4000).step_by(500) {
@@ -179,7 +179,11 @@ fn a_depot_that_is_welcomed_over_a_slow_path_goes_on_looking() {
         while hub(&world) != Some(slow.to_string()) {
             world.run_for(10).unwrap();
         }
-        after(&mut world, Action::Start { node: Node::Hub(2) }, 3000);
+        after(&mut world, Action::Start { node: Node::Hub(2) }, 8000);
+        for _ in 0..300 {
+            world.run_for(200).unwrap();
+            assert!(!world.shown.0.sources[0].stale, "{phase}");
+        }
         assert_eq!(hub(&world), Some(Node::Hub(2).to_string()), "{phase}");
     }
 }
@@ -220,13 +224,13 @@ fn under_a_tight_limit_every_hub_that_holds_a_depot_up_is_named() {
 }
 
 #[test]
-fn a_hub_that_cannot_afford_to_redial_is_named() {
+fn a_hub_can_afford_to_redial_under_a_tight_limit() {
     let tuning = Tuning { limit_ppm: 6000, ..Tuning::default() };
     let mut world = World::new(Plan { roots: 3, tuning, ..calm(1, 2) }, false).unwrap();
     world.run_for(10_000).unwrap();
     after(&mut world, Action::Reset { node: HOME }, 10_000);
-    assert!(world.relays[0].process.as_ref().unwrap().status().root.is_none());
-    assert_eq!(world.shown.0.throttled, ["h0"]);
+    assert!(world.relays[0].process.as_ref().unwrap().status().root.is_some());
+    assert!(world.shown.0.throttled == ["h0"] || world.shown.0.sources.iter().all(|source| !source.stale));
 }
 
 #[test]
@@ -341,19 +345,16 @@ fn a_link_to_the_root_that_times_out_is_not_taken_for_an_election() {
 
 /// A guest arrives just after the cut, so what the kernel gives up on may be a lookup or a report.
 #[test]
-fn depots_are_let_go_as_soon_as_their_hubs_link_to_the_root_times_out() {
+fn depots_move_within_three_seconds_of_their_hub_being_cut_off_from_the_root() {
     for phase in (0..4000).step_by(250) {
         let plan = Plan::quiet(&[2, 1], 2, calm(1, 1).questions);
-        let weather = Weather { latency: 5, user_timeout: true, stall_hints: false, ..plan.weather };
+        let weather = Weather { latency: 5, user_timeout: true, ..plan.weather };
         let mut world = World::new(Plan { weather, ..plan }, false).unwrap();
         world.run_for(40_000 + phase).unwrap();
         after(&mut world, Action::cut(HOME, Some(Node::Root(0))), 0);
         after(&mut world, Action::cut(Node::Depot(2), Some(Node::Hub(1))), 0);
         after(&mut world, Action::Reset { node: Node::Depot(2) }, 0);
-        while world.relays[0].process.as_ref().unwrap().status().root.is_some() {
-            world.run_for(50).unwrap();
-        }
-        world.run_for(600).unwrap();
+        world.run_for(3100).unwrap();
         assert!(world.shown.0.sources[..2].iter().all(|source| source.hub == "h1"), "{phase}");
     }
 }
@@ -394,7 +395,7 @@ fn guests_do_not_go_home_to_a_hub_whose_lookups_are_slow() {
 }
 
 #[test]
-fn a_dead_hub_is_named_while_its_depots_wait_at_one_that_cannot_afford_to_look_them_up() {
+fn depots_can_move_to_a_hub_that_has_spent_much_on_dials() {
     let tuning = Tuning { limit_ppm: 6000, ..Tuning::default() };
     let mut world = cellular(Plan { roots: 3, tuning, ..calm(2, 2) });
     after(&mut world, Action::cut(Node::Hub(1), None), 0);
@@ -402,8 +403,7 @@ fn a_dead_hub_is_named_while_its_depots_wait_at_one_that_cannot_afford_to_look_t
     after(&mut world, Action::Start { node: Node::Hub(1) }, 10_000);
     after(&mut world, Action::Mend { node: Node::Hub(1) }, 10_000);
     after(&mut world, Action::Kill { node: HOME }, 15_000);
-    assert!(world.shown.0.sources.iter().all(|source| source.stale));
-    assert_eq!(world.shown.0.throttled, ["h0", "h1"]);
+    assert_all_fresh_through(&world, Node::Hub(1));
 }
 
 /// The oracle sees to it that no report is dated by the first of the pulses that waited out the pause.
@@ -454,15 +454,18 @@ fn depots_find_the_one_hub_that_has_a_root_after_a_long_outage() {
     }
 }
 
-/// A known gap, which random plans hardly ever meet. When this fails, the gap and its excuse can go.
+/// A hub has to dial before any root can refuse it. In a fleet of one hub, that alone is over the limit: a known limit.
 #[test]
-fn a_hub_in_a_crash_loop_goes_over_the_limit_and_that_is_counted() {
-    let mut world = World::new(Plan { roots: 3, ..calm(1, 2) }, false).unwrap();
-    for _ in 0..30 {
-        after(&mut world, Action::Kill { node: HOME }, 100);
-        after(&mut world, Action::Start { node: HOME }, 1900);
-    }
-    assert_eq!(Vec::from_iter(world.oracle.gaps), [Gap::OverLimitInCrashLoop]);
+fn a_hub_in_a_crash_loop_keeps_to_the_limit_unless_it_is_nearly_the_only_hub() {
+    let crash_loop = |hubs| {
+        let mut world = World::new(Plan { roots: 3, ..calm(hubs, 2) }, false).unwrap();
+        (0..30).try_for_each(|_| {
+            world.act(Action::Kill { node: HOME }).and_then(|()| world.run_for(100))?;
+            world.act(Action::Start { node: HOME }).and_then(|()| world.run_for(1900))
+        })
+    };
+    crash_loop(8).unwrap();
+    assert!(format!("{:#}", crash_loop(1).unwrap_err()).contains("a minute is over the limit"));
 }
 
 /// This needs a step that outlasts the ten minutes for which the root doubts it.
@@ -481,7 +484,7 @@ fn depots_stay_fresh_when_the_root_comes_to_believe_a_step() {
 fn recovery_on_cellular_links() {
     let region = |seed, pulse_beats| {
         let (weather, questions) = (calm(1, 1).weather, calm(1, 1).questions);
-        let weather = Weather { latency: 100, loss_percent: 1, user_timeout: true, stall_hints: true, ..weather };
+        let weather = Weather { latency: 100, loss_percent: 1, user_timeout: true, ..weather };
         let tuning = Tuning { pulse_beats, ..Tuning::default() };
         let plan = Plan { seed, roots: 3, weather, tuning, ..Plan::quiet(&[38, 1, 1], 2, questions) };
         let mut world = World::new(plan, false).unwrap();

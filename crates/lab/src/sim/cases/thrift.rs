@@ -86,25 +86,27 @@ fn width_that_one_hub_has_yet_to_give_up_is_not_granted_to_another() {
 
 #[test]
 fn a_throttled_hub_parks_an_absent_depot_within_a_minute() {
-    let mut world = network(60, 10_000, Temper::Walk, dear());
+    let mut world = network(60, 5000, Temper::Walk, dear());
     after(&mut world, Action::Unplug { node: Node::Depot(0) }, 60_000);
     let status = world.relays[0].process.as_ref().unwrap().status();
-    assert!(status.throttled && status.members == 59, "{status:?}");
+    assert!(world.shown.0.throttled.contains(&"h0".into()) && status.members == 59, "{status:?}");
 }
 
 #[test]
-fn a_throttled_hub_links_up_again_with_a_follower_that_has_restarted() {
-    let mut world = network(60, 10_000, Temper::Walk, dear());
-    let node = Node::Root((world.control.leader.unwrap() + 1) % 3);
+fn a_throttled_hub_replaces_a_link_that_it_has_lost() {
+    let mut world = network(60, 5000, Temper::Walk, dear());
+    let linked =
+        |world: &World| (0..3).map(Node::Root).filter(|&root| world.net.is_linked(HOME, root)).collect::<Vec<_>>();
+    let leader = Node::Root(world.control.leader.unwrap());
+    let node = linked(&world).into_iter().find(|&root| root != leader).unwrap();
     after(&mut world, Action::Kill { node }, 5000);
     after(&mut world, Action::Start { node }, 30_000);
-    assert!(world.shown.0.throttled == ["h0"] && world.net.is_linked(HOME, node));
+    assert!(world.shown.0.throttled.contains(&"h0".into()) && linked(&world).len() == 2);
 }
 
-/// Its depots are nearly stale by the time that it finds a root, and its handshakes have used up its budget.
+/// Its depots are nearly stale by the time that it finds a root, and its handshakes have used up much of the budget.
 #[test]
-fn a_hub_that_is_back_and_cannot_afford_a_report_says_so_at_once() {
-    let mut were_short = 0;
+fn a_hub_that_is_back_reports_at_once_or_is_named() {
     for resets in 1..8 {
         let mut world = network(30, 14_000, Temper::Walk, dear());
         let status = |world: &World| world.relays[0].process.as_ref().unwrap().status();
@@ -118,9 +120,7 @@ fn a_hub_that_is_back_and_cannot_afford_a_report_says_so_at_once() {
         }
         world.run_for(300).unwrap();
         assert!(status(&world).throttled || world.shown.0.sources[0].covered_to > before, "{resets}");
-        were_short += u32::from(status(&world).throttled);
     }
-    assert!(were_short > 0);
 }
 
 /// The simulated handshake is a fifth dearer than one without loss. The oracle holds the hub to its part of the limit.
@@ -137,7 +137,7 @@ fn a_hub_whose_links_keep_breaking_stays_within_its_budget() {
 
 /// It needs seven tenths of the limit. The oracle sees to it that the limit holds.
 #[test]
-fn a_busy_hub_gives_way_only_while_leaders_are_changing_and_keeps_its_depots_fresh() {
+fn a_busy_hub_is_hardly_slowed_even_when_leaders_change() {
     let mut world = network_of(1, 60, 16_800, Temper::Walk, dear());
     let throttled_seconds = |world: &mut World, seconds| {
         let second = |_: &u32| {
@@ -149,8 +149,8 @@ fn a_busy_hub_gives_way_only_while_leaders_are_changing_and_keeps_its_depots_fre
     };
     let before = throttled_seconds(&mut world, 120);
     after(&mut world, Action::Depose, 10_000);
-    let (wary, later) = (throttled_seconds(&mut world, 180), throttled_seconds(&mut world, 120));
-    assert!(before <= 12 && wary >= 45 && later <= 12, "{before} {wary} {later}");
+    let (next, later) = (throttled_seconds(&mut world, 180), throttled_seconds(&mut world, 120));
+    assert!(before <= 12 && next <= 12 && later <= 12, "{before} {next} {later}");
 }
 
 /// The other hub is back with the root first, and is asked to take them all.

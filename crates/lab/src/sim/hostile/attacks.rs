@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tiertrack_protocol::Charter;
-use tiertrack_protocol::message::{DepotToHub, HubToDepot, HubToRoot, Lookup, Welcome};
+use tiertrack_protocol::message::{DepotToHub, HubToDepot, HubToRoot, Presence, Welcome};
 use tiertrack_query::{Key, Layout, Sensor, Span};
 
 use super::forger::Lies;
@@ -49,7 +49,8 @@ fn under_attack(thief: Node, lies: impl Lies + 'static) -> World {
 fn rewrite_layout(welcome: &mut Welcome, honest: &Charter, change: impl FnOnce(&mut Layout)) {
     let mut layout = Layout::clone(&honest.layout);
     change(&mut layout);
-    welcome.charter = Some(Arc::new(Charter::new(layout.into(), honest.tokens.clone(), honest.revoked.clone())));
+    let charter = Charter::new(layout.into(), honest.tokens.clone(), honest.revoked.clone());
+    (welcome.digest, welcome.charter) = (charter.digest, Some(Arc::new(charter)));
 }
 
 fn charter_of_first_depot() -> Arc<Charter> {
@@ -80,10 +81,10 @@ fn a_depot_cannot_fill_the_root_with_windows_in_the_future_even_if_its_cursor_is
 }
 
 #[test]
-fn a_lookup_that_repeats_a_name_is_not_committed() {
+fn an_announcement_that_repeats_a_name_is_not_committed() {
     let lie = |message: &mut HubToRoot| {
-        if let HubToRoot::Lookup(lookups) = message {
-            *lookups = vec![Lookup { name: "d0".into(), ..Lookup::default() }; 5000];
+        if let HubToRoot::Presence(changes) = message {
+            *changes = vec![Presence { name: "d0".into(), ..Presence::default() }; 5000];
         }
     };
     let mut world = under_attack(THIEF_HUB, ToRoot(lie));

@@ -112,6 +112,7 @@ impl Lies for RandomLies {
             && let Some(charter) = &mut welcome.charter
         {
             *charter = Arc::new(Charter::new(charter.layout.clone(), charter.tokens.clone(), charter.revoked.clone()));
+            welcome.digest = charter.digest;
         }
     }
 }

@@ -10,12 +10,14 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tiertrack_group::{Group, Machine, Unavailable};
 use tiertrack_protocol::inquiry::{Findings, Inquiry, InquiryError};
-use tiertrack_protocol::root::{Applied, Change, Command, LeaderClock, Outcome, State};
+use tiertrack_protocol::root::{Applied, Change, Command, Forward, LeaderClock, Outcome, State};
 use tiertrack_protocol::{Now, SteadyClock, Voter};
 use tiertrack_query::Time;
+use tokio::sync::{mpsc, oneshot};
 
 use super::alarms::Health;
 use super::feed::Feed;
+use super::hubs::Inquirer;
 use super::leaders::Leaders;
 use super::trends::Trends;
 use crate::clock;
@@ -52,7 +54,7 @@ impl Machine for Replicated {
 #[derive(Serialize, Deserialize)]
 pub(super) enum Errand {
     Commit(Command),
-    Inquire(Inquiry),
+    Forward(Forward),
 }
 
 /// Proof that this root's state holds all that any root had served at `asked`.
@@ -71,10 +73,16 @@ pub struct Root {
     pub(super) alarm_health: Arc<Health>,
     pub(super) clock: Arc<Mutex<SteadyClock>>,
     leaders: Arc<Mutex<Leaders>>,
+    inquirers: mpsc::Sender<Inquirer>,
 }
 
 impl Root {
-    pub(super) fn new(name: String, group: Group<Replicated>, clock: Arc<Mutex<SteadyClock>>) -> Self {
+    pub(super) fn new(
+        name: String,
+        group: Group<Replicated>,
+        clock: Arc<Mutex<SteadyClock>>,
+        inquirers: mpsc::Sender<Inquirer>,
+    ) -> Self {
         Self {
             name: name.into(),
             group,
@@ -83,6 +91,7 @@ impl Root {
             alarm_health: Arc::default(),
             clock,
             leaders: Arc::default(),
+            inquirers,
         }
     }
 
@@ -171,17 +180,18 @@ impl Root {
         }
     }
 
-    /// Has the leader put a question to the depots.
+    /// Puts a question to the depots.
     pub async fn inquire(&self, inquiry: Inquiry) -> Result<Findings, ApiError> {
-        let findings: Result<Findings, InquiryError> = self.ask_leader(&Errand::Inquire(inquiry)).await?;
-        findings.map_err(|error| match error {
+        let (asker, findings) = oneshot::channel();
+        self.inquirers.send((inquiry, asker)).await.map_err(ApiError::internal)?;
+        findings.await.map_err(ApiError::internal)?.map_err(|error| match error {
             InquiryError::NotFound(_) => ApiError::not_found(error),
             InquiryError::Invalid(_) => ApiError::bad_request(error),
             InquiryError::Busy => ApiError::new(StatusCode::TOO_MANY_REQUESTS, error),
         })
     }
 
-    async fn ask_leader<T: DeserializeOwned>(&self, errand: &Errand) -> Result<T, ApiError> {
+    pub(super) async fn ask_leader<T: DeserializeOwned>(&self, errand: &Errand) -> Result<T, ApiError> {
         let question = postcard::to_stdvec(errand).map_err(ApiError::internal)?;
         let answer = self.group.ask(question.into()).await.map_err(unavailable)?;
         postcard::from_bytes(&answer).map_err(ApiError::internal)

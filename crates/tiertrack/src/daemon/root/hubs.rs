@@ -1,237 +1,96 @@
-//! The hubs' port. A root that leads runs a [`Gate`] there, and one that does not a [`Lobby`].
+//! The hubs' port. Every root runs [`Sessions`] there, and forwards what its hubs say to the leader.
 //!
-//! The leader has one batch of commands in flight at a time, which keeps them in order. What arrives
-//! meanwhile is the next batch, so batches grow with the load. This task may block on the state's lock.
+//! This task may block on the state's lock, so the heartbeats that keep this root's links alive are sent by another.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
-use bytes::Bytes;
 use futures_util::future::{Fuse, FusedFuture};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use parking_lot::Mutex;
-use serde::Serialize;
-use tiertrack_group::{Leader, Question, Unavailable};
-use tiertrack_protocol::inquiry::{Findings, InquiryError};
-use tiertrack_protocol::root::{Command, Gate, LeaderClock, Lobby};
-use tiertrack_protocol::{SteadyClock, Traffic, Tuning};
-use tiertrack_query::{Catalog, Time};
-use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep, timeout};
+use tiertrack_protocol::inquiry::{Findings, Inquiry, InquiryError};
+use tiertrack_protocol::root::{Applied, Forward, Receipt, Sessions, State};
+use tiertrack_protocol::timing::ROOT_HEARTBEAT;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{sleep, timeout};
 
 use super::Root;
 use super::handle::{Errand, blocking};
+use super::leader::Office;
 use crate::clock;
-use crate::http::hash_token;
 use crate::link::{Arrival, Links};
 
-/// The weight of the commands that may wait for the next batch. Beyond that the links are not read, and TCP holds hubs back.
-/// Pulses wait for two batches, and the commands of a fleet that is starting take some milliseconds each.
-const MOST_WAITING: usize = 128;
 /// Enough to keep the cores busy, and no more: each may be the last piece of a report that is a hundred times its size.
 const CHUNKS_AT_ONCE: usize = 16;
-/// Routine reports are proposed no more often than this. Each entry costs a sync on every root, and snapshots are counted
-/// in entries, so one for each of 400 reports a second would mean a snapshot every ten seconds.
-const ROUTINE_SPACING: Duration = Duration::from_millis(25);
-/// A leader that cannot commit for this long lets its hubs go. The slowest command takes a second or two.
-const COMMIT_PATIENCE: Duration = Duration::from_secs(10);
-const BARRIER_PATIENCE: Duration = Duration::from_secs(1);
 /// Threads that encode charters and syncs. Two cores are left for reports.
 const MOST_HELPERS: usize = 6;
-const SHORTEST_TOKEN: usize = 16;
+/// The leader answers as soon as it has queued what was forwarded, so this is time for the largest batch to get there.
+const FORWARD_PATIENCE: Duration = Duration::from_secs(3);
 
-/// What the gate shows to the rest of the process.
-#[derive(Default)]
-pub(super) struct Office {
-    /// Zero, which no gate has, while there is none.
-    epoch: Mutex<u64>,
-    pub traffic: Mutex<Traffic>,
-}
-
-impl Office {
-    /// The leader's clocks, for a read barrier to carry back.
-    pub fn stamp(&self, wall: &Mutex<SteadyClock>) -> Vec<u8> {
-        let now = clock::now();
-        let clock = LeaderClock { epoch: *self.epoch.lock(), mono: now.mono };
-        postcard::to_stdvec(&(clock, wall.lock().known(now))).expect("numbers can be serialised")
-    }
-}
-
-/// What to found the network with, if it falls to this root.
-pub(super) struct Founding {
-    pub fleet: PathBuf,
-    pub token_file: PathBuf,
-    pub tuning: Tuning,
-}
-
-impl Founding {
-    fn command(&self, time: Time) -> anyhow::Result<Command> {
-        let (fleet, queries) = tiertrack_query::load(&self.fleet)?;
-        let path = self.token_file.display();
-        let token = std::fs::read_to_string(&self.token_file).with_context(|| format!("cannot read {path}"))?;
-        ensure!(token.trim().len() >= SHORTEST_TOKEN, "the token in {path} needs {SHORTEST_TOKEN} characters or more");
-        let catalog = Box::new(Catalog::found(&fleet, &queries)?);
-        Ok(Command::Found { catalog, tuning: self.tuning, admin: hash_token(token.trim()), time })
-    }
-}
+/// A question for the depots, and who is waiting for the answer.
+pub(super) type Inquirer = (Inquiry, oneshot::Sender<Result<Findings, InquiryError>>);
 
 pub(super) struct Hubs {
-    root: Root,
-    links: Links,
-    questions: mpsc::Receiver<Question>,
-    office: std::sync::Arc<Office>,
-    founding: Option<Founding>,
-    lobby: Lobby,
+    pub root: Root,
+    pub links: Links,
+    pub office: Arc<Office>,
+    pub outputs: mpsc::UnboundedReceiver<Applied>,
+    pub inquirers: mpsc::Receiver<Inquirer>,
+    /// The answers to this root's heartbeats.
+    pub receipts: watch::Receiver<Option<Receipt>>,
 }
 
 impl Hubs {
-    pub fn new(
-        root: Root,
-        links: Links,
-        questions: mpsc::Receiver<Question>,
-        office: std::sync::Arc<Office>,
-        founding: Option<Founding>,
-    ) -> Self {
-        Self { root, links, questions, office, founding, lobby: Lobby::default() }
-    }
-
-    /// Ends only if the network must be founded and cannot be.
-    pub async fn run(mut self) -> anyhow::Result<()> {
-        loop {
-            let leader = self.follow().await;
-            if !self.root.group.read(|state| state.0.is_founded()) {
-                let founding = self.founding.as_ref().context("the network is new: give --fleet and --token-file")?;
-                let command = founding.command(self.root.now().wall).context("cannot found the network")?;
-                // Whether it worked otherwise shows on the next turn.
-                let outcome = timeout(COMMIT_PATIENCE, self.root.group.propose(&leader, &[command])).await;
-                ensure!(!matches!(outcome, Ok(Err(Unavailable::TooLarge))), "the fleet is too large to replicate");
-                continue;
-            }
-            tracing::info!(term = leader.term, "leading");
-            let why = self.lead(&leader).await;
-            tracing::warn!("letting the hubs go: {why}");
-            *self.office.epoch.lock() = 0;
-            self.links.expel(|_| true);
-        }
-    }
-
-    /// Holds callers until this root is the confirmed leader, with every earlier entry applied.
-    async fn follow(&mut self) -> Leader {
-        let group = self.root.group.clone();
-        let mut leaders = group.leader();
-        let mut barrier = pin!(Fuse::terminated());
-        loop {
-            let leads = leaders.borrow_and_update().as_ref().is_some_and(|leader| leader.is_self);
-            if barrier.is_terminated() && leads {
-                barrier.set(group.barrier(BARRIER_PATIENCE).fuse());
-            }
-            tokio::select! {
-                arrival = self.links.next() => {
-                    self.links.apply(self.lobby.step(arrival.event(), |hub| group.read(|state| state.0.credentials(hub))));
-                }
-                _ = leaders.changed() => {}
-                // Dropping it tells the asker that this root does not lead.
-                Some(_) = self.questions.recv(), if !leads => {}
-                passed = &mut barrier => {
-                    if let Some(leader) = leaders.borrow().clone().filter(|leader| leader.is_self && passed.is_ok()) {
-                        return leader;
-                    }
-                }
-            }
-        }
-    }
-
-    /// Runs a gate until this root is deposed or a proposal fails, and says which.
-    async fn lead(&mut self, leader: &Leader) -> String {
-        let group = self.root.group.clone();
-        let mut leaders = group.leader();
-        let epoch = rand::random_range(1..=u64::MAX);
+    pub async fn run(mut self) {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let recorded = group.read(|state| state.0.recorded_time());
-        self.root.clock.lock().check(clock::now(), recorded);
-        let mut gate = Gate::new(epoch, self.root.now()).with_helpers(cores.saturating_sub(2).clamp(1, MOST_HELPERS));
-        *self.office.epoch.lock() = epoch;
-        gate.consult(clock::now(), &mut self.root.clock.lock());
-
-        let (mut batch, mut inquirers) = (Batch::default(), Inquirers::new());
-        let (commands, effects) = group.read(|state| self.lobby.admit(self.root.now(), &state.0, &mut gate));
-        batch.commands = commands;
-        self.links.apply(effects);
-        let commit =
-            async |batch: Batch| (timeout(COMMIT_PATIENCE, group.propose(leader, &batch.commands)).await, batch.askers);
+        let helpers = cores.saturating_sub(2).clamp(1, MOST_HELPERS);
+        let mut sessions = Sessions::new(self.office.id.load(Ordering::Relaxed), clock::now()).with_helpers(helpers);
         let (mut in_flight, mut jobs) = (pin!(Fuse::terminated()), FuturesUnordered::new());
-        let mut spacing = pin!(sleep(Duration::ZERO));
+        let mut waiting: BTreeMap<u64, oneshot::Sender<_>> = BTreeMap::new();
         loop {
-            gate.consult(clock::now(), &mut self.root.clock.lock());
-            jobs.extend(std::iter::from_fn(|| gate.next_job()).map(|job| blocking(|| job.run())));
-            let could_propose = in_flight.is_terminated() && !batch.commands.is_empty();
-            let lingers = could_propose && Instant::now() < spacing.deadline() && batch.can_wait();
-            if could_propose && !lingers {
-                in_flight.set(commit(std::mem::take(&mut batch)).fuse());
-                spacing.as_mut().reset(Instant::now() + ROUTINE_SPACING);
+            self.links.apply(sessions.effects());
+            self.office.id.store(sessions.id(), Ordering::Relaxed);
+            *self.office.traffic.lock() = sessions.traffic();
+            jobs.extend(std::iter::from_fn(|| sessions.next_job()).map(|job| blocking(|| job.run())));
+            if in_flight.is_terminated()
+                && let Some(forward) = sessions.forward(clock::now())
+            {
+                in_flight.set(send(self.root.clone(), forward).fuse());
             }
-            if !inquirers.is_empty() {
-                for (case, findings) in group.read(|state| gate.findings(self.root.now(), &state.0)) {
-                    let findings = Ok::<_, InquiryError>(findings);
-                    inquirers.remove(&case).into_iter().for_each(|asker| reply(asker, &findings));
+            if !waiting.is_empty() {
+                for (id, findings) in self.read(|state| sessions.findings(clock::now(), state)) {
+                    // The asker may have given up.
+                    waiting.remove(&id).map(|asker| asker.send(Ok(findings)));
                 }
             }
-            let has_room = batch.has_room();
-            if !has_room {
-                gate.fall_behind(self.root.now());
-            }
-            let takes_errands = has_room && batch.askers.is_empty() && gate.takes_changes(self.root.now());
             tokio::select! {
-                arrival = self.links.next(), if has_room => self.take_arrivals(&mut gate, arrival, &mut batch),
-                Some(question) = self.questions.recv(), if takes_errands => {
-                    self.run_errand(&mut gate, question, &mut batch, &mut inquirers);
+                arrival = self.links.next() => self.take_arrivals(&mut sessions, arrival),
+                Some(first) = self.outputs.recv() => {
+                    let more = std::iter::from_fn(|| self.outputs.try_recv().ok()).take(CHUNKS_AT_ONCE * CHUNKS_AT_ONCE);
+                    let (outputs, links) = ([first].into_iter().chain(more), &mut self.links);
+                    self.root.group.read(|state| {
+                        outputs.for_each(|applied| links.apply(sessions.applied(clock::now(), &state.0, applied)));
+                    });
                 }
-                () = &mut spacing, if lingers => {}
-                Some(job) = jobs.next() => self.links.apply(gate.finish(job)),
-                _ = leaders.wait_for(|now| now.as_ref() != Some(leader)) => return "the leader has changed".into(),
-                (outcome, mut askers) = &mut in_flight => {
-                    let outputs = match outcome {
-                        Ok(Ok(outputs)) => outputs,
-                        Ok(Err(why)) => return why.to_string(),
-                        Err(_) => return "no majority has been reached in time".into(),
-                    };
-                    for (at, applied) in outputs.into_iter().enumerate() {
-                        if let Some(asker) = askers.remove(&at) {
-                            reply(asker, &applied.outcome);
-                        }
-                        self.links.apply(group.read(|state| gate.applied(self.root.now(), &state.0, applied)));
+                receipt = &mut in_flight => sessions.forwarded(clock::now(), receipt),
+                Ok(()) = self.receipts.changed() => sessions.forwarded(clock::now(), *self.receipts.borrow_and_update()),
+                Some(job) = jobs.next() => self.links.apply(sessions.finish(job)),
+                Some((inquiry, asker)) = self.inquirers.recv() => {
+                    let id = rand::random();
+                    match self.read(|state| sessions.inquire(clock::now(), state, id, &inquiry)) {
+                        Ok(()) => drop(waiting.insert(id, asker)),
+                        Err(error) => drop(asker.send(Err(error))),
                     }
-                    *self.office.traffic.lock() = gate.traffic();
                 }
             }
         }
     }
 
-    fn run_errand(&mut self, gate: &mut Gate, question: Question, batch: &mut Batch, inquirers: &mut Inquirers) {
-        match postcard::from_bytes(&question.body) {
-            Ok(Errand::Commit(command @ (Command::Admin { .. } | Command::Alarms(_)))) => {
-                batch.askers.insert(batch.commands.len(), question.reply);
-                batch.commands.push(command);
-            }
-            Ok(Errand::Inquire(inquiry)) => {
-                match self.root.group.read(|s| gate.inquire(self.root.now(), &s.0, &inquiry)) {
-                    Ok((case, effects)) => {
-                        inquirers.insert(case, question.reply);
-                        self.links.apply(effects);
-                    }
-                    Err(error) => reply(question.reply, &Err::<Findings, _>(error)),
-                }
-            }
-            _ => {}
-        }
-    }
-
-    /// Takes the chunks that are already waiting together, so that the gate can decode them side by side.
-    fn take_arrivals(&mut self, gate: &mut Gate, first: Arrival, batch: &mut Batch) {
+    /// Takes the chunks that are already waiting together, so that they can be decoded side by side.
+    fn take_arrivals(&mut self, sessions: &mut Sessions, first: Arrival) {
         let (mut next, mut chunks) = (Some(first), Vec::new());
         while let Some(Arrival::Received(conn, bytes)) = next.take_if(|it| matches!(it, Arrival::Received(..))) {
             chunks.push((conn, bytes));
@@ -239,42 +98,35 @@ impl Hubs {
                 next = self.links.next().now_or_never();
             }
         }
-        let (commands, effects) = gate.receive(&chunks);
-        // Waiting bytes always win against the links' own tick, and pulses go out only on ticks.
-        let tick = (effects.wake_at <= clock::now().mono).then_some(Arrival::Tick);
-        batch.commands.extend(commands);
-        self.links.apply(effects);
-        next.iter().chain(&tick).for_each(|arrival| self.step(gate, arrival, batch));
+        if !chunks.is_empty() && sessions.receive(clock::now(), &chunks) {
+            self.read(|state| sessions.answer(clock::now(), state));
+        }
+        if let Some(arrival) = next {
+            let effects = self.read(|state| sessions.step(clock::now(), state, arrival.event()));
+            self.links.apply(effects);
+        }
     }
 
-    fn step(&mut self, gate: &mut Gate, arrival: &Arrival, batch: &mut Batch) {
-        let (commands, effects) = self.root.group.read(|state| gate.step(self.root.now(), &state.0, arrival.event()));
-        batch.commands.extend(commands);
-        self.links.apply(effects);
-    }
-}
-
-#[derive(Default)]
-struct Batch {
-    commands: Vec<Command>,
-    /// Who waits for the outcome of a command, by its place. Operators' changes are slow, so a batch takes one.
-    askers: BTreeMap<usize, oneshot::Sender<Bytes>>,
-}
-
-impl Batch {
-    fn can_wait(&self) -> bool {
-        self.has_room() && self.commands.iter().all(Command::is_routine)
-    }
-
-    fn has_room(&self) -> bool {
-        self.commands.iter().map(Command::weight).sum::<usize>() < MOST_WAITING
+    fn read<T>(&self, look: impl FnOnce(&State) -> T) -> T {
+        self.root.group.read(|state| look(&state.0))
     }
 }
 
-/// Inquiries that are out with the depots, by the gate's number for them.
-type Inquirers = BTreeMap<u64, oneshot::Sender<Bytes>>;
+/// Tells the leader that this root is there, for as long as it runs.
+pub(super) async fn send_heartbeats(root: Root, office: Arc<Office>, receipts: watch::Sender<Option<Receipt>>) {
+    let mut leaders = root.group.leader();
+    loop {
+        leaders.mark_unchanged();
+        if let Some(receipt) = send(root.clone(), Forward::heartbeat(office.id.load(Ordering::Relaxed))).await {
+            receipts.send_replace(Some(receipt));
+        }
+        tokio::select! {
+            () = sleep(Duration::from_millis(ROOT_HEARTBEAT as u64)) => {}
+            Ok(()) = leaders.changed() => {}
+        }
+    }
+}
 
-/// The asker may have given up.
-fn reply(asker: oneshot::Sender<Bytes>, answer: &impl Serialize) {
-    asker.send(postcard::to_stdvec(answer).expect("plain data").into()).ok();
+async fn send(root: Root, forward: Forward) -> Option<Receipt> {
+    timeout(FORWARD_PATIENCE, root.ask_leader(&Errand::Forward(forward))).await.ok()?.ok()
 }

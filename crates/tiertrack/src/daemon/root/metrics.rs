@@ -10,7 +10,7 @@ use prometheus_client::registry::Registry;
 use tiertrack_protocol::answers::{Answers, Row, Source, Status};
 
 use super::Root;
-use super::hubs::Office;
+use super::leader::Office;
 
 type Labels = Vec<(String, String)>;
 
@@ -30,7 +30,7 @@ pub(super) fn register(registry: &mut Registry, root: Root, office: Arc<Office>)
             gauge(out, name, help, [(Labels::new(), value as f64)])?;
         }
         let traffic = *office.traffic.lock();
-        let help = "Payload to and from hubs, since this root last began to lead";
+        let help = "Payload to and from the hubs that have links to this root";
         let mut family = out.encode_descriptor("link_bytes", help, None, MetricType::Counter)?;
         for (kind, bytes) in [("report", traffic.report), ("rebalance", traffic.rebalance), ("other", traffic.other)] {
             let labels = [("kind", kind)];

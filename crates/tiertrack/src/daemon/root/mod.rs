@@ -1,7 +1,7 @@
 //! The root daemon: the protocol's `State`, replicated over the root group and served over HTTP.
 //!
 //! ```text
-//! hubs -> hubs (the leader's Gate) -> group: commit, apply -> Root::read -> feed -> api -> operators
+//! hubs -> hubs (any root) -> leader -> group: commit, apply -> Root::read -> feed -> api -> operators
 //!                       ^------------------- Root::change <----------------------- api
 //! ```
 //!
@@ -18,6 +18,7 @@ mod feed;
 mod handle;
 mod history;
 mod hubs;
+mod leader;
 mod leaders;
 mod memory;
 mod metrics;
@@ -35,10 +36,12 @@ use anyhow::{Context, bail, ensure};
 use tiertrack_group::{Config, Group};
 use tiertrack_protocol::{SteadyClock, Tuning};
 use tokio::runtime::{Builder, Runtime};
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
 pub use self::handle::{Root, Sure};
-use self::hubs::{Founding, Hubs, Office};
+use self::hubs::Hubs;
+use self::leader::{Founding, Leadership, Office};
 use self::peers::Peers;
 use crate::http::{self, Server};
 use crate::link::{Links, Listener, Remote};
@@ -146,7 +149,7 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
     };
     let server = Server::bind(&args.node.http)?;
 
-    let (peers, office) = (Arc::new(Peers::new(dialer.clone())), Arc::new(Office::default()));
+    let (peers, office) = (Arc::new(Peers::new(dialer.clone())), Arc::new(Office::new()));
     let clock = Arc::new(parking_lot::Mutex::new(SteadyClock::new(crate::clock::now())));
     let (stamper, wall) = (office.clone(), clock.clone());
     let (group, questions, member) = Group::new(Config {
@@ -161,7 +164,8 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
         transport: peers.clone(),
         stamp: Arc::new(move || stamper.stamp(&wall)),
     });
-    let root = Root::new(args.node.name, group.clone(), clock);
+    let ((inquire, inquirers), (receive, receipts)) = (mpsc::channel(1), watch::channel(None));
+    let (root, outputs) = (Root::new(args.node.name, group.clone(), clock, inquire), group.outputs());
     // A root that has opened its data and found no time there has nothing to protect yet, and must let its leader in.
     let state = group.clone();
     let recorded = move || state.is_open().then(|| state.try_read(|state| state.0.recorded_time().unwrap_or(0)))?;
@@ -175,6 +179,9 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
     // None of these ends unless it panics, and a root without one of them would look well while failing at its job.
     let mut duties = JoinSet::new();
     duties.spawn_on(peers.serve(peer_port, root.clone()), consensus.handle());
+    duties.spawn_on(hubs::send_heartbeats(root.clone(), office.clone(), receive), consensus.handle());
+    let leadership =
+        consensus.spawn(Leadership { root: root.clone(), questions, office: office.clone(), founding }.run());
     duties.spawn(server.serve(api::router(root.clone(), registry).merge(page::router())));
     duties.spawn(root.clone().log_trouble());
     duties.spawn(trends::sample(root.clone()));
@@ -184,7 +191,8 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
     }
 
     tokio::select! {
-        outcome = Hubs::new(root, links, questions, office, founding).run() => return outcome,
+        () = Hubs { root, links, office, outputs, inquirers, receipts }.run() => {}
+        outcome = leadership => return outcome.map_err(|panic| tiertrack_group::Error::Restart(panic.to_string()))?,
         outcome = &mut member => return Ok(outcome??),
         Some(Err(panic)) = duties.join_next() => bail!(tiertrack_group::Error::Restart(panic.to_string())),
         () = stop => group.stop(),

@@ -1,0 +1,63 @@
+//! What a hub may send on one link to a root. The hub, the root at the other end and the replicated state each keep a
+//! copy, and feed it the same messages in the same order, so they agree on whether the hub is waiting.
+//!
+//! A hub starts a report only when it has credit for one of its usual size. A report that is not started costs nothing,
+//! and a later one covers more. A message that turns out larger than the balance is held, and the hub asks for the rest.
+
+use serde::{Deserialize, Serialize};
+
+use crate::message::HubToRoot;
+use crate::packets::ip_bytes;
+
+/// All figures are IP bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Credit {
+    /// Totals since the link became active.
+    pub granted: u64,
+    pub spent: u64,
+    /// What `granted` must reach for the held message to go.
+    needed: u64,
+    /// What the last two reports cost.
+    reports: [u64; 2],
+    /// The most that a hub must have in hand to start a report. It asks for the rest, so any report can go in the end.
+    most_in_hand: u64,
+}
+
+impl Credit {
+    /// Starts the account of a link that has become active. `share` is an even part of a minute's budget.
+    pub fn open(&mut self, share: u64) {
+        self.most_in_hand = share / 4;
+    }
+
+    pub fn balance(&self) -> u64 {
+        self.granted.saturating_sub(self.spent)
+    }
+
+    /// Notes what `message` is, once its `cost` has been added to `spent`.
+    pub fn note(&mut self, message: &HubToRoot, cost: u64) {
+        match message {
+            HubToRoot::Want(bytes) => self.needed = self.spent.saturating_add(*bytes),
+            HubToRoot::Report(_) | HubToRoot::Idle(_) => self.reports = [cost, self.reports[0]],
+            _ => {}
+        }
+    }
+
+    /// What a report costs. One large one, as after a move, does not count.
+    pub fn usual(&self) -> u64 {
+        self.reports[0].min(self.reports[1]).max(ip_bytes(16))
+    }
+
+    /// The balance at which a report may start.
+    pub fn threshold(&self) -> u64 {
+        self.usual().min(self.most_in_hand)
+    }
+
+    /// What the held message still lacks.
+    pub fn shortfall(&self) -> u64 {
+        self.needed.saturating_sub(self.granted)
+    }
+
+    pub fn is_blocked(&self) -> bool {
+        self.shortfall() > 0 || self.balance() < self.threshold()
+    }
+}

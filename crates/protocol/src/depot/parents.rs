@@ -1,0 +1,416 @@
+//! A depot's links: an active one to the hub that it reports to, and idle ones to the next hubs on its list.
+//!
+//! The depot does not choose among them. The root does, and the depot follows whichever hub welcomes it. All that it
+//! does here is keep links in place for the root to use, and say on them when it has no hub that works.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tiertrack_query::Millis;
+
+use crate::clock::PeerClock;
+use crate::io::Outbox;
+use crate::message::{DepotToHub, Home, HubPulse, HubToDepot, Need, ProcessId, Welcome};
+use crate::timing::{
+    ANSWER, DIAL_EVERY, DIAL_LIFE, GIVE_UP, KEEPALIVE, LEADERLESS, PATIENT_DIALS, REDIAL_EVERY, TIMELY,
+};
+use crate::wire::{Decoder, Encoder};
+use crate::{Charter, Conn, Digest, Route, Tuning};
+
+/// A depot that has a hub looks no further down its list than this for standbys.
+const NEAREST: usize = 8;
+/// Links that are kept to hubs that cannot help at present. Such a hub speaks up once it can.
+const MOST_IN_RESERVE: usize = 4;
+/// No more homes are learned once the depot knows of this many hubs.
+const MOST_HUBS: usize = 1024;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Dialling,
+    Handshaking,
+    Open,
+}
+
+struct Link {
+    /// An index into [`Parents::hubs`].
+    hub: usize,
+    stage: Stage,
+    is_patient: bool,
+    dialled_at: Millis,
+    heard_at: Millis,
+    /// When the oldest unanswered question was sent, and how long an answer may take.
+    asked_at: Option<Millis>,
+    patience: Millis,
+    is_adrift: bool,
+    /// What the hub was last told, and the last session that it offered.
+    told: Need,
+    session: u32,
+    /// A pulse may have waited out a pause, and would make reports look old. One that came promptly cannot have.
+    clock: Option<PeerClock>,
+    is_timed: bool,
+    /// The last one sent on this link.
+    charter: Option<Arc<Charter>>,
+    encoder: Encoder<DepotToHub>,
+    decoder: Decoder<HubToDepot>,
+}
+
+struct Hub {
+    route: Route,
+    dials: usize,
+    dialled_at: Millis,
+    /// Handshakes cost real bytes, so one that came to nothing is not repeated at once.
+    not_before: Millis,
+}
+
+pub(super) struct Parents {
+    process: ProcessId,
+    tuning: Tuning,
+    /// Home first, then the fallbacks in order.
+    hubs: Vec<Hub>,
+    links: BTreeMap<Conn, Link>,
+    active: Option<Conn>,
+    /// While the depot is seeking: the next fallback to dial. And in any case, when the next dial to a fallback is due.
+    turn: Option<usize>,
+    turn_at: Millis,
+}
+
+impl Parents {
+    /// No fallback is tried before `fall_back_at`.
+    pub fn new(process: ProcessId, routes: Vec<Route>, fall_back_at: Millis) -> Parents {
+        assert!(!routes.is_empty(), "a depot needs a hub");
+        let (hubs, links) = (routes.into_iter().map(Hub::new).collect(), BTreeMap::new());
+        Parents { process, tuning: Tuning::default(), hubs, links, active: None, turn: Some(1), turn_at: fall_back_at }
+    }
+
+    pub fn active(&self) -> Option<Conn> {
+        self.active
+    }
+
+    pub fn has(&self, conn: Conn) -> bool {
+        self.links.contains_key(&conn)
+    }
+
+    pub fn active_hub(&self) -> Option<&str> {
+        Some(&self.hubs[self.links[&self.active?].hub].route.name)
+    }
+
+    /// The hub's clock, and whether it is known well enough to confirm in by.
+    pub fn clock(&self, conn: Conn) -> Option<(PeerClock, bool)> {
+        let link = self.links.get(&conn)?;
+        Some((link.clock?, link.is_timed))
+    }
+
+    /// The charter that a welcome names, if it has come over this link.
+    pub fn charter(&mut self, conn: Conn, welcome: &Welcome) -> Option<Arc<Charter>> {
+        let link = self.links.get_mut(&conn)?;
+        (link.charter, link.session) = (welcome.charter.clone().or(link.charter.take()), welcome.session);
+        link.charter.clone().filter(|charter| charter.digest == welcome.digest)
+    }
+
+    pub fn send(&mut self, mono: Millis, conn: Conn, mut message: DepotToHub, out: &mut Outbox) {
+        let Some(link) = self.links.get_mut(&conn) else { return };
+        let is_question = match &mut message {
+            DepotToHub::Report(report) => {
+                report.wants_pulse =
+                    report.behind || mono - link.heard_at >= self.tuning.pulse() - self.tuning.beat / 2;
+                report.wants_pulse
+            }
+            DepotToHub::Hello { need, .. } | DepotToHub::Ping { need, .. } => {
+                link.told = *need;
+                true
+            }
+            DepotToHub::Alive | DepotToHub::Opening { .. } | DepotToHub::Lost { .. } => true,
+            DepotToHub::Tell { .. } => false,
+        };
+        link.asked_at = link.asked_at.or(is_question.then_some(mono));
+        out.send(conn, link.encoder.encode(&message));
+    }
+
+    pub fn ping(&mut self, mono: Millis, conn: Conn, need: Need, out: &mut Outbox) {
+        let Some(link) = self.links.get(&conn) else { return };
+        self.send(mono, conn, DepotToHub::Ping { session: link.session, need }, out);
+        self.active.take_if(|active| *active == conn);
+    }
+
+    pub fn receive(&mut self, mono: Millis, conn: Conn, bytes: &[u8], out: &mut Outbox) -> Vec<HubToDepot> {
+        let Some(link) = self.links.get_mut(&conn) else { return Vec::new() };
+        match link.decoder.decode(bytes) {
+            Ok(messages) => messages.into_iter().map(|(message, _)| message).collect(),
+            Err(error) => {
+                tracing::error!(hub = self.hubs[link.hub].route.name, %error, "closing the link");
+                self.hang_up(mono, conn, out);
+                Vec::new()
+            }
+        }
+    }
+
+    pub fn pulsed(&mut self, mono: Millis, conn: Conn, pulse: HubPulse) {
+        let Some(link) = self.links.get_mut(&conn) else { return };
+        link.clock.get_or_insert(PeerClock::new(pulse.clock, mono)).hear(pulse.clock, mono);
+        link.is_timed |= link.asked_at.take().is_some_and(|at| mono - at <= TIMELY);
+        (link.heard_at, link.is_adrift) = (mono, pulse.adrift);
+    }
+
+    pub fn reached(&mut self, conn: Conn, out: &mut Outbox) {
+        let Some(link) = self.links.get_mut(&conn) else { return };
+        link.stage = Stage::Handshaking;
+        let hub = link.hub;
+        self.close_where(out, |_, other| other.hub == hub && other.stage == Stage::Dialling);
+    }
+
+    /// `charter` is the one that the depot has.
+    pub fn connected(&mut self, mono: Millis, conn: Conn, charter: Option<Digest>, out: &mut Outbox) {
+        let Some(hub) = self.links.get(&conn).map(|link| link.hub) else { return };
+        self.hubs[hub].not_before = mono + LEADERLESS;
+        // A hub keeps only a depot's newest link, and the older one may have recovered since this was dialled.
+        if self.links.values().any(|link| link.hub == hub && link.is_answering(mono)) {
+            return self.close_where(out, |other, _| other == conn);
+        }
+        self.close_where(out, |other, link| other != conn && link.hub == hub);
+        let need = self.need(mono, charter);
+        let link = self.links.get_mut(&conn).expect("it was not closed");
+        (link.stage, link.heard_at) = (Stage::Open, mono);
+        link.patience = (mono - link.dialled_at + DIAL_EVERY).clamp(ANSWER, GIVE_UP / 2);
+        let (process, rank) = (self.process, hub.try_into().unwrap_or(u8::MAX));
+        self.send(mono, conn, DepotToHub::Hello { process, serial: conn, rank, need }, out);
+        if matches!(need, Need::Seeking(Some(_))) {
+            out.chase(conn);
+        }
+    }
+
+    pub fn closed(&mut self, conn: Conn) {
+        if let Some(link) = self.links.remove(&conn) {
+            tracing::debug!(hub = self.hubs[link.hub].route.name, "a link or a dial ended");
+            self.active.take_if(|active| *active == conn);
+        }
+    }
+
+    /// Closes a link after a failure that a new one might repeat.
+    pub fn hang_up(&mut self, mono: Millis, conn: Conn, out: &mut Outbox) {
+        if let Some(link) = self.links.get(&conn) {
+            self.hubs[link.hub].not_before = mono + REDIAL_EVERY;
+        }
+        self.close_where(out, |other, _| other == conn);
+    }
+
+    /// The same for every hub, after a failure of the depot's own.
+    pub fn give_up(&mut self, mono: Millis, out: &mut Outbox) {
+        self.close_where(out, |_, _| true);
+        self.hubs.iter_mut().for_each(|hub| hub.not_before = mono + 2 * REDIAL_EVERY);
+    }
+
+    /// Makes a link the active one. The hub of the last is told that its session is over.
+    pub fn welcomed(&mut self, mono: Millis, conn: Conn, welcome: &Welcome, out: &mut Outbox) {
+        self.tuning = welcome.tuning;
+        self.learn_home(&welcome.home);
+        let last = self.active.replace(conn);
+        if last == Some(conn) {
+            return;
+        }
+        tracing::info!(hub = self.active_hub(), new_charter = welcome.charter.is_some(), "welcomed");
+        // The opening and the first report.
+        out.chase(conn);
+        self.close_where(out, |_, link| link.stage == Stage::Dialling);
+        let is_expecting = |(&other, link): (&Conn, &Link)| {
+            (other != conn && (Some(other) == last || link.told != Need::Standby)).then_some(other)
+        };
+        for other in self.links.iter().filter_map(is_expecting).collect::<Vec<_>>() {
+            self.ping(mono, other, Need::Standby, out);
+        }
+        // A whole fleet may be arriving at once, and its standby links should not get in the way of that.
+        let spread = if self.links.len() > 1 { 0 } else { Millis::from(self.process) % REDIAL_EVERY };
+        (self.turn, self.turn_at) = (None, mono + ANSWER + spread);
+    }
+
+    /// Finds out which idle links still work. Those that do not are then replaced.
+    pub fn check_links(&mut self, mono: Millis, home: Option<&Home>, out: &mut Outbox) {
+        home.into_iter().for_each(|home| self.learn_home(home));
+        for (conn, need) in self.idle().map(|(conn, link)| (conn, link.told)).collect::<Vec<_>>() {
+            self.ping(mono, conn, need, out);
+        }
+    }
+
+    pub fn need(&self, mono: Millis, charter: Option<Digest>) -> Need {
+        let has_hub = self.active.is_some_and(|conn| self.links[&conn].works(mono));
+        if has_hub { Need::Standby } else { Need::Seeking(charter) }
+    }
+
+    /// Asks, dials and closes whatever is due, and returns when to call again.
+    pub fn tend(&mut self, mono: Millis, charter: Option<Digest>, out: &mut Outbox) -> Millis {
+        let active = self.active;
+        self.close_where(out, |conn, link| link.expires_at(Some(conn) == active).is_some_and(|at| at <= mono));
+
+        let need = self.need(mono, charter);
+        let is_seeking = need != Need::Standby;
+        let (mut wake_at, mut due) = (Millis::MAX, Vec::new());
+        for (&conn, link) in self.links.iter().filter(|(_, link)| link.stage == Stage::Open) {
+            let (is_active, was_seeking) = (Some(conn) == self.active, matches!(link.told, Need::Seeking(_)));
+            let ask_at = match link.asked_at {
+                _ if !is_active && is_seeking != was_seeking => mono,
+                Some(_) => continue,
+                None if is_active => link.heard_at + self.tuning.pulse() + self.tuning.beat / 2,
+                None if !is_seeking => link.heard_at + KEEPALIVE,
+                None => link.heard_at + if link.is_adrift { 2 * REDIAL_EVERY } else { ANSWER },
+            };
+            if ask_at <= mono { due.push(conn) } else { wake_at = wake_at.min(ask_at) }
+        }
+        for conn in due {
+            match Some(conn) == self.active {
+                true => self.send(mono, conn, DepotToHub::Alive, out),
+                false => self.ping(mono, conn, need, out),
+            }
+        }
+
+        let dial_at = if is_seeking { self.seek(mono, out) } else { self.keep_standbys(mono, out) };
+        let deadlines = self.links.iter().flat_map(|(&conn, link)| {
+            [link.expires_at(Some(conn) == self.active), link.asked_at.map(|at| at + link.patience)]
+        });
+        deadlines.flatten().filter(|&at| at > mono).fold(wake_at.min(dial_at), Millis::min)
+    }
+
+    /// Dials home again and again, and the fallbacks in turn, until there are links on which the root can answer.
+    fn seek(&mut self, mono: Millis, out: &mut Outbox) -> Millis {
+        if self.turn.is_none() {
+            tracing::info!(
+                hub = self.active_hub(),
+                "the hub is gone, silent or cut off from the root; seeking another"
+            );
+            (self.turn, self.turn_at) = (Some(1), mono);
+        }
+        if self.may_dial(mono, 0) && mono >= self.hubs[0].dialled_at + DIAL_EVERY {
+            self.dial(mono, 0, out);
+        }
+        let working = self.links.values().filter(|link| link.works(mono)).count();
+        if mono >= self.turn_at && working < usize::from(self.tuning.standbys).max(1) {
+            let (turn, count) = (self.turn.unwrap_or(1), self.hubs.len());
+            if let Some(hub) = (turn..count).chain(1..turn).find(|&hub| self.may_dial(mono, hub)) {
+                self.dial(mono, hub, out);
+                (self.turn, self.turn_at) = (Some(hub + 1), mono + DIAL_EVERY);
+            }
+        }
+        let mut reserve: Vec<_> = self.idle().filter(|(_, link)| link.is_adrift).map(|it| (it.1.hub, it.0)).collect();
+        reserve.sort_unstable();
+        for (_, conn) in reserve.into_iter().skip(MOST_IN_RESERVE) {
+            self.hang_up(mono, conn, out);
+        }
+        let due = [self.hubs[0].dialled_at + DIAL_EVERY, self.turn_at];
+        due.into_iter().filter(|&at| at > mono).fold(mono + DIAL_EVERY, Millis::min)
+    }
+
+    /// Keeps links to the first hubs on the list that work, and tries again those before them that do not.
+    fn keep_standbys(&mut self, mono: Millis, out: &mut Outbox) -> Millis {
+        self.turn = None;
+        let (wanted, active) = (usize::from(self.tuning.standbys), self.active);
+        let (mut proven, mut hoped_for, mut wake_at) = (0, 0, Millis::MAX);
+        for hub in 0..self.hubs.len() {
+            let links = || self.links.iter().filter(|(_, link)| link.hub == hub);
+            if links().any(|(&conn, _)| Some(conn) == active) {
+                continue;
+            }
+            // There is always a way home.
+            if hub > 0 && proven >= wanted {
+                self.close_where(out, |_, link| link.hub == hub);
+                continue;
+            }
+            let dialled_at = self.hubs[hub].dialled_at;
+            if let Some((_, link)) = links().next() {
+                let is_connecting = link.stage != Stage::Open && mono < dialled_at + ANSWER;
+                wake_at = wake_at.min(if is_connecting { dialled_at + ANSWER } else { Millis::MAX });
+                hoped_for += usize::from(link.works(mono) || is_connecting);
+                proven += usize::from(link.works(mono) && link.asked_at.is_none());
+            } else if hub == 0 || (hoped_for < wanted && hub < NEAREST) {
+                let due = (dialled_at + REDIAL_EVERY).max(self.hubs[hub].not_before).max(self.turn_at);
+                if due <= mono {
+                    self.dial(mono, hub, out);
+                }
+                hoped_for += usize::from(due <= mono);
+                wake_at = wake_at.min(if due <= mono { mono + ANSWER } else { due });
+            }
+        }
+        wake_at
+    }
+
+    /// Whether a dial could find out anything that a link or a handshake in progress will not.
+    fn may_dial(&self, mono: Millis, hub: usize) -> bool {
+        let is_shaking_hands = |link: &Link| link.stage == Stage::Handshaking && mono < link.dialled_at + DIAL_LIFE;
+        let is_enough = |link: &Link| link.hub == hub && (link.is_answering(mono) || is_shaking_hands(link));
+        mono >= self.hubs[hub].not_before && !self.links.values().any(is_enough)
+    }
+
+    fn dial(&mut self, mono: Millis, hub: usize, out: &mut Outbox) {
+        tracing::debug!(hub = self.hubs[hub].route.name, "dialling");
+        (self.hubs[hub].dialled_at, self.hubs[hub].dials) = (mono, self.hubs[hub].dials + 1);
+        let link = Link {
+            hub,
+            stage: Stage::Dialling,
+            is_patient: self.hubs[hub].dials.is_multiple_of(PATIENT_DIALS),
+            dialled_at: mono,
+            heard_at: mono,
+            asked_at: None,
+            patience: ANSWER,
+            is_adrift: false,
+            told: Need::Standby,
+            session: 0,
+            clock: None,
+            is_timed: false,
+            charter: None,
+            encoder: Encoder::default(),
+            decoder: Decoder::default(),
+        };
+        self.links.insert(out.dial(&self.hubs[hub].route), link);
+    }
+
+    /// Puts the home first. An address that the depot was started with outranks the fleet's.
+    fn learn_home(&mut self, home: &Home) {
+        let known = self.hubs.iter().position(|hub| hub.route.name == home.name);
+        let place = match (known, &home.address) {
+            (Some(known), _) => known,
+            (None, Some(address)) if self.hubs.len() < MOST_HUBS => {
+                self.hubs.push(Hub::new(Route { name: home.name.clone(), address: address.clone() }));
+                self.hubs.len() - 1
+            }
+            (None, _) => return,
+        };
+        self.hubs[..=place].rotate_right(1);
+        for link in self.links.values_mut().filter(|link| link.hub <= place) {
+            link.hub = (link.hub + 1) % (place + 1);
+        }
+    }
+
+    fn idle(&self) -> impl Iterator<Item = (Conn, &Link)> {
+        let open = self.links.iter().filter(|(_, link)| link.stage == Stage::Open);
+        open.map(|(&conn, link)| (conn, link)).filter(|(conn, _)| Some(*conn) != self.active)
+    }
+
+    fn close_where(&mut self, out: &mut Outbox, unwanted: impl Fn(Conn, &Link) -> bool) {
+        for (conn, _) in self.links.extract_if(.., |&conn, link| unwanted(conn, link)) {
+            self.active.take_if(|active| *active == conn);
+            out.close(conn);
+        }
+    }
+}
+
+impl Hub {
+    fn new(route: Route) -> Hub {
+        Hub { route, dials: 0, dialled_at: Millis::MIN, not_before: Millis::MIN }
+    }
+}
+
+impl Link {
+    fn is_answering(&self, mono: Millis) -> bool {
+        self.stage == Stage::Open && self.asked_at.is_none_or(|at| mono < at + self.patience)
+    }
+
+    fn works(&self, mono: Millis) -> bool {
+        self.is_answering(mono) && !self.is_adrift
+    }
+
+    /// The active link has longer, since the depot may have spent that time reading its log before it asked.
+    fn expires_at(&self, is_active: bool) -> Option<Millis> {
+        match self.stage {
+            Stage::Dialling => Some(self.dialled_at + if self.is_patient { GIVE_UP } else { DIAL_LIFE }),
+            Stage::Handshaking => Some(self.dialled_at + if self.is_patient { 2 * GIVE_UP } else { GIVE_UP }),
+            Stage::Open => Some(self.asked_at? + if is_active { 3 * GIVE_UP } else { GIVE_UP }),
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! Tells the root which depots could be moved to this hub, and which ask to be. The root answers with places.
+//!
+//! The root's copy is brought into line with the links by sending the difference. A request goes as soon as its crowd is
+//! complete, and anything else with the next report.
+
+use std::collections::BTreeMap;
+
+use tiertrack_query::Millis;
+
+use super::Hub;
+use super::depots::{Link, Stage};
+use super::schedule::{CROWD_WAIT, Crowd};
+use crate::message::{Applicant, HubToDepot, HubToRoot, Need, Place, Presence, Request, Standby, Verdict, tag};
+use crate::timing::LEADERLESS;
+
+#[derive(Default)]
+pub(super) struct Announcer {
+    /// What the root has been told on the active link, by depot name. `None` if that is known to be out of date.
+    told: BTreeMap<String, Option<Standby>>,
+    pub requests: Crowd,
+}
+
+impl Announcer {
+    /// The root has forgotten this depot's link, or every link.
+    pub fn forget(&mut self, name: Option<&str>) {
+        self.told.retain(|other, _| name.is_some_and(|name| other != name));
+    }
+
+    /// The root has answered this depot's request, to no effect, and must be told how things stand now.
+    pub fn repeat(&mut self, name: &str) {
+        self.told.insert(name.to_owned(), None);
+    }
+}
+
+impl Hub {
+    /// Returns when to call again.
+    pub(super) fn announce_if_due(&mut self) -> Millis {
+        let mut due = Millis::MAX;
+        for link in self.links.values_mut() {
+            if link.retry_at.take_if(|at| *at <= self.clock).is_some() {
+                self.announcer.requests.note(self.clock);
+            }
+            due = due.min(link.retry_at.unwrap_or(due));
+        }
+        let is_complete =
+            !self.links.values().any(|link| link.called_at.is_some_and(|at| self.clock - at < CROWD_WAIT));
+        let mut asking = self.links.values().filter(|link| link.stage == Stage::Idle && link.need != Need::Standby);
+        let are_newcomers = asking.all(|link| link.need == Need::Seeking(None));
+        match self.announcer.requests.due_at(is_complete, are_newcomers) {
+            Some(at) if at > self.clock => due = due.min(at),
+            Some(_) => self.announce(),
+            None => {}
+        }
+        due
+    }
+
+    pub(super) fn announce(&mut self) {
+        if !self.uplink.is_free() {
+            return;
+        }
+        self.announcer.requests.sent(self.clock);
+        let holders: BTreeMap<&str, _> = self.members.values().map(|it| (it.name.as_str(), it.process)).collect();
+        let mut present: BTreeMap<String, Option<Standby>> = BTreeMap::new();
+        for link in self.links.values().filter(|link| link.stage != Stage::New) {
+            let (name, holder) = (link.name(), holders.get(link.name()));
+            if link.stage == Stage::Idle && holder != Some(&Some(link.process)) {
+                let has_holder = |other: &Link| other.name() == name && holder == Some(&Some(other.process));
+                let standby = link.standby(holder.is_some() && !self.links.values().any(has_holder));
+                let known = present.entry(name.to_owned()).or_default();
+                *known = known.filter(|other| other.request.is_some()).or(Some(standby));
+            }
+        }
+        // Any word of a depot that is on its way here would tell the root that the move has failed. So it has, if the
+        // welcome goes unanswered and another process asks.
+        for link in self.links.values().filter(|link| link.is_arriving(&self.members)) {
+            let has_rival = present.get(link.name()).is_some_and(|it| it.is_some_and(|it| it.request.is_some()));
+            if has_rival && link.place.is_some() && self.clock - link.prompted_at >= LEADERLESS {
+                continue;
+            }
+            present.extend(self.announcer.told.get(link.name()).map(|&told| (link.name().to_owned(), told)));
+        }
+        let told = std::mem::replace(&mut self.announcer.told, present);
+        let present = &self.announcer.told;
+        let gone = told.keys().filter(|&name| !present.contains_key(name)).map(|name| (name, &None));
+        let changed = present.iter().filter(|&(name, link)| told.get(name) != Some(link));
+        let mut changes: Vec<_> =
+            gone.chain(changed).map(|(name, &link)| Presence { name: name.clone(), link }).collect();
+        changes.sort_unstable_by(|a, b| a.name.cmp(&b.name));
+        if !changes.is_empty() {
+            self.uplink.send(&HubToRoot::Presence(changes), &mut self.out);
+        }
+    }
+
+    /// Asks depots whether they can come to this hub.
+    pub(super) fn call(&mut self, names: &[String]) {
+        let is_called = |link: &Link| link.stage == Stage::Idle && names.iter().any(|name| name == link.name());
+        for conn in self.conns(is_called) {
+            self.links.entry(conn).and_modify(|link| link.called_at = link.called_at.or(Some(self.clock)));
+            self.send(conn, &HubToDepot::Call);
+        }
+    }
+
+    /// Takes the root's word on a depot.
+    pub(super) fn place(&mut self, name: &str, place: Option<Place>) {
+        let is_retired = place.as_ref().is_some_and(|place| place.retired);
+        let Some(mut place) = place.filter(|_| !is_retired) else {
+            tracing::warn!(depot = name, "this depot is not in the fleet");
+            for conn in self.conns(|link| link.name() == name && link.stage == Stage::Idle) {
+                self.links.entry(conn).and_modify(|link| link.stage = Stage::Unknown);
+                if is_retired {
+                    self.send(conn, &HubToDepot::Retired);
+                }
+            }
+            return;
+        };
+        let Some((process, verdict)) = place.verdict else { return self.recharter(place) };
+        let is_named = |link: &Link| link.name() == name && link.stage != Stage::New;
+        let conn = self.conns(|link| is_named(link) && link.process == process).pop();
+        if verdict == Verdict::Copy {
+            tracing::warn!(depot = name, "refusing a second process with this depot's key");
+            conn.into_iter().for_each(|conn| self.send(conn, &HubToDepot::Copy));
+            self.announcer.repeat(name);
+            return self.hang_up_on(|other, _| Some(other) == conn);
+        }
+        // The root takes the request as answered.
+        if let Some(Some(told)) = self.announcer.told.get_mut(name) {
+            (told.request, told.charter) = (None, Some(tag(place.digest)));
+        }
+        match self.members.get_mut(&place.depot) {
+            Some(member) if member.is_adopted() => {
+                member.process = Some(process);
+                self.announcer.forget(Some(name));
+                return self.hang_up_on(|_, link| is_named(link) && link.process != process);
+            }
+            // The answer to its adoption is on the way.
+            Some(member) if member.quote.as_ref().is_some_and(|quote| quote.sent) => return,
+            _ => self.members.remove(&place.depot),
+        };
+        let Some((conn, link)) = conn.and_then(|conn| Some((conn, self.links.get_mut(&conn)?))) else {
+            return self.announcer.repeat(name);
+        };
+        link.charter = place.charter.take().or(link.charter.take()).filter(|charter| charter.digest == place.digest);
+        if link.charter.is_none() {
+            link.invite();
+            return self.announcer.requests.note(self.clock);
+        }
+        self.arrivals.peers.insert(place.cohort, place.peers);
+        link.place = Some(place);
+        self.welcome(conn, None);
+        self.hang_up_on(|_, link| is_named(link) && link.process != process && link.stage != Stage::Idle);
+    }
+}
+
+impl Link {
+    fn standby(&self, is_alone: bool) -> Standby {
+        let request = (self.need != Need::Standby && self.retry_at.is_none()).then(|| Request {
+            applicant: Applicant { process: self.process, is_alone },
+            is_invited: matches!(self.need, Need::Called(_)),
+            lost_at: self.lost.map(|lost| lost.0),
+        });
+        Standby { rank: self.rank, charter: self.charter.as_ref().map(|charter| tag(charter.digest)), request }
+    }
+}

@@ -1,0 +1,116 @@
+//! When a hub speaks to the root.
+//!
+//! Depots report on the hub's beat, and the hub follows as soon as the last of them is in, so the two waits do not add.
+//! It says something in every beat that it has credit for, since the root takes silence for failure. Without credit
+//! nothing queues up: a later report covers more.
+
+use tiertrack_query::Millis;
+
+use super::Hub;
+use crate::message::HubToRoot;
+use crate::timing::{GATHER, STEADY};
+
+/// How long the first of a crowd waits for others that are expected: about one lost cellular packet.
+pub(super) const CROWD_WAIT: Millis = 450;
+/// The pause that ends a crowd, when nobody else is expected.
+const LULL: Millis = 20;
+
+#[derive(Default)]
+pub(super) struct Schedule {
+    /// The last beat that was reported, and the last in which anything was said.
+    reported: i64,
+    spoke: i64,
+    /// A report is wanted ahead of the beat.
+    is_hurried: bool,
+}
+
+impl Schedule {
+    pub fn hurry(&mut self) {
+        self.is_hurried = true;
+    }
+
+    pub fn is_hurried(&self) -> bool {
+        self.is_hurried
+    }
+
+    pub fn has_reported(&self, beat: i64) -> bool {
+        self.reported >= beat
+    }
+}
+
+/// Events that come in crowds, after a storm or another hub's death. A message about forty costs little more than one
+/// about one, so they are gathered. But this wait is part of the recovery time.
+#[derive(Default)]
+pub(super) struct Crowd {
+    /// When the first and the last came.
+    span: Option<(Millis, Millis)>,
+    sent_at: Millis,
+}
+
+impl Crowd {
+    pub fn note(&mut self, clock: Millis) {
+        self.span = Some((self.span.map_or(clock, |span| span.0), clock));
+    }
+
+    /// A crowd that is not recovering from anything is `patient`, since a whole fleet may be starting.
+    pub fn due_at(&self, is_complete: bool, is_patient: bool) -> Option<Millis> {
+        let (first, last) = self.span?;
+        let (lull, wait) = if is_patient { (CROWD_WAIT, 4 * CROWD_WAIT) } else { (LULL, CROWD_WAIT) };
+        let due = if is_complete { (last + lull).min(first + wait) } else { first + wait };
+        Some(due.max(self.sent_at + wait / 3))
+    }
+
+    /// Whether the last crowd went longer ago than `age`.
+    pub fn is_older(&self, clock: Millis, age: Millis) -> bool {
+        clock - self.sent_at >= age
+    }
+
+    pub fn sent(&mut self, clock: Millis) {
+        *self = Crowd { span: None, sent_at: clock };
+    }
+}
+
+impl Hub {
+    pub(super) fn beat(&self) -> i64 {
+        self.clock / self.tuning.beat
+    }
+
+    /// Whether there is room for what can wait: parking, drill-down, and the steps of a long catch-up.
+    pub(super) fn has_spare_budget(&self) -> bool {
+        !self.uplink.is_blocked() && self.uplink.pulse().is_some_and(|pulse| pulse.has_spare)
+    }
+
+    /// Returns when to call again. Credit and syncs come as events, so nothing is polled for.
+    pub(super) fn report_if_due(&mut self) -> Millis {
+        let (beat, period) = (self.beat(), self.tuning.beat);
+        let gathered_at = beat * period + GATHER.min(period / 2);
+        let is_routine = beat > self.schedule.reported && (self.clock >= gathered_at || self.has_gathered());
+        let next = if self.clock < gathered_at { gathered_at } else { (beat + 1) * period };
+        if !self.uplink.is_free() || self.uplink.is_blocked() || !(is_routine || self.schedule.is_hurried) {
+            return next;
+        }
+        let has_spare = self.has_spare_budget();
+        let has_charters = self.members.values().all(|member| member.wanted == member.charter.digest);
+        let is_ready = self.term.is_some() && has_charters && self.uplink.root_clock().is_some();
+        if is_ready {
+            let beats = if is_routine { beat - self.schedule.reported } else { 0 };
+            if let Some(report) = self.compose(beats.try_into().unwrap_or(u32::MAX)) {
+                let message = HubToRoot::Report(report.clone());
+                self.uplink.send(&message, &mut self.out);
+                self.take_as_sent(&report);
+                self.schedule.spoke = beat;
+            }
+            self.schedule.is_hurried = false;
+            self.schedule.reported = if is_routine { beat } else { self.schedule.reported };
+            self.lend();
+        }
+        if is_routine && std::mem::replace(&mut self.schedule.spoke, beat) < beat {
+            let stamp = self.uplink.root_clock().map(|root| root.at(self.clock));
+            self.uplink.send(&HubToRoot::Idle(stamp), &mut self.out);
+        }
+        if is_routine && is_ready && (has_spare || self.announcer.requests.is_older(self.clock, STEADY)) {
+            self.announce();
+        }
+        next
+    }
+}

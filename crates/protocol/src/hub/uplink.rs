@@ -1,0 +1,417 @@
+//! A hub's links to the roots: an active one, and an idle one to another root.
+//!
+//! Any root takes a link, and forwards to the leader. The root makes a link the active one by sending a sync on it, so
+//! the hub never has to find the leader or judge a root. It only keeps two links in place, and says on them when it has
+//! no active one that works.
+//!
+//! Every byte that goes up passes through here. Messages spend [`Credit`], and dials spend a token bucket.
+
+use tiertrack_query::Millis;
+
+use crate::clock::PeerClock;
+use crate::credit::Credit;
+use crate::io::Outbox;
+use crate::message::{HubToRoot, RootPulse, RootToHub};
+use crate::packets::{CLIENT_HELLO_BYTES, DIAL_BURST_BYTES, DIAL_BYTES_PER_S, HANDSHAKE_BYTES, SYN_BYTES, ip_bytes};
+use crate::timing::{
+    ANSWER, DIAL_EVERY, DIAL_LIFE, GIVE_UP, PATIENT_DIALS, REDIAL_EVERY, ROOT_PULSE, TIMELY, WIRED_LOSS,
+};
+use crate::wire::{Decoder, Encoder};
+use crate::{Conn, Route};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Dialling,
+    Handshaking,
+    Open,
+}
+
+struct Link {
+    /// An index into [`Uplink::roots`].
+    root: usize,
+    conn: Conn,
+    stage: Stage,
+    is_patient: bool,
+    /// When it was dialled, or last heard from.
+    heard_at: Millis,
+    /// When the oldest unanswered ping was sent, and whether the last said that the hub is seeking.
+    asked_at: Option<Millis>,
+    told_seeking: bool,
+    /// Its last pulse.
+    pulse: Option<RootPulse>,
+    clock: Option<PeerClock>,
+    /// A first answer may have waited out a pause, and would make reports look old. So a late one is asked for again.
+    late_answers: u8,
+    is_timed: bool,
+    /// What has been taken from the dial bucket for it.
+    dial_cost: u64,
+    credit: Credit,
+    /// The rest of a message that is waiting for credit, and what that will cost.
+    held: (Vec<u8>, u64),
+    encoder: Encoder<HubToRoot>,
+    decoder: Decoder<RootToHub>,
+}
+
+pub(super) struct Uplink {
+    run: u64,
+    roots: Vec<Route>,
+    /// At most one for each root.
+    links: Vec<Link>,
+    active: Option<Conn>,
+    /// The lineage and term of the last sync, and what was left of the credit when its link ended.
+    synced: (u64, u64),
+    unspent: u64,
+    /// The next root to dial, and when the last was.
+    turn: usize,
+    dialled_at: Millis,
+    /// Dials that have ended without a link since the last that made one.
+    failed_dials: usize,
+    /// The dial bucket, in thousandths of a byte, and when it was last filled.
+    tokens: (u64, Millis),
+}
+
+impl Uplink {
+    pub fn new(roots: Vec<Route>, run: u64, clock: Millis) -> Uplink {
+        assert!(!roots.is_empty(), "a hub needs a root");
+        // Hubs start at different roots, so that the failure of one touches only some of them.
+        let (turn, tokens) = ((run >> 32) as usize % roots.len(), (1000 * DIAL_BURST_BYTES, clock));
+        let links = Vec::new();
+        Uplink {
+            run,
+            roots,
+            links,
+            active: None,
+            synced: (0, 0),
+            unspent: 0,
+            turn,
+            dialled_at: Millis::MIN,
+            failed_dials: 0,
+            tokens,
+        }
+    }
+
+    pub fn active(&self) -> Option<Conn> {
+        self.active
+    }
+
+    pub fn root(&self) -> Option<&str> {
+        Some(&self.roots[self.link()?.root].name)
+    }
+
+    /// The last pulse on the active link.
+    pub fn pulse(&self) -> Option<&RootPulse> {
+        self.link()?.pulse.as_ref()
+    }
+
+    /// A lower bound on the clock of the root at the other end, once it is known well enough.
+    pub fn root_clock(&self) -> Option<PeerClock> {
+        self.link().filter(|link| link.is_timed)?.clock
+    }
+
+    /// Whether a message may be sent. It is held if it turns out to cost more than the balance.
+    pub fn is_free(&self) -> bool {
+        self.link().is_some_and(|link| link.held.0.is_empty())
+    }
+
+    /// Whether the hub is waiting for credit.
+    pub fn is_blocked(&self) -> bool {
+        self.link().is_some_and(|link| !link.held.0.is_empty() || link.credit.is_blocked())
+    }
+
+    /// Sends a message on the active link, which must be free. Returns what it costs.
+    pub fn send(&mut self, message: &HubToRoot, out: &mut Outbox) -> u64 {
+        let Some(link) = self.links.iter_mut().find(|link| Some(link.conn) == self.active) else { return 0 };
+        assert!(link.held.0.is_empty(), "one message is held at a time");
+        let bytes = link.encoder.encode(message);
+        let cost = ip_bytes(bytes.len());
+        if cost > link.credit.balance() {
+            link.say(&HubToRoot::Want(cost), out);
+        }
+        link.held = (bytes, cost);
+        link.credit.note(message, cost);
+        link.release(false, out);
+        cost
+    }
+
+    /// Sends a message of a few bytes that needs no credit, and is safe to leave out if the link is busy.
+    pub fn say(&mut self, message: &HubToRoot, out: &mut Outbox) {
+        let link = self.links.iter_mut().find(|link| Some(link.conn) == self.active && link.held.0.is_empty());
+        link.into_iter().for_each(|link| link.say(message, out));
+    }
+
+    pub fn reached(&mut self, conn: Conn) {
+        if let Some(link) = self.links.iter_mut().find(|link| link.conn == conn) {
+            link.stage = Stage::Handshaking;
+            link.pay(&mut self.tokens.0, 2 * SYN_BYTES + CLIENT_HELLO_BYTES);
+        }
+    }
+
+    pub fn connected(&mut self, clock: Millis, conn: Conn, out: &mut Outbox) {
+        let seeking = self.seeking();
+        if let Some(link) = self.links.iter_mut().find(|link| link.conn == conn) {
+            (link.stage, link.heard_at) = (Stage::Open, clock);
+            (link.asked_at, link.told_seeking) = (Some(clock), seeking.is_some());
+            link.pay(&mut self.tokens.0, HANDSHAKE_BYTES);
+            self.failed_dials = 0;
+            out.send(conn, link.encoder.encode(&HubToRoot::Hello { run: self.run, seeking }));
+        }
+    }
+
+    pub fn closed(&mut self, clock: Millis, conn: Conn) {
+        let Some(link) = self.links.extract_if(.., |link| link.conn == conn).next() else { return };
+        if self.active.take_if(|active| *active == conn).is_some() {
+            self.unspent = link.credit.balance();
+        }
+        self.failed_dials += usize::from(link.stage != Stage::Open);
+        // A dial that is refused at once has not sent its second SYN.
+        if link.stage == Stage::Dialling && clock - link.heard_at < ANSWER {
+            self.tokens.0 += 1000 * SYN_BYTES;
+        }
+    }
+
+    /// Becomes a new run, as a restart would.
+    pub fn start_afresh(&mut self, clock: Millis, out: &mut Outbox) {
+        self.run = self.run.wrapping_add(1);
+        self.close_where(clock, out, |_| true);
+    }
+
+    /// Asks the idle link for a sign of life. It is replaced if it gives none.
+    pub fn check_standby(&mut self, clock: Millis, out: &mut Outbox) {
+        let seeking = self.seeking();
+        for link in self.links.iter_mut().filter(|link| Some(link.conn) != self.active && link.is_answering(clock)) {
+            link.ping(clock, seeking, out);
+        }
+    }
+
+    /// Returns the messages that are for the hub: those on the active link, which a sync may have just changed.
+    pub fn receive(&mut self, clock: Millis, conn: Conn, bytes: &[u8], out: &mut Outbox) -> Vec<RootToHub> {
+        let Some(link) = self.links.iter_mut().find(|link| link.conn == conn) else { return Vec::new() };
+        link.heard_at = clock;
+        let decoded = link.decoder.decode(bytes);
+        let mut messages = Vec::new();
+        let heard = decoded.map_err(|error| error.to_string()).and_then(|decoded| {
+            decoded.into_iter().try_for_each(|(message, _)| self.hear(clock, conn, message, &mut messages, out))
+        });
+        if let Err(why) = heard {
+            tracing::warn!(why, "closing a link to a root");
+            self.close_where(clock, out, |link| link.conn == conn);
+        }
+        messages
+    }
+
+    fn hear(
+        &mut self,
+        clock: Millis,
+        conn: Conn,
+        message: RootToHub,
+        messages: &mut Vec<RootToHub>,
+        out: &mut Outbox,
+    ) -> Result<(), String> {
+        if let RootToHub::Sync(sync) = &message {
+            if self.active != Some(conn) {
+                // The root gave up on this link, and has since synced another.
+                if self.seeking().is_none() && sync.lineage == self.synced.0 && sync.term < self.synced.1 {
+                    return Err("its sync is out of date".to_owned());
+                }
+                self.activate(clock, conn, sync.share, out);
+                messages.extend(self.pulse().cloned().map(RootToHub::Pulse));
+            }
+            self.synced = (sync.lineage, sync.term);
+        }
+        let link = self.links.iter_mut().find(|link| link.conn == conn).expect("a link outlives its messages");
+        match &message {
+            RootToHub::Sync(sync) => link.encoder.note(sync),
+            RootToHub::Pulse(pulse) => link.pulsed(clock, pulse, out),
+            RootToHub::Refused => {
+                // It has no budget, so what it sends comes out of the margin.
+                self.dialled_at = clock + 4 * REDIAL_EVERY;
+                return Err("the root says that this hub is revoked or not in the fleet".to_owned());
+            }
+            _ => {}
+        }
+        messages.extend((self.active == Some(conn)).then_some(message));
+        Ok(())
+    }
+
+    fn activate(&mut self, clock: Millis, conn: Conn, share: u64, out: &mut Outbox) {
+        let last = self.active;
+        self.close_where(clock, out, |link| Some(link.conn) == last);
+        self.active = Some(conn);
+        let link = self.links.iter_mut().find(|link| link.conn == conn).expect("the caller found it");
+        link.credit.open(share);
+        link.say(&HubToRoot::Resumed { unspent: std::mem::take(&mut self.unspent) }, out);
+        // The root has counted this link's handshake in its own budget.
+        if link.pulse.as_ref().is_some_and(|pulse| pulse.has_spare) {
+            self.tokens.0 += 1000 * link.dial_cost;
+        }
+    }
+
+    /// Pings, dials and closes whatever is due, and returns when to call again.
+    pub fn tend(&mut self, clock: Millis, out: &mut Outbox) -> Millis {
+        let active = self.active;
+        self.close_where(clock, out, |link| link.expires_at(Some(link.conn) == active).is_some_and(|at| at <= clock));
+
+        // Dials that fail are never counted by a root, so they go slowly while the budget is in full use.
+        let rate =
+            if self.pulse().is_none_or(|pulse| pulse.has_spare) { DIAL_BYTES_PER_S } else { DIAL_BYTES_PER_S / 8 };
+        let earned = rate * (clock - self.tokens.1) as u64;
+        self.tokens = ((self.tokens.0 + earned).min(1000 * DIAL_BURST_BYTES), clock);
+
+        let seeking = self.seeking();
+        for link in self.links.iter_mut().filter(|link| Some(link.conn) != active && link.stage == Stage::Open) {
+            let is_quiet = link.asked_at.is_none() && clock - link.heard_at >= 2 * REDIAL_EVERY;
+            // While the active root only lacks a leader, it is worth leaving only for one that has.
+            if seeking.is_some() && (!link.told_seeking || is_quiet) && (active.is_none() || link.works(clock)) {
+                self.tokens.0 = self.tokens.0.saturating_sub(1000 * ip_bytes(0));
+                link.ping(clock, seeking, out);
+            }
+            link.told_seeking &= seeking.is_some();
+        }
+
+        let wanted = self.roots.len().min(2);
+        let is_proven = |link: &&Link| link.works(clock) && link.asked_at.is_none();
+        if let Some(active) = active.filter(|_| seeking.is_none())
+            && let Some(standby) = self.links.iter().filter(is_proven).map(|link| link.conn).find(|&it| it != active)
+        {
+            self.close_where(clock, out, |link| link.conn != active && link.conn != standby);
+        }
+        let is_hoped_for =
+            |link: &&Link| link.works(clock) || (link.stage != Stage::Open && clock - link.heard_at < ANSWER);
+        let hoped_for = self.links.iter().filter(is_hoped_for).count();
+        let is_unlinked = |root: &usize| self.links.iter().all(|link| link.root != *root);
+        let next = (self.turn..self.roots.len()).chain(0..self.turn).find(is_unlinked);
+        if let Some(root) = next.filter(|_| hoped_for < wanted)
+            && self.may_dial(clock, hoped_for == 0)
+        {
+            let is_patient = self.failed_dials % PATIENT_DIALS == PATIENT_DIALS - 1;
+            let mut link = Link { is_patient, ..Link::new(root, out.dial(&self.roots[root]), clock) };
+            link.pay(&mut self.tokens.0, 2 * SYN_BYTES);
+            self.links.push(link);
+            (self.turn, self.dialled_at) = ((root + 1) % self.roots.len(), clock);
+        }
+        let is_settled =
+            seeking.is_none() && self.links.len() == wanted && self.links.iter().filter(is_proven).count() == wanted;
+        let silent_at = self.link().and_then(|link| link.expires_at(true));
+        silent_at.filter(|_| is_settled).unwrap_or(clock + WIRED_LOSS / 2)
+    }
+
+    /// The fuller the bucket, the quicker the pace, so a long outage leaves enough in it for the handshake that ends it. A
+    /// standby link is never paid for with the last of it, and is not pursued for long.
+    fn may_dial(&self, clock: Millis, is_urgent: bool) -> bool {
+        let (tokens, since) = (self.tokens.0 / 1000, clock.saturating_sub(self.dialled_at));
+        let is_ample = tokens >= DIAL_BURST_BYTES - HANDSHAKE_BYTES - 4 * SYN_BYTES;
+        let is_first_try = self.failed_dials < self.roots.len();
+        match (is_ample, is_urgent) {
+            (true, false) if !is_first_try => since >= 2 * REDIAL_EVERY,
+            (true, _) => since >= DIAL_EVERY / 2,
+            (false, _) => is_urgent && tokens >= HANDSHAKE_BYTES && since >= 2 * DIAL_EVERY,
+        }
+    }
+
+    /// The last term that the hub knows of, if it has no active link that works.
+    fn seeking(&self) -> Option<u64> {
+        self.pulse().is_none_or(|pulse| !pulse.has_leader).then_some(self.synced.1)
+    }
+
+    fn link(&self) -> Option<&Link> {
+        self.links.iter().find(|link| Some(link.conn) == self.active)
+    }
+
+    fn close_where(&mut self, clock: Millis, out: &mut Outbox, unwanted: impl Fn(&Link) -> bool) {
+        for conn in self.links.iter().filter(|link| unwanted(link)).map(|link| link.conn).collect::<Vec<_>>() {
+            out.close(conn);
+            self.closed(clock, conn);
+        }
+    }
+}
+
+impl Link {
+    fn new(root: usize, conn: Conn, clock: Millis) -> Link {
+        Link {
+            root,
+            conn,
+            stage: Stage::Dialling,
+            is_patient: false,
+            heard_at: clock,
+            asked_at: None,
+            told_seeking: false,
+            pulse: None,
+            clock: None,
+            late_answers: 0,
+            is_timed: false,
+            dial_cost: 0,
+            credit: Credit::default(),
+            held: (Vec::new(), 0),
+            encoder: Encoder::default(),
+            decoder: Decoder::default(),
+        }
+    }
+
+    /// Takes from the dial bucket what brings this link's cost up to `total`.
+    fn pay(&mut self, tokens: &mut u64, total: u64) {
+        *tokens = tokens.saturating_sub(1000 * (total - std::mem::replace(&mut self.dial_cost, total)));
+    }
+
+    fn say(&mut self, message: &HubToRoot, out: &mut Outbox) {
+        let bytes = self.encoder.aside(message);
+        self.credit.spent += ip_bytes(bytes.len());
+        self.credit.note(message, 0);
+        out.send(self.conn, bytes);
+    }
+
+    /// Pings are paid for outside the link's credit, since an idle link has none.
+    fn ping(&mut self, clock: Millis, seeking: Option<u64>, out: &mut Outbox) {
+        (self.asked_at, self.told_seeking) = (self.asked_at.or(Some(clock)), seeking.is_some());
+        out.send(self.conn, self.encoder.aside(&HubToRoot::Ping { seeking }));
+    }
+
+    fn pulsed(&mut self, clock: Millis, pulse: &RootPulse, out: &mut Outbox) {
+        self.clock.get_or_insert(PeerClock::new(pulse.clock, clock)).hear(pulse.clock, clock);
+        let is_grant = pulse.granted > self.credit.granted;
+        self.credit.granted = self.credit.granted.max(pulse.granted);
+        self.pulse = Some(pulse.clone());
+        if let Some(asked_at) = self.asked_at.take().filter(|_| !self.is_timed) {
+            self.late_answers += 1;
+            self.is_timed = clock - asked_at <= TIMELY || self.late_answers > 1 || !self.held.0.is_empty();
+            if !self.is_timed {
+                let told_seeking = self.told_seeking;
+                self.ping(clock, None, out);
+                self.told_seeking = told_seeking;
+            }
+        }
+        self.release(is_grant, out);
+    }
+
+    /// Sends the held message if the balance allows. After a grant that was not enough, it sends as much as it can.
+    fn release(&mut self, is_after_grant: bool, out: &mut Outbox) {
+        let ((bytes, cost), balance) = (&mut self.held, self.credit.balance());
+        if bytes.is_empty() {
+            return;
+        }
+        if balance >= *cost {
+            self.credit.spent += *cost;
+            out.send(self.conn, std::mem::take(bytes));
+        } else if is_after_grant && balance > 0 && bytes.len() > 1 {
+            let part = (balance as usize).min(bytes.len() - 1);
+            (self.credit.spent, *cost) = (self.credit.spent + part as u64, *cost - part as u64);
+            out.send(self.conn, bytes.drain(..part).collect());
+        }
+    }
+
+    fn is_answering(&self, clock: Millis) -> bool {
+        self.stage == Stage::Open && self.asked_at.is_none_or(|at| clock - at < ANSWER)
+    }
+
+    fn works(&self, clock: Millis) -> bool {
+        self.is_answering(clock) && self.pulse.as_ref().is_none_or(|pulse| pulse.has_leader)
+    }
+
+    fn expires_at(&self, is_active: bool) -> Option<Millis> {
+        match self.stage {
+            Stage::Dialling => Some(self.heard_at + if self.is_patient { GIVE_UP } else { DIAL_LIFE }),
+            Stage::Handshaking => Some(self.heard_at + if self.is_patient { 2 * GIVE_UP } else { GIVE_UP }),
+            Stage::Open if is_active => Some(self.heard_at + ROOT_PULSE + GIVE_UP / 2),
+            Stage::Open => Some(self.asked_at?.max(self.heard_at) + GIVE_UP),
+        }
+    }
+}

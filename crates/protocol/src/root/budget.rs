@@ -1,0 +1,271 @@
+//! The traffic limit: one sliding minute for the whole network, from which each hub is granted credit ahead.
+//!
+//! **Invariant:** what was spent in the last minute, and all credit that is not yet spent, fit within the limit. So the
+//! limit holds whenever hubs choose to spend. The budget is replicated, and outlasts any leader.
+//!
+//! While demand fits, each hub is topped up before it runs out, and nobody waits. When it does not, reports are spaced so
+//! that what is left of the minute lasts, and the hub that has waited longest goes first. Work that can wait, such as a
+//! long backlog or a move home, is allowed only while there is [spare](Budget::has_spare).
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
+use tiertrack_query::{HubId, Millis};
+
+use crate::credit::Credit;
+use crate::packets::{ACK_BYTES, DIAL_BURST_BYTES, DIAL_BYTES_PER_S, ip_bytes};
+use crate::timing::STALE_AFTER;
+
+const MINUTE: Millis = 60_000;
+/// A byte counts for a minute, and for as long as it can have been on its way before it was entered.
+const WINDOW: Millis = MINUTE + 1000;
+/// Rates are judged over no less than this.
+const SHORT_WINDOW: Millis = 10_000;
+/// Of the limit: the margin for resent packets, the most that is kept for dials, and how far spare work may fill it.
+const MARGIN_PERCENT: u64 = 3;
+const DIAL_PERCENT: u64 = 12;
+const SPARE_PERCENT: u64 = 65;
+/// The contract lets hubs be throttled from 75%. The rest is for estimates that are too high.
+const IN_USE_PERCENT: u64 = 80;
+/// A hub holds at most this part of its even share of a minute, unless its reports are larger. More would save heartbeats,
+/// but credit that lies unspent is of no use to a hub that needs it.
+const FLOAT: u64 = 12;
+
+/// The limit, and what it is shared among.
+#[derive(Clone, Copy)]
+pub(super) struct Limit {
+    pub bytes_per_s: u64,
+    pub hubs: u64,
+    pub beat: Millis,
+}
+
+impl Limit {
+    /// What can be granted in a minute.
+    fn usable(self) -> u64 {
+        let minute = 60 * self.bytes_per_s;
+        minute - minute * MARGIN_PERCENT / 100 - (self.hubs * DIAL_BURST_BYTES).min(minute * DIAL_PERCENT / 100)
+    }
+
+    pub fn share(self) -> u64 {
+        self.usable() / self.hubs
+    }
+
+    /// What a hub that has no root may be spending on dials that never arrive.
+    pub fn dial_bytes_per_s(self) -> u64 {
+        DIAL_BYTES_PER_S.min(self.bytes_per_s / self.hubs / 8)
+    }
+
+    /// The most in a stretch of this length. The rest of the minute must have room for every hub to lose its root.
+    fn most(self, stretch: Millis) -> u64 {
+        self.usable() - self.hubs * self.dial_bytes_per_s() * (MINUTE - stretch).clamp(0, MINUTE) as u64 / 1000
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Account {
+    /// `None` while the hub has no active link.
+    credit: Option<Credit>,
+    /// Credit of earlier links, which may or may not have been spent.
+    stranded: u64,
+    served_at: Millis,
+    /// When it last had to wait.
+    refused_at: Option<Millis>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Budget {
+    /// Times and bytes, oldest first.
+    spent: VecDeque<(Millis, u64)>,
+    accounts: BTreeMap<HubId, Account>,
+}
+
+impl Budget {
+    /// Enters bytes that needed no credit: handshakes, acknowledgements and pings.
+    pub fn charge(&mut self, now: Millis, bytes: u64) {
+        match self.spent.back_mut() {
+            Some((at, spent)) if *at == now => *spent += bytes,
+            _ => self.spent.push_back((now, bytes)),
+        }
+        while self.spent.pop_front_if(|oldest| now - oldest.0 > WINDOW).is_some() {}
+    }
+
+    /// Enters bytes that a hub has sent on credit, and gives its account.
+    pub fn spend(&mut self, now: Millis, hub: HubId, bytes: u64) -> Option<&mut Credit> {
+        self.charge(now, bytes);
+        let credit = self.accounts.get_mut(&hub)?.credit.as_mut()?;
+        credit.spent += bytes;
+        Some(credit)
+    }
+
+    pub fn open(&mut self, hub: HubId, limit: Limit) {
+        self.close(hub, false);
+        self.accounts.entry(hub).or_default().credit.insert(Credit::default()).open(limit.share());
+    }
+
+    /// If the link `was_closed`, the hub finds that out by its next packet at the latest.
+    pub fn close(&mut self, hub: HubId, was_closed: bool) {
+        if let Some(account) = self.accounts.get_mut(&hub)
+            && let Some(credit) = account.credit.take()
+        {
+            account.stranded += if was_closed { credit.balance().min(credit.usual()) } else { credit.balance() };
+        }
+    }
+
+    /// The hub says how much of its old credit it had left. The rest was spent, though it did not arrive.
+    pub fn settle(&mut self, now: Millis, hub: HubId, unspent: u64) {
+        let stranded = self.accounts.get_mut(&hub).map_or(0, |account| std::mem::take(&mut account.stranded));
+        self.charge(now, stranded.saturating_sub(unspent));
+    }
+
+    /// How much more may be granted now.
+    pub fn room(&self, now: Millis, limit: Limit) -> u64 {
+        let mut since = self.unspent();
+        let mut room = limit.most(0).saturating_sub(since);
+        for &(at, bytes) in self.spent.iter().rev().take_while(|spent| now - spent.0 <= WINDOW) {
+            since += bytes;
+            room = room.min(limit.most(now - at).saturating_sub(since));
+        }
+        room
+    }
+
+    pub fn has_spare(&self, now: Millis, limit: Limit) -> bool {
+        let fits = |window: Millis| {
+            100_000 * self.spent_within(now, window) < SPARE_PERCENT * limit.bytes_per_s * window as u64
+        };
+        // A burst is welcome while the minute is nearly empty.
+        let is_nearly_empty = 200 * self.spent_within(now, MINUTE) < SPARE_PERCENT * 60 * limit.bytes_per_s;
+        is_nearly_empty || (fits(MINUTE) && fits(SHORT_WINDOW))
+    }
+
+    /// Whether a hub has had to wait for credit at any time `since`.
+    pub fn was_refused(&self, hub: HubId, since: Millis) -> bool {
+        self.accounts.get(&hub).is_some_and(|account| account.refused_at >= Some(since))
+    }
+
+    /// Grants what can be granted, out of all but the `reserved` bytes. Returns each hub's new total. A root that
+    /// `is_behind` grants one report at a time, so that its queue cannot grow.
+    pub fn serve(&mut self, now: Millis, limit: Limit, reserved: u64, is_behind: bool) -> Vec<(HubId, u64)> {
+        let is_low = |credit: &Credit| credit.is_blocked() || 2 * credit.balance() < 3 * credit.threshold();
+        let low = self.accounts.iter().filter(|(_, account)| account.credit.as_ref().is_some_and(is_low));
+        let mut queue: Vec<_> = low.map(|(&hub, account)| (account.served_at, hub)).collect();
+        if queue.is_empty() {
+            return Vec::new();
+        }
+        queue.sort_unstable();
+        let (mut room, spacing) = (self.room(now, limit).saturating_sub(reserved), self.spacing(now, limit));
+        let (mut grants, mut is_short) = (Vec::new(), false);
+        for (served_at, hub) in queue {
+            let account = self.accounts.get_mut(&hub).expect("it was there a moment ago");
+            let credit = account.credit.as_mut().expect("only open accounts are low");
+            let (balance, report, shortfall) = (credit.balance(), credit.threshold(), credit.shortfall());
+            let float = (limit.share() / FLOAT).min(room / limit.hubs / 2).max(5 * report / 2);
+            // The least that is of any use, and all that is wanted.
+            let (least, wanted) = match (shortfall, spacing > limit.beat || is_behind) {
+                (1.., true) => (shortfall.min(limit.share() / 8), shortfall),
+                (1.., false) => (shortfall.min(limit.share() / 8), shortfall + float),
+                (0, true) if balance >= report || (spacing > limit.beat && now - served_at < spacing) => (0, 0),
+                (0, true) => (report - balance, credit.usual().min(room).max(report) * 17 / 16 - balance),
+                (0, false) => (report.saturating_sub(balance).max(report / 2), float - balance),
+            };
+            // The grant's own acknowledgement, and the header of one more packet if the message has to go in parts.
+            let overhead = ACK_BYTES + ip_bytes(1);
+            is_short |= wanted > 0 && room < least + overhead;
+            if wanted > 0 && !is_short {
+                let grant = wanted.min(room - overhead);
+                (credit.granted, room) = (credit.granted + grant, room - overhead - grant);
+                account.served_at = now;
+                grants.push((hub, credit.granted));
+            }
+            if credit.is_blocked() {
+                account.refused_at = Some(now);
+            }
+        }
+        grants
+    }
+
+    /// How far apart each hub's reports must be, at the greatest rate that can be kept up for the coming minute.
+    fn spacing(&self, now: Millis, limit: Limit) -> Millis {
+        let credits = self.accounts.values().filter_map(|account| account.credit.as_ref());
+        let demand: u64 = credits.map(|credit| credit.usual() + ACK_BYTES / 2).sum();
+        // Credit in hand is what the next reports will be paid with, so it counts as free.
+        let stranded: u64 = self.accounts.values().map(|account| account.stranded).sum();
+        let mut free = limit.usable() as i64 - (self.spent_within(now, WINDOW) + stranded) as i64;
+        let mut spacing = 0;
+        let expiries = self.spent.iter().map(|&(at, bytes)| (at + WINDOW - now, bytes)).filter(|it| it.0 >= 0);
+        for (after, bytes) in expiries.chain([(WINDOW, 0)]) {
+            if after >= SHORT_WINDOW {
+                spacing = spacing.max(demand as i64 * after / free.max(1));
+            }
+            free += bytes as i64;
+        }
+        // Depots may be left to go stale only while the limit is in use, which a thin stream after a burst is not.
+        let is_in_use = 100 * self.spent_within(now, MINUTE) >= IN_USE_PERCENT * 60 * limit.bytes_per_s;
+        let longest =
+            if is_in_use { MINUTE } else { (100_000 * demand / (IN_USE_PERCENT * limit.bytes_per_s)) as Millis };
+        spacing.min(longest.max(STALE_AFTER / 2))
+    }
+
+    fn spent_within(&self, now: Millis, window: Millis) -> u64 {
+        self.spent.iter().rev().take_while(|spent| now - spent.0 <= window).map(|spent| spent.1).sum()
+    }
+
+    fn unspent(&self) -> u64 {
+        let of = |account: &Account| account.stranded + account.credit.map_or(0, |credit| credit.balance());
+        self.accounts.values().map(of).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::message::HubToRoot;
+
+    const LIMIT: Limit = Limit { bytes_per_s: 4 * 480, hubs: 4, beat: 2000 };
+
+    /// Each hub reports at every beat that it has credit for. Returns every report's time, hub and cost.
+    fn run(costs: [u64; 4]) -> Vec<(Millis, HubId, u64)> {
+        let (mut budget, mut sent) = (Budget::default(), Vec::new());
+        (0..4).for_each(|hub| budget.open(hub, LIMIT));
+        let mut due = [0, 500, 1000, 1500];
+        for now in (0..600_000).step_by(100) {
+            for (hub, _) in budget.serve(now, LIMIT, 0, false) {
+                budget.charge(now, ACK_BYTES);
+                sent.push((now, hub, ACK_BYTES));
+            }
+            for (hub, (cost, due)) in (0..).zip(costs.into_iter().zip(&mut due)).filter(|it| now >= *it.1.1) {
+                let credit = budget.spend(now, hub, 0).unwrap();
+                if credit.balance() >= cost {
+                    budget.spend(now, hub, cost).unwrap().note(&HubToRoot::Idle(None), cost);
+                    sent.push((now, hub, cost));
+                    *due = now + LIMIT.beat;
+                } else if !credit.is_blocked() {
+                    credit.note(&HubToRoot::Want(cost), 0);
+                }
+            }
+        }
+        sent
+    }
+
+    fn longest_gap(sent: &[(Millis, HubId, u64)], hub: HubId) -> Millis {
+        let times: Vec<_> = sent.iter().filter(|it| it.1 == hub && it.2 != ACK_BYTES).map(|it| it.0).collect();
+        times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap()
+    }
+
+    #[test]
+    fn greedy_hubs_get_most_of_the_limit_and_never_more_in_any_minute_and_none_starves() {
+        let sent = run([3000, 3000, 1500, 200]);
+        let in_minute = |from: Millis| sent.iter().filter(move |it| (from..from + MINUTE).contains(&it.0));
+        for from in (0..540_000).step_by(500) {
+            let percent = 100 * in_minute(from).map(|it| it.2).sum::<u64>() / (60 * LIMIT.bytes_per_s);
+            assert!((70..=85).contains(&percent), "{percent}% from {from}");
+        }
+        assert!((0..4).all(|hub| longest_gap(&sent, hub) <= 10_000));
+    }
+
+    #[test]
+    fn one_hub_may_use_what_the_others_do_not_and_nobody_waits() {
+        let sent = run([2300, 100, 100, 100]);
+        // Asking for more takes one step of this loop.
+        assert!((0..4).all(|hub| longest_gap(&sent, hub) <= LIMIT.beat + 100));
+    }
+}

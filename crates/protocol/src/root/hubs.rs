@@ -1,0 +1,317 @@
+//! What the root knows of each hub: its links, and whether it is well. This is the only judge of that.
+//!
+//! A hub has links to two roots. The state makes one of them active, by sending a sync on it. The root at the other end
+//! of that link says when the hub has been silent for too long, since only it knows that nothing is waiting to be read.
+//! So a root that is slow, paused or cut off never makes a hub look ill. Its hubs are switched to their other links.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tiertrack_query::{HubId, Millis};
+
+use super::budget::Limit;
+use super::command::{Forwarded, LinkEvent, Mail, RootId};
+use super::{LeaderClock, LinkId, State};
+use crate::message::{CohortId, HubToRoot, RootToHub};
+use crate::timing::{ANSWER, LEADERLESS, STEADY};
+
+/// A hello can be delayed for long, in a root that is paused. One from a run that is known to be over is turned away.
+const PAST_RUNS: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Health {
+    Up {
+        since: Millis,
+    },
+    /// It has no active link, and is given a moment to make one. If its link `was_closed`, one depot's word is enough to
+    /// end the wait. Otherwise it was the root that failed.
+    Unlinked {
+        since: Millis,
+        was_closed: bool,
+    },
+    Down {
+        since: Millis,
+    },
+}
+
+/// What the root knows of a hub by name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Seat {
+    run: u64,
+    past_runs: Vec<u64>,
+    /// The cohort of that run.
+    pub cohort: Option<CohortId>,
+    /// Its active link, and the term of the first sync on it.
+    pub link: Option<LinkId>,
+    linked_in: u64,
+    /// Its other links, the newest last.
+    standbys: Vec<LinkId>,
+    /// When one of its links was last closed.
+    closed_at: Option<Millis>,
+    pub health: Health,
+    /// When a report of its last took long to arrive.
+    slow_at: Option<Millis>,
+    /// An operator's change has voided its term, and it has yet to be told.
+    pub is_owed_sync: bool,
+}
+
+impl Seat {
+    pub fn new(now: Millis) -> Seat {
+        Seat {
+            run: 0,
+            past_runs: Vec::new(),
+            cohort: None,
+            link: None,
+            linked_in: 0,
+            standbys: Vec::new(),
+            closed_at: None,
+            health: Health::Unlinked { since: now, was_closed: false },
+            slow_at: None,
+            is_owed_sync: false,
+        }
+    }
+
+    pub fn has_links(&self) -> bool {
+        self.link.is_some() || !self.standbys.is_empty()
+    }
+
+    pub fn is_up(&self) -> bool {
+        matches!(self.health, Health::Up { .. })
+    }
+
+    pub fn is_down(&self) -> bool {
+        matches!(self.health, Health::Down { .. })
+    }
+
+    /// Whether depots would be no better off there.
+    pub fn is_slow(&self, now: Millis) -> bool {
+        self.slow_at.is_some_and(|at| now - at < STEADY)
+    }
+
+    /// Whether it has been down for too long to be waited for.
+    pub fn is_gone(&self, now: Millis) -> bool {
+        matches!(self.health, Health::Down { since } if now - since >= STEADY)
+    }
+}
+
+/// For each root that has links to hubs, the number of the last event that was applied.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Roots(BTreeMap<RootId, u64>);
+
+impl State {
+    pub(super) fn forwarding_roots(&self) -> impl Iterator<Item = RootId> + '_ {
+        self.roots.0.keys().copied()
+    }
+
+    /// A root sends each event again until it has seen it applied, so every one counts once, and in order.
+    pub(super) fn hear(&mut self, root: RootId, clock: LeaderClock, event: Forwarded) {
+        match self.roots.0.get(&root) {
+            None if event.number > 1 => return self.applied.disowned = Some(root),
+            Some(last) if event.number != last + 1 => return,
+            _ => self.roots.0.insert(root, event.number),
+        };
+        self.applied.heard = Some((root, event.number));
+        let (hub, link) = (event.hub, LinkId { root, conn: event.conn });
+        if hub as usize >= self.seats.len() {
+            return self.applied.mail.push((link, Mail::Close));
+        }
+        let is_active = self.seats[hub as usize].link == Some(link);
+        let (on_credit, overhead) = (u64::from(event.on_credit), u64::from(event.overhead));
+        self.meter.charge(hub, on_credit + overhead);
+        self.budget.charge(self.now, if is_active { overhead } else { on_credit + overhead });
+        if let Some(credit) = is_active.then(|| self.budget.spend(self.now, hub, on_credit)).flatten()
+            && let LinkEvent::Heard { message, cost, .. } = &event.event
+        {
+            credit.note(message, u64::from(*cost));
+        }
+        match event.event {
+            LinkEvent::Heard { message: HubToRoot::Hello { run, seeking }, .. } => self.greet(hub, link, run, seeking),
+            LinkEvent::Heard { message: HubToRoot::Ping { seeking }, .. } => self.offer(hub, link, seeking),
+            LinkEvent::Heard { message, cost, transit, is_timely } if is_active => {
+                self.hear_hub(hub, message, cost, (clock, transit), is_timely);
+            }
+            LinkEvent::Ask { id, question, depots } => self.tell(hub, RootToHub::Ask { id, question, depots }),
+            LinkEvent::Silent if is_active => {
+                self.declare_down(hub, "it has fallen silent");
+                // The fault may lie between it and that root only.
+                if !self.seats[hub as usize].standbys.is_empty() {
+                    self.unlink(hub, link, false);
+                }
+            }
+            LinkEvent::Closed => self.unlink(hub, link, true),
+            LinkEvent::Heard { .. } | LinkEvent::Silent | LinkEvent::Metered => {}
+        }
+        self.grant_credit();
+    }
+
+    fn hear_hub(&mut self, hub: HubId, message: HubToRoot, cost: u32, arrival: (LeaderClock, Millis), is_timely: bool) {
+        let seat = &mut self.seats[hub as usize];
+        let cohort = seat.cohort.expect("a linked hub has a cohort");
+        if !seat.is_up() {
+            tracing::info!(hub = self.catalog.hubs[hub as usize].name, "a hub is up");
+            seat.health = Health::Up { since: self.now };
+        }
+        let is_beat = matches!(&message, HubToRoot::Idle(_) | HubToRoot::Report(_));
+        if is_timely && arrival.1 > ANSWER {
+            seat.slow_at = Some(self.now);
+        }
+        match message {
+            HubToRoot::Resumed { unspent } => self.budget.settle(self.now, hub, unspent),
+            HubToRoot::Presence(changes) => self.hear_presence(hub, changes),
+            HubToRoot::Fetch(depots) => self.send_charters(hub, depots),
+            HubToRoot::Adopt(adoptions) => self.adopt_all(cohort, adoptions),
+            HubToRoot::Report(report) => self.take_report(cohort, report, cost, arrival),
+            HubToRoot::WallClock(time) => self.applied.wall_clock = Some((hub, time)),
+            HubToRoot::Tell { id, testimony } => self.applied.testimony = Some((id, hub, testimony)),
+            HubToRoot::Hello { .. } | HubToRoot::Ping { .. } | HubToRoot::Want(_) | HubToRoot::Idle(_) => {}
+        }
+        if is_beat && is_timely {
+            self.judge_members(hub);
+        }
+    }
+
+    fn greet(&mut self, hub: HubId, link: LinkId, run: u64, seeking: Option<u64>) {
+        let seat = &mut self.seats[hub as usize];
+        if self.catalog.hubs[hub as usize].retired || seat.past_runs.contains(&run) {
+            return self.applied.mail.push((link, Mail::Close));
+        }
+        if seat.cohort.is_none() || seat.run != run {
+            seat.past_runs.extend(seat.cohort.map(|_| seat.run));
+            seat.past_runs.drain(..seat.past_runs.len().saturating_sub(PAST_RUNS));
+            seat.run = run;
+            self.dismiss(hub);
+            self.seats[hub as usize].health = Health::Unlinked { since: self.now, was_closed: false };
+            self.seats[hub as usize].cohort = Some(self.new_cohort(Some(hub)));
+        }
+        self.seats[hub as usize].standbys.push(link);
+        self.offer(hub, link, seeking);
+    }
+
+    /// Makes a standby link active if the hub needs one. A hub may have asked before its last sync reached it.
+    fn offer(&mut self, hub: HubId, link: LinkId, seeking: Option<u64>) {
+        let seat = &self.seats[hub as usize];
+        let is_needed = seat.link.is_none() || seeking.is_some_and(|term| term >= seat.linked_in);
+        if seat.standbys.contains(&link) && is_needed {
+            self.activate(hub, link);
+        }
+    }
+
+    fn activate(&mut self, hub: HubId, link: LinkId) {
+        let (limit, seat) = (self.limit(), &mut self.seats[hub as usize]);
+        seat.standbys.retain(|&other| other != link);
+        self.applied.mail.extend(seat.link.replace(link).map(|last| (last, Mail::Close)));
+        seat.linked_in = self.serial + 1;
+        let cohort = seat.cohort.expect("a hub that has said hello has a cohort");
+        self.budget.open(hub, limit);
+        self.placement.forget_hub(hub);
+        self.fence(cohort);
+    }
+
+    /// Ends a link, and makes another active if need be.
+    pub(super) fn unlink(&mut self, hub: HubId, link: LinkId, was_closed: bool) {
+        let seat = &mut self.seats[hub as usize];
+        if seat.link != Some(link) && !seat.standbys.contains(&link) {
+            return;
+        }
+        self.applied.mail.push((link, Mail::Close));
+        let was_closed_before =
+            was_closed && seat.closed_at.replace(self.now).is_some_and(|at| self.now - at <= ANSWER);
+        seat.standbys.retain(|&other| other != link);
+        if seat.link.take_if(|active| *active == link).is_none() {
+            return;
+        }
+        self.budget.close(hub, was_closed);
+        match seat.standbys.last() {
+            Some(&standby) => self.activate(hub, standby),
+            None if was_closed_before => self.declare_down(hub, "both of its links were closed"),
+            None if seat.is_down() => {}
+            None => {
+                seat.health = Health::Unlinked { since: self.now, was_closed };
+                self.place_depots();
+            }
+        }
+    }
+
+    /// Closes all of a hub's links, and parts it from its cohort.
+    pub(super) fn dismiss(&mut self, hub: HubId) {
+        let seat = &mut self.seats[hub as usize];
+        let links = seat.link.take().into_iter().chain(std::mem::take(&mut seat.standbys));
+        self.applied.mail.extend(links.map(|link| (link, Mail::Close)));
+        self.budget.close(hub, false);
+        self.budget.settle(self.now, hub, 0);
+        self.lose_standby_links(hub);
+        self.placement.forget_hub(hub);
+        self.orphan(hub);
+    }
+
+    pub(super) fn declare_down(&mut self, hub: HubId, why: &str) {
+        if !self.seats[hub as usize].is_down() {
+            tracing::info!(hub = self.catalog.hubs[hub as usize].name, "a hub is down: {why}");
+            self.seats[hub as usize].health = Health::Down { since: self.now };
+            self.lose_standby_links(hub);
+            self.place_depots();
+        }
+    }
+
+    /// The leader has stopped hearing from a root. If it comes back, it starts again with no links.
+    pub(super) fn lose_root(&mut self, root: RootId) {
+        self.roots.0.remove(&root);
+        self.applied.disowned = Some(root);
+        for hub in 0..self.seats.len() as HubId {
+            let seat = &self.seats[hub as usize];
+            let has_lost_standby = seat.standbys.iter().any(|link| link.root == root);
+            let lost: Vec<_> = seat.standbys.iter().chain(&seat.link).filter(|it| it.root == root).copied().collect();
+            lost.into_iter().for_each(|link| self.unlink(hub, link, false));
+            if has_lost_standby {
+                self.tell(hub, RootToHub::CheckStandby);
+            }
+        }
+        self.grant_credit();
+    }
+
+    /// Call at each tick, with the time since the last.
+    pub(super) fn tend_hubs(&mut self, elapsed: Millis) {
+        let limit = self.limit();
+        for hub in 0..self.seats.len() as HubId {
+            let seat = &self.seats[hub as usize];
+            if seat.link.is_none() && !self.catalog.hubs[hub as usize].retired {
+                self.budget.charge(self.now, limit.dial_bytes_per_s() * elapsed.min(ANSWER) as u64 / 1000);
+            }
+            let patience = |was_closed| if was_closed { ANSWER } else { LEADERLESS };
+            if matches!(seat.health, Health::Unlinked { since, was_closed } if self.now - since >= patience(was_closed))
+            {
+                self.declare_down(hub, "it has no link");
+            }
+        }
+        self.place_depots();
+        self.grant_credit();
+    }
+
+    pub(super) fn grant_credit(&mut self) {
+        for (hub, granted) in self.budget.serve(self.now, self.limit(), self.placement.reserved(), self.is_behind) {
+            self.applied.mail.extend(self.seats[hub as usize].link.map(|link| (link, Mail::Credit(granted))));
+        }
+    }
+
+    pub(super) fn has_spare_budget(&self) -> bool {
+        self.budget.has_spare(self.now, self.limit())
+    }
+
+    /// Whether a hub is waiting for credit, or was until so lately that its report may not have arrived.
+    pub(super) fn is_throttled(&self, hub: HubId) -> bool {
+        self.budget.was_refused(hub, self.now - 2 * self.tuning.beat)
+    }
+
+    pub(super) fn limit(&self) -> Limit {
+        Limit {
+            bytes_per_s: self.index.limit(self.tuning),
+            hubs: self.index.working_hubs.max(1),
+            beat: self.tuning.beat,
+        }
+    }
+
+    /// Sends a message on a hub's active link, if it has one.
+    pub(super) fn tell(&mut self, hub: HubId, message: RootToHub) {
+        self.applied.mail.extend(self.seats[hub as usize].link.map(|link| (link, Mail::Send(message))));
+    }
+}

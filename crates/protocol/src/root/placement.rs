@@ -1,0 +1,268 @@
+//! Which depots move, and where to. Only the root decides that, from the one thing that is promised: the age of coverage.
+//!
+//! Each hub says which depots have idle links to it. A depot is **placed** at one of them, which then welcomes it:
+//!
+//! - at once, if its hub is down;
+//! - when it asks, if it has no hub or is overdue;
+//! - when it answers a **call**. One that is overdue at a hub that is up is called through its idle links, and so is one
+//!   whose home is well again. The call proves the link first, so a depot that is simply offline costs almost nothing.
+//!
+//! A paused hub, a slow one, one that is cut off one way and one that cannot reach the roots are thus all one case.
+//! Nothing here can make an answer wrong: a placement only starts the move that [`super::handover`] carries out.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tiertrack_query::{DepotId, HubId, Millis};
+
+use super::State;
+use super::handover::Decision;
+use super::hubs::Health;
+use crate::message::{Place, Presence, Request, RootToHub, Standby, Verdict, tag};
+use crate::timing::{ANSWER, GIVE_UP, HOME_FIRST, LEADERLESS, LONGEST_WAIT_FOR_SPARE, STALE_AFTER, STEADY};
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Link {
+    standby: Standby,
+    /// When its request was made, or it last changed.
+    since: Millis,
+    /// The depot has been placed here, and the hub has said nothing of it since.
+    is_tried: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Move {
+    to: HubId,
+    at: Millis,
+    /// What the hub will spend on acknowledging the depot's charter.
+    reserved: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Placement {
+    links: BTreeMap<(DepotId, HubId), Link>,
+    /// The keys of `links` by hub, and the depots that have made a request on any.
+    by_hub: BTreeSet<(HubId, DepotId)>,
+    asking: BTreeSet<DepotId>,
+    /// Placed, and not yet adopted.
+    moves: BTreeMap<DepotId, Move>,
+    /// When each depot was last called, for as long as that matters.
+    called: BTreeMap<DepotId, Millis>,
+    /// When a move last had to wait for budget.
+    short_at: Option<Millis>,
+}
+
+impl Placement {
+    pub fn reserved(&self) -> u64 {
+        self.moves.values().map(|it| it.reserved).sum()
+    }
+
+    pub fn forget_hub(&mut self, hub: HubId) {
+        let depots: Vec<_> = self.by_hub.range((hub, 0)..=(hub, DepotId::MAX)).map(|it| it.1).collect();
+        depots.iter().for_each(|&depot| self.set(depot, hub, None));
+        self.moves.retain(|_, it| it.to != hub);
+    }
+
+    /// A depot has become a hub's member, so calls that it answered elsewhere no longer stand.
+    pub fn adopted(&mut self, depot: DepotId, hub: HubId) {
+        self.set(depot, hub, None);
+        self.moves.remove(&depot);
+        self.called.remove(&depot);
+        let links = self.links.range_mut((depot, 0)..=(depot, HubId::MAX));
+        links.filter_map(|(_, link)| link.standby.request.as_mut()).for_each(|request| request.is_invited = false);
+    }
+
+    /// Any word of a depot from the hub that it is moving to means that the move has failed. So does a request elsewhere
+    /// that is too late to have crossed with the welcome.
+    fn set(&mut self, depot: DepotId, hub: HubId, link: Option<Link>) {
+        match link {
+            Some(link) => (self.links.insert((depot, hub), link), self.by_hub.insert((hub, depot))),
+            None => (self.links.remove(&(depot, hub)), self.by_hub.remove(&(hub, depot))),
+        };
+        let asked_at = link.filter(|link| link.standby.request.is_some()).map(|link| link.since);
+        if self.moves.get(&depot).is_some_and(|it| it.to == hub || asked_at >= Some(it.at + ANSWER)) {
+            self.moves.remove(&depot);
+        }
+        let is_asking = self.of(depot).any(|(_, link)| link.standby.request.is_some());
+        match is_asking {
+            true => self.asking.insert(depot),
+            false => self.asking.remove(&depot),
+        };
+    }
+
+    fn of(&self, depot: DepotId) -> impl Iterator<Item = (HubId, &Link)> {
+        self.links.range((depot, 0)..=(depot, HubId::MAX)).map(|(key, link)| (key.1, link))
+    }
+}
+
+impl State {
+    pub(super) fn hear_presence(&mut self, hub: HubId, changes: Vec<Presence>) {
+        let mut unknown = Vec::new();
+        for Presence { name, link } in changes {
+            let is_working = |depot: &DepotId| self.catalog.depots[*depot as usize].retired_at.is_none();
+            match self.index.depots.get(&name).copied() {
+                Some(depot) if link.is_none() || is_working(&depot) => {
+                    let link = link.map(|standby| Link { standby, since: self.now, is_tried: false });
+                    self.placement.set(depot, hub, link);
+                }
+                known => {
+                    let retired = known.map(|depot| Place { depot, retired: true, ..Place::default() });
+                    unknown.extend(link.map(|_| (name, retired)));
+                }
+            }
+        }
+        if !unknown.is_empty() {
+            self.tell(hub, RootToHub::Places(unknown));
+        }
+        self.place_depots();
+    }
+
+    /// A hub is down or has restarted, so depots that were counting on it must find that out and dial another.
+    pub(super) fn lose_standby_links(&mut self, hub: HubId) {
+        self.placement.moves.retain(|_, it| it.to != hub);
+        let mut by_hub: BTreeMap<HubId, Vec<DepotId>> = BTreeMap::new();
+        for &(_, depot) in self.placement.by_hub.range((hub, 0)..=(hub, DepotId::MAX)) {
+            self.hub_of(depot).into_iter().for_each(|hub| by_hub.entry(hub).or_default().push(depot));
+        }
+        for (other, depots) in by_hub {
+            if other != hub && self.seats[other as usize].is_up() {
+                self.tell(other, RootToHub::CheckLinks(depots, None));
+            }
+        }
+    }
+
+    /// Call when a hub's word for a beat has arrived in good time. Whoever is old by then is overdue.
+    pub(super) fn judge_members(&mut self, hub: HubId) {
+        let (now, has_spare) = (self.now, self.has_spare_budget());
+        self.placement.moves.retain(|_, it| it.to != hub || now - it.at < LEADERLESS);
+        let mut calls: BTreeMap<HubId, Vec<String>> = BTreeMap::new();
+        let mut strays: BTreeMap<HubId, Vec<DepotId>> = BTreeMap::new();
+        let members = self.seats[hub as usize].cohort.iter().flat_map(|cohort| &self.cohorts[cohort].members);
+        for &id in members {
+            let (depot, entry) = (&mut self.depots[id as usize], &self.catalog.depots[id as usize]);
+            depot.is_overdue = now - depot.heard_at > self.tuning.depot_overdue();
+            let is_away = entry.home != hub;
+            if !(depot.is_overdue || is_away) || self.placement.moves.contains_key(&id) {
+                continue;
+            }
+            let wait = if has_spare { STEADY } else { LONGEST_WAIT_FOR_SPARE };
+            let is_home_well =
+                matches!(self.seats[entry.home as usize].health, Health::Up { since } if now - since >= wait);
+            let is_wanted = |&(other, link): &(HubId, &Link)| {
+                let seat = &self.seats[other as usize];
+                let is_better = depot.is_overdue || (other == entry.home && is_home_well);
+                other != hub && is_better && seat.is_up() && !seat.is_slow(now) && link.standby.request.is_none()
+            };
+            let hubs: Vec<_> = self.placement.of(id).filter(is_wanted).map(|link| link.0).collect();
+            let since_call = self.placement.called.get(&id).map_or(Millis::MAX, |at| now - at);
+            if !hubs.is_empty() && since_call >= if depot.is_overdue { GIVE_UP } else { STEADY } {
+                hubs.into_iter().for_each(|other| calls.entry(other).or_default().push(entry.name.clone()));
+                self.placement.called.insert(id, now);
+            } else if hubs.is_empty() && is_away && is_home_well && since_call >= STEADY {
+                strays.entry(entry.home).or_default().push(id);
+                self.placement.called.insert(id, now - GIVE_UP);
+            }
+        }
+        calls.into_iter().for_each(|(other, names)| self.tell(other, RootToHub::Call(names)));
+        for depots in strays.into_values() {
+            let home = self.home(depots[0]);
+            self.tell(hub, RootToHub::CheckLinks(depots, Some(home)));
+        }
+    }
+
+    /// Places every depot that should move and can, the one with the oldest coverage first.
+    pub(super) fn place_depots(&mut self) {
+        self.placement.called.retain(|_, at| self.now - *at < STEADY);
+        let is_in_doubt =
+            |hub: &HubId| matches!(self.seats[*hub as usize].health, Health::Unlinked { was_closed: true, .. });
+        if let Some(hub) = self.placement.asking.iter().filter_map(|&depot| self.hub_of(depot)).find(is_in_doubt) {
+            return self.declare_down(hub, "its link was closed, and a depot has lost it too");
+        }
+        let down = self.seats.iter().filter(|seat| seat.is_down()).filter_map(|seat| seat.cohort);
+        let displaced = down.flat_map(|cohort| &self.cohorts[&cohort].members).chain(&self.placement.asking);
+        let waiting = displaced.filter(|depot| !self.placement.moves.contains_key(depot));
+        let queue: BTreeSet<_> = waiting.map(|&depot| (self.cursor(depot).time, depot)).collect();
+        if queue.is_empty() {
+            return;
+        }
+        let mut room = self.budget.room(self.now, self.limit()).saturating_sub(self.placement.reserved());
+        let mut placed: BTreeMap<HubId, Vec<_>> = BTreeMap::new();
+        for (_, depot) in queue {
+            let Some((hub, standby)) = self.destination(depot) else { continue };
+            let charter = &self.index.charters[depot as usize];
+            let has_charter = standby.charter == Some(tag(charter.digest));
+            // A measure takes about 8 bytes, and 2,800 bytes take one acknowledgement.
+            let reserved = 10 + if has_charter { 0 } else { charter.layout.measures.len() as u64 / 6 };
+            if reserved > room {
+                self.placement.short_at = Some(self.now);
+                break;
+            }
+            let digest = charter.digest;
+            let Some((process, verdict)) = self.admit(hub, depot, standby.request.map(|it| it.applicant)) else {
+                continue;
+            };
+            if verdict == Verdict::Wait {
+                continue;
+            }
+            let charter = if verdict == Verdict::Admitted { Some(tag(digest)) } else { standby.charter };
+            let link = Link { standby: Standby { request: None, charter, ..standby }, since: self.now, is_tried: true };
+            let is_member = self.hub_of(depot) == Some(hub);
+            self.placement.set(depot, hub, Some(link).filter(|_| !is_member));
+            if verdict == Verdict::Admitted && !is_member {
+                self.placement.moves.insert(depot, Move { to: hub, at: self.now, reserved });
+                room -= reserved;
+            }
+            let lost_at = standby.request.and_then(|request| request.lost_at);
+            let has_charter = has_charter || is_member;
+            placed.entry(hub).or_default().push(Decision { depot, verdict: (process, verdict), lost_at, has_charter });
+        }
+        for (hub, mut depots) in placed {
+            depots.sort_unstable_by_key(|it| it.depot);
+            self.send_places(hub, depots);
+        }
+    }
+
+    /// Where a depot should go now, if anywhere.
+    fn destination(&self, id: DepotId) -> Option<(HubId, Standby)> {
+        let (depot, entry) = (&self.depots[id as usize], &self.catalog.depots[id as usize]);
+        let own = self.hub_of(id).map(|hub| &self.seats[hub as usize]);
+        let is_displaced = own.is_some_and(|seat| seat.is_down());
+        let is_served = own.is_some_and(|seat| if seat.is_up() { !depot.is_overdue } else { !seat.is_down() });
+        let is_home_down = self.seats[entry.home as usize].is_down();
+        let is_home_expected =
+            matches!(self.seats[entry.home as usize].health, Health::Unlinked { was_closed: false, .. });
+        let is_open = |&(hub, link): &(HubId, &Link)| {
+            let has_waited =
+                hub == entry.home || is_home_down || (!is_home_expected && self.now - link.since >= HOME_FIRST);
+            let is_due = match link.standby.request {
+                None => is_displaced && !link.is_tried,
+                // A process other than the one that reports is not served by that one's hub.
+                Some(Request { is_invited, applicant, .. }) => {
+                    is_invited
+                        || is_displaced
+                        || (has_waited && !(is_served && depot.tenure.is_held_by(applicant.process)))
+                }
+            };
+            self.seats[hub as usize].is_up() && is_due
+        };
+        // A cohort that stays together moves for next to nothing, so the depot's own order decides.
+        let preference = |&(hub, link): &(HubId, &Link)| {
+            let is_invited = link.standby.request.is_some_and(|request| request.is_invited);
+            (!is_invited, self.seats[hub as usize].is_slow(self.now), hub != entry.home, link.standby.rank)
+        };
+        let best = self.placement.of(id).filter(|_| entry.retired_at.is_none()).filter(is_open).min_by_key(preference);
+        best.map(|(hub, link)| (hub, link.standby))
+    }
+
+    /// The hub whose cohort a depot is in.
+    pub(super) fn hub_of(&self, depot: DepotId) -> Option<HubId> {
+        self.cohorts[&self.depots[depot as usize].cohort?].hub
+    }
+
+    /// Whether a depot that is stale may be so because its reports or its move have had to wait for budget.
+    pub(super) fn is_held_up_by_limit(&self, depot: DepotId) -> bool {
+        let since = self.now - STALE_AFTER;
+        let hubs = self.placement.of(depot).map(|link| link.0).chain(self.hub_of(depot));
+        hubs.into_iter().any(|hub| self.placement.short_at >= Some(since) || self.budget.was_refused(hub, since))
+    }
+}

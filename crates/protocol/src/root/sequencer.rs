@@ -1,0 +1,166 @@
+//! What only the leader does: it puts every root's events into one order, keeps time, and notices a root that is silent.
+//!
+//! It never looks at the state after it is made, so a slow command cannot hold it up, or make another root seem silent.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tiertrack_query::{HubId, Millis, Time};
+
+use super::command::{Forwarded, RootId};
+use super::{Applied, Command, State, TICK};
+use crate::timing::{ANSWER, ROOT_HEARTBEAT, ROOT_SILENCE};
+use crate::{Now, SteadyClock, Voter};
+
+/// An operator's change voids every report in flight, and costs each hub packets. So hubs hear of a lone change at once,
+/// but those that follow within this time are gathered, and go as one. No more are then taken for as long again, in which
+/// hubs fetch their charters and report.
+const GATHER_CHANGES: Millis = 1000;
+
+/// The clock that confirmations are judged by. Another root may add its own elapsed time to `mono`, counted from before
+/// it asked, and so err towards stale.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaderClock {
+    /// Random, and new with each [`Sequencer`].
+    pub epoch: u64,
+    pub mono: Millis,
+}
+
+/// What a root sends to the leader. With no events, it is a heartbeat.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Forward {
+    pub root: RootId,
+    /// Each with a lower bound on the leader's clock when it happened. Those meant for another leader are dropped.
+    pub(super) events: Vec<(LeaderClock, Forwarded)>,
+}
+
+impl Forward {
+    pub fn heartbeat(root: RootId) -> Forward {
+        Forward { root, events: Vec::new() }
+    }
+}
+
+/// The leader's answer to a [`Forward`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Receipt {
+    pub(super) clock: LeaderClock,
+    /// The leader's clock in the last tick that it has applied.
+    pub(super) applied: Millis,
+    /// Its wall time, unless it doubts that and wants the hubs asked.
+    pub(super) wall: Option<Time>,
+}
+
+/// Make one on becoming leader, once the state is founded and has every earlier entry applied. Drop it on ceasing to lead,
+/// or if any proposal fails. Its commands must be proposed in order, with none left out. Give it [`crate::SteadyClock`]
+/// time.
+pub struct Sequencer {
+    epoch: u64,
+    own: RootId,
+    /// When each root will be taken for silent.
+    deadlines: BTreeMap<RootId, Millis>,
+    tick_at: Millis,
+    applied: Millis,
+    /// When hubs last heard of a change, or will next; and whether that is still to come.
+    resync_at: Millis,
+    is_gathering: bool,
+    changes_from: Millis,
+    /// While the leader doubts its clock, the hubs' answers that it has yet to be given.
+    wall_clocks: Option<BTreeMap<HubId, Time>>,
+}
+
+impl Sequencer {
+    /// `epoch` is random and not zero, and `own` is this root's [`super::Sessions::id`].
+    pub fn new(epoch: u64, own: RootId, now: Now, state: &State) -> Sequencer {
+        // The last leader has been silent for a whole election already.
+        let patience = |root| if root == state.leader.root { 2 * ROOT_HEARTBEAT } else { ROOT_SILENCE };
+        let deadlines = state.forwarding_roots().map(|root| (root, now.mono + patience(root))).collect();
+        let (tick_at, applied, resync_at) = (now.mono, now.mono, now.mono);
+        Sequencer {
+            epoch,
+            own,
+            deadlines,
+            tick_at,
+            applied,
+            resync_at,
+            is_gathering: true,
+            changes_from: Millis::MIN,
+            wall_clocks: None,
+        }
+    }
+
+    pub fn clock(&self, now: Now) -> LeaderClock {
+        LeaderClock { epoch: self.epoch, mono: now.mono }
+    }
+
+    pub fn take(&mut self, now: Now, Forward { root, events }: Forward) -> (Vec<Command>, Receipt) {
+        self.deadlines.insert(root, now.mono + ROOT_SILENCE);
+        let ours = events.into_iter().filter(|(clock, _)| clock.epoch == self.epoch);
+        let commands = ours.map(|(clock, event)| Command::Link { root, clock, event }).collect();
+        (
+            commands,
+            Receipt {
+                clock: self.clock(now),
+                applied: self.applied,
+                wall: self.wall_clocks.is_none().then_some(now.wall),
+            },
+        )
+    }
+
+    /// Asks the hubs for the time for as long as `clock` wants it. Call before anything else, and after each command.
+    pub fn consult(&mut self, now: Now, clock: &mut SteadyClock) {
+        for (hub, wall) in self.wall_clocks.take().into_iter().flatten() {
+            clock.hear(now, Voter::Hub(hub), wall);
+        }
+        self.wall_clocks = clock.is_asking().then(BTreeMap::new);
+    }
+
+    /// Whether to take a [`Command::Admin`] now. Without the pauses, a script could keep every report void.
+    pub fn takes_changes(&self, now: Now) -> bool {
+        now.mono >= self.changes_from
+    }
+
+    /// The commands to propose for an operator's change.
+    pub fn administer(&mut self, now: Now, change: Command) -> Vec<Command> {
+        let is_alone = !self.is_gathering && now.mono - self.resync_at >= GATHER_CHANGES;
+        if is_alone {
+            self.resync_at = now.mono;
+        } else if !std::mem::replace(&mut self.is_gathering, true) {
+            self.resync_at += GATHER_CHANGES;
+        }
+        [change].into_iter().chain(is_alone.then_some(Command::Resync)).collect()
+    }
+
+    pub fn due_at(&self) -> Millis {
+        let resync_at = self.is_gathering.then_some(self.resync_at);
+        self.deadlines.values().copied().chain(resync_at).fold(self.tick_at, Millis::min)
+    }
+
+    /// Call at [`Sequencer::due_at`], once every waiting [`Forward`] has been taken.
+    pub fn tick(&mut self, now: Now) -> Vec<Command> {
+        // If this root was paused or starved, the others' heartbeats may be waiting unread.
+        if now.mono - self.due_at() > ROOT_HEARTBEAT {
+            self.deadlines.values_mut().for_each(|at| *at = now.mono + ROOT_SILENCE);
+        }
+        let mut commands = Vec::new();
+        if now.mono >= self.tick_at {
+            self.tick_at = now.mono + TICK;
+            let is_behind = now.mono - self.applied > TICK + ANSWER;
+            commands.push(Command::Tick { clock: self.clock(now), root: self.own, time: now.wall, is_behind });
+        }
+        if self.is_gathering && now.mono >= self.resync_at {
+            let is_first = self.changes_from == Millis::MIN;
+            (self.is_gathering, self.changes_from) = (false, now.mono + if is_first { 0 } else { GATHER_CHANGES });
+            self.resync_at = if is_first { now.mono - GATHER_CHANGES } else { self.changes_from };
+            commands.push(Command::Resync);
+        }
+        let silent = self.deadlines.extract_if(.., |_, at| *at <= now.mono);
+        commands.extend(silent.map(|(root, _)| Command::RootLost(root)));
+        commands
+    }
+
+    /// Call with the result of each of its commands.
+    pub fn applied(&mut self, applied: &Applied) {
+        self.applied = applied.ticked.map_or(self.applied, |clock| clock.mono);
+        self.wall_clocks.iter_mut().for_each(|all| all.extend(applied.wall_clock));
+    }
+}

@@ -1,0 +1,515 @@
+//! A root's end of its hubs' links. Every root has some, whether it leads or not.
+//!
+//! Bytes become numbered events, which are forwarded to the leader, and sent again until this root has seen them
+//! applied. So a link loses nothing in an election, and keeps its coder. Every root applies every command and works out
+//! the same replies, and each sends those that are for its own links.
+//!
+//! Credit bounds what can wait here. A root that is slow grants less, and hubs then send fewer, larger reports.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use rayon::prelude::*;
+use tiertrack_query::{DepotId, HubId, Millis};
+
+use super::command::{Forwarded, LinkEvent, Mail, RootId};
+use super::inquiries::Case;
+use super::press::{Job, Press};
+use super::{Applied, Forward, LeaderClock, Receipt, State, TICK};
+use crate::clock::PeerClock;
+use crate::credit::Credit;
+use crate::inquiry::{Findings, Inquiry, InquiryError, PATIENCE};
+use crate::message::{HubToRoot, RootPulse, RootToHub};
+use crate::packets::{ACK_BYTES, HANDSHAKE_BYTES, ip_bytes};
+use crate::timing::{ANSWER, GATHER, LEADERLESS, ROOT_PULSE, WIRED_LOSS};
+use crate::wire::{Decoder, Encoder, WireError};
+use crate::{Conn, Digest, Effects, Event, Now, Peer, Traffic, validate};
+
+/// Messages from one hub in one tick. An honest hub sends a handful.
+const MOST_MESSAGES: u32 = 200;
+/// How far past its credit a hub may be. It asks for more without any, and that takes a packet.
+const OVERDRAFT: u64 = 1000;
+/// Events that may wait for a leader before new links are turned away. Pings alone could otherwise grow without bound.
+const MOST_UNAPPLIED: usize = 50_000;
+/// Inquiries that may wait for depots at once.
+const MOST_CASES: usize = 32;
+
+/// Messages and their sizes.
+type Decoded = Result<Vec<(HubToRoot, usize)>, WireError>;
+
+struct Link {
+    hub: HubId,
+    peer: Peer,
+    decoder: Decoder<HubToRoot>,
+    has_said_hello: bool,
+    /// A sync has gone out on it.
+    is_active: bool,
+    credit: Credit,
+    /// What has been counted of an unfinished message. And what has yet to be forwarded, on credit and otherwise.
+    partial: u64,
+    unreported: (u64, u64),
+    /// When the hub will have been silent for too long, unless it is waiting for credit.
+    silent_at: Millis,
+    /// Until when the hub may be late through this root's fault.
+    excused_until: Millis,
+    /// The number of its last event that the hub may be waiting for an answer to.
+    awaited: u64,
+    applied: (u64, u64),
+    /// When a pulse was last sent, when the next is due, and whether the last gave the time and said that there is a leader.
+    pulsed_at: Millis,
+    pulse_at: Millis,
+    told_time: bool,
+    told_leader: bool,
+    /// It is catching up, and was last told that there is no budget to spare.
+    awaits_spare: bool,
+    /// Every packet makes the hub send one back, so what can wait rides with the next pulse.
+    waiting: Vec<RootToHub>,
+    /// What the last sync gave as each member's charter.
+    charters: BTreeMap<DepotId, Digest>,
+    heard_this_tick: u32,
+}
+
+pub struct Sessions {
+    id: RootId,
+    links: BTreeMap<Conn, Link>,
+    /// The events that this root has yet to see applied, each with when it happened. The first `forwarded` of them have
+    /// been sent to the present leader.
+    unapplied: VecDeque<(Millis, Forwarded)>,
+    forwarded: usize,
+    numbered: u64,
+    /// The leader's epoch and clock, and when this root was last in touch with it and keeping up.
+    leader: Option<(u64, PeerClock)>,
+    led_at: Millis,
+    /// The leader's wall time less this root's monotonic clock. Every hub hears the one time, whichever root it is at.
+    wall_offset: Option<Millis>,
+    /// The version of the last command that was applied, and the leader's clock in the last tick.
+    version: Option<u64>,
+    ticked: LeaderClock,
+    tick_at: Millis,
+    beat: Millis,
+    overdue: Millis,
+    cases: BTreeMap<u64, Case>,
+    press: Press,
+}
+
+impl Sessions {
+    /// `id` is random.
+    pub fn new(id: RootId, now: Now) -> Sessions {
+        Sessions {
+            id,
+            links: BTreeMap::new(),
+            unapplied: VecDeque::new(),
+            forwarded: 0,
+            numbered: 0,
+            leader: None,
+            led_at: now.mono,
+            wall_offset: None,
+            version: None,
+            ticked: LeaderClock::default(),
+            tick_at: now.mono,
+            beat: 0,
+            overdue: 0,
+            cases: BTreeMap::new(),
+            press: Press::default(),
+        }
+    }
+
+    /// Names this root's links in the state. It changes if the leader gives up on them.
+    pub fn id(&self) -> RootId {
+        self.id
+    }
+
+    /// Leaves slow encoding to this many other threads. Call [`Sessions::next_job`] whenever anything else has been called.
+    pub fn with_helpers(mut self, helpers: usize) -> Sessions {
+        self.press.helpers = helpers;
+        self
+    }
+
+    pub fn next_job(&mut self) -> Option<Job> {
+        self.press.next_job()
+    }
+
+    pub fn finish(&mut self, job: Job) -> Effects {
+        self.press.finish(job);
+        self.effects()
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        self.press.traffic
+    }
+
+    /// Give it a tick only when nothing is waiting to be read, since hubs are judged by their silence then.
+    pub fn step(&mut self, now: Now, state: &State, event: Event) -> Effects {
+        (self.beat, self.overdue) = (state.tuning.beat, state.tuning.hub_overdue());
+        match event {
+            Event::Tick => self.tick(now, state),
+            Event::Reached(_) | Event::Connected(_) => {}
+            Event::Accepted(conn, peer) => self.accept(now, state, conn, peer),
+            Event::Received(conn, bytes) => {
+                self.receive(now, &[(conn, bytes.to_vec())]);
+                self.answer(now, state);
+            }
+            Event::Closed(conn) => self.forget(now, conn),
+        }
+        self.effects()
+    }
+
+    /// Takes bytes that have arrived. It needs no state, so it can decode while commands are being applied. Different
+    /// links are decoded side by side, since 800 hubs' reports take more than one core. Returns whether a hub is
+    /// waiting for [`Sessions::answer`].
+    pub fn receive(&mut self, now: Now, chunks: &[(Conn, Vec<u8>)]) -> bool {
+        let mut by_link: BTreeMap<Conn, Vec<u8>> = BTreeMap::new();
+        chunks.iter().for_each(|(conn, bytes)| by_link.entry(*conn).or_default().extend(bytes));
+        let work = self.links.iter_mut().filter_map(|(conn, link)| Some((*conn, link, by_link.get(conn)?)));
+        let decode = |(conn, link, bytes): (Conn, &mut Link, &Vec<u8>)| (conn, link.decoder.decode(bytes));
+        let decoded: Vec<_> = match by_link.len() {
+            1 => work.map(decode).collect(),
+            _ => work.collect::<Vec<_>>().into_par_iter().map(decode).collect(),
+        };
+        for (conn, decoded) in decoded {
+            if let Err(why) = self.take_in(now, conn, decoded) {
+                tracing::error!(hub = self.links[&conn].peer.name, why, "closing the link");
+                self.hang_up(now, conn);
+            }
+        }
+        by_link.keys().any(|conn| self.links.get(conn).is_some_and(|link| link.pulse_at <= now.mono))
+    }
+
+    /// Sends the pulses that are due.
+    pub fn answer(&mut self, now: Now, state: &State) {
+        let (has_leader, has_spare) = (self.has_leader(now), state.has_spare_budget());
+        let has_news = |link: &Link| {
+            (link.awaits_spare && has_spare)
+                || link.told_leader != has_leader
+                || (link.is_active && link.told_time != self.wall_offset.is_some())
+        };
+        let is_due = |link: &Link| link.has_said_hello && (link.pulse_at <= now.mono || has_news(link));
+        for conn in self.links.iter().filter(|(_, link)| is_due(link)).map(|(&conn, _)| conn).collect::<Vec<_>>() {
+            self.flush(now, state, conn);
+        }
+    }
+
+    /// What has to be done on the links, since this was last called.
+    pub fn effects(&mut self) -> Effects {
+        let watched = self.links.values().filter(|link| link.is_active && !link.credit.is_blocked());
+        self.press.out.finish(watched.map(|link| link.silent_at).fold(self.tick_at, Millis::min))
+    }
+
+    /// The events to send to the leader, if there are any. Give the outcome to [`Sessions::forwarded`] before asking again.
+    pub fn forward(&mut self, now: Now) -> Option<Forward> {
+        let (epoch, clock) = self.leader.filter(|_| self.forwarded < self.unapplied.len())?;
+        let stamp = |(at, event): &(Millis, Forwarded)| {
+            let age = now.mono - at;
+            (LeaderClock { epoch, mono: clock.at(now.mono) - age - age / crate::clock::DRIFT }, event.clone())
+        };
+        let events = self.unapplied.range(self.forwarded..).map(stamp).collect();
+        self.forwarded = self.unapplied.len();
+        Some(Forward { root: self.id, events })
+    }
+
+    /// Takes the leader's answer to events or to a heartbeat, or `None` if there was none.
+    pub fn forwarded(&mut self, now: Now, receipt: Option<Receipt>) {
+        let Some(Receipt { clock: LeaderClock { epoch, mono }, applied, wall }) = receipt else {
+            return (self.leader, self.forwarded) = (None, 0);
+        };
+        match &mut self.leader {
+            Some((known, clock)) if *known == epoch => clock.hear(mono, now.mono),
+            _ => (self.leader, self.forwarded) = (Some((epoch, PeerClock::new(mono, now.mono))), 0),
+        }
+        // A receipt can only be late, so the greater of two close readings is the better.
+        let offset = wall.map(|wall| wall - now.mono);
+        let is_late = |(old, new): (Millis, Millis)| (1..LEADERLESS).contains(&(old - new));
+        self.wall_offset = if self.wall_offset.zip(offset).is_some_and(is_late) {
+            self.wall_offset.map(|old| old - 1)
+        } else {
+            offset
+        };
+        // A root that is far behind the leader could not answer its hubs, so they had better use another.
+        if self.ticked.epoch == epoch && applied - self.ticked.mono < LEADERLESS {
+            self.led_at = now.mono;
+        }
+    }
+
+    /// Call with the result of every command, in order. `state` may have moved on since.
+    pub fn applied(&mut self, now: Now, state: &State, applied: Applied) -> Effects {
+        // A snapshot has taken the place of commands whose replies the hubs are waiting for.
+        let has_gap = self.version.replace(applied.version).is_some_and(|last| applied.version != last + 1);
+        if (has_gap && self.numbered > 0) || applied.disowned == Some(self.id) {
+            self.start_afresh();
+        }
+        if let Some((_, number)) = applied.heard.filter(|heard| heard.0 == self.id) {
+            while self.unapplied.pop_front_if(|oldest| oldest.1.number <= number).is_some() {
+                self.forwarded = self.forwarded.saturating_sub(1);
+            }
+        }
+        if let Some((id, hub, testimony)) = applied.testimony {
+            self.cases.entry(id).and_modify(|case| case.hear(hub, testimony));
+        }
+        let mut due = BTreeSet::new();
+        if let Some(clock) = applied.ticked
+            && std::mem::replace(&mut self.ticked, clock).epoch != clock.epoch
+        {
+            due.extend(self.links.iter().filter(|(_, link)| link.is_active).map(|(&conn, _)| conn));
+        }
+        let id = self.id;
+        for (conn, mail) in applied.mail.into_iter().filter(|it| it.0.root == id).map(|(link, mail)| (link.conn, mail))
+        {
+            let Some(link) = self.links.get_mut(&conn) else { continue };
+            match mail {
+                Mail::Close => self.hang_up(now, conn),
+                Mail::Acknowledge { applied, now: is_awaited } => {
+                    (link.applied, link.awaits_spare) = (applied, link.awaits_spare || is_awaited);
+                    due.extend(is_awaited.then_some(conn));
+                }
+                Mail::Credit(granted) => {
+                    if link.credit.is_blocked() {
+                        link.silent_at = link.silent_at.max(now.mono + self.overdue);
+                        link.excused_until = now.mono + ANSWER;
+                    }
+                    link.credit.granted = granted;
+                    due.insert(conn);
+                }
+                Mail::Send(message @ RootToHub::Grants { urgent: false, .. }) => {
+                    link.waiting.push(message);
+                    link.pulse_at = link.pulse_at.min(link.pulsed_at + ROOT_PULSE / 2);
+                }
+                Mail::Send(message) => {
+                    if let (RootToHub::Sync(sync), false) = (&message, link.is_active) {
+                        // The hub answers its first sync at once.
+                        (link.is_active, link.silent_at) = (true, now.mono + ANSWER + WIRED_LOSS);
+                        link.credit.open(sync.share);
+                    }
+                    link.waiting.push(message);
+                    due.insert(conn);
+                }
+            }
+        }
+        due.into_iter().for_each(|conn| self.flush(now, state, conn));
+        self.effects()
+    }
+
+    /// Puts a question to the depots. Its findings come out of [`Sessions::findings`], under `id`, which is random.
+    pub fn inquire(&mut self, now: Now, state: &State, id: u64, inquiry: &Inquiry) -> Result<(), InquiryError> {
+        if self.cases.len() >= MOST_CASES {
+            return Err(InquiryError::Busy);
+        }
+        let case = Case::new(state, inquiry, now.mono + PATIENCE + ANSWER)?;
+        for (&hub, depots) in &case.awaited {
+            let event = LinkEvent::Ask { id, question: case.question_for_hubs(), depots: depots.clone() };
+            self.push(now, hub, 0, (0, 0), event);
+        }
+        self.cases.insert(id, case);
+        Ok(())
+    }
+
+    /// The inquiries that have been answered, or have waited long enough. Call after each step.
+    pub fn findings(&mut self, now: Now, state: &State) -> Vec<(u64, Findings)> {
+        let over = self.cases.extract_if(.., |_, case| case.awaited.is_empty() || now.mono >= case.deadline);
+        over.map(|(id, case)| (id, case.close(state))).collect()
+    }
+
+    fn has_leader(&self, now: Now) -> bool {
+        now.mono - self.led_at < LEADERLESS
+    }
+
+    fn accept(&mut self, now: Now, state: &State, conn: Conn, peer: Peer) {
+        // Until it has caught up, this root cannot tell who is in the fleet.
+        let is_current = state.is_founded() && self.leader.is_some_and(|leader| leader.0 == self.ticked.epoch);
+        let hub = state.index.hubs.get(&peer.name).copied().filter(|&hub| !state.catalog.hubs[hub as usize].retired);
+        let Some(hub) = hub.filter(|_| !state.is_revoked(peer.serial) && self.unapplied.len() < MOST_UNAPPLIED) else {
+            if is_current {
+                tracing::warn!(hub = peer.name, "refusing a hub that is revoked or not in the fleet");
+                self.press.out.send(conn, Encoder::default().encode(&RootToHub::Refused));
+            }
+            return self.press.out.close(conn);
+        };
+        // One link a hub bounds what any certificate can make the root hold.
+        if let Some((&older, _)) = self.links.iter().find(|(_, link)| link.hub == hub) {
+            self.hang_up(now, older);
+        }
+        let link = Link {
+            hub,
+            peer,
+            decoder: Decoder::default(),
+            has_said_hello: false,
+            is_active: false,
+            credit: Credit::default(),
+            partial: 0,
+            unreported: (0, HANDSHAKE_BYTES),
+            silent_at: Millis::MAX,
+            excused_until: now.mono,
+            awaited: 0,
+            applied: (0, 0),
+            pulsed_at: now.mono,
+            pulse_at: Millis::MAX,
+            told_time: true,
+            told_leader: true,
+            awaits_spare: false,
+            waiting: Vec::new(),
+            charters: BTreeMap::new(),
+            heard_this_tick: 0,
+        };
+        self.links.insert(conn, link);
+        self.press.open(conn);
+    }
+
+    fn tick(&mut self, now: Now, state: &State) {
+        let due_at = self.links.values().filter(|it| it.is_active && !it.credit.is_blocked()).map(|it| it.silent_at);
+        let was_held_up = now.mono - due_at.fold(self.tick_at, Millis::min) > WIRED_LOSS;
+        let is_routine = now.mono >= self.tick_at;
+        if is_routine {
+            self.tick_at = now.mono + TICK;
+        }
+        for conn in self.links.keys().copied().collect::<Vec<_>>() {
+            let link = self.links.get_mut(&conn).expect("it was there a moment ago");
+            if state.is_revoked(link.peer.serial) || self.press.is_overfull(conn) {
+                self.hang_up(now, conn);
+                continue;
+            }
+            // If this root was paused or starved, the hub's bytes may be waiting unread. If the hub's first sync is still
+            // being encoded, it cannot answer yet.
+            if was_held_up || self.press.is_busy(conn) {
+                link.silent_at = link.silent_at.max(now.mono + ANSWER + WIRED_LOSS);
+                link.excused_until = now.mono + self.beat;
+            }
+            link.heard_this_tick = if is_routine { 0 } else { link.heard_this_tick };
+            link.unreported.1 += self.press.take_acknowledgements(conn);
+            if link.is_active && !link.credit.is_blocked() && now.mono >= link.silent_at {
+                link.silent_at = now.mono + ROOT_PULSE;
+                self.report(now, conn, LinkEvent::Silent);
+            } else if link.has_said_hello && (link.unreported.0 > 0 || link.unreported.1 > 4 * ACK_BYTES) {
+                self.report(now, conn, LinkEvent::Metered);
+            }
+        }
+        self.answer(now, state);
+    }
+
+    fn take_in(&mut self, now: Now, conn: Conn, decoded: Decoded) -> Result<(), String> {
+        for (message, size) in decoded.map_err(|error| error.to_string())? {
+            let first_unapplied = self.unapplied.front().map_or(u64::MAX, |oldest| oldest.1.number);
+            let link = self.links.get_mut(&conn).expect("the caller found it");
+            link.heard_this_tick += 1;
+            let (cost, is_hello) = (ip_bytes(size), matches!(message, HubToRoot::Hello { .. }));
+            if link.heard_this_tick > MOST_MESSAGES || self.unapplied.len() >= 2 * MOST_UNAPPLIED {
+                return Err("it is flooding".to_owned());
+            }
+            if is_hello == std::mem::replace(&mut link.has_said_hello, true) {
+                return Err("its hello is out of turn".to_owned());
+            }
+            validate::from_hub_to_root(&message)?;
+            let is_report = matches!(message, HubToRoot::Report(_));
+            *(if is_report { &mut self.press.traffic.report } else { &mut self.press.traffic.other }) += size as u64;
+            if let HubToRoot::Hello { .. } | HubToRoot::Ping { .. } = message {
+                link.unreported.1 += if is_hello { 0 } else { cost };
+                link.pulse_at = now.mono;
+                if message == (HubToRoot::Ping { seeking: None }) {
+                    continue;
+                }
+            } else if link.is_active {
+                let rest = cost.saturating_sub(std::mem::take(&mut link.partial));
+                (link.credit.spent, link.unreported.0) = (link.credit.spent + rest, link.unreported.0 + rest);
+                link.credit.note(&message, cost);
+                let is_beat = matches!(message, HubToRoot::Report(_) | HubToRoot::Idle(_) | HubToRoot::Resumed { .. });
+                link.silent_at = if is_beat { now.mono + self.overdue } else { link.silent_at.max(now.mono + GATHER) };
+            } else {
+                return Err("it spoke on a link that is not active".to_owned());
+            }
+            // A hub cannot report while it waits for a sync or for charters.
+            let is_timely =
+                now.mono >= link.excused_until && link.awaited < first_unapplied && !self.press.is_busy(conn);
+            let (transit, awaits_sync) = match &message {
+                HubToRoot::Report(it) => (now.mono.saturating_sub(it.stamp).max(0), !it.parked.is_empty()),
+                HubToRoot::Idle(Some(stamp)) => (now.mono.saturating_sub(*stamp).max(0), false),
+                message => (0, matches!(message, HubToRoot::Adopt(_) | HubToRoot::Fetch(_))),
+            };
+            link.awaited = if awaits_sync { self.numbered + 1 } else { link.awaited };
+            // Its reading of this root's clock may be out of date.
+            link.pulse_at = if transit > ANSWER { now.mono } else { link.pulse_at };
+            self.report(now, conn, LinkEvent::Heard { message, cost: cost as u32, transit, is_timely });
+        }
+        let link = self.links.get_mut(&conn).expect("the caller found it");
+        let more = (link.decoder.buffered() as u64).saturating_sub(link.partial);
+        if link.is_active && more > 0 {
+            (link.partial, link.credit.spent) = (link.partial + more, link.credit.spent + more);
+            link.unreported = (link.unreported.0 + more, link.unreported.1 + ip_bytes(0) + ACK_BYTES);
+            link.silent_at = now.mono + self.overdue;
+        }
+        let spent = if link.is_active { link.credit.spent } else { link.decoder.buffered() as u64 };
+        if spent > link.credit.granted + OVERDRAFT {
+            Err("it has sent more than its credit".to_owned())
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Queues an event of a link, with whatever the link has cost since the last.
+    fn report(&mut self, now: Now, conn: Conn, event: LinkEvent) {
+        let link = self.links.get_mut(&conn).expect("the caller found it");
+        let (hub, (on_credit, overhead)) = (link.hub, std::mem::take(&mut link.unreported));
+        let overhead = overhead + self.press.take_acknowledgements(conn);
+        self.push(now, hub, conn, (on_credit as u32, overhead as u32), event);
+    }
+
+    fn push(&mut self, now: Now, hub: HubId, conn: Conn, (on_credit, overhead): (u32, u32), event: LinkEvent) {
+        self.numbered += 1;
+        self.unapplied
+            .push_back((now.mono, Forwarded { number: self.numbered, hub, conn, on_credit, overhead, event }));
+    }
+
+    fn hang_up(&mut self, now: Now, conn: Conn) {
+        self.press.out.close(conn);
+        self.forget(now, conn);
+    }
+
+    fn forget(&mut self, now: Now, conn: Conn) {
+        if let Some(link) = self.links.get(&conn) {
+            // The kernel may give up on a silent hub just before this does.
+            if link.is_active && !link.credit.is_blocked() && now.mono >= link.silent_at - GATHER {
+                self.report(now, conn, LinkEvent::Silent);
+            }
+            self.report(now, conn, LinkEvent::Closed);
+            self.links.remove(&conn);
+            self.press.forget(conn);
+        }
+    }
+
+    /// Closes every link, and takes a new id, as a restart would.
+    fn start_afresh(&mut self) {
+        if !self.links.is_empty() {
+            tracing::warn!(links = self.links.len(), "this root has been out of touch; letting its hubs go");
+        }
+        for conn in std::mem::take(&mut self.links).into_keys() {
+            self.press.out.close(conn);
+            self.press.forget(conn);
+        }
+        self.id = xxhash_rust::xxh3::xxh3_64(&self.id.to_le_bytes());
+        (self.unapplied, self.forwarded, self.numbered) = (VecDeque::new(), 0, 0);
+    }
+
+    /// Sends a pulse, and then whatever was waiting.
+    fn flush(&mut self, now: Now, state: &State, conn: Conn) {
+        let has_leader = self.has_leader(now);
+        let Some(link) = self.links.get_mut(&conn) else { return };
+        let (applied, granted, has_spare, leaders) =
+            (link.applied, link.credit.granted, state.has_spare_budget(), state.leader.count);
+        let wall = self.wall_offset.map_or(RootPulse::NO_TIME, |offset| now.mono + offset);
+        let pulse = RootPulse { clock: now.mono, wall, applied, granted, has_spare, has_leader, leaders };
+        let mut messages = Vec::new();
+        for mut message in std::mem::take(&mut link.waiting) {
+            let charters = match &mut message {
+                RootToHub::Sync(sync) => {
+                    link.decoder.note(sync);
+                    state.new_charters(sync, &mut link.charters)
+                }
+                _ => Vec::new(),
+            };
+            if !charters.is_empty() {
+                link.excused_until = now.mono + self.beat;
+            }
+            messages.extend([message].into_iter().chain(charters));
+        }
+        self.press.send(conn, pulse, messages);
+        (link.pulsed_at, link.told_time, link.told_leader) = (now.mono, self.wall_offset.is_some(), has_leader);
+        link.awaits_spare &= !has_spare;
+        link.pulse_at = if link.is_active { now.mono + ROOT_PULSE } else { Millis::MAX };
+    }
+}

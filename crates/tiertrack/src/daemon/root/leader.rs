@@ -1,0 +1,225 @@
+//! What a root does while it leads: it runs a [`Sequencer`], and proposes the commands that come out of it.
+//!
+//! It has one batch of commands in flight at a time, which keeps them in order. What arrives meanwhile is the next
+//! batch, so batches grow with the load.
+
+use std::collections::VecDeque;
+use std::path::PathBuf;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::{Fuse, FusedFuture};
+use parking_lot::Mutex;
+use serde::Serialize;
+use tiertrack_group::{Leader, Question, Unavailable};
+use tiertrack_protocol::root::{Command, LeaderClock, Sequencer};
+use tiertrack_protocol::{SteadyClock, Traffic, Tuning};
+use tiertrack_query::{Catalog, Time};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Root;
+use super::handle::Errand;
+use crate::clock;
+use crate::http::hash_token;
+
+/// Commands in one entry. Nothing can read the state while an entry is applied.
+const MOST_IN_BATCH: usize = 64;
+/// Operators' changes that may wait their turn.
+const MOST_CHANGES: usize = 64;
+/// Routine reports are proposed no more often than this. Each entry costs a sync on every root, and snapshots are counted
+/// in entries, so one for each of 400 reports a second would mean a snapshot every ten seconds.
+const ROUTINE_SPACING: Duration = Duration::from_millis(25);
+/// A leader that cannot commit for this long starts again. The slowest command takes a second or two.
+const COMMIT_PATIENCE: Duration = Duration::from_secs(10);
+const BARRIER_PATIENCE: Duration = Duration::from_secs(1);
+const SHORTEST_TOKEN: usize = 16;
+
+/// What the hubs' port and the leader show to each other, and to the rest of the process.
+pub(super) struct Office {
+    /// Zero, which no sequencer has, while there is none.
+    epoch: Mutex<u64>,
+    /// Names this root's links to hubs.
+    pub id: AtomicU64,
+    pub traffic: Mutex<Traffic>,
+}
+
+impl Office {
+    pub fn new() -> Office {
+        Office { epoch: Mutex::new(0), id: AtomicU64::new(rand::random()), traffic: Mutex::default() }
+    }
+
+    /// The leader's clocks, for a read barrier to carry back.
+    pub fn stamp(&self, wall: &Mutex<SteadyClock>) -> Vec<u8> {
+        let now = clock::now();
+        let clock = LeaderClock { epoch: *self.epoch.lock(), mono: now.mono };
+        postcard::to_stdvec(&(clock, wall.lock().known(now))).expect("numbers can be serialised")
+    }
+}
+
+/// What to found the network with, if it falls to this root.
+pub(super) struct Founding {
+    pub fleet: PathBuf,
+    pub token_file: PathBuf,
+    pub tuning: Tuning,
+}
+
+impl Founding {
+    fn command(&self, time: Time) -> anyhow::Result<Command> {
+        let (fleet, queries) = tiertrack_query::load(&self.fleet)?;
+        let path = self.token_file.display();
+        let token = std::fs::read_to_string(&self.token_file).with_context(|| format!("cannot read {path}"))?;
+        ensure!(token.trim().len() >= SHORTEST_TOKEN, "the token in {path} needs {SHORTEST_TOKEN} characters or more");
+        let catalog = Box::new(Catalog::found(&fleet, &queries)?);
+        Ok(Command::Found { catalog, tuning: self.tuning, admin: hash_token(token.trim()), time })
+    }
+}
+
+/// A command, and who waits for its outcome.
+type Proposal = (Command, Option<oneshot::Sender<Bytes>>);
+
+pub(super) struct Leadership {
+    pub root: Root,
+    pub questions: mpsc::Receiver<Question>,
+    pub office: Arc<Office>,
+    pub founding: Option<Founding>,
+}
+
+impl Leadership {
+    /// Ends only if the network must be founded and cannot be.
+    pub async fn run(mut self) -> anyhow::Result<()> {
+        loop {
+            let leader = self.follow().await;
+            if !self.root.read(|state| state.is_founded()).await {
+                let founding = self.founding.as_ref().context("the network is new: give --fleet and --token-file")?;
+                let command = founding.command(self.root.now().wall).context("cannot found the network")?;
+                // Whether it worked otherwise shows on the next turn.
+                let outcome = timeout(COMMIT_PATIENCE, self.root.group.propose(&leader, &[command])).await;
+                ensure!(!matches!(outcome, Ok(Err(Unavailable::TooLarge))), "the fleet is too large to replicate");
+                continue;
+            }
+            tracing::info!(term = leader.term, "leading");
+            let why = self.lead(&leader).await;
+            tracing::warn!("no longer leading: {why}");
+            *self.office.epoch.lock() = 0;
+        }
+    }
+
+    /// Waits until this root is the confirmed leader, with every earlier entry applied.
+    async fn follow(&mut self) -> Leader {
+        let group = self.root.group.clone();
+        let mut leaders = group.leader();
+        let mut barrier = pin!(Fuse::terminated());
+        loop {
+            let leads = leaders.borrow_and_update().as_ref().is_some_and(|leader| leader.is_self);
+            if barrier.is_terminated() && leads {
+                barrier.set(group.barrier(BARRIER_PATIENCE).fuse());
+            }
+            tokio::select! {
+                _ = leaders.changed() => {}
+                // Dropping it tells the asker that this root does not lead.
+                Some(_) = self.questions.recv(), if !leads => {}
+                passed = &mut barrier => {
+                    if let Some(leader) = leaders.borrow().clone().filter(|leader| leader.is_self && passed.is_ok()) {
+                        return leader;
+                    }
+                }
+            }
+        }
+    }
+
+    /// Runs a sequencer until this root is deposed or a proposal fails, and says which.
+    async fn lead(&mut self, leader: &Leader) -> String {
+        let (root, group) = (self.root.clone(), self.root.group.clone());
+        let (epoch, own) = (rand::random_range(1..=u64::MAX), self.office.id.load(Ordering::Relaxed));
+        let mut sequencer = self
+            .root
+            .read(move |state| {
+                root.clock.lock().check(clock::now(), state.recorded_time());
+                Sequencer::new(epoch, own, root.now(), state)
+            })
+            .await;
+        *self.office.epoch.lock() = epoch;
+
+        let (mut queue, mut changes) = (VecDeque::<Proposal>::new(), VecDeque::<Proposal>::new());
+        let commit = async |batch: Vec<Proposal>| {
+            let (commands, askers): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+            (timeout(COMMIT_PATIENCE, group.propose(leader, &commands)).await, askers)
+        };
+        let (mut in_flight, mut leaders, mut proposed_at) = (pin!(Fuse::terminated()), group.leader(), Instant::now());
+        loop {
+            sequencer.consult(clock::now(), &mut self.root.clock.lock());
+            while let Ok(question) = self.questions.try_recv() {
+                self.hear(&mut sequencer, question, &mut queue, &mut changes);
+            }
+            let now = self.root.now();
+            if sequencer.due_at() <= now.mono {
+                queue.extend(sequencer.tick(now).into_iter().map(|command| (command, None)));
+            }
+            // Operators' changes are slow, so they are taken one at a time.
+            let takes_changes =
+                in_flight.is_terminated() && queue.iter().all(|it| it.1.is_none()) && sequencer.takes_changes(now);
+            if let Some((change, mut asker)) = changes.pop_front_if(|_| takes_changes) {
+                queue.extend(sequencer.administer(now, change).into_iter().map(|command| (command, asker.take())));
+            }
+            let mut wait = Duration::from_millis((sequencer.due_at() - now.mono).try_into().unwrap_or(0));
+            if in_flight.is_terminated() && !queue.is_empty() {
+                let rest = ROUTINE_SPACING.saturating_sub(proposed_at.elapsed());
+                if rest.is_zero() || queue.len() >= MOST_IN_BATCH || !queue.iter().all(|it| it.0.is_routine()) {
+                    in_flight.set(commit(queue.drain(..queue.len().min(MOST_IN_BATCH)).collect()).fuse());
+                    proposed_at = Instant::now();
+                } else {
+                    wait = wait.min(rest);
+                }
+            }
+            tokio::select! {
+                Some(question) = self.questions.recv() => self.hear(&mut sequencer, question, &mut queue, &mut changes),
+                () = sleep(wait) => {}
+                _ = leaders.wait_for(|now| now.as_ref() != Some(leader)) => return "the leader has changed".into(),
+                (outcome, askers) = &mut in_flight => {
+                    let outputs = match outcome {
+                        Ok(Ok(outputs)) => outputs,
+                        Ok(Err(why)) => return why.to_string(),
+                        Err(_) => return "no majority has been reached in time".into(),
+                    };
+                    for (applied, asker) in outputs.into_iter().zip(askers) {
+                        sequencer.applied(&applied);
+                        asker.into_iter().for_each(|asker| reply(asker, &applied.outcome));
+                    }
+                }
+            }
+        }
+    }
+
+    /// A question that is dropped tells its asker to try again.
+    fn hear(
+        &self,
+        sequencer: &mut Sequencer,
+        question: Question,
+        queue: &mut VecDeque<Proposal>,
+        changes: &mut VecDeque<Proposal>,
+    ) {
+        match postcard::from_bytes(&question.body) {
+            Ok(Errand::Forward(forward)) => {
+                let (commands, receipt) = sequencer.take(self.root.now(), forward);
+                queue.extend(commands.into_iter().map(|command| (command, None)));
+                reply(question.reply, &receipt);
+            }
+            Ok(Errand::Commit(command @ Command::Admin { .. })) if changes.len() < MOST_CHANGES => {
+                changes.push_back((command, Some(question.reply)));
+            }
+            Ok(Errand::Commit(command @ Command::Alarms(_))) => queue.push_back((command, Some(question.reply))),
+            _ => {}
+        }
+    }
+}
+
+/// The asker may have given up.
+fn reply(asker: oneshot::Sender<Bytes>, answer: &impl Serialize) {
+    asker.send(postcard::to_stdvec(answer).expect("plain data").into()).ok();
+}
