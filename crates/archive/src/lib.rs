@@ -30,7 +30,7 @@ pub use self::compact::Compactor;
 pub use self::object::Coverage;
 pub use self::read::{Selection, Wanted};
 pub use self::store::{Archive, Location};
-pub use self::verify::{Findings, Problem};
+pub use self::verify::{InquiryResult, Problem};
 pub use self::write::{Stored, Upload};
 
 #[derive(Debug, thiserror::Error)]

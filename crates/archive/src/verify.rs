@@ -19,7 +19,7 @@ use crate::{Archive, Error, Result, compute};
 const OBJECTS_AHEAD: usize = 16;
 
 #[derive(Debug, Default)]
-pub struct Findings {
+pub struct InquiryResult {
     pub objects: u64,
     pub bytes: u64,
     /// A reading that is stored twice is counted twice.
@@ -42,15 +42,15 @@ pub enum Problem {
 
 impl Archive {
     /// `expected` is how far each depot is said to be archived. It must have been learned before this is called.
-    pub async fn verify(&self, expected: &BTreeMap<String, i64>) -> Result<Findings> {
+    pub async fn verify(&self, expected: &BTreeMap<String, i64>) -> Result<InquiryResult> {
         self.check_folder()?;
-        let (mut findings, mut needed) = (Findings::default(), BTreeSet::new());
+        let (mut findings, mut needed) = (InquiryResult::default(), BTreeSet::new());
         // Hubs go on writing, so a later level may have readings that are newer than this look at an earlier one. Each
         // hole is therefore looked for again, and is real only if it is still there.
         self.check_levels(None, &mut findings, &mut needed).await?;
         let holes = holes(&findings, expected);
         if !holes.is_empty() {
-            let mut again = Findings::default();
+            let mut again = InquiryResult::default();
             self.check_levels(Some(&holes), &mut again, &mut BTreeSet::new()).await?;
             again.depots.into_iter().for_each(|(depot, found)| findings.depots.entry(depot).or_default().add(&found));
         }
@@ -77,7 +77,7 @@ impl Archive {
     async fn check_levels(
         &self,
         holes: Option<&BTreeMap<String, Ranges>>,
-        findings: &mut Findings,
+        findings: &mut InquiryResult,
         needed: &mut BTreeSet<Path>,
     ) -> Result<()> {
         for level in [INCOMING, HOURS, DAYS] {
@@ -124,7 +124,7 @@ fn check(object: Object, level: &str) -> Result<Object> {
     Ok(object)
 }
 
-fn tally(object: &Object, level: &str, findings: &mut Findings, needed: &mut BTreeSet<Path>) {
+fn tally(object: &Object, level: &str, findings: &mut InquiryResult, needed: &mut BTreeSet<Path>) {
     (findings.objects, findings.bytes) = (findings.objects + 1, findings.bytes + object.bytes.len() as u64);
     for section in &object.sections {
         findings.depots.entry(section.depot.clone()).or_default().add(&section.coverage);
@@ -135,7 +135,7 @@ fn tally(object: &Object, level: &str, findings: &mut Findings, needed: &mut BTr
     }
 }
 
-fn holes(findings: &Findings, expected: &BTreeMap<String, i64>) -> BTreeMap<String, Ranges> {
+fn holes(findings: &InquiryResult, expected: &BTreeMap<String, i64>) -> BTreeMap<String, Ranges> {
     let hole = |depot: &String| {
         let found = findings.depots.get(depot).map(Coverage::all).unwrap_or_default();
         let end = found.span().map(|span| span.1).max(expected.get(depot).copied())?;

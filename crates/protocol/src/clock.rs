@@ -189,7 +189,7 @@ mod tests {
     const T: Time = 1_800_000_000_000;
     const HOUR: Millis = 3_600_000;
 
-    /// How far from true time the log clock ends up, after one pulse with true clocks and a minute of pulses with these.
+    /// How far from true time the log clock ends up, after one heartbeat with true clocks and a minute of heartbeats with these.
     fn error_after_a_minute(wall_error: Millis, root_error: Millis) -> Millis {
         let at = |mono| Now { mono, wall: T + mono + wall_error };
         let mut clock = LogClock::new(Now { mono: 0, wall: T }, Some(T - 5000));

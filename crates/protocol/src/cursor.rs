@@ -27,7 +27,7 @@ pub struct Cursor {
     /// Which log this is a place in. `None` where nothing above the floor is covered yet, so that any log will do.
     pub mark: Option<Mark>,
     pub floor: Floor,
-    pub leeway: Leeway,
+    pub freshness: FreshnessLimit,
     pub losses: Losses,
 }
 
@@ -45,7 +45,7 @@ impl Cursor {
         newest: -1,
         mark: None,
         floor: Floor::NONE,
-        leeway: Leeway(0),
+        freshness: FreshnessLimit(0),
         losses: Losses::NONE,
     };
 
@@ -77,9 +77,9 @@ impl Cursor {
 /// 3 s of the cursor. So the depot turns stale when its quietest unlisted sensor needs it to, and no sooner: all the time
 /// until then is time in which to move to another hub.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Leeway(pub u8);
+pub struct FreshnessLimit(pub u8);
 
-impl Leeway {
+impl FreshnessLimit {
     /// A sensor is listed as silent after this long.
     pub(crate) const QUIET: Millis = 3000;
     /// A cursor may trail the clock by this much in order to be exactly one beat after the last, which costs no bytes.
@@ -91,9 +91,9 @@ impl Leeway {
     const MOST_STEPS: u8 = 10;
 
     /// Given how long before the cursor each sensor last logged.
-    pub(crate) fn of(quiet_for: impl Iterator<Item = Millis>) -> Leeway {
+    pub(crate) fn of(quiet_for: impl Iterator<Item = Millis>) -> FreshnessLimit {
         let longest = quiet_for.filter(|&quiet| quiet <= Self::QUIET).fold(0, Millis::max);
-        Leeway((((Self::QUIET - longest) / Self::STEP) as u8).min(Self::MOST_STEPS))
+        FreshnessLimit((((Self::QUIET - longest) / Self::STEP) as u8).min(Self::MOST_STEPS))
     }
 
     pub(crate) fn fresh_for(self) -> Millis {
@@ -140,10 +140,10 @@ mod tests {
     fn a_depot_stays_fresh_until_just_before_an_unlisted_sensor_is_ten_seconds_old() {
         for quiet in 500..=3000 {
             // The cursor trails the moment of the report, and a log clock that is ahead loses one part in twenty.
-            let true_age = (quiet + Leeway::ROUNDING) as f64 / 0.95;
-            let stale_at = true_age + Leeway::of([0, quiet, 3001].into_iter()).fresh_for() as f64;
+            let true_age = (quiet + FreshnessLimit::ROUNDING) as f64 / 0.95;
+            let stale_at = true_age + FreshnessLimit::of([0, quiet, 3001].into_iter()).fresh_for() as f64;
             assert!((9600.0..=10_000.0).contains(&stale_at), "{quiet}: {stale_at}");
         }
-        assert!(Leeway(u8::MAX).fresh_for() <= 9300);
+        assert!(FreshnessLimit(u8::MAX).fresh_for() <= 9300);
     }
 }

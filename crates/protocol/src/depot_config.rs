@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Cell, Key, Layout, MeasureNo, Span, Version};
 
-/// Names a charter by its content.
+/// Names a config by its content.
 pub type Digest = u64;
 
 /// The SHA-256 of an API token. The token itself is never stored or sent between nodes.
@@ -27,19 +27,19 @@ pub struct Token {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Charter {
+pub struct DepotConfig {
     pub digest: Digest,
     pub layout: Arc<Layout>,
     /// The tokens that are good at this depot.
     pub tokens: Vec<Token>,
-    /// The serial numbers of revoked certificates, in order. All charters of one issue share them.
+    /// The serial numbers of revoked certificates, in order. All configs of one issue share them.
     pub revoked: Arc<[u64]>,
 }
 
-impl Charter {
-    pub fn new(layout: Arc<Layout>, tokens: Vec<Token>, revoked: Arc<[u64]>) -> Charter {
-        let bytes = postcard::to_stdvec(&(&layout, &tokens, &revoked)).expect("a charter can be serialised");
-        Charter { digest: xxhash_rust::xxh3::xxh3_64(&bytes), layout, tokens, revoked }
+impl DepotConfig {
+    pub fn new(layout: Arc<Layout>, tokens: Vec<Token>, revoked: Arc<[u64]>) -> DepotConfig {
+        let bytes = postcard::to_stdvec(&(&layout, &tokens, &revoked)).expect("a config can be serialised");
+        DepotConfig { digest: xxhash_rust::xxh3::xxh3_64(&bytes), layout, tokens, revoked }
     }
 
     /// A working depot always has an administrator's token, and a retired one keeps none.

@@ -1,6 +1,6 @@
 //! Drill-down: questions that only depots can answer, asked on demand through the tree.
 //!
-//! None of this is replicated or retried, and none of it touches a cursor. A hub sends its findings only out of spare
+//! None of this is replicated or retried, and none of it touches a cursor. A hub sends its responses only out of spare
 //! budget, so asking cannot delay a report or break the traffic limit. Whoever did not answer is named.
 
 use serde::{Deserialize, Serialize};
@@ -68,7 +68,7 @@ pub struct Sample {
 
 /// What some depots said.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Testimony {
+pub struct Responses {
     pub samples: Vec<(DepotId, Sample)>,
     /// The depots that were asked and did not answer.
     pub missing: Vec<DepotId>,
@@ -92,7 +92,7 @@ impl Question {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Findings {
+pub enum InquiryResult {
     Units(Units),
     History(History),
 }

@@ -1,6 +1,6 @@
 //! The filter, the same at both levels.
 //!
-//! Sender and receiver each keep a copy of one [`Tracks`], and make the same changes to it. The sender compares its
+//! Sender and receiver each keep a copy of one [`Intervals`], and make the same changes to it. The sender compares its
 //! copy with the truth at every report, and sends only what is needed to make every interval contain the truth again.
 //! So whatever prediction guesses, the receiver's intervals are true at the report's cursors, and at no other time.
 
@@ -18,12 +18,12 @@ pub type Changes<I> = Vec<(Key<I>, Option<Span>)>;
 /// In key order, side by side: every report walks them all, and keys come and go only when windows do.
 /// Postcard writes a list of pairs as it does a map, and reading it back as one puts a peer's keys in order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "BTreeMap<Key<I>, Track>", bound(deserialize = "I: Ord + Deserialize<'de>"))]
-pub struct Tracks<I>(Shared<Vec<(Key<I>, Track)>>);
+#[serde(from = "BTreeMap<Key<I>, MovingInterval>", bound(deserialize = "I: Ord + Deserialize<'de>"))]
+pub struct Intervals<I>(Shared<Vec<(Key<I>, MovingInterval)>>);
 
 /// An interval that moves in a straight line. Most stand still.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Track {
+pub(crate) struct MovingInterval {
     pub origin: Span,
     /// Beats since `origin`. Counted only for predicted keys.
     age: u32,
@@ -52,7 +52,7 @@ impl Slope {
     }
 }
 
-/// All of a [`Track`] but its origin.
+/// All of a [`MovingInterval`] but its origin.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Motion {
     pub age: u32,
@@ -60,17 +60,17 @@ pub(crate) struct Motion {
     pub count: i32,
 }
 
-impl Track {
-    pub fn new(origin: Span, Motion { age, value, count }: Motion) -> Track {
-        Track { origin, age, slope: Slope { value, count } }
+impl MovingInterval {
+    pub fn new(origin: Span, Motion { age, value, count }: Motion) -> MovingInterval {
+        MovingInterval { origin, age, slope: Slope { value, count } }
     }
 
     pub fn motion(self) -> Motion {
         Motion { age: self.age, value: self.slope.value, count: self.slope.count }
     }
 
-    pub fn still(span: Span) -> Track {
-        Track { origin: span, age: 0, slope: Slope::default() }
+    pub fn still(span: Span) -> MovingInterval {
+        MovingInterval { origin: span, age: 0, slope: Slope::default() }
     }
 
     fn after(self, beats: u32) -> Span {
@@ -85,43 +85,43 @@ impl Track {
     }
 }
 
-impl<I> Default for Tracks<I> {
+impl<I> Default for Intervals<I> {
     fn default() -> Self {
-        Tracks(Shared::default())
+        Intervals(Shared::default())
     }
 }
 
-impl<I> From<BTreeMap<Key<I>, Track>> for Tracks<I> {
-    fn from(tracks: BTreeMap<Key<I>, Track>) -> Self {
-        Tracks(Vec::from_iter(tracks).into())
+impl<I> From<BTreeMap<Key<I>, MovingInterval>> for Intervals<I> {
+    fn from(intervals: BTreeMap<Key<I>, MovingInterval>) -> Self {
+        Intervals(Vec::from_iter(intervals).into())
     }
 }
 
-impl<I: Ord> FromIterator<(Key<I>, Span)> for Tracks<I> {
+impl<I: Ord> FromIterator<(Key<I>, Span)> for Intervals<I> {
     fn from_iter<T: IntoIterator<Item = (Key<I>, Span)>>(spans: T) -> Self {
-        spans.into_iter().map(|(key, span)| (key, Track::still(span))).collect::<BTreeMap<_, _>>().into()
+        spans.into_iter().map(|(key, span)| (key, MovingInterval::still(span))).collect::<BTreeMap<_, _>>().into()
     }
 }
 
-impl<I: Ord + Copy> Tracks<I> {
+impl<I: Ord + Copy> Intervals<I> {
     pub fn get(&self, key: Key<I>) -> Option<Span> {
-        self.track(key).map(|track| track.after(0))
+        self.interval(key).map(|interval| interval.after(0))
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Key<I>, Span)> + '_ {
-        self.0.iter().map(|(key, track)| (*key, track.after(0)))
+        self.0.iter().map(|(key, interval)| (*key, interval.after(0)))
     }
 
     /// Every window of one cell or measure.
     pub fn of(&self, id: I) -> impl Iterator<Item = (Key<I>, Span)> + '_ {
-        self.windows(id).map(|(key, track)| (*key, track.after(0)))
+        self.windows(id).map(|(key, interval)| (*key, interval.after(0)))
     }
 
     pub(crate) fn keys(&self) -> impl Iterator<Item = Key<I>> + Clone + '_ {
         self.0.iter().map(|&(key, _)| key)
     }
 
-    pub(crate) fn rows(&self) -> BTreeMap<Key<I>, Track> {
+    pub(crate) fn rows(&self) -> BTreeMap<Key<I>, MovingInterval> {
         self.0.iter().copied().collect()
     }
 
@@ -138,9 +138,9 @@ impl<I: Ord + Copy> Tracks<I> {
         let place = self.find(key);
         let old = place.ok().map(|at| self.0[at].1);
         match (place, span) {
-            (Ok(at), Some(span)) => self.0[at].1 = Track { origin: span, age: 0, ..self.0[at].1 },
+            (Ok(at), Some(span)) => self.0[at].1 = MovingInterval { origin: span, age: 0, ..self.0[at].1 },
             (Ok(at), None) => _ = self.0.remove(at),
-            (Err(at), Some(span)) => self.0.insert(at, (key, Track::still(span))),
+            (Err(at), Some(span)) => self.0.insert(at, (key, MovingInterval::still(span))),
             (Err(_), None) => {}
         }
         old.map(|old| old.after(0))
@@ -150,11 +150,11 @@ impl<I: Ord + Copy> Tracks<I> {
         self.0.binary_search_by(|(other, _)| other.cmp(&key))
     }
 
-    fn track(&self, key: Key<I>) -> Option<&Track> {
+    fn interval(&self, key: Key<I>) -> Option<&MovingInterval> {
         self.find(key).ok().map(|at| &self.0[at].1)
     }
 
-    fn windows(&self, id: I) -> impl Iterator<Item = &(Key<I>, Track)> {
+    fn windows(&self, id: I) -> impl Iterator<Item = &(Key<I>, MovingInterval)> {
         self.0[self.0.partition_point(|(key, _)| key.id < id)..].iter().take_while(move |(key, _)| key.id == id)
     }
 
@@ -167,15 +167,16 @@ impl<I: Ord + Copy> Tracks<I> {
         truth: &Spans<I>,
         terms: impl Fn(I) -> (Rule, Allowance),
     ) -> Changes<I> {
-        let (mut changes, mut tracks) = (Changes::new(), self.0.iter().peekable());
+        let (mut changes, mut intervals) = (Changes::new(), self.0.iter().peekable());
         for (&key, &truth) in truth {
-            while let Some(&(gone, _)) = tracks.next_if(|(other, _)| *other < key) {
+            while let Some(&(gone, _)) = intervals.next_if(|(other, _)| *other < key) {
                 changes.push((gone, None));
             }
             let (rule, allowance) = terms(key.id);
             let allowance = if matches!(split, Split::Everything | Split::Exact) { 0 } else { allowance };
             let absent = (!rule.fold.is_extreme()).then_some(Span::ZERO);
-            let shown = tracks.next_if(|(other, _)| *other == key).map(|(_, track)| track.after(beats)).or(absent);
+            let shown =
+                intervals.next_if(|(other, _)| *other == key).map(|(_, interval)| interval.after(beats)).or(absent);
             let fits = |shown: Span| shown.width() <= rule.scale.room(allowance, shown).max(truth.width());
             if split == Split::Everything || !shown.is_some_and(|shown| shown.contains(truth) && fits(shown)) {
                 let is_futile = shown.is_some_and(|shown| is_leaping(rule, allowance, shown, truth));
@@ -187,7 +188,7 @@ impl<I: Ord + Copy> Tracks<I> {
                 changes.push((key, Some(if is_roundable { rounded(span, shown) } else { span })));
             }
         }
-        changes.extend(tracks.map(|&(gone, _)| (gone, None)));
+        changes.extend(intervals.map(|&(gone, _)| (gone, None)));
         changes
     }
 
@@ -195,7 +196,7 @@ impl<I: Ord + Copy> Tracks<I> {
     /// counts them. A change that only resizes an interval is no jump.
     pub(crate) fn jumps<'a>(&'a self, beats: u32, changes: &'a Changes<I>) -> impl Iterator<Item = (I, f32)> + 'a {
         changes.iter().filter_map(move |&(key, new)| {
-            let (old, new) = (self.track(key)?.after(beats), new?);
+            let (old, new) = (self.interval(key)?.after(beats), new?);
             let has_left = old.count == new.count && !(old.low <= new.low && new.high <= old.high);
             has_left.then(|| (key.id, (new.middle() - old.middle()) as f32 / new.count.max(1) as f32))
         })
@@ -210,9 +211,9 @@ impl<I: Ord + Copy> Tracks<I> {
         mut moved: impl FnMut(Key<I>, Option<Span>, Option<Span>),
     ) {
         if beats > 0 {
-            for (key, track) in self.0.iter_mut().filter(|(key, _)| key.window.is_some() && predicts(key.id)) {
-                let (old, new) = (track.after(0), track.after(beats));
-                track.age = track.age.saturating_add(beats);
+            for (key, interval) in self.0.iter_mut().filter(|(key, _)| key.window.is_some() && predicts(key.id)) {
+                let (old, new) = (interval.after(0), interval.after(beats));
+                interval.age = interval.age.saturating_add(beats);
                 if old != new {
                     moved(*key, Some(old), Some(new));
                 }
@@ -223,12 +224,12 @@ impl<I: Ord + Copy> Tracks<I> {
             let old = if let Ok(at) = self.find(key) {
                 let old = self.0[at].1;
                 let slope = if old.age > 0 { Slope::between(old.origin, span, old.age) } else { old.slope };
-                self.0[at].1 = Track { origin: span, age: 0, slope };
+                self.0[at].1 = MovingInterval { origin: span, age: 0, slope };
                 Some(old)
             } else {
                 // A new window grows as the one before it did.
                 let slope = self.windows(key.id).next().map(|(_, old)| old.slope).unwrap_or_default();
-                fresh.insert(key, Track { origin: span, age: 0, slope })
+                fresh.insert(key, MovingInterval { origin: span, age: 0, slope })
             };
             moved(key, old.map(|old| old.after(0)), Some(span));
         }
@@ -247,19 +248,19 @@ impl<I: Ord + Copy> Tracks<I> {
     }
 
     /// Merges in new keys, from the back, so that no track moves twice.
-    fn admit(&mut self, fresh: BTreeMap<Key<I>, Track>) {
-        let (mut end, tracks) = (self.0.len(), &mut *self.0);
-        tracks.reserve_exact(fresh.len());
-        tracks.extend(fresh.iter().map(|(&key, &track)| (key, track)));
-        for (earlier, (key, track)) in fresh.into_iter().enumerate().rev() {
-            let at = tracks[..end].partition_point(|(other, _)| *other < key);
-            tracks.copy_within(at..end, at + earlier + 1);
-            (tracks[at + earlier], end) = ((key, track), at);
+    fn admit(&mut self, fresh: BTreeMap<Key<I>, MovingInterval>) {
+        let (mut end, intervals) = (self.0.len(), &mut *self.0);
+        intervals.reserve_exact(fresh.len());
+        intervals.extend(fresh.iter().map(|(&key, &interval)| (key, interval)));
+        for (earlier, (key, interval)) in fresh.into_iter().enumerate().rev() {
+            let at = intervals[..end].partition_point(|(other, _)| *other < key);
+            intervals.copy_within(at..end, at + earlier + 1);
+            (intervals[at + earlier], end) = ((key, interval), at);
         }
     }
 }
 
-impl Tracks<MeasureNo> {
+impl Intervals<MeasureNo> {
     /// The same intervals under a new layout, given each new measure's ancestor.
     pub(crate) fn renumbered(&self, ancestors: &[Option<MeasureNo>]) -> Self {
         let inherited = (0..).zip(ancestors).filter_map(|(id, &ancestor)| Some((id, ancestor?)));
@@ -332,11 +333,11 @@ mod tests {
     /// How many changes it takes to follow `values`, checking the promise at each.
     fn updates(window: Option<i64>, scale: Scale, allowance: Allowance, values: impl Iterator<Item = i128>) -> usize {
         let (key, rule) = (Key { id: 0, window }, Rule { fold: Fold::Sum, scale, every: window.map(|_| 1000) });
-        let mut tracks = Tracks::default();
+        let mut intervals = Intervals::default();
         let counts = values.map(|value| {
-            let changes = tracks.drifted(Split::Even, 1, &[(key, Span::exact(value))].into(), |_| (rule, allowance));
-            tracks.advance(1, &changes, |_| true, |_, _, _| {});
-            let shown = tracks.get(key).unwrap_or_default();
+            let changes = intervals.drifted(Split::Even, 1, &[(key, Span::exact(value))].into(), |_| (rule, allowance));
+            intervals.advance(1, &changes, |_| true, |_, _, _| {});
+            let shown = intervals.get(key).unwrap_or_default();
             assert!(shown.contains(Span::exact(value)) && shown.width() <= scale.room(allowance, shown));
             changes.len()
         });
@@ -347,11 +348,11 @@ mod tests {
         #[test]
         fn a_maximum_is_sent_round_and_still_contains_the_truth(width in 0..5000_u64, values: Vec<i16>) {
             let (key, rule) = (Key { id: 0, window: None }, Rule { fold: Fold::Max, scale: Scale::Flat, every: None });
-            let mut tracks = Tracks::default();
+            let mut intervals = Intervals::default();
             for truth in values.into_iter().map(|value| Span::exact(value.into())) {
-                let changes = tracks.drifted(Split::Even, 1, &[(key, truth)].into(), |_| (rule, width));
-                tracks.advance(1, &changes, |_| false, |_, _, _| {});
-                let shown = tracks.get(key).unwrap();
+                let changes = intervals.drifted(Split::Even, 1, &[(key, truth)].into(), |_| (rule, width));
+                intervals.advance(1, &changes, |_| false, |_, _, _| {});
+                let shown = intervals.get(key).unwrap();
                 assert!(shown.contains(truth) && shown.width() <= width.into());
                 assert!(width < 120 || shown.middle() % 100 == 0);
             }
@@ -360,7 +361,7 @@ mod tests {
         /// A peer's changes may be in any order, and name a key twice.
         #[test]
         fn changes_act_as_they_would_on_a_map(reports: Vec<Vec<(u8, Option<i8>)>>) {
-            let (mut tracks, mut model, mut told) = (Tracks::default(), Spans::new(), Spans::new());
+            let (mut intervals, mut model, mut told) = (Intervals::default(), Spans::new(), Spans::new());
             for report in reports {
                 let change = |(id, value): (u8, Option<i8>)| {
                     (Key { id: id % 64, window: None }, value.map(|value| Span::exact(value.into())))
@@ -368,11 +369,11 @@ mod tests {
                 let changes: Changes<u8> = report.into_iter().map(change).collect();
                 model.extend(changes.iter().filter_map(|&(key, span)| Some((key, span?))));
                 model.retain(|&key, _| !changes.contains(&(key, None)));
-                tracks.advance(1, &changes, |_| true, |key, old, new| {
+                intervals.advance(1, &changes, |_| true, |key, old, new| {
                     assert_eq!(old, told.remove(&key));
                     told.extend(new.map(|span| (key, span)));
                 });
-                assert!(tracks.iter().eq(model.clone()) && told == model);
+                assert!(intervals.iter().eq(model.clone()) && told == model);
             }
         }
     }

@@ -78,7 +78,7 @@ pub struct Traffic {
 pub(crate) struct Outbox {
     actions: Vec<Effect>,
     dialled: u64,
-    chased: Vec<Conn>,
+    tail_probes: Vec<Conn>,
 }
 
 impl Outbox {
@@ -98,18 +98,18 @@ impl Outbox {
     }
 
     /// Follows what this step sends with a packet that says nothing. TCP takes three round trips to miss the last packet
-    /// of a flight, and little more than one to miss any other. A crowd has recovered only when its unluckiest depot has.
-    pub fn chase(&mut self, conn: Conn) {
-        self.chased.push(conn);
+    /// of a flight, and little more than one to miss any other. A burst has recovered only when its unluckiest depot has.
+    pub fn send_tail_probe(&mut self, conn: Conn) {
+        self.tail_probes.push(conn);
     }
 
     pub fn close(&mut self, conn: Conn) {
-        self.chased.retain(|&chased| chased != conn);
+        self.tail_probes.retain(|&tail_probes| tail_probes != conn);
         self.actions.push(Effect::Close(conn));
     }
 
     pub fn finish(&mut self, wake_at: Millis) -> Effects {
-        self.actions.extend(self.chased.drain(..).map(|conn| Effect::Send(conn, vec![FILLER])));
+        self.actions.extend(self.tail_probes.drain(..).map(|conn| Effect::Send(conn, vec![FILLER])));
         Effects { actions: std::mem::take(&mut self.actions), wake_at }
     }
 }
@@ -127,7 +127,7 @@ mod tests {
         let mut heard = Vec::new();
         for _ in 0..2 {
             out.send(1, encoder.encode(&HubToDepot::Hurry));
-            out.chase(1);
+            out.send_tail_probe(1);
             out.send(1, encoder.encode(&HubToDepot::Hurry));
             for action in out.finish(0).actions {
                 let Effect::Send(1, bytes) = action else { panic!("{action:?}") };

@@ -7,13 +7,14 @@
 //! Time and bytes come in as arguments, and [`Effects`] come out, so the daemons and the simulator run the same code.
 
 pub mod answers;
-mod charter;
 mod clock;
 mod credit;
 mod cursor;
 pub mod depot;
+mod depot_config;
 pub mod hub;
 pub mod inquiry;
+mod intervals;
 mod io;
 mod losses;
 pub mod message;
@@ -22,17 +23,16 @@ mod rebalance;
 pub mod root;
 mod shared;
 pub mod timing;
-mod tracks;
 mod tuning;
 mod validate;
 pub mod wire;
 
-pub use charter::{Charter, Digest, Role, Token, TokenHash};
 pub use clock::YEAR_2000;
-pub use cursor::{Cursor, Leeway, Silence, Silent};
+pub use cursor::{Cursor, FreshnessLimit, Silence, Silent};
+pub use depot_config::{DepotConfig, Digest, Role, Token, TokenHash};
+pub use intervals::{Changes, Intervals};
 pub use io::{Conn, Effect, Effects, Event, Now, Peer, Route, Traffic};
 pub use losses::{Losses, LostRange};
 pub use root::clock::{SteadyClock, Voter};
-pub use tracks::{Changes, Tracks};
 pub use tuning::{Split, Tuning, TuningError};
 pub use validate::Horizon;

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Allowance, Cell, DepotId, MeasureNo, Millis, SensorNo, Spans, Time};
 
-use crate::inquiry::{Question, Sample, Testimony};
-use crate::{Changes, Charter, Cursor, Digest, Horizon, Silence, Silent, Tracks, Tuning};
+use crate::inquiry::{Question, Responses, Sample};
+use crate::{Changes, Cursor, DepotConfig, Digest, Horizon, Intervals, Silence, Silent, Tuning};
 
 /// The depots that one run of one hub speaks for, or one parked depot. Never reused.
 pub type CohortId = u64;
@@ -22,22 +22,22 @@ pub const AGE_UNIT: Millis = 200;
 #[expect(clippy::large_enum_variant, reason = "nearly every message is a report")]
 pub enum DepotToHub {
     /// The first message on a link. `rank` is the hub's place in the depot's list, with its home at zero. Of two links
-    /// from one process, the one with the greater `serial` is the newer. Answered with a pulse.
+    /// from one process, the one with the greater `serial` is the newer. Answered with a heartbeat.
     Hello {
         process: ProcessId,
         serial: u64,
         rank: u8,
         need: Need,
     },
-    /// The link is idle, and any session up to this one is over. Answered with a pulse.
+    /// The link is idle, and any session up to this one is over. Answered with a heartbeat.
     Ping {
         session: u32,
         need: Need,
     },
-    /// The session goes on, though the depot has nothing that it may report. Answered with a pulse.
+    /// The session goes on, though the depot has nothing that it may report. Answered with a heartbeat.
     Alive,
     /// Answers a welcome: the depot's exact state at that cursor, but for what the welcome gave. Reports carry on from it.
-    /// Answered with a pulse.
+    /// Answered with a heartbeat.
     Opening {
         session: u32,
         values: Spans<MeasureNo>,
@@ -55,7 +55,7 @@ pub enum DepotToHub {
     },
 }
 
-/// What a depot wants of the hub at the other end of an idle link. The digest is of the charter that it has.
+/// What a depot wants of the hub at the other end of an idle link. The digest is of the config that it has.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Need {
     /// Nothing, unless the root moves it here.
@@ -80,17 +80,17 @@ pub struct DepotReport {
     pub silent: Vec<(SensorNo, Option<Silence>)>,
     /// The number of the loan that these intervals honour.
     pub loan: u32,
-    /// One step of a long catch-up. The next waits for a pulse without `hold`.
+    /// One step of a long catch-up. The next waits for a heartbeat without `hold`.
     pub behind: bool,
-    /// Answer with a pulse.
-    pub wants_pulse: bool,
+    /// Answer with a heartbeat.
+    pub wants_heartbeat: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum HubToDepot {
     /// Restart from this cursor, with nothing lent. It may come at any time.
     Welcome(Box<Welcome>),
-    Pulse(HubPulse),
+    Heartbeat(HubHeartbeat),
     /// New slices for some measures, in order.
     Lend {
         number: u32,
@@ -122,16 +122,16 @@ pub struct Welcome {
     pub frozen: bool,
     /// The intervals that the root keeps for this depot alone, at `cursor`. If the depot chose new ones instead, nearly
     /// all of them would have to go up to the root again.
-    pub direct: Spans<MeasureNo>,
-    /// Of the charter to report under. A depot that lacks it answers with a ping.
+    pub per_depot: Spans<MeasureNo>,
+    /// Of the config to report under. A depot that lacks it answers with a ping.
     pub digest: Digest,
     /// Left out if the depot is thought to have it.
-    pub charter: Option<Arc<Charter>>,
+    pub config: Option<Arc<DepotConfig>>,
     pub home: Home,
     pub tuning: Tuning,
     /// As in the hub's last [`Sync`].
-    pub lineage: u64,
-    pub pulse: HubPulse,
+    pub restore_id: u64,
+    pub heartbeat: HubHeartbeat,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -141,17 +141,17 @@ pub struct Home {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HubPulse {
+pub struct HubHeartbeat {
     /// The hub's monotonic clock. Beats fall on its multiples of [`Tuning::beat`].
     pub clock: Millis,
     /// The root's wall time less `clock`, if the hub has a root.
     pub wall_offset: Option<Millis>,
     /// The root durably covers the depot to this time.
     pub confirmed: Time,
-    /// Do not report until a pulse says otherwise.
+    /// Do not report until a heartbeat says otherwise.
     pub hold: bool,
     /// The hub has had no root for a while, so look for another.
-    pub adrift: bool,
+    pub no_root: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -161,8 +161,8 @@ pub enum HubToRoot {
         run: u64,
         seeking: Option<u64>,
     },
-    /// Answered with a pulse, by whichever root it reaches. A hub that has no link that works is `seeking`, and gives the
-    /// last term that it knows of. The root makes a link active by sending a sync on it.
+    /// Answered with a heartbeat, by whichever root it reaches. A hub that has no link that works is `seeking`, and gives the
+    /// last generation that it knows of. The root makes a link active by sending a sync on it.
     Ping {
         seeking: Option<u64>,
     },
@@ -174,18 +174,18 @@ pub enum HubToRoot {
     Want(u64),
     /// Changes to the depots that have links to this hub, and are not its members.
     Presence(Vec<Presence>),
-    /// Asks for these members' charters. Answered with places.
+    /// Asks for these members' configs. Answered with places.
     Fetch(Vec<DepotId>),
     /// Each is taken or refused on its own. Answered with a sync, which shows which.
     Adopt(Vec<Adoption>),
     Report(HubReport),
-    /// The hub's own wall clock, in answer to a pulse with [`RootPulse::NO_TIME`].
+    /// The hub's own wall clock, in answer to a heartbeat with [`RootHeartbeat::NO_TIME`].
     WallClock(Time),
     /// A beat has passed with nothing that can be reported. The stamp is as in a report, if the hub knows it yet.
     Idle(Option<Millis>),
     Tell {
         id: u64,
-        testimony: Testimony,
+        responses: Responses,
     },
 }
 
@@ -201,12 +201,12 @@ pub struct Presence {
 pub struct Standby {
     /// As in its hello.
     pub rank: u8,
-    /// The [`tag`] of the charter that the hub has for it.
-    pub charter: Option<u16>,
+    /// The [`tag`] of the config that the hub has for it.
+    pub config: Option<u16>,
     pub request: Option<Request>,
 }
 
-/// Enough of a digest to guess whether a hub has a charter. A hub that is given the wrong one asks again.
+/// Enough of a digest to guess whether a hub has a config. A hub that is given the wrong one asks again.
 pub(crate) fn tag(digest: Digest) -> u16 {
     digest as u16
 }
@@ -249,11 +249,11 @@ pub struct Adoption {
     pub values: Option<Spans<Cell>>,
 }
 
-/// Applied whole or not at all, and only as the next in its term, because entries add.
+/// Applied whole or not at all, and only as the next in its generation, because entries add.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct HubReport {
-    pub term: u64,
-    /// Counts from one in each term.
+    pub generation: u64,
+    /// Counts from one in each generation.
     pub seq: u64,
     /// A lower bound on the root's monotonic clock when this was made.
     pub stamp: Millis,
@@ -278,7 +278,7 @@ pub struct MemberReport {
     /// It confirmed in no more than this many [`AGE_UNIT`]s before the report's stamp.
     pub age: u8,
     /// Its maxima and minima over `latest`, where those are kept per depot.
-    pub direct: Changes<MeasureNo>,
+    pub per_depot: Changes<MeasureNo>,
     pub silent: Vec<(SensorNo, Option<Silence>)>,
 }
 
@@ -287,7 +287,7 @@ pub enum RootToHub {
     /// The hub is revoked or not in the fleet.
     Refused,
     Sync(Box<Sync>),
-    /// Depots to welcome, and members' new charters. `None` for a depot that is not in the fleet.
+    /// Depots to welcome, and members' new configs. `None` for a depot that is not in the fleet.
     Places(Vec<(String, Option<Place>)>),
     /// `urgent` if a row is held, or is about to be, until the hub narrows.
     Grants {
@@ -295,7 +295,7 @@ pub enum RootToHub {
         grants: Vec<(Cell, Allowance)>,
         urgent: bool,
     },
-    Pulse(RootPulse),
+    Heartbeat(RootHeartbeat),
     Ask {
         id: u64,
         question: Question,
@@ -309,19 +309,19 @@ pub enum RootToHub {
     CheckStandby,
 }
 
-/// The root's whole copy of a cohort, in a term never used before. It voids every report in flight, and the hub carries
+/// The root's whole copy of a cohort, in a generation never used before. It voids every report in flight, and the hub carries
 /// on from it. Bytes from the root cost only acknowledgements, so this spares the hub ever sending a full report.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sync {
-    pub term: u64,
+    pub generation: u64,
     /// It is the answer to an adoption.
     pub answers: bool,
     pub tuning: Tuning,
     /// It changes when the roots are restored from a backup or start anew. Only then can a layout lose sensors.
-    pub lineage: u64,
+    pub restore_id: u64,
     pub horizon: Horizon,
     pub members: BTreeMap<DepotId, Membership>,
-    pub tracks: Tracks<Cell>,
+    pub intervals: Intervals<Cell>,
     pub grant: u64,
     pub grants: BTreeMap<Cell, Allowance>,
     /// An even part of what all hubs may send in a minute, in bytes.
@@ -332,31 +332,31 @@ pub struct Sync {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Membership {
-    pub standing: Standing,
-    pub charter: Digest,
-    /// That charter is in the next message, and need not be asked for.
-    pub charter_follows: bool,
+    pub reported: ReportedState,
+    pub config: Digest,
+    /// That config is in the next message, and need not be asked for.
+    pub config_follows: bool,
     /// It has lost its disk or left the fleet, so park it.
     pub evicted: bool,
 }
 
 /// What the root keeps for one depot by itself.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Standing {
+pub struct ReportedState {
     pub cursor: Cursor,
-    pub direct: Tracks<MeasureNo>,
+    pub per_depot: Intervals<MeasureNo>,
     pub silent: Silent,
 }
 
-impl Standing {
-    pub(crate) fn at(cursor: Cursor) -> Standing {
-        Standing { cursor, direct: Tracks::default(), silent: Silent::default() }
+impl ReportedState {
+    pub(crate) fn at(cursor: Cursor) -> ReportedState {
+        ReportedState { cursor, per_depot: Intervals::default(), silent: Silent::default() }
     }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Place {
-    /// The process to welcome, or to refuse. `None` if this is only a member's new charter.
+    /// The process to welcome, or to refuse. `None` if this is only a member's new config.
     pub verdict: Option<(ProcessId, Verdict)>,
     pub depot: DepotId,
     pub cohort: Option<CohortId>,
@@ -364,27 +364,27 @@ pub struct Place {
     pub peers: u32,
     pub cursor: Cursor,
     pub frozen: bool,
-    pub direct: Spans<MeasureNo>,
+    pub per_depot: Spans<MeasureNo>,
     pub home: Home,
     pub digest: Digest,
     /// It has left the fleet, and the other fields mean nothing. A name that the root never knew has no place at all.
     pub retired: bool,
     /// Left out if the hub has it.
-    pub charter: Option<Arc<Charter>>,
+    pub config: Option<Arc<DepotConfig>>,
 }
 
-impl RootPulse {
+impl RootHeartbeat {
     /// The leader doubts its own clock, and asks for the hub's.
     pub const NO_TIME: Time = -1;
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct RootPulse {
+pub struct RootHeartbeat {
     /// The monotonic clock of the root at this end of the connection.
     pub clock: Millis,
-    /// The leader's wall time, or [`RootPulse::NO_TIME`].
+    /// The leader's wall time, or [`RootHeartbeat::NO_TIME`].
     pub wall: Time,
-    /// Reports up to this term and sequence number are durable.
+    /// Reports up to this generation and sequence number are durable.
     pub applied: (u64, u64),
     /// The total of the IP bytes that the hub may send on this link.
     pub granted: u64,

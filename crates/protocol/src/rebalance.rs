@@ -3,7 +3,7 @@
 //! Nobody asks for allowance. A parent sees how often each child's value changes and how far it jumps ([`Motion`]),
 //! and from that works out how often it would change with any other width. Two rules stop this from thrashing:
 //! - A move must be expected to repay its messages [`PAYBACK`] times over, judged on several minutes of data.
-//! - It is paid for from [`Credit`], which is earned as a small part of the bytes of reports. So even when every
+//! - It is paid for from [`RebalanceBudget`], which is earned as a small part of the bytes of reports. So even when every
 //!   estimate is wrong, rebalancing stays a small part of traffic.
 //!
 //! Only targets are chosen here, and a bad one costs only bytes. The arithmetic is the four basic operations, which
@@ -79,9 +79,9 @@ fn exit_square(width: Allowance) -> f32 {
 
 /// What may be spent on rebalancing, counted in the bytes of reports that earned it.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Credit(u64);
+pub(crate) struct RebalanceBudget(u64);
 
-impl Credit {
+impl RebalanceBudget {
     const GRANT: u64 = GRANT_BYTES * EARNED_BY;
 
     pub fn earn(&mut self, report_bytes: u64) {
@@ -102,7 +102,11 @@ pub(crate) struct Party {
 
 /// Makes the transfers that pay, and returns whether there were any. The sum of the shares stays the same.
 /// `cost(party, share)` is in changes a millisecond.
-pub(crate) fn improve(parties: &mut [Party], credit: &mut Credit, cost: impl Fn(usize, Allowance) -> f32) -> bool {
+pub(crate) fn improve(
+    parties: &mut [Party],
+    rebalance_budget: &mut RebalanceBudget,
+    cost: impl Fn(usize, Allowance) -> f32,
+) -> bool {
     let mean = parties.iter().map(|party| party.share).sum::<Allowance>() / parties.len().max(1) as u64;
     let mut steps = vec![mean.max(2), (mean / 2).max(1), (mean / 4).max(1)];
     steps.dedup();
@@ -118,7 +122,7 @@ pub(crate) fn improve(parties: &mut [Party], credit: &mut Credit, cost: impl Fn(
             let Some((donor, loss)) = donors.max_by(best) else { break };
 
             let grants = parties[taker].grants + parties[donor].grants;
-            if (gain + loss) * HORIZON < PAYBACK * GRANT_CHANGES * grants as f32 || !credit.spend(grants) {
+            if (gain + loss) * HORIZON < PAYBACK * GRANT_CHANGES * grants as f32 || !rebalance_budget.spend(grants) {
                 break;
             }
             parties[donor].share -= step;
@@ -139,7 +143,8 @@ mod tests {
     /// last shares, how many changes they sent, and in how many periods the shares moved.
     fn run(bytes_a_change: u64, stride: impl Fn(i64, usize) -> i64) -> ([Allowance; 2], u64, u64) {
         let mut parties = [20, 20].map(|share| Party { share, grants: 1 });
-        let (mut motions, mut credit, mut drifts) = ([Motion::default(); 2], Credit::default(), [0_i64; 2]);
+        let (mut motions, mut rebalance_budget, mut drifts) =
+            ([Motion::default(); 2], RebalanceBudget::default(), [0_i64; 2]);
         let (mut changes, mut moves, mut dice) = (0, 0, 1_u64);
         for period in 0..120 {
             for (_, i) in (0..PERIOD / BEAT).flat_map(|beat| [(beat, 0), (beat, 1)]) {
@@ -147,12 +152,12 @@ mod tests {
                 drifts[i] += stride(period, i) * if dice >> 63 == 0 { 1 } else { -1 };
                 if 2 * drifts[i].unsigned_abs() > parties[i].share {
                     motions[i].note(std::mem::take(&mut drifts[i]) as f32, parties[i].share);
-                    credit.earn(bytes_a_change);
+                    rebalance_budget.earn(bytes_a_change);
                     changes += 1;
                 }
             }
             (0..2).for_each(|i| motions[i].age(parties[i].share));
-            moves += u64::from(improve(&mut parties, &mut credit, |i, share| motions[i].rate(share, BEAT)));
+            moves += u64::from(improve(&mut parties, &mut rebalance_budget, |i, share| motions[i].rate(share, BEAT)));
         }
         (parties.map(|party| party.share), changes, moves)
     }

@@ -41,9 +41,9 @@ pub(crate) const REDIAL_EVERY: Millis = 5000;
 pub(crate) const KEEPALIVE: Millis = 180_000;
 
 /// The longest that a root says nothing on a hub's active link. Each heartbeat costs the hub an acknowledgement.
-pub(crate) const ROOT_PULSE: Millis = 8000;
+pub(crate) const ROOT_TO_HUB_HEARTBEAT: Millis = 8000;
 /// How often each root tells the leader that it is there.
-pub const ROOT_HEARTBEAT: Millis = 150;
+pub const ROOT_TO_LEADER_HEARTBEAT: Millis = 150;
 /// A root that the leader has not heard for this long has its hubs switched to their standby links. It is as long as
 /// the leader itself may be silent before an election.
 pub(crate) const ROOT_SILENCE: Millis = 900;

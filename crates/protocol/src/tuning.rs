@@ -11,7 +11,7 @@ pub struct Tuning {
     pub beat: Millis,
     /// A hub answers a depot once in this many beats. The root finds a failed hub by itself, so this matters only
     /// when a depot's standby hubs have failed too.
-    pub pulse_beats: i64,
+    pub beats_per_heartbeat: i64,
     /// How many idle links a depot keeps, to hubs that it could be moved to.
     pub standbys: u8,
     /// The limit on ingress, in millionths of raw volume.
@@ -40,7 +40,7 @@ impl Default for Tuning {
     fn default() -> Tuning {
         Tuning {
             beat: 2000,
-            pulse_beats: 2,
+            beats_per_heartbeat: 2,
             standbys: 2,
             limit_ppm: 20_000,
             predict: true,
@@ -55,7 +55,7 @@ impl Default for Tuning {
 pub struct TuningError(String);
 
 const BEATS: RangeInclusive<Millis> = 500..=4000;
-const PULSES: RangeInclusive<i64> = 1..=4;
+const HEARTBEATS: RangeInclusive<i64> = 1..=4;
 const MOST_STANDBYS: u8 = 4;
 const SETTINGS: &str = "beat=500..4000 (ms), pulse=1..4 (beats), standbys=0..4, limit=0.1..100 (percent of raw), \
                         predict=true|false, split=everything|exact|even|adaptive, lend=0..100 (percent)";
@@ -69,7 +69,7 @@ impl Tuning {
         let mut apply = || {
             match setting.split_once('=')? {
                 ("beat", value) => self.beat = within(value, *BEATS.start(), *BEATS.end())?,
-                ("pulse", value) => self.pulse_beats = within(value, *PULSES.start(), *PULSES.end())?,
+                ("pulse", value) => self.beats_per_heartbeat = within(value, *HEARTBEATS.start(), *HEARTBEATS.end())?,
                 ("standbys", value) => self.standbys = within(value, 0, MOST_STANDBYS)?,
                 ("limit", value) => self.limit_ppm = (within(value, 0.1, 100.0)? * 10_000.0_f64) as u64,
                 ("predict", value) => self.predict = value.parse().ok()?,
@@ -88,13 +88,13 @@ impl Tuning {
     /// Whether every number is one that [`Tuning::set`] allows.
     pub(crate) fn is_valid(self) -> bool {
         BEATS.contains(&self.beat)
-            && PULSES.contains(&self.pulse_beats)
+            && HEARTBEATS.contains(&self.beats_per_heartbeat)
             && self.lend_percent <= 100
             && self.standbys <= MOST_STANDBYS
     }
 
-    pub(crate) fn pulse(self) -> Millis {
-        self.beat * self.pulse_beats
+    pub(crate) fn heartbeat(self) -> Millis {
+        self.beat * self.beats_per_heartbeat
     }
 
     pub(crate) fn uses_allowance(self) -> bool {
@@ -104,21 +104,21 @@ impl Tuning {
     /// Whether a hub lends out part of its grant for such a cell. Depots' sums can differ in sign, and then fractions
     /// of them do not add up to a fraction of the whole.
     pub(crate) fn lends_grants(self, rule: Rule) -> bool {
-        !self.is_direct(rule) && (rule.scale != Scale::Relative || rule.fold.is_extreme())
+        !self.is_per_depot(rule) && (rule.scale != Scale::Relative || rule.fold.is_extreme())
     }
 
     pub(crate) fn predicts(self, rule: Rule) -> bool {
         self.predict && rule.every.is_some() && !rule.fold.is_extreme()
     }
 
-    /// The slice that a measure has without borrowing. Nobody above needs any of a direct one's allowance.
+    /// The slice that a measure has without borrowing. Nobody above needs any of a per-depot one's allowance.
     pub(crate) fn own_slice(self, measure: &Measure) -> Allowance {
-        if self.is_direct(measure.rule) { measure.tightest } else { 0 }
+        if self.is_per_depot(measure.rule) { measure.tightest } else { 0 }
     }
 
     /// Whether the root keeps each depot's part of such a cell, rather than each cohort's. A maximum over `latest` cannot
     /// be subtracted, so a depot that left a cohort would leave its row unprovable.
-    pub(crate) fn is_direct(self, rule: Rule) -> bool {
+    pub(crate) fn is_per_depot(self, rule: Rule) -> bool {
         rule.every.is_none() && rule.fold.is_extreme()
     }
 }

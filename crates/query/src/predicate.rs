@@ -62,15 +62,17 @@ impl Predicate {
     pub(crate) fn range(column: Number, from: i64, to: i64) -> Predicate {
         let from = from.max(-MAX_VALUE);
         match column {
-            Number::Value => Predicate(Steps::pulse(-MAX_VALUE, from, to, |it| Steps::flat(Term::value_if(it))).into()),
-            Number::Previous => Predicate(Steps::flat(Steps::pulse(NULL, from, to, Term::value_if)).into()),
+            Number::Value => {
+                Predicate(Steps::heartbeat(-MAX_VALUE, from, to, |it| Steps::flat(Term::value_if(it))).into())
+            }
+            Number::Previous => Predicate(Steps::flat(Steps::heartbeat(NULL, from, to, Term::value_if)).into()),
         }
     }
 
     pub(crate) fn is_null(column: Number) -> Predicate {
         match column {
             Number::Value => Predicate::constant(false),
-            Number::Previous => Predicate(Steps::flat(Steps::pulse(NULL, NULL, NULL + 1, Term::value_if)).into()),
+            Number::Previous => Predicate(Steps::flat(Steps::heartbeat(NULL, NULL, NULL + 1, Term::value_if)).into()),
         }
     }
 
@@ -146,7 +148,7 @@ impl<T: PartialEq> Steps<T> {
     }
 
     /// `level(true)` over `from..to` and `level(false)` elsewhere, in a domain that starts at `least`.
-    fn pulse(least: i64, from: i64, to: i64, level: impl Fn(bool) -> T) -> Steps<T> {
+    fn heartbeat(least: i64, from: i64, to: i64, level: impl Fn(bool) -> T) -> Steps<T> {
         let at = |x| level((from..to).contains(&x));
         Steps::sample(at(least), [from, to].into_iter().filter(|&x| least < x && x <= MAX_VALUE).collect(), at)
     }

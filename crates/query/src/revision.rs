@@ -1,6 +1,6 @@
 //! Brings a layout up to date with a change of queries, without compiling the queries that stay.
 //!
-//! The result must be exactly what compiling everything would give, since a root that restarts does that, and a charter
+//! The result must be exactly what compiling everything would give, since a root that restarts does that, and a config
 //! is named by its content. It is, because a layout's order depends only on what is in it: measures go by their first
 //! feeds, and predicates by their first use.
 

@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use fastrand::Rng;
 use tiertrack_protocol::answers::Answers;
 use tiertrack_protocol::root::{Applied, Command, Forward, Selection, Sequencer, Sessions, State};
-use tiertrack_protocol::timing::ROOT_HEARTBEAT;
+use tiertrack_protocol::timing::ROOT_TO_LEADER_HEARTBEAT;
 use tiertrack_protocol::{Effects, Now, SteadyClock, Voter};
 use tiertrack_query::{Millis, Time};
 
@@ -134,7 +134,7 @@ impl ControlRoom {
         let root = &mut self.roots[leader];
         let now = root.now(at);
         let commands = if sequencer.due_at() <= now.mono { sequencer.tick(now) } else { Vec::new() };
-        self.heartbeat_at = root.clock.instant_of(sequencer.due_at(), at).clamp(at + 1, at + ROOT_HEARTBEAT);
+        self.heartbeat_at = root.clock.instant_of(sequencer.due_at(), at).clamp(at + 1, at + ROOT_TO_LEADER_HEARTBEAT);
         commands.into_iter().for_each(|command| self.propose(at, command, None));
         effects
     }
@@ -247,7 +247,7 @@ impl ControlRoom {
             restored.apply(postcard::from_bytes(command)?);
         }
         let (all, time) = (Selection { from: Some(0), ..Selection::default() }, self.time(at));
-        let answers = |state: &State| state.sight(&all, time, &[]).map(|sight| sight.answers());
+        let answers = |state: &State| state.read_snapshot(&all, time, &[]).map(|snapshot| snapshot.answers());
         ensure!(answers(&restored) == answers(&self.state), "a restored root answers differently: at {time}");
         ensure!(restored.snapshot() == self.state.snapshot(), "a restored root's state differs: at {time}");
         ensure!(restored.digest()() == self.state.digest()(), "a restored root's digest differs: at {time}");
@@ -256,9 +256,9 @@ impl ControlRoom {
     }
 
     /// Call while no root is running.
-    pub fn restore(&mut self, backup: &[u8], lineage: u64) -> Result<()> {
+    pub fn restore(&mut self, backup: &[u8], restore_id: u64) -> Result<()> {
         self.state = State::restore(backup)?;
-        self.state.branch(lineage);
+        self.state.branch(restore_id);
         (self.snapshot, self.journal, self.proposed) = (self.state.snapshot(), Vec::new(), VecDeque::new());
         Ok(())
     }
@@ -280,6 +280,6 @@ impl ControlRoom {
         let root = &mut self.roots[self.leader.unwrap_or(0)];
         let (now, time) = (root.now(at), root.time(at));
         let clock = self.sequencer.as_ref().map(|leader| leader.clock(now)).unwrap_or_default();
-        Ok(self.state.sight(&Selection { from, ..Selection::default() }, time, &[clock])?.answers())
+        Ok(self.state.read_snapshot(&Selection { from, ..Selection::default() }, time, &[clock])?.answers())
     }
 }

@@ -196,7 +196,7 @@ impl Watch {
         seen.settled |= row.settled && least.is_some();
         self.check_value(row, tally.result(self.question.aggregate), seen.settled || row.settled)?;
         self.seen.insert((group, row.window), seen);
-        if scene.must_be_current && !self.is_scarred(group, row.window, scene) {
+        if scene.must_be_current && !self.has_unknown_part(group, row.window, scene) {
             ensure!(least.is_none_or(|least| scene.time - least <= 10_000), "a row is not current: at {}", scene.time);
             let is_due = end.is_some_and(|end| scene.time - end > 10_000);
             ensure!(row.settled || !is_due, "an ended window has not settled: at {}", scene.time);
@@ -259,7 +259,7 @@ impl Watch {
     }
 
     /// "Windows that were open at `reset_at` stay within bound and may never settle." A retirement ends a log too.
-    fn is_scarred(&self, group: usize, window: Option<Time>, scene: &Scene) -> bool {
+    fn has_unknown_part(&self, group: usize, window: Option<Time>, scene: &Scene) -> bool {
         let Some((start, every)) = window.zip(self.question.every) else { return false };
         let was_open = |(at, newest): (Time, Time)| at < start + every && start <= at.max(newest);
         self.groups[group].members.iter().any(|&(depot, _)| {

@@ -185,7 +185,7 @@ fn states(world: &World) -> Vec<(String, String)> {
 }
 
 fn check(name: &str) {
-    let path = format!("{}/scripts/{name}", env!("CARGO_MANIFEST_DIR"));
+    let path = format!("{}/../protocol/scripts/{name}", env!("CARGO_MANIFEST_DIR"));
     goldenscript::run(&mut Script::default(), path).unwrap();
 }
 

@@ -97,7 +97,7 @@ impl Site {
         let log_time = depot.status(now).log_time;
         ensure!(!is_years_out(log_time, at), "log time has followed a wrong clock: to {log_time}");
         let clock = if (now.wall - log_time).abs() > 7 * DAY { log_time } else { now.wall };
-        let known = depot.charter().map_or(0, |charter| charter.layout.sensors.len());
+        let known = depot.config().map_or(0, |config| config.layout.sensors.len());
         let sensors = &|sensor: usize| sensor >= known || entry.retired || entry.sensors[sensor].retired;
         truth.receipt(&batch, &receipt, boot, at, Excuses { sensors, clock, has_gaps: !depot.log().gaps().is_empty() })
     }

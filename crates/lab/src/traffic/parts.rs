@@ -46,7 +46,7 @@ impl Dissect for HubToRoot {
     const FIELDS: &'static [Field<Self>] = &[
         field!("cursors", report => report.members.iter_mut().for_each(|member| member.cursor = Cursor::START)),
         field!("ages", report => report.members.iter_mut().for_each(|member| member.age = 0)),
-        field!("extremes", report => report.members.iter_mut().for_each(|member| member.direct.clear())),
+        field!("extremes", report => report.members.iter_mut().for_each(|member| member.per_depot.clear())),
         field!("changes, latest", report => report.changes.retain(|change| change.0.window.is_some())),
         field!("changes, windows", report => report.changes.retain(|change| change.0.window.is_none())),
         field!("entries", report => report.entries.clear()),

@@ -24,9 +24,9 @@ struct Task {
 }
 
 #[derive(Default)]
-pub(super) struct Witness(VecDeque<Task>);
+pub(super) struct DrillDown(VecDeque<Task>);
 
-impl Witness {
+impl DrillDown {
     pub fn ask(&mut self, id: u64, question: Question) {
         if self.0.len() < MOST_WAITING {
             self.0.push_back(Task { id, question, read_to: None, samples: BTreeMap::new() });

@@ -77,7 +77,7 @@ impl Spread {
 impl<L: Log> Depot<L> {
     /// Why it takes no readings at all for now, if it does not.
     pub fn check_ready(&self) -> Result<(), IntakeError> {
-        if self.charter().is_some_and(|charter| charter.is_retired()) {
+        if self.config().is_some_and(|config| config.is_retired()) {
             return Err(IntakeError::Retired);
         }
         match (self.is_admitted(), self.clock.is_set()) {
@@ -106,7 +106,7 @@ impl<L: Log> Depot<L> {
         let clock = self.clock.at(now);
         let (mut receipt, mut fresh) = (Receipt::default(), Vec::new());
         let (mut last_in_batch, mut in_batch) = (HashMap::new(), HashSet::new());
-        let mut spread = Spread::new(&note.charter.layout);
+        let mut spread = Spread::new(&note.config.layout);
 
         for (index, item) in batch.into_iter().enumerate() {
             let named = item.and_then(|Incoming { sensor, time, value }| match self.sensor(sensor) {

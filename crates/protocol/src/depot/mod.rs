@@ -4,6 +4,7 @@
 //! and the depot recomputes its state there from the log. That is why replay cannot overlap what was already counted.
 
 mod counted;
+mod drill_down;
 mod intake;
 mod numbering;
 mod parents;
@@ -11,7 +12,6 @@ mod retirement;
 mod session;
 mod snapshots;
 mod suspicion;
-mod witness;
 
 use std::io;
 use std::sync::Arc;
@@ -28,8 +28,8 @@ use self::snapshots::Snapshots;
 use self::suspicion::Suspicion;
 use crate::clock::{LogClock, PeerClock};
 use crate::io::Outbox;
-use crate::message::{DepotToHub, HubPulse, HubToDepot, Need, ProcessId, Welcome};
-use crate::{Charter, Conn, Cursor, Effects, Event, Horizon, Leeway, Now, Route, validate};
+use crate::message::{DepotToHub, HubHeartbeat, HubToDepot, Need, ProcessId, Welcome};
+use crate::{Conn, Cursor, DepotConfig, Effects, Event, FreshnessLimit, Horizon, Now, Route, validate};
 
 /// A depot may report coverage this far past its last write, and after a restart logs nothing within it. With a batch
 /// every second, sealing then needs no write of its own.
@@ -63,17 +63,17 @@ pub struct Config {
 
 /// What a depot remembers from the root, so that it can log while cut off.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Note {
-    charter: Arc<Charter>,
+struct SavedConfig {
+    config: Arc<DepotConfig>,
     floor: Floor,
-    lineage: u64,
-    /// The log's sensors in order, or none if they are just the charter's.
+    restore_id: u64,
+    /// The log's sensors in order, or none if they are just the config's.
     names: Vec<String>,
 }
 
-impl Note {
+impl SavedConfig {
     fn numbering(&self) -> io::Result<Numbering> {
-        Numbering::new(&self.charter.layout, self.names.iter())
+        Numbering::new(&self.config.layout, self.names.iter())
     }
 }
 
@@ -96,7 +96,7 @@ pub struct Depot<L> {
     retention: Millis,
     longest_for: Millis,
     /// `None` until the root has been reached.
-    note: Option<Note>,
+    note: Option<SavedConfig>,
     numbering: Arc<Numbering>,
     clock: LogClock,
     /// Nothing more may be logged at or before this.
@@ -127,7 +127,7 @@ impl<L: Log> Depot<L> {
     pub fn new(config: Config, log: L, now: Now) -> io::Result<Depot<L>> {
         // A note without a log is what is left of a lost disk.
         let note = log.note().filter(|_| log.last_time().is_some()).map(read_note).transpose()?;
-        let numbering = note.as_ref().map(Note::numbering).transpose()?.unwrap_or_default();
+        let numbering = note.as_ref().map(SavedConfig::numbering).transpose()?.unwrap_or_default();
         Ok(Depot {
             boot: config.boot,
             retention: config.retention,
@@ -163,7 +163,7 @@ impl<L: Log> Depot<L> {
         if self.clock.is_tentative() { CLOCK_WAIT } else { (self.sealed - self.clock.at(now)).clamp(0, LEASE) }
     }
 
-    /// Whether it has a charter. An empty depot has none until it has reached the root.
+    /// Whether it has a config. An empty depot has none until it has reached the root.
     pub fn is_admitted(&self) -> bool {
         self.note.is_some()
     }
@@ -173,11 +173,11 @@ impl<L: Log> Depot<L> {
         self.is_copy
     }
 
-    pub fn charter(&self) -> Option<&Arc<Charter>> {
-        self.note.as_ref().map(|note| &note.charter)
+    pub fn config(&self) -> Option<&Arc<DepotConfig>> {
+        self.note.as_ref().map(|note| &note.config)
     }
 
-    /// The charter's layout, with sensors numbered as they are in the log.
+    /// The config's layout, with sensors numbered as they are in the log.
     pub fn layout(&self) -> Option<&Arc<Layout>> {
         self.is_admitted().then_some(&self.numbering.layout)
     }
@@ -213,25 +213,25 @@ impl<L: Log> Depot<L> {
             self.fault = Some(error.to_string());
             self.parents.give_up(now.mono, &mut self.out);
         }
-        self.testify(now.mono);
+        self.answer_inquiry(now.mono);
         if let Err(error) = self.snapshots.save_if_due(&mut self.log, self.confirmed) {
             tracing::warn!(%error, "cannot save the totals of open windows");
         }
         self.trim_if_due(now);
-        let charter = self.charter().map(|charter| charter.digest);
-        let dial_at = self.parents.tend(now.mono, charter, &mut self.out);
+        let config = self.config().map(|config| config.digest);
+        let dial_at = self.parents.tend(now.mono, config, &mut self.out);
         self.session.take_if(|session| Some(session.conn) != self.parents.active());
-        let work_at = |session: &Session| session.witness.is_busy().then_some(now.mono).or(session.due_at(now.mono));
+        let work_at = |session: &Session| session.drill_down.is_busy().then_some(now.mono).or(session.due_at(now.mono));
         let report_at = self.session.as_ref().and_then(work_at);
         self.out.finish(dial_at.min(report_at.unwrap_or(Millis::MAX)).max(now.mono + 1))
     }
 
     fn handle(&mut self, now: Now, event: Event) -> io::Result<()> {
-        let charter = self.charter().map(|charter| charter.digest);
+        let config = self.config().map(|config| config.digest);
         match event {
             Event::Tick => {}
             Event::Accepted(conn, _) => self.out.close(conn),
-            Event::Connected(conn) => self.parents.connected(now.mono, conn, charter, &mut self.out),
+            Event::Connected(conn) => self.parents.connected(now.mono, conn, config, &mut self.out),
             Event::Reached(conn) => self.parents.reached(conn, &mut self.out),
             Event::Closed(conn) => self.parents.closed(conn),
             Event::Received(conn, bytes) => {
@@ -254,9 +254,9 @@ impl<L: Log> Depot<L> {
     fn hear(&mut self, now: Now, conn: Conn, message: HubToDepot) -> io::Result<()> {
         match message {
             HubToDepot::Welcome(welcome) => self.welcomed(now, conn, *welcome)?,
-            HubToDepot::Pulse(pulse) => {
-                self.pulsed(now, conn, pulse);
-                if let Err(error) = self.lower_floor(conn, pulse) {
+            HubToDepot::Heartbeat(heartbeat) => {
+                self.on_heartbeat(now, conn, heartbeat);
+                if let Err(error) = self.lower_floor(conn, heartbeat) {
                     tracing::error!(%error, "cannot save the root's floor");
                 }
             }
@@ -266,7 +266,7 @@ impl<L: Log> Depot<L> {
                 }
             }
             HubToDepot::Hurry => self.session.iter_mut().filter(|s| s.conn == conn).for_each(|s| s.hurry(now.mono)),
-            HubToDepot::Ask { id, question } => self.session.iter_mut().for_each(|s| s.witness.ask(id, question)),
+            HubToDepot::Ask { id, question } => self.session.iter_mut().for_each(|s| s.drill_down.ask(id, question)),
             // Word from one hub may be older than a welcome from another.
             HubToDepot::Copy if self.session.is_some() => {}
             HubToDepot::Copy => {
@@ -279,15 +279,15 @@ impl<L: Log> Depot<L> {
             HubToDepot::Retired => self.retire(conn)?,
             HubToDepot::Call if self.parents.active() == Some(conn) => {}
             HubToDepot::Call => {
-                let charter = self.charter().map(|charter| charter.digest);
+                let config = self.config().map(|config| config.digest);
                 let can_come = self.session.as_ref().is_some_and(|session| !session.is_held_up);
-                let need = self.parents.need(now.mono, charter);
-                let need = if need == Need::Standby && can_come { Need::Called(charter) } else { need };
+                let need = self.parents.need(now.mono, config);
+                let need = if need == Need::Standby && can_come { Need::Called(config) } else { need };
                 self.parents.ping(now.mono, conn, need, &mut self.out);
             }
             HubToDepot::CheckLinks(home) => self.parents.check_links(now.mono, home.as_ref(), &mut self.out),
             HubToDepot::Released if self.parents.active() == Some(conn) => {
-                let need = Need::Seeking(self.charter().map(|charter| charter.digest));
+                let need = Need::Seeking(self.config().map(|config| config.digest));
                 self.parents.ping(now.mono, conn, need, &mut self.out);
                 self.session = None;
             }
@@ -296,36 +296,36 @@ impl<L: Log> Depot<L> {
         Ok(())
     }
 
-    fn pulsed(&mut self, now: Now, conn: Conn, pulse: HubPulse) {
-        self.parents.pulsed(now.mono, conn, pulse);
-        self.set_clock(now, pulse);
+    fn on_heartbeat(&mut self, now: Now, conn: Conn, heartbeat: HubHeartbeat) {
+        self.parents.on_heartbeat(now.mono, conn, heartbeat);
+        self.set_clock(now, heartbeat);
         if let Some(session) = self.session.as_mut().filter(|session| session.conn == conn) {
-            session.pulsed(now.mono, pulse);
-            self.confirmed = self.confirmed.max(pulse.confirmed.min(self.sealed));
+            session.on_heartbeat(now.mono, heartbeat);
+            self.confirmed = self.confirmed.max(heartbeat.confirmed.min(self.sealed));
             self.snapshots.forget_before(self.confirmed);
-            if let Some(offset) = pulse.wall_offset {
+            if let Some(offset) = heartbeat.wall_offset {
                 self.root_time = session.hub_clock().at(now.mono).saturating_add(offset);
                 self.clock.steer(now, self.root_time);
             }
-        } else if let Some(offset) = pulse.wall_offset.filter(|_| self.session.is_none() && !pulse.adrift) {
+        } else if let Some(offset) = heartbeat.wall_offset.filter(|_| self.session.is_none() && !heartbeat.no_root) {
             // A wait for a welcome counts towards the time that the root must insist, or the two would add up.
-            self.clock.steer(now, pulse.clock.saturating_add(offset));
+            self.clock.steer(now, heartbeat.clock.saturating_add(offset));
         }
     }
 
-    fn set_clock(&mut self, now: Now, pulse: HubPulse) {
-        if let Some(offset) = pulse.wall_offset {
-            self.clock.set(now, pulse.clock.saturating_add(offset));
+    fn set_clock(&mut self, now: Now, heartbeat: HubHeartbeat) {
+        if let Some(offset) = heartbeat.wall_offset {
+            self.clock.set(now, heartbeat.clock.saturating_add(offset));
         }
     }
 
     /// A welcome can only raise the floor, since it may be from a hub that is out of date. But once the root has confirmed a
     /// report of this session, the session's floor is the root's. That undoes a false one.
-    fn lower_floor(&mut self, conn: Conn, pulse: HubPulse) -> io::Result<()> {
+    fn lower_floor(&mut self, conn: Conn, heartbeat: HubHeartbeat) -> io::Result<()> {
         let floor =
-            self.session.as_ref().filter(|it| it.conn == conn).and_then(|it| it.confirmed_floor(pulse.confirmed));
+            self.session.as_ref().filter(|it| it.conn == conn).and_then(|it| it.confirmed_floor(heartbeat.confirmed));
         match floor.zip(self.note.as_ref()).filter(|(floor, note)| *floor != note.floor) {
-            Some((floor, note)) => self.save_note(note.charter.clone(), floor, note.lineage),
+            Some((floor, note)) => self.save_note(note.config.clone(), floor, note.restore_id),
             None => Ok(()),
         }
     }
@@ -334,19 +334,19 @@ impl<L: Log> Depot<L> {
     fn is_forgotten_copy(&self, now: Now, welcome: &Welcome) -> bool {
         self.is_copy
             && now.mono - self.refused_at < COPY_STAYS_OUT
-            && self.note.as_ref().is_some_and(|note| note.lineage != welcome.lineage)
+            && self.note.as_ref().is_some_and(|note| note.restore_id != welcome.restore_id)
     }
 
     fn welcomed(&mut self, now: Now, conn: Conn, welcome: Welcome) -> io::Result<()> {
-        self.parents.pulsed(now.mono, conn, welcome.pulse);
+        self.parents.on_heartbeat(now.mono, conn, welcome.heartbeat);
         let Some((hub, is_timely)) = self.parents.clock(conn) else { return Ok(()) };
-        let own = self.charter().cloned();
-        let sent = self.parents.charter(conn, &welcome);
-        let Some(charter) = sent.or(own.clone().filter(|own| own.digest == welcome.digest)) else {
+        let own = self.config().cloned();
+        let sent = self.parents.config(conn, &welcome);
+        let Some(config) = sent.or(own.clone().filter(|own| own.digest == welcome.digest)) else {
             self.parents.ping(now.mono, conn, Need::Called(own.map(|own| own.digest)), &mut self.out);
             return Ok(());
         };
-        if self.suspects(now, conn, &welcome, &charter) || self.is_forgotten_copy(now, &welcome) {
+        if self.suspects(now, conn, &welcome, &config) || self.is_forgotten_copy(now, &welcome) {
             self.parents.hang_up(now.mono, conn, &mut self.out);
             return Ok(());
         }
@@ -356,7 +356,7 @@ impl<L: Log> Depot<L> {
         self.is_copy = false;
         // Restored roots cover less than they had confirmed.
         self.confirmed = self.confirmed.min(cursor.time);
-        let numbering = Arc::new(self.renumber(&charter.layout)?);
+        let numbering = Arc::new(self.renumber(&config.layout)?);
         let resumed = loop {
             match self.resume(conn, hub, &welcome, numbering.clone()) {
                 Err(error) if is_gone(&error) => break None,
@@ -372,13 +372,13 @@ impl<L: Log> Depot<L> {
         let is_final = intact || welcome.frozen;
         self.doubted = (!is_final).then_some(cursor.newest);
         if is_final {
-            self.set_clock(now, welcome.pulse);
+            self.set_clock(now, welcome.heartbeat);
             self.clock.reach(now, start.time);
             let floor = self.note.as_ref().map_or(start.floor, |note| Floor {
                 logged_at: note.floor.logged_at.max(start.floor.logged_at),
                 time: note.floor.time.max(start.floor.time),
             });
-            self.save_note(charter, floor, welcome.lineage)?;
+            self.save_note(config, floor, welcome.restore_id)?;
             let time = if self.log.last_time().is_some() { start.time } else { self.clock.at(now) - LEASE };
             self.seal(time.max(start.time).max(0))?;
         }
@@ -390,8 +390,8 @@ impl<L: Log> Depot<L> {
 
         self.session = Some(session);
         // A clock that waited out a pause would make a new report look old. The opening fetches a better one.
-        self.pulsed(now, conn, HubPulse { hold: welcome.pulse.hold || !is_timely, ..welcome.pulse });
-        // Only now, or the welcome's own pulse would pass for the answer to it.
+        self.on_heartbeat(now, conn, HubHeartbeat { hold: welcome.heartbeat.hold || !is_timely, ..welcome.heartbeat });
+        // Only now, or the welcome's own heartbeat would pass for the answer to it.
         self.parents.send(now.mono, conn, opening, &mut self.out);
         Ok(())
     }
@@ -475,7 +475,7 @@ impl<L: Log> Depot<L> {
     /// out the downtime, so that sensor could have been quiet for any length of time, and the depot cannot vouch for it.
     /// This ends when each sensor has spoken, or after 3 s.
     fn leans_on_earlier_boot(&self, time: Time) -> io::Result<bool> {
-        let recent = time - Leeway::QUIET..=self.inherited;
+        let recent = time - FreshnessLimit::QUIET..=self.inherited;
         if recent.is_empty() {
             return Ok(false);
         }
@@ -485,9 +485,9 @@ impl<L: Log> Depot<L> {
         }
     }
 
-    fn testify(&mut self, mono: Millis) {
+    fn answer_inquiry(&mut self, mono: Millis) {
         let Some(session) = &mut self.session else { return };
-        match session.testify(&self.log) {
+        match session.answer_inquiry(&self.log) {
             Ok(Some(answer)) => self.parents.send(mono, session.conn, answer, &mut self.out),
             Ok(None) => {}
             Err(error) => self.note_failure(&error, "cannot answer a question"),
@@ -504,16 +504,17 @@ impl<L: Log> Depot<L> {
     }
 
     fn renumber(&self, layout: &Arc<Layout>) -> io::Result<Numbering> {
-        // A false charter may have used up the numbers. Those after the last sensor that has a reading are free.
+        // A false config may have used up the numbers. Those after the last sensor that has a reading are free.
         let in_use = self.log.tip().last.iter().rposition(Option::is_some).map_or(0, |last| last + 1);
         Numbering::new(layout, self.numbering.names())
             .or_else(|_| Numbering::new(layout, self.numbering.names().take(in_use)))
     }
 
-    fn save_note(&mut self, charter: Arc<Charter>, floor: Floor, lineage: u64) -> io::Result<()> {
-        let numbering = self.renumber(&charter.layout)?;
-        let differs = numbering.layout.sensors != charter.layout.sensors;
-        let note = Note { charter, floor, lineage, names: numbering.names().filter(|_| differs).cloned().collect() };
+    fn save_note(&mut self, config: Arc<DepotConfig>, floor: Floor, restore_id: u64) -> io::Result<()> {
+        let numbering = self.renumber(&config.layout)?;
+        let differs = numbering.layout.sensors != config.layout.sensors;
+        let note =
+            SavedConfig { config, floor, restore_id, names: numbering.names().filter(|_| differs).cloned().collect() };
         if self.note.as_ref() != Some(&note) {
             self.log.save_note(&postcard::to_stdvec(&(NOTE_VERSION, &note)).expect("a note can be serialised"))?;
             (self.note, self.numbering) = (Some(note), numbering.into());
@@ -548,7 +549,7 @@ pub fn layout_in_note(bytes: &[u8]) -> io::Result<Arc<Layout>> {
     Ok(read_note(bytes)?.numbering()?.layout)
 }
 
-fn read_note(bytes: &[u8]) -> io::Result<Note> {
+fn read_note(bytes: &[u8]) -> io::Result<SavedConfig> {
     let invalid = |message: String| io::Error::new(io::ErrorKind::InvalidData, message);
     let parse = |note: &[u8]| postcard::from_bytes(note).map_err(|e| invalid(format!("the log's note: {e}")));
     match bytes.split_first() {
@@ -568,8 +569,8 @@ mod tests {
 
     #[test]
     fn a_note_of_the_older_format_is_read() {
-        let (charter, floor) = (Arc::<Charter>::default(), Floor { logged_at: 5, time: 6 });
-        let bytes = postcard::to_stdvec(&(OLDER_NOTE_VERSION, &charter, floor, 7_u64)).unwrap();
-        assert_eq!(read_note(&bytes).unwrap(), Note { charter, floor, lineage: 7, names: vec![] });
+        let (config, floor) = (Arc::<DepotConfig>::default(), Floor { logged_at: 5, time: 6 });
+        let bytes = postcard::to_stdvec(&(OLDER_NOTE_VERSION, &config, floor, 7_u64)).unwrap();
+        assert_eq!(read_note(&bytes).unwrap(), SavedConfig { config, floor, restore_id: 7, names: vec![] });
     }
 }

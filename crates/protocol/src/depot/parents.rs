@@ -10,12 +10,12 @@ use tiertrack_query::Millis;
 
 use crate::clock::PeerClock;
 use crate::io::Outbox;
-use crate::message::{DepotToHub, Home, HubPulse, HubToDepot, Need, ProcessId, Welcome};
+use crate::message::{DepotToHub, Home, HubHeartbeat, HubToDepot, Need, ProcessId, Welcome};
 use crate::timing::{
     ANSWER, DIAL_EVERY, DIAL_LIFE, GIVE_UP, KEEPALIVE, LEADERLESS, PATIENT_DIALS, REDIAL_EVERY, TIMELY,
 };
 use crate::wire::{Decoder, Encoder};
-use crate::{Charter, Conn, Digest, Route, Tuning};
+use crate::{Conn, DepotConfig, Digest, Route, Tuning};
 
 /// A depot that has a hub looks no further down its list than this for standbys.
 const NEAREST: usize = 8;
@@ -31,7 +31,7 @@ enum Stage {
     Open,
 }
 
-struct Link {
+struct HubLink {
     /// An index into [`Parents::hubs`].
     hub: usize,
     stage: Stage,
@@ -41,15 +41,15 @@ struct Link {
     /// When the oldest unanswered question was sent, and how long an answer may take.
     asked_at: Option<Millis>,
     patience: Millis,
-    is_adrift: bool,
+    has_no_root: bool,
     /// What the hub was last told, and the last session that it offered.
     told: Need,
     session: u32,
-    /// A pulse may have waited out a pause, and would make reports look old. One that came promptly cannot have.
+    /// A heartbeat may have waited out a pause, and would make reports look old. One that came promptly cannot have.
     clock: Option<PeerClock>,
     is_timed: bool,
     /// The last one sent on this link.
-    charter: Option<Arc<Charter>>,
+    config: Option<Arc<DepotConfig>>,
     encoder: Encoder<DepotToHub>,
     decoder: Decoder<HubToDepot>,
 }
@@ -67,7 +67,7 @@ pub(super) struct Parents {
     tuning: Tuning,
     /// Home first, then the fallbacks in order.
     hubs: Vec<Hub>,
-    links: BTreeMap<Conn, Link>,
+    links: BTreeMap<Conn, HubLink>,
     active: Option<Conn>,
     /// While the depot is seeking: the next fallback to dial. And in any case, when the next dial to a fallback is due.
     turn: Option<usize>,
@@ -100,20 +100,20 @@ impl Parents {
         Some((link.clock?, link.is_timed))
     }
 
-    /// The charter that a welcome names, if it has come over this link.
-    pub fn charter(&mut self, conn: Conn, welcome: &Welcome) -> Option<Arc<Charter>> {
+    /// The config that a welcome names, if it has come over this link.
+    pub fn config(&mut self, conn: Conn, welcome: &Welcome) -> Option<Arc<DepotConfig>> {
         let link = self.links.get_mut(&conn)?;
-        (link.charter, link.session) = (welcome.charter.clone().or(link.charter.take()), welcome.session);
-        link.charter.clone().filter(|charter| charter.digest == welcome.digest)
+        (link.config, link.session) = (welcome.config.clone().or(link.config.take()), welcome.session);
+        link.config.clone().filter(|config| config.digest == welcome.digest)
     }
 
     pub fn send(&mut self, mono: Millis, conn: Conn, mut message: DepotToHub, out: &mut Outbox) {
         let Some(link) = self.links.get_mut(&conn) else { return };
         let is_question = match &mut message {
             DepotToHub::Report(report) => {
-                report.wants_pulse =
-                    report.behind || mono - link.heard_at >= self.tuning.pulse() - self.tuning.beat / 2;
-                report.wants_pulse
+                report.wants_heartbeat =
+                    report.behind || mono - link.heard_at >= self.tuning.heartbeat() - self.tuning.beat / 2;
+                report.wants_heartbeat
             }
             DepotToHub::Hello { need, .. } | DepotToHub::Ping { need, .. } => {
                 link.told = *need;
@@ -144,11 +144,11 @@ impl Parents {
         }
     }
 
-    pub fn pulsed(&mut self, mono: Millis, conn: Conn, pulse: HubPulse) {
+    pub fn on_heartbeat(&mut self, mono: Millis, conn: Conn, heartbeat: HubHeartbeat) {
         let Some(link) = self.links.get_mut(&conn) else { return };
-        link.clock.get_or_insert(PeerClock::new(pulse.clock, mono)).hear(pulse.clock, mono);
+        link.clock.get_or_insert(PeerClock::new(heartbeat.clock, mono)).hear(heartbeat.clock, mono);
         link.is_timed |= link.asked_at.take().is_some_and(|at| mono - at <= TIMELY);
-        (link.heard_at, link.is_adrift) = (mono, pulse.adrift);
+        (link.heard_at, link.has_no_root) = (mono, heartbeat.no_root);
     }
 
     pub fn reached(&mut self, conn: Conn, out: &mut Outbox) {
@@ -158,8 +158,8 @@ impl Parents {
         self.close_where(out, |_, other| other.hub == hub && other.stage == Stage::Dialling);
     }
 
-    /// `charter` is the one that the depot has.
-    pub fn connected(&mut self, mono: Millis, conn: Conn, charter: Option<Digest>, out: &mut Outbox) {
+    /// `config` is the one that the depot has.
+    pub fn connected(&mut self, mono: Millis, conn: Conn, config: Option<Digest>, out: &mut Outbox) {
         let Some(hub) = self.links.get(&conn).map(|link| link.hub) else { return };
         self.hubs[hub].not_before = mono + LEADERLESS;
         // A hub keeps only a depot's newest link, and the older one may have recovered since this was dialled.
@@ -167,14 +167,14 @@ impl Parents {
             return self.close_where(out, |other, _| other == conn);
         }
         self.close_where(out, |other, link| other != conn && link.hub == hub);
-        let need = self.need(mono, charter);
+        let need = self.need(mono, config);
         let link = self.links.get_mut(&conn).expect("it was not closed");
         (link.stage, link.heard_at) = (Stage::Open, mono);
         link.patience = (mono - link.dialled_at + DIAL_EVERY).clamp(ANSWER, GIVE_UP / 2);
         let (process, rank) = (self.process, hub.try_into().unwrap_or(u8::MAX));
         self.send(mono, conn, DepotToHub::Hello { process, serial: conn, rank, need }, out);
         if matches!(need, Need::Seeking(Some(_))) {
-            out.chase(conn);
+            out.send_tail_probe(conn);
         }
     }
 
@@ -207,11 +207,11 @@ impl Parents {
         if last == Some(conn) {
             return;
         }
-        tracing::info!(hub = self.active_hub(), new_charter = welcome.charter.is_some(), "welcomed");
+        tracing::info!(hub = self.active_hub(), new_config = welcome.config.is_some(), "welcomed");
         // The opening and the first report.
-        out.chase(conn);
+        out.send_tail_probe(conn);
         self.close_where(out, |_, link| link.stage == Stage::Dialling);
-        let is_expecting = |(&other, link): (&Conn, &Link)| {
+        let is_expecting = |(&other, link): (&Conn, &HubLink)| {
             (other != conn && (Some(other) == last || link.told != Need::Standby)).then_some(other)
         };
         for other in self.links.iter().filter_map(is_expecting).collect::<Vec<_>>() {
@@ -230,17 +230,17 @@ impl Parents {
         }
     }
 
-    pub fn need(&self, mono: Millis, charter: Option<Digest>) -> Need {
+    pub fn need(&self, mono: Millis, config: Option<Digest>) -> Need {
         let has_hub = self.active.is_some_and(|conn| self.links[&conn].works(mono));
-        if has_hub { Need::Standby } else { Need::Seeking(charter) }
+        if has_hub { Need::Standby } else { Need::Seeking(config) }
     }
 
     /// Asks, dials and closes whatever is due, and returns when to call again.
-    pub fn tend(&mut self, mono: Millis, charter: Option<Digest>, out: &mut Outbox) -> Millis {
+    pub fn tend(&mut self, mono: Millis, config: Option<Digest>, out: &mut Outbox) -> Millis {
         let active = self.active;
         self.close_where(out, |conn, link| link.expires_at(Some(conn) == active).is_some_and(|at| at <= mono));
 
-        let need = self.need(mono, charter);
+        let need = self.need(mono, config);
         let is_seeking = need != Need::Standby;
         let (mut wake_at, mut due) = (Millis::MAX, Vec::new());
         for (&conn, link) in self.links.iter().filter(|(_, link)| link.stage == Stage::Open) {
@@ -248,9 +248,9 @@ impl Parents {
             let ask_at = match link.asked_at {
                 _ if !is_active && is_seeking != was_seeking => mono,
                 Some(_) => continue,
-                None if is_active => link.heard_at + self.tuning.pulse() + self.tuning.beat / 2,
+                None if is_active => link.heard_at + self.tuning.heartbeat() + self.tuning.beat / 2,
                 None if !is_seeking => link.heard_at + KEEPALIVE,
-                None => link.heard_at + if link.is_adrift { 2 * REDIAL_EVERY } else { ANSWER },
+                None => link.heard_at + if link.has_no_root { 2 * REDIAL_EVERY } else { ANSWER },
             };
             if ask_at <= mono { due.push(conn) } else { wake_at = wake_at.min(ask_at) }
         }
@@ -288,7 +288,7 @@ impl Parents {
                 (self.turn, self.turn_at) = (Some(hub + 1), mono + DIAL_EVERY);
             }
         }
-        let mut reserve: Vec<_> = self.idle().filter(|(_, link)| link.is_adrift).map(|it| (it.1.hub, it.0)).collect();
+        let mut reserve: Vec<_> = self.idle().filter(|(_, link)| link.has_no_root).map(|it| (it.1.hub, it.0)).collect();
         reserve.sort_unstable();
         for (_, conn) in reserve.into_iter().skip(MOST_IN_RESERVE) {
             self.hang_up(mono, conn, out);
@@ -332,15 +332,15 @@ impl Parents {
 
     /// Whether a dial could find out anything that a link or a handshake in progress will not.
     fn may_dial(&self, mono: Millis, hub: usize) -> bool {
-        let is_shaking_hands = |link: &Link| link.stage == Stage::Handshaking && mono < link.dialled_at + DIAL_LIFE;
-        let is_enough = |link: &Link| link.hub == hub && (link.is_answering(mono) || is_shaking_hands(link));
+        let is_shaking_hands = |link: &HubLink| link.stage == Stage::Handshaking && mono < link.dialled_at + DIAL_LIFE;
+        let is_enough = |link: &HubLink| link.hub == hub && (link.is_answering(mono) || is_shaking_hands(link));
         mono >= self.hubs[hub].not_before && !self.links.values().any(is_enough)
     }
 
     fn dial(&mut self, mono: Millis, hub: usize, out: &mut Outbox) {
         tracing::debug!(hub = self.hubs[hub].route.name, "dialling");
         (self.hubs[hub].dialled_at, self.hubs[hub].dials) = (mono, self.hubs[hub].dials + 1);
-        let link = Link {
+        let link = HubLink {
             hub,
             stage: Stage::Dialling,
             is_patient: self.hubs[hub].dials.is_multiple_of(PATIENT_DIALS),
@@ -348,12 +348,12 @@ impl Parents {
             heard_at: mono,
             asked_at: None,
             patience: ANSWER,
-            is_adrift: false,
+            has_no_root: false,
             told: Need::Standby,
             session: 0,
             clock: None,
             is_timed: false,
-            charter: None,
+            config: None,
             encoder: Encoder::default(),
             decoder: Decoder::default(),
         };
@@ -377,12 +377,12 @@ impl Parents {
         }
     }
 
-    fn idle(&self) -> impl Iterator<Item = (Conn, &Link)> {
+    fn idle(&self) -> impl Iterator<Item = (Conn, &HubLink)> {
         let open = self.links.iter().filter(|(_, link)| link.stage == Stage::Open);
         open.map(|(&conn, link)| (conn, link)).filter(|(conn, _)| Some(*conn) != self.active)
     }
 
-    fn close_where(&mut self, out: &mut Outbox, unwanted: impl Fn(Conn, &Link) -> bool) {
+    fn close_where(&mut self, out: &mut Outbox, unwanted: impl Fn(Conn, &HubLink) -> bool) {
         for (conn, _) in self.links.extract_if(.., |&conn, link| unwanted(conn, link)) {
             self.active.take_if(|active| *active == conn);
             out.close(conn);
@@ -396,13 +396,13 @@ impl Hub {
     }
 }
 
-impl Link {
+impl HubLink {
     fn is_answering(&self, mono: Millis) -> bool {
         self.stage == Stage::Open && self.asked_at.is_none_or(|at| mono < at + self.patience)
     }
 
     fn works(&self, mono: Millis) -> bool {
-        self.is_answering(mono) && !self.is_adrift
+        self.is_answering(mono) && !self.has_no_root
     }
 
     /// The active link has longer, since the depot may have spent that time reading its log before it asked.

@@ -9,13 +9,13 @@ use std::sync::Arc;
 use tiertrack_query::{Allowance, Evaluator, Floor, Log, MeasureNo, Millis, SensorNo, Time};
 
 use super::counted::Counted;
+use super::drill_down::DrillDown;
 use super::numbering::Numbering;
-use super::witness::Witness;
 use crate::clock::PeerClock;
-use crate::message::{DepotReport, DepotToHub, HubPulse, Welcome};
+use crate::intervals::merge_into;
+use crate::message::{DepotReport, DepotToHub, HubHeartbeat, Welcome};
 use crate::timing::LONG_BACKLOG;
-use crate::tracks::merge_into;
-use crate::{Conn, Cursor, Leeway, Silence, Silent, Tracks, Tuning};
+use crate::{Conn, Cursor, FreshnessLimit, Intervals, Silence, Silent, Tuning};
 
 /// How soon to look again, when a report cannot yet be vouched for.
 const POSTPONE: Millis = 100;
@@ -36,7 +36,7 @@ pub(super) struct Session {
     pub cursor: Cursor,
     pub evaluator: Evaluator,
     /// The hub's copies.
-    tracks: Tracks<MeasureNo>,
+    intervals: Intervals<MeasureNo>,
     silent: Silent,
     loan: u32,
     slices: Vec<Allowance>,
@@ -46,7 +46,7 @@ pub(super) struct Session {
     has_reported: bool,
     /// It is catching up or cannot seal its log, so it would be no more current at another hub.
     pub is_held_up: bool,
-    pub witness: Witness,
+    pub drill_down: DrillDown,
 }
 
 impl Session {
@@ -61,10 +61,10 @@ impl Session {
         let layout = &numbering.layout;
         // The root may subtract these from another hub's part, so they must be just what went into that.
         let (cursor, mut values) = (welcome.cursor, evaluator.opened_under(log, welcome.cursor.version)?);
-        let is_direct =
-            |no: MeasureNo| layout.measures.get(no as usize).is_some_and(|m| welcome.tuning.is_direct(m.rule));
-        values.retain(|key, _| !is_direct(key.id));
-        let direct = welcome.direct.iter().filter(|(key, _)| is_direct(key.id));
+        let is_per_depot =
+            |no: MeasureNo| layout.measures.get(no as usize).is_some_and(|m| welcome.tuning.is_per_depot(m.rule));
+        values.retain(|key, _| !is_per_depot(key.id));
+        let per_depot = welcome.per_depot.iter().filter(|(key, _)| is_per_depot(key.id));
         let silent = silent(&numbering, &evaluator);
         let session = Session {
             conn,
@@ -72,15 +72,15 @@ impl Session {
             hub,
             opened_at: cursor.time,
             cursor,
-            tracks: values.iter().chain(direct).map(|(&key, &span)| (key, span)).collect(),
+            intervals: values.iter().chain(per_depot).map(|(&key, &span)| (key, span)).collect(),
             silent: silent.clone(),
             loan: 0,
             slices: layout.measures.iter().map(|measure| welcome.tuning.own_slice(measure)).collect(),
-            next_beat: welcome.pulse.clock,
+            next_beat: welcome.heartbeat.clock,
             hold: false,
             has_reported: false,
             is_held_up: false,
-            witness: Witness::default(),
+            drill_down: DrillDown::default(),
             numbering,
             evaluator,
         };
@@ -91,9 +91,9 @@ impl Session {
         self.hub
     }
 
-    pub fn pulsed(&mut self, mono: Millis, pulse: HubPulse) {
-        self.hub.hear(pulse.clock, mono);
-        self.hold = pulse.hold;
+    pub fn on_heartbeat(&mut self, mono: Millis, heartbeat: HubHeartbeat) {
+        self.hub.hear(heartbeat.clock, mono);
+        self.hold = heartbeat.hold;
     }
 
     pub fn borrow(&mut self, number: u32, slices: &[(MeasureNo, Allowance)]) {
@@ -105,8 +105,8 @@ impl Session {
         }
     }
 
-    pub fn testify(&mut self, log: &dyn Log) -> io::Result<Option<DepotToHub>> {
-        self.witness.work(log, &self.numbering, &self.evaluator)
+    pub fn answer_inquiry(&mut self, log: &dyn Log) -> io::Result<Option<DepotToHub>> {
+        self.drill_down.work(log, &self.numbering, &self.evaluator)
     }
 
     /// Tries again shortly.
@@ -129,10 +129,10 @@ impl Session {
             return log_time.max(self.cursor.time + 1);
         }
         let regular = self.cursor.time + self.tuning.beat;
-        if (log_time - Leeway::ROUNDING..=log_time).contains(&regular) {
+        if (log_time - FreshnessLimit::ROUNDING..=log_time).contains(&regular) {
             return regular;
         }
-        (log_time - Leeway::ROUNDING / 4).max(self.cursor.time + 1)
+        (log_time - FreshnessLimit::ROUNDING / 4).max(self.cursor.time + 1)
     }
 
     pub fn reported(&self) -> Time {
@@ -180,7 +180,7 @@ impl Session {
             mark: Some(disk.tip_at(time)?.mark),
             floor: old.floor,
             losses: log.losses_at(time),
-            leeway: Leeway::of(
+            freshness: FreshnessLimit::of(
                 lasts(&self.numbering, &self.evaluator).filter_map(|(_, last)| Some(time - last.since?)),
             ),
         };
@@ -188,8 +188,9 @@ impl Session {
         let beat = self.tuning.beat;
         let beats = u32::try_from((time - old.time + beat / 2) / beat).unwrap_or(u32::MAX);
         let terms = |no: MeasureNo| (measures[no as usize].rule, self.slices[no as usize]);
-        let changes = self.tracks.drifted(self.tuning.split, beats, &self.evaluator.open(self.cursor.version), terms);
-        self.tracks.advance(beats, &changes, |no| self.tuning.predicts(measures[no as usize].rule), |_, _, _| {});
+        let changes =
+            self.intervals.drifted(self.tuning.split, beats, &self.evaluator.open(self.cursor.version), terms);
+        self.intervals.advance(beats, &changes, |no| self.tuning.predicts(measures[no as usize].rule), |_, _, _| {});
         let silent = self.silent.changes_to(&silent(&self.numbering, &self.evaluator));
         self.silent.apply(&silent);
 
@@ -209,7 +210,7 @@ impl Session {
             silent,
             loan: self.loan,
             behind,
-            wants_pulse: false,
+            wants_heartbeat: false,
         })
     }
 }
@@ -222,6 +223,6 @@ fn lasts(numbering: &Numbering, evaluator: &Evaluator) -> impl Iterator<Item = (
 }
 
 fn silent(numbering: &Numbering, evaluator: &Evaluator) -> Silent {
-    let is_quiet = |last: Silence| last.since.is_none_or(|since| evaluator.time() - since > Leeway::QUIET);
+    let is_quiet = |last: Silence| last.since.is_none_or(|since| evaluator.time() - since > FreshnessLimit::QUIET);
     Silent(lasts(numbering, evaluator).filter(|&(_, last)| is_quiet(last)).collect())
 }

@@ -7,13 +7,13 @@ use tiertrack_query::{Log, Millis, Time};
 
 use super::Depot;
 use crate::message::Welcome;
-use crate::{Charter, Conn, Now};
+use crate::{Conn, DepotConfig, Now};
 
 /// More than any time zone. A log time can never be taken back.
 const GREATEST_LEAP: Millis = 25 * 3_600_000;
 /// Time enough to reach another hub, and short enough that a depot whose own clock is wrong is current within 30 s.
 const LEAP_PATIENCE: Millis = 10_000;
-/// A hub has the newest charter within seconds of reaching a root, and welcomes nobody while it has none.
+/// A hub has the newest config within seconds of reaching a root, and welcomes nobody while it has none.
 const LAYOUT_PATIENCE: Millis = 120_000;
 /// A hub that was hung up on is dialled again within 20 s. After a longer gap the wait starts afresh.
 const LONGEST_GAP: Millis = 45_000;
@@ -33,8 +33,8 @@ impl Suspicion {
 
 impl<L: Log> Depot<L> {
     /// Whether to hang up on this welcome for now.
-    pub(super) fn suspects(&mut self, now: Now, conn: Conn, welcome: &Welcome, charter: &Charter) -> bool {
-        let (why, patience) = if self.lacks_sensors(charter, welcome.lineage) {
+    pub(super) fn suspects(&mut self, now: Now, conn: Conn, welcome: &Welcome, config: &DepotConfig) -> bool {
+        let (why, patience) = if self.lacks_sensors(config, welcome.restore_id) {
             ("it lacks sensors that another hub brought", LAYOUT_PATIENCE)
         } else if self.leaps(now, welcome) {
             ("it is over a day ahead of this depot's log and clock", LEAP_PATIENCE)
@@ -54,9 +54,9 @@ impl<L: Log> Depot<L> {
     /// a report under its layout would cover them without counting them.
     ///
     /// Roots that were restored from a backup may never hear of them, so their word has to be taken.
-    fn lacks_sensors(&self, charter: &Charter, lineage: u64) -> bool {
-        let note = self.note.as_ref().filter(|note| note.lineage == lineage);
-        note.is_some_and(|note| charter.layout.sensors.len() < note.charter.layout.sensors.len())
+    fn lacks_sensors(&self, config: &DepotConfig, restore_id: u64) -> bool {
+        let note = self.note.as_ref().filter(|note| note.restore_id == restore_id);
+        note.is_some_and(|note| config.layout.sensors.len() < note.config.layout.sensors.len())
     }
 
     /// Whether it would carry the log far beyond any time that the depot knows of. An empty log has nothing to lose.

@@ -2,33 +2,31 @@
 //!
 //! It keeps nothing on disk and nothing that cannot be had again. The root's word settles every doubt: a sync replaces
 //! the hub's idea of what the root holds, and the next report is the difference between that and what the depots say.
+//!
+//! `depots` has its links downwards and `uplink` its links upwards. Between them, `cohort` holds what the depots have said
+//! and makes reports of it, and `allowance` decides how precise each depot must be.
 
-mod adoption;
+mod allowance;
+mod cohort;
 mod depots;
 mod inquiries;
-mod lending;
-mod member;
-mod planning;
-mod presence;
-mod report;
-mod schedule;
 mod uplink;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tiertrack_query::{DepotId, Millis, Time};
 
-use self::adoption::Arrivals;
-use self::depots::Link;
-use self::inquiries::Hearing;
-use self::lending::Book;
-use self::member::Member;
-use self::presence::Announcer;
-use self::report::Term;
-use self::schedule::Schedule;
+use self::allowance::Allowances;
+use self::cohort::adoption::Arrivals;
+use self::cohort::member::Member;
+use self::cohort::report::ReportStream;
+use self::depots::DepotLink;
+use self::depots::presence::Announcer;
+use self::inquiries::PendingInquiry;
 use self::uplink::Uplink;
+use self::uplink::schedule::Schedule;
 use crate::io::Outbox;
-use crate::message::{HubToRoot, Membership, RootPulse, RootToHub, Sync};
+use crate::message::{HubToRoot, Membership, RootHeartbeat, RootToHub, Sync};
 use crate::timing::LEADERLESS;
 use crate::{Conn, Effects, Event, Horizon, Now, Route, Traffic, Tuning};
 
@@ -57,7 +55,7 @@ pub struct Hub {
     /// The hub's clock in this step.
     clock: Millis,
     tuning: Tuning,
-    lineage: u64,
+    restore_id: u64,
     /// The root's horizon in the last sync, less the hub's clock then.
     horizon_offset: Millis,
     wall_offset: Option<Millis>,
@@ -69,19 +67,19 @@ pub struct Hub {
     /// The link that the last sync came on, and when the hub last had one.
     synced_on: Option<Conn>,
     rooted_at: Millis,
-    /// How many leaders there had been, at the last pulse.
+    /// How many leaders there had been, at the last heartbeat.
     leaders: Option<u64>,
     /// `None` while a sync is awaited.
-    term: Option<Term>,
+    generation: Option<ReportStream>,
 
-    links: BTreeMap<Conn, Link>,
+    links: BTreeMap<Conn, DepotLink>,
     members: BTreeMap<DepotId, Member>,
     announcer: Announcer,
     arrivals: Arrivals,
     parked_at: Millis,
-    book: Book,
+    allowances: Allowances,
     schedule: Schedule,
-    hearings: Vec<Hearing>,
+    inquiries: Vec<PendingInquiry>,
     traffic: Traffic,
     out: Outbox,
 }
@@ -93,7 +91,7 @@ impl Hub {
             offset: clock - now.mono,
             clock,
             tuning: Tuning::default(),
-            lineage: 0,
+            restore_id: 0,
             horizon_offset: 0,
             wall_offset: None,
             wall: now.wall,
@@ -102,15 +100,15 @@ impl Hub {
             synced_on: None,
             rooted_at: clock,
             leaders: None,
-            term: None,
+            generation: None,
             links: BTreeMap::new(),
             members: BTreeMap::new(),
             announcer: Announcer::default(),
             arrivals: Arrivals::default(),
             parked_at: 0,
-            book: Book::default(),
+            allowances: Allowances::default(),
             schedule: Schedule::default(),
-            hearings: Vec::new(),
+            inquiries: Vec::new(),
             traffic: Traffic::default(),
             out: Outbox::default(),
         }
@@ -118,7 +116,7 @@ impl Hub {
 
     pub fn status(&self) -> Status {
         Status {
-            root: self.uplink.root().filter(|_| !self.is_adrift()).map(str::to_owned),
+            root: self.uplink.root().filter(|_| !self.has_no_root()).map(str::to_owned),
             members: self.members.values().filter(|member| member.is_adopted()).count(),
             links: self.links.len(),
             throttled: self.uplink.is_blocked(),
@@ -146,7 +144,7 @@ impl Hub {
 
     pub fn step(&mut self, now: Now, event: Event) -> Effects {
         (self.clock, self.wall) = (now.mono + self.offset, now.wall);
-        if self.uplink.pulse().is_some_and(|pulse| pulse.has_leader) {
+        if self.uplink.heartbeat().is_some_and(|heartbeat| heartbeat.has_leader) {
             self.rooted_at = self.clock;
         }
         // The links that a hub dials have odd numbers, and it dials only roots.
@@ -168,12 +166,17 @@ impl Hub {
         }
         let dial_at = self.uplink.tend(self.clock, &mut self.out);
         if self.synced_on.take_if(|conn| Some(*conn) != self.uplink.active()).is_some() {
-            self.term = None;
+            self.generation = None;
         }
-        self.fetch_charters();
+        self.fetch_configs();
         self.resume_members();
-        let deadlines =
-            [self.announce_if_due(), self.adopt_if_due(), self.close_hearings(), self.report_if_due(), self.pulse()];
+        let deadlines = [
+            self.announce_if_due(),
+            self.adopt_if_due(),
+            self.close_inquiries(),
+            self.report_if_due(),
+            self.heartbeat(),
+        ];
         let wake_at = deadlines.into_iter().fold(dial_at, Millis::min);
         self.out.finish(wake_at.max(self.clock + 1) - self.offset)
     }
@@ -183,23 +186,23 @@ impl Hub {
     }
 
     /// Whether depots should keep links to other hubs than this.
-    fn is_adrift(&self) -> bool {
-        self.uplink.pulse().map_or(self.clock - self.rooted_at >= LEADERLESS, |pulse| !pulse.has_leader)
+    fn has_no_root(&self) -> bool {
+        self.uplink.heartbeat().map_or(self.clock - self.rooted_at >= LEADERLESS, |heartbeat| !heartbeat.has_leader)
     }
 
     fn hear_root(&mut self, conn: Conn, message: RootToHub) {
         match message {
             RootToHub::Refused => {}
-            RootToHub::Pulse(pulse) => self.hear_pulse(pulse),
+            RootToHub::Heartbeat(heartbeat) => self.hear_heartbeat(heartbeat),
             RootToHub::Sync(sync) => self.sync(conn, *sync),
             RootToHub::Places(places) => places.into_iter().for_each(|(name, place)| self.place(&name, place)),
             RootToHub::Call(names) => self.call(&names),
             RootToHub::CheckLinks(depots, home) => self.check_links(&depots, &home),
             RootToHub::CheckStandby => self.uplink.check_standby(self.clock, &mut self.out),
-            RootToHub::Ask { id, question, depots } => self.open_hearing(id, question, depots),
+            RootToHub::Ask { id, question, depots } => self.open_inquiry(id, question, depots),
             RootToHub::Grants { number, grants, urgent } => {
-                self.book.granted = number;
-                self.book.grants.extend(grants);
+                self.allowances.granted = number;
+                self.allowances.grants.extend(grants);
                 if urgent && self.has_spare_budget() {
                     self.schedule.hurry();
                 }
@@ -207,27 +210,29 @@ impl Hub {
         }
     }
 
-    fn hear_pulse(&mut self, pulse: RootPulse) {
-        if pulse.wall == RootPulse::NO_TIME {
+    fn hear_heartbeat(&mut self, heartbeat: RootHeartbeat) {
+        if heartbeat.wall == RootHeartbeat::NO_TIME {
             self.uplink.say(&HubToRoot::WallClock(self.wall), &mut self.out);
         } else {
             // Left alone while it is close, since a number that does not change costs nothing to send.
-            let delay = self.uplink.root_clock().map_or(0, |root| root.at(self.clock).saturating_sub(pulse.clock));
-            let offset = pulse.wall + delay - self.clock;
+            let delay = self.uplink.root_clock().map_or(0, |root| root.at(self.clock).saturating_sub(heartbeat.clock));
+            let offset = heartbeat.wall + delay - self.clock;
             self.wall_offset = self.wall_offset.filter(|old| (old - offset).abs() <= 25).or(Some(offset));
         }
 
-        for (depot, time) in self.term.as_mut().map(|term| term.acknowledged(pulse.applied)).unwrap_or_default() {
+        for (depot, time) in
+            self.generation.as_mut().map(|generation| generation.acknowledged(heartbeat.applied)).unwrap_or_default()
+        {
             self.members.entry(depot).and_modify(|member| member.acknowledge(time));
         }
-        if self.leaders.replace(pulse.leaders).is_some_and(|leaders| leaders != pulse.leaders) {
+        if self.leaders.replace(heartbeat.leaders).is_some_and(|leaders| leaders != heartbeat.leaders) {
             self.hurry_depots();
         }
     }
 
-    /// Asks for the charters that have changed, and that the root is not sending unasked.
-    fn fetch_charters(&mut self) {
-        let is_outdated = |member: &Member| member.wanted != member.charter.digest && !member.is_promised;
+    /// Asks for the configs that have changed, and that the root is not sending unasked.
+    fn fetch_configs(&mut self) {
+        let is_outdated = |member: &Member| member.wanted != member.config.digest && !member.is_promised;
         if self.uplink.is_free() && self.members.values().any(is_outdated) {
             let outdated = self.members.iter_mut().filter(|(_, member)| is_outdated(member));
             let depots = outdated.map(|(&depot, member)| (member.is_promised = true, depot).1).collect();
@@ -241,11 +246,11 @@ impl Hub {
 
         // The root can hold only cursors that this hub sent it, unless it was restored from a backup. Even if they are all
         // the same then, they may rest on layouts that it has never had.
-        let is_other_network = (sync.lineage, sync.tuning) != (self.lineage, self.tuning);
+        let is_other_network = (sync.restore_id, sync.tuning) != (self.restore_id, self.tuning);
         let has_branched =
-            is_other_network && (!self.members.is_empty() || self.links.values().any(Link::was_welcomed));
+            is_other_network && (!self.members.is_empty() || self.links.values().any(DepotLink::was_welcomed));
         let is_ours = |(depot, membership): (&DepotId, &Membership)| {
-            let time = membership.standing.cursor.time;
+            let time = membership.reported.cursor.time;
             self.members.get(depot).is_some_and(|member| (member.acknowledged..=member.cursor.time).contains(&time))
         };
         if has_branched || !sync.members.iter().all(is_ours) {
@@ -265,34 +270,36 @@ impl Hub {
         let mut has_news = answered;
         for (&depot, member) in &mut self.members {
             if let Some(membership) = sync.members.remove(&depot) {
-                member.acknowledge(membership.standing.cursor.time);
-                let is_as_told = member.told.cursor == membership.standing.cursor && !is_first;
+                member.acknowledge(membership.reported.cursor.time);
+                let is_as_told = member.told.cursor == membership.reported.cursor && !is_first;
                 has_news |= !is_as_told || membership.evicted;
                 (member.told, member.told_confirmed) =
-                    (membership.standing, member.told_confirmed.filter(|_| is_as_told));
-                if member.quote.take().is_some() {
+                    (membership.reported, member.told_confirmed.filter(|_| is_as_told));
+                if member.pending_adoption.take().is_some() {
                     self.announcer.forget(Some(&member.name));
                 }
-                (member.wanted, member.parking) = (membership.charter, false);
-                member.is_promised = membership.charter_follows;
+                (member.wanted, member.parking) = (membership.config, false);
+                member.is_promised = membership.config_follows;
                 member.leaving |= membership.evicted;
-            } else if member.quote.as_ref().is_none_or(|quote| quote.sent && answered) {
+            } else if member.pending_adoption.as_ref().is_none_or(|adopting| adopting.sent && answered) {
                 gone.push(depot);
             }
         }
         has_news |= gone.iter().any(|depot| !self.members[depot].parking);
         gone.into_iter().for_each(|depot| self.dismiss(depot));
 
-        let in_flight = self.members.values().any(|member| member.quote.as_ref().is_some_and(|quote| quote.sent));
-        self.term = (!in_flight).then(|| Term::new(sync.term, sync.tracks));
+        let in_flight =
+            self.members.values().any(|member| member.pending_adoption.as_ref().is_some_and(|adopting| adopting.sent));
+        self.generation = (!in_flight).then(|| ReportStream::new(sync.generation, sync.intervals));
         if has_news {
             self.schedule.hurry();
         }
-        (self.book.grants, self.book.granted, self.book.honoured) = (sync.grants.into_iter().collect(), sync.grant, 0);
-        (self.tuning, self.lineage) = (sync.tuning, sync.lineage);
+        (self.allowances.grants, self.allowances.granted, self.allowances.honoured) =
+            (sync.grants.into_iter().collect(), sync.grant, 0);
+        (self.tuning, self.restore_id) = (sync.tuning, sync.restore_id);
         self.horizon_offset = sync.horizon.0 - self.clock;
         if is_first {
-            self.hearings.clear();
+            self.inquiries.clear();
             self.announcer.forget(None);
             self.announcer.requests.note(self.clock);
         }

@@ -49,7 +49,7 @@ struct Vote {
 impl SteadyClock {
     const SMALL_STEP: Millis = 2000;
     const PATIENCE: Millis = 600_000;
-    /// A depot's patience, and time for pulses to come down and reports to go up.
+    /// A depot's patience, and time for heartbeats to come down and reports to go up.
     const NOTICE: Millis = LogClock::PATIENCE + 18_000;
     /// How long a root that has nobody to ask refuses to answer. Operators may need it in order to bring hubs back.
     const WAIT_FOR_VOTERS: Millis = 10_000;

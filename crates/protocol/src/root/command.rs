@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{Catalog, DepotId, Fleet, FleetDiff, HubId, Millis, Problems, QueryId, QueryText, Time};
 
 use super::LeaderClock;
-use crate::inquiry::{Question, Testimony};
+use crate::inquiry::{Question, Responses};
 use crate::message::{HubToRoot, RootToHub};
 use crate::{Conn, Token, Tuning};
 
@@ -98,7 +98,7 @@ impl Command {
         }
     }
 
-    /// Whether nobody is waiting for its result. The first report of a term may be the end of a recovery.
+    /// Whether nobody is waiting for its result. The first report of a generation may be the end of a recovery.
     pub fn is_routine(&self) -> bool {
         match self.message() {
             Some(HubToRoot::Report(report)) => report.seq > 1 && !report.ack_now,
@@ -158,7 +158,7 @@ pub struct Applied {
     pub(crate) heard: Option<(RootId, u64)>,
     pub(crate) disowned: Option<RootId>,
     /// A hub's answer to the inquiry with this id.
-    pub(crate) testimony: Option<(u64, HubId, Testimony)>,
+    pub(crate) responses: Option<(u64, HubId, Responses)>,
     /// A hub's answer to a leader that doubts its clock.
     pub(crate) wall_clock: Option<(HubId, Time)>,
 }

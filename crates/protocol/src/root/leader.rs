@@ -9,12 +9,12 @@ use tiertrack_query::{HubId, Millis, Time};
 
 use super::command::{Forwarded, RootId};
 use super::{Applied, Command, State, TICK};
-use crate::timing::{ANSWER, ROOT_HEARTBEAT, ROOT_SILENCE};
+use crate::timing::{ANSWER, ROOT_SILENCE, ROOT_TO_LEADER_HEARTBEAT};
 use crate::{Now, SteadyClock, Voter};
 
 /// An operator's change voids every report in flight, and costs each hub packets. So hubs hear of a lone change at once,
 /// but those that follow within this time are gathered, and go as one. No more are then taken for as long again, in which
-/// hubs fetch their charters and report.
+/// hubs fetch their configs and report.
 const GATHER_CHANGES: Millis = 1000;
 
 /// The clock that confirmations are judged by. Another root may add its own elapsed time to `mono`, counted from before
@@ -72,7 +72,7 @@ impl Sequencer {
     /// `epoch` is random and not zero, and `own` is this root's [`super::Sessions::id`].
     pub fn new(epoch: u64, own: RootId, now: Now, state: &State) -> Sequencer {
         // The last leader has been silent for a whole election already.
-        let patience = |root| if root == state.leader.root { 2 * ROOT_HEARTBEAT } else { ROOT_SILENCE };
+        let patience = |root| if root == state.leader.root { 2 * ROOT_TO_LEADER_HEARTBEAT } else { ROOT_SILENCE };
         let deadlines = state.forwarding_roots().map(|root| (root, now.mono + patience(root))).collect();
         let (tick_at, applied, resync_at) = (now.mono, now.mono, now.mono);
         Sequencer {
@@ -138,7 +138,7 @@ impl Sequencer {
     /// Call at [`Sequencer::due_at`], once every waiting [`Forward`] has been taken.
     pub fn tick(&mut self, now: Now) -> Vec<Command> {
         // If this root was paused or starved, the others' heartbeats may be waiting unread.
-        if now.mono - self.due_at() > ROOT_HEARTBEAT {
+        if now.mono - self.due_at() > ROOT_TO_LEADER_HEARTBEAT {
             self.deadlines.values_mut().for_each(|at| *at = now.mono + ROOT_SILENCE);
         }
         let mut commands = Vec::new();

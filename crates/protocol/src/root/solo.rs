@@ -1,7 +1,7 @@
 //! A lone root whose commands commit at once, for measurements and tests that need no replication.
 
 use super::{Command, Forward, Sequencer, Sessions, State};
-use crate::timing::ROOT_HEARTBEAT;
+use crate::timing::ROOT_TO_LEADER_HEARTBEAT;
 use crate::{Effects, Event, Now, Traffic};
 
 pub struct Solo {
@@ -51,7 +51,8 @@ impl Solo {
                 effects.actions.extend(self.sessions.applied(now, state, applied).actions);
             }
         }
-        effects.wake_at = self.sessions.effects().wake_at.min(self.sequencer.due_at()).min(now.mono + ROOT_HEARTBEAT);
+        effects.wake_at =
+            self.sessions.effects().wake_at.min(self.sequencer.due_at()).min(now.mono + ROOT_TO_LEADER_HEARTBEAT);
         effects
     }
 }

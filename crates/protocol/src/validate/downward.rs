@@ -3,22 +3,22 @@
 use tiertrack_query::Span;
 
 use super::{Fault, Horizon, LONGEST_NAME, has_sane_losses, is_time, require};
-use crate::Charter;
-use crate::message::{Home, HubPulse, HubToDepot, Welcome};
+use crate::DepotConfig;
+use crate::message::{Home, HubHeartbeat, HubToDepot, Welcome};
 
 /// A depot cannot know the root's horizon, and goes by its own wall clock. Even a clock that is years out keeps it from
 /// being led to a log time that no hub would accept a report of.
 pub(crate) fn from_hub_to_depot(message: &HubToDepot, horizon: Horizon) -> Result<(), Fault> {
     match message {
         HubToDepot::Welcome(welcome) => check_welcome(welcome, horizon),
-        HubToDepot::Pulse(pulse) => check_pulse(pulse, horizon),
+        HubToDepot::Heartbeat(heartbeat) => check_heartbeat(heartbeat, horizon),
         HubToDepot::CheckLinks(Some(home)) => check_home(home),
         _ => Ok(()),
     }
 }
 
 fn check_welcome(welcome: &Welcome, horizon: Horizon) -> Result<(), Fault> {
-    let Welcome { cursor, direct, charter, home, tuning, pulse, .. } = welcome;
+    let Welcome { cursor, per_depot, config, home, tuning, heartbeat, .. } = welcome;
     let is_logged = |time| time >= -1 && horizon.admits_log_time(time);
     let is_span = |span: &Span| -Span::LIMIT <= span.low && span.low <= span.high && span.high <= Span::LIMIT;
     require(tuning.is_valid(), "its tuning is not one that a root can have")?;
@@ -26,23 +26,23 @@ fn check_welcome(welcome: &Welcome, horizon: Horizon) -> Result<(), Fault> {
     require((-1..=cursor.time).contains(&cursor.floor.logged_at), "its floor is past its cursor")?;
     require((-1..=cursor.newest).contains(&cursor.floor.time), "its floor is past its newest reading")?;
     require(has_sane_losses(*cursor), "its losses are at no time")?;
-    require(direct.iter().all(|(key, span)| key.window.is_none() && is_span(span)), "its intervals are malformed")?;
-    charter.as_deref().map_or(Ok(()), check_charter)?;
+    require(per_depot.iter().all(|(key, span)| key.window.is_none() && is_span(span)), "its intervals are malformed")?;
+    config.as_deref().map_or(Ok(()), check_config)?;
     check_home(home)?;
-    check_pulse(pulse, horizon)
+    check_heartbeat(heartbeat, horizon)
 }
 
-/// Hubs send no charter to a depot that has its digest. So a false one under a true digest would never be replaced.
-fn check_charter(Charter { digest, layout, tokens, revoked }: &Charter) -> Result<(), Fault> {
+/// Hubs send no config to a depot that has its digest. So a false one under a true digest would never be replaced.
+fn check_config(DepotConfig { digest, layout, tokens, revoked }: &DepotConfig) -> Result<(), Fault> {
     require(layout.is_sound(), "its layout is malformed")?;
-    let of_content = Charter::new(layout.clone(), tokens.clone(), revoked.clone()).digest;
-    require(*digest == of_content, "its charter does not match its digest")
+    let of_content = DepotConfig::new(layout.clone(), tokens.clone(), revoked.clone()).digest;
+    require(*digest == of_content, "its config does not match its digest")
 }
 
-fn check_pulse(pulse: &HubPulse, horizon: Horizon) -> Result<(), Fault> {
-    let wall = pulse.clock.saturating_add(pulse.wall_offset.unwrap_or(0));
-    require([pulse.clock, wall, pulse.confirmed].into_iter().all(is_time), "its pulse tells no time")?;
-    require(horizon.admits_log_time(wall), "its pulse is centuries ahead")
+fn check_heartbeat(heartbeat: &HubHeartbeat, horizon: Horizon) -> Result<(), Fault> {
+    let wall = heartbeat.clock.saturating_add(heartbeat.wall_offset.unwrap_or(0));
+    require([heartbeat.clock, wall, heartbeat.confirmed].into_iter().all(is_time), "its heartbeat tells no time")?;
+    require(horizon.admits_log_time(wall), "its heartbeat is centuries ahead")
 }
 
 fn check_home(home: &Home) -> Result<(), Fault> {

@@ -15,7 +15,7 @@ pub(crate) fn from_hub_to_root(message: &HubToRoot) -> Result<(), Fault> {
     match message {
         HubToRoot::Presence(changes) => check_presence(changes),
         HubToRoot::Fetch(depots) => {
-            require(depots.len() <= MOST_DEPOTS && most_repeats(depots.iter()) <= 1, "it fetches too many charters")
+            require(depots.len() <= MOST_DEPOTS && most_repeats(depots.iter()) <= 1, "it fetches too many configs")
         }
         HubToRoot::Want(bytes) => require(*bytes <= MOST_WANTED, "it wants more than any message costs"),
         HubToRoot::WallClock(time) => require(is_time(*time), "its clock tells no time"),
@@ -45,7 +45,7 @@ fn check_report(report: &HubReport) -> Result<(), Fault> {
     require(report.members.len().max(report.parked.len()) <= MOST_DEPOTS, "its report has too many depots")?;
     require(is_in_order(&report.changes), "its changes are out of order")?;
     report.members.iter().try_for_each(|member| {
-        require(is_in_order(&member.direct), "a member's changes are out of order")?;
+        require(is_in_order(&member.per_depot), "a member's changes are out of order")?;
         require(member.silent.is_sorted_by(|a, b| a.0 < b.0), "a member's sensors are out of order")
     })
 }

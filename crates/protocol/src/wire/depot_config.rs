@@ -1,4 +1,4 @@
-//! A charter, coded against the last one that this link carried for the same depot, or else for any.
+//! A config, coded against the last one that this link carried for the same depot, or else for any.
 //!
 //! A new query leaves nearly every measure as it was, so those are copied. The rest repeat each other: few rules and
 //! few sets of sensors occur, and each query has the same rule at every depot.
@@ -14,7 +14,7 @@ use super::coder::{Coder, Field};
 use super::mixer::{Context, context};
 use super::name;
 use super::table::Id;
-use crate::{Charter, Digest};
+use crate::{DepotConfig, Digest};
 
 /// How far ahead among the old measures to look for the next new one.
 const LOOK_AHEAD: usize = 32;
@@ -23,36 +23,36 @@ const MOST_SEEN: usize = 512;
 /// A copy is paid for as one item, and one more for this many of its parts.
 const PARTS_PER_ITEM: usize = 16;
 
-/// Charters that a link to a hub remembers: those of the largest crowd that one hub is likely to serve.
-const MOST_CHARTERS: usize = 1024;
+/// Configs that a link to a hub remembers: those of the largest burst that one hub is likely to serve.
+const MOST_CONFIGS: usize = 1024;
 
-/// The last charter of each depot on a link to a hub.
+/// The last config of each depot on a link to a hub.
 ///
 /// A member's is shared with its users at both ends, and costs nothing more. That of a guest who has left is soon out
 /// of date, and then this link alone keeps its 50 KB alive. So it is dropped.
 #[derive(Default)]
-pub(super) struct Charters {
+pub(super) struct DepotConfigs {
     /// With whether it was carried since the last sync, in which case its depot may be about to join.
-    by_depot: BTreeMap<DepotId, (Arc<Charter>, bool)>,
-    latest: Arc<Charter>,
+    by_depot: BTreeMap<DepotId, (Arc<DepotConfig>, bool)>,
+    latest: Arc<DepotConfig>,
     common: Common,
 }
 
-/// What one new query brings to many charters alike.
+/// What one new query brings to many configs alike.
 #[derive(Default)]
 pub(super) struct Common {
     recipes: Vec<Arc<Recipe>>,
     predicates: Vec<Predicate>,
 }
 
-impl Charters {
-    pub fn code(&mut self, coder: &mut Coder, depot: DepotId, digest: Digest, charter: &mut Option<Arc<Charter>>) {
+impl DepotConfigs {
+    pub fn code(&mut self, coder: &mut Coder, depot: DepotId, digest: Digest, config: &mut Option<Arc<DepotConfig>>) {
         if let Some((last, _)) = self.by_depot.remove(&depot) {
             self.latest = last;
-        } else if self.by_depot.len() >= MOST_CHARTERS {
+        } else if self.by_depot.len() >= MOST_CONFIGS {
             self.by_depot.pop_last();
         }
-        code(coder, &mut self.common, &mut self.latest, digest, charter);
+        code(coder, &mut self.common, &mut self.latest, digest, config);
         self.by_depot.insert(depot, (self.latest.clone(), true));
     }
 
@@ -66,14 +66,14 @@ impl Charters {
 pub(super) fn code(
     coder: &mut Coder,
     common: &mut Common,
-    old: &mut Arc<Charter>,
+    old: &mut Arc<DepotConfig>,
     expected: Digest,
-    charter: &mut Option<Arc<Charter>>,
+    config: &mut Option<Arc<DepotConfig>>,
 ) {
-    if !coder.is(Field::Layout, &[0], charter.is_some()) {
+    if !coder.is(Field::Layout, &[0], config.is_some()) {
         return;
     }
-    let Charter { mut digest, layout, mut tokens, mut revoked } = charter.as_deref().cloned().unwrap_or_default();
+    let DepotConfig { mut digest, layout, mut tokens, mut revoked } = config.as_deref().cloned().unwrap_or_default();
     let Layout { mut version, mut sensors, mut measures, mut predicates } = Layout::clone(&layout);
     coder.digest(context!(Field::Layout, 9), expected, &mut digest);
     coder.int(Field::Layout, &[1], old.layout.version.into(), &mut version);
@@ -93,7 +93,7 @@ pub(super) fn code(
     common.recipes = speller.recipes;
 
     let layout = Arc::new(Layout { version, sensors, measures, predicates });
-    *old = charter.get_or_insert_with(|| Arc::new(Charter { digest, layout, tokens, revoked })).clone();
+    *old = config.get_or_insert_with(|| Arc::new(DepotConfig { digest, layout, tokens, revoked })).clone();
 }
 
 /// Codes where in `old` each item is, and then the items that are not there.
@@ -123,7 +123,7 @@ fn edited<T: Clone + PartialEq + Serialize + DeserializeOwned>(
     spell(coder, &mut fresh);
     let mut fresh = fresh.into_iter();
     let mut copy = |item: &T| {
-        let size = postcard::to_stdvec(item).expect("a charter can be serialised").len();
+        let size = postcard::to_stdvec(item).expect("a config can be serialised").len();
         coder.afford(size / PARTS_PER_ITEM).then(|| item.clone())
     };
     new.extend(places.into_iter().map_while(|place| place.map_or_else(|| fresh.next(), |place| copy(&old[place]))));
@@ -256,15 +256,15 @@ mod tests {
     use crate::wire::mixer::Mixer;
 
     #[test]
-    fn a_link_lets_go_of_the_charter_of_a_guest_who_has_left() {
-        let (mut charters, mut mixer) = (Charters::default(), Mixer::new(64));
+    fn a_link_lets_go_of_the_config_of_a_guest_who_has_left() {
+        let (mut configs, mut mixer) = (DepotConfigs::default(), Mixer::new(64));
         let [guest, member] = [0, 1].map(|depot| {
-            let charter = Arc::new(Charter::default());
-            charters.code(&mut Coder::writer(&mut mixer), depot, 0, &mut Some(charter.clone()));
-            Arc::downgrade(&charter)
+            let config = Arc::new(DepotConfig::default());
+            configs.code(&mut Coder::writer(&mut mixer), depot, 0, &mut Some(config.clone()));
+            Arc::downgrade(&config)
         });
         for is_kept in [true, false] {
-            charters.forget_all_but(|depot| depot == 1);
+            configs.forget_all_but(|depot| depot == 1);
             assert_eq!((guest.upgrade().is_some(), member.upgrade().is_some()), (is_kept, true));
         }
     }

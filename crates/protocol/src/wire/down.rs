@@ -5,16 +5,16 @@ use std::sync::Arc;
 
 use tiertrack_query::{Allowance, Millis};
 
-use super::charter::{Charters, Common};
 use super::coder::{Coder, Field};
+use super::depot_config::{Common, DepotConfigs};
 use super::mixer::context;
 use super::slot::Purpose;
 use super::sync::LastSync;
 use super::table::{Id, Sort, Table};
 use super::trend::Trend;
-use super::{Format, Message, charter};
-use crate::Charter;
-use crate::message::{HubPulse, HubToDepot, RootPulse, RootToHub, Welcome};
+use super::{Format, Message, depot_config};
+use crate::DepotConfig;
+use crate::message::{HubHeartbeat, HubToDepot, RootHeartbeat, RootToHub, Welcome};
 
 #[derive(Default)]
 pub struct ToDepot {
@@ -22,7 +22,7 @@ pub struct ToDepot {
     confirmed: Trend,
     wall_offset: Option<Millis>,
     loan: u32,
-    charter: Arc<Charter>,
+    config: Arc<DepotConfig>,
 }
 
 impl Message for HubToDepot {}
@@ -34,7 +34,7 @@ impl Format for HubToDepot {
     const COUNTERS: usize = 1 << 12;
 
     fn blank() -> Self {
-        HubToDepot::Pulse(HubPulse::default())
+        HubToDepot::Heartbeat(HubHeartbeat::default())
     }
 
     fn code(&mut self, coder: &mut Coder, model: &mut ToDepot) {
@@ -44,7 +44,7 @@ impl Format for HubToDepot {
             return;
         }
         match self {
-            HubToDepot::Pulse(pulse) => model.pulse(coder, pulse),
+            HubToDepot::Heartbeat(heartbeat) => model.heartbeat(coder, heartbeat),
             HubToDepot::Lend { number, slices } => {
                 coder.int(Field::Serial, &[0], i128::from(model.loan) + 1, number);
                 model.loan = *number;
@@ -57,24 +57,24 @@ impl Format for HubToDepot {
 }
 
 impl ToDepot {
-    fn pulse(&mut self, coder: &mut Coder, pulse: &mut HubPulse) {
-        let HubPulse { clock, wall_offset, confirmed, hold, adrift } = pulse;
+    fn heartbeat(&mut self, coder: &mut Coder, heartbeat: &mut HubHeartbeat) {
+        let HubHeartbeat { clock, wall_offset, confirmed, hold, no_root } = heartbeat;
         self.clock.code(coder, Field::Clock, 0, clock);
         self.confirmed.code_unless_still(coder, Field::Clock, 1, confirmed);
         coder.usually(0, &self.wall_offset, wall_offset);
         self.wall_offset = *wall_offset;
         *hold = coder.is(Field::Flag, &[1], *hold);
-        *adrift = coder.is(Field::Flag, &[2], *adrift);
+        *no_root = coder.is(Field::Flag, &[2], *no_root);
     }
 
     fn welcome(&mut self, coder: &mut Coder, welcome: &mut Welcome) {
-        let (mut charter, mut pulse) = (welcome.charter.take(), take(&mut welcome.pulse));
-        let mut direct = take(&mut welcome.direct);
+        let (mut config, mut heartbeat) = (welcome.config.take(), take(&mut welcome.heartbeat));
+        let mut per_depot = take(&mut welcome.per_depot);
         coder.plain(welcome);
-        Table::new(Sort::Direct, 0).spans(coder, Purpose::Change, &mut direct);
-        self.pulse(coder, &mut pulse);
-        charter::code(coder, &mut Common::default(), &mut self.charter, welcome.digest, &mut charter);
-        (welcome.charter, welcome.direct, welcome.pulse, self.loan) = (charter, direct, pulse, 0);
+        Table::new(Sort::Direct, 0).spans(coder, Purpose::Change, &mut per_depot);
+        self.heartbeat(coder, &mut heartbeat);
+        depot_config::code(coder, &mut Common::default(), &mut self.config, welcome.digest, &mut config);
+        (welcome.config, welcome.per_depot, welcome.heartbeat, self.loan) = (config, per_depot, heartbeat, 0);
     }
 }
 
@@ -82,12 +82,12 @@ impl ToDepot {
 pub struct ToHub {
     clock: Trend,
     wall_offset: i128,
-    term: u64,
+    generation: u64,
     seq: Trend,
     grant: u64,
     granted: u64,
     leaders: u64,
-    charters: Charters,
+    configs: DepotConfigs,
     sync: LastSync,
 }
 
@@ -100,7 +100,7 @@ impl Format for RootToHub {
     const COUNTERS: usize = 1 << 16;
 
     fn blank() -> Self {
-        RootToHub::Pulse(RootPulse::default())
+        RootToHub::Heartbeat(RootHeartbeat::default())
     }
 
     fn code(&mut self, coder: &mut Coder, model: &mut ToHub) {
@@ -110,10 +110,10 @@ impl Format for RootToHub {
             return;
         }
         match self {
-            RootToHub::Pulse(RootPulse {
+            RootToHub::Heartbeat(RootHeartbeat {
                 clock,
                 wall,
-                applied: (term, seq),
+                applied: (generation, seq),
                 granted,
                 has_spare,
                 has_leader,
@@ -121,14 +121,14 @@ impl Format for RootToHub {
             }) => {
                 model.clock.code(coder, Field::Clock, 0, clock);
                 coder.int(Field::Clock, &[1], i128::from(*clock) + model.wall_offset, wall);
-                coder.int(Field::Serial, &[0], model.term.into(), term);
+                coder.int(Field::Serial, &[0], model.generation.into(), generation);
                 model.seq.code(coder, Field::Serial, 1, seq);
                 coder.int(Field::Amount, &[1], model.granted.into(), granted);
                 *has_spare = coder.is(Field::Flag, &[2], *has_spare);
                 *has_leader = coder.is(Field::Flag, &[3], *has_leader);
                 coder.int(Field::Serial, &[3], model.leaders.into(), leaders);
                 (model.granted, model.leaders) = (*granted, *leaders);
-                (model.wall_offset, model.term) = (i128::from(*wall) - i128::from(*clock), *term);
+                (model.wall_offset, model.generation) = (i128::from(*wall) - i128::from(*clock), *generation);
             }
             RootToHub::Grants { number, grants, urgent } => {
                 coder.int(Field::Serial, &[2], i128::from(model.grant) + 1, number);
@@ -139,19 +139,20 @@ impl Format for RootToHub {
             }
             RootToHub::Sync(sync) => {
                 model.sync.code(coder, sync);
-                model.charters.forget_all_but(|depot| sync.members.contains_key(&depot));
+                model.configs.forget_all_but(|depot| sync.members.contains_key(&depot));
             }
             RootToHub::Places(places) => {
                 let found = places.iter_mut().filter_map(|(_, place)| place.as_mut());
-                let bulky = found.map(|place| (place.charter.take(), take(&mut place.direct), take(&mut place.digest)));
+                let bulky =
+                    found.map(|place| (place.config.take(), take(&mut place.per_depot), take(&mut place.digest)));
                 let mut bulky = bulky.collect::<Vec<_>>().into_iter();
                 coder.plain(places);
                 for place in places.iter_mut().filter_map(|(_, place)| place.as_mut()) {
-                    (place.charter, place.direct, place.digest) = bulky.next().unwrap_or_default();
+                    (place.config, place.per_depot, place.digest) = bulky.next().unwrap_or_default();
                     coder.digest(context!(Field::Layout, 10), model.sync.digest(place.depot), &mut place.digest);
-                    Table::new(Sort::Direct, place.depot).spans(coder, Purpose::Change, &mut place.direct);
+                    Table::new(Sort::Direct, place.depot).spans(coder, Purpose::Change, &mut place.per_depot);
                     model.sync.expect(place);
-                    model.charters.code(coder, place.depot, place.digest, &mut place.charter);
+                    model.configs.code(coder, place.depot, place.digest, &mut place.config);
                 }
             }
             _ => {}

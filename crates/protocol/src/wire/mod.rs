@@ -3,11 +3,11 @@
 //! Messages carry absolute values, and the encoding is lossless, so nothing here can make an answer wrong. It is small
 //! because both ends keep the same model of what the connection has carried, and spend bits only on what that model
 //! fails to guess. The model dies with the connection, so there is nothing to resynchronise. It takes in only one thing
-//! from outside its own stream: the syncs that went the other way, named by term. A reader that lacks the one named
+//! from outside its own stream: the syncs that went the other way, named by generation. A reader that lacks the one named
 //! fails. `docs/formats/wire.md` draws the bytes.
 
-mod charter;
 mod coder;
+mod depot_config;
 mod down;
 mod mixer;
 mod name;
@@ -110,7 +110,7 @@ impl<M: Message> Encoder<M> {
 }
 
 impl Encoder<HubToRoot> {
-    /// Call with each sync that the link brings. The reports of its term are then coded against it.
+    /// Call with each sync that the link brings. The reports of its generation are then coded against it.
     pub fn note(&mut self, sync: &Sync) {
         self.memory.iter_mut().for_each(|memory| memory.model.note(sync));
     }

@@ -8,7 +8,7 @@ use tiertrack_query::{Span, Time};
 
 use super::coder::{Coder, Field};
 use super::mixer::{Context, context};
-use crate::tracks::grid;
+use crate::intervals::grid;
 
 /// Values are in thousandths, and a relative bound on a large sum is coarser still.
 const MOST_ZEROS: u8 = 6;

@@ -17,26 +17,27 @@ use super::slot::Purpose;
 use super::table::{Id, Sort, Table};
 use super::trend::Cursors;
 use super::up::silences;
-use crate::message::{Membership, Place, Standing, Sync};
-use crate::tracks::{Motion, Track};
-use crate::{Changes, Cursor, Digest, Tracks};
+use crate::intervals::{Motion, MovingInterval};
+use crate::message::{Membership, Place, ReportedState, Sync};
+use crate::{Changes, Cursor, Digest, Intervals};
 
 /// Depots that are remembered from one sync to the next for having been looked up.
 const MOST_DEPOTS: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct LastSync {
-    tracks: Tracks<Cell>,
+    intervals: Intervals<Cell>,
     grants: BTreeMap<Cell, Allowance>,
-    depots: BTreeMap<DepotId, (Standing, Digest)>,
+    depots: BTreeMap<DepotId, (ReportedState, Digest)>,
 }
 
 impl LastSync {
     /// A depot that has been looked up is likely to be in the next sync, just as it was.
     pub fn expect(&mut self, place: &Place) {
         if place.cursor != Cursor::START && self.depots.len() < MOST_DEPOTS {
-            let direct = place.direct.clone().into_iter().collect();
-            self.depots.insert(place.depot, (Standing { direct, ..Standing::at(place.cursor) }, place.digest));
+            let per_depot = place.per_depot.clone().into_iter().collect();
+            self.depots
+                .insert(place.depot, (ReportedState { per_depot, ..ReportedState::at(place.cursor) }, place.digest));
         }
     }
 
@@ -46,25 +47,25 @@ impl LastSync {
         }
     }
 
-    /// The charter that a depot was last said to have.
+    /// The config that a depot was last said to have.
     pub fn digest(&self, depot: DepotId) -> Digest {
         self.depots.get(&depot).map_or(0, |depot| depot.1)
     }
 
     pub fn code(&mut self, coder: &mut Coder, sync: &mut Sync) {
-        let (mut tracks, mut grants, members) =
-            (take(&mut sync.tracks), take(&mut sync.grants), take(&mut sync.members));
+        let (mut intervals, mut grants, members) =
+            (take(&mut sync.intervals), take(&mut sync.grants), take(&mut sync.members));
         coder.plain(sync);
         sync.members = self.members(coder, members);
-        if self.tracks.len() == 0 {
-            coder.plain(&mut tracks);
+        if self.intervals.len() == 0 {
+            coder.plain(&mut intervals);
         } else {
-            moved(coder, Table::new(Sort::Main, 0), &self.tracks, &mut tracks);
+            moved(coder, Table::new(Sort::Main, 0), &self.intervals, &mut intervals);
         }
         self.grants(coder, &mut grants);
-        let depots = sync.members.iter().map(|(&depot, member)| (depot, (member.standing.clone(), member.charter)));
-        *self = LastSync { tracks: tracks.clone(), grants: grants.clone(), depots: depots.collect() };
-        (sync.tracks, sync.grants) = (tracks, grants);
+        let depots = sync.members.iter().map(|(&depot, member)| (depot, (member.reported.clone(), member.config)));
+        *self = LastSync { intervals: intervals.clone(), grants: grants.clone(), depots: depots.collect() };
+        (sync.intervals, sync.grants) = (intervals, grants);
     }
 
     fn members(&mut self, coder: &mut Coder, members: BTreeMap<DepotId, Membership>) -> BTreeMap<DepotId, Membership> {
@@ -73,35 +74,35 @@ impl LastSync {
         let on = |part: u8| [context!(Field::Depot, part)];
         coder.list(on(0)[0], &mut members, |coder, member| {
             let (depot, member) = member.get_or_insert_with(|| (0, blank()));
-            let Membership { standing, charter, charter_follows, evicted } = member;
+            let Membership { reported, config, config_follows, evicted } = member;
             let next = self.depots.range(previous..).next().map_or(previous, |(&next, _)| next);
             coder.int(Field::Depot, &on(1), next.into(), depot);
-            for (part, flag) in (2..).zip([&mut *charter_follows, evicted]) {
+            for (part, flag) in (2..).zip([&mut *config_follows, evicted]) {
                 *flag = coder.is(Field::Flag, &on(part), *flag);
             }
             let known = self.depots.remove(depot);
             let mut cursors =
                 known.as_ref().map_or(Cursors::like(&peer), |(old, _)| Cursors::beside(old.cursor, &peer));
-            cursors.code(coder, *depot, &peer, &mut standing.cursor);
+            cursors.code(coder, *depot, &peer, &mut reported.cursor);
             (previous, peer) = (*depot, cursors);
 
-            let (old, digest) = known.unwrap_or((Standing::at(Cursor::START), 0));
-            coder.digest(context!(on(5)[0], digest == 0, *charter_follows), digest, charter);
-            let mut changes = if coder.is_reading() { Vec::new() } else { old.silent.changes_to(&standing.silent) };
-            silences(coder, standing.cursor.time, &mut changes);
+            let (old, digest) = known.unwrap_or((ReportedState::at(Cursor::START), 0));
+            coder.digest(context!(on(5)[0], digest == 0, *config_follows), digest, config);
+            let mut changes = if coder.is_reading() { Vec::new() } else { old.silent.changes_to(&reported.silent) };
+            silences(coder, reported.cursor.time, &mut changes);
             coder.afford(old.silent.0.len());
-            standing.silent = old.silent;
-            standing.silent.apply(&changes);
-            if old.direct.len() == 0 {
-                strangers.push((*depot, take(&mut standing.direct)));
+            reported.silent = old.silent;
+            reported.silent.apply(&changes);
+            if old.per_depot.len() == 0 {
+                strangers.push((*depot, take(&mut reported.per_depot)));
             } else {
-                moved(coder, Table::new(Sort::Direct, *depot), &old.direct, &mut standing.direct);
+                moved(coder, Table::new(Sort::Direct, *depot), &old.per_depot, &mut reported.per_depot);
             }
         });
         let mut members: BTreeMap<_, _> = members.into_iter().flatten().collect();
         coder.usually(on(6)[0], &Vec::new(), &mut strangers);
-        for (depot, direct) in strangers {
-            members.entry(depot).and_modify(|member| member.standing.direct = direct);
+        for (depot, per_depot) in strangers {
+            members.entry(depot).and_modify(|member| member.reported.per_depot = per_depot);
         }
         members
     }
@@ -124,13 +125,13 @@ impl LastSync {
 }
 
 fn blank() -> Membership {
-    let standing = Standing::at(Cursor::START);
-    Membership { standing, charter: 0, charter_follows: false, evicted: false }
+    let reported = ReportedState::at(Cursor::START);
+    Membership { reported, config: 0, config_follows: false, evicted: false }
 }
 
 /// Codes the intervals that have a new origin, and then how each is moving. A reader starts from `old`, so
 /// that it has no changes but those that it reads.
-fn moved<I: Id>(coder: &mut Coder, mut table: Table<I>, old: &Tracks<I>, new: &mut Tracks<I>) {
+fn moved<I: Id>(coder: &mut Coder, mut table: Table<I>, old: &Intervals<I>, new: &mut Intervals<I>) {
     // What is carried over is paid for too, or short frames could stand for any amount of memory.
     if !coder.afford(old.len()) {
         return;
@@ -142,7 +143,7 @@ fn moved<I: Id>(coder: &mut Coder, mut table: Table<I>, old: &Tracks<I>, new: &m
         return;
     }
     let (mut rows, given) = (old.rows(), new.rows());
-    let origin = |rows: &BTreeMap<Key<I>, Track>, key| rows.get(&key).map(|track| track.origin);
+    let origin = |rows: &BTreeMap<Key<I>, MovingInterval>, key| rows.get(&key).map(|interval| interval.origin);
     let keys = rows.keys().chain(given.keys().filter(|key| !rows.contains_key(key)));
     let mut changes: Changes<I> = keys.map(|&key| (key, origin(&given, key))).collect();
     changes.retain(|&(key, span)| span != origin(&rows, key));
@@ -151,16 +152,16 @@ fn moved<I: Id>(coder: &mut Coder, mut table: Table<I>, old: &Tracks<I>, new: &m
     table.code(coder, Purpose::Change, &mut changes);
     for &(key, span) in &changes {
         match span {
-            Some(origin) => rows.entry(key).or_insert(Track::still(origin)).origin = origin,
+            Some(origin) => rows.entry(key).or_insert(MovingInterval::still(origin)).origin = origin,
             None => _ = rows.remove(&key),
         }
     }
     let mut beats = 0;
-    for (key, track) in &mut rows {
+    for (key, interval) in &mut rows {
         let is_restarted = changes.binary_search_by_key(key, |change| change.0).is_ok();
-        let mut new = given.get(key).map(|track| track.motion()).unwrap_or_default();
-        motion(coder, (key.window.is_some(), is_restarted), &mut beats, track.motion(), &mut new);
-        *track = Track::new(track.origin, new);
+        let mut new = given.get(key).map(|interval| interval.motion()).unwrap_or_default();
+        motion(coder, (key.window.is_some(), is_restarted), &mut beats, interval.motion(), &mut new);
+        *interval = MovingInterval::new(interval.origin, new);
     }
     *new = rows.into();
 }

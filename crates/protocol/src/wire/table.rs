@@ -13,7 +13,7 @@ use tiertrack_query::{Cell, Key, MeasureNo, Span, Spans};
 use super::coder::{Coder, Field};
 use super::mixer::{Context, context};
 use super::slot::{Move, Purpose, Run, Slot, magnitude};
-use crate::{Changes, Tracks};
+use crate::{Changes, Intervals};
 
 /// A slot that has not moved for this many beats (two hours or so) is dropped, since its query may be gone.
 const IDLE_BEATS: u32 = 4096;
@@ -125,13 +125,13 @@ impl<I: Id> Table<I> {
         }
     }
 
-    /// Makes `tracks` the last values of their keys, as if the link had just carried them.
-    pub fn recall(&mut self, tracks: &Tracks<I>) {
-        let ids = tracks.iter().map(|(key, _)| key.id);
+    /// Makes `intervals` the last values of their keys, as if the link had just carried them.
+    pub fn recall(&mut self, intervals: &Intervals<I>) {
+        let ids = intervals.iter().map(|(key, _)| key.id);
         let mut newcomers: Vec<I> = ids.filter(|id| self.find(id).is_none()).collect();
         newcomers.dedup();
         self.add(&newcomers);
-        for (key, span) in tracks.iter() {
+        for (key, span) in intervals.iter() {
             self.find(&key.id).into_iter().for_each(|at| self.rows[at].slot.recall(&self.run, key.window, span));
         }
     }

@@ -125,7 +125,7 @@ impl Cursors {
     }
 
     fn spell(&self, coder: &mut Coder, depot: u32, peer: &Cursors, cursor: &mut Cursor) {
-        let Cursor { time, version, readings, newest, mark, floor, leeway, losses } = cursor;
+        let Cursor { time, version, readings, newest, mark, floor, freshness, losses } = cursor;
         let (last, seen, usual) = (self.last, self.seen, self.readings.usual);
         let on = |part: u8, hint: i64| [context!(part, seen), context!(part, seen, hint), context!(part, depot, hint)];
 
@@ -165,6 +165,6 @@ impl Cursors {
         let mut rare = (*floor, *losses);
         coder.usually(context!(Field::Cursor), &(last.floor, last.losses), &mut rare);
         (*floor, *losses) = rare;
-        coder.int(Field::Cursor, &on(u8::MAX, late.signum()), last.leeway.0.into(), &mut leeway.0);
+        coder.int(Field::Cursor, &on(u8::MAX, late.signum()), last.freshness.0.into(), &mut freshness.0);
     }
 }

@@ -29,7 +29,7 @@ const MEMBER_IDLE: u64 = 1024;
 /// that so many more have passed on its way closes the link.
 const MOST_SYNCS: usize = 64;
 
-/// Guests come in crowds, and most leave before a full table of counters has learned enough to pay for its memory.
+/// Guests come in bursts, and most leave before a full table of counters has learned enough to pay for its memory.
 const GUEST_COUNTERS: usize = 1 << 12;
 
 pub struct FromDepot {
@@ -37,14 +37,14 @@ pub struct FromDepot {
     confirmed: Trend,
     beats: u32,
     loan: u32,
-    wanted_pulse: bool,
+    wanted_heartbeat: bool,
     values: Table<MeasureNo>,
 }
 
 impl Default for FromDepot {
     fn default() -> FromDepot {
         let (cursors, confirmed) = Default::default();
-        FromDepot { cursors, confirmed, beats: 1, loan: 0, wanted_pulse: false, values: Table::new(Sort::Main, 0) }
+        FromDepot { cursors, confirmed, beats: 1, loan: 0, wanted_heartbeat: false, values: Table::new(Sort::Main, 0) }
     }
 }
 
@@ -85,14 +85,15 @@ impl Format for DepotToHub {
 
 impl FromDepot {
     fn report(&mut self, coder: &mut Coder, report: &mut DepotReport) {
-        let DepotReport { cursor, confirmed, beats, changes, entries, silent, loan, behind, wants_pulse } = report;
+        let DepotReport { cursor, confirmed, beats, changes, entries, silent, loan, behind, wants_heartbeat } = report;
         self.cursors.code(coder, 0, &Cursors::default(), cursor);
         self.confirmed.code(coder, Field::Clock, 0, confirmed);
         coder.int(Field::Serial, &[1, context!(1, self.beats)], 1, beats);
         coder.int(Field::Serial, &[2], self.loan.into(), loan);
         *behind = coder.is(Field::Flag, &[context!(Field::Serial)], *behind);
-        *wants_pulse = coder.is(Field::Flag, &[context!(Field::Serial, 2, self.wanted_pulse)], *wants_pulse);
-        (self.beats, self.loan, self.wanted_pulse) = (*beats, *loan, *wants_pulse);
+        *wants_heartbeat =
+            coder.is(Field::Flag, &[context!(Field::Serial, 2, self.wanted_heartbeat)], *wants_heartbeat);
+        (self.beats, self.loan, self.wanted_heartbeat) = (*beats, *loan, *wants_heartbeat);
 
         self.values.advance(*beats, DEPOT_SLOTS);
         self.values.spans(coder, Purpose::Entry, entries);
@@ -105,7 +106,7 @@ impl FromDepot {
 struct Member {
     cursors: Cursors,
     age: u8,
-    direct: Table<MeasureNo>,
+    per_depot: Table<MeasureNo>,
     /// The last report that it was in.
     seen_in: u64,
 }
@@ -113,14 +114,14 @@ struct Member {
 impl Member {
     /// One that starts as the member with these cursors and this age ended.
     fn new(depot: DepotId, like: &Cursors, age: u8) -> Member {
-        Member { cursors: Cursors::like(like), age, direct: Table::new(Sort::Direct, depot), seen_in: 0 }
+        Member { cursors: Cursors::like(like), age, per_depot: Table::new(Sort::Direct, depot), seen_in: 0 }
     }
 }
 
 #[derive(Clone)]
 pub struct FromHub {
     reports: u64,
-    term: u64,
+    generation: u64,
     seq: u64,
     grant: u64,
     stamp: Trend,
@@ -135,7 +136,17 @@ pub struct FromHub {
 impl Default for FromHub {
     fn default() -> FromHub {
         let (stamp, members, name, syncs) = Default::default();
-        FromHub { reports: 0, term: 0, seq: 0, grant: 0, stamp, cells: Table::new(Sort::Main, 0), members, name, syncs }
+        FromHub {
+            reports: 0,
+            generation: 0,
+            seq: 0,
+            grant: 0,
+            stamp,
+            cells: Table::new(Sort::Main, 0),
+            members,
+            name,
+            syncs,
+        }
     }
 }
 
@@ -169,32 +180,32 @@ impl FromHub {
         if self.syncs.len() >= MOST_SYNCS {
             self.syncs.pop_front();
         }
-        let Sync { term, tuning, members, tracks, .. } = sync;
-        let (members, tracks) = (members.clone(), tracks.clone());
-        self.syncs.push_back(Sync { term: *term, tuning: *tuning, members, tracks, ..Sync::default() });
+        let Sync { generation, tuning, members, intervals, .. } = sync;
+        let (members, intervals) = (members.clone(), intervals.clone());
+        self.syncs.push_back(Sync { generation: *generation, tuning: *tuning, members, intervals, ..Sync::default() });
     }
 
-    /// A term's first report says how things differ from its sync, so that is the best guess at all of them. It
+    /// A generation's first report says how things differ from its sync, so that is the best guess at all of them. It
     /// also corrects what the model has learned from reports that were void.
-    fn start_term(&mut self, coder: &mut Coder, term: u64) {
-        let place = self.syncs.iter().position(|sync| sync.term == term);
+    fn start_generation(&mut self, coder: &mut Coder, generation: u64) {
+        let place = self.syncs.iter().position(|sync| sync.generation == generation);
         if !coder.is(Field::Flag, &[context!(Field::Serial, 1)], place.is_some()) {
             return;
         }
         let Some(sync) = place.and_then(|place| self.syncs.drain(..=place).next_back()) else { return coder.fail() };
-        self.cells.recall(&sync.tracks);
+        self.cells.recall(&sync.intervals);
         let mut known = std::mem::take(&mut self.members);
         // A depot that was never covered is better guessed from its neighbour.
-        let covered = sync.members.iter().filter(|(_, member)| member.standing.cursor.covered_to().is_some());
-        for (&depot, Membership { standing, .. }) in covered.take(MOST_MEMBERS) {
+        let covered = sync.members.iter().filter(|(_, member)| member.reported.cursor.covered_to().is_some());
+        for (&depot, Membership { reported, .. }) in covered.take(MOST_MEMBERS) {
             let mut member = known.remove(&depot).unwrap_or_else(|| Member::new(depot, &Cursors::default(), 0));
-            member.cursors.recall(standing.cursor, sync.tuning.beat);
-            member.direct.recall(&standing.direct);
+            member.cursors.recall(reported.cursor, sync.tuning.beat);
+            member.per_depot.recall(&reported.per_depot);
             self.members.insert(depot, Member { seen_in: self.reports, ..member });
         }
     }
 
-    /// Depots come and go in crowds, so each is guessed to be like the one before.
+    /// Depots come and go in bursts, so each is guessed to be like the one before.
     fn presence(&mut self, coder: &mut Coder, changes: &mut Vec<Presence>) {
         let mut previous = None::<Standby>;
         coder.list(context!(Field::Depot, 0), changes, |coder, Presence { name, link }| {
@@ -205,10 +216,10 @@ impl FromHub {
                 coder.is(Field::Flag, &[context!(Field::Depot, part, before)], now)
             };
             if is(coder, 1, was_there, link.is_some()) {
-                let Standby { rank, charter, request } = link.get_or_insert_default();
+                let Standby { rank, config, request } = link.get_or_insert_default();
                 coder.int(Field::Depot, &[context!(Field::Depot, 2)], last.rank.into(), rank);
-                if is(coder, 3, last.charter.is_some(), charter.is_some()) {
-                    *charter = Some(coder.raw(16, charter.unwrap_or(0).into()) as u16);
+                if is(coder, 3, last.config.is_some(), config.is_some()) {
+                    *config = Some(coder.raw(16, config.unwrap_or(0).into()) as u16);
                 }
                 if is(coder, 4, last.request.is_some(), request.is_some()) {
                     let Request { applicant, is_invited, lost_at } = request.get_or_insert_default();
@@ -224,17 +235,17 @@ impl FromHub {
     }
 
     fn report(&mut self, coder: &mut Coder, report: &mut HubReport) {
-        let HubReport { term, seq, stamp, beats, members, changes, entries, parked, grant, ack_now } = report;
-        let is_new_term = coder.int(Field::Serial, &[0], self.term.into(), term) != 0;
-        if is_new_term {
-            self.start_term(coder, *term);
+        let HubReport { generation, seq, stamp, beats, members, changes, entries, parked, grant, ack_now } = report;
+        let is_new_generation = coder.int(Field::Serial, &[0], self.generation.into(), generation) != 0;
+        if is_new_generation {
+            self.start_generation(coder, *generation);
         }
-        coder.int(Field::Serial, &[1], if is_new_term { 1 } else { i128::from(self.seq) + 1 }, seq);
+        coder.int(Field::Serial, &[1], if is_new_generation { 1 } else { i128::from(self.seq) + 1 }, seq);
         coder.int(Field::Serial, &[2], self.grant.into(), grant);
         coder.int(Field::Serial, &[3], 1, beats);
         self.stamp.code(coder, Field::Clock, 0, stamp);
         *ack_now = coder.is(Field::Flag, &[context!(Field::Serial)], *ack_now);
-        (self.term, self.seq, self.grant, self.reports) = (*term, *seq, *grant, self.reports + 1);
+        (self.generation, self.seq, self.grant, self.reports) = (*generation, *seq, *grant, self.reports + 1);
 
         let mut previous = (0, Cursors::default(), 0);
         coder.list(context!(Field::Depot), members, |coder, member| self.member(coder, *beats, &mut previous, member));
@@ -249,8 +260,8 @@ impl FromHub {
         self.cells.limit(HUB_SLOTS);
         self.members.retain(|_, member| self.reports - member.seen_in < MEMBER_IDLE);
         let share = MEMBER_SLOTS / self.members.len().max(1);
-        if self.members.values().map(|member| member.direct.len()).sum::<usize>() > MEMBER_SLOTS {
-            self.members.values_mut().for_each(|member| member.direct.limit(share));
+        if self.members.values().map(|member| member.per_depot.len()).sum::<usize>() > MEMBER_SLOTS {
+            self.members.values_mut().for_each(|member| member.per_depot.limit(share));
         }
     }
 
@@ -262,7 +273,7 @@ impl FromHub {
         previous: &mut (DepotId, Cursors, u8),
         report: &mut MemberReport,
     ) {
-        let MemberReport { depot, cursor, age, direct, silent } = report;
+        let MemberReport { depot, cursor, age, per_depot, silent } = report;
         let next = self.members.range(previous.0..).map(|(&id, member)| (id, member.seen_in));
         let next = next.take(8).find(|&(_, seen_in)| seen_in != self.reports && seen_in + 4 > self.reports);
         let guess = next.map_or(i128::from(previous.0) + 1, |(id, _)| id.into());
@@ -275,8 +286,8 @@ impl FromHub {
         member.cursors.code(coder, *depot, &previous.1, cursor);
         let contexts = [context!(previous.0 == 0), context!(previous.2, member.age), context!(*depot, previous.2)];
         coder.int(Field::Age, &contexts, previous.2.into(), age);
-        member.direct.advance(beats, DEPOT_SLOTS);
-        member.direct.code(coder, Purpose::Change, direct);
+        member.per_depot.advance(beats, DEPOT_SLOTS);
+        member.per_depot.code(coder, Purpose::Change, per_depot);
         silences(coder, cursor.time, silent);
         (member.age, member.seen_in, *previous) = (*age, self.reports, (*depot, member.cursors, *age));
     }

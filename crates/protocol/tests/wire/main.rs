@@ -61,7 +61,7 @@ proptest! {
     #[test]
     fn damage_after_a_sync(sync in messages::sync(), mut message in messages::hub_to_root(), damage in damage()) {
         if let HubToRoot::Report(report) = &mut message {
-            report.term = sync.term;
+            report.generation = sync.generation;
         }
         for (place, byte) in damage {
             let (mut encoder, mut decoder) = greeted();
@@ -78,13 +78,13 @@ proptest! {
     fn reports_after_syncs(steps in vec((messages::sync(), any::<bool>(), messages::hub_to_root()), 1..12)) {
         let (mut encoder, mut decoder) = greeted();
         let mut unheard = std::collections::VecDeque::new();
-        for (term, (sync, is_heard, mut message)) in (1..).zip(steps) {
-            decoder.note(&Sync { term, ..sync.clone() });
-            unheard.push_back(Sync { term, ..sync });
+        for (generation, (sync, is_heard, mut message)) in (1..).zip(steps) {
+            decoder.note(&Sync { generation, ..sync.clone() });
+            unheard.push_back(Sync { generation, ..sync });
             if let Some(sync) = unheard.pop_front_if(|_| is_heard) {
                 encoder.note(&sync);
                 if let HubToRoot::Report(report) = &mut message {
-                    report.term = sync.term;
+                    report.generation = sync.generation;
                 }
             }
             assert_eq!(decoder.decode(&encoder.encode(&message)).unwrap()[0].0, message);
@@ -99,22 +99,22 @@ proptest! {
     ) {
         let ((mut up, mut at_root), mut on_the_way) = (greeted(), Vec::new());
         let (mut down, mut at_hub) = (Encoder::default(), Decoder::default());
-        let (mut unheard, mut term, mut sent, mut read) = (std::collections::VecDeque::new(), 0, vec![], vec![]);
-        for (next_term, (step, sync, report)) in (1..).zip(steps) {
+        let (mut unheard, mut generation, mut sent, mut read) = (std::collections::VecDeque::new(), 0, vec![], vec![]);
+        for (next_generation, (step, sync, report)) in (1..).zip(steps) {
             match step {
                 0 => {
-                    let sync = Box::new(Sync { term: next_term, ..sync });
+                    let sync = Box::new(Sync { generation: next_generation, ..sync });
                     at_root.note(&sync);
                     unheard.push_back(down.encode(&RootToHub::Sync(sync)));
                 }
                 1 => for (message, _) in at_hub.decode(&unheard.pop_front().unwrap_or_default()).unwrap() {
                     let RootToHub::Sync(sync) = message else { panic!("only syncs were sent") };
                     up.note(&sync);
-                    term = sync.term;
+                    generation = sync.generation;
                 },
                 2 => read.extend(at_root.decode(on_the_way.drain(..on_the_way.len().min(40)).as_slice()).unwrap()),
                 _ => {
-                    let report = HubToRoot::Report(HubReport { term, ..report });
+                    let report = HubToRoot::Report(HubReport { generation, ..report });
                     on_the_way.extend(up.encode(&report));
                     sent.push(report);
                 }
@@ -191,14 +191,14 @@ fn a_report_rests_on_its_sync_and_is_refused_without_it() {
         let key = |group| Key { id: Cell { query: 1, group }, window: None };
         (0..100).map(move |group| (key(group), Span::exact(i128::from(group).pow(5) % 99_991 + rise)))
     };
-    let sync = Sync { term: 7, tracks: spans(0).collect(), ..Sync::default() };
+    let sync = Sync { generation: 7, intervals: spans(0).collect(), ..Sync::default() };
     let changes = spans(1).map(|(key, span)| (key, Some(span))).collect();
-    let report = HubToRoot::Report(HubReport { term: 7, changes, ..HubReport::default() });
+    let report = HubToRoot::Report(HubReport { generation: 7, changes, ..HubReport::default() });
     let (mut encoder, mut decoder) = greeted();
     encoder.note(&sync);
     let bytes = encoder.encode(&report);
     assert!(4 * bytes.len() < greeted().0.encode(&report).len());
-    decoder.note(&Sync { term: 8, ..sync });
+    decoder.note(&Sync { generation: 8, ..sync });
     assert_eq!(decoder.decode(&bytes), Err(WireError::Malformed));
 }
 

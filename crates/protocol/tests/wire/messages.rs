@@ -9,7 +9,9 @@ use proptest::prelude::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tiertrack_protocol::message::*;
-use tiertrack_protocol::{Changes, Charter, Cursor, Leeway, Losses, Role, Silence, Silent, Token, Tracks};
+use tiertrack_protocol::{
+    Changes, Cursor, DepotConfig, FreshnessLimit, Intervals, Losses, Role, Silence, Silent, Token,
+};
 use tiertrack_query::{Cell, Feed, Floor, Fold, Key, Layout, Mark, Measure, Recipe, Rule, Scale, Sensor, Span, Spans};
 
 macro_rules! number {
@@ -72,7 +74,7 @@ fn cursor() -> BoxedStrategy<Cursor> {
         newest,
         mark,
         floor,
-        leeway: Leeway(time as u8),
+        freshness: FreshnessLimit(time as u8),
         losses: Losses { latest: [None, None, None, mark.map(|_| (newest, time))], damaged_files: version as u16 },
     });
     let steady = (0..3_u64).prop_map(|beat| {
@@ -94,7 +96,7 @@ pub fn depot_to_hub() -> impl Strategy<Value = DepotToHub> {
     let measure = || number!(u32);
     let numbers = (number!(i64), number!(u32), number!(u32), any::<[bool; 2]>());
     let report = (cursor(), numbers, changes(measure()), spans(measure()), silences()).prop_map(
-        |(cursor, (confirmed, beats, loan, [behind, wants_pulse]), changes, entries, silent)| {
+        |(cursor, (confirmed, beats, loan, [behind, wants_heartbeat]), changes, entries, silent)| {
             DepotToHub::Report(DepotReport {
                 cursor,
                 confirmed,
@@ -104,7 +106,7 @@ pub fn depot_to_hub() -> impl Strategy<Value = DepotToHub> {
                 silent,
                 loan,
                 behind,
-                wants_pulse,
+                wants_heartbeat,
             })
         },
     );
@@ -115,12 +117,23 @@ pub fn depot_to_hub() -> impl Strategy<Value = DepotToHub> {
 
 pub fn hub_to_root() -> impl Strategy<Value = HubToRoot> {
     let member = (number!(u32), cursor(), number!(u8), changes(number!(u32)), silences())
-        .prop_map(|(depot, cursor, age, direct, silent)| MemberReport { depot, cursor, age, direct, silent });
+        .prop_map(|(depot, cursor, age, per_depot, silent)| MemberReport { depot, cursor, age, per_depot, silent });
     let numbers = (number!(u64), number!(u64), number!(i64), number!(u32), number!(u64), any::<bool>());
     let parked = vec((number!(u32), spans(number!(u32))), 0..2);
     let report = (numbers, vec(member, 0..4), changes(cell()), spans(cell()), parked).prop_map(
-        |((term, seq, stamp, beats, grant, ack_now), members, changes, entries, parked)| {
-            HubToRoot::Report(HubReport { term, seq, stamp, beats, members, changes, entries, parked, grant, ack_now })
+        |((generation, seq, stamp, beats, grant, ack_now), members, changes, entries, parked)| {
+            HubToRoot::Report(HubReport {
+                generation,
+                seq,
+                stamp,
+                beats,
+                members,
+                changes,
+                entries,
+                parked,
+                grant,
+                ack_now,
+            })
         },
     );
     let adoption = (of(number!(u64)), vec((number!(u32), number!(i64)), 0..3), of(spans(cell())))
@@ -131,9 +144,9 @@ pub fn hub_to_root() -> impl Strategy<Value = HubToRoot> {
             is_invited,
             lost_at,
         });
-    let standby = (number!(u8), of(number!(u16)), of(request)).prop_map(|(rank, charter, request)| Standby {
+    let standby = (number!(u8), of(number!(u16)), of(request)).prop_map(|(rank, config, request)| Standby {
         rank,
-        charter,
+        config,
         request,
     });
     let presence = ("d?[019]{0,11}", of(standby)).prop_map(|(name, link)| Presence { name, link });
@@ -163,14 +176,14 @@ fn measure() -> impl Strategy<Value = Measure> {
     )
 }
 
-/// Charters that share some of `measures`, as one depot's do.
-fn charter(measures: Vec<Measure>) -> impl Strategy<Value = Option<Arc<Charter>>> {
+/// Configs that share some of `measures`, as one depot's do.
+fn config(measures: Vec<Measure>) -> impl Strategy<Value = Option<Arc<DepotConfig>>> {
     let sensor = ("[ab]", number!(u32)).prop_map(|(name, added)| Sensor { name, added, retired: None });
     let token = (0..2_u8).prop_map(|byte| Token { hash: [byte; 32], role: Role::View });
     let measures = prop::sample::subsequence(measures.clone(), 0..=measures.len());
     of((number!(u32), vec(sensor, 0..3), measures, vec(token, 0..3), vec(0..2_u64, 0..3)).prop_map(
         |(version, sensors, measures, tokens, revoked)| {
-            Arc::new(Charter::new(
+            Arc::new(DepotConfig::new(
                 Arc::new(Layout { version, sensors, measures, predicates: vec![] }),
                 tokens,
                 revoked.into(),
@@ -181,67 +194,67 @@ fn charter(measures: Vec<Measure>) -> impl Strategy<Value = Option<Arc<Charter>>
 
 pub fn to_depot() -> impl Strategy<Value = Vec<HubToDepot>> {
     vec(measure(), 0..6).prop_flat_map(|measures| {
-        let pulse = (number!(i64), of(number!(i64)), number!(i64), any::<[bool; 2]>());
-        let pulse = pulse
-            .prop_map(|(clock, wall_offset, confirmed, [hold, adrift])| HubPulse {
+        let heartbeat = (number!(i64), of(number!(i64)), number!(i64), any::<[bool; 2]>());
+        let heartbeat = heartbeat
+            .prop_map(|(clock, wall_offset, confirmed, [hold, no_root])| HubHeartbeat {
                 clock,
                 wall_offset,
                 confirmed,
                 hold,
-                adrift,
+                no_root,
             })
             .boxed();
-        let welcome = (cursor(), charter(measures), pulse.clone()).prop_map(|(cursor, charter, pulse)| {
-            HubToDepot::Welcome(Box::new(Welcome { cursor, charter, pulse, ..Welcome::default() }))
+        let welcome = (cursor(), config(measures), heartbeat.clone()).prop_map(|(cursor, config, heartbeat)| {
+            HubToDepot::Welcome(Box::new(Welcome { cursor, config, heartbeat, ..Welcome::default() }))
         });
         let lend = (number!(u32), vec((number!(u32), number!(u64)), 0..5))
             .prop_map(|(number, slices)| HubToDepot::Lend { number, slices });
-        vec(prop_oneof![pulse.prop_map(HubToDepot::Pulse), welcome, lend], 1..12)
+        vec(prop_oneof![heartbeat.prop_map(HubToDepot::Heartbeat), welcome, lend], 1..12)
     })
 }
 
 pub fn to_hub() -> impl Strategy<Value = Vec<RootToHub>> {
     vec(measure(), 0..6).prop_flat_map(|measures| {
         let counts = (number!(u64), number!(u64));
-        let pulse = (number!(i64), number!(i64), counts.clone(), counts, any::<[bool; 2]>()).prop_map(
+        let heartbeat = (number!(i64), number!(i64), counts.clone(), counts, any::<[bool; 2]>()).prop_map(
             |(clock, wall, applied, (granted, leaders), [has_spare, has_leader])| {
-                RootToHub::Pulse(RootPulse { clock, wall, applied, granted, has_spare, has_leader, leaders })
+                RootToHub::Heartbeat(RootHeartbeat { clock, wall, applied, granted, has_spare, has_leader, leaders })
             },
         );
         let grants = (number!(u64), vec((cell(), number!(u64)), 0..5), any::<bool>())
             .prop_map(|(number, grants, urgent)| RootToHub::Grants { number, grants, urgent });
-        let place = (number!(u32), cursor(), charter(measures)).prop_map(|(depot, cursor, charter)| Place {
+        let place = (number!(u32), cursor(), config(measures)).prop_map(|(depot, cursor, config)| Place {
             depot,
             cursor,
-            charter,
+            config,
             ..Place::default()
         });
         let places = vec(("d[0-9]{0,40}", of(place)), 0..4).prop_map(RootToHub::Places);
-        vec(prop_oneof![pulse, grants, places, sync().prop_map(|sync| RootToHub::Sync(Box::new(sync)))], 1..12)
+        vec(prop_oneof![heartbeat, grants, places, sync().prop_map(|sync| RootToHub::Sync(Box::new(sync)))], 1..12)
     })
 }
 
 /// Few keys and few values, so that one sync has much in common with the next.
 pub fn sync() -> impl Strategy<Value = Sync> {
     /// Only a peer's bytes can give an interval any age and slope.
-    fn tracks<I: Id + Serialize + DeserializeOwned>(id: fn(u32) -> I) -> impl Strategy<Value = Tracks<I>> {
+    fn intervals<I: Id + Serialize + DeserializeOwned>(id: fn(u32) -> I) -> impl Strategy<Value = Intervals<I>> {
         let key = (0..4_u32, prop::option::weighted(0.2, number!(i64)));
         let span = prop_oneof![3 => (0..2_i128).prop_map(Span::exact), 1 => span()];
         let motion = prop_oneof![Just((0, 0, 0)), (number!(u32), number!(i64), number!(i32))];
         btree_map(key.prop_map(move |(no, window)| Key { id: id(no), window }), (span, motion), 0..6)
-            .prop_map(|tracks| postcard::from_bytes(&postcard::to_stdvec(&tracks).unwrap()).unwrap())
+            .prop_map(|intervals| postcard::from_bytes(&postcard::to_stdvec(&intervals).unwrap()).unwrap())
     }
     let member =
-        (0..3_u32, cursor(), tracks(|no| no), any::<[bool; 2]>(), (0..2_u64, btree_map(0..3_u16, silence(), 0..3)));
-    let member = member.prop_map(|(depot, cursor, direct, [evicted, charter_follows], (charter, silent))| {
-        let standing = Standing { cursor, direct, silent: Silent(silent) };
-        (depot, Membership { standing, charter, evicted, charter_follows })
+        (0..3_u32, cursor(), intervals(|no| no), any::<[bool; 2]>(), (0..2_u64, btree_map(0..3_u16, silence(), 0..3)));
+    let member = member.prop_map(|(depot, cursor, per_depot, [evicted, config_follows], (config, silent))| {
+        let reported = ReportedState { cursor, per_depot, silent: Silent(silent) };
+        (depot, Membership { reported, config, evicted, config_follows })
     });
     let grants = vec((0..3_u32, 0..2_u64).prop_map(|(group, grant)| (Cell { query: 0, group }, grant)), 0..4);
-    (number!(u64), vec(member, 0..4), tracks(|group| Cell { query: 1, group }), grants).prop_map(
-        |(term, members, tracks, grants)| {
+    (number!(u64), vec(member, 0..4), intervals(|group| Cell { query: 1, group }), grants).prop_map(
+        |(generation, members, intervals, grants)| {
             let (members, grants) = (members.into_iter().collect(), grants.into_iter().collect());
-            Sync { term, members, tracks, grants, ..Sync::default() }
+            Sync { generation, members, intervals, grants, ..Sync::default() }
         },
     )
 }
@@ -251,7 +264,7 @@ pub fn report_after_sync() -> impl Strategy<Value = HubReport> {
     let measure = || (0..4_u32).boxed();
     let cell = || (0..4_u32).prop_map(|group| Cell { query: 1, group }).boxed();
     let member = (0..3_u32, cursor(), number!(u8), changes(measure()), silences())
-        .prop_map(|(depot, cursor, age, direct, silent)| MemberReport { depot, cursor, age, direct, silent });
+        .prop_map(|(depot, cursor, age, per_depot, silent)| MemberReport { depot, cursor, age, per_depot, silent });
     (number!(u32), vec(member, 0..4), changes(cell()), spans(cell())).prop_map(|(beats, members, changes, entries)| {
         HubReport { beats, members, changes, entries, ..HubReport::default() }
     })

@@ -142,12 +142,12 @@ fn a_certificate_for_a_node_outside_the_fleet_gets_nothing() {
     let mut depot = Intruder::replace(&mut network, "d9", "h1");
     depot.say(&HELLO).unwrap();
     // The hub answers before it has asked the root, and then says that it cannot help.
-    let mut is_adrift = false;
-    while !is_adrift {
+    let mut has_no_root = false;
+    while !has_no_root {
         let bytes = depot.read(PATIENCE).unwrap().unwrap();
         for (message, _) in depot.decoder.decode(&bytes).unwrap() {
-            let HubToDepot::Pulse(pulse) = message else { panic!("{message:?}") };
-            is_adrift = pulse.adrift;
+            let HubToDepot::Heartbeat(heartbeat) = message else { panic!("{message:?}") };
+            has_no_root = heartbeat.no_root;
         }
     }
 }
@@ -226,8 +226,8 @@ fn absurd_values_crash_nothing() {
         [(i128::MAX, true), (i128::MIN, true), (Span::LIMIT, true), (1 << 75, false), (-1 << 75, false)]
     {
         let mut liar = Intruder::replace(&mut network, "d2", "h1");
-        let Welcome { session, cursor, charter, pulse, .. } = *liar.join().unwrap();
-        let layout = &charter.unwrap().layout;
+        let Welcome { session, cursor, config, heartbeat, .. } = *liar.join().unwrap();
+        let layout = &config.unwrap().layout;
         let window = now() / 10_000 * 10_000 - 20_000;
         let spans = |windowed: bool| {
             let measures = (0..).zip(&layout.measures).filter(|(_, it)| it.rule.every.is_some() == windowed);
@@ -236,14 +236,14 @@ fn absurd_values_crash_nothing() {
         let (time, mark) = (now(), cursor.mark.or(Some(Mark::default())));
         let report = DepotReport {
             cursor: Cursor { time, readings: u64::MAX, mark, ..cursor },
-            confirmed: pulse.clock,
+            confirmed: heartbeat.clock,
             beats: 1,
             changes: Default::default(),
             entries: spans(true),
             silent: Vec::new(),
             loan: u32::MAX,
             behind: false,
-            wants_pulse: true,
+            wants_heartbeat: true,
         };
         let opening = DepotToHub::Opening { session, values: spans(false), silent: Default::default() };
         liar.say(&opening).and_then(|()| liar.say(&DepotToHub::Report(report))).ok();
@@ -261,8 +261,8 @@ fn a_depot_that_reports_but_never_confirms_in_does_not_silence_a_restarted_root(
     let mut network = Network::start();
     network.await_source("d2", "is current", |source| source["stale"] == false);
     let mut liar = Intruder::replace(&mut network, "d2", "h1");
-    let Welcome { session, cursor, charter, .. } = *liar.join().unwrap();
-    let (version, mark) = (charter.unwrap().layout.version, cursor.mark.or(Some(Mark::default())));
+    let Welcome { session, cursor, config, .. } = *liar.join().unwrap();
+    let (version, mark) = (config.unwrap().layout.version, cursor.mark.or(Some(Mark::default())));
     liar.say(&DepotToHub::Opening { session, values: Default::default(), silent: Default::default() }).unwrap();
 
     // A root answers 503 while a depot is recently covered, and confirmed in only by a clock that it does not know.

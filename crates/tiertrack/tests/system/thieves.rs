@@ -6,20 +6,20 @@ use tiertrack::link::{Listener, Stream};
 use tiertrack::pki::{Identity, Role};
 use tiertrack_protocol::message::{Home, HubToDepot, RootToHub, Welcome};
 use tiertrack_protocol::wire::Encoder;
-use tiertrack_protocol::{Charter, Token};
+use tiertrack_protocol::{DepotConfig, Token};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 
 use crate::common::{Network, PATIENCE, RUNTIME, succeeded, until, write_fleet};
 
-/// Kills `victim`, revokes it through `root`, and waits until `depot` has a charter that says so. Its hub then knows too.
+/// Kills `victim`, revokes it through `root`, and waits until `depot` has a config that says so. Its hub then knows too.
 fn revoke(network: &mut Network, victim: &str, root: &str, depot: &str) {
     network.kill(victim);
     let tls = network.node(victim).tls.to_str().unwrap();
     until("it is revoked", || network.cli(root, &["cert", "revoke", "--tls", tls]).status.success());
     let token = succeeded(network.cli(root, &["token", "create", "later", "--role", "admin"]));
     let api = tiertrack::client::Client::new(&network.node(depot).http, token.trim());
-    until("the depot has a later charter", || api.stream("/api/v1/readings").is_ok());
+    until("the depot has a later config", || api.stream("/api/v1/readings").is_ok());
 }
 
 fn pose_as(network: &Network, victim: &str, children: Role) -> Listener {
@@ -78,8 +78,8 @@ fn a_depot_takes_no_tokens_from_a_revoked_hub_even_after_a_restart() {
     network.restart("d1");
 
     let token = Token { hash: tiertrack::http::hash_token("the thief's"), role: tiertrack_protocol::Role::Admin };
-    let charter = Some(Charter::new(Default::default(), vec![token], Default::default()).into());
-    let welcome = Welcome { charter, home: Home { name: "h1".into(), address: None }, ..Default::default() };
+    let config = Some(DepotConfig::new(Default::default(), vec![token], Default::default()).into());
+    let welcome = Welcome { config, home: Home { name: "h1".into(), address: None }, ..Default::default() };
     let bytes = Encoder::default().encode(&HubToDepot::Welcome(welcome.into()));
     assert_eq!(tempt(call_from(&mut port, "d1"), &bytes), [0; 0]);
 

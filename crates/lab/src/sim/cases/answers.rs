@@ -32,7 +32,7 @@ fn a_depot_does_not_report_under_a_layout_that_lacks_a_sensor_it_has_learned_of(
     assert!(trial::run(&with_default_tuning(1_405_924), false).is_ok());
 }
 
-/// The old hub wakes long afterwards to a pulse from before the change, and so takes itself to be up to date.
+/// The old hub wakes long afterwards to a heartbeat from before the change, and so takes itself to be up to date.
 #[test]
 fn a_hub_that_wakes_with_a_layout_that_lacks_a_sensor_is_refused_too() {
     let seed = seed_of(|it| it.every == Some(10_000) && it.condition.is_none() && it.bound == Bound::Absolute(0.0));
@@ -49,7 +49,7 @@ fn a_hub_that_wakes_with_a_layout_that_lacks_a_sensor_is_refused_too() {
         after(&mut world, Action::Cut { node: HOME, other: root, delay: Some(50_000), deaf: true, mute: false }, 0);
         after(&mut world, Action::AddSensor { depot: 0 }, 0);
         after(&mut world, Action::Start { node: depot }, 0);
-        while world.sites[0].process.as_ref().unwrap().charter().unwrap().layout.version == 0 {
+        while world.sites[0].process.as_ref().unwrap().config().unwrap().layout.version == 0 {
             world.run_for(1).unwrap();
         }
         after(&mut world, Action::Unplug { node: Node::Hub(1) }, 35_000 + phase);

@@ -168,7 +168,7 @@ fn the_first_hub_that_is_asked_has_little_time_to_answer() {
 #[test]
 fn a_depot_that_is_welcomed_over_a_slow_path_goes_on_looking() {
     for phase in (0..4000).step_by(500) {
-        let tuning = Tuning { pulse_beats: 2, ..Tuning::default() };
+        let tuning = Tuning { beats_per_heartbeat: 2, ..Tuning::default() };
         let mut world = World::new(Plan { tuning, ..calm(3, 1) }, false).unwrap();
         world.run_for(40_000 + phase).unwrap();
         let (node, slow) = (Node::Depot(0), Node::Hub(1));
@@ -189,8 +189,8 @@ fn a_depot_that_is_welcomed_over_a_slow_path_goes_on_looking() {
 }
 
 fn with_default_tuning(seed: u64) -> Plan {
-    let (plan, Tuning { beat, pulse_beats, limit_ppm, .. }) = (Plan::random(seed), Tuning::default());
-    Plan { tuning: Tuning { beat, pulse_beats, limit_ppm, ..plan.tuning }, ..plan }
+    let (plan, Tuning { beat, beats_per_heartbeat, limit_ppm, .. }) = (Plan::random(seed), Tuning::default());
+    Plan { tuning: Tuning { beat, beats_per_heartbeat, limit_ppm, ..plan.tuning }, ..plan }
 }
 
 /// A new leader was told of a depot by a hub that had not yet heard from it, and forgot when it had last confirmed in.
@@ -199,9 +199,9 @@ fn a_move_just_after_a_change_of_leader_does_not_make_a_depot_stale_early() {
     assert!(super::trial::run(&Plan::random(12_038_949), false).is_ok());
 }
 
-/// The pulse that lacked three reports acknowledged the one before them, and passed for an answer.
+/// The heartbeat that lacked three reports acknowledged the one before them, and passed for an answer.
 #[test]
-fn a_pulse_that_acknowledges_only_an_older_report_shows_the_way_up_to_be_slow() {
+fn a_heartbeat_that_acknowledges_only_an_older_report_shows_the_way_up_to_be_slow() {
     assert!(super::trial::run(&Plan::random(13_028_804), false).is_ok());
 }
 
@@ -406,9 +406,9 @@ fn depots_can_move_to_a_hub_that_has_spent_much_on_dials() {
     assert_all_fresh_through(&world, Node::Hub(1));
 }
 
-/// The oracle sees to it that no report is dated by the first of the pulses that waited out the pause.
+/// The oracle sees to it that no report is dated by the first of the heartbeats that waited out the pause.
 #[test]
-fn charters_that_come_unasked_do_not_pass_for_a_fresh_reading_of_the_roots_clock() {
+fn configs_that_come_unasked_do_not_pass_for_a_fresh_reading_of_the_roots_clock() {
     for seed in 0..16 {
         let mut world = World::new(Plan { roots: 3, seed, ..calm(1, 2) }, false).unwrap();
         world.run_for(40_000).unwrap();
@@ -482,19 +482,19 @@ fn depots_stay_fresh_when_the_root_comes_to_believe_a_step() {
 #[test]
 #[ignore = "a measurement"]
 fn recovery_on_cellular_links() {
-    let region = |seed, pulse_beats| {
+    let region = |seed, beats_per_heartbeat| {
         let (weather, questions) = (calm(1, 1).weather, calm(1, 1).questions);
         let weather = Weather { latency: 100, loss_percent: 1, user_timeout: true, ..weather };
-        let tuning = Tuning { pulse_beats, ..Tuning::default() };
+        let tuning = Tuning { beats_per_heartbeat, ..Tuning::default() };
         let plan = Plan { seed, roots: 3, weather, tuning, ..Plan::quiet(&[38, 1, 1], 2, questions) };
         let mut world = World::new(plan, false).unwrap();
         world.run_for(60_000 + 100 * seed as i64).unwrap();
         world
     };
-    for pulse_beats in [2, 1] {
+    for beats_per_heartbeat in [2, 1] {
         for fault in ["hub killed", "hub cut off", "hub paused", "hub cut from roots", "leader paused"] {
             let recovery = |seed| {
-                let mut world = region(seed, pulse_beats);
+                let mut world = region(seed, beats_per_heartbeat);
                 let (leader, moment) = (Node::Root(world.control.leader.unwrap()), EPOCH + world.now);
                 let action = match fault {
                     "hub killed" => Action::Kill { node: HOME },
@@ -511,7 +511,7 @@ fn recovery_on_cellular_links() {
             };
             let mut times: Vec<_> = (0..40).map(recovery).collect();
             times.sort_unstable();
-            println!("pulse={pulse_beats}, {fault}: median {} ms, worst {} ms", times[20], times[39]);
+            println!("pulse={beats_per_heartbeat}, {fault}: median {} ms, worst {} ms", times[20], times[39]);
         }
     }
 }

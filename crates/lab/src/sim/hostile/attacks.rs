@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tiertrack_protocol::Charter;
+use tiertrack_protocol::DepotConfig;
 use tiertrack_protocol::message::{DepotToHub, HubToDepot, HubToRoot, Presence, Welcome};
 use tiertrack_query::{Key, Layout, Sensor, Span};
 
@@ -46,22 +46,22 @@ fn under_attack(thief: Node, lies: impl Lies + 'static) -> World {
     world
 }
 
-fn rewrite_layout(welcome: &mut Welcome, honest: &Charter, change: impl FnOnce(&mut Layout)) {
+fn rewrite_layout(welcome: &mut Welcome, honest: &DepotConfig, change: impl FnOnce(&mut Layout)) {
     let mut layout = Layout::clone(&honest.layout);
     change(&mut layout);
-    let charter = Charter::new(layout.into(), honest.tokens.clone(), honest.revoked.clone());
-    (welcome.digest, welcome.charter) = (charter.digest, Some(Arc::new(charter)));
+    let config = DepotConfig::new(layout.into(), honest.tokens.clone(), honest.revoked.clone());
+    (welcome.digest, welcome.config) = (config.digest, Some(Arc::new(config)));
 }
 
-fn charter_of_first_depot() -> Arc<Charter> {
+fn config_of_first_depot() -> Arc<DepotConfig> {
     let mut world = network(THIEF_HUB, 1, false).unwrap();
     world.run_for(20_000).unwrap();
-    world.sites[0].process.as_ref().unwrap().charter().unwrap().clone()
+    world.sites[0].process.as_ref().unwrap().config().unwrap().clone()
 }
 
 #[test]
 fn a_depot_cannot_fill_the_root_with_windows_in_the_future_even_if_its_cursor_is_there_too() {
-    let layout = charter_of_first_depot().layout.clone();
+    let layout = config_of_first_depot().layout.clone();
     let id = layout.measures.iter().position(|measure| measure.rule.every == Some(DAY)).unwrap() as u32;
     for moves_cursor in [false, true] {
         let lie = move |message: &mut DepotToHub| {
@@ -114,19 +114,19 @@ fn a_beat_of_zero_is_refused() {
 }
 
 #[test]
-fn a_false_charter_under_the_true_digest_is_refused() {
-    let honest = charter_of_first_depot();
+fn a_false_config_under_the_true_digest_is_refused() {
+    let honest = config_of_first_depot();
     let lie = move |welcome: &mut Welcome| {
-        welcome.charter = Some(Arc::new(Charter { layout: Arc::default(), ..Charter::clone(&honest) }));
-        welcome.lineage += 1;
+        welcome.config = Some(Arc::new(DepotConfig { layout: Arc::default(), ..DepotConfig::clone(&honest) }));
+        welcome.restore_id += 1;
     };
     recover(&mut under_attack(THIEF_HUB, Welcomes(lie))).unwrap();
 }
 
-/// With them, every honest charter lacks sensors, and a new sensor has no number left.
+/// With them, every honest config lacks sensors, and a new sensor has no number left.
 #[test]
 fn made_up_sensors_do_not_keep_a_depot_from_honest_hubs() {
-    let honest = charter_of_first_depot();
+    let honest = config_of_first_depot();
     let lie = move |welcome: &mut Welcome| {
         let made_up = (3..u16::MAX).map(|no| Sensor { name: no.to_string(), added: 0, retired: Some(0) });
         rewrite_layout(welcome, &honest, |layout| layout.sensors.extend(made_up));

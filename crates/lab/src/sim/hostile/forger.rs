@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tiertrack_protocol::message::{DepotToHub, HubToDepot, HubToRoot};
 use tiertrack_protocol::wire::{Encoder, Message};
-use tiertrack_protocol::{Charter, Conn, Effect};
+use tiertrack_protocol::{Conn, DepotConfig, Effect};
 
 use super::mutation::{Choices, mutate};
 use crate::sim::net::Arrival;
@@ -109,10 +109,10 @@ impl Lies for RandomLies {
         // Welcomes are rare, and are what a depot saves.
         self.maybe(if matches!(message, HubToDepot::Welcome(_)) { self.down.min(2) } else { self.down }, message);
         if let HubToDepot::Welcome(welcome) = message
-            && let Some(charter) = &mut welcome.charter
+            && let Some(config) = &mut welcome.config
         {
-            *charter = Arc::new(Charter::new(charter.layout.clone(), charter.tokens.clone(), charter.revoked.clone()));
-            welcome.digest = charter.digest;
+            *config = Arc::new(DepotConfig::new(config.layout.clone(), config.tokens.clone(), config.revoked.clone()));
+            welcome.digest = config.digest;
         }
     }
 }

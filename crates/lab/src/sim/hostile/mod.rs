@@ -66,7 +66,7 @@ fn network(thief: Node, seed: u64, trace: bool) -> Result<World> {
     Ok(world)
 }
 
-/// Causes moves and new charters, so that every kind of message is sent.
+/// Causes moves and new configs, so that every kind of message is sent.
 fn stir(world: &mut World, thief: Node) -> Result<()> {
     let hub = Node::Hub(world.rng.usize(0..2));
     let put = Action::PutQuery { number: world.rng.usize(0..4), seed: world.rng.u64(..) };

@@ -4,21 +4,23 @@
 //! depots' changes cancel. The hub's own part needs no books: it is whatever its members' intervals leave unused.
 //!
 //! Slices move as grants do at the root: shrink, confirm, grow. A depot that runs out sends a report, never a request.
-//! What each slice should be comes from [`super::planning`], or else from an even split.
+//! What each slice should be comes from [`self::planning`], or else from an even split.
+
+pub mod planning;
 
 use std::collections::BTreeMap;
 
 use foldhash::HashMap;
 use tiertrack_query::{Allowance, Cell, DepotId, Layout, Measure, MeasureNo, Rule};
 
-use super::member::Member;
-use super::planning::Planner;
+use self::planning::Planner;
+use super::cohort::member::Member;
 use crate::Tuning;
 use crate::rebalance::Motion;
 
 /// One depot's slices, by measure. They end with its session.
 #[derive(Clone, Debug)]
-pub(super) struct Loan {
+pub(crate) struct Loan {
     pub number: u32,
     slices: Vec<Allowance>,
     /// The most that it may still be using.
@@ -82,7 +84,7 @@ impl Account {
 
 /// The hub's grants, and what it has lent of them. Every report looks up every cell of every member here.
 #[derive(Default)]
-pub(super) struct Book {
+pub(crate) struct Allowances {
     pub grants: HashMap<Cell, Allowance>,
     /// The number of the root's latest grant, and of the latest that every member has been within.
     pub granted: u64,
@@ -92,7 +94,7 @@ pub(super) struct Book {
     pub planner: Planner,
 }
 
-impl Book {
+impl Allowances {
     pub fn rule(&self, cell: Cell) -> Option<Rule> {
         self.accounts.get(&cell).map(|account| account.rule)
     }
@@ -112,8 +114,8 @@ impl Book {
     pub fn tally(&mut self, members: &BTreeMap<DepotId, Member>, tuning: Tuning) {
         self.accounts.clear();
         for member in members.values().filter(|member| member.is_adopted()) {
-            for (measure, &reserve) in member.charter.layout.measures.iter().zip(&member.loan.reserves) {
-                for feed in measure.feeds.iter().filter(|_| !tuning.is_direct(measure.rule)) {
+            for (measure, &reserve) in member.config.layout.measures.iter().zip(&member.loan.reserves) {
+                for feed in measure.feeds.iter().filter(|_| !tuning.is_per_depot(measure.rule)) {
                     let new = Account { rule: measure.rule, borrowers: 0, lent: 0 };
                     let account = self.accounts.entry(feed.cell).or_insert(new);
                     (account.borrowers, account.lent) = (account.borrowers + 1, account.with(0, reserve));
@@ -135,7 +137,7 @@ impl Book {
         may_grow: bool,
     ) -> Vec<(MeasureNo, Allowance)> {
         let (mut changes, loan) = (Vec::new(), &mut member.loan);
-        for (no, measure) in member.charter.layout.measures.iter().enumerate() {
+        for (no, measure) in member.config.layout.measures.iter().enumerate() {
             let (slice, reserve) = (loan.slices[no], loan.reserves[no]);
             let (offer, ceiling) = self.offer(depot, measure, tuning);
             let must_shrink = slice > ceiling;

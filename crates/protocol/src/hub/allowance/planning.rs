@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use tiertrack_query::{Allowance, Cell, DepotId, MeasureNo, Millis, Rule};
 
-use super::member::Member;
-use crate::rebalance::{Credit, Motion, PERIOD, Party, improve};
+use crate::hub::cohort::member::Member;
+use crate::rebalance::{Motion, PERIOD, Party, RebalanceBudget, improve};
 use crate::{Split, Tuning};
 
 /// The targets for a hub's link and for a depot's are about equal, and a hub has about this many depots.
@@ -21,11 +21,11 @@ struct Plan {
 }
 
 #[derive(Default)]
-pub(super) struct Planner {
+pub(crate) struct Planner {
     plans: BTreeMap<Cell, Plan>,
     /// Of the hub's own reports.
     motions: BTreeMap<Cell, Motion>,
-    pub credit: Credit,
+    pub rebalance_budget: RebalanceBudget,
     due_at: Millis,
 }
 
@@ -65,7 +65,7 @@ impl Planner {
         let mut cells: BTreeMap<Cell, (Rule, Vec<(DepotId, MeasureNo)>)> = BTreeMap::new();
         for (&depot, member) in members.iter_mut().filter(|(_, member)| member.is_adopted()) {
             member.loan.age();
-            for (no, measure) in (0..).zip(&member.charter.layout.measures) {
+            for (no, measure) in (0..).zip(&member.config.layout.measures) {
                 for feed in measure.feeds.iter().filter(|_| tuning.lends_grants(measure.rule)) {
                     cells.entry(feed.cell).or_insert((measure.rule, Vec::new())).1.push((depot, no));
                 }
@@ -75,7 +75,7 @@ impl Planner {
         self.motions.retain(|cell, _| cells.contains_key(cell));
         let borrower = |(depot, no): (DepotId, MeasureNo)| {
             let member = &members[&depot];
-            let ((slice, motion), measure) = (member.loan.usage(no), &member.charter.layout.measures[no as usize]);
+            let ((slice, motion), measure) = (member.loan.usage(no), &member.config.layout.measures[no as usize]);
             Borrower { depot, slice, motion, weight: 1.0 / measure.feeds.len() as f32 }
         };
         for (cell, (rule, places)) in cells {
@@ -101,7 +101,7 @@ impl Planner {
             Some(group) => group.iter().map(|borrower| borrower.weight * borrower.motion.rate(share, beat)).sum(),
             None => HUB_CHANGE_COSTS * motion.rate(share, beat),
         };
-        if motion.is_measured() && improve(&mut parties, &mut self.credit, cost) {
+        if motion.is_measured() && improve(&mut parties, &mut self.rebalance_budget, cost) {
             let slices = borrowers.iter().zip(&parties).map(|(borrower, party)| (borrower.depot, party.share));
             let lent = grant - parties[groups.len()].share;
             self.plans.insert(cell, Plan { lent, slices: rule.is_shared().then(|| slices.collect()) });

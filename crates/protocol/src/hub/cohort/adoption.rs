@@ -4,37 +4,37 @@ use std::collections::BTreeMap;
 
 use tiertrack_query::{Millis, Span, Spans};
 
-use super::Hub;
-use super::schedule::Crowd;
-use crate::charter::by_cell;
+use crate::depot_config::by_cell;
+use crate::hub::Hub;
+use crate::hub::uplink::schedule::Burst;
+use crate::intervals::merge_into;
 use crate::message::{Adoption, CohortId, HubToRoot};
-use crate::tracks::merge_into;
 
 #[derive(Default)]
-pub(super) struct Arrivals {
-    pub crowd: Crowd,
+pub(crate) struct Arrivals {
+    pub burst: Burst,
     /// How many depots are thought to be left in each cohort that some have come from.
     pub peers: BTreeMap<Option<CohortId>, u32>,
 }
 
 impl Hub {
     /// Returns when to call again.
-    pub(super) fn adopt_if_due(&mut self) -> Millis {
-        if self.arrivals.crowd.due_at(true, false).is_none() {
+    pub(crate) fn adopt_if_due(&mut self) -> Millis {
+        if self.arrivals.burst.due_at(true, false).is_none() {
             return Millis::MAX;
         }
         let mut groups: BTreeMap<Option<CohortId>, u32> = BTreeMap::new();
         let mut are_newcomers = true;
-        for quote in self.members.values().filter_map(|member| member.quote.as_ref()) {
-            *groups.entry(quote.cohort).or_default() += 1;
-            are_newcomers &= quote.time < 0;
+        for adopting in self.members.values().filter_map(|member| member.pending_adoption.as_ref()) {
+            *groups.entry(adopting.cohort).or_default() += 1;
+            are_newcomers &= adopting.time < 0;
         }
         // A whole cohort moves without values, which costs next to nothing, so a large part of one waits for the rest.
         let is_whole = |(from, count): (&Option<CohortId>, &u32)| self.arrivals.peers.get(from) == Some(count);
         let is_part = |group @ (_, &count)| count > 1 && !is_whole(group);
         let is_patient = are_newcomers && !groups.iter().all(is_whole);
         let is_complete = !self.is_expecting() && (is_patient || !groups.iter().any(is_part));
-        let due = self.arrivals.crowd.due_at(is_complete, is_patient).unwrap_or(Millis::MAX);
+        let due = self.arrivals.burst.due_at(is_complete, is_patient).unwrap_or(Millis::MAX);
         if due > self.clock {
             return due;
         }
@@ -42,17 +42,17 @@ impl Hub {
         if self.schedule.is_hurried() && !groups.is_empty() {
             self.report_if_due();
         }
-        if self.term.is_none() || !self.uplink.is_free() {
+        if self.generation.is_none() || !self.uplink.is_free() {
             return Millis::MAX;
         }
-        self.arrivals.crowd.sent(self.clock);
+        self.arrivals.burst.sent(self.clock);
         self.schedule.hurry();
         if !groups.is_empty() {
             let depots: u32 = groups.values().sum();
             let adoptions = groups.into_iter().map(|(from, count)| self.adoption(from, count)).collect();
             let bytes = self.uplink.send(&HubToRoot::Adopt(adoptions), &mut self.out);
             tracing::info!(depots, bytes, is_complete, "asking the root for depots");
-            self.term = None;
+            self.generation = None;
         }
         Millis::MAX
     }
@@ -64,11 +64,14 @@ impl Hub {
 
         let (mut depots, mut values) = (Vec::new(), Spans::new());
         for (&depot, member) in &mut self.members {
-            let Some(quote) = member.quote.as_mut().filter(|quote| quote.cohort == from) else { continue };
-            quote.sent = true;
-            depots.push((depot, quote.time));
-            let spans = by_cell(&member.charter.layout, member.told.cursor.version, std::mem::take(&mut quote.values));
-            for (key, rule, span) in spans.filter(|(_, rule, _)| needs_values && !self.tuning.is_direct(*rule)) {
+            let Some(adopting) = member.pending_adoption.as_mut().filter(|adopting| adopting.cohort == from) else {
+                continue;
+            };
+            adopting.sent = true;
+            depots.push((depot, adopting.time));
+            let spans =
+                by_cell(&member.config.layout, member.told.cursor.version, std::mem::take(&mut adopting.values));
+            for (key, rule, span) in spans.filter(|(_, rule, _)| needs_values && !self.tuning.is_per_depot(*rule)) {
                 if span != Span::ZERO || rule.fold.is_extreme() {
                     merge_into(&mut values, key, rule, span);
                 }

@@ -9,12 +9,12 @@ use std::sync::Arc;
 
 use tiertrack_query::{Cell, Key, MeasureNo, Millis, Span, Spans, Time};
 
-use super::lending::Loan;
-use crate::charter::{ancestors, by_cell};
-use crate::message::{CohortId, DepotReport, Home, Place, ProcessId, Standing};
-use crate::tracks::{is_sane, merge_into};
+use crate::depot_config::{ancestors, by_cell};
+use crate::hub::allowance::Loan;
+use crate::intervals::{is_sane, merge_into};
+use crate::message::{CohortId, DepotReport, Home, Place, ProcessId, ReportedState};
 use crate::validate::{Fault, has_few_windows};
-use crate::{Charter, Cursor, Digest, Horizon, Silent, Tracks, Tuning};
+use crate::{Cursor, DepotConfig, Digest, Horizon, Intervals, Silent, Tuning};
 
 /// The most that one depot's value can honestly be: 2^36 readings of the greatest size.
 const DEPOT_LIMIT: i128 = 1 << 76;
@@ -22,7 +22,7 @@ const DEPOT_LIMIT: i128 = 1 << 76;
 const BACKLOG: usize = 5000;
 
 /// A depot that the root has yet to move into this hub's cohort.
-pub(super) struct Quote {
+pub(crate) struct PendingAdoption {
     pub cohort: Option<CohortId>,
     pub time: Time,
     /// Its exact values at that cursor.
@@ -30,28 +30,28 @@ pub(super) struct Quote {
     pub sent: bool,
 }
 
-pub(super) struct Member {
+pub(crate) struct Member {
     pub name: String,
     /// The process that the root last admitted. Only that one is welcomed without asking.
     pub process: Option<ProcessId>,
     pub home: Home,
-    pub charter: Arc<Charter>,
-    /// The charter that the root has for it now.
+    pub config: Arc<DepotConfig>,
+    /// The config that the root has for it now.
     pub wanted: Digest,
     /// The root is sending it unasked.
     pub is_promised: bool,
-    pub quote: Option<Quote>,
+    pub pending_adoption: Option<PendingAdoption>,
 
     pub cursor: Cursor,
     /// On the hub's clock.
     pub confirmed: Option<Millis>,
-    pub tracks: Tracks<MeasureNo>,
+    pub intervals: Intervals<MeasureNo>,
     pub silent: Silent,
     batches: VecDeque<(Time, Spans<Cell>)>,
     pub loan: Loan,
 
-    /// What the root will hold once it has applied everything sent in this term.
-    pub told: Standing,
+    /// What the root will hold once it has applied everything sent in this generation.
+    pub told: ReportedState,
     pub told_confirmed: Option<Millis>,
     pub acknowledged: Time,
 
@@ -66,21 +66,26 @@ pub(super) struct Member {
 }
 
 impl Member {
-    pub fn new(name: String, place: Place, charter: Arc<Charter>, tuning: Tuning, clock: Millis) -> Member {
+    pub fn new(name: String, place: Place, config: Arc<DepotConfig>, tuning: Tuning, clock: Millis) -> Member {
         Member {
             name,
             process: place.verdict.map(|(process, _)| process),
             home: place.home,
-            wanted: charter.digest,
+            wanted: config.digest,
             is_promised: false,
-            quote: Some(Quote { cohort: place.cohort, time: place.cursor.time, values: Spans::new(), sent: false }),
+            pending_adoption: Some(PendingAdoption {
+                cohort: place.cohort,
+                time: place.cursor.time,
+                values: Spans::new(),
+                sent: false,
+            }),
             cursor: place.cursor,
             confirmed: None,
-            tracks: place.direct.into_iter().collect(),
+            intervals: place.per_depot.into_iter().collect(),
             silent: Silent::default(),
             batches: VecDeque::new(),
-            loan: Loan::none(&charter.layout, tuning),
-            told: Standing::at(place.cursor),
+            loan: Loan::none(&config.layout, tuning),
+            told: ReportedState::at(place.cursor),
             told_confirmed: None,
             acknowledged: place.cursor.time,
             heard: clock,
@@ -88,12 +93,12 @@ impl Member {
             behind: false,
             leaving: false,
             parking: false,
-            charter,
+            config,
         }
     }
 
     pub fn is_adopted(&self) -> bool {
-        self.quote.is_none()
+        self.pending_adoption.is_none()
     }
 
     /// Takes the depot's exact state at the cursor that it was welcomed at.
@@ -110,12 +115,12 @@ impl Member {
         {
             return Err("its opening does not fit its layout");
         }
-        if let Some(quote) = self.quote.as_mut().filter(|quote| quote.time == self.cursor.time) {
-            quote.values = values.clone();
+        if let Some(adopting) = self.pending_adoption.as_mut().filter(|adopting| adopting.time == self.cursor.time) {
+            adopting.values = values.clone();
         }
-        self.tracks = values.into_iter().chain(self.spans(tuning, true)).collect();
+        self.intervals = values.into_iter().chain(self.spans(tuning, true)).collect();
         (self.silent, self.behind) = (silent, false);
-        self.loan = Loan::none(&self.charter.layout, tuning);
+        self.loan = Loan::none(&self.config.layout, tuning);
         Ok(())
     }
 
@@ -127,7 +132,7 @@ impl Member {
         horizon: Horizon,
         clock: Millis,
     ) -> Result<(), Fault> {
-        let layout = self.charter.layout.clone();
+        let layout = self.config.layout.clone();
         if !report.cursor.can_follow(self.cursor) || report.cursor.version != self.cursor.version.max(layout.version) {
             return Err("its cursor does not follow its last");
         }
@@ -146,16 +151,16 @@ impl Member {
         {
             return Err("its report does not fit its layout");
         }
-        let (mut tracks, rule) = (self.tracks.clone(), |no: MeasureNo| layout.measures[no as usize].rule);
-        tracks.advance(report.beats, &report.changes, |no| tuning.predicts(rule(no)), |_, _, _| {});
+        let (mut intervals, rule) = (self.intervals.clone(), |no: MeasureNo| layout.measures[no as usize].rule);
+        intervals.advance(report.beats, &report.changes, |no| tuning.predicts(rule(no)), |_, _, _| {});
         let fits = |(key, span): (Key<MeasureNo>, Span)| {
             self.is_sane(key, span) && span.width() <= rule(key.id).scale.room(self.loan.reserve(key.id), span)
         };
-        if !tracks.iter().all(fits) {
+        if !intervals.iter().all(fits) {
             return Err("its intervals are wider than its slices");
         }
         let is_open = |key| horizon.admits_window(key) && !self.has_ended(key, report.cursor);
-        if !tracks.keys().all(is_open) || !has_few_windows(tracks.keys()) {
+        if !intervals.keys().all(is_open) || !has_few_windows(intervals.keys()) {
             return Err("it has windows open that cannot be");
         }
 
@@ -167,22 +172,22 @@ impl Member {
             self.batches.push_back((report.cursor.time, entries));
         }
         self.silent.apply(&report.silent);
-        self.tracks.jumps(report.beats, &report.changes).for_each(|(measure, jump)| self.loan.note(measure, jump));
+        self.intervals.jumps(report.beats, &report.changes).for_each(|(measure, jump)| self.loan.note(measure, jump));
         self.loan.confirm(report.loan);
-        (self.cursor, self.tracks, self.behind, self.heard) = (report.cursor, tracks, report.behind, clock);
+        (self.cursor, self.intervals, self.behind, self.heard) = (report.cursor, intervals, report.behind, clock);
         (self.confirmed, self.reported_at) = (Some(report.confirmed.clamp(0, clock)), clock);
         Ok(())
     }
 
     /// The depot is then welcomed again, but it may be away, so what it last said is carried over.
-    pub fn recharter(&mut self, charter: Arc<Charter>) {
-        let ancestors = ancestors(&self.charter.layout, &charter.layout);
-        self.tracks = self.tracks.renumbered(&ancestors);
+    pub fn reconfigure(&mut self, config: Arc<DepotConfig>) {
+        let ancestors = ancestors(&self.config.layout, &config.layout);
+        self.intervals = self.intervals.renumbered(&ancestors);
         self.loan = self.loan.renumbered(&ancestors);
-        (self.wanted, self.charter) = (charter.digest, charter);
+        (self.wanted, self.config) = (config.digest, config);
     }
 
-    /// The entries that the root has not been sent in this term.
+    /// The entries that the root has not been sent in this generation.
     pub fn untold_entries(&self) -> impl Iterator<Item = (&Key<Cell>, &Span)> {
         self.batches.iter().filter(|batch| batch.0 > self.told.cursor.time).flat_map(|batch| &batch.1)
     }
@@ -197,9 +202,9 @@ impl Member {
     }
 
     /// Its intervals that the root keeps per depot, or those that the hub merges.
-    pub fn spans(&self, tuning: Tuning, direct: bool) -> impl Iterator<Item = (Key<MeasureNo>, Span)> + '_ {
-        let measures = &self.charter.layout.measures;
-        self.tracks.iter().filter(move |(key, _)| tuning.is_direct(measures[key.id as usize].rule) == direct)
+    pub fn spans(&self, tuning: Tuning, per_depot: bool) -> impl Iterator<Item = (Key<MeasureNo>, Span)> + '_ {
+        let measures = &self.config.layout.measures;
+        self.intervals.iter().filter(move |(key, _)| tuning.is_per_depot(measures[key.id as usize].rule) == per_depot)
     }
 
     fn backlog(&self) -> usize {
@@ -207,12 +212,12 @@ impl Member {
     }
 
     fn is_sane(&self, key: Key<MeasureNo>, span: Span) -> bool {
-        self.charter.layout.measures.get(key.id as usize).is_some_and(|m| is_sane(key, span, m.rule, DEPOT_LIMIT))
+        self.config.layout.measures.get(key.id as usize).is_some_and(|m| is_sane(key, span, m.rule, DEPOT_LIMIT))
     }
 
     /// Whether a sane key is of a window that has ended at `cursor`.
     fn has_ended(&self, key: Key<MeasureNo>, cursor: Cursor) -> bool {
-        let window = key.window.zip(self.charter.layout.measures[key.id as usize].rule.every);
+        let window = key.window.zip(self.config.layout.measures[key.id as usize].rule.every);
         window.is_some_and(|(start, every)| start + every <= cursor.time)
     }
 
@@ -221,6 +226,6 @@ impl Member {
     }
 
     fn knows_sensors<'a>(&self, mut sensors: impl Iterator<Item = &'a u16>) -> bool {
-        sensors.all(|&no| usize::from(no) < self.charter.layout.sensors.len())
+        sensors.all(|&no| usize::from(no) < self.config.layout.sensors.len())
     }
 }

@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tiertrack_query::{Allowance, Cell, DepotId, MeasureNo, Millis, Span, Spans, Time};
 
-use super::Hub;
 use super::member::Member;
-use crate::charter::by_cell;
 use crate::clock::DRIFT;
+use crate::depot_config::by_cell;
+use crate::hub::Hub;
+use crate::intervals::merge_into;
 use crate::message::{AGE_UNIT, HubReport, MemberReport};
-use crate::tracks::merge_into;
-use crate::{Tracks, Tuning};
+use crate::{Intervals, Tuning};
 
 /// A member is parked once it has been away this long, or the longer time if budget is short. Until then, this hub's death
 /// would leave all its width with that member, and could hold rows. Parking is never urgent, so there is only one in a while.
@@ -20,11 +20,11 @@ const PARK_EVERY: Millis = 10_000;
 
 /// The stream of reports since the last sync.
 #[derive(Clone)]
-pub(super) struct Term {
+pub(crate) struct ReportStream {
     number: u64,
     seq: u64,
     /// The root's copy.
-    tracks: Tracks<Cell>,
+    intervals: Intervals<Cell>,
     /// Credit bounds these.
     in_flight: VecDeque<Sent>,
     honoured: u64,
@@ -37,24 +37,24 @@ struct Sent {
     cursors: Vec<(DepotId, Time)>,
 }
 
-impl Term {
-    pub fn new(number: u64, tracks: Tracks<Cell>) -> Term {
-        Term { number, seq: 0, tracks, in_flight: VecDeque::new(), honoured: 0 }
+impl ReportStream {
+    pub fn new(number: u64, intervals: Intervals<Cell>) -> ReportStream {
+        ReportStream { number, seq: 0, intervals, in_flight: VecDeque::new(), honoured: 0 }
     }
 
     /// The cursors that are durable at the root, given the last report that it has applied.
-    pub fn acknowledged(&mut self, (term, seq): (u64, u64)) -> Vec<(DepotId, Time)> {
-        let done = self.in_flight.iter().take_while(|report| term == self.number && report.seq <= seq).count();
+    pub fn acknowledged(&mut self, (generation, seq): (u64, u64)) -> Vec<(DepotId, Time)> {
+        let done = self.in_flight.iter().take_while(|report| generation == self.number && report.seq <= seq).count();
         self.in_flight.drain(..done).flat_map(|report| report.cursors).collect()
     }
 }
 
 impl Hub {
     /// The next report, unless it would say nothing.
-    pub(super) fn compose(&mut self, beats: u32) -> Option<HubReport> {
-        self.book.tally(&self.members, self.tuning);
-        let (root_clock, book, tuning) = (self.uplink.root_clock()?, &self.book, self.tuning);
-        let (term, leavers) = (self.term.as_ref()?, self.leavers());
+    pub(crate) fn compose(&mut self, beats: u32) -> Option<HubReport> {
+        self.allowances.tally(&self.members, self.tuning);
+        let (root_clock, allowances, tuning) = (self.uplink.root_clock()?, &self.allowances, self.tuning);
+        let (generation, leavers) = (self.generation.as_ref()?, self.leavers());
 
         let (mut members, mut parked, mut merged, mut entries) = (Vec::new(), Vec::new(), Spans::new(), Spans::new());
         // A parked depot takes with it the allowance that its intervals use. The root does the same sum.
@@ -62,9 +62,9 @@ impl Hub {
         for (&depot, member) in self.members.iter().filter(|(_, member)| member.is_adopted()) {
             // A query that has been deleted is in nobody's layout.
             for (&key, &span) in member.untold_entries() {
-                book.rule(key.id).into_iter().for_each(|rule| merge_into(&mut entries, key, rule, span));
+                allowances.rule(key.id).into_iter().for_each(|rule| merge_into(&mut entries, key, rule, span));
             }
-            let (layout, spans) = (&member.charter.layout, || member.spans(tuning, false));
+            let (layout, spans) = (&member.config.layout, || member.spans(tuning, false));
             let parts = by_cell(layout, member.cursor.version, spans());
             if leavers.contains(&depot) {
                 let mut used: BTreeMap<Cell, i128> = BTreeMap::new();
@@ -81,37 +81,42 @@ impl Hub {
         }
 
         let beats = if members.is_empty() { 0 } else { beats };
-        let grant = |cell| book.grant(cell).saturating_sub(set_aside.get(&cell).copied().unwrap_or(0));
-        let terms = |cell| (book.rule(cell).expect("a member has a part in it"), grant(cell));
-        let changes = term.tracks.drifted(tuning.split, beats, &merged, terms);
-        let has_news =
-            !members.is_empty() || !changes.is_empty() || !parked.is_empty() || term.honoured != book.honoured;
+        let grant = |cell| allowances.grant(cell).saturating_sub(set_aside.get(&cell).copied().unwrap_or(0));
+        let terms = |cell| (allowances.rule(cell).expect("a member has a part in it"), grant(cell));
+        let changes = generation.intervals.drifted(tuning.split, beats, &merged, terms);
+        let has_news = !members.is_empty()
+            || !changes.is_empty()
+            || !parked.is_empty()
+            || generation.honoured != allowances.honoured;
         has_news.then(|| HubReport {
-            term: term.number,
-            seq: term.seq + 1,
+            generation: generation.number,
+            seq: generation.seq + 1,
             stamp: root_clock.at(self.clock),
             beats,
             members,
             changes,
             entries,
             parked,
-            grant: book.honoured,
+            grant: allowances.honoured,
             ack_now: self.members.values().any(|member| member.must_hold() || member.behind),
         })
     }
 
     /// Makes the changes to this hub's copies that the root will make to its own.
-    pub(super) fn take_as_sent(&mut self, report: &HubReport) {
-        let Some(term) = &mut self.term else { return };
-        term.tracks.jumps(report.beats, &report.changes).for_each(|(cell, jump)| self.book.note(cell, jump));
-        let predicts = |cell| self.book.rule(cell).is_some_and(|rule| self.tuning.predicts(rule));
-        term.tracks.advance(report.beats, &report.changes, predicts, |_, _, _| {});
-        (term.seq, term.honoured) = (report.seq, report.grant);
+    pub(crate) fn take_as_sent(&mut self, report: &HubReport) {
+        let Some(generation) = &mut self.generation else { return };
+        generation
+            .intervals
+            .jumps(report.beats, &report.changes)
+            .for_each(|(cell, jump)| self.allowances.note(cell, jump));
+        let predicts = |cell| self.allowances.rule(cell).is_some_and(|rule| self.tuning.predicts(rule));
+        generation.intervals.advance(report.beats, &report.changes, predicts, |_, _, _| {});
+        (generation.seq, generation.honoured) = (report.seq, report.grant);
         let cursors = report.members.iter().map(|news| (news.depot, news.cursor.time)).collect();
-        term.in_flight.push_back(Sent { seq: report.seq, cursors });
+        generation.in_flight.push_back(Sent { seq: report.seq, cursors });
         for news in &report.members {
             let member = self.members.get_mut(&news.depot).expect("the report was composed from it");
-            member.told.direct.advance(0, &news.direct, |_| false, |_, _, _| {});
+            member.told.per_depot.advance(0, &news.per_depot, |_| false, |_, _, _| {});
             member.told.silent.apply(&news.silent);
             (member.told.cursor, member.told_confirmed) = (member.cursor, member.confirmed);
         }
@@ -119,7 +124,7 @@ impl Hub {
             self.stop_hearing(depot);
             self.members.entry(depot).and_modify(|member| member.parking = true);
             self.parked_at = self.clock;
-            self.term = None;
+            self.generation = None;
         }
     }
 
@@ -141,16 +146,16 @@ impl Hub {
 
 /// What the root does not yet know about one member.
 fn news_of(depot: DepotId, member: &Member, tuning: Tuning, clock: Millis) -> Option<MemberReport> {
-    let measures = &member.charter.layout.measures;
+    let measures = &member.config.layout.measures;
     let terms = |no: MeasureNo| (measures[no as usize].rule, measures[no as usize].tightest);
-    let direct = member.told.direct.drifted(tuning.split, 0, &member.spans(tuning, true).collect(), terms);
+    let per_depot = member.told.per_depot.drifted(tuning.split, 0, &member.spans(tuning, true).collect(), terms);
     let silent = member.told.silent.changes_to(&member.silent);
     let is_same = member.told.cursor == member.cursor && member.told_confirmed == member.confirmed;
-    if is_same && direct.is_empty() && silent.is_empty() {
+    if is_same && per_depot.is_empty() && silent.is_empty() {
         return None;
     }
     // The greatest age that fits is long stale, so it can stand for any greater.
     let age =
         member.confirmed.map(|at| (clock - at) + (clock - at) / DRIFT).map_or(Millis::MAX, |age| age / AGE_UNIT + 1);
-    Some(MemberReport { depot, cursor: member.cursor, age: age.try_into().unwrap_or(u8::MAX), direct, silent })
+    Some(MemberReport { depot, cursor: member.cursor, age: age.try_into().unwrap_or(u8::MAX), per_depot, silent })
 }

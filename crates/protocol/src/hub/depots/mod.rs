@@ -3,29 +3,31 @@
 //! A welcome starts a numbered session on a link. Reports count only after that session's opening, so nothing from an
 //! older link or an older welcome can be added to a newer one.
 
+pub mod presence;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tiertrack_query::{DepotId, Millis, Time};
 
 use super::Hub;
-use super::member::Member;
-use super::schedule::CROWD_WAIT;
-use crate::message::{DepotReport, DepotToHub, Home, HubPulse, HubToDepot, Need, Place, ProcessId, Welcome};
+use super::cohort::member::Member;
+use super::uplink::schedule::BURST_WAIT;
+use crate::message::{DepotReport, DepotToHub, Home, HubHeartbeat, HubToDepot, Need, Place, ProcessId, Welcome};
 use crate::timing::{ANSWER, GATHER, GIVE_UP, KEEPALIVE, LONG_BACKLOG, LONGEST_WAIT_FOR_SPARE, REDIAL_EVERY};
 use crate::validate::Fault;
 use crate::wire::{Decoder, Encoder};
-use crate::{Charter, Conn, Digest, Peer};
+use crate::{Conn, DepotConfig, Digest, Peer};
 
 /// Enough for a whole country to fall back on one hub.
 const MOST_LINKS: usize = 4096;
 /// Messages from one depot in one beat. An honest one sends one, or a few dozen while it catches up.
 const MOST_MESSAGES: u32 = 500;
-const PULSE_GRAIN: Millis = 25;
+const HEARTBEAT_GRAIN: Millis = 25;
 const LEND_EVERY: Millis = 30_000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Stage {
+pub(crate) enum Stage {
     /// No hello yet.
     New,
     Idle,
@@ -37,7 +39,7 @@ pub(super) enum Stage {
     Flowing,
 }
 
-pub(super) struct Link {
+pub(crate) struct DepotLink {
     peer: Peer,
     pub stage: Stage,
     pub process: ProcessId,
@@ -46,8 +48,8 @@ pub(super) struct Link {
     pub need: Need,
     /// When it was called, if it has yet to answer.
     pub called_at: Option<Millis>,
-    /// The depot's charter, which is kept after it leaves since it may well come again.
-    pub charter: Option<Arc<Charter>>,
+    /// The depot's config, which is kept after it leaves since it may well come again.
+    pub config: Option<Arc<DepotConfig>>,
     /// Where the root has placed it, until its opening makes it a member.
     pub place: Option<Place>,
     depot: Option<DepotId>,
@@ -60,12 +62,12 @@ pub(super) struct Link {
     pub retry_at: Option<Millis>,
     told: News,
     heard_at: Millis,
-    is_owed_pulse: bool,
+    is_owed_heartbeat: bool,
     /// The beat of its last report, and how many messages came in that beat.
     beat: i64,
     messages: (i64, u32),
     lent_at: Millis,
-    /// Encoded, and waiting for the next pulse.
+    /// Encoded, and waiting for the next heartbeat.
     unsent: Vec<u8>,
     encoder: Encoder<HubToDepot>,
     decoder: Decoder<DepotToHub>,
@@ -75,10 +77,10 @@ pub(super) struct Link {
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 struct News {
     hold: bool,
-    adrift: bool,
+    no_root: bool,
 }
 
-impl Link {
+impl DepotLink {
     pub fn name(&self) -> &str {
         &self.peer.name
     }
@@ -102,10 +104,10 @@ impl Link {
         (self.stage, self.depot, self.need) = (Stage::Idle, None, Need::Called(self.has()));
     }
 
-    /// The charter that the depot has. One that was content with another hub most likely has the latest.
+    /// The config that the depot has. One that was content with another hub most likely has the latest.
     fn has(&self) -> Option<Digest> {
         match self.need {
-            Need::Standby => self.charter.as_ref().map(|charter| charter.digest),
+            Need::Standby => self.config.as_ref().map(|config| config.digest),
             Need::Seeking(digest) | Need::Called(digest) => digest,
         }
     }
@@ -124,13 +126,13 @@ impl Hub {
         }
         // A dial that was given up on can still arrive late, so an older link goes only once this one says hello. Dials
         // overlap too, and the depot may have chosen the one before this.
-        let unspoken = |link: &Link| link.peer.name == peer.name && link.stage == Stage::New;
+        let unspoken = |link: &DepotLink| link.peer.name == peer.name && link.stage == Stage::New;
         let previous = self.conns(unspoken).pop();
         self.hang_up_on(|other, link| unspoken(link) && Some(other) != previous);
         if self.links.len() >= MOST_LINKS {
             return self.out.close(conn);
         }
-        let link = Link {
+        let link = DepotLink {
             peer,
             stage: Stage::New,
             process: 0,
@@ -138,7 +140,7 @@ impl Hub {
             rank: 0,
             need: Need::Standby,
             called_at: None,
-            charter: None,
+            config: None,
             place: None,
             depot: None,
             session: 0,
@@ -147,7 +149,7 @@ impl Hub {
             retry_at: None,
             told: News::default(),
             heard_at: self.clock,
-            is_owed_pulse: false,
+            is_owed_heartbeat: false,
             beat: -1,
             messages: (0, 0),
             lent_at: 0,
@@ -164,7 +166,7 @@ impl Hub {
             messages.into_iter().try_for_each(|(message, size)| {
                 let is_report = matches!(message, DepotToHub::Report(_));
                 *(if is_report { &mut self.traffic.report } else { &mut self.traffic.other }) += size as u64;
-                self.book.planner.credit.earn(size as u64);
+                self.allowances.planner.rebalance_budget.earn(size as u64);
                 self.hear_depot(conn, message).map_err(str::to_owned)
             })
         });
@@ -190,7 +192,7 @@ impl Hub {
         else {
             return;
         };
-        let is_unasked = |member: &Member| member.quote.as_ref().is_some_and(|quote| !quote.sent);
+        let is_unasked = |member: &Member| member.pending_adoption.as_ref().is_some_and(|adopting| !adopting.sent);
         let depot = link.depot.take().filter(|depot| self.members.get(depot).is_some_and(is_unasked));
         if depot.and_then(|depot| self.members.remove(&depot)).is_some() || link.place.take().is_some() {
             self.announcer.repeat(&link.peer.name);
@@ -198,11 +200,11 @@ impl Hub {
         link.stage = Stage::Idle;
     }
 
-    pub(super) fn conns(&self, is_wanted: impl Fn(&Link) -> bool) -> Vec<Conn> {
+    pub(super) fn conns(&self, is_wanted: impl Fn(&DepotLink) -> bool) -> Vec<Conn> {
         self.links.iter().filter(|(_, link)| is_wanted(link)).map(|(&conn, _)| conn).collect()
     }
 
-    pub(super) fn hang_up_on(&mut self, unwanted: impl Fn(Conn, &Link) -> bool) {
+    pub(super) fn hang_up_on(&mut self, unwanted: impl Fn(Conn, &DepotLink) -> bool) {
         let conns = self.links.iter().filter(|(conn, link)| unwanted(**conn, link)).map(|(&conn, _)| conn);
         for conn in conns.collect::<Vec<_>>() {
             self.out.close(conn);
@@ -218,8 +220,8 @@ impl Hub {
         if link.messages.1 > MOST_MESSAGES {
             return Err("it is flooding");
         }
-        link.is_owed_pulse |= match &message {
-            DepotToHub::Report(report) => report.wants_pulse,
+        link.is_owed_heartbeat |= match &message {
+            DepotToHub::Report(report) => report.wants_heartbeat,
             message => !matches!(message, DepotToHub::Tell { .. }),
         };
         let member = link.depot.and_then(|depot| self.members.get_mut(&depot));
@@ -240,13 +242,13 @@ impl Hub {
             (DepotToHub::Opening { session, values, silent }, Stage::Welcomed) if session == link.session => {
                 if let Some(member) = member {
                     member.open(values, silent, self.tuning, horizon)?;
-                } else if let Some((place, charter)) = link.place.clone().zip(link.charter.clone()) {
+                } else if let Some((place, config)) = link.place.clone().zip(link.config.clone()) {
                     let depot = place.depot;
-                    let mut member = Member::new(link.peer.name.clone(), place, charter, self.tuning, clock);
+                    let mut member = Member::new(link.peer.name.clone(), place, config, self.tuning, clock);
                     member.open(values, silent, self.tuning, horizon)?;
                     self.members.insert(depot, member);
                     (link.depot, link.place) = (Some(depot), None);
-                    self.arrivals.crowd.note(clock);
+                    self.arrivals.burst.note(clock);
                 }
                 (link.stage, link.lost, link.lent_at) = (Stage::Opened, None, 0);
             }
@@ -259,13 +261,13 @@ impl Hub {
                 link.invite();
                 if let Some(member) = member {
                     member.leaving = true;
-                    self.arrivals.crowd.note(clock);
+                    self.arrivals.burst.note(clock);
                 }
             }
             (DepotToHub::Report(report), Stage::Opened | Stage::Flowing) => self.hear_report(conn, report)?,
             (DepotToHub::Tell { id, samples, truncated }, _) => {
                 if let Some(depot) = link.depot {
-                    self.hear_witness(depot, id, samples, truncated);
+                    self.hear_response(depot, id, samples, truncated);
                 }
             }
             _ => {} // From before the latest welcome.
@@ -275,14 +277,14 @@ impl Hub {
 
     /// A process keeps its newest link. Of other processes with the same key, only the member's own keeps one.
     fn replace_older_links(&mut self, conn: Conn) -> Result<(), Fault> {
-        let Link { peer, process, serial, .. } = &self.links[&conn];
+        let DepotLink { peer, process, serial, .. } = &self.links[&conn];
         let (name, process, serial) = (peer.name.clone(), *process, *serial);
-        let is_rival = |other: Conn, link: &Link| other != conn && link.name() == name && link.stage != Stage::New;
+        let is_rival = |other: Conn, link: &DepotLink| other != conn && link.name() == name && link.stage != Stage::New;
         if self.links.iter().any(|(&other, it)| is_rival(other, it) && it.process == process && it.serial > serial) {
             return Err("the depot has dialled again since");
         }
         // A depot and a copy of it may both stand by here, and would otherwise take turns at closing each other's links.
-        let is_idle_rival = |link: &Link| link.name() == name && link.process != process && link.depot.is_none();
+        let is_idle_rival = |link: &DepotLink| link.name() == name && link.process != process && link.depot.is_none();
         let spared = self.conns(|link| is_idle_rival(link) && link.stage != Stage::New).pop();
         self.hang_up_on(|other, link| {
             is_rival(other, link) && (link.process == process || (link.depot.is_none() && Some(other) != spared))
@@ -310,7 +312,7 @@ impl Hub {
         let missed_beat = |at: Millis| clock - at >= self.tuning.beat + GATHER / 2;
         let is_straggler = self.schedule.has_reported(beat) && told_confirmed.is_some_and(missed_beat);
         if link.stage == Stage::Opened || was_behind || (is_straggler && has_spare) {
-            self.arrivals.crowd.note(clock);
+            self.arrivals.burst.note(clock);
         }
         link.told.hold |= member.behind;
         (link.stage, link.beat) = (Stage::Flowing, beat);
@@ -325,7 +327,7 @@ impl Hub {
         for conn in self.conns(|link| link.stage == Stage::Idle && link.need != Need::Standby) {
             let link = &self.links[&conn];
             let is_ready = |member: &Member| {
-                let is_settled = !member.leaving && !member.parking && member.wanted == member.charter.digest;
+                let is_settled = !member.leaving && !member.parking && member.wanted == member.config.digest;
                 member.process == Some(link.process) && member.name == link.peer.name && is_settled
             };
             if let Some((&depot, _)) = self.members.iter().find(|(_, member)| is_ready(member)) {
@@ -338,35 +340,36 @@ impl Hub {
     pub(super) fn welcome(&mut self, conn: Conn, depot: Option<DepotId>) {
         let link = self.links.get_mut(&conn).expect("the caller found it");
         let has = link.has();
-        // One that has never had a charter, or only needs a new one, is not recovering from anything.
+        // One that has never had a config, or only needs a new one, is not recovering from anything.
         if has.is_some() && (depot.is_none() || matches!(link.need, Need::Seeking(_))) {
-            self.out.chase(conn);
+            self.out.send_tail_probe(conn);
         }
         (link.stage, link.depot, link.session) = (Stage::Welcomed, depot, link.session + 1);
         (link.need, link.called_at, link.prompted_at) = (Need::Standby, None, self.clock);
-        let (cursor, frozen, direct, home) = match (depot.and_then(|it| self.members.get_mut(&it)), &link.place) {
+        let (cursor, frozen, per_depot, home) = match (depot.and_then(|it| self.members.get_mut(&it)), &link.place) {
             (Some(member), _) => {
-                (member.heard, member.behind, link.charter) = (self.clock, false, Some(member.charter.clone()));
+                (member.heard, member.behind, link.config) = (self.clock, false, Some(member.config.clone()));
                 (member.cursor, false, member.spans(self.tuning, true).collect(), member.home.clone())
             }
-            (None, Some(place)) => (place.cursor, place.frozen, place.direct.clone(), place.home.clone()),
+            (None, Some(place)) => (place.cursor, place.frozen, place.per_depot.clone(), place.home.clone()),
             (None, None) => unreachable!("a depot is welcomed as a member or from a place"),
         };
-        let charter = link.charter.clone().expect("a member and a place each come with a charter");
-        let (digest, charter) = (charter.digest, Some(charter).filter(|charter| has != Some(charter.digest)));
-        let (session, tuning, lineage) = (link.session, self.tuning, self.lineage);
-        let pulse = self.make_pulse(conn);
-        let welcome = Welcome { session, cursor, frozen, direct, digest, charter, home, tuning, lineage, pulse };
+        let config = link.config.clone().expect("a member and a place each come with a config");
+        let (digest, config) = (config.digest, Some(config).filter(|config| has != Some(config.digest)));
+        let (session, tuning, restore_id) = (link.session, self.tuning, self.restore_id);
+        let heartbeat = self.make_heartbeat(conn);
+        let welcome =
+            Welcome { session, cursor, frozen, per_depot, digest, config, home, tuning, restore_id, heartbeat };
         self.send(conn, &HubToDepot::Welcome(Box::new(welcome)));
     }
 
-    /// Takes a member's new charter. The depot is then welcomed again, under it.
-    pub(super) fn recharter(&mut self, Place { depot, charter, home, .. }: Place) {
+    /// Takes a member's new config. The depot is then welcomed again, under it.
+    pub(super) fn reconfigure(&mut self, Place { depot, config, home, .. }: Place) {
         let member = self.members.get_mut(&depot).filter(|member| member.is_adopted());
-        if let Some((member, charter)) = member.zip(charter).filter(|(it, new)| it.charter.digest != new.digest) {
-            member.recharter(charter);
+        if let Some((member, config)) = member.zip(config).filter(|(it, new)| it.config.digest != new.digest) {
+            member.reconfigure(config);
             member.home = home;
-            self.links.values_mut().filter(|link| link.depot == Some(depot)).for_each(Link::invite);
+            self.links.values_mut().filter(|link| link.depot == Some(depot)).for_each(DepotLink::invite);
         }
     }
 
@@ -377,7 +380,7 @@ impl Hub {
             self.stop_hearing(depot);
         } else {
             // Its adoption was refused, because its cursor had moved. It is still here, and has left its last hub.
-            self.links.values_mut().filter(|link| link.depot == Some(depot)).for_each(Link::invite);
+            self.links.values_mut().filter(|link| link.depot == Some(depot)).for_each(DepotLink::invite);
         }
         let name = self.members.remove(&depot).expect("it was there a moment ago").name;
         if self.links.values().any(|link| link.name() == name && link.need != Need::Standby) {
@@ -426,7 +429,7 @@ impl Hub {
 
     /// Whether depots have been welcomed or hurried, and may yet report in time to go with the others.
     pub(super) fn is_expecting(&self) -> bool {
-        let is_recent = |link: &Link| self.clock - link.prompted_at < CROWD_WAIT + GATHER / 4;
+        let is_recent = |link: &DepotLink| self.clock - link.prompted_at < BURST_WAIT + GATHER / 4;
         self.links.values().any(|link| matches!(link.stage, Stage::Welcomed | Stage::Opened) && is_recent(link))
     }
 
@@ -435,20 +438,21 @@ impl Hub {
         !self.links.values().any(|link| link.stage == Stage::Flowing && link.beat == self.beat() - 1)
     }
 
-    /// Sends the pulses that are owed or have news, and closes links that have gone quiet. Returns when to call again.
-    pub(super) fn pulse(&mut self) -> Millis {
+    /// Sends the heartbeats that are owed or have news, and closes links that have gone quiet. Returns when to call again.
+    pub(super) fn heartbeat(&mut self) -> Millis {
         let clock = self.clock;
         self.hang_up_on(|_, link| link.expires_at() <= clock);
-        for conn in self.conns(|link| link.stage != Stage::New && (link.is_owed_pulse || link.told != self.news(link)))
+        for conn in
+            self.conns(|link| link.stage != Stage::New && (link.is_owed_heartbeat || link.told != self.news(link)))
         {
             // The depot needs only a lower bound, and a round one is nearly free to send.
-            let pulse = HubPulse { clock: clock - clock % PULSE_GRAIN, ..self.make_pulse(conn) };
-            self.send(conn, &HubToDepot::Pulse(pulse));
+            let heartbeat = HubHeartbeat { clock: clock - clock % HEARTBEAT_GRAIN, ..self.make_heartbeat(conn) };
+            self.send(conn, &HubToDepot::Heartbeat(heartbeat));
         }
-        self.links.values().map(Link::expires_at).min().unwrap_or(Millis::MAX)
+        self.links.values().map(DepotLink::expires_at).min().unwrap_or(Millis::MAX)
     }
 
-    fn news(&self, link: &Link) -> News {
+    fn news(&self, link: &DepotLink) -> News {
         let is_its_turn = |member: &Member| {
             let is_long =
                 self.wall_offset.is_some_and(|offset| self.clock + offset - member.cursor.time > LONG_BACKLOG);
@@ -456,37 +460,43 @@ impl Hub {
         };
         let waits = |member: &Member| member.must_hold() || (member.behind && !is_its_turn(member));
         let hold = link.depot.and_then(|depot| self.members.get(&depot)).is_some_and(waits);
-        News { hold, adrift: self.is_adrift() || link.stage == Stage::Unknown }
+        News { hold, no_root: self.has_no_root() || link.stage == Stage::Unknown }
     }
 
-    fn make_pulse(&mut self, conn: Conn) -> HubPulse {
+    fn make_heartbeat(&mut self, conn: Conn) -> HubHeartbeat {
         let news = self.news(&self.links[&conn]);
         let link = self.links.get_mut(&conn).expect("it was there a moment ago");
         let mut member = link.depot.and_then(|depot| self.members.get_mut(&depot));
         if let Some(member) = member.as_mut().filter(|_| news.hold || link.told.hold) {
             member.heard = self.clock; // It is not absent for doing as it was told.
         }
-        (link.told, link.is_owed_pulse) = (news, false);
+        (link.told, link.is_owed_heartbeat) = (news, false);
         let confirmed = member.map_or(-1, |member| member.acknowledged);
-        HubPulse { clock: self.clock, wall_offset: self.wall_offset, confirmed, hold: news.hold, adrift: news.adrift }
+        HubHeartbeat {
+            clock: self.clock,
+            wall_offset: self.wall_offset,
+            confirmed,
+            hold: news.hold,
+            no_root: news.no_root,
+        }
     }
 
     /// Adjusts the slices of the depots that are reporting.
     pub(super) fn lend(&mut self) {
-        self.book.planner.review_if_due(self.clock, self.tuning, &self.book.grants, &mut self.members);
+        self.allowances.planner.review_if_due(self.clock, self.tuning, &self.allowances.grants, &mut self.members);
         let mut messages = Vec::new();
         for (&conn, link) in self.links.iter_mut().filter(|(_, link)| link.is_reporting()) {
             let Some(depot) = link.depot else { continue };
             let member = self.members.get_mut(&depot).filter(|member| member.is_adopted() && !member.parking);
             let Some(member) = member else { continue };
-            let slices = self.book.relend(depot, member, self.tuning, self.clock - link.lent_at >= LEND_EVERY);
+            let slices = self.allowances.relend(depot, member, self.tuning, self.clock - link.lent_at >= LEND_EVERY);
             if !slices.is_empty() {
                 link.lent_at = self.clock;
                 messages.push((conn, HubToDepot::Lend { number: member.loan.number, slices }));
             }
         }
-        // Unless the root is waiting for this hub to narrow, a loan can share the next pulse's packet.
-        let can_wait = self.book.honoured == self.book.granted;
+        // Unless the root is waiting for this hub to narrow, a loan can share the next heartbeat's packet.
+        let can_wait = self.allowances.honoured == self.allowances.granted;
         for (conn, message) in messages {
             self.post(conn, &message, can_wait);
         }

@@ -1,23 +1,23 @@
 //! Tells the root which depots could be moved to this hub, and which ask to be. The root answers with places.
 //!
-//! The root's copy is brought into line with the links by sending the difference. A request goes as soon as its crowd is
+//! The root's copy is brought into line with the links by sending the difference. A request goes as soon as its burst is
 //! complete, and anything else with the next report.
 
 use std::collections::BTreeMap;
 
 use tiertrack_query::Millis;
 
-use super::Hub;
-use super::depots::{Link, Stage};
-use super::schedule::{CROWD_WAIT, Crowd};
+use super::{DepotLink, Stage};
+use crate::hub::Hub;
+use crate::hub::uplink::schedule::{BURST_WAIT, Burst};
 use crate::message::{Applicant, HubToDepot, HubToRoot, Need, Place, Presence, Request, Standby, Verdict, tag};
 use crate::timing::LEADERLESS;
 
 #[derive(Default)]
-pub(super) struct Announcer {
+pub(crate) struct Announcer {
     /// What the root has been told on the active link, by depot name. `None` if that is known to be out of date.
     told: BTreeMap<String, Option<Standby>>,
-    pub requests: Crowd,
+    pub requests: Burst,
 }
 
 impl Announcer {
@@ -34,7 +34,7 @@ impl Announcer {
 
 impl Hub {
     /// Returns when to call again.
-    pub(super) fn announce_if_due(&mut self) -> Millis {
+    pub(crate) fn announce_if_due(&mut self) -> Millis {
         let mut due = Millis::MAX;
         for link in self.links.values_mut() {
             if link.retry_at.take_if(|at| *at <= self.clock).is_some() {
@@ -43,7 +43,7 @@ impl Hub {
             due = due.min(link.retry_at.unwrap_or(due));
         }
         let is_complete =
-            !self.links.values().any(|link| link.called_at.is_some_and(|at| self.clock - at < CROWD_WAIT));
+            !self.links.values().any(|link| link.called_at.is_some_and(|at| self.clock - at < BURST_WAIT));
         let mut asking = self.links.values().filter(|link| link.stage == Stage::Idle && link.need != Need::Standby);
         let are_newcomers = asking.all(|link| link.need == Need::Seeking(None));
         match self.announcer.requests.due_at(is_complete, are_newcomers) {
@@ -54,7 +54,7 @@ impl Hub {
         due
     }
 
-    pub(super) fn announce(&mut self) {
+    pub(crate) fn announce(&mut self) {
         if !self.uplink.is_free() {
             return;
         }
@@ -64,7 +64,7 @@ impl Hub {
         for link in self.links.values().filter(|link| link.stage != Stage::New) {
             let (name, holder) = (link.name(), holders.get(link.name()));
             if link.stage == Stage::Idle && holder != Some(&Some(link.process)) {
-                let has_holder = |other: &Link| other.name() == name && holder == Some(&Some(other.process));
+                let has_holder = |other: &DepotLink| other.name() == name && holder == Some(&Some(other.process));
                 let standby = link.standby(holder.is_some() && !self.links.values().any(has_holder));
                 let known = present.entry(name.to_owned()).or_default();
                 *known = known.filter(|other| other.request.is_some()).or(Some(standby));
@@ -92,8 +92,8 @@ impl Hub {
     }
 
     /// Asks depots whether they can come to this hub.
-    pub(super) fn call(&mut self, names: &[String]) {
-        let is_called = |link: &Link| link.stage == Stage::Idle && names.iter().any(|name| name == link.name());
+    pub(crate) fn call(&mut self, names: &[String]) {
+        let is_called = |link: &DepotLink| link.stage == Stage::Idle && names.iter().any(|name| name == link.name());
         for conn in self.conns(is_called) {
             self.links.entry(conn).and_modify(|link| link.called_at = link.called_at.or(Some(self.clock)));
             self.send(conn, &HubToDepot::Call);
@@ -101,7 +101,7 @@ impl Hub {
     }
 
     /// Takes the root's word on a depot.
-    pub(super) fn place(&mut self, name: &str, place: Option<Place>) {
+    pub(crate) fn place(&mut self, name: &str, place: Option<Place>) {
         let is_retired = place.as_ref().is_some_and(|place| place.retired);
         let Some(mut place) = place.filter(|_| !is_retired) else {
             tracing::warn!(depot = name, "this depot is not in the fleet");
@@ -113,8 +113,8 @@ impl Hub {
             }
             return;
         };
-        let Some((process, verdict)) = place.verdict else { return self.recharter(place) };
-        let is_named = |link: &Link| link.name() == name && link.stage != Stage::New;
+        let Some((process, verdict)) = place.verdict else { return self.reconfigure(place) };
+        let is_named = |link: &DepotLink| link.name() == name && link.stage != Stage::New;
         let conn = self.conns(|link| is_named(link) && link.process == process).pop();
         if verdict == Verdict::Copy {
             tracing::warn!(depot = name, "refusing a second process with this depot's key");
@@ -124,7 +124,7 @@ impl Hub {
         }
         // The root takes the request as answered.
         if let Some(Some(told)) = self.announcer.told.get_mut(name) {
-            (told.request, told.charter) = (None, Some(tag(place.digest)));
+            (told.request, told.config) = (None, Some(tag(place.digest)));
         }
         match self.members.get_mut(&place.depot) {
             Some(member) if member.is_adopted() => {
@@ -133,14 +133,14 @@ impl Hub {
                 return self.hang_up_on(|_, link| is_named(link) && link.process != process);
             }
             // The answer to its adoption is on the way.
-            Some(member) if member.quote.as_ref().is_some_and(|quote| quote.sent) => return,
+            Some(member) if member.pending_adoption.as_ref().is_some_and(|adopting| adopting.sent) => return,
             _ => self.members.remove(&place.depot),
         };
         let Some((conn, link)) = conn.and_then(|conn| Some((conn, self.links.get_mut(&conn)?))) else {
             return self.announcer.repeat(name);
         };
-        link.charter = place.charter.take().or(link.charter.take()).filter(|charter| charter.digest == place.digest);
-        if link.charter.is_none() {
+        link.config = place.config.take().or(link.config.take()).filter(|config| config.digest == place.digest);
+        if link.config.is_none() {
             link.invite();
             return self.announcer.requests.note(self.clock);
         }
@@ -151,13 +151,13 @@ impl Hub {
     }
 }
 
-impl Link {
+impl DepotLink {
     fn standby(&self, is_alone: bool) -> Standby {
         let request = (self.need != Need::Standby && self.retry_at.is_none()).then(|| Request {
             applicant: Applicant { process: self.process, is_alone },
             is_invited: matches!(self.need, Need::Called(_)),
             lost_at: self.lost.map(|lost| lost.0),
         });
-        Standby { rank: self.rank, charter: self.charter.as_ref().map(|charter| tag(charter.digest)), request }
+        Standby { rank: self.rank, config: self.config.as_ref().map(|config| tag(config.digest)), request }
     }
 }

@@ -6,15 +6,17 @@
 //!
 //! Every byte that goes up passes through here. Messages spend [`Credit`], and dials spend a token bucket.
 
+pub mod schedule;
+
 use tiertrack_query::Millis;
 
 use crate::clock::PeerClock;
 use crate::credit::Credit;
 use crate::io::Outbox;
-use crate::message::{HubToRoot, RootPulse, RootToHub};
+use crate::message::{HubToRoot, RootHeartbeat, RootToHub};
 use crate::packets::{CLIENT_HELLO_BYTES, DIAL_BURST_BYTES, DIAL_BYTES_PER_S, HANDSHAKE_BYTES, SYN_BYTES, ip_bytes};
 use crate::timing::{
-    ANSWER, DIAL_EVERY, DIAL_LIFE, GIVE_UP, PATIENT_DIALS, REDIAL_EVERY, ROOT_PULSE, TIMELY, WIRED_LOSS,
+    ANSWER, DIAL_EVERY, DIAL_LIFE, GIVE_UP, PATIENT_DIALS, REDIAL_EVERY, ROOT_TO_HUB_HEARTBEAT, TIMELY, WIRED_LOSS,
 };
 use crate::wire::{Decoder, Encoder};
 use crate::{Conn, Route};
@@ -26,7 +28,7 @@ enum Stage {
     Open,
 }
 
-struct Link {
+struct RootLink {
     /// An index into [`Uplink::roots`].
     root: usize,
     conn: Conn,
@@ -37,8 +39,8 @@ struct Link {
     /// When the oldest unanswered ping was sent, and whether the last said that the hub is seeking.
     asked_at: Option<Millis>,
     told_seeking: bool,
-    /// Its last pulse.
-    pulse: Option<RootPulse>,
+    /// Its last heartbeat.
+    heartbeat: Option<RootHeartbeat>,
     clock: Option<PeerClock>,
     /// A first answer may have waited out a pause, and would make reports look old. So a late one is asked for again.
     late_answers: u8,
@@ -56,9 +58,9 @@ pub(super) struct Uplink {
     run: u64,
     roots: Vec<Route>,
     /// At most one for each root.
-    links: Vec<Link>,
+    links: Vec<RootLink>,
     active: Option<Conn>,
-    /// The lineage and term of the last sync, and what was left of the credit when its link ended.
+    /// The restore id and generation of the last sync, and what was left of the credit when its link ended.
     synced: (u64, u64),
     unspent: u64,
     /// The next root to dial, and when the last was.
@@ -98,9 +100,9 @@ impl Uplink {
         Some(&self.roots[self.link()?.root].name)
     }
 
-    /// The last pulse on the active link.
-    pub fn pulse(&self) -> Option<&RootPulse> {
-        self.link()?.pulse.as_ref()
+    /// The last heartbeat on the active link.
+    pub fn heartbeat(&self) -> Option<&RootHeartbeat> {
+        self.link()?.heartbeat.as_ref()
     }
 
     /// A lower bound on the clock of the root at the other end, once it is known well enough.
@@ -210,18 +212,18 @@ impl Uplink {
         if let RootToHub::Sync(sync) = &message {
             if self.active != Some(conn) {
                 // The root gave up on this link, and has since synced another.
-                if self.seeking().is_none() && sync.lineage == self.synced.0 && sync.term < self.synced.1 {
+                if self.seeking().is_none() && sync.restore_id == self.synced.0 && sync.generation < self.synced.1 {
                     return Err("its sync is out of date".to_owned());
                 }
                 self.activate(clock, conn, sync.share, out);
-                messages.extend(self.pulse().cloned().map(RootToHub::Pulse));
+                messages.extend(self.heartbeat().cloned().map(RootToHub::Heartbeat));
             }
-            self.synced = (sync.lineage, sync.term);
+            self.synced = (sync.restore_id, sync.generation);
         }
         let link = self.links.iter_mut().find(|link| link.conn == conn).expect("a link outlives its messages");
         match &message {
             RootToHub::Sync(sync) => link.encoder.note(sync),
-            RootToHub::Pulse(pulse) => link.pulsed(clock, pulse, out),
+            RootToHub::Heartbeat(heartbeat) => link.on_heartbeat(clock, heartbeat, out),
             RootToHub::Refused => {
                 // It has no budget, so what it sends comes out of the margin.
                 self.dialled_at = clock + 4 * REDIAL_EVERY;
@@ -241,7 +243,7 @@ impl Uplink {
         link.credit.open(share);
         link.say(&HubToRoot::Resumed { unspent: std::mem::take(&mut self.unspent) }, out);
         // The root has counted this link's handshake in its own budget.
-        if link.pulse.as_ref().is_some_and(|pulse| pulse.has_spare) {
+        if link.heartbeat.as_ref().is_some_and(|heartbeat| heartbeat.has_spare) {
             self.tokens.0 += 1000 * link.dial_cost;
         }
     }
@@ -252,8 +254,11 @@ impl Uplink {
         self.close_where(clock, out, |link| link.expires_at(Some(link.conn) == active).is_some_and(|at| at <= clock));
 
         // Dials that fail are never counted by a root, so they go slowly while the budget is in full use.
-        let rate =
-            if self.pulse().is_none_or(|pulse| pulse.has_spare) { DIAL_BYTES_PER_S } else { DIAL_BYTES_PER_S / 8 };
+        let rate = if self.heartbeat().is_none_or(|heartbeat| heartbeat.has_spare) {
+            DIAL_BYTES_PER_S
+        } else {
+            DIAL_BYTES_PER_S / 8
+        };
         let earned = rate * (clock - self.tokens.1) as u64;
         self.tokens = ((self.tokens.0 + earned).min(1000 * DIAL_BURST_BYTES), clock);
 
@@ -269,14 +274,14 @@ impl Uplink {
         }
 
         let wanted = self.roots.len().min(2);
-        let is_proven = |link: &&Link| link.works(clock) && link.asked_at.is_none();
+        let is_proven = |link: &&RootLink| link.works(clock) && link.asked_at.is_none();
         if let Some(active) = active.filter(|_| seeking.is_none())
             && let Some(standby) = self.links.iter().filter(is_proven).map(|link| link.conn).find(|&it| it != active)
         {
             self.close_where(clock, out, |link| link.conn != active && link.conn != standby);
         }
         let is_hoped_for =
-            |link: &&Link| link.works(clock) || (link.stage != Stage::Open && clock - link.heard_at < ANSWER);
+            |link: &&RootLink| link.works(clock) || (link.stage != Stage::Open && clock - link.heard_at < ANSWER);
         let hoped_for = self.links.iter().filter(is_hoped_for).count();
         let is_unlinked = |root: &usize| self.links.iter().all(|link| link.root != *root);
         let next = (self.turn..self.roots.len()).chain(0..self.turn).find(is_unlinked);
@@ -284,7 +289,7 @@ impl Uplink {
             && self.may_dial(clock, hoped_for == 0)
         {
             let is_patient = self.failed_dials % PATIENT_DIALS == PATIENT_DIALS - 1;
-            let mut link = Link { is_patient, ..Link::new(root, out.dial(&self.roots[root]), clock) };
+            let mut link = RootLink { is_patient, ..RootLink::new(root, out.dial(&self.roots[root]), clock) };
             link.pay(&mut self.tokens.0, 2 * SYN_BYTES);
             self.links.push(link);
             (self.turn, self.dialled_at) = ((root + 1) % self.roots.len(), clock);
@@ -308,16 +313,16 @@ impl Uplink {
         }
     }
 
-    /// The last term that the hub knows of, if it has no active link that works.
+    /// The last generation that the hub knows of, if it has no active link that works.
     fn seeking(&self) -> Option<u64> {
-        self.pulse().is_none_or(|pulse| !pulse.has_leader).then_some(self.synced.1)
+        self.heartbeat().is_none_or(|heartbeat| !heartbeat.has_leader).then_some(self.synced.1)
     }
 
-    fn link(&self) -> Option<&Link> {
+    fn link(&self) -> Option<&RootLink> {
         self.links.iter().find(|link| Some(link.conn) == self.active)
     }
 
-    fn close_where(&mut self, clock: Millis, out: &mut Outbox, unwanted: impl Fn(&Link) -> bool) {
+    fn close_where(&mut self, clock: Millis, out: &mut Outbox, unwanted: impl Fn(&RootLink) -> bool) {
         for conn in self.links.iter().filter(|link| unwanted(link)).map(|link| link.conn).collect::<Vec<_>>() {
             out.close(conn);
             self.closed(clock, conn);
@@ -325,9 +330,9 @@ impl Uplink {
     }
 }
 
-impl Link {
-    fn new(root: usize, conn: Conn, clock: Millis) -> Link {
-        Link {
+impl RootLink {
+    fn new(root: usize, conn: Conn, clock: Millis) -> RootLink {
+        RootLink {
             root,
             conn,
             stage: Stage::Dialling,
@@ -335,7 +340,7 @@ impl Link {
             heard_at: clock,
             asked_at: None,
             told_seeking: false,
-            pulse: None,
+            heartbeat: None,
             clock: None,
             late_answers: 0,
             is_timed: false,
@@ -365,11 +370,11 @@ impl Link {
         out.send(self.conn, self.encoder.aside(&HubToRoot::Ping { seeking }));
     }
 
-    fn pulsed(&mut self, clock: Millis, pulse: &RootPulse, out: &mut Outbox) {
-        self.clock.get_or_insert(PeerClock::new(pulse.clock, clock)).hear(pulse.clock, clock);
-        let is_grant = pulse.granted > self.credit.granted;
-        self.credit.granted = self.credit.granted.max(pulse.granted);
-        self.pulse = Some(pulse.clone());
+    fn on_heartbeat(&mut self, clock: Millis, heartbeat: &RootHeartbeat, out: &mut Outbox) {
+        self.clock.get_or_insert(PeerClock::new(heartbeat.clock, clock)).hear(heartbeat.clock, clock);
+        let is_grant = heartbeat.granted > self.credit.granted;
+        self.credit.granted = self.credit.granted.max(heartbeat.granted);
+        self.heartbeat = Some(heartbeat.clone());
         if let Some(asked_at) = self.asked_at.take().filter(|_| !self.is_timed) {
             self.late_answers += 1;
             self.is_timed = clock - asked_at <= TIMELY || self.late_answers > 1 || !self.held.0.is_empty();
@@ -403,14 +408,14 @@ impl Link {
     }
 
     fn works(&self, clock: Millis) -> bool {
-        self.is_answering(clock) && self.pulse.as_ref().is_none_or(|pulse| pulse.has_leader)
+        self.is_answering(clock) && self.heartbeat.as_ref().is_none_or(|heartbeat| heartbeat.has_leader)
     }
 
     fn expires_at(&self, is_active: bool) -> Option<Millis> {
         match self.stage {
             Stage::Dialling => Some(self.heard_at + if self.is_patient { GIVE_UP } else { DIAL_LIFE }),
             Stage::Handshaking => Some(self.heard_at + if self.is_patient { 2 * GIVE_UP } else { GIVE_UP }),
-            Stage::Open if is_active => Some(self.heard_at + ROOT_PULSE + GIVE_UP / 2),
+            Stage::Open if is_active => Some(self.heard_at + ROOT_TO_HUB_HEARTBEAT + GIVE_UP / 2),
             Stage::Open => Some(self.asked_at?.max(self.heard_at) + GIVE_UP),
         }
     }

@@ -6,17 +6,17 @@
 
 use tiertrack_query::Millis;
 
-use super::Hub;
+use crate::hub::Hub;
 use crate::message::HubToRoot;
 use crate::timing::{GATHER, STEADY};
 
-/// How long the first of a crowd waits for others that are expected: about one lost cellular packet.
-pub(super) const CROWD_WAIT: Millis = 450;
-/// The pause that ends a crowd, when nobody else is expected.
+/// How long the first of a burst waits for others that are expected: about one lost cellular packet.
+pub(crate) const BURST_WAIT: Millis = 450;
+/// The pause that ends a burst, when nobody else is expected.
 const LULL: Millis = 20;
 
 #[derive(Default)]
-pub(super) struct Schedule {
+pub(crate) struct Schedule {
     /// The last beat that was reported, and the last in which anything was said.
     reported: i64,
     spoke: i64,
@@ -38,50 +38,50 @@ impl Schedule {
     }
 }
 
-/// Events that come in crowds, after a storm or another hub's death. A message about forty costs little more than one
+/// Events that come in bursts, after a storm or another hub's death. A message about forty costs little more than one
 /// about one, so they are gathered. But this wait is part of the recovery time.
 #[derive(Default)]
-pub(super) struct Crowd {
+pub(crate) struct Burst {
     /// When the first and the last came.
     span: Option<(Millis, Millis)>,
     sent_at: Millis,
 }
 
-impl Crowd {
+impl Burst {
     pub fn note(&mut self, clock: Millis) {
         self.span = Some((self.span.map_or(clock, |span| span.0), clock));
     }
 
-    /// A crowd that is not recovering from anything is `patient`, since a whole fleet may be starting.
+    /// A burst that is not recovering from anything is `patient`, since a whole fleet may be starting.
     pub fn due_at(&self, is_complete: bool, is_patient: bool) -> Option<Millis> {
         let (first, last) = self.span?;
-        let (lull, wait) = if is_patient { (CROWD_WAIT, 4 * CROWD_WAIT) } else { (LULL, CROWD_WAIT) };
+        let (lull, wait) = if is_patient { (BURST_WAIT, 4 * BURST_WAIT) } else { (LULL, BURST_WAIT) };
         let due = if is_complete { (last + lull).min(first + wait) } else { first + wait };
         Some(due.max(self.sent_at + wait / 3))
     }
 
-    /// Whether the last crowd went longer ago than `age`.
+    /// Whether the last burst went longer ago than `age`.
     pub fn is_older(&self, clock: Millis, age: Millis) -> bool {
         clock - self.sent_at >= age
     }
 
     pub fn sent(&mut self, clock: Millis) {
-        *self = Crowd { span: None, sent_at: clock };
+        *self = Burst { span: None, sent_at: clock };
     }
 }
 
 impl Hub {
-    pub(super) fn beat(&self) -> i64 {
+    pub(crate) fn beat(&self) -> i64 {
         self.clock / self.tuning.beat
     }
 
     /// Whether there is room for what can wait: parking, drill-down, and the steps of a long catch-up.
-    pub(super) fn has_spare_budget(&self) -> bool {
-        !self.uplink.is_blocked() && self.uplink.pulse().is_some_and(|pulse| pulse.has_spare)
+    pub(crate) fn has_spare_budget(&self) -> bool {
+        !self.uplink.is_blocked() && self.uplink.heartbeat().is_some_and(|heartbeat| heartbeat.has_spare)
     }
 
     /// Returns when to call again. Credit and syncs come as events, so nothing is polled for.
-    pub(super) fn report_if_due(&mut self) -> Millis {
+    pub(crate) fn report_if_due(&mut self) -> Millis {
         let (beat, period) = (self.beat(), self.tuning.beat);
         let gathered_at = beat * period + GATHER.min(period / 2);
         let is_routine = beat > self.schedule.reported && (self.clock >= gathered_at || self.has_gathered());
@@ -90,8 +90,8 @@ impl Hub {
             return next;
         }
         let has_spare = self.has_spare_budget();
-        let has_charters = self.members.values().all(|member| member.wanted == member.charter.digest);
-        let is_ready = self.term.is_some() && has_charters && self.uplink.root_clock().is_some();
+        let has_configs = self.members.values().all(|member| member.wanted == member.config.digest);
+        let is_ready = self.generation.is_some() && has_configs && self.uplink.root_clock().is_some();
         if is_ready {
             let beats = if is_routine { beat - self.schedule.reported } else { 0 };
             if let Some(report) = self.compose(beats.try_into().unwrap_or(u32::MAX)) {

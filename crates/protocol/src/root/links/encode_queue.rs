@@ -1,14 +1,14 @@
 //! Turns a root's messages into bytes, and has helpers do it where that is slow.
 //!
-//! A hub's charters take 50 ms to encode, and after a new query every hub wants them at once. So a link's
-//! encoder is lent out with its bulky messages, as a [`Job`]. Messages keep their order, except that pulses pass those
-//! that are still waiting for a helper. A hub thus hears from its root however long the queue is, and a pulse promises
+//! A hub's configs take 50 ms to encode, and after a new query every hub wants them at once. So a link's
+//! encoder is lent out with its bulky messages, as a [`Job`]. Messages keep their order, except that heartbeats pass those
+//! that are still waiting for a helper. A hub thus hears from its root however long the queue is, and a heartbeat promises
 //! nothing about the messages before it.
 
 use std::collections::BTreeMap;
 
 use crate::io::Outbox;
-use crate::message::{RootPulse, RootToHub};
+use crate::message::{RootHeartbeat, RootToHub};
 use crate::packets::ack_bytes;
 use crate::wire::Encoder;
 use crate::{Conn, Traffic};
@@ -20,7 +20,7 @@ const PLACES_AT_ONCE: usize = 6;
 /// Messages that may wait on one link. An honest hub waits for each answer before it asks again.
 const MOST_UNSENT: usize = 1000;
 
-/// Work for another thread. Give it back to [`super::Sessions::finish`] once it has been run.
+/// Work for another thread. Give it back to [`crate::root::Sessions::finish`] once it has been run.
 pub struct Job {
     conn: Conn,
     encoder: Encoder<RootToHub>,
@@ -41,83 +41,83 @@ impl Job {
     }
 }
 
-/// A place in the queue for helpers. Charters go last, since a hub without a sync sends its depots away. Among them, those
+/// A place in the queue for helpers. Configs go last, since a hub without a sync sends its depots away. Among them, those
 /// for a move go first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Turn {
+struct Priority {
     has_places: bool,
     can_wait: bool,
     ticket: u64,
 }
 
 #[derive(Default)]
-struct Line {
+struct LinkEncoder {
     /// `None` while it is lent.
     encoder: Option<Encoder<RootToHub>>,
     unsent: Vec<RootToHub>,
-    /// A pulse that waits for the encoder to come back.
-    pulse: Option<RootPulse>,
-    turn: Option<Turn>,
+    /// A heartbeat that waits for the encoder to come back.
+    heartbeat: Option<RootHeartbeat>,
+    priority: Option<Priority>,
     /// What the hub has spent on acknowledging, and has not been charged for.
     acknowledgements: u64,
 }
 
 #[derive(Default)]
-pub(super) struct Press {
+pub(crate) struct EncodeQueue {
     /// With none, everything is encoded at once.
     pub helpers: usize,
     busy: usize,
-    lines: BTreeMap<Conn, Line>,
+    links: BTreeMap<Conn, LinkEncoder>,
     /// The links that have their encoders, and something unsent.
-    queue: BTreeMap<Turn, Conn>,
+    queue: BTreeMap<Priority, Conn>,
     tickets: u64,
     pub traffic: Traffic,
     pub out: Outbox,
 }
 
-impl Press {
+impl EncodeQueue {
     pub fn open(&mut self, conn: Conn) {
-        self.lines.insert(conn, Line { encoder: Some(Encoder::default()), ..Line::default() });
+        self.links.insert(conn, LinkEncoder { encoder: Some(Encoder::default()), ..LinkEncoder::default() });
     }
 
-    /// Whether anything but pulses has yet to go.
+    /// Whether anything but heartbeats has yet to go.
     pub fn is_busy(&self, conn: Conn) -> bool {
-        self.lines.get(&conn).is_some_and(|line| line.encoder.is_none() || !line.unsent.is_empty())
+        self.links.get(&conn).is_some_and(|link| link.encoder.is_none() || !link.unsent.is_empty())
     }
 
     pub fn forget(&mut self, conn: Conn) {
-        if let Some(turn) = self.lines.remove(&conn).and_then(|line| line.turn) {
-            self.queue.remove(&turn);
+        if let Some(priority) = self.links.remove(&conn).and_then(|link| link.priority) {
+            self.queue.remove(&priority);
         }
     }
 
     pub fn take_acknowledgements(&mut self, conn: Conn) -> u64 {
-        self.lines.get_mut(&conn).map_or(0, |line| std::mem::take(&mut line.acknowledgements))
+        self.links.get_mut(&conn).map_or(0, |link| std::mem::take(&mut link.acknowledgements))
     }
 
     pub fn is_overfull(&self, conn: Conn) -> bool {
-        self.lines.get(&conn).is_some_and(|line| line.unsent.len() > MOST_UNSENT)
+        self.links.get(&conn).is_some_and(|link| link.unsent.len() > MOST_UNSENT)
     }
 
-    pub fn send(&mut self, conn: Conn, pulse: RootPulse, messages: Vec<RootToHub>) {
-        let Some(line) = self.lines.get_mut(&conn) else { return };
-        let was_queued = !line.unsent.is_empty();
-        line.unsent.extend(messages);
-        // Each packet costs an acknowledgement, so the pulse shares theirs unless they have to wait for a helper.
-        if line.encoder.is_some() && !was_queued && self.busy + self.queue.len() < self.helpers.max(1) {
-            line.unsent.insert(0, RootToHub::Pulse(pulse));
+    pub fn send(&mut self, conn: Conn, heartbeat: RootHeartbeat, messages: Vec<RootToHub>) {
+        let Some(link) = self.links.get_mut(&conn) else { return };
+        let was_queued = !link.unsent.is_empty();
+        link.unsent.extend(messages);
+        // Each packet costs an acknowledgement, so the heartbeat shares theirs unless they have to wait for a helper.
+        if link.encoder.is_some() && !was_queued && self.busy + self.queue.len() < self.helpers.max(1) {
+            link.unsent.insert(0, RootToHub::Heartbeat(heartbeat));
             return self.attend(conn);
         }
-        line.pulse = Some(pulse);
-        self.send_pulse(conn);
+        link.heartbeat = Some(heartbeat);
+        self.send_heartbeat(conn);
         if was_queued { self.requeue(conn) } else { self.attend(conn) }
     }
 
-    fn send_pulse(&mut self, conn: Conn) {
-        if let Some(line) = self.lines.get_mut(&conn).filter(|line| line.pulse.is_some() && line.encoder.is_some())
-            && let Some((encoder, pulse)) = line.encoder.take().zip(line.pulse.take())
+    fn send_heartbeat(&mut self, conn: Conn) {
+        if let Some(link) = self.links.get_mut(&conn).filter(|link| link.heartbeat.is_some() && link.encoder.is_some())
+            && let Some((encoder, heartbeat)) = link.encoder.take().zip(link.heartbeat.take())
         {
-            let messages = vec![RootToHub::Pulse(pulse)];
+            let messages = vec![RootToHub::Heartbeat(heartbeat)];
             self.deliver(Job { conn, encoder, messages, bytes: Vec::new(), rebalance: 0 }.run());
         }
     }
@@ -127,13 +127,13 @@ impl Press {
         self.busy += 1;
         let mut job = self.lend(conn)?;
         // The hub can decode one piece while the next is encoded. But not if a piece might wait for long, which would part
-        // the hub's crowd of depots, nor after a sync, whose charters the hub would ask for again.
+        // the hub's burst of depots, nor after a sync, whose configs the hub would ask for again.
         if let [earlier @ .., RootToHub::Places(places)] = &mut job.messages[..]
             && !earlier.iter().any(|message| matches!(message, RootToHub::Sync(_)))
             && places.len() > PLACES_AT_ONCE
             && self.queue.is_empty()
         {
-            self.lines.get_mut(&conn)?.unsent.push(RootToHub::Places(places.split_off(PLACES_AT_ONCE)));
+            self.links.get_mut(&conn)?.unsent.push(RootToHub::Places(places.split_off(PLACES_AT_ONCE)));
         }
         Some(job)
     }
@@ -142,20 +142,20 @@ impl Press {
         let conn = job.conn;
         self.busy -= 1;
         self.deliver(job);
-        self.send_pulse(conn);
+        self.send_heartbeat(conn);
         self.attend(conn);
     }
 
     /// Sends what a link has unsent, or queues it.
     fn attend(&mut self, conn: Conn) {
-        let Some(line) = self.lines.get(&conn).filter(|line| line.encoder.is_some() && !line.unsent.is_empty()) else {
+        let Some(link) = self.links.get(&conn).filter(|link| link.encoder.is_some() && !link.unsent.is_empty()) else {
             return;
         };
         let is_bulky = |message: &RootToHub| match message {
             RootToHub::Grants { grants, .. } => grants.len() > FEW_GRANTS,
             message => matches!(message, RootToHub::Sync(_) | RootToHub::Places(_)),
         };
-        if self.helpers == 0 || !line.unsent.iter().any(is_bulky) {
+        if self.helpers == 0 || !link.unsent.iter().any(is_bulky) {
             self.lend(conn).into_iter().for_each(|job| self.deliver(job.run()));
         } else {
             self.tickets += 1;
@@ -164,32 +164,34 @@ impl Press {
     }
 
     fn enqueue(&mut self, conn: Conn, ticket: u64) {
-        let Some(line) = self.lines.get_mut(&conn) else { return };
-        let has_places = line.unsent.iter().any(|message| matches!(message, RootToHub::Places(_)));
+        let Some(link) = self.links.get_mut(&conn) else { return };
+        let has_places = link.unsent.iter().any(|message| matches!(message, RootToHub::Places(_)));
         let is_move = |message: &RootToHub| matches!(message, RootToHub::Places(places) if places.iter().flat_map(|it| &it.1).any(|it| it.verdict.is_some()));
-        self.queue
-            .insert(*line.turn.insert(Turn { has_places, can_wait: !line.unsent.iter().any(is_move), ticket }), conn);
+        self.queue.insert(
+            *link.priority.insert(Priority { has_places, can_wait: !link.unsent.iter().any(is_move), ticket }),
+            conn,
+        );
     }
 
     /// Moves a link that is in the queue to where it now belongs.
     fn requeue(&mut self, conn: Conn) {
-        if let Some(turn) = self.lines.get(&conn).and_then(|line| line.turn) {
-            self.queue.remove(&turn);
-            self.enqueue(conn, turn.ticket);
+        if let Some(priority) = self.links.get(&conn).and_then(|link| link.priority) {
+            self.queue.remove(&priority);
+            self.enqueue(conn, priority.ticket);
         }
     }
 
     fn lend(&mut self, conn: Conn) -> Option<Job> {
-        let line = self.lines.get_mut(&conn)?;
-        line.turn = None;
-        let (encoder, messages) = (line.encoder.take()?, std::mem::take(&mut line.unsent));
+        let link = self.links.get_mut(&conn)?;
+        link.priority = None;
+        let (encoder, messages) = (link.encoder.take()?, std::mem::take(&mut link.unsent));
         Some(Job { conn, encoder, messages, bytes: Vec::new(), rebalance: 0 })
     }
 
     fn deliver(&mut self, Job { conn, encoder, bytes, rebalance, .. }: Job) {
-        if let Some(line) = self.lines.get_mut(&conn) {
-            line.encoder = Some(encoder);
-            line.acknowledgements += ack_bytes(bytes.len());
+        if let Some(link) = self.links.get_mut(&conn) {
+            link.encoder = Some(encoder);
+            link.acknowledgements += ack_bytes(bytes.len());
             self.traffic.rebalance += rebalance as u64;
             self.traffic.other += (bytes.len() - rebalance) as u64;
             self.out.send(conn, bytes);
@@ -207,61 +209,61 @@ mod tests {
     #[test]
     fn a_lone_hubs_places_go_in_pieces_and_in_order() {
         let places = |names: std::ops::Range<usize>| RootToHub::Places(names.map(|n| (n.to_string(), None)).collect());
-        let mut press = Press { helpers: 2, ..Press::default() };
-        press.open(2);
-        press.send(2, RootPulse::default(), vec![RootToHub::CheckStandby, places(0..14)]);
+        let mut encoder = EncodeQueue { helpers: 2, ..EncodeQueue::default() };
+        encoder.open(2);
+        encoder.send(2, RootHeartbeat::default(), vec![RootToHub::CheckStandby, places(0..14)]);
         let (mut decoder, mut heard) = (Decoder::<RootToHub>::default(), Vec::new());
-        while let Some(job) = press.next_job() {
-            press.finish(job.run());
-            let [Effect::Send(2, bytes)] = &press.out.finish(0).actions[..] else { panic!("a piece goes at once") };
+        while let Some(job) = encoder.next_job() {
+            encoder.finish(job.run());
+            let [Effect::Send(2, bytes)] = &encoder.out.finish(0).actions[..] else { panic!("a piece goes at once") };
             heard.extend(decoder.decode(bytes).unwrap().into_iter().map(|(message, _)| message));
         }
         assert_eq!(heard[2..], [places(0..6), places(6..12), places(12..14)]);
     }
 
     #[test]
-    fn a_hub_that_depots_are_moving_to_gets_its_charters_first() {
-        let mut press = Press { helpers: 1, ..Press::default() };
+    fn a_hub_that_depots_are_moving_to_gets_its_configs_first() {
+        let mut encoder = EncodeQueue { helpers: 1, ..EncodeQueue::default() };
         for conn in [2, 4, 6] {
-            press.open(conn);
-            press.send(conn, RootPulse::default(), vec![RootToHub::Places(vec![("d".into(), None)])]);
+            encoder.open(conn);
+            encoder.send(conn, RootHeartbeat::default(), vec![RootToHub::Places(vec![("d".into(), None)])]);
         }
         let place = Place { verdict: Some((0, Verdict::Admitted)), ..Place::default() };
-        press.send(6, RootPulse::default(), vec![RootToHub::Places(vec![("e".into(), Some(place))])]);
+        encoder.send(6, RootHeartbeat::default(), vec![RootToHub::Places(vec![("e".into(), Some(place))])]);
         let served = std::iter::from_fn(|| {
-            let job = press.next_job()?;
+            let job = encoder.next_job()?;
             let conn = job.conn;
-            press.finish(job.run());
+            encoder.finish(job.run());
             Some(conn)
         });
         assert_eq!(served.collect::<Vec<_>>(), [6, 2, 4]);
     }
 
     #[test]
-    fn only_pulses_pass_a_message_that_waits_for_a_helper() {
-        let pulse = |clock| RootPulse { clock, ..RootPulse::default() };
+    fn only_heartbeats_pass_a_message_that_waits_for_a_helper() {
+        let heartbeat = |clock| RootHeartbeat { clock, ..RootHeartbeat::default() };
         let grants = |number| RootToHub::Grants { number, grants: Vec::new(), urgent: false };
         let places = || RootToHub::Places(vec![("d".into(), None)]);
-        let mut press = Press { helpers: 1, ..Press::default() };
-        [2, 4].into_iter().for_each(|conn| press.open(conn));
-        press.send(2, pulse(0), vec![places()]);
-        press.send(4, pulse(1), vec![places()]);
-        let other = press.next_job().unwrap();
-        assert!(press.next_job().is_none());
-        press.send(4, pulse(2), vec![grants(1)]);
-        press.forget(2);
-        press.finish(other.run());
-        let job = press.next_job().unwrap();
-        press.send(4, pulse(3), vec![grants(2)]);
-        press.finish(job.run());
+        let mut encoder = EncodeQueue { helpers: 1, ..EncodeQueue::default() };
+        [2, 4].into_iter().for_each(|conn| encoder.open(conn));
+        encoder.send(2, heartbeat(0), vec![places()]);
+        encoder.send(4, heartbeat(1), vec![places()]);
+        let other = encoder.next_job().unwrap();
+        assert!(encoder.next_job().is_none());
+        encoder.send(4, heartbeat(2), vec![grants(1)]);
+        encoder.forget(2);
+        encoder.finish(other.run());
+        let job = encoder.next_job().unwrap();
+        encoder.send(4, heartbeat(3), vec![grants(2)]);
+        encoder.finish(job.run());
 
         let (mut decoder, mut heard) = (Decoder::<RootToHub>::default(), Vec::new());
-        for action in press.out.finish(0).actions {
+        for action in encoder.out.finish(0).actions {
             if let Effect::Send(4, bytes) = action {
                 heard.extend(decoder.decode(&bytes).unwrap().into_iter().map(|(message, _)| message));
             }
         }
-        let [one, two, three] = [1, 2, 3].map(|clock| RootToHub::Pulse(pulse(clock)));
+        let [one, two, three] = [1, 2, 3].map(|clock| RootToHub::Heartbeat(heartbeat(clock)));
         assert_eq!(heard, [one, two, places(), grants(1), three, grants(2)]);
     }
 }

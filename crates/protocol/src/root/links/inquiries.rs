@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use tiertrack_query::{Cell, DepotId, Fold, HubId, Key, Millis};
 
-use super::State;
-use crate::Leeway;
+use crate::FreshnessLimit;
 use crate::inquiry::{
-    Findings, History, Inquiry, InquiryError, LONGEST_HISTORY, MOST_SAMPLES, Point, Question, Testimony, Unit, Units,
+    History, Inquiry, InquiryError, InquiryResult, LONGEST_HISTORY, MOST_SAMPLES, Point, Question, Responses, Unit,
+    Units,
 };
+use crate::root::State;
 
 /// A row's units, and the fewest that one hub is asked for.
 const MOST_UNITS: u16 = 300;
@@ -16,32 +17,32 @@ const LEAST_UNITS_A_HUB: u16 = 20;
 /// For a maximum or minimum, only the depots that lead it are asked.
 const LEADING_DEPOTS: usize = 20;
 
-pub(super) struct Case {
+pub(crate) struct PendingInquiry {
     pub question: Question,
     pub deadline: Millis,
     /// The depots asked through each hub that has yet to answer.
     pub awaited: BTreeMap<HubId, Vec<DepotId>>,
     /// A history's depot.
     subject: Option<DepotId>,
-    testimony: Testimony,
+    responses: Responses,
 }
 
-impl Case {
-    pub fn new(state: &State, inquiry: &Inquiry, deadline: Millis) -> Result<Case, InquiryError> {
+impl PendingInquiry {
+    pub fn new(state: &State, inquiry: &Inquiry, deadline: Millis) -> Result<PendingInquiry, InquiryError> {
         let (question, mut depots) = state.resolve(inquiry)?;
-        let (subject, mut testimony) = (depots.first().copied(), Testimony::default());
+        let (subject, mut responses) = (depots.first().copied(), Responses::default());
         if let Question::Units { cell, .. } = question {
-            testimony.truncated = state.keep_leaders(cell, &mut depots);
+            responses.truncated = state.keep_leaders(cell, &mut depots);
         }
         let mut awaited: BTreeMap<HubId, Vec<DepotId>> = BTreeMap::new();
         for depot in depots {
             let cohort = state.depots[depot as usize].cohort.map(|id| &state.cohorts[&id]);
             match cohort.filter(|cohort| state.link_of(cohort).is_some()).and_then(|cohort| cohort.hub) {
                 Some(hub) => awaited.entry(hub).or_default().push(depot),
-                None => testimony.missing.push(depot),
+                None => responses.missing.push(depot),
             }
         }
-        Ok(Case { question, deadline, awaited, subject, testimony })
+        Ok(PendingInquiry { question, deadline, awaited, subject, responses })
     }
 
     /// Each hub is asked for its share of the units, so that a national question costs about what a regional one does.
@@ -53,16 +54,16 @@ impl Case {
         question
     }
 
-    pub fn hear(&mut self, hub: HubId, testimony: Testimony) {
+    pub fn hear(&mut self, hub: HubId, responses: Responses) {
         let Some(asked) = self.awaited.remove(&hub) else { return };
-        self.testimony.samples.extend(testimony.samples.into_iter().filter(|(depot, _)| asked.contains(depot)));
-        self.testimony.missing.extend(testimony.missing.into_iter().filter(|depot| asked.contains(depot)));
-        self.testimony.truncated |=
-            self.question.select(&mut self.testimony.samples, |item| item.1) || testimony.truncated;
+        self.responses.samples.extend(responses.samples.into_iter().filter(|(depot, _)| asked.contains(depot)));
+        self.responses.missing.extend(responses.missing.into_iter().filter(|depot| asked.contains(depot)));
+        self.responses.truncated |=
+            self.question.select(&mut self.responses.samples, |item| item.1) || responses.truncated;
     }
 
-    pub fn close(self, state: &State) -> Findings {
-        let Testimony { samples, mut missing, truncated } = self.testimony;
+    pub fn close(self, state: &State) -> InquiryResult {
+        let Responses { samples, mut missing, truncated } = self.responses;
         missing.extend(self.awaited.into_values().flatten());
         missing.sort_unstable();
         let name = |depot: DepotId| state.catalog.depots[depot as usize].name.clone();
@@ -73,13 +74,13 @@ impl Case {
                     let sensor = state.index.layout(depot).sensors.get(usize::from(sample.sensor))?.name.clone();
                     Some(Unit { depot: name(depot), sensor, value: units(sample.greatest), time: sample.time })
                 });
-                Findings::Units(Units { units: known.collect(), unreachable, truncated })
+                InquiryResult::Units(Units { units: known.collect(), unreachable, truncated })
             }
             Question::History { .. } => {
                 let points =
                     samples.iter().map(|(_, s)| Point { time: s.time, min: units(s.least), max: units(s.greatest) });
                 let depot = self.subject.map(name).unwrap_or_default();
-                Findings::History(History { depot, points: points.collect(), unreachable })
+                InquiryResult::History(History { depot, points: points.collect(), unreachable })
             }
         }
     }
@@ -126,20 +127,21 @@ impl State {
 
     /// Where the root knows each depot's own extreme, leaves only the leading depots. Returns whether any were dropped.
     fn keep_leaders(&self, cell: Cell, depots: &mut Vec<DepotId>) -> bool {
-        let Some(group) = self.index.group(cell).filter(|_| self.rule(cell).is_some_and(|r| self.tuning.is_direct(r)))
+        let Some(group) =
+            self.index.group(cell).filter(|_| self.rule(cell).is_some_and(|r| self.tuning.is_per_depot(r)))
         else {
             return false;
         };
         let measures: BTreeMap<_, _> = self.index.sets[group.set].iter().zip(&group.measures).collect();
         depots.sort_by_cached_key(|depot| {
-            let span = self.depots[*depot as usize].standing.direct.get(Key { id: *measures[depot], window: None });
+            let span = self.depots[*depot as usize].reported.per_depot.get(Key { id: *measures[depot], window: None });
             std::cmp::Reverse(span.map(|span| span.high))
         });
         // What is known of a depot that has fallen behind proves nothing, so it is asked, and named if it cannot be.
         let newest = depots.iter().map(|&depot| self.cursor(depot).time).max().unwrap_or(0);
         let rest = depots.split_off(LEADING_DEPOTS.min(depots.len()));
         let (behind, dropped): (Vec<_>, Vec<_>) =
-            rest.into_iter().partition(|&depot| newest - self.cursor(depot).time > Leeway::LEAST);
+            rest.into_iter().partition(|&depot| newest - self.cursor(depot).time > FreshnessLimit::LEAST);
         depots.extend(behind);
         !dropped.is_empty()
     }

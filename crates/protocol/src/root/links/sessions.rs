@@ -11,16 +11,16 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use rayon::prelude::*;
 use tiertrack_query::{DepotId, HubId, Millis};
 
-use super::command::{Forwarded, LinkEvent, Mail, RootId};
-use super::inquiries::Case;
-use super::press::{Job, Press};
-use super::{Applied, Forward, LeaderClock, Receipt, State, TICK};
+use super::encode_queue::{EncodeQueue, Job};
+use super::inquiries::PendingInquiry;
 use crate::clock::PeerClock;
 use crate::credit::Credit;
-use crate::inquiry::{Findings, Inquiry, InquiryError, PATIENCE};
-use crate::message::{HubToRoot, RootPulse, RootToHub};
+use crate::inquiry::{Inquiry, InquiryError, InquiryResult, PATIENCE};
+use crate::message::{HubToRoot, RootHeartbeat, RootToHub};
 use crate::packets::{ACK_BYTES, HANDSHAKE_BYTES, ip_bytes};
-use crate::timing::{ANSWER, GATHER, LEADERLESS, ROOT_PULSE, WIRED_LOSS};
+use crate::root::command::{Forwarded, LinkEvent, Mail, RootId};
+use crate::root::{Applied, Forward, LeaderClock, Receipt, State, TICK};
+use crate::timing::{ANSWER, GATHER, LEADERLESS, ROOT_TO_HUB_HEARTBEAT, WIRED_LOSS};
 use crate::wire::{Decoder, Encoder, WireError};
 use crate::{Conn, Digest, Effects, Event, Now, Peer, Traffic, validate};
 
@@ -31,12 +31,12 @@ const OVERDRAFT: u64 = 1000;
 /// Events that may wait for a leader before new links are turned away. Pings alone could otherwise grow without bound.
 const MOST_UNAPPLIED: usize = 50_000;
 /// Inquiries that may wait for depots at once.
-const MOST_CASES: usize = 32;
+const MOST_INQUIRIES: usize = 32;
 
 /// Messages and their sizes.
 type Decoded = Result<Vec<(HubToRoot, usize)>, WireError>;
 
-struct Link {
+struct Session {
     hub: HubId,
     peer: Peer,
     decoder: Decoder<HubToRoot>,
@@ -54,23 +54,23 @@ struct Link {
     /// The number of its last event that the hub may be waiting for an answer to.
     awaited: u64,
     applied: (u64, u64),
-    /// When a pulse was last sent, when the next is due, and whether the last gave the time and said that there is a leader.
-    pulsed_at: Millis,
-    pulse_at: Millis,
+    /// When a heartbeat was last sent, when the next is due, and whether the last gave the time and said that there is a leader.
+    heartbeat_sent_at: Millis,
+    heartbeat_due_at: Millis,
     told_time: bool,
     told_leader: bool,
     /// It is catching up, and was last told that there is no budget to spare.
     awaits_spare: bool,
-    /// Every packet makes the hub send one back, so what can wait rides with the next pulse.
+    /// Every packet makes the hub send one back, so what can wait rides with the next heartbeat.
     waiting: Vec<RootToHub>,
-    /// What the last sync gave as each member's charter.
-    charters: BTreeMap<DepotId, Digest>,
+    /// What the last sync gave as each member's config.
+    configs: BTreeMap<DepotId, Digest>,
     heard_this_tick: u32,
 }
 
 pub struct Sessions {
     id: RootId,
-    links: BTreeMap<Conn, Link>,
+    links: BTreeMap<Conn, Session>,
     /// The events that this root has yet to see applied, each with when it happened. The first `forwarded` of them have
     /// been sent to the present leader.
     unapplied: VecDeque<(Millis, Forwarded)>,
@@ -87,8 +87,8 @@ pub struct Sessions {
     tick_at: Millis,
     beat: Millis,
     overdue: Millis,
-    cases: BTreeMap<u64, Case>,
-    press: Press,
+    inquiries: BTreeMap<u64, PendingInquiry>,
+    encoder: EncodeQueue,
 }
 
 impl Sessions {
@@ -108,8 +108,8 @@ impl Sessions {
             tick_at: now.mono,
             beat: 0,
             overdue: 0,
-            cases: BTreeMap::new(),
-            press: Press::default(),
+            inquiries: BTreeMap::new(),
+            encoder: EncodeQueue::default(),
         }
     }
 
@@ -120,21 +120,21 @@ impl Sessions {
 
     /// Leaves slow encoding to this many other threads. Call [`Sessions::next_job`] whenever anything else has been called.
     pub fn with_helpers(mut self, helpers: usize) -> Sessions {
-        self.press.helpers = helpers;
+        self.encoder.helpers = helpers;
         self
     }
 
     pub fn next_job(&mut self) -> Option<Job> {
-        self.press.next_job()
+        self.encoder.next_job()
     }
 
     pub fn finish(&mut self, job: Job) -> Effects {
-        self.press.finish(job);
+        self.encoder.finish(job);
         self.effects()
     }
 
     pub fn traffic(&self) -> Traffic {
-        self.press.traffic
+        self.encoder.traffic
     }
 
     /// Give it a tick only when nothing is waiting to be read, since hubs are judged by their silence then.
@@ -160,7 +160,7 @@ impl Sessions {
         let mut by_link: BTreeMap<Conn, Vec<u8>> = BTreeMap::new();
         chunks.iter().for_each(|(conn, bytes)| by_link.entry(*conn).or_default().extend(bytes));
         let work = self.links.iter_mut().filter_map(|(conn, link)| Some((*conn, link, by_link.get(conn)?)));
-        let decode = |(conn, link, bytes): (Conn, &mut Link, &Vec<u8>)| (conn, link.decoder.decode(bytes));
+        let decode = |(conn, link, bytes): (Conn, &mut Session, &Vec<u8>)| (conn, link.decoder.decode(bytes));
         let decoded: Vec<_> = match by_link.len() {
             1 => work.map(decode).collect(),
             _ => work.collect::<Vec<_>>().into_par_iter().map(decode).collect(),
@@ -171,18 +171,18 @@ impl Sessions {
                 self.hang_up(now, conn);
             }
         }
-        by_link.keys().any(|conn| self.links.get(conn).is_some_and(|link| link.pulse_at <= now.mono))
+        by_link.keys().any(|conn| self.links.get(conn).is_some_and(|link| link.heartbeat_due_at <= now.mono))
     }
 
-    /// Sends the pulses that are due.
+    /// Sends the heartbeats that are due.
     pub fn answer(&mut self, now: Now, state: &State) {
         let (has_leader, has_spare) = (self.has_leader(now), state.has_spare_budget());
-        let has_news = |link: &Link| {
+        let has_news = |link: &Session| {
             (link.awaits_spare && has_spare)
                 || link.told_leader != has_leader
                 || (link.is_active && link.told_time != self.wall_offset.is_some())
         };
-        let is_due = |link: &Link| link.has_said_hello && (link.pulse_at <= now.mono || has_news(link));
+        let is_due = |link: &Session| link.has_said_hello && (link.heartbeat_due_at <= now.mono || has_news(link));
         for conn in self.links.iter().filter(|(_, link)| is_due(link)).map(|(&conn, _)| conn).collect::<Vec<_>>() {
             self.flush(now, state, conn);
         }
@@ -191,7 +191,7 @@ impl Sessions {
     /// What has to be done on the links, since this was last called.
     pub fn effects(&mut self) -> Effects {
         let watched = self.links.values().filter(|link| link.is_active && !link.credit.is_blocked());
-        self.press.out.finish(watched.map(|link| link.silent_at).fold(self.tick_at, Millis::min))
+        self.encoder.out.finish(watched.map(|link| link.silent_at).fold(self.tick_at, Millis::min))
     }
 
     /// The events to send to the leader, if there are any. Give the outcome to [`Sessions::forwarded`] before asking again.
@@ -241,8 +241,8 @@ impl Sessions {
                 self.forwarded = self.forwarded.saturating_sub(1);
             }
         }
-        if let Some((id, hub, testimony)) = applied.testimony {
-            self.cases.entry(id).and_modify(|case| case.hear(hub, testimony));
+        if let Some((id, hub, responses)) = applied.responses {
+            self.inquiries.entry(id).and_modify(|pending| pending.hear(hub, responses));
         }
         let mut due = BTreeSet::new();
         if let Some(clock) = applied.ticked
@@ -270,7 +270,8 @@ impl Sessions {
                 }
                 Mail::Send(message @ RootToHub::Grants { urgent: false, .. }) => {
                     link.waiting.push(message);
-                    link.pulse_at = link.pulse_at.min(link.pulsed_at + ROOT_PULSE / 2);
+                    link.heartbeat_due_at =
+                        link.heartbeat_due_at.min(link.heartbeat_sent_at + ROOT_TO_HUB_HEARTBEAT / 2);
                 }
                 Mail::Send(message) => {
                     if let (RootToHub::Sync(sync), false) = (&message, link.is_active) {
@@ -287,24 +288,25 @@ impl Sessions {
         self.effects()
     }
 
-    /// Puts a question to the depots. Its findings come out of [`Sessions::findings`], under `id`, which is random.
+    /// Puts a question to the depots. Its result comes out of [`Sessions::inquiry_results`], under `id`, which is random.
     pub fn inquire(&mut self, now: Now, state: &State, id: u64, inquiry: &Inquiry) -> Result<(), InquiryError> {
-        if self.cases.len() >= MOST_CASES {
+        if self.inquiries.len() >= MOST_INQUIRIES {
             return Err(InquiryError::Busy);
         }
-        let case = Case::new(state, inquiry, now.mono + PATIENCE + ANSWER)?;
-        for (&hub, depots) in &case.awaited {
-            let event = LinkEvent::Ask { id, question: case.question_for_hubs(), depots: depots.clone() };
+        let pending = PendingInquiry::new(state, inquiry, now.mono + PATIENCE + ANSWER)?;
+        for (&hub, depots) in &pending.awaited {
+            let event = LinkEvent::Ask { id, question: pending.question_for_hubs(), depots: depots.clone() };
             self.push(now, hub, 0, (0, 0), event);
         }
-        self.cases.insert(id, case);
+        self.inquiries.insert(id, pending);
         Ok(())
     }
 
     /// The inquiries that have been answered, or have waited long enough. Call after each step.
-    pub fn findings(&mut self, now: Now, state: &State) -> Vec<(u64, Findings)> {
-        let over = self.cases.extract_if(.., |_, case| case.awaited.is_empty() || now.mono >= case.deadline);
-        over.map(|(id, case)| (id, case.close(state))).collect()
+    pub fn inquiry_results(&mut self, now: Now, state: &State) -> Vec<(u64, InquiryResult)> {
+        let over =
+            self.inquiries.extract_if(.., |_, pending| pending.awaited.is_empty() || now.mono >= pending.deadline);
+        over.map(|(id, pending)| (id, pending.close(state))).collect()
     }
 
     fn has_leader(&self, now: Now) -> bool {
@@ -318,15 +320,15 @@ impl Sessions {
         let Some(hub) = hub.filter(|_| !state.is_revoked(peer.serial) && self.unapplied.len() < MOST_UNAPPLIED) else {
             if is_current {
                 tracing::warn!(hub = peer.name, "refusing a hub that is revoked or not in the fleet");
-                self.press.out.send(conn, Encoder::default().encode(&RootToHub::Refused));
+                self.encoder.out.send(conn, Encoder::default().encode(&RootToHub::Refused));
             }
-            return self.press.out.close(conn);
+            return self.encoder.out.close(conn);
         };
         // One link a hub bounds what any certificate can make the root hold.
         if let Some((&older, _)) = self.links.iter().find(|(_, link)| link.hub == hub) {
             self.hang_up(now, older);
         }
-        let link = Link {
+        let link = Session {
             hub,
             peer,
             decoder: Decoder::default(),
@@ -339,17 +341,17 @@ impl Sessions {
             excused_until: now.mono,
             awaited: 0,
             applied: (0, 0),
-            pulsed_at: now.mono,
-            pulse_at: Millis::MAX,
+            heartbeat_sent_at: now.mono,
+            heartbeat_due_at: Millis::MAX,
             told_time: true,
             told_leader: true,
             awaits_spare: false,
             waiting: Vec::new(),
-            charters: BTreeMap::new(),
+            configs: BTreeMap::new(),
             heard_this_tick: 0,
         };
         self.links.insert(conn, link);
-        self.press.open(conn);
+        self.encoder.open(conn);
     }
 
     fn tick(&mut self, now: Now, state: &State) {
@@ -361,20 +363,20 @@ impl Sessions {
         }
         for conn in self.links.keys().copied().collect::<Vec<_>>() {
             let link = self.links.get_mut(&conn).expect("it was there a moment ago");
-            if state.is_revoked(link.peer.serial) || self.press.is_overfull(conn) {
+            if state.is_revoked(link.peer.serial) || self.encoder.is_overfull(conn) {
                 self.hang_up(now, conn);
                 continue;
             }
             // If this root was paused or starved, the hub's bytes may be waiting unread. If the hub's first sync is still
             // being encoded, it cannot answer yet.
-            if was_held_up || self.press.is_busy(conn) {
+            if was_held_up || self.encoder.is_busy(conn) {
                 link.silent_at = link.silent_at.max(now.mono + ANSWER + WIRED_LOSS);
                 link.excused_until = now.mono + self.beat;
             }
             link.heard_this_tick = if is_routine { 0 } else { link.heard_this_tick };
-            link.unreported.1 += self.press.take_acknowledgements(conn);
+            link.unreported.1 += self.encoder.take_acknowledgements(conn);
             if link.is_active && !link.credit.is_blocked() && now.mono >= link.silent_at {
-                link.silent_at = now.mono + ROOT_PULSE;
+                link.silent_at = now.mono + ROOT_TO_HUB_HEARTBEAT;
                 self.report(now, conn, LinkEvent::Silent);
             } else if link.has_said_hello && (link.unreported.0 > 0 || link.unreported.1 > 4 * ACK_BYTES) {
                 self.report(now, conn, LinkEvent::Metered);
@@ -397,10 +399,11 @@ impl Sessions {
             }
             validate::from_hub_to_root(&message)?;
             let is_report = matches!(message, HubToRoot::Report(_));
-            *(if is_report { &mut self.press.traffic.report } else { &mut self.press.traffic.other }) += size as u64;
+            *(if is_report { &mut self.encoder.traffic.report } else { &mut self.encoder.traffic.other }) +=
+                size as u64;
             if let HubToRoot::Hello { .. } | HubToRoot::Ping { .. } = message {
                 link.unreported.1 += if is_hello { 0 } else { cost };
-                link.pulse_at = now.mono;
+                link.heartbeat_due_at = now.mono;
                 if message == (HubToRoot::Ping { seeking: None }) {
                     continue;
                 }
@@ -413,9 +416,9 @@ impl Sessions {
             } else {
                 return Err("it spoke on a link that is not active".to_owned());
             }
-            // A hub cannot report while it waits for a sync or for charters.
+            // A hub cannot report while it waits for a sync or for configs.
             let is_timely =
-                now.mono >= link.excused_until && link.awaited < first_unapplied && !self.press.is_busy(conn);
+                now.mono >= link.excused_until && link.awaited < first_unapplied && !self.encoder.is_busy(conn);
             let (transit, awaits_sync) = match &message {
                 HubToRoot::Report(it) => (now.mono.saturating_sub(it.stamp).max(0), !it.parked.is_empty()),
                 HubToRoot::Idle(Some(stamp)) => (now.mono.saturating_sub(*stamp).max(0), false),
@@ -423,7 +426,7 @@ impl Sessions {
             };
             link.awaited = if awaits_sync { self.numbered + 1 } else { link.awaited };
             // Its reading of this root's clock may be out of date.
-            link.pulse_at = if transit > ANSWER { now.mono } else { link.pulse_at };
+            link.heartbeat_due_at = if transit > ANSWER { now.mono } else { link.heartbeat_due_at };
             self.report(now, conn, LinkEvent::Heard { message, cost: cost as u32, transit, is_timely });
         }
         let link = self.links.get_mut(&conn).expect("the caller found it");
@@ -445,7 +448,7 @@ impl Sessions {
     fn report(&mut self, now: Now, conn: Conn, event: LinkEvent) {
         let link = self.links.get_mut(&conn).expect("the caller found it");
         let (hub, (on_credit, overhead)) = (link.hub, std::mem::take(&mut link.unreported));
-        let overhead = overhead + self.press.take_acknowledgements(conn);
+        let overhead = overhead + self.encoder.take_acknowledgements(conn);
         self.push(now, hub, conn, (on_credit as u32, overhead as u32), event);
     }
 
@@ -456,7 +459,7 @@ impl Sessions {
     }
 
     fn hang_up(&mut self, now: Now, conn: Conn) {
-        self.press.out.close(conn);
+        self.encoder.out.close(conn);
         self.forget(now, conn);
     }
 
@@ -468,7 +471,7 @@ impl Sessions {
             }
             self.report(now, conn, LinkEvent::Closed);
             self.links.remove(&conn);
-            self.press.forget(conn);
+            self.encoder.forget(conn);
         }
     }
 
@@ -478,38 +481,38 @@ impl Sessions {
             tracing::warn!(links = self.links.len(), "this root has been out of touch; letting its hubs go");
         }
         for conn in std::mem::take(&mut self.links).into_keys() {
-            self.press.out.close(conn);
-            self.press.forget(conn);
+            self.encoder.out.close(conn);
+            self.encoder.forget(conn);
         }
         self.id = xxhash_rust::xxh3::xxh3_64(&self.id.to_le_bytes());
         (self.unapplied, self.forwarded, self.numbered) = (VecDeque::new(), 0, 0);
     }
 
-    /// Sends a pulse, and then whatever was waiting.
+    /// Sends a heartbeat, and then whatever was waiting.
     fn flush(&mut self, now: Now, state: &State, conn: Conn) {
         let has_leader = self.has_leader(now);
         let Some(link) = self.links.get_mut(&conn) else { return };
         let (applied, granted, has_spare, leaders) =
             (link.applied, link.credit.granted, state.has_spare_budget(), state.leader.count);
-        let wall = self.wall_offset.map_or(RootPulse::NO_TIME, |offset| now.mono + offset);
-        let pulse = RootPulse { clock: now.mono, wall, applied, granted, has_spare, has_leader, leaders };
+        let wall = self.wall_offset.map_or(RootHeartbeat::NO_TIME, |offset| now.mono + offset);
+        let heartbeat = RootHeartbeat { clock: now.mono, wall, applied, granted, has_spare, has_leader, leaders };
         let mut messages = Vec::new();
         for mut message in std::mem::take(&mut link.waiting) {
-            let charters = match &mut message {
+            let configs = match &mut message {
                 RootToHub::Sync(sync) => {
                     link.decoder.note(sync);
-                    state.new_charters(sync, &mut link.charters)
+                    state.new_configs(sync, &mut link.configs)
                 }
                 _ => Vec::new(),
             };
-            if !charters.is_empty() {
+            if !configs.is_empty() {
                 link.excused_until = now.mono + self.beat;
             }
-            messages.extend([message].into_iter().chain(charters));
+            messages.extend([message].into_iter().chain(configs));
         }
-        self.press.send(conn, pulse, messages);
-        (link.pulsed_at, link.told_time, link.told_leader) = (now.mono, self.wall_offset.is_some(), has_leader);
+        self.encoder.send(conn, heartbeat, messages);
+        (link.heartbeat_sent_at, link.told_time, link.told_leader) = (now.mono, self.wall_offset.is_some(), has_leader);
         link.awaits_spare &= !has_spare;
-        link.pulse_at = if link.is_active { now.mono + ROOT_PULSE } else { Millis::MAX };
+        link.heartbeat_due_at = if link.is_active { now.mono + ROOT_TO_HUB_HEARTBEAT } else { Millis::MAX };
     }
 }

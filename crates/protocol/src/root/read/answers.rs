@@ -1,4 +1,4 @@
-//! Sources and rows as operators see them, made from a [`Sight`] of the state.
+//! Sources and rows as operators see them, made from a [`ReadSnapshot`] of the state.
 
 mod answer;
 
@@ -9,18 +9,18 @@ use std::ops::Range;
 use foldhash::{HashMap, HashSet};
 use tiertrack_query::{Cell, DepotId, Estimate, Key, Millis, Query, QueryId, SensorNo, Span, Time, Version};
 
-use super::index::Group;
-use super::rows::Coverage;
-use super::sight::Sight;
+use super::snapshot::ReadSnapshot;
 use crate::answers::{Answer, Answers, Row, Source};
+use crate::root::state::derived::index::Group;
+use crate::root::state::rows::Coverage;
 
 /// A held row counts a depot as stale once it covers it no further than this.
 const BEHIND: Millis = 10_000;
 
-/// How far [`Sight::next_rows`] has got.
+/// How far [`ReadSnapshot::next_rows`] has got.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Position {
-    sheet: usize,
+    query_view: usize,
     window: usize,
 }
 
@@ -35,7 +35,7 @@ pub struct Lifetime {
 
 /// What the rows that share one set of contributors have in common.
 #[derive(Clone, Copy)]
-struct Reach {
+struct CoverageSummary {
     /// The least cursor time and version. Both are at their greatest if the set is empty.
     time: Time,
     version: Version,
@@ -44,20 +44,21 @@ struct Reach {
 }
 
 struct View<'a> {
-    sight: &'a Sight,
+    snapshot: &'a ReadSnapshot,
     /// The depots, not mute themselves, that have a silent sensor which can contribute. In order. A ranking has
     /// those of all its cells under the first.
     silent: HashMap<Cell, Vec<DepotId>>,
     /// By depot id, as if it were a set by itself; and by set number, once a row has needed it.
-    depots: Vec<Reach>,
-    sets: Vec<OnceCell<Reach>>,
+    depots: Vec<CoverageSummary>,
+    sets: Vec<OnceCell<CoverageSummary>>,
 }
 
-impl Reach {
-    const NOBODY: Reach = Reach { time: Time::MAX, version: Version::MAX, stale: 0, any_released: false };
+impl CoverageSummary {
+    const NOBODY: CoverageSummary =
+        CoverageSummary { time: Time::MAX, version: Version::MAX, stale: 0, any_released: false };
 
-    fn and(self, other: Reach) -> Reach {
-        Reach {
+    fn and(self, other: CoverageSummary) -> CoverageSummary {
+        CoverageSummary {
             time: self.time.min(other.time),
             version: self.version.min(other.version),
             stale: self.stale + other.stale,
@@ -66,10 +67,11 @@ impl Reach {
     }
 }
 
-impl Sight {
+impl ReadSnapshot {
     pub fn answers(&self) -> Answers {
         let view = View::new(self);
-        let answers = self.sheets.iter().map(|sheet| view.answer(sheet, 0..sheet.windows.len())).collect();
+        let answers =
+            self.query_views.iter().map(|query_view| view.answer(query_view, 0..query_view.windows.len())).collect();
         Answers { answers, ..self.sources() }
     }
 
@@ -77,15 +79,15 @@ impl Sight {
     /// There are none after the last.
     pub fn next_rows(&self, position: &mut Position, mut enough: usize) -> Vec<Answer> {
         let (view, mut answers) = (View::new(self), Vec::new());
-        while let Some(sheet) = self.sheets.get(position.sheet).filter(|_| enough > 0) {
-            let groups = self.index.groups[&sheet.query].len().max(1);
-            let slides = self.catalog.queries[&sheet.query].over.is_some();
+        while let Some(query_view) = self.query_views.get(position.query_view).filter(|_| enough > 0) {
+            let groups = self.index.groups[&query_view.query].len().max(1);
+            let slides = self.catalog.queries[&query_view.query].over.is_some();
             let windows = if slides { usize::MAX } else { enough.div_ceil(groups) };
-            let end = sheet.windows.len().min(position.window.saturating_add(windows));
-            answers.push(view.answer(sheet, position.window..end));
+            let end = query_view.windows.len().min(position.window.saturating_add(windows));
+            answers.push(view.answer(query_view, position.window..end));
             enough = enough.saturating_sub((end - position.window) * groups);
-            *position = match end == sheet.windows.len() {
-                true => Position { sheet: position.sheet + 1, window: 0 },
+            *position = match end == query_view.windows.len() {
+                true => Position { query_view: position.query_view + 1, window: 0 },
                 false => Position { window: end, ..*position },
             };
         }
@@ -165,43 +167,43 @@ impl Sight {
 }
 
 impl<'a> View<'a> {
-    fn new(sight: &'a Sight) -> View<'a> {
+    fn new(snapshot: &'a ReadSnapshot) -> View<'a> {
         let mut silent: HashMap<Cell, Vec<DepotId>> = HashMap::default();
-        let shown: HashSet<_> = sight.sheets.iter().map(|sheet| sheet.query).collect();
-        for id in (0..sight.depots.len() as DepotId).filter(|&id| !sight.is_mute(id)) {
-            let quiet: BTreeMap<SensorNo, _> = sight.silent(id).collect();
+        let shown: HashSet<_> = snapshot.query_views.iter().map(|query_view| query_view.query).collect();
+        for id in (0..snapshot.depots.len() as DepotId).filter(|&id| !snapshot.is_mute(id)) {
+            let quiet: BTreeMap<SensorNo, _> = snapshot.silent(id).collect();
             if !quiet.is_empty() {
-                let measures = sight.index.layout(id).measures.iter();
+                let measures = snapshot.index.layout(id).measures.iter();
                 for measure in measures.filter(|measure| measure.sensors.iter().any(|no| quiet.contains_key(no))) {
                     let feeds = measure.feeds.iter().filter(|feed| shown.contains(&feed.cell.query));
                     for Cell { query, group } in feeds.map(|feed| feed.cell) {
-                        let group = if sight.index.rankings.contains_key(&query) { 0 } else { group };
+                        let group = if snapshot.index.rankings.contains_key(&query) { 0 } else { group };
                         let depots = silent.entry(Cell { query, group }).or_default();
                         depots.extend((depots.last() != Some(&id)).then_some(id));
                     }
                 }
             }
         }
-        let depots = (0..).zip(&sight.depots).map(|(id, depot)| match depot.released {
-            true => Reach { any_released: true, ..Reach::NOBODY },
-            false => Reach {
+        let depots = (0..).zip(&snapshot.depots).map(|(id, depot)| match depot.released {
+            true => CoverageSummary { any_released: true, ..CoverageSummary::NOBODY },
+            false => CoverageSummary {
                 time: depot.cursor.time,
                 version: depot.cursor.version,
-                stale: sight.is_mute(id).into(),
+                stale: snapshot.is_mute(id).into(),
                 any_released: false,
             },
         });
-        View { sight, silent, depots: depots.collect(), sets: vec![OnceCell::new(); sight.index.sets.len()] }
+        View { snapshot, silent, depots: depots.collect(), sets: vec![OnceCell::new(); snapshot.index.sets.len()] }
     }
 
-    fn reach(&self, group: &Group) -> Reach {
-        let contributors = self.sight.index.sets[group.set].iter().map(|&id| self.depots[id as usize]);
-        *self.sets[group.set].get_or_init(|| contributors.fold(Reach::NOBODY, Reach::and))
+    fn summary(&self, group: &Group) -> CoverageSummary {
+        let contributors = self.snapshot.index.sets[group.set].iter().map(|&id| self.depots[id as usize]);
+        *self.sets[group.set].get_or_init(|| contributors.fold(CoverageSummary::NOBODY, CoverageSummary::and))
     }
 
     /// Whether all of a group's sensors are retired, and their depots know it.
     fn has_retired(&self, group: &Group) -> bool {
-        group.versions.retired != Version::MAX && self.reach(group).version >= group.versions.retired
+        group.versions.retired != Version::MAX && self.summary(group).version >= group.versions.retired
     }
 
     /// `key` is that of the first of the row's `cells`. If they are `held`, they are as they were at that coverage.
@@ -213,19 +215,19 @@ impl<'a> View<'a> {
         cells: &[Option<Span>],
         held: Option<&Coverage>,
     ) -> Row {
-        let sight = self.sight;
-        let contributors = &sight.index.sets[group.set];
+        let snapshot = self.snapshot;
+        let contributors = &snapshot.index.sets[group.set];
         let silent = self.silent.get(&key.id).map_or(&[][..], Vec::as_slice);
         let window_end = key.window.zip(query.over.or(query.rule.every)).map(|(start, length)| start + length);
-        let mut reach = self.reach(group);
-        reach.stale += silent.len() as u32;
+        let mut summary = self.summary(group);
+        summary.stale += silent.len() as u32;
         let (mut coverage, mut lacks) = (BTreeMap::new(), Vec::new());
 
         // The rare row that does not simply cover each contributor as far as `sources` says.
-        if held.is_some() || reach.version < query.born || reach.any_released {
-            (reach.time, reach.stale) = (Time::MAX, 0);
+        if held.is_some() || summary.version < query.born || summary.any_released {
+            (summary.time, summary.stale) = (Time::MAX, 0);
             for &id in contributors {
-                let (entry, depot) = (&sight.catalog.depots[id as usize], &sight.depots[id as usize]);
+                let (entry, depot) = (&snapshot.catalog.depots[id as usize], &snapshot.depots[id as usize]);
                 let (time, version) = match held {
                     Some(then) => then.get(id as usize).copied().unwrap_or((-1, 0)),
                     None => (depot.cursor.time, depot.cursor.version),
@@ -235,8 +237,9 @@ impl<'a> View<'a> {
                     coverage.insert(entry.name.clone(), (time >= 0).then_some(time));
                 }
                 if !depot.released {
-                    let stale = sight.is_mute(id) || silent.binary_search(&id).is_ok() || sight.time - time > BEHIND;
-                    (reach.time, reach.stale) = (reach.time.min(time), reach.stale + u32::from(stale));
+                    let stale =
+                        snapshot.is_mute(id) || silent.binary_search(&id).is_ok() || snapshot.time - time > BEHIND;
+                    (summary.time, summary.stale) = (summary.time.min(time), summary.stale + u32::from(stale));
                 } else if window_end.is_some_and(|end| time < end) && key.window < entry.retired_at {
                     lacks.push(entry.name.clone());
                 }
@@ -249,11 +252,11 @@ impl<'a> View<'a> {
         let is_empty = estimate == query.estimate(&[None]);
         if held.is_none()
             && self.has_retired(group)
-            && key.window.is_none_or(|start| is_empty && start >= sight.retired_at(group))
+            && key.window.is_none_or(|start| is_empty && start >= snapshot.retired_at(group))
         {
-            reach = Reach::NOBODY;
+            summary = CoverageSummary::NOBODY;
         }
-        let is_past = |end| if reach.time == Time::MAX { sight.time > end } else { reach.time > end };
+        let is_past = |end| if summary.time == Time::MAX { snapshot.time > end } else { summary.time > end };
         let is_exact = || cells.iter().flatten().all(|span| span.width() == 0);
         let [low, value, high] = numbers(estimate);
         Row {
@@ -265,8 +268,8 @@ impl<'a> View<'a> {
             settled: query.over.is_none() && window_end.is_some_and(is_past) && is_exact(),
             certain: None,
             held: held.is_some(),
-            covered_to: (0..Time::MAX).contains(&reach.time).then_some(reach.time),
-            stale_sources: reach.stale,
+            covered_to: (0..Time::MAX).contains(&summary.time).then_some(summary.time),
+            stale_sources: summary.stale,
             coverage,
             lacks,
         }

@@ -1,15 +1,16 @@
 //! One moment of the state, taken out of it for operators. Staleness is judged here, at the moment of asking, and
 //! nothing is fresh without proof.
 //!
-//! Reports wait while the state is read, so this only copies. The rows are made from the copy, by [`Sight::answers`].
+//! Reports wait while the state is read, so this only copies. The rows are made from the copy, by [`ReadSnapshot::answers`].
 
 use tiertrack_query::{Catalog, Cell, HubId, Key, Millis, Query, QueryId, Span, Time};
 
-use super::index::Index;
-use super::ledger::{KEPT_WINDOWS, Page};
-use super::rows::Holds;
-use super::timeline::Timeline;
-use super::{Depot, LeaderClock, State};
+use crate::root::state::cohort::Depot;
+use crate::root::state::derived::index::Index;
+use crate::root::state::ledger::{KEPT_WINDOWS, Page};
+use crate::root::state::rows::Holds;
+use crate::root::state::timeline::Timeline;
+use crate::root::{LeaderClock, State};
 use crate::shared::Shared;
 use crate::{Cursor, Silent};
 
@@ -36,7 +37,7 @@ pub enum SelectionError {
     TooManyRows(usize),
 }
 
-pub struct Sight {
+pub struct ReadSnapshot {
     pub(super) version: u64,
     pub(super) time: Time,
     pub(super) catalog: Shared<Catalog>,
@@ -45,13 +46,13 @@ pub struct Sight {
     pub(super) holds: Holds,
     /// By hub id, and by depot id.
     pub(super) throttled: Vec<bool>,
-    pub(super) depots: Vec<Glimpse>,
+    pub(super) depots: Vec<DepotView>,
     /// In order of name.
-    pub(super) sheets: Vec<Sheet>,
+    pub(super) query_views: Vec<QueryView>,
 }
 
 /// What can be seen of a [`Depot`].
-pub(super) struct Glimpse {
+pub(super) struct DepotView {
     pub cursor: Cursor,
     pub silent: Silent,
     pub stale: bool,
@@ -62,7 +63,7 @@ pub(super) struct Glimpse {
 }
 
 /// The parts of one query's rows.
-pub(super) struct Sheet {
+pub(super) struct QueryView {
     pub query: QueryId,
     /// In order, and what the ledger has of each. Those of a sliding query are the panes of its one window.
     pub windows: Vec<Option<Time>>,
@@ -70,22 +71,25 @@ pub(super) struct Sheet {
     pub open: Vec<(Key<Cell>, Span)>,
 }
 
-impl Sight {
+impl ReadSnapshot {
     pub fn catalog(&self) -> &Catalog {
         &self.catalog
     }
 
-    /// How many rows [`Sight::answers`] would make.
+    /// How many rows [`ReadSnapshot::answers`] would make.
     pub fn rows(&self) -> usize {
-        self.sheets.iter().map(|sheet| most_rows(&self.catalog.queries[&sheet.query], &sheet.windows)).sum()
+        self.query_views
+            .iter()
+            .map(|query_view| most_rows(&self.catalog.queries[&query_view.query], &query_view.windows))
+            .sum()
     }
 
     /// Roughly the bytes that it holds, apart from those that it shares with the state.
     pub fn size(&self) -> usize {
-        let sheet = |it: &Sheet| size_of_val(&*it.windows) + size_of_val(&*it.pages) + size_of_val(&*it.open);
-        let depot = |it: &Glimpse| size_of::<Glimpse>() + 32 * it.silent.0.len();
+        let query_view = |it: &QueryView| size_of_val(&*it.windows) + size_of_val(&*it.pages) + size_of_val(&*it.open);
+        let depot = |it: &DepotView| size_of::<DepotView>() + 32 * it.silent.0.len();
         let holds = self.holds.keys().len() * size_of::<(Key<Cell>, Option<Span>, u64)>();
-        self.sheets.iter().map(sheet).chain(self.depots.iter().map(depot)).sum::<usize>() + holds
+        self.query_views.iter().map(query_view).chain(self.depots.iter().map(depot)).sum::<usize>() + holds
     }
 }
 
@@ -95,7 +99,12 @@ fn most_rows(query: &Query, windows: &[Option<Time>]) -> usize {
 
 impl State {
     /// `time` is this root's steadied wall clock, and `leaders` upper bounds on recent leaders' monotonic clocks.
-    pub fn sight(&self, selection: &Selection, time: Time, leaders: &[LeaderClock]) -> Result<Sight, SelectionError> {
+    pub fn read_snapshot(
+        &self,
+        selection: &Selection,
+        time: Time,
+        leaders: &[LeaderClock],
+    ) -> Result<ReadSnapshot, SelectionError> {
         let mut queries: Vec<(QueryId, &Query)> = match &selection.queries {
             None => self.catalog.queries.iter().map(|(&id, query)| (id, query)).collect(),
             Some(names) => {
@@ -117,35 +126,35 @@ impl State {
         }
 
         let is_fresh = |depot: &Depot| {
-            let limit = depot.standing.cursor.leeway.fresh_for();
-            depot.standing.cursor.covered_to().is_some_and(|covered| time - covered <= limit)
+            let limit = depot.reported.cursor.freshness.fresh_for();
+            depot.reported.cursor.covered_to().is_some_and(|covered| time - covered <= limit)
                 && depot.confirmed.is_some_and(|(epoch, at)| {
                     leaders.iter().any(|it| it.epoch == epoch && it.mono.saturating_sub(at) <= limit)
                 })
         };
-        let glimpse = |depot: &Depot| Glimpse {
-            cursor: depot.standing.cursor,
-            silent: depot.standing.silent.clone(),
+        let view_of = |depot: &Depot| DepotView {
+            cursor: depot.reported.cursor,
+            silent: depot.reported.silent.clone(),
             stale: !is_fresh(depot),
             via: depot.via,
             reset_at: depot.reset_at,
             lost: depot.lost.clone(),
             released: depot.released,
         };
-        let sheet = |(&(query, _), windows): (&(QueryId, _), Vec<Option<Time>>)| {
+        let query_view = |(&(query, _), windows): (&(QueryId, _), Vec<Option<Time>>)| {
             let pages = windows.iter().map(|&window| self.ledger.page(query, window?).cloned()).collect();
             let open = self.totals.of_query(query).collect();
-            Sheet { query, windows, pages, open }
+            QueryView { query, windows, pages, open }
         };
-        let depots: Vec<_> = self.depots.iter().map(glimpse).collect();
+        let depots: Vec<_> = self.depots.iter().map(view_of).collect();
         // A depot that is moving is shown under the hub that it is leaving, so that one is named if the move has to wait.
-        let mut throttled: Vec<_> = (0..self.seats.len() as HubId).map(|hub| self.is_throttled(hub)).collect();
+        let mut throttled: Vec<_> = (0..self.hubs.len() as HubId).map(|hub| self.is_throttled(hub)).collect();
         for (id, depot) in
             (0..).zip(&depots).filter(|(id, it)| it.stale && !it.released && self.is_held_up_by_limit(*id))
         {
             throttled[depot.via.unwrap_or(self.catalog.depots[id as usize].home) as usize] = true;
         }
-        Ok(Sight {
+        Ok(ReadSnapshot {
             version: self.version,
             time,
             catalog: self.catalog.clone(),
@@ -154,7 +163,7 @@ impl State {
             holds: self.holds.clone(),
             throttled,
             depots,
-            sheets: queries.iter().zip(windows).map(sheet).collect(),
+            query_views: queries.iter().zip(windows).map(query_view).collect(),
         })
     }
 
@@ -163,8 +172,10 @@ impl State {
     /// every other root. Answering sooner would take away the time that it has to move in.
     pub fn can_judge(&self, time: Time, leaders: &[LeaderClock]) -> bool {
         !self.depots.iter().any(|depot| {
-            let cursor = depot.standing.cursor;
-            cursor.covered_to().is_some_and(|covered| (-SKEW..=cursor.leeway.fresh_for()).contains(&(time - covered)))
+            let cursor = depot.reported.cursor;
+            cursor
+                .covered_to()
+                .is_some_and(|covered| (-SKEW..=cursor.freshness.fresh_for()).contains(&(time - covered)))
                 && depot.confirmed.is_some_and(|(epoch, _)| leaders.iter().all(|leader| leader.epoch != epoch))
         })
     }

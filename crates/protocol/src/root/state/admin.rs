@@ -1,6 +1,6 @@
 //! Changes that people make: queries, the fleet, tokens and revocations.
 //!
-//! Each one ends by reissuing charters and fencing every cohort. So a report is always read under the layouts that it
+//! Each one ends by reissuing configs and fencing every cohort. So a report is always read under the layouts that it
 //! was written under, and a depot that is away picks the change up with its next welcome.
 
 use std::sync::Arc;
@@ -9,11 +9,12 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Catalog, DepotId, HubId, LONGEST_FOR, Layout, Problems, Reviser, Time};
 
-use super::hubs::Seat;
-use super::index::{DEPOTS_AT_ONCE, Index};
-use super::{Change, Depot, Outcome, State};
+use super::cohort::Depot;
+use super::derived::index::{DEPOTS_AT_ONCE, Index};
+use super::hubs::HubRecord;
 use crate::answers::AuditEntry;
-use crate::charter::ancestors;
+use crate::depot_config::ancestors;
+use crate::root::{Change, Outcome, State};
 use crate::{Role, Token, TokenHash, Tuning};
 
 /// Years of changes at any human rate.
@@ -52,7 +53,7 @@ impl State {
     pub(super) fn found(&mut self, catalog: Catalog, tuning: Tuning, admin: TokenHash, time: Time) {
         if !self.is_founded() {
             (self.founded_at, self.catalog, self.tuning) = (Some(time), catalog.into(), tuning);
-            self.lineage = time as u64;
+            self.restore_id = time as u64;
             self.horizon.advance(0, time);
             let token = Token { hash: admin, role: Role::Admin };
             self.tokens.insert("admin".to_owned(), TokenEntry { token, created_at: time });
@@ -85,13 +86,13 @@ impl State {
             } else {
                 self.revise();
             }
-            (0..self.depots.len() as DepotId).for_each(|depot| self.scar_forgotten(depot, version + 1));
+            (0..self.depots.len() as DepotId).for_each(|depot| self.hold_forgotten_windows(depot, version + 1));
             self.backlog.follow(&self.catalog, time);
         } else {
             let layouts = self.index.layouts();
-            self.index.issue_charters(&self.catalog, layouts, &self.tokens, &self.revoked);
+            self.index.issue_configs(&self.catalog, layouts, &self.tokens, &self.revoked);
         }
-        for hub in 0..self.seats.len() as HubId {
+        for hub in 0..self.hubs.len() as HubId {
             if self.catalog.hubs[hub as usize].retired {
                 self.dismiss(hub);
                 self.declare_down(hub, "it has left the fleet");
@@ -156,7 +157,7 @@ impl State {
     /// After a change of fleet.
     fn recompile(&mut self) {
         let layouts = self.catalog.layouts();
-        let depots = self.depots.par_iter_mut().zip(&self.index.charters).zip(&layouts).with_min_len(DEPOTS_AT_ONCE);
+        let depots = self.depots.par_iter_mut().zip(&self.index.configs).zip(&layouts).with_min_len(DEPOTS_AT_ONCE);
         depots.for_each(|((depot, old), new)| depot.renumber(&old.layout, new));
         self.reindex(layouts);
     }
@@ -164,7 +165,7 @@ impl State {
     /// After a change of queries. Layouts are half of a root's memory, so each goes as soon as it has been replaced.
     fn revise(&mut self) {
         let before: Vec<_> = self.index.groups.keys().copied().collect();
-        let old = std::mem::take(&mut self.index.charters);
+        let old = std::mem::take(&mut self.index.configs);
         let depots = self.depots.par_iter_mut().zip(old).enumerate().with_min_len(DEPOTS_AT_ONCE);
         let layouts = depots.map_init(
             || Reviser::new(&self.catalog, &before),
@@ -183,18 +184,18 @@ impl State {
         let index = Index::of(&self.catalog, layouts, &self.tokens, &self.revoked);
         let old = std::mem::replace(&mut self.index, index.into());
         self.depots.resize_with(self.catalog.depots.len(), Default::default);
-        self.seats.resize(self.catalog.hubs.len(), Seat::new(self.now));
+        self.hubs.resize(self.catalog.hubs.len(), HubRecord::new(self.now));
 
         let exists = |query| self.catalog.queries.contains_key(&query);
         for &query in old.groups.keys().filter(|&&query| !exists(query)) {
             self.ledger.forget(query);
             self.totals.forget(query);
-            self.peaks.forget(query);
+            self.extremes.forget(query);
         }
         self.holds.retain(|key| exists(key.id.query));
         for cohort in self.cohorts.values_mut() {
             cohort.accounts.retain(|cell, _| exists(cell.query));
-            cohort.tracks.retain(|key| exists(key.id.query));
+            cohort.intervals.retain(|key| exists(key.id.query));
         }
         self.unsettled.extend(self.index.cells().filter(|&cell| old.group(cell).is_none()));
     }
@@ -203,7 +204,7 @@ impl State {
 impl Depot {
     fn renumber(&mut self, old: &Arc<Layout>, new: &Arc<Layout>) {
         if old != new {
-            self.standing.direct = self.standing.direct.renumbered(&ancestors(old, new));
+            self.reported.per_depot = self.reported.per_depot.renumbered(&ancestors(old, new));
         }
     }
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{Millis, Time};
 
 use super::ledger::kept_for;
-use super::{State, WindowRun};
+use crate::root::{State, WindowRun};
 use crate::shared::Shared;
 
 /// How long a cleared alarm is remembered, so that its end can still be delivered.

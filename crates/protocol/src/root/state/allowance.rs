@@ -17,11 +17,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Allowance, Cell, DepotId, Key, Layout, Query, Rule, Span};
 
-use super::command::Mail;
-use super::{State, TICK};
 use crate::message::{CohortId, HubReport, RootToHub};
 use crate::rebalance::{Motion, PERIOD, Party, improve};
-use crate::{Split, Tracks};
+use crate::root::command::Mail;
+use crate::root::{State, TICK};
+use crate::{Intervals, Split};
 
 /// One move is as nothing in a cell that more cohorts than this may share, so its review is not urgent. It is also slow.
 const MANY_HOLDERS: usize = 128;
@@ -31,7 +31,7 @@ const SIXTEENTHS: i128 = 16;
 const TOP_LEVEL: i128 = 14;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Account {
+pub(crate) struct Account {
     /// Where the grant is heading.
     target: Allowance,
     pub grant: Allowance,
@@ -60,9 +60,9 @@ impl State {
 
     /// Call before a report is applied.
     pub(super) fn measure(&mut self, id: CohortId, report: &HubReport, bytes: u32) {
-        self.credit.earn(bytes.into());
+        self.rebalance_budget.earn(bytes.into());
         let cohort = self.cohort(id);
-        for (cell, jump) in cohort.tracks.jumps(report.beats, &report.changes) {
+        for (cell, jump) in cohort.intervals.jumps(report.beats, &report.changes) {
             cohort.accounts.entry(cell).and_modify(|account| account.motion.note(jump, account.grant));
         }
     }
@@ -103,7 +103,7 @@ impl State {
     }
 
     fn is_wide(&self, cell: Cell) -> bool {
-        self.index.contributors(cell).len().min(self.seats.len()) > MANY_HOLDERS
+        self.index.contributors(cell).len().min(self.hubs.len()) > MANY_HOLDERS
     }
 
     fn is_below_top(&self, cell: Cell, rate: Allowance) -> bool {
@@ -114,7 +114,7 @@ impl State {
     pub(super) fn split_allowance(&mut self, from: CohortId, to: CohortId, layout: &Layout) {
         for measure in &layout.measures {
             for cell in measure.feeds.iter().map(|feed| feed.cell) {
-                let used = widest(&self.cohorts[&to].tracks, cell);
+                let used = widest(&self.cohorts[&to].intervals, cell);
                 let Some(account) = self.cohort(from).accounts.get_mut(&cell) else { continue };
                 let mut taken = *account;
                 if measure.rule.is_shared() {
@@ -152,7 +152,7 @@ impl State {
             let (Some(query), Some(group)) = (self.catalog.queries.get(&cell.query), self.index.group(cell)) else {
                 continue;
             };
-            if query.allowance == 0 || !self.tuning.uses_allowance() || self.tuning.is_direct(query.rule) {
+            if query.allowance == 0 || !self.tuning.uses_allowance() || self.tuning.is_per_depot(query.rule) {
                 continue;
             }
             let holders: &Holders = holders_by_set.entry(group.set).or_insert_with(|| self.holders(cell));
@@ -209,7 +209,7 @@ impl State {
         let mut accounts: Vec<Account> = live.iter().map(account).collect();
         let reserved: Allowance = holders.keys().flatten().map(|id| account(id).reserve).sum();
         let frozen = reserved - accounts.iter().map(|account| account.reserve).sum::<Allowance>();
-        let usable = bound.saturating_sub(self.widest_scar(cell));
+        let usable = bound.saturating_sub(self.widest_unknown(cell));
         let available = usable.saturating_sub(frozen);
 
         // Depots that have not arrived yet keep their part, so that the first hub to start does not take it all.
@@ -245,7 +245,7 @@ impl State {
         let is_ready = |account: &&mut Account| account.motion.is_measured() && account.reserve == account.target;
         let accounts: Vec<_> = accounts.iter_mut().filter(is_ready).collect();
         let mut parties: Vec<_> = accounts.iter().map(|account| Party { share: account.target, grants: 1 }).collect();
-        improve(&mut parties, &mut self.credit, |i, share| accounts[i].motion.rate(share, self.tuning.beat));
+        improve(&mut parties, &mut self.rebalance_budget, |i, share| accounts[i].motion.rate(share, self.tuning.beat));
         for (account, party) in accounts.into_iter().zip(parties) {
             account.is_donor |= party.share < account.target;
             account.target = party.share;
@@ -262,7 +262,7 @@ impl State {
             // What each live cohort uses and could use at the full rate, what the others use, and what all would deserve.
             let (mut uses, mut stuck, mut deserved, mut bloated) = (Vec::new(), 0, 0, false);
             let parts =
-                holders.keys().flatten().map(|id| &self.cohorts[id]).map(|c| (c.tracks.get(key), self.is_live(c)));
+                holders.keys().flatten().map(|id| &self.cohorts[id]).map(|c| (c.intervals.get(key), self.is_live(c)));
             for (span, is_live) in parts.chain([(self.ledger.get(key), false)]) {
                 let span = span.unwrap_or_default();
                 let too_wide = span.width() > room(span) * TOP_LEVEL / SIXTEENTHS + 1;
@@ -294,10 +294,10 @@ impl State {
         self.totals.of_cell(cell).map(|(key, _)| key)
     }
 
-    /// A scar uses allowance for as long as others have its window open.
-    fn widest_scar(&self, cell: Cell) -> Allowance {
-        let scars = self.open_keys(cell).filter_map(|key| self.ledger.get(key));
-        scars.map(width).max().unwrap_or(0)
+    /// An unknown part uses allowance for as long as others have its window open.
+    fn widest_unknown(&self, cell: Cell) -> Allowance {
+        let unknowns = self.open_keys(cell).filter_map(|key| self.ledger.get(key));
+        unknowns.map(width).max().unwrap_or(0)
     }
 
     /// Checks the books of every shared cell: reserves never exceed the bound, and at rest none of it is left unused.
@@ -312,7 +312,7 @@ impl State {
             let (reserve, grant) = reserved.get(&cell).copied().unwrap_or_default();
             let leaked = || {
                 let is_used = self.holders(cell).keys().any(Option::is_some);
-                is_used && grant < query.allowance.saturating_sub(self.widest_scar(cell))
+                is_used && grant < query.allowance.saturating_sub(self.widest_unknown(cell))
             };
             if query.rule.is_shared() && (reserve > query.allowance || (at_rest && leaked())) {
                 return Err(format!(
@@ -337,8 +337,8 @@ fn width(span: Span) -> Allowance {
 }
 
 /// The allowance that a cell's intervals use, since each window is a row of its own.
-fn widest(tracks: &Tracks<Cell>, cell: Cell) -> Allowance {
-    tracks.of(cell).map(|(_, span)| width(span)).max().unwrap_or(0)
+fn widest(intervals: &Intervals<Cell>, cell: Cell) -> Allowance {
+    intervals.of(cell).map(|(_, span)| width(span)).max().unwrap_or(0)
 }
 
 /// Moves targets towards `fair`. Taking allowance away costs messages, so it is done only when the split is far off.

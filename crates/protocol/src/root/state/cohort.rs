@@ -9,18 +9,18 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{Cell, DepotId, HubId, Millis, Time, Version};
 
 use super::allowance::Account;
-use super::tenure::Tenure;
-use super::{LinkId, State};
-use crate::message::{CohortId, Membership, RootToHub, Standing, Sync};
+use super::ownership::Ownership;
+use crate::message::{CohortId, Membership, ReportedState, RootToHub, Sync};
+use crate::root::{LinkId, State};
 use crate::shared::Shared;
-use crate::{Cursor, Tracks};
+use crate::{Cursor, Intervals};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Depot {
+pub(crate) struct Depot {
     /// `None` until its first adoption, and again after a lost disk.
     pub cohort: Option<CohortId>,
-    pub standing: Standing,
-    pub tenure: Tenure,
+    pub reported: ReportedState,
+    pub ownership: Ownership,
     /// The hub that its last report came through.
     pub via: Option<HubId>,
     /// When it last confirmed in or was adopted, on the state's clock; and whether that was too long ago when its hub last
@@ -43,11 +43,11 @@ pub(super) struct Depot {
 
 impl Default for Depot {
     fn default() -> Depot {
-        let standing = Standing::at(Cursor::START);
+        let reported = ReportedState::at(Cursor::START);
         Depot {
             cohort: None,
-            standing,
-            tenure: Tenure::default(),
+            reported,
+            ownership: Ownership::default(),
             via: None,
             heard_at: 0,
             is_overdue: false,
@@ -67,21 +67,21 @@ impl Depot {
 
     /// Call before its cursor moves to `next`.
     pub fn note_losses(&mut self, next: Cursor) {
-        let covered_to = self.standing.cursor.time;
+        let covered_to = self.reported.cursor.time;
         self.lost.extend(next.losses.ranges().filter(|range| range.0 > covered_to));
         self.lost.drain(..self.lost.len().saturating_sub(Self::MOST_LOST));
     }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Cohort {
+pub(crate) struct Cohort {
     /// `None` for an orphan, whose intervals and cursors can never move again.
     pub hub: Option<HubId>,
-    /// Only report `seq + 1` of this term is accepted.
-    pub term: u64,
+    /// Only report `seq + 1` of this generation is accepted.
+    pub generation: u64,
     pub seq: u64,
     pub members: BTreeSet<DepotId>,
-    pub tracks: Tracks<Cell>,
+    pub intervals: Intervals<Cell>,
     pub accounts: Shared<BTreeMap<Cell, Account>>,
     /// The number of the latest grant, and of the latest that the hub has confirmed.
     pub granted: u64,
@@ -91,13 +91,13 @@ pub(super) struct Cohort {
 impl State {
     /// Parts a hub from its cohort. If it is still there, it starts again with an empty one.
     pub(super) fn orphan(&mut self, hub: HubId) {
-        if let Some(old) = self.seats[hub as usize].cohort.take() {
+        if let Some(old) = self.hubs[hub as usize].cohort.take() {
             self.cohort(old).hub = None;
             self.fence(old);
         }
-        if self.seats[hub as usize].has_links() {
+        if self.hubs[hub as usize].has_links() {
             let new = self.new_cohort(Some(hub));
-            self.seats[hub as usize].cohort = Some(new);
+            self.hubs[hub as usize].cohort = Some(new);
             self.fence(new);
         }
     }
@@ -112,76 +112,76 @@ impl State {
         self.cohorts.get_mut(&id).expect("a cohort outlives every mention of it")
     }
 
-    pub(super) fn link_of(&self, cohort: &Cohort) -> Option<LinkId> {
-        self.seats[cohort.hub? as usize].link
+    pub(crate) fn link_of(&self, cohort: &Cohort) -> Option<LinkId> {
+        self.hubs[cohort.hub? as usize].link
     }
 
     /// Whether the cohort can be expected to answer.
     pub(super) fn is_live(&self, cohort: &Cohort) -> bool {
-        let seat = cohort.hub.map(|hub| &self.seats[hub as usize]);
-        seat.is_some_and(|seat| seat.link.is_some() && !seat.is_down())
+        let record = cohort.hub.map(|hub| &self.hubs[hub as usize]);
+        record.is_some_and(|record| record.link.is_some() && !record.is_down())
     }
 
-    /// Voids every report in flight, by a term that no hub has seen, and tells the hub where things stand.
+    /// Voids every report in flight, by a generation that no hub has seen, and tells the hub where things stand.
     pub(super) fn fence(&mut self, id: CohortId) {
         self.sync(id, false);
     }
 
-    /// A fence that the hub is not told of until the next [`super::Command::Resync`].
+    /// A fence that the hub is not told of until the next [`crate::root::Command::Resync`].
     pub(super) fn void(&mut self, hub: HubId) {
-        if let Some(id) = self.seats[hub as usize].cohort {
-            self.new_term(id);
-            self.seats[hub as usize].is_owed_sync = true;
+        if let Some(id) = self.hubs[hub as usize].cohort {
+            self.new_generation(id);
+            self.hubs[hub as usize].is_owed_sync = true;
         }
     }
 
     pub(super) fn resync(&mut self) {
-        let owed = self.seats.iter().filter(|seat| seat.is_owed_sync).filter_map(|seat| seat.cohort);
+        let owed = self.hubs.iter().filter(|record| record.is_owed_sync).filter_map(|record| record.cohort);
         owed.collect::<Vec<_>>().into_iter().for_each(|id| self.fence(id));
     }
 
-    fn new_term(&mut self, id: CohortId) -> u64 {
+    fn new_generation(&mut self, id: CohortId) -> u64 {
         self.serial += 1;
-        let term = self.serial;
-        (self.cohort(id).term, self.cohort(id).seq) = (term, 0);
-        term
+        let generation = self.serial;
+        (self.cohort(id).generation, self.cohort(id).seq) = (generation, 0);
+        generation
     }
 
     /// A fence that says whether it `answers` the hub's own adoption.
     pub(super) fn sync(&mut self, id: CohortId, answers: bool) {
-        let (term, cohort) = (self.new_term(id), &self.cohorts[&id]);
+        let (generation, cohort) = (self.new_generation(id), &self.cohorts[&id]);
         if cohort.hub.is_none() && cohort.members.is_empty() {
             self.cohorts.remove(&id);
             return;
         }
         let Some(hub) = cohort.hub.filter(|_| self.link_of(cohort).is_some()) else { return };
         let membership = |&depot: &DepotId| {
-            let standing = self.depots[depot as usize].standing.clone();
+            let reported = self.depots[depot as usize].reported.clone();
             let evicted = self.depots[depot as usize].evicted;
             (
                 depot,
                 Membership {
-                    charter_follows: false,
-                    standing,
-                    charter: self.index.charters[depot as usize].digest,
+                    config_follows: false,
+                    reported,
+                    config: self.index.configs[depot as usize].digest,
                     evicted,
                 },
             )
         };
         let sync = Sync {
-            term,
+            generation,
             answers,
             tuning: self.tuning,
-            lineage: self.lineage,
+            restore_id: self.restore_id,
             horizon: self.horizon,
             members: cohort.members.iter().map(membership).collect(),
-            tracks: cohort.tracks.clone(),
+            intervals: cohort.intervals.clone(),
             grant: cohort.granted,
             grants: cohort.accounts.iter().map(|(&cell, account)| (cell, account.grant)).collect(),
             share: self.limit().share(),
             revoked: self.revoked.iter().copied().collect(),
         };
-        self.seats[hub as usize].is_owed_sync = false;
+        self.hubs[hub as usize].is_owed_sync = false;
         self.tell(hub, RootToHub::Sync(Box::new(sync)));
     }
 }

@@ -13,12 +13,12 @@ use super::State;
 use super::cohort::Cohort;
 use super::ledger::clamped;
 use super::rows::merge_parts;
-use crate::charter::by_cell;
+use crate::depot_config::by_cell;
 use crate::message::{Adoption, CohortId, Home, Place, ProcessId, RootToHub, Sync, Verdict};
 use crate::{Cursor, Digest, Silence, Silent};
 
 /// A hub holds both the old and the new layout of every depot in one message, so a crowded hub is sent several.
-const CHARTERS_AT_ONCE: usize = 48;
+const CONFIGS_AT_ONCE: usize = 48;
 
 /// What the root has decided about a depot's link to a hub.
 pub(super) struct Decision {
@@ -26,7 +26,7 @@ pub(super) struct Decision {
     pub verdict: (ProcessId, Verdict),
     /// The cursor that the depot says it has lost.
     pub lost_at: Option<Time>,
-    pub has_charter: bool,
+    pub has_config: bool,
 }
 
 impl State {
@@ -36,8 +36,8 @@ impl State {
             |it: &&Decision| it.verdict.1 == Verdict::Admitted && it.lost_at == Some(self.cursor(it.depot).time);
         let lost: Vec<_> = depots.iter().filter(is_lost).map(|it| it.depot).collect();
         if !lost.is_empty() {
-            lost.into_iter().for_each(|depot| self.doom(depot));
-            self.release_doomed();
+            lost.into_iter().for_each(|depot| self.mark_departing(depot));
+            self.release_departing();
         }
         let mut unplaced: BTreeMap<HubId, u32> = BTreeMap::new();
         if depots.iter().any(|it| self.depots[it.depot as usize].cohort.is_none()) {
@@ -45,21 +45,21 @@ impl State {
                 *unplaced.entry(entry.home).or_default() += u32::from(depot.cohort.is_none() && !depot.released);
             }
         }
-        let place = |Decision { depot, verdict, has_charter, .. }| {
+        let place = |Decision { depot, verdict, has_config, .. }| {
             let (entry, cohort) = (&self.catalog.depots[depot as usize], self.depots[depot as usize].cohort);
-            let charter = &self.index.charters[depot as usize];
+            let config = &self.index.configs[depot as usize];
             let place = Place {
                 verdict: Some(verdict),
                 depot,
                 cohort,
                 peers: cohort.map_or_else(|| unplaced[&entry.home], |id| self.cohorts[&id].members.len() as u32),
                 cursor: self.cursor(depot),
-                direct: self.depots[depot as usize].standing.direct.iter().collect(),
-                frozen: self.doomed.contains(&depot),
+                per_depot: self.depots[depot as usize].reported.per_depot.iter().collect(),
+                frozen: self.departing.contains(&depot),
                 retired: false,
                 home: self.home(depot),
-                digest: charter.digest,
-                charter: Some(charter.clone()).filter(|_| !has_charter),
+                digest: config.digest,
+                config: Some(config.clone()).filter(|_| !has_config),
             };
             let refusal = || Place { verdict: Some(verdict), depot, ..Place::default() };
             (entry.name.clone(), Some(if verdict.1 == Verdict::Admitted { place } else { refusal() }))
@@ -68,34 +68,34 @@ impl State {
         self.tell(hub, RootToHub::Places(places));
     }
 
-    pub(super) fn send_charters(&mut self, hub: HubId, depots: Vec<DepotId>) {
+    pub(super) fn send_configs(&mut self, hub: HubId, depots: Vec<DepotId>) {
         let asked: BTreeSet<_> = depots.into_iter().collect();
         let members =
-            self.seats[hub as usize].cohort.iter().flat_map(|id| self.cohorts[id].members.intersection(&asked));
-        let places: Vec<_> = members.map(|&depot| self.charter_of(depot)).collect();
-        places.chunks(CHARTERS_AT_ONCE).for_each(|piece| self.tell(hub, RootToHub::Places(piece.to_vec())));
+            self.hubs[hub as usize].cohort.iter().flat_map(|id| self.cohorts[id].members.intersection(&asked));
+        let places: Vec<_> = members.map(|&depot| self.config_of(depot)).collect();
+        places.chunks(CONFIGS_AT_ONCE).for_each(|piece| self.tell(hub, RootToHub::Places(piece.to_vec())));
     }
 
-    fn charter_of(&self, depot: DepotId) -> (String, Option<Place>) {
-        let charter = self.index.charters[depot as usize].clone();
-        let (home, digest, charter) = (self.home(depot), charter.digest, Some(charter));
-        let place = Place { depot, home, digest, charter, ..Place::default() };
+    fn config_of(&self, depot: DepotId) -> (String, Option<Place>) {
+        let config = self.index.configs[depot as usize].clone();
+        let (home, digest, config) = (self.home(depot), config.digest, Some(config));
+        let place = Place { depot, home, digest, config, ..Place::default() };
         (self.catalog.depots[depot as usize].name.clone(), Some(place))
     }
 
-    /// The charters that have changed since the `last` sync on a link, to follow this one. That spares every hub a lookup
+    /// The configs that have changed since the `last` sync on a link, to follow this one. That spares every hub a lookup
     /// and a round trip after each new query.
-    pub(super) fn new_charters(&self, sync: &mut Sync, last: &mut BTreeMap<DepotId, Digest>) -> Vec<RootToHub> {
-        let digests = sync.members.iter().map(|(&depot, member)| (depot, member.charter)).collect();
+    pub(crate) fn new_configs(&self, sync: &mut Sync, last: &mut BTreeMap<DepotId, Digest>) -> Vec<RootToHub> {
+        let digests = sync.members.iter().map(|(&depot, member)| (depot, member.config)).collect();
         let (last, mut places) = (std::mem::replace(last, digests), Vec::new());
         for (&depot, member) in &mut sync.members {
-            let charter = &self.index.charters[depot as usize];
-            if member.charter == charter.digest && last.get(&depot).is_some_and(|&old| old != charter.digest) {
-                member.charter_follows = true;
-                places.push(self.charter_of(depot));
+            let config = &self.index.configs[depot as usize];
+            if member.config == config.digest && last.get(&depot).is_some_and(|&old| old != config.digest) {
+                member.config_follows = true;
+                places.push(self.config_of(depot));
             }
         }
-        places.chunks(CHARTERS_AT_ONCE).map(|piece| RootToHub::Places(piece.to_vec())).collect()
+        places.chunks(CONFIGS_AT_ONCE).map(|piece| RootToHub::Places(piece.to_vec())).collect()
     }
 
     pub(super) fn home(&self, depot: DepotId) -> Home {
@@ -113,18 +113,18 @@ impl State {
         }
         sources.into_iter().for_each(|id| self.fence(id));
         self.sync(to, true);
-        self.release_doomed();
+        self.release_departing();
     }
 
     fn still_stands(&self, to: CohortId, adoption: &Adoption) -> bool {
-        let is_as_quoted = |&(id, time): &(DepotId, Time)| {
-            self.depots.get(id as usize).is_some_and(|d| d.cohort == adoption.from && d.standing.cursor.time == time)
+        let is_unmoved = |&(id, time): &(DepotId, Time)| {
+            self.depots.get(id as usize).is_some_and(|d| d.cohort == adoption.from && d.reported.cursor.time == time)
                 && self.catalog.depots[id as usize].retired_at.is_none()
         };
         adoption.from != Some(to)
             && !adoption.depots.is_empty()
             && adoption.depots.is_sorted_by(|a, b| a.0 < b.0)
-            && adoption.depots.iter().all(is_as_quoted)
+            && adoption.depots.iter().all(is_unmoved)
             && self.has_room(to, &adoption.depots, adoption.values.as_ref().map_or(0, Spans::len))
             && match (adoption.from, &adoption.values) {
                 (None, _) => true,
@@ -139,11 +139,11 @@ impl State {
     fn adopt(&mut self, to: CohortId, adoption: Adoption) {
         for &(depot, _) in &adoption.depots {
             self.transfer(depot, Some(to));
-            self.doomed.remove(&depot);
+            self.departing.remove(&depot);
             let hub = self.cohorts[&to].hub.expect("only a hub adopts");
             self.placement.adopted(depot, hub);
             let depot = &mut self.depots[depot as usize];
-            depot.tenure.adopted_by(hub, self.ticks);
+            depot.ownership.adopted_by(hub, self.ticks);
             (depot.heard_at, depot.is_overdue) = (self.now, false);
         }
         let Some(from) = adoption.from else {
@@ -153,13 +153,13 @@ impl State {
         };
 
         let subtracted = adoption.values.is_some();
-        let moved: Spans<Cell> = adoption.values.unwrap_or_else(|| self.cohorts[&from].tracks.iter().collect());
+        let moved: Spans<Cell> = adoption.values.unwrap_or_else(|| self.cohorts[&from].intervals.iter().collect());
         for (key, span) in moved {
             let Some(fold) = self.rule(key.id).map(|rule| rule.fold) else { continue };
-            let merged = merge_parts(fold, self.cohorts[&to].tracks.get(key), Some(span));
+            let merged = merge_parts(fold, self.cohorts[&to].intervals.get(key), Some(span));
             self.set_part(to, key, merged.map(clamped));
             if subtracted {
-                let rest = subtract(fold, self.cohorts[&from].tracks.get(key), span);
+                let rest = subtract(fold, self.cohorts[&from].intervals.get(key), span);
                 self.set_part(from, key, rest);
             }
         }
@@ -170,7 +170,7 @@ impl State {
     /// Removes what is left of the intervals that no member has a part in. It is only width, and would keep a window
     /// from settling. Returns the cells that members can still contribute to.
     fn drop_residue(&mut self, id: CohortId) -> BTreeSet<Cell> {
-        let Cohort { members, tracks, .. } = &self.cohorts[&id];
+        let Cohort { members, intervals, .. } = &self.cohorts[&id];
         let is_residue = |(key, _): &(Key<Cell>, Span)| {
             let (query, contributors) = (&self.catalog.queries[&key.id.query], self.index.contributors(key.id));
             let has_it = |depot: &DepotId| {
@@ -182,11 +182,11 @@ impl State {
             };
             !members.iter().any(has_it)
         };
-        let residue: Spans<Cell> = tracks.iter().filter(is_residue).collect();
+        let residue: Spans<Cell> = intervals.iter().filter(is_residue).collect();
         let measures = members.iter().flat_map(|&depot| &self.index.layout(depot).measures);
         let cells: foldhash::HashSet<Cell> =
             measures.flat_map(|measure| &measure.feeds).map(|feed| feed.cell).collect();
-        self.cohort(id).tracks.retain(|key| !residue.contains_key(&key));
+        self.cohort(id).intervals.retain(|key| !residue.contains_key(&key));
         residue.into_iter().for_each(|(key, span)| self.part_moved(key, Some(span), None));
         cells.into_iter().collect()
     }
@@ -214,7 +214,7 @@ impl State {
     }
 
     /// Notes that a depot will never report from its cursor, once it is certain that the cursor will stay where it is.
-    fn doom(&mut self, depot: DepotId) {
+    fn mark_departing(&mut self, depot: DepotId) {
         if let Some(id) = self.depots[depot as usize].cohort {
             if let Some(hub) = self.cohorts[&id].hub {
                 if !std::mem::replace(&mut self.depots[depot as usize].evicted, true) {
@@ -223,7 +223,7 @@ impl State {
                 // Only its hub can part it from members that are away, so one that is between links is waited for.
                 let cohort = &self.cohorts[&id];
                 let has_others = cohort.members.iter().any(|&member| !self.depots[member as usize].evicted);
-                if self.is_live(cohort) || (has_others && !self.seats[hub as usize].is_gone(self.now)) {
+                if self.is_live(cohort) || (has_others && !self.hubs[hub as usize].is_gone(self.now)) {
                     return;
                 }
                 self.orphan(hub);
@@ -231,24 +231,24 @@ impl State {
         } else if self.catalog.depots[depot as usize].retired_at.is_none() {
             return; // Nothing of it is counted, so there is nothing to lose.
         }
-        self.doomed.insert(depot);
+        self.departing.insert(depot);
     }
 
-    /// A doomed depot's old values cannot be subtracted, since nobody knows them. So it is let go only when its whole
-    /// cohort is doomed. Their part of `latest` is then dropped, and their open windows stay as scars.
-    pub(super) fn release_doomed(&mut self) {
+    /// A departing depot's old values cannot be subtracted, since nobody knows them. So it is let go only when its whole
+    /// cohort is departing. Their part of `latest` is then dropped, and their open windows keep an unknown part.
+    pub(super) fn release_departing(&mut self) {
         let waiting = |(id, entry): (DepotId, &tiertrack_query::DepotEntry)| {
             let depot = &self.depots[id as usize];
             (depot.evicted || (entry.retired_at.is_some() && !depot.released)).then_some(id)
         };
         for depot in (0..).zip(&self.catalog.depots).filter_map(waiting).collect::<Vec<_>>() {
-            self.doom(depot);
+            self.mark_departing(depot);
         }
-        for depot in self.doomed.clone() {
+        for depot in self.departing.clone() {
             match self.depots[depot as usize].cohort {
-                None if self.doomed.contains(&depot) => self.release(depot),
-                Some(id) if self.cohorts[&id].members.is_subset(&self.doomed) => {
-                    for (key, span) in self.cohorts[&id].tracks.iter().collect::<Vec<_>>() {
+                None if self.departing.contains(&depot) => self.release(depot),
+                Some(id) if self.cohorts[&id].members.is_subset(&self.departing) => {
+                    for (key, span) in self.cohorts[&id].intervals.iter().collect::<Vec<_>>() {
                         self.set_part(id, key, None);
                         self.enter(key, span);
                     }
@@ -262,28 +262,28 @@ impl State {
     }
 
     fn release(&mut self, id: DepotId) {
-        self.doomed.remove(&id);
+        self.departing.remove(&id);
         self.transfer(id, None);
         let (old, retired) = (self.cursor(id), self.catalog.depots[id as usize].retired_at.is_some());
-        let direct = self.depots[id as usize].standing.direct.iter().map(|(key, _)| (key, None)).collect();
-        self.move_depot(id, if retired { old } else { old.after_loss() }, &direct);
+        let per_depot = self.depots[id as usize].reported.per_depot.iter().map(|(key, _)| (key, None)).collect();
+        self.move_depot(id, if retired { old } else { old.after_loss() }, &per_depot);
         let depot = &mut self.depots[id as usize];
         if retired {
-            (depot.standing.silent, depot.confirmed, depot.released) = (Silent::default(), None, true);
+            (depot.reported.silent, depot.confirmed, depot.released) = (Silent::default(), None, true);
         } else {
             // It stays as fresh as it was, but no sensor has a reading above the floor.
             let sensors = self.index.layout(id).sensors.iter().zip(0..).filter(|(sensor, _)| sensor.retired.is_none());
-            depot.standing.silent = Silent(sensors.map(|(_, no)| (no, Silence { since: None })).collect());
+            depot.reported.silent = Silent(sensors.map(|(_, no)| (no, Silence { since: None })).collect());
             depot.reset_at = old.covered_to();
             depot.forgotten.retain(|&(version, _)| version < old.version);
             depot.forgotten.push((old.version, old.newest));
-            self.scar_forgotten(id, 0);
+            self.hold_forgotten_windows(id, 0);
         }
     }
 
     /// A query learns of a depot's earlier readings from its log. If that log is lost first, those windows can never be
     /// known, so they stay held at a coverage that leaves the readings out.
-    pub(super) fn scar_forgotten(&mut self, depot: DepotId, born_from: tiertrack_query::Version) {
+    pub(super) fn hold_forgotten_windows(&mut self, depot: DepotId, born_from: tiertrack_query::Version) {
         let layout = self.index.layout(depot).clone();
         for (version, newest) in self.depots[depot as usize].forgotten.clone() {
             let feeds = layout.measures.iter().flat_map(|measure| &measure.feeds);

@@ -10,16 +10,16 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{HubId, Millis};
 
 use super::budget::Limit;
-use super::command::{Forwarded, LinkEvent, Mail, RootId};
-use super::{LeaderClock, LinkId, State};
 use crate::message::{CohortId, HubToRoot, RootToHub};
+use crate::root::command::{Forwarded, LinkEvent, Mail, RootId};
+use crate::root::{LeaderClock, LinkId, State};
 use crate::timing::{ANSWER, LEADERLESS, STEADY};
 
 /// A hello can be delayed for long, in a root that is paused. One from a run that is known to be over is turned away.
 const PAST_RUNS: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Health {
+pub(crate) enum Health {
     Up {
         since: Millis,
     },
@@ -36,12 +36,12 @@ pub(super) enum Health {
 
 /// What the root knows of a hub by name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Seat {
+pub(crate) struct HubRecord {
     run: u64,
     past_runs: Vec<u64>,
     /// The cohort of that run.
     pub cohort: Option<CohortId>,
-    /// Its active link, and the term of the first sync on it.
+    /// Its active link, and the generation of the first sync on it.
     pub link: Option<LinkId>,
     linked_in: u64,
     /// Its other links, the newest last.
@@ -51,13 +51,13 @@ pub(super) struct Seat {
     pub health: Health,
     /// When a report of its last took long to arrive.
     slow_at: Option<Millis>,
-    /// An operator's change has voided its term, and it has yet to be told.
+    /// An operator's change has voided its generation, and it has yet to be told.
     pub is_owed_sync: bool,
 }
 
-impl Seat {
-    pub fn new(now: Millis) -> Seat {
-        Seat {
+impl HubRecord {
+    pub fn new(now: Millis) -> HubRecord {
+        HubRecord {
             run: 0,
             past_runs: Vec::new(),
             cohort: None,
@@ -99,7 +99,7 @@ impl Seat {
 pub(super) struct Roots(BTreeMap<RootId, u64>);
 
 impl State {
-    pub(super) fn forwarding_roots(&self) -> impl Iterator<Item = RootId> + '_ {
+    pub(crate) fn forwarding_roots(&self) -> impl Iterator<Item = RootId> + '_ {
         self.roots.0.keys().copied()
     }
 
@@ -112,10 +112,10 @@ impl State {
         };
         self.applied.heard = Some((root, event.number));
         let (hub, link) = (event.hub, LinkId { root, conn: event.conn });
-        if hub as usize >= self.seats.len() {
+        if hub as usize >= self.hubs.len() {
             return self.applied.mail.push((link, Mail::Close));
         }
-        let is_active = self.seats[hub as usize].link == Some(link);
+        let is_active = self.hubs[hub as usize].link == Some(link);
         let (on_credit, overhead) = (u64::from(event.on_credit), u64::from(event.overhead));
         self.meter.charge(hub, on_credit + overhead);
         self.budget.charge(self.now, if is_active { overhead } else { on_credit + overhead });
@@ -134,7 +134,7 @@ impl State {
             LinkEvent::Silent if is_active => {
                 self.declare_down(hub, "it has fallen silent");
                 // The fault may lie between it and that root only.
-                if !self.seats[hub as usize].standbys.is_empty() {
+                if !self.hubs[hub as usize].standbys.is_empty() {
                     self.unlink(hub, link, false);
                 }
             }
@@ -145,24 +145,24 @@ impl State {
     }
 
     fn hear_hub(&mut self, hub: HubId, message: HubToRoot, cost: u32, arrival: (LeaderClock, Millis), is_timely: bool) {
-        let seat = &mut self.seats[hub as usize];
-        let cohort = seat.cohort.expect("a linked hub has a cohort");
-        if !seat.is_up() {
+        let record = &mut self.hubs[hub as usize];
+        let cohort = record.cohort.expect("a linked hub has a cohort");
+        if !record.is_up() {
             tracing::info!(hub = self.catalog.hubs[hub as usize].name, "a hub is up");
-            seat.health = Health::Up { since: self.now };
+            record.health = Health::Up { since: self.now };
         }
         let is_beat = matches!(&message, HubToRoot::Idle(_) | HubToRoot::Report(_));
         if is_timely && arrival.1 > ANSWER {
-            seat.slow_at = Some(self.now);
+            record.slow_at = Some(self.now);
         }
         match message {
             HubToRoot::Resumed { unspent } => self.budget.settle(self.now, hub, unspent),
             HubToRoot::Presence(changes) => self.hear_presence(hub, changes),
-            HubToRoot::Fetch(depots) => self.send_charters(hub, depots),
+            HubToRoot::Fetch(depots) => self.send_configs(hub, depots),
             HubToRoot::Adopt(adoptions) => self.adopt_all(cohort, adoptions),
             HubToRoot::Report(report) => self.take_report(cohort, report, cost, arrival),
             HubToRoot::WallClock(time) => self.applied.wall_clock = Some((hub, time)),
-            HubToRoot::Tell { id, testimony } => self.applied.testimony = Some((id, hub, testimony)),
+            HubToRoot::Tell { id, responses } => self.applied.responses = Some((id, hub, responses)),
             HubToRoot::Hello { .. } | HubToRoot::Ping { .. } | HubToRoot::Want(_) | HubToRoot::Idle(_) => {}
         }
         if is_beat && is_timely {
@@ -171,37 +171,37 @@ impl State {
     }
 
     fn greet(&mut self, hub: HubId, link: LinkId, run: u64, seeking: Option<u64>) {
-        let seat = &mut self.seats[hub as usize];
-        if self.catalog.hubs[hub as usize].retired || seat.past_runs.contains(&run) {
+        let record = &mut self.hubs[hub as usize];
+        if self.catalog.hubs[hub as usize].retired || record.past_runs.contains(&run) {
             return self.applied.mail.push((link, Mail::Close));
         }
-        if seat.cohort.is_none() || seat.run != run {
-            seat.past_runs.extend(seat.cohort.map(|_| seat.run));
-            seat.past_runs.drain(..seat.past_runs.len().saturating_sub(PAST_RUNS));
-            seat.run = run;
+        if record.cohort.is_none() || record.run != run {
+            record.past_runs.extend(record.cohort.map(|_| record.run));
+            record.past_runs.drain(..record.past_runs.len().saturating_sub(PAST_RUNS));
+            record.run = run;
             self.dismiss(hub);
-            self.seats[hub as usize].health = Health::Unlinked { since: self.now, was_closed: false };
-            self.seats[hub as usize].cohort = Some(self.new_cohort(Some(hub)));
+            self.hubs[hub as usize].health = Health::Unlinked { since: self.now, was_closed: false };
+            self.hubs[hub as usize].cohort = Some(self.new_cohort(Some(hub)));
         }
-        self.seats[hub as usize].standbys.push(link);
+        self.hubs[hub as usize].standbys.push(link);
         self.offer(hub, link, seeking);
     }
 
     /// Makes a standby link active if the hub needs one. A hub may have asked before its last sync reached it.
     fn offer(&mut self, hub: HubId, link: LinkId, seeking: Option<u64>) {
-        let seat = &self.seats[hub as usize];
-        let is_needed = seat.link.is_none() || seeking.is_some_and(|term| term >= seat.linked_in);
-        if seat.standbys.contains(&link) && is_needed {
+        let record = &self.hubs[hub as usize];
+        let is_needed = record.link.is_none() || seeking.is_some_and(|generation| generation >= record.linked_in);
+        if record.standbys.contains(&link) && is_needed {
             self.activate(hub, link);
         }
     }
 
     fn activate(&mut self, hub: HubId, link: LinkId) {
-        let (limit, seat) = (self.limit(), &mut self.seats[hub as usize]);
-        seat.standbys.retain(|&other| other != link);
-        self.applied.mail.extend(seat.link.replace(link).map(|last| (last, Mail::Close)));
-        seat.linked_in = self.serial + 1;
-        let cohort = seat.cohort.expect("a hub that has said hello has a cohort");
+        let (limit, record) = (self.limit(), &mut self.hubs[hub as usize]);
+        record.standbys.retain(|&other| other != link);
+        self.applied.mail.extend(record.link.replace(link).map(|last| (last, Mail::Close)));
+        record.linked_in = self.serial + 1;
+        let cohort = record.cohort.expect("a hub that has said hello has a cohort");
         self.budget.open(hub, limit);
         self.placement.forget_hub(hub);
         self.fence(cohort);
@@ -209,24 +209,24 @@ impl State {
 
     /// Ends a link, and makes another active if need be.
     pub(super) fn unlink(&mut self, hub: HubId, link: LinkId, was_closed: bool) {
-        let seat = &mut self.seats[hub as usize];
-        if seat.link != Some(link) && !seat.standbys.contains(&link) {
+        let record = &mut self.hubs[hub as usize];
+        if record.link != Some(link) && !record.standbys.contains(&link) {
             return;
         }
         self.applied.mail.push((link, Mail::Close));
         let was_closed_before =
-            was_closed && seat.closed_at.replace(self.now).is_some_and(|at| self.now - at <= ANSWER);
-        seat.standbys.retain(|&other| other != link);
-        if seat.link.take_if(|active| *active == link).is_none() {
+            was_closed && record.closed_at.replace(self.now).is_some_and(|at| self.now - at <= ANSWER);
+        record.standbys.retain(|&other| other != link);
+        if record.link.take_if(|active| *active == link).is_none() {
             return;
         }
         self.budget.close(hub, was_closed);
-        match seat.standbys.last() {
+        match record.standbys.last() {
             Some(&standby) => self.activate(hub, standby),
             None if was_closed_before => self.declare_down(hub, "both of its links were closed"),
-            None if seat.is_down() => {}
+            None if record.is_down() => {}
             None => {
-                seat.health = Health::Unlinked { since: self.now, was_closed };
+                record.health = Health::Unlinked { since: self.now, was_closed };
                 self.place_depots();
             }
         }
@@ -234,8 +234,8 @@ impl State {
 
     /// Closes all of a hub's links, and parts it from its cohort.
     pub(super) fn dismiss(&mut self, hub: HubId) {
-        let seat = &mut self.seats[hub as usize];
-        let links = seat.link.take().into_iter().chain(std::mem::take(&mut seat.standbys));
+        let record = &mut self.hubs[hub as usize];
+        let links = record.link.take().into_iter().chain(std::mem::take(&mut record.standbys));
         self.applied.mail.extend(links.map(|link| (link, Mail::Close)));
         self.budget.close(hub, false);
         self.budget.settle(self.now, hub, 0);
@@ -245,9 +245,9 @@ impl State {
     }
 
     pub(super) fn declare_down(&mut self, hub: HubId, why: &str) {
-        if !self.seats[hub as usize].is_down() {
+        if !self.hubs[hub as usize].is_down() {
             tracing::info!(hub = self.catalog.hubs[hub as usize].name, "a hub is down: {why}");
-            self.seats[hub as usize].health = Health::Down { since: self.now };
+            self.hubs[hub as usize].health = Health::Down { since: self.now };
             self.lose_standby_links(hub);
             self.place_depots();
         }
@@ -257,10 +257,11 @@ impl State {
     pub(super) fn lose_root(&mut self, root: RootId) {
         self.roots.0.remove(&root);
         self.applied.disowned = Some(root);
-        for hub in 0..self.seats.len() as HubId {
-            let seat = &self.seats[hub as usize];
-            let has_lost_standby = seat.standbys.iter().any(|link| link.root == root);
-            let lost: Vec<_> = seat.standbys.iter().chain(&seat.link).filter(|it| it.root == root).copied().collect();
+        for hub in 0..self.hubs.len() as HubId {
+            let record = &self.hubs[hub as usize];
+            let has_lost_standby = record.standbys.iter().any(|link| link.root == root);
+            let lost: Vec<_> =
+                record.standbys.iter().chain(&record.link).filter(|it| it.root == root).copied().collect();
             lost.into_iter().for_each(|link| self.unlink(hub, link, false));
             if has_lost_standby {
                 self.tell(hub, RootToHub::CheckStandby);
@@ -272,13 +273,13 @@ impl State {
     /// Call at each tick, with the time since the last.
     pub(super) fn tend_hubs(&mut self, elapsed: Millis) {
         let limit = self.limit();
-        for hub in 0..self.seats.len() as HubId {
-            let seat = &self.seats[hub as usize];
-            if seat.link.is_none() && !self.catalog.hubs[hub as usize].retired {
+        for hub in 0..self.hubs.len() as HubId {
+            let record = &self.hubs[hub as usize];
+            if record.link.is_none() && !self.catalog.hubs[hub as usize].retired {
                 self.budget.charge(self.now, limit.dial_bytes_per_s() * elapsed.min(ANSWER) as u64 / 1000);
             }
             let patience = |was_closed| if was_closed { ANSWER } else { LEADERLESS };
-            if matches!(seat.health, Health::Unlinked { since, was_closed } if self.now - since >= patience(was_closed))
+            if matches!(record.health, Health::Unlinked { since, was_closed } if self.now - since >= patience(was_closed))
             {
                 self.declare_down(hub, "it has no link");
             }
@@ -289,16 +290,16 @@ impl State {
 
     pub(super) fn grant_credit(&mut self) {
         for (hub, granted) in self.budget.serve(self.now, self.limit(), self.placement.reserved(), self.is_behind) {
-            self.applied.mail.extend(self.seats[hub as usize].link.map(|link| (link, Mail::Credit(granted))));
+            self.applied.mail.extend(self.hubs[hub as usize].link.map(|link| (link, Mail::Credit(granted))));
         }
     }
 
-    pub(super) fn has_spare_budget(&self) -> bool {
+    pub(crate) fn has_spare_budget(&self) -> bool {
         self.budget.has_spare(self.now, self.limit())
     }
 
     /// Whether a hub is waiting for credit, or was until so lately that its report may not have arrived.
-    pub(super) fn is_throttled(&self, hub: HubId) -> bool {
+    pub(crate) fn is_throttled(&self, hub: HubId) -> bool {
         self.budget.was_refused(hub, self.now - 2 * self.tuning.beat)
     }
 
@@ -312,6 +313,6 @@ impl State {
 
     /// Sends a message on a hub's active link, if it has one.
     pub(super) fn tell(&mut self, hub: HubId, message: RootToHub) {
-        self.applied.mail.extend(self.seats[hub as usize].link.map(|link| (link, Mail::Send(message))));
+        self.applied.mail.extend(self.hubs[hub as usize].link.map(|link| (link, Mail::Send(message))));
     }
 }

@@ -1,7 +1,7 @@
 //! The settled record: what depots have reported of ended windows.
 //!
-//! Entries are exact and are only ever added, so a window is exact once nobody has it open. The one exception is a
-//! **scar**: the interval that a lost disk left in a window, which can never be made exact.
+//! Entries are exact and are only ever added, so a window is exact once nobody has it open. The one exception is an
+//! **unknown part**: the interval that a lost disk left in a window, which can never be made exact.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -13,7 +13,7 @@ use tiertrack_query::{Cell, Fold, Key, Millis, QueryId, Span, Time};
 use super::State;
 use crate::shared::Shared;
 
-pub(super) const KEPT_WINDOWS: i64 = 10_000;
+pub(crate) const KEPT_WINDOWS: i64 = 10_000;
 const KEPT_TIME: Millis = 400 * 86_400_000;
 
 /// How long windows of this length are kept, at least.
@@ -22,7 +22,7 @@ pub fn kept_for(every: Millis) -> Millis {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Ledger {
+pub(crate) struct Ledger {
     pages: BTreeMap<(QueryId, Time), Shared<Page>>,
     /// A time that has certainly passed. Retention is counted back from it.
     today: Time,
@@ -30,7 +30,7 @@ pub(super) struct Ledger {
 
 /// One window of one query, by group.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) enum Page {
+pub(crate) enum Page {
     Open(BTreeMap<u32, Span>),
     /// A tenth of the size. Coldway keeps nine million rows.
     Packed(Box<[u8]>),
@@ -108,7 +108,7 @@ impl State {
     pub(super) fn tidy_ledger(&mut self, time: Time) {
         // One wrong clock must not erase the record, so half of the depots have to agree with the root's.
         let working = self.depots.iter().filter(|depot| !depot.released);
-        let mut covered: Vec<Time> = working.map(|depot| depot.standing.cursor.time).collect();
+        let mut covered: Vec<Time> = working.map(|depot| depot.reported.cursor.time).collect();
         covered.sort_unstable();
         let today = covered.get(covered.len() / 2).map_or(0, |&median| median.min(time)).max(self.ledger.today);
         self.ledger.today = today;

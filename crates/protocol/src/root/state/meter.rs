@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{HubId, QueryId};
 
-use super::index::RAW_BYTES;
-use super::{State, TICK};
+use super::derived::index::RAW_BYTES;
 use crate::answers::{HubStatus, Status};
 use crate::message::HubReport;
+use crate::root::{State, TICK};
 
 const BUCKET_TICKS: u64 = 10;
 const BUCKETS: usize = 60_000 / (BUCKET_TICKS * TICK as u64) as usize;
@@ -57,7 +57,7 @@ impl State {
         let mut values: Vec<(QueryId, u64)> = cells.map(|key| (key.id.query, 1)).collect();
         let mut count = values.len();
         for member in &report.members {
-            for (key, _) in &member.direct {
+            for (key, _) in &member.per_depot {
                 let feeds = &self.index.layout(member.depot).measures[key.id as usize].feeds;
                 values.extend(feeds.iter().map(|feed| (feed.cell.query, feeds.len() as u64)));
                 count += 1;
@@ -70,13 +70,13 @@ impl State {
     }
 
     pub fn status(&self) -> Status {
-        let working = (0..).zip(&self.catalog.hubs).zip(&self.seats).filter(|((_, hub), _)| !hub.retired);
+        let working = (0..).zip(&self.catalog.hubs).zip(&self.hubs).filter(|((_, hub), _)| !hub.retired);
         let hubs: Vec<HubStatus> = working
-            .map(|((id, hub), seat)| HubStatus {
+            .map(|((id, hub), record)| HubStatus {
                 hub: hub.name.clone(),
-                connected: seat.link.is_some() && !seat.is_down(),
+                connected: record.link.is_some() && !record.is_down(),
                 throttled: self.is_throttled(id),
-                depots: seat.cohort.map_or(0, |cohort| self.cohorts[&cohort].members.len()),
+                depots: record.cohort.map_or(0, |cohort| self.cohorts[&cohort].members.len()),
                 bytes_per_s: self.meter.per_second(|bucket| bucket.hubs.get(&id)),
                 budget_bytes_per_s: self.limit().share() / 60,
             })

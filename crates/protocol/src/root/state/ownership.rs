@@ -14,8 +14,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{DepotId, HubId};
 
-use super::{State, TICK};
 use crate::message::{Applicant, ProcessId, Verdict};
+use crate::root::{State, TICK};
 
 const SECOND: u64 = (1000 / TICK) as u64;
 /// A holder keeps its place until it would be shown as stale.
@@ -31,7 +31,7 @@ const COPY_GONE: u64 = 45 * SECOND;
 const MOST_RIVALS: usize = 4;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Tenure {
+pub(crate) struct Ownership {
     /// The process that the depot's cohort speaks for, and the one before it.
     holder: Option<ProcessId>,
     former: Option<ProcessId>,
@@ -54,7 +54,7 @@ struct Rival {
     refusals: u32,
 }
 
-impl Tenure {
+impl Ownership {
     /// Notes a report that proves the holder to have been running at this tick.
     pub fn confirm(&mut self, tick: u64) {
         self.alive_at = self.alive_at.max(tick);
@@ -106,7 +106,7 @@ impl State {
         depot: DepotId,
         applicant: Option<Applicant>,
     ) -> Option<(ProcessId, Verdict)> {
-        let Tenure { holder, admitted, .. } = &self.depots[depot as usize].tenure;
+        let Ownership { holder, admitted, .. } = &self.depots[depot as usize].ownership;
         let holder = admitted.get(&hub).copied().or(*holder);
         let applicant = applicant.or(holder.map(|process| Applicant { process, is_alone: false }))?;
         let (cohort, own) = (self.depots[depot as usize].cohort, self.hub_of(depot));
@@ -119,11 +119,11 @@ impl State {
             Some(_) if is_throttled => HOLD_AGAINST_COPY,
             Some(_) => HOLD,
         };
-        let tenure = &mut self.depots[depot as usize].tenure;
-        let verdict = tenure.judge(applicant.process, hold, self.ticks);
+        let ownership = &mut self.depots[depot as usize].ownership;
+        let verdict = ownership.judge(applicant.process, hold, self.ticks);
         match verdict {
-            Verdict::Admitted if is_member => tenure.install(applicant.process, self.ticks),
-            Verdict::Admitted => drop(tenure.admitted.insert(hub, applicant.process)),
+            Verdict::Admitted if is_member => ownership.install(applicant.process, self.ticks),
+            Verdict::Admitted => drop(ownership.admitted.insert(hub, applicant.process)),
             Verdict::Wait | Verdict::Copy => {}
         }
         Some((applicant.process, verdict))
@@ -133,7 +133,7 @@ impl State {
     pub fn copied_depots(&self) -> impl Iterator<Item = &str> {
         let is_running = |it: &Rival| it.refusals >= REFUSALS_TO_ALARM && self.ticks - it.last_asked < COPY_GONE;
         let depots = self.depots.iter().zip(&self.catalog.depots);
-        depots.filter(move |(depot, _)| depot.tenure.rivals.iter().any(is_running)).map(|(_, entry)| &*entry.name)
+        depots.filter(move |(depot, _)| depot.ownership.rivals.iter().any(is_running)).map(|(_, entry)| &*entry.name)
     }
 }
 
@@ -141,36 +141,36 @@ impl State {
 mod tests {
     use super::*;
 
-    fn held_by(process: ProcessId) -> Tenure {
-        Tenure { holder: Some(process), alive_at: 100, ..Tenure::default() }
+    fn held_by(process: ProcessId) -> Ownership {
+        Ownership { holder: Some(process), alive_at: 100, ..Ownership::default() }
     }
 
     #[test]
     fn a_restart_waits_only_until_the_old_process_is_stale_however_late_its_last_report() {
-        let mut tenure = held_by(1);
-        assert_eq!(tenure.judge(2, HOLD, 103), Verdict::Wait);
-        tenure.confirm(103);
-        assert_eq!(tenure.judge(2, HOLD, 102 + HOLD), Verdict::Wait);
-        assert_eq!(tenure.judge(2, HOLD, 103 + HOLD), Verdict::Admitted);
+        let mut ownership = held_by(1);
+        assert_eq!(ownership.judge(2, HOLD, 103), Verdict::Wait);
+        ownership.confirm(103);
+        assert_eq!(ownership.judge(2, HOLD, 102 + HOLD), Verdict::Wait);
+        assert_eq!(ownership.judge(2, HOLD, 103 + HOLD), Verdict::Admitted);
     }
 
     #[test]
     fn a_proven_copy_stays_out_while_the_original_is_cut_off_or_restarts() {
-        let mut tenure = held_by(1);
-        tenure.judge(2, HOLD, 100);
-        tenure.confirm(104);
-        assert_eq!(tenure.judge(2, 0, 104 + 1200 * SECOND), Verdict::Copy);
-        assert_eq!(tenure.judge(3, HOLD, 104 + 1200 * SECOND), Verdict::Admitted);
-        assert_eq!(tenure.judge(2, HOLD, 104 + HOLD_AGAINST_COPY), Verdict::Admitted);
+        let mut ownership = held_by(1);
+        ownership.judge(2, HOLD, 100);
+        ownership.confirm(104);
+        assert_eq!(ownership.judge(2, 0, 104 + 1200 * SECOND), Verdict::Copy);
+        assert_eq!(ownership.judge(3, HOLD, 104 + 1200 * SECOND), Verdict::Admitted);
+        assert_eq!(ownership.judge(2, HOLD, 104 + HOLD_AGAINST_COPY), Verdict::Admitted);
     }
 
     #[test]
     fn a_process_that_lost_its_place_gets_it_back_as_soon_as_the_other_is_stale() {
-        let mut tenure = held_by(1);
-        tenure.install(2, 200);
-        tenure.judge(1, HOLD, 201);
-        tenure.confirm(210);
-        assert_eq!(tenure.judge(1, HOLD, 211), Verdict::Copy);
-        assert_eq!(tenure.judge(1, HOLD, 210 + HOLD), Verdict::Admitted);
+        let mut ownership = held_by(1);
+        ownership.install(2, 200);
+        ownership.judge(1, HOLD, 201);
+        ownership.confirm(210);
+        assert_eq!(ownership.judge(1, HOLD, 211), Verdict::Copy);
+        assert_eq!(ownership.judge(1, HOLD, 210 + HOLD), Verdict::Admitted);
     }
 }

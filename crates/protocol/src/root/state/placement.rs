@@ -22,7 +22,7 @@ use crate::message::{Place, Presence, Request, RootToHub, Standby, Verdict, tag}
 use crate::timing::{ANSWER, GIVE_UP, HOME_FIRST, LEADERLESS, LONGEST_WAIT_FOR_SPARE, STALE_AFTER, STEADY};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Link {
+struct StandbyLink {
     standby: Standby,
     /// When its request was made, or it last changed.
     since: Millis,
@@ -34,13 +34,13 @@ struct Link {
 struct Move {
     to: HubId,
     at: Millis,
-    /// What the hub will spend on acknowledging the depot's charter.
+    /// What the hub will spend on acknowledging the depot's config.
     reserved: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Placement {
-    links: BTreeMap<(DepotId, HubId), Link>,
+    links: BTreeMap<(DepotId, HubId), StandbyLink>,
     /// The keys of `links` by hub, and the depots that have made a request on any.
     by_hub: BTreeSet<(HubId, DepotId)>,
     asking: BTreeSet<DepotId>,
@@ -74,7 +74,7 @@ impl Placement {
 
     /// Any word of a depot from the hub that it is moving to means that the move has failed. So does a request elsewhere
     /// that is too late to have crossed with the welcome.
-    fn set(&mut self, depot: DepotId, hub: HubId, link: Option<Link>) {
+    fn set(&mut self, depot: DepotId, hub: HubId, link: Option<StandbyLink>) {
         match link {
             Some(link) => (self.links.insert((depot, hub), link), self.by_hub.insert((hub, depot))),
             None => (self.links.remove(&(depot, hub)), self.by_hub.remove(&(hub, depot))),
@@ -90,7 +90,7 @@ impl Placement {
         };
     }
 
-    fn of(&self, depot: DepotId) -> impl Iterator<Item = (HubId, &Link)> {
+    fn of(&self, depot: DepotId) -> impl Iterator<Item = (HubId, &StandbyLink)> {
         self.links.range((depot, 0)..=(depot, HubId::MAX)).map(|(key, link)| (key.1, link))
     }
 }
@@ -102,7 +102,7 @@ impl State {
             let is_working = |depot: &DepotId| self.catalog.depots[*depot as usize].retired_at.is_none();
             match self.index.depots.get(&name).copied() {
                 Some(depot) if link.is_none() || is_working(&depot) => {
-                    let link = link.map(|standby| Link { standby, since: self.now, is_tried: false });
+                    let link = link.map(|standby| StandbyLink { standby, since: self.now, is_tried: false });
                     self.placement.set(depot, hub, link);
                 }
                 known => {
@@ -125,7 +125,7 @@ impl State {
             self.hub_of(depot).into_iter().for_each(|hub| by_hub.entry(hub).or_default().push(depot));
         }
         for (other, depots) in by_hub {
-            if other != hub && self.seats[other as usize].is_up() {
+            if other != hub && self.hubs[other as usize].is_up() {
                 self.tell(other, RootToHub::CheckLinks(depots, None));
             }
         }
@@ -137,7 +137,7 @@ impl State {
         self.placement.moves.retain(|_, it| it.to != hub || now - it.at < LEADERLESS);
         let mut calls: BTreeMap<HubId, Vec<String>> = BTreeMap::new();
         let mut strays: BTreeMap<HubId, Vec<DepotId>> = BTreeMap::new();
-        let members = self.seats[hub as usize].cohort.iter().flat_map(|cohort| &self.cohorts[cohort].members);
+        let members = self.hubs[hub as usize].cohort.iter().flat_map(|cohort| &self.cohorts[cohort].members);
         for &id in members {
             let (depot, entry) = (&mut self.depots[id as usize], &self.catalog.depots[id as usize]);
             depot.is_overdue = now - depot.heard_at > self.tuning.depot_overdue();
@@ -147,11 +147,11 @@ impl State {
             }
             let wait = if has_spare { STEADY } else { LONGEST_WAIT_FOR_SPARE };
             let is_home_well =
-                matches!(self.seats[entry.home as usize].health, Health::Up { since } if now - since >= wait);
-            let is_wanted = |&(other, link): &(HubId, &Link)| {
-                let seat = &self.seats[other as usize];
+                matches!(self.hubs[entry.home as usize].health, Health::Up { since } if now - since >= wait);
+            let is_wanted = |&(other, link): &(HubId, &StandbyLink)| {
+                let record = &self.hubs[other as usize];
                 let is_better = depot.is_overdue || (other == entry.home && is_home_well);
-                other != hub && is_better && seat.is_up() && !seat.is_slow(now) && link.standby.request.is_none()
+                other != hub && is_better && record.is_up() && !record.is_slow(now) && link.standby.request.is_none()
             };
             let hubs: Vec<_> = self.placement.of(id).filter(is_wanted).map(|link| link.0).collect();
             let since_call = self.placement.called.get(&id).map_or(Millis::MAX, |at| now - at);
@@ -174,11 +174,11 @@ impl State {
     pub(super) fn place_depots(&mut self) {
         self.placement.called.retain(|_, at| self.now - *at < STEADY);
         let is_in_doubt =
-            |hub: &HubId| matches!(self.seats[*hub as usize].health, Health::Unlinked { was_closed: true, .. });
+            |hub: &HubId| matches!(self.hubs[*hub as usize].health, Health::Unlinked { was_closed: true, .. });
         if let Some(hub) = self.placement.asking.iter().filter_map(|&depot| self.hub_of(depot)).find(is_in_doubt) {
             return self.declare_down(hub, "its link was closed, and a depot has lost it too");
         }
-        let down = self.seats.iter().filter(|seat| seat.is_down()).filter_map(|seat| seat.cohort);
+        let down = self.hubs.iter().filter(|record| record.is_down()).filter_map(|record| record.cohort);
         let displaced = down.flat_map(|cohort| &self.cohorts[&cohort].members).chain(&self.placement.asking);
         let waiting = displaced.filter(|depot| !self.placement.moves.contains_key(depot));
         let queue: BTreeSet<_> = waiting.map(|&depot| (self.cursor(depot).time, depot)).collect();
@@ -189,23 +189,24 @@ impl State {
         let mut placed: BTreeMap<HubId, Vec<_>> = BTreeMap::new();
         for (_, depot) in queue {
             let Some((hub, standby)) = self.destination(depot) else { continue };
-            let charter = &self.index.charters[depot as usize];
-            let has_charter = standby.charter == Some(tag(charter.digest));
+            let config = &self.index.configs[depot as usize];
+            let has_config = standby.config == Some(tag(config.digest));
             // A measure takes about 8 bytes, and 2,800 bytes take one acknowledgement.
-            let reserved = 10 + if has_charter { 0 } else { charter.layout.measures.len() as u64 / 6 };
+            let reserved = 10 + if has_config { 0 } else { config.layout.measures.len() as u64 / 6 };
             if reserved > room {
                 self.placement.short_at = Some(self.now);
                 break;
             }
-            let digest = charter.digest;
+            let digest = config.digest;
             let Some((process, verdict)) = self.admit(hub, depot, standby.request.map(|it| it.applicant)) else {
                 continue;
             };
             if verdict == Verdict::Wait {
                 continue;
             }
-            let charter = if verdict == Verdict::Admitted { Some(tag(digest)) } else { standby.charter };
-            let link = Link { standby: Standby { request: None, charter, ..standby }, since: self.now, is_tried: true };
+            let config = if verdict == Verdict::Admitted { Some(tag(digest)) } else { standby.config };
+            let link =
+                StandbyLink { standby: Standby { request: None, config, ..standby }, since: self.now, is_tried: true };
             let is_member = self.hub_of(depot) == Some(hub);
             self.placement.set(depot, hub, Some(link).filter(|_| !is_member));
             if verdict == Verdict::Admitted && !is_member {
@@ -213,8 +214,8 @@ impl State {
                 room -= reserved;
             }
             let lost_at = standby.request.and_then(|request| request.lost_at);
-            let has_charter = has_charter || is_member;
-            placed.entry(hub).or_default().push(Decision { depot, verdict: (process, verdict), lost_at, has_charter });
+            let has_config = has_config || is_member;
+            placed.entry(hub).or_default().push(Decision { depot, verdict: (process, verdict), lost_at, has_config });
         }
         for (hub, mut depots) in placed {
             depots.sort_unstable_by_key(|it| it.depot);
@@ -225,13 +226,13 @@ impl State {
     /// Where a depot should go now, if anywhere.
     fn destination(&self, id: DepotId) -> Option<(HubId, Standby)> {
         let (depot, entry) = (&self.depots[id as usize], &self.catalog.depots[id as usize]);
-        let own = self.hub_of(id).map(|hub| &self.seats[hub as usize]);
-        let is_displaced = own.is_some_and(|seat| seat.is_down());
-        let is_served = own.is_some_and(|seat| if seat.is_up() { !depot.is_overdue } else { !seat.is_down() });
-        let is_home_down = self.seats[entry.home as usize].is_down();
+        let own = self.hub_of(id).map(|hub| &self.hubs[hub as usize]);
+        let is_displaced = own.is_some_and(|record| record.is_down());
+        let is_served = own.is_some_and(|record| if record.is_up() { !depot.is_overdue } else { !record.is_down() });
+        let is_home_down = self.hubs[entry.home as usize].is_down();
         let is_home_expected =
-            matches!(self.seats[entry.home as usize].health, Health::Unlinked { was_closed: false, .. });
-        let is_open = |&(hub, link): &(HubId, &Link)| {
+            matches!(self.hubs[entry.home as usize].health, Health::Unlinked { was_closed: false, .. });
+        let is_open = |&(hub, link): &(HubId, &StandbyLink)| {
             let has_waited =
                 hub == entry.home || is_home_down || (!is_home_expected && self.now - link.since >= HOME_FIRST);
             let is_due = match link.standby.request {
@@ -240,15 +241,15 @@ impl State {
                 Some(Request { is_invited, applicant, .. }) => {
                     is_invited
                         || is_displaced
-                        || (has_waited && !(is_served && depot.tenure.is_held_by(applicant.process)))
+                        || (has_waited && !(is_served && depot.ownership.is_held_by(applicant.process)))
                 }
             };
-            self.seats[hub as usize].is_up() && is_due
+            self.hubs[hub as usize].is_up() && is_due
         };
         // A cohort that stays together moves for next to nothing, so the depot's own order decides.
-        let preference = |&(hub, link): &(HubId, &Link)| {
+        let preference = |&(hub, link): &(HubId, &StandbyLink)| {
             let is_invited = link.standby.request.is_some_and(|request| request.is_invited);
-            (!is_invited, self.seats[hub as usize].is_slow(self.now), hub != entry.home, link.standby.rank)
+            (!is_invited, self.hubs[hub as usize].is_slow(self.now), hub != entry.home, link.standby.rank)
         };
         let best = self.placement.of(id).filter(|_| entry.retired_at.is_none()).filter(is_open).min_by_key(preference);
         best.map(|(hub, link)| (hub, link.standby))
@@ -260,7 +261,7 @@ impl State {
     }
 
     /// Whether a depot that is stale may be so because its reports or its move have had to wait for budget.
-    pub(super) fn is_held_up_by_limit(&self, depot: DepotId) -> bool {
+    pub(crate) fn is_held_up_by_limit(&self, depot: DepotId) -> bool {
         let since = self.now - STALE_AFTER;
         let hubs = self.placement.of(depot).map(|link| link.0).chain(self.hub_of(depot));
         hubs.into_iter().any(|hub| self.placement.short_at >= Some(since) || self.budget.was_refused(hub, since))

@@ -1,16 +1,16 @@
 //! Applies a hub's report.
 //!
 //! Intervals replace older ones, but entries add, so a report that arrived twice or out of turn would count readings
-//! twice. It is therefore taken only as the very next of its cohort's current term. Anything that changes a cohort
-//! behind its hub's back starts a new term.
+//! twice. It is therefore taken only as the very next of its cohort's current generation. Anything that changes a cohort
+//! behind its hub's back starts a new generation.
 
 use tiertrack_query::{Cell, DepotId, Key, Measure, MeasureNo, Millis, Span, Time};
 
 use super::cohort::Cohort;
-use super::command::Mail;
-use super::{LeaderClock, State, TICK};
+use crate::intervals::is_sane;
 use crate::message::{AGE_UNIT, CohortId, HubReport, MemberReport};
-use crate::tracks::is_sane;
+use crate::root::command::Mail;
+use crate::root::{LeaderClock, State, TICK};
 use crate::validate::{MOST_OPEN_WINDOWS, has_few_windows};
 use crate::{Changes, Cursor};
 
@@ -20,7 +20,7 @@ impl State {
         let cohort = &self.cohorts[&id];
         let hub = cohort.hub.expect("a linked cohort has a hub");
         let (link, (clock, transit)) = (self.link_of(cohort).expect("it came on the active link"), arrival);
-        if report.term != cohort.term {
+        if report.generation != cohort.generation {
             return; // The sync that voided it is on its way.
         }
         if report.seq != cohort.seq + 1 || !self.is_well_formed(id, &report) {
@@ -41,7 +41,7 @@ impl State {
         let cohort = self.cohorts.get_mut(&id).expect("it was there a moment ago");
         cohort.seq = report.seq;
         let predicts = |cell| index.terms(cell).is_some_and(|terms| tuning.predicts(terms.rule));
-        cohort.tracks.advance(report.beats, &report.changes, predicts, |key, old, new| moves.push((key, old, new)));
+        cohort.intervals.advance(report.beats, &report.changes, predicts, |key, old, new| moves.push((key, old, new)));
         for (key, old, new) in moves {
             self.part_moved(key, old, new);
         }
@@ -50,14 +50,14 @@ impl State {
         }
         for member in &report.members {
             let has_moved = member.cursor != self.cursor(member.depot);
-            self.move_depot(member.depot, member.cursor, &member.direct);
+            self.move_depot(member.depot, member.cursor, &member.per_depot);
             let depot = &mut self.depots[member.depot as usize];
-            depot.standing.silent.apply(&member.silent);
+            depot.reported.silent.apply(&member.silent);
             let age = transit.min(Millis::from(u32::MAX)) + Millis::from(member.age) * AGE_UNIT;
             (depot.via, depot.heard_at) = (Some(hub), depot.heard_at.max(self.now - age));
             depot.is_overdue &= age > self.tuning.depot_overdue();
             if member.age < u8::MAX {
-                depot.tenure.confirm(self.ticks.saturating_sub((age / TICK) as u64));
+                depot.ownership.confirm(self.ticks.saturating_sub((age / TICK) as u64));
             }
             // A hub that has yet to hear from a depot must not wipe out what an earlier leader knew of it. But new coverage
             // must come with this leader's clock, or a depot could keep a restarted root from ever judging it.
@@ -68,29 +68,31 @@ impl State {
         }
         self.honour(id, report.grant);
 
-        self.applied.mail.push((link, Mail::Acknowledge { applied: (report.term, report.seq), now: report.ack_now }));
+        self.applied
+            .mail
+            .push((link, Mail::Acknowledge { applied: (report.generation, report.seq), now: report.ack_now }));
         if !report.parked.is_empty() {
             for (depot, spans) in report.parked {
                 self.park(id, depot, spans);
             }
             self.fence(id);
-            self.release_doomed();
+            self.release_departing();
         }
     }
 
     /// Moves a depot's cursor, together with the values that the root keeps for it alone.
-    pub(super) fn move_depot(&mut self, depot: DepotId, cursor: Cursor, direct: &Changes<MeasureNo>) {
+    pub(super) fn move_depot(&mut self, depot: DepotId, cursor: Cursor, per_depot: &Changes<MeasureNo>) {
         self.touch_cursor(depot);
         self.depots[depot as usize].note_losses(cursor);
         let layout = self.index.layout(depot).clone();
-        let standing = &mut self.depots[depot as usize].standing;
-        let was = std::mem::replace(&mut standing.cursor, cursor).version;
+        let reported = &mut self.depots[depot as usize].reported;
+        let was = std::mem::replace(&mut reported.cursor, cursor).version;
         let mut moves = Vec::new();
-        standing.direct.advance(0, direct, |_| false, |key, old, new| moves.push((key, old, new)));
+        reported.per_depot.advance(0, per_depot, |_| false, |key, old, new| moves.push((key, old, new)));
         // Under a newer version, values may feed more cells. Those that they fed already must not be given them twice.
         let mut joining = Vec::new();
         if cursor.version > was {
-            for (key, span) in standing.direct.iter() {
+            for (key, span) in reported.per_depot.iter() {
                 let feeds = layout.measures[key.id as usize].feeds.iter();
                 let new = feeds.filter(|feed| was < feed.born && feed.born <= cursor.version);
                 joining.extend(new.map(|feed| (Key { id: feed.cell, window: None }, span)));
@@ -122,10 +124,11 @@ impl State {
     /// Hubs are trusted to tell the truth, but a confused one must not be able to break the root's own arithmetic.
     fn is_well_formed(&self, id: CohortId, report: &HubReport) -> bool {
         let members = &self.cohorts[&id].members;
-        let measure_is_sane = |depot, direct, key: Key<MeasureNo>, span| {
+        let measure_is_sane = |depot, per_depot, key: Key<MeasureNo>, span| {
             let rule = self.index.layout(depot).measures.get(key.id as usize).map(|measure| measure.rule);
-            rule.is_some_and(|rule| self.tuning.is_direct(rule) == direct && is_sane(key, span, rule, Span::LIMIT))
-                && self.horizon.for_hubs().admits_window(key)
+            rule.is_some_and(|rule| {
+                self.tuning.is_per_depot(rule) == per_depot && is_sane(key, span, rule, Span::LIMIT)
+            }) && self.horizon.for_hubs().admits_window(key)
         };
         let member_is_sane = |member: &MemberReport| {
             members.contains(&member.depot) && {
@@ -135,7 +138,7 @@ impl State {
                     && new.version <= self.catalog.version
                     && member.silent.iter().all(|(sensor, _)| usize::from(*sensor) < sensors)
                     && member
-                        .direct
+                        .per_depot
                         .iter()
                         .all(|&(k, span)| measure_is_sane(member.depot, true, k, span.unwrap_or_default()))
             }
@@ -162,17 +165,17 @@ impl State {
     }
 
     pub(super) fn cell_is_sane(&self, key: Key<Cell>, span: Span) -> bool {
-        self.rule(key.id).is_some_and(|rule| !self.tuning.is_direct(rule) && is_sane(key, span, rule, Span::LIMIT))
+        self.rule(key.id).is_some_and(|rule| !self.tuning.is_per_depot(rule) && is_sane(key, span, rule, Span::LIMIT))
             && self.horizon.for_hubs().admits_window(key)
     }
 
     /// Whether a cohort, with the depots that are `joining` it, could honestly have this many `changes` to its intervals.
     /// It may end every window that its members can have open, and open as many.
     pub(super) fn has_room(&self, id: CohortId, joining: &[(DepotId, Time)], changes: usize) -> bool {
-        let Cohort { members, tracks, .. } = &self.cohorts[&id];
+        let Cohort { members, intervals, .. } = &self.cohorts[&id];
         let depots = members.iter().copied().chain(joining.iter().map(|&(depot, _)| depot));
         let measures = depots.flat_map(|depot| &self.index.layout(depot).measures);
-        let (needed, mut room) = (tracks.len() + changes, 0);
+        let (needed, mut room) = (intervals.len() + changes, 0);
         // The first measure is nearly always enough.
         needed <= MOST_OPEN_WINDOWS
             || measures.into_iter().any(|measure| {

@@ -24,7 +24,7 @@ const SWEEP_CELLS: usize = 1000;
 
 /// The last cell that had its turn among the held, among the unsettled, and among all.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Rounds {
+pub(super) struct ReviewQueue {
     held: Cell,
     unsettled: Cell,
     swept: Cell,
@@ -36,16 +36,16 @@ impl State {
         if self.ticks.is_multiple_of(HELD_TICKS) {
             self.unsettled.extend(&held);
         }
-        let first = after(&held, self.rounds.held).filter(|cell| self.unsettled.contains(cell)).collect();
-        let rest = after(&self.unsettled, self.rounds.unsettled).filter(|cell| !held.contains(cell));
+        let first = after(&held, self.review_queue.held).filter(|cell| self.unsettled.contains(cell)).collect();
+        let rest = after(&self.unsettled, self.review_queue.unsettled).filter(|cell| !held.contains(cell));
         let rest = rest.take(EFFORT).collect();
-        let (swept, cells) = (self.rounds.swept, self.index.groups.values().map(Vec::len).sum::<usize>());
+        let (swept, cells) = (self.review_queue.swept, self.index.groups.values().map(Vec::len).sum::<usize>());
         let all = self.index.cells_from(swept.query).filter(|&cell| cell > swept).chain(self.index.cells());
         let routine = all.take(cells.div_ceil(SWEEP_TICKS).min(SWEEP_CELLS)).collect();
 
-        self.rounds.held = self.review(first, EFFORT).unwrap_or_default();
-        self.rounds.unsettled = self.review(rest, EFFORT).unwrap_or_default();
-        self.rounds.swept = self.review(routine, SWEEP_EFFORT).unwrap_or_default();
+        self.review_queue.held = self.review(first, EFFORT).unwrap_or_default();
+        self.review_queue.unsettled = self.review(rest, EFFORT).unwrap_or_default();
+        self.review_queue.swept = self.review(routine, SWEEP_EFFORT).unwrap_or_default();
     }
 }
 

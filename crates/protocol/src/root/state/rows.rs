@@ -10,19 +10,20 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Cell, DepotId, Fold, Key, Rule, Span, Time, Version};
 
-use super::index::Terms;
-use super::peaks::Peaks;
-use super::totals::Totals;
-use super::{Depot, State};
-use crate::charter::by_cell;
+use super::cohort::Depot;
+use super::derived::extremes::Extremes;
+use super::derived::index::Terms;
+use super::derived::totals::Totals;
+use crate::depot_config::by_cell;
 use crate::message::CohortId;
+use crate::root::State;
 use crate::shared::Shared;
 
 /// More rows than a routine report touches.
 const USUAL_EDIT: usize = 3000;
 
 /// How far each depot is covered, by depot id.
-pub(super) type Coverage = Vec<(Time, Version)>;
+pub(crate) type Coverage = Vec<(Time, Version)>;
 
 /// What the command being applied has changed so far.
 #[derive(Clone, Debug, Default)]
@@ -38,7 +39,7 @@ pub(super) struct Edit {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Holds {
+pub(crate) struct Holds {
     /// Each held row's last provable interval, and the state version at which it was held.
     rows: BTreeMap<Key<Cell>, (Option<Span>, u64)>,
     /// Windows that are held for good, with the version likewise. One that is not also in `rows` was empty then.
@@ -81,12 +82,12 @@ fn is_provable(query: Terms, span: Option<Span>) -> bool {
     span.is_none_or(|span| span.width() <= query.rule.scale.room(query.allowance, span))
 }
 
-pub(super) fn merge_parts(fold: Fold, a: Option<Span>, b: Option<Span>) -> Option<Span> {
+pub(crate) fn merge_parts(fold: Fold, a: Option<Span>, b: Option<Span>) -> Option<Span> {
     a.zip(b).map(|(a, b)| fold.merge(a, b)).or(a).or(b)
 }
 
 impl State {
-    pub(super) fn rule(&self, cell: Cell) -> Option<Rule> {
+    pub(crate) fn rule(&self, cell: Cell) -> Option<Rule> {
         self.index.terms(cell).map(|terms| terms.rule)
     }
 
@@ -110,8 +111,8 @@ impl State {
     /// Accounts for one open part of a row having changed.
     pub(super) fn part_moved(&mut self, key: Key<Cell>, old: Option<Span>, new: Option<Span>) {
         let Some(terms) = self.index.terms(key.id).filter(|_| old != new) else { return };
-        if terms.has_peaks {
-            self.peaks.part_moved(key, old, new);
+        if terms.has_extremes {
+            self.extremes.part_moved(key, old, new);
         }
         let fold = terms.rule.fold;
         let total = self.totals.get(key);
@@ -133,7 +134,7 @@ impl State {
     }
 
     pub(super) fn set_part(&mut self, cohort: CohortId, key: Key<Cell>, span: Option<Span>) {
-        let old = self.cohort(cohort).tracks.set(key, span);
+        let old = self.cohort(cohort).intervals.set(key, span);
         self.part_moved(key, old, span);
     }
 
@@ -223,33 +224,33 @@ impl State {
 
     /// Derives the totals from their parts.
     pub(super) fn recount(&mut self) {
-        let (mut totals, mut peaks) = (Totals::default(), Peaks::default());
+        let (mut totals, mut extremes) = (Totals::default(), Extremes::default());
         let mut add = |key: Key<Cell>, span| {
             let terms = self.index.terms(key.id).expect("a cell outlives its parts");
-            if terms.has_peaks {
-                peaks.part_moved(key, None, Some(span));
+            if terms.has_extremes {
+                extremes.part_moved(key, None, Some(span));
             }
             let fold = terms.rule.fold;
             let total = merge_parts(fold, totals.get(key), Some(span));
             totals.set(key, total.filter(|&total| total != Span::ZERO || fold.is_extreme()));
         };
-        self.cohorts.values().flat_map(|cohort| cohort.tracks.iter()).for_each(|(key, span)| add(key, span));
-        for (Depot { standing, .. }, charter) in self.depots.iter().zip(&self.index.charters) {
-            let parts = by_cell(&charter.layout, standing.cursor.version, standing.direct.iter());
+        self.cohorts.values().flat_map(|cohort| cohort.intervals.iter()).for_each(|(key, span)| add(key, span));
+        for (Depot { reported, .. }, config) in self.depots.iter().zip(&self.index.configs) {
+            let parts = by_cell(&config.layout, reported.cursor.version, reported.per_depot.iter());
             parts.for_each(|(key, _, span)| add(key, span));
         }
-        (self.totals, self.peaks) = (totals, peaks);
+        (self.totals, self.extremes) = (totals, extremes);
     }
 
     fn find_extreme(&self, key: Key<Cell>) -> Option<Span> {
         let (query, group) = (self.catalog.queries.get(&key.id.query)?, self.index.group(key.id)?);
         let merge = |a, b| query.rule.fold.merge(a, b);
-        if self.index.terms(key.id)?.has_peaks {
-            return self.peaks.parts(key).reduce(merge);
+        if self.index.terms(key.id)?.has_extremes {
+            return self.extremes.parts(key).reduce(merge);
         }
         let parts = self.index.sets[group.set].iter().zip(&group.measures).filter_map(|(&depot, &id)| {
-            let standing = &self.depots[depot as usize].standing;
-            standing.direct.get(Key { id, window: None }).filter(|_| query.born <= standing.cursor.version)
+            let reported = &self.depots[depot as usize].reported;
+            reported.per_depot.get(Key { id, window: None }).filter(|_| query.born <= reported.cursor.version)
         });
         parts.reduce(merge)
     }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{DepotId, Time, Version};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Timeline {
+pub(crate) struct Timeline {
     /// The catalog versions that founded or changed the fleet.
     pub fleets: BTreeMap<Version, Time>,
     /// How far each depot's first report covered it.

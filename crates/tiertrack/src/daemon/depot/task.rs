@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use tiertrack_log::{DiskLog, Lookup, Reader, Scrub};
-use tiertrack_protocol::Charter;
+use tiertrack_protocol::DepotConfig;
 use tiertrack_protocol::depot::{Depot, IntakeError, Receipt};
 use tiertrack_query::{Layout, Log, Reading, Time};
 use tokio::sync::{mpsc, oneshot};
@@ -44,7 +44,7 @@ pub struct DepotTask {
 /// What other threads may know without asking.
 #[derive(Default)]
 struct Shown {
-    charter: ArcSwapOption<Charter>,
+    config: ArcSwapOption<DepotConfig>,
     vocabulary: ArcSwap<Vocabulary>,
     warm: AtomicBool,
     takes_readings: AtomicBool,
@@ -91,7 +91,7 @@ impl DepotTask {
         let mut scrub_pace = tokio::time::interval(SCRUB_STEP);
         scrub_pace.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
-            self.depot.charter().into_iter().for_each(|charter| links.shun(&*charter.revoked));
+            self.depot.config().into_iter().for_each(|config| links.shun(&*config.revoked));
             let warm = self.shown.warm.load(Relaxed);
             tokio::select! {
                 arrival = links.next() => links.apply(self.depot.step(clock::now(), arrival.event())),
@@ -139,10 +139,10 @@ impl DepotTask {
         self.metrics.damaged_files.set(self.depot.log().damaged_files().into());
         self.metrics.connected.set(status.hub.is_some().into());
         self.metrics.confirmed.set(status.confirmed.unwrap_or(0) / 1000);
-        let shown = self.shown.charter.load().as_ref().map(|charter| charter.digest);
-        if let Some(charter) = self.depot.charter().filter(|charter| Some(charter.digest) != shown) {
-            self.shown.vocabulary.store(Vocabulary::new(&charter.layout).into());
-            self.shown.charter.store(Some(charter.clone()));
+        let shown = self.shown.config.load().as_ref().map(|config| config.digest);
+        if let Some(config) = self.depot.config().filter(|config| Some(config.digest) != shown) {
+            self.shown.vocabulary.store(Vocabulary::new(&config.layout).into());
+            self.shown.config.store(Some(config.clone()));
         }
     }
 
@@ -175,8 +175,8 @@ impl DepotTask {
 
 impl Handle {
     /// `None` until the depot has been admitted.
-    pub fn charter(&self) -> Option<Arc<Charter>> {
-        self.shown.charter.load_full()
+    pub fn config(&self) -> Option<Arc<DepotConfig>> {
+        self.shown.config.load_full()
     }
 
     pub fn vocabulary(&self) -> Arc<Vocabulary> {
@@ -184,7 +184,7 @@ impl Handle {
     }
 
     pub fn is_ready(&self) -> bool {
-        self.shown.takes_readings.load(Acquire) && self.charter().is_some()
+        self.shown.takes_readings.load(Acquire) && self.config().is_some()
     }
 
     /// Whether it is ready, and its last attempts to log and to report both worked.

@@ -1,4 +1,4 @@
-//! What it takes to parse a message for this depot. It is made anew from each charter, and shared with the front thread.
+//! What it takes to parse a message for this depot. It is made anew from each config, and shared with the front thread.
 
 use std::collections::HashSet;
 

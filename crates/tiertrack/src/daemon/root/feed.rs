@@ -240,11 +240,12 @@ impl Root {
         most_rows: usize,
         select: impl FnOnce(&State) -> Selection,
     ) -> Result<Arc<Frame>, SelectionError> {
-        let sight = self.group.read(|state| state.0.sight(&select(&state.0), self.time(), &self.leader_clocks()))?;
-        if sight.rows() > most_rows {
+        let snapshot =
+            self.group.read(|state| state.0.read_snapshot(&select(&state.0), self.time(), &self.leader_clocks()))?;
+        if snapshot.rows() > most_rows {
             return Err(SelectionError::TooManyRows(most_rows));
         }
-        let answers = sight.answers();
+        let answers = snapshot.answers();
         let size = size_of_answers(&answers);
         let seen = Seen { frame: self.feed.frames.fetch_add(1, Ordering::Relaxed), answers: pool.keep(answers, size) };
         let (snapshots, events) = Default::default();

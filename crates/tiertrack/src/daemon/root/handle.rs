@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tiertrack_group::{Group, Machine, Unavailable};
-use tiertrack_protocol::inquiry::{Findings, Inquiry, InquiryError};
+use tiertrack_protocol::inquiry::{Inquiry, InquiryError, InquiryResult};
 use tiertrack_protocol::root::{Applied, Change, Command, Forward, LeaderClock, Outcome, State};
 use tiertrack_protocol::{Now, SteadyClock, Voter};
 use tiertrack_query::Time;
@@ -52,7 +52,7 @@ impl Machine for Replicated {
 
 /// What any root may ask of the leader.
 #[derive(Serialize, Deserialize)]
-pub(super) enum Errand {
+pub(super) enum LeaderRequest {
     Commit(Command),
     Forward(Forward),
 }
@@ -173,7 +173,7 @@ impl Root {
     }
 
     pub(super) async fn commit(&self, command: Command) -> Result<Outcome, ApiError> {
-        match self.ask_leader(&Errand::Commit(command)).await? {
+        match self.ask_leader(&LeaderRequest::Commit(command)).await? {
             Outcome::NotFound => Err(ApiError::not_found("there is nothing by that name")),
             Outcome::Refused(problems) => Err(ApiError::bad_request(problems)),
             outcome => Ok(outcome),
@@ -181,7 +181,7 @@ impl Root {
     }
 
     /// Puts a question to the depots.
-    pub async fn inquire(&self, inquiry: Inquiry) -> Result<Findings, ApiError> {
+    pub async fn inquire(&self, inquiry: Inquiry) -> Result<InquiryResult, ApiError> {
         let (asker, findings) = oneshot::channel();
         self.inquirers.send((inquiry, asker)).await.map_err(ApiError::internal)?;
         findings.await.map_err(ApiError::internal)?.map_err(|error| match error {
@@ -191,8 +191,8 @@ impl Root {
         })
     }
 
-    pub(super) async fn ask_leader<T: DeserializeOwned>(&self, errand: &Errand) -> Result<T, ApiError> {
-        let question = postcard::to_stdvec(errand).map_err(ApiError::internal)?;
+    pub(super) async fn ask_leader<T: DeserializeOwned>(&self, request: &LeaderRequest) -> Result<T, ApiError> {
+        let question = postcard::to_stdvec(request).map_err(ApiError::internal)?;
         let answer = self.group.ask(question.into()).await.map_err(unavailable)?;
         postcard::from_bytes(&answer).map_err(ApiError::internal)
     }

@@ -1,6 +1,6 @@
 //! A snapshot of past windows, written out as the client reads it.
 //!
-//! The ledger's pages are packed and shared, so a [`Sight`] of millions of rows is small. Only one part of it at a time
+//! The ledger's pages are packed and shared, so a [`ReadSnapshot`] of millions of rows is small. Only one part of it at a time
 //! is turned into rows and JSON.
 
 use std::io;
@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tiertrack_protocol::answers::Answer;
-use tiertrack_protocol::root::{Position, Selection, Sight};
+use tiertrack_protocol::root::{Position, ReadSnapshot, Selection};
 
 use super::Root;
 use super::feed::refusal;
@@ -30,12 +30,12 @@ struct Progress {
 
 impl Progress {
     /// The next part, and whether it is the last.
-    fn write(&mut self, sight: &Sight) -> (Vec<u8>, bool) {
+    fn write(&mut self, snapshot: &ReadSnapshot) -> (Vec<u8>, bool) {
         let mut json = Vec::new();
         if !std::mem::replace(&mut self.has_begun, true) {
-            begin(&mut json, &sight.sources());
+            begin(&mut json, &snapshot.sources());
         }
-        let answers = sight.next_rows(&mut self.position, ROWS_A_PART);
+        let answers = snapshot.next_rows(&mut self.position, ROWS_A_PART);
         let is_last = answers.is_empty();
         for mut answer in answers {
             let rows = std::mem::take(&mut answer.rows);
@@ -71,17 +71,21 @@ impl Root {
     ) -> Result<impl Stream<Item = io::Result<Bytes>> + Send + use<>, ApiError> {
         let root = self.clone();
         let look = move || {
-            let sight = root.group.read(|state| state.0.sight(&selection, root.time(), &root.leader_clocks()))?;
-            let size = sight.size();
-            Ok(root.feed.past.keep(sight, size))
+            let snapshot =
+                root.group.read(|state| state.0.read_snapshot(&selection, root.time(), &root.leader_clocks()))?;
+            let size = snapshot.size();
+            Ok(root.feed.past.keep(snapshot, size))
         };
-        let sight = self.feed.past.in_turn(look).await.map_err(refusal)?;
-        let parts = stream::try_unfold(Some((self.clone(), sight, Progress::default())), async |reply| {
-            let Some((root, sight, mut progress)) = reply else { return Ok(None) };
+        let snapshot = self.feed.past.in_turn(look).await.map_err(refusal)?;
+        let parts = stream::try_unfold(Some((self.clone(), snapshot, Progress::default())), async |reply| {
+            let Some((root, snapshot, mut progress)) = reply else { return Ok(None) };
             let feed = root.feed.clone();
             let write = move || {
-                let (json, is_last) = progress.write(&*sight.get()?);
-                Ok::<_, Evicted>(Some((root.feed.past.keep_bytes(json), (!is_last).then_some((root, sight, progress)))))
+                let (json, is_last) = progress.write(&*snapshot.get()?);
+                Ok::<_, Evicted>(Some((
+                    root.feed.past.keep_bytes(json),
+                    (!is_last).then_some((root, snapshot, progress)),
+                )))
             };
             feed.past.in_turn(write).await.map_err(io::Error::other)
         });

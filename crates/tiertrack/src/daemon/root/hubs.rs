@@ -11,32 +11,32 @@ use std::time::Duration;
 use futures_util::future::{Fuse, FusedFuture};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use tiertrack_protocol::inquiry::{Findings, Inquiry, InquiryError};
+use tiertrack_protocol::inquiry::{Inquiry, InquiryError, InquiryResult};
 use tiertrack_protocol::root::{Applied, Forward, Receipt, Sessions, State};
-use tiertrack_protocol::timing::ROOT_HEARTBEAT;
+use tiertrack_protocol::timing::ROOT_TO_LEADER_HEARTBEAT;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 use super::Root;
-use super::handle::{Errand, blocking};
-use super::leader::Office;
+use super::handle::{LeaderRequest, blocking};
+use super::leader::SharedStatus;
 use crate::clock;
 use crate::link::{Arrival, Links};
 
 /// Enough to keep the cores busy, and no more: each may be the last piece of a report that is a hundred times its size.
 const CHUNKS_AT_ONCE: usize = 16;
-/// Threads that encode charters and syncs. Two cores are left for reports.
+/// Threads that encode configs and syncs. Two cores are left for reports.
 const MOST_HELPERS: usize = 6;
 /// The leader answers as soon as it has queued what was forwarded, so this is time for the largest batch to get there.
 const FORWARD_PATIENCE: Duration = Duration::from_secs(3);
 
 /// A question for the depots, and who is waiting for the answer.
-pub(super) type Inquirer = (Inquiry, oneshot::Sender<Result<Findings, InquiryError>>);
+pub(super) type Inquirer = (Inquiry, oneshot::Sender<Result<InquiryResult, InquiryError>>);
 
 pub(super) struct Hubs {
     pub root: Root,
     pub links: Links,
-    pub office: Arc<Office>,
+    pub shared_status: Arc<SharedStatus>,
     pub outputs: mpsc::UnboundedReceiver<Applied>,
     pub inquirers: mpsc::Receiver<Inquirer>,
     /// The answers to this root's heartbeats.
@@ -47,13 +47,14 @@ impl Hubs {
     pub async fn run(mut self) {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let helpers = cores.saturating_sub(2).clamp(1, MOST_HELPERS);
-        let mut sessions = Sessions::new(self.office.id.load(Ordering::Relaxed), clock::now()).with_helpers(helpers);
+        let mut sessions =
+            Sessions::new(self.shared_status.id.load(Ordering::Relaxed), clock::now()).with_helpers(helpers);
         let (mut in_flight, mut jobs) = (pin!(Fuse::terminated()), FuturesUnordered::new());
         let mut waiting: BTreeMap<u64, oneshot::Sender<_>> = BTreeMap::new();
         loop {
             self.links.apply(sessions.effects());
-            self.office.id.store(sessions.id(), Ordering::Relaxed);
-            *self.office.traffic.lock() = sessions.traffic();
+            self.shared_status.id.store(sessions.id(), Ordering::Relaxed);
+            *self.shared_status.traffic.lock() = sessions.traffic();
             jobs.extend(std::iter::from_fn(|| sessions.next_job()).map(|job| blocking(|| job.run())));
             if in_flight.is_terminated()
                 && let Some(forward) = sessions.forward(clock::now())
@@ -61,7 +62,7 @@ impl Hubs {
                 in_flight.set(send(self.root.clone(), forward).fuse());
             }
             if !waiting.is_empty() {
-                for (id, findings) in self.read(|state| sessions.findings(clock::now(), state)) {
+                for (id, findings) in self.read(|state| sessions.inquiry_results(clock::now(), state)) {
                     // The asker may have given up.
                     waiting.remove(&id).map(|asker| asker.send(Ok(findings)));
                 }
@@ -113,20 +114,24 @@ impl Hubs {
 }
 
 /// Tells the leader that this root is there, for as long as it runs.
-pub(super) async fn send_heartbeats(root: Root, office: Arc<Office>, receipts: watch::Sender<Option<Receipt>>) {
+pub(super) async fn send_heartbeats(
+    root: Root,
+    shared_status: Arc<SharedStatus>,
+    receipts: watch::Sender<Option<Receipt>>,
+) {
     let mut leaders = root.group.leader();
     loop {
         leaders.mark_unchanged();
-        if let Some(receipt) = send(root.clone(), Forward::heartbeat(office.id.load(Ordering::Relaxed))).await {
+        if let Some(receipt) = send(root.clone(), Forward::heartbeat(shared_status.id.load(Ordering::Relaxed))).await {
             receipts.send_replace(Some(receipt));
         }
         tokio::select! {
-            () = sleep(Duration::from_millis(ROOT_HEARTBEAT as u64)) => {}
+            () = sleep(Duration::from_millis(ROOT_TO_LEADER_HEARTBEAT as u64)) => {}
             Ok(()) = leaders.changed() => {}
         }
     }
 }
 
 async fn send(root: Root, forward: Forward) -> Option<Receipt> {
-    timeout(FORWARD_PATIENCE, root.ask_leader(&Errand::Forward(forward))).await.ok()?.ok()
+    timeout(FORWARD_PATIENCE, root.ask_leader(&LeaderRequest::Forward(forward))).await.ok()?.ok()
 }

@@ -24,7 +24,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Root;
-use super::handle::Errand;
+use super::handle::LeaderRequest;
 use crate::clock;
 use crate::http::hash_token;
 
@@ -41,7 +41,7 @@ const BARRIER_PATIENCE: Duration = Duration::from_secs(1);
 const SHORTEST_TOKEN: usize = 16;
 
 /// What the hubs' port and the leader show to each other, and to the rest of the process.
-pub(super) struct Office {
+pub(super) struct SharedStatus {
     /// Zero, which no sequencer has, while there is none.
     epoch: Mutex<u64>,
     /// Names this root's links to hubs.
@@ -49,9 +49,9 @@ pub(super) struct Office {
     pub traffic: Mutex<Traffic>,
 }
 
-impl Office {
-    pub fn new() -> Office {
-        Office { epoch: Mutex::new(0), id: AtomicU64::new(rand::random()), traffic: Mutex::default() }
+impl SharedStatus {
+    pub fn new() -> SharedStatus {
+        SharedStatus { epoch: Mutex::new(0), id: AtomicU64::new(rand::random()), traffic: Mutex::default() }
     }
 
     /// The leader's clocks, for a read barrier to carry back.
@@ -86,7 +86,7 @@ type Proposal = (Command, Option<oneshot::Sender<Bytes>>);
 pub(super) struct Leadership {
     pub root: Root,
     pub questions: mpsc::Receiver<Question>,
-    pub office: Arc<Office>,
+    pub shared_status: Arc<SharedStatus>,
     pub founding: Option<Founding>,
 }
 
@@ -106,7 +106,7 @@ impl Leadership {
             tracing::info!(term = leader.term, "leading");
             let why = self.lead(&leader).await;
             tracing::warn!("no longer leading: {why}");
-            *self.office.epoch.lock() = 0;
+            *self.shared_status.epoch.lock() = 0;
         }
     }
 
@@ -136,7 +136,7 @@ impl Leadership {
     /// Runs a sequencer until this root is deposed or a proposal fails, and says which.
     async fn lead(&mut self, leader: &Leader) -> String {
         let (root, group) = (self.root.clone(), self.root.group.clone());
-        let (epoch, own) = (rand::random_range(1..=u64::MAX), self.office.id.load(Ordering::Relaxed));
+        let (epoch, own) = (rand::random_range(1..=u64::MAX), self.shared_status.id.load(Ordering::Relaxed));
         let mut sequencer = self
             .root
             .read(move |state| {
@@ -144,7 +144,7 @@ impl Leadership {
                 Sequencer::new(epoch, own, root.now(), state)
             })
             .await;
-        *self.office.epoch.lock() = epoch;
+        *self.shared_status.epoch.lock() = epoch;
 
         let (mut queue, mut changes) = (VecDeque::<Proposal>::new(), VecDeque::<Proposal>::new());
         let commit = async |batch: Vec<Proposal>| {
@@ -205,15 +205,15 @@ impl Leadership {
         changes: &mut VecDeque<Proposal>,
     ) {
         match postcard::from_bytes(&question.body) {
-            Ok(Errand::Forward(forward)) => {
+            Ok(LeaderRequest::Forward(forward)) => {
                 let (commands, receipt) = sequencer.take(self.root.now(), forward);
                 queue.extend(commands.into_iter().map(|command| (command, None)));
                 reply(question.reply, &receipt);
             }
-            Ok(Errand::Commit(command @ Command::Admin { .. })) if changes.len() < MOST_CHANGES => {
+            Ok(LeaderRequest::Commit(command @ Command::Admin { .. })) if changes.len() < MOST_CHANGES => {
                 changes.push_back((command, Some(question.reply)));
             }
-            Ok(Errand::Commit(command @ Command::Alarms(_))) => queue.push_back((command, Some(question.reply))),
+            Ok(LeaderRequest::Commit(command @ Command::Alarms(_))) => queue.push_back((command, Some(question.reply))),
             _ => {}
         }
     }

@@ -10,12 +10,12 @@ use prometheus_client::registry::Registry;
 use tiertrack_protocol::answers::{Answers, Row, Source, Status};
 
 use super::Root;
-use super::leader::Office;
+use super::leader::SharedStatus;
 
 type Labels = Vec<(String, String)>;
 
 /// Adds the figures that anyone may see.
-pub(super) fn register(registry: &mut Registry, root: Root, office: Arc<Office>) {
+pub(super) fn register(registry: &mut Registry, root: Root, shared_status: Arc<SharedStatus>) {
     registry.register_collector(Box::new(Figures(move |out: &mut DescriptorEncoder| {
         let status = root.group.status();
         let voters = status.members.iter().filter(|member| member.voter).count();
@@ -29,7 +29,7 @@ pub(super) fn register(registry: &mut Registry, root: Root, office: Arc<Office>)
         ] {
             gauge(out, name, help, [(Labels::new(), value as f64)])?;
         }
-        let traffic = *office.traffic.lock();
+        let traffic = *shared_status.traffic.lock();
         let help = "Payload to and from the hubs that have links to this root";
         let mut family = out.encode_descriptor("link_bytes", help, None, MetricType::Counter)?;
         for (kind, bytes) in [("report", traffic.report), ("rebalance", traffic.rebalance), ("other", traffic.other)] {

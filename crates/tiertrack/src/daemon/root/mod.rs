@@ -41,7 +41,7 @@ use tokio::task::JoinSet;
 
 pub use self::handle::{Root, Sure};
 use self::hubs::Hubs;
-use self::leader::{Founding, Leadership, Office};
+use self::leader::{Founding, Leadership, SharedStatus};
 use self::peers::Peers;
 use crate::http::{self, Server};
 use crate::link::{Links, Listener, Remote};
@@ -149,9 +149,9 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
     };
     let server = Server::bind(&args.node.http)?;
 
-    let (peers, office) = (Arc::new(Peers::new(dialer.clone())), Arc::new(Office::new()));
+    let (peers, shared_status) = (Arc::new(Peers::new(dialer.clone())), Arc::new(SharedStatus::new()));
     let clock = Arc::new(parking_lot::Mutex::new(SteadyClock::new(crate::clock::now())));
-    let (stamper, wall) = (office.clone(), clock.clone());
+    let (stamper, wall) = (shared_status.clone(), clock.clone());
     let (group, questions, member) = Group::new(Config {
         name: args.node.name.clone(),
         peers: others,
@@ -174,14 +174,14 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
     let mut registry = http::node_registry();
     links.register(&mut registry);
     peers.register(&mut registry);
-    metrics::register(&mut registry, root.clone(), office.clone());
+    metrics::register(&mut registry, root.clone(), shared_status.clone());
     let mut member = consensus.spawn(member);
     // None of these ends unless it panics, and a root without one of them would look well while failing at its job.
     let mut duties = JoinSet::new();
     duties.spawn_on(peers.serve(peer_port, root.clone()), consensus.handle());
-    duties.spawn_on(hubs::send_heartbeats(root.clone(), office.clone(), receive), consensus.handle());
-    let leadership =
-        consensus.spawn(Leadership { root: root.clone(), questions, office: office.clone(), founding }.run());
+    duties.spawn_on(hubs::send_heartbeats(root.clone(), shared_status.clone(), receive), consensus.handle());
+    let leadership = consensus
+        .spawn(Leadership { root: root.clone(), questions, shared_status: shared_status.clone(), founding }.run());
     duties.spawn(server.serve(api::router(root.clone(), registry).merge(page::router())));
     duties.spawn(root.clone().log_trouble());
     duties.spawn(trends::sample(root.clone()));
@@ -191,7 +191,7 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
     }
 
     tokio::select! {
-        () = Hubs { root, links, office, outputs, inquirers, receipts }.run() => {}
+        () = Hubs { root, links, shared_status, outputs, inquirers, receipts }.run() => {}
         outcome = leadership => return outcome.map_err(|panic| tiertrack_group::Error::Restart(panic.to_string()))?,
         outcome = &mut member => return Ok(outcome??),
         Some(Err(panic)) = duties.join_next() => bail!(tiertrack_group::Error::Restart(panic.to_string())),

@@ -109,16 +109,17 @@ pub(super) async fn sample(root: Root) {
         if step == sampled || root.be_sure().await.is_err() {
             continue;
         }
-        let sight = root.read(move |state| {
+        let snapshot = root.read(move |state| {
             let mut room = MOST_ROWS;
             let short = state.catalog().queries.values().filter(|query| query.rule.every <= Some(LONGEST_WINDOW));
             let fitting = short.filter(|query| room.checked_sub(query.groups.len()).map(|left| room = left).is_some());
             let queries = Some(fitting.map(|query| query.name.clone()).collect());
-            state.sight(&Selection { queries, ..Selection::default() }, reader.time(), &reader.leader_clocks())
+            state.read_snapshot(&Selection { queries, ..Selection::default() }, reader.time(), &reader.leader_clocks())
         });
-        if let Ok(sight) = sight.await {
+        if let Ok(snapshot) = snapshot.await {
             let root = root.clone();
-            blocking(move || root.trends.add(&sight.next_rows(&mut Default::default(), usize::MAX), root.time())).await;
+            blocking(move || root.trends.add(&snapshot.next_rows(&mut Default::default(), usize::MAX), root.time()))
+                .await;
         }
         sampled = step;
     }

@@ -10,59 +10,62 @@ use tiertrack_query::{Cell, Key, Query, QueryId, Ranked, Ranking, Span, Time};
 
 use super::{View, numbers};
 use crate::answers::{Answer, Row};
-use crate::root::index::labels;
-use crate::root::rows::{Coverage, merge_parts};
-use crate::root::sight::Sheet;
+use crate::root::read::snapshot::QueryView;
+use crate::root::state::derived::index::labels;
+use crate::root::state::rows::{Coverage, merge_parts};
 
 impl View<'_> {
     /// The rows of some of a sheet's windows. A sliding query needs them all.
-    pub(super) fn answer(&self, sheet: &Sheet, part: Range<usize>) -> Answer {
-        let (id, query) = (sheet.query, &self.sight.catalog.queries[&sheet.query]);
+    pub(super) fn answer(&self, query_view: &QueryView, part: Range<usize>) -> Answer {
+        let (id, query) = (query_view.query, &self.snapshot.catalog.queries[&query_view.query]);
         let rows = match (query.ranking, query.over.zip(query.rule.every)) {
-            (Some(ranking), _) => self.ranked_rows(sheet, query, ranking),
+            (Some(ranking), _) => self.ranked_rows(query_view, query, ranking),
             (None, Some((over, every))) => {
-                self.sliding_rows(sheet, query, self.sight.time.div_euclid(every) * every + every - over)
+                self.sliding_rows(query_view, query, self.snapshot.time.div_euclid(every) * every + every - over)
             }
-            (None, None) => self.plain_rows(sheet, query, part),
+            (None, None) => self.plain_rows(query_view, query, part),
         };
         Answer { query: query.name.clone(), id, since: query.since, ranked: query.ranking.is_some(), rows }
     }
 
-    fn plain_rows(&self, sheet: &Sheet, query: &Query, part: Range<usize>) -> Vec<Row> {
-        let (groups, size) = (&self.sight.index.groups[&sheet.query], query.cells_per_group());
-        let mut spans = self.gather(sheet, part.clone(), part.len(), |window| window);
+    fn plain_rows(&self, query_view: &QueryView, query: &Query, part: Range<usize>) -> Vec<Row> {
+        let (groups, size) = (&self.snapshot.index.groups[&query_view.query], query.cells_per_group());
+        let mut spans = self.gather(query_view, part.clone(), part.len(), |window| window);
         let row = |(at, cells): (usize, &mut [Option<Span>])| {
-            let (window, first) = (sheet.windows[part.start + at * size / groups.len()], at * size % groups.len());
-            let key = key(sheet.query, first, window);
+            let (window, first) = (query_view.windows[part.start + at * size / groups.len()], at * size % groups.len());
+            let key = key(query_view.query, first, window);
             let held = self.recall(key, cells);
             self.row(query, &groups[first], key, cells, held)
         };
         spans.chunks_mut(size).enumerate().map(row).collect()
     }
 
-    fn sliding_rows(&self, sheet: &Sheet, query: &Query, start: Time) -> Vec<Row> {
-        let (groups, size) = (&self.sight.index.groups[&sheet.query], query.cells_per_group());
-        let mut spans = self.gather(sheet, 0..sheet.windows.len(), 1, |_| 0);
+    fn sliding_rows(&self, query_view: &QueryView, query: &Query, start: Time) -> Vec<Row> {
+        let (groups, size) = (&self.snapshot.index.groups[&query_view.query], query.cells_per_group());
+        let mut spans = self.gather(query_view, 0..query_view.windows.len(), 1, |_| 0);
         let row = |(group, cells): (usize, &mut [Option<Span>])| {
             // Panes are held only for good, from the query's first to the last that had anything in it. So the row is held
             // if its oldest pane is, and the panes that were not held with that one were empty then.
             let first = group * size;
-            let held = self.recall(key(sheet.query, first, Some(start).max(query.since)), cells);
+            let held = self.recall(key(query_view.query, first, Some(start).max(query.since)), cells);
             for (cell, span) in (first..).zip(cells.iter_mut()).filter(|_| held.is_some()) {
-                let panes = sheet.windows.iter().filter_map(|&pane| self.sight.holds.get(key(sheet.query, cell, pane)));
+                let panes = query_view
+                    .windows
+                    .iter()
+                    .filter_map(|&pane| self.snapshot.holds.get(key(query_view.query, cell, pane)));
                 let alike = panes.filter(|(_, then)| held.is_some_and(|held| std::ptr::eq(held, &***then)));
                 *span = alike.fold(None, |whole, (pane, _)| merge_parts(query.rule.fold, whole, pane));
             }
-            self.row(query, &groups[first], key(sheet.query, first, Some(start)), cells, held)
+            self.row(query, &groups[first], key(query_view.query, first, Some(start)), cells, held)
         };
         spans.chunks_mut(size).enumerate().map(row).collect()
     }
 
-    fn ranked_rows(&self, sheet: &Sheet, query: &Query, ranking: Ranking) -> Vec<Row> {
-        let (groups, size) = (&self.sight.index.groups[&sheet.query], query.cells_per_group());
-        let (mut spans, first) = (self.gather(sheet, 0..1, 1, |_| 0), key(sheet.query, 0, None));
+    fn ranked_rows(&self, query_view: &QueryView, query: &Query, ranking: Ranking) -> Vec<Row> {
+        let (groups, size) = (&self.snapshot.index.groups[&query_view.query], query.cells_per_group());
+        let (mut spans, first) = (self.gather(query_view, 0..1, 1, |_| 0), key(query_view.query, 0, None));
         let held = self.recall(first, &mut spans);
-        let common = self.row(query, &self.sight.index.rankings[&sheet.query], first, &[None], held);
+        let common = self.row(query, &self.snapshot.index.rankings[&query_view.query], first, &[None], held);
 
         let candidates = (0..).zip(spans.chunks(size)).filter_map(|(number, cells)| {
             // A count or sum over retired sensors is zero rather than null, and must not take a place for ever.
@@ -79,20 +82,20 @@ impl View<'_> {
     /// Every cell's span, for each of `slots` in turn. `slot_of` says where each window of `part` is merged.
     fn gather(
         &self,
-        sheet: &Sheet,
+        query_view: &QueryView,
         part: Range<usize>,
         slots: usize,
         slot_of: impl Fn(usize) -> usize,
     ) -> Vec<Option<Span>> {
-        let (windows, pages) = (&sheet.windows[part.clone()], &sheet.pages[part]);
-        let fold = self.sight.catalog.queries[&sheet.query].rule.fold;
-        let cells = self.sight.index.groups[&sheet.query].len();
+        let (windows, pages) = (&query_view.windows[part.clone()], &query_view.pages[part]);
+        let fold = self.snapshot.catalog.queries[&query_view.query].rule.fold;
+        let cells = self.snapshot.index.groups[&query_view.query].len();
         let mut spans = vec![None; slots * cells];
         let mut add = |window: usize, cell: u32, span| {
             let whole = &mut spans[slot_of(window) * cells + cell as usize];
             *whole = merge_parts(fold, *whole, Some(span));
         };
-        for &(key, span) in &sheet.open {
+        for &(key, span) in &query_view.open {
             windows.binary_search(&key.window).into_iter().for_each(|window| add(window, key.id.group, span));
         }
         for (window, page) in pages.iter().enumerate().filter_map(|(window, page)| Some((window, page.as_ref()?))) {
@@ -103,9 +106,9 @@ impl View<'_> {
 
     /// If the cells from `first` on are held, puts them back as they were, and returns the coverage of that moment.
     fn recall(&self, first: Key<Cell>, cells: &mut [Option<Span>]) -> Option<&Coverage> {
-        let (_, coverage) = self.sight.holds.get(first)?;
+        let (_, coverage) = self.snapshot.holds.get(first)?;
         for (cell, span) in (first.id.group as usize..).zip(cells) {
-            *span = self.sight.holds.get(key(first.id.query, cell, first.window)).and_then(|(span, _)| span);
+            *span = self.snapshot.holds.get(key(first.id.query, cell, first.window)).and_then(|(span, _)| span);
         }
         Some(coverage)
     }

@@ -11,9 +11,9 @@ use tiertrack_query::{Cell, Key, QueryId, Span};
 
 /// For each row, how many parts have each low and high. There are no more entries than parts.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Peaks(HashMap<Key<Cell>, HashMap<(i128, i128), u32>>);
+pub(crate) struct Extremes(HashMap<Key<Cell>, HashMap<(i128, i128), u32>>);
 
-impl Peaks {
+impl Extremes {
     /// `old` is a part that this has been told of.
     pub fn part_moved(&mut self, key: Key<Cell>, old: Option<Span>, new: Option<Span>) {
         let parts = self.0.entry(key).or_default();

@@ -6,24 +6,24 @@ use std::sync::Arc;
 use rayon::prelude::*;
 use tiertrack_query::{Allowance, Catalog, Cell, DepotId, HubId, Layout, MeasureNo, Query, QueryId, Rule, Version};
 
-use super::TokenEntry;
-use crate::{Charter, Role, Tuning};
+use crate::root::TokenEntry;
+use crate::{DepotConfig, Role, Tuning};
 
 /// Raw volume, per sensor and second.
-pub(super) const RAW_BYTES: u64 = 16;
+pub(crate) const RAW_BYTES: u64 = 16;
 /// A small fleet is allowed what it would be with this many sensors a hub.
 const LEAST_SENSORS_A_HUB: u64 = 1500;
 
 /// Enough work to be worth another thread.
-pub(super) const DEPOTS_AT_ONCE: usize = 200;
+pub(crate) const DEPOTS_AT_ONCE: usize = 200;
 /// A few regions. Up to this many, asking each depot costs less than keeping count. Most of a small fleet counts as many
 /// too, so that small networks and the simulation take both ways.
 const MANY_DEPOTS: usize = 200;
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct Index {
+pub(crate) struct Index {
     /// By depot id.
-    pub charters: Vec<Arc<Charter>>,
+    pub configs: Vec<Arc<DepotConfig>>,
     /// Their layouts' versions, side by side, since every answer needs them all.
     pub versions: Vec<Version>,
     pub depots: HashMap<String, DepotId>,
@@ -43,15 +43,15 @@ pub(super) struct Index {
 
 /// What it takes to merge a query's parts, and to judge the result.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Terms {
+pub(crate) struct Terms {
     pub rule: Rule,
     pub allowance: Allowance,
-    /// It is a maximum or minimum whose parts are counted in [`super::peaks`]: one over windows, or over many depots.
-    pub has_peaks: bool,
+    /// It is a maximum or minimum whose parts are counted in [`super::extremes`]: one over windows, or over many depots.
+    pub has_extremes: bool,
 }
 
 #[derive(Clone, Debug)]
-pub(super) struct Group {
+pub(crate) struct Group {
     /// Shared by all queries that have this group. Empty in a ranking, which shows few of its groups and may have a million.
     pub labels: Arc<BTreeMap<String, String>>,
     /// An index into [`Index::sets`].
@@ -63,7 +63,7 @@ pub(super) struct Group {
 
 /// The catalog versions that added a group's first sensor, and retired its last. That is `Version::MAX` while any works.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct SensorVersions {
+pub(crate) struct SensorVersions {
     pub added: Version,
     pub retired: Version,
 }
@@ -134,12 +134,12 @@ impl Index {
         let terms = |id: QueryId, &Query { rule, allowance, .. }: &Query| {
             let groups: &Vec<Group> = &groups[&id];
             let is_wide = groups.iter().any(|group| sets[group.set].len() > MANY_DEPOTS.min(layouts.len() / 2));
-            let has_peaks = rule.fold.is_extreme() && (rule.every.is_some() || is_wide);
-            (Terms { rule, allowance, has_peaks }, groups.len() as u32)
+            let has_extremes = rule.fold.is_extreme() && (rule.every.is_some() || is_wide);
+            (Terms { rule, allowance, has_extremes }, groups.len() as u32)
         };
         let mut index = Index {
             terms: catalog.queries.iter().map(|(&id, query)| (id, terms(id, query))).collect(),
-            charters: Vec::new(),
+            configs: Vec::new(),
             versions: layouts.iter().map(|layout| layout.version).collect(),
             depots: catalog.depots.iter().map(|depot| depot.name.clone()).zip(0..).collect(),
             hubs: catalog.hubs.iter().map(|hub| hub.name.clone()).zip(0..).collect(),
@@ -149,11 +149,11 @@ impl Index {
             rankings,
             sets,
         };
-        index.issue_charters(catalog, layouts, tokens, revoked);
+        index.issue_configs(catalog, layouts, tokens, revoked);
         index
     }
 
-    pub fn issue_charters(
+    pub fn issue_configs(
         &mut self,
         catalog: &Catalog,
         layouts: Vec<Arc<Layout>>,
@@ -168,8 +168,9 @@ impl Index {
             }
         }
         let revoked: Arc<[u64]> = revoked.iter().copied().collect();
-        let charter = |(layout, own)| Arc::new(Charter::new(layout, [common.clone(), own].concat(), revoked.clone()));
-        self.charters = layouts.into_par_iter().zip(own).with_min_len(DEPOTS_AT_ONCE).map(charter).collect();
+        let config =
+            |(layout, own)| Arc::new(DepotConfig::new(layout, [common.clone(), own].concat(), revoked.clone()));
+        self.configs = layouts.into_par_iter().zip(own).with_min_len(DEPOTS_AT_ONCE).map(config).collect();
     }
 
     /// Bytes a second for all hubs together.
@@ -178,11 +179,11 @@ impl Index {
     }
 
     pub fn layouts(&self) -> Vec<Arc<Layout>> {
-        self.charters.iter().map(|charter| charter.layout.clone()).collect()
+        self.configs.iter().map(|config| config.layout.clone()).collect()
     }
 
     pub fn layout(&self, depot: DepotId) -> &Arc<Layout> {
-        &self.charters[depot as usize].layout
+        &self.configs[depot as usize].layout
     }
 
     /// `None` if there is no such cell.
@@ -210,7 +211,7 @@ impl Index {
     }
 }
 
-pub(super) fn labels(query: &Query, group: usize) -> Arc<BTreeMap<String, String>> {
+pub(crate) fn labels(query: &Query, group: usize) -> Arc<BTreeMap<String, String>> {
     Arc::new(query.group(group).map(|(column, label)| (column.clone(), label.clone())).collect())
 }
 

@@ -12,7 +12,7 @@ type Windows = SmallVec<[(Option<Time>, Span); 1]>;
 
 /// By query, and then by group. An additive key that adds up to exactly zero is left out.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Totals(HashMap<QueryId, Vec<Windows>>);
+pub(crate) struct Totals(HashMap<QueryId, Vec<Windows>>);
 
 impl Totals {
     pub fn get(&self, key: Key<Cell>) -> Option<Span> {

@@ -1,4 +1,4 @@
-//! Who may do what. Tokens are checked against the last charter, on the API's own thread and before the body is read,
+//! Who may do what. Tokens are checked against the last config, on the API's own thread and before the body is read,
 //! so a stranger never costs the depot's task anything.
 
 use axum::extract::FromRequestParts;
@@ -34,12 +34,12 @@ impl FromRequestParts<Api> for MayRead {
     }
 }
 
-/// A charter lists only the tokens that are good at its depot.
+/// A config lists only the tokens that are good at its depot.
 async fn role(parts: &mut Parts, api: &Api) -> Result<Role, ApiError> {
-    let charter = api.task.charter().ok_or(IntakeError::NotAdmitted)?;
-    if charter.is_retired() {
+    let config = api.task.config().ok_or(IntakeError::NotAdmitted)?;
+    if config.is_retired() {
         return Err(IntakeError::Retired.into());
     }
     let bearer = Bearer::from_request_parts(parts, api).await?;
-    charter.authorize(&hash_token(&bearer.0)).cloned().ok_or_else(ApiError::unauthorized)
+    config.authorize(&hash_token(&bearer.0)).cloned().ok_or_else(ApiError::unauthorized)
 }

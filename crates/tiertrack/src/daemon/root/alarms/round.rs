@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use tiertrack_protocol::root::{
-    AlarmRecord, Breach, Selection, SelectionError, Sight, State, Subject, Trouble, Verdicts, WindowRun, kept_for,
+    AlarmRecord, Breach, ReadSnapshot, Selection, SelectionError, State, Subject, Trouble, Verdicts, WindowRun,
+    kept_for,
 };
 use tiertrack_query::{Millis, QueryId, Rule};
 
@@ -32,7 +33,7 @@ pub fn judge(root: &Root, judge: &mut Judge) -> Result<Verdicts, SelectionError>
         (nodes, state.status(), copied, state.alarm_record(), queries, state.unjudged_windows())
     });
     let mut signs =
-        Signs::read(&nodes?.sight.sources(), &status.hubs).with_copies(copied).with_roots(root.group.troubles());
+        Signs::read(&nodes?.snapshot.sources(), &status.hubs).with_copies(copied).with_roots(root.group.troubles());
     signs.of.insert(Trouble::Undelivered(root.name.to_string()), root.alarm_health.delivery_sign(signs.time));
     let mut breaches = read_current(root, &record, &queries, &mut signs)?;
 
@@ -112,7 +113,7 @@ fn read_overdue(
             Some(look(root, &state.0, &[run.query], windows))
         });
         let Some(page) = page.transpose()? else { continue };
-        rows += page.sight.rows() + page.sight.catalog().depots.len();
+        rows += page.snapshot.rows() + page.snapshot.catalog().depots.len();
         page.for_each(|table| breaches.extend(table.read_overdue(record)));
         if breaches.len() > MOST_VERDICTS {
             breaches.truncate(MOST_VERDICTS);
@@ -128,23 +129,23 @@ fn read_overdue(
 
 /// Some queries' rows at one moment, with their limits.
 struct Page {
-    sight: Sight,
+    snapshot: ReadSnapshot,
 }
 
 /// Leaves out the queries that are gone.
 fn look(root: &Root, state: &State, ids: &[QueryId], windows: Selection) -> Result<Page, SelectionError> {
     let names = ids.iter().filter_map(|id| Some(state.catalog().queries.get(id)?.name.clone()));
     let selection = Selection { queries: Some(names.collect()), ..windows };
-    Ok(Page { sight: state.sight(&selection, root.time(), &root.leader_clocks())? })
+    Ok(Page { snapshot: state.read_snapshot(&selection, root.time(), &root.leader_clocks())? })
 }
 
 impl Page {
     fn for_each(&self, mut read: impl FnMut(Table)) {
-        for answer in &self.sight.next_rows(&mut Default::default(), usize::MAX) {
-            let query = &self.sight.catalog().queries[&answer.id];
+        for answer in &self.snapshot.next_rows(&mut Default::default(), usize::MAX) {
+            let query = &self.snapshot.catalog().queries[&answer.id];
             if let Some(alarm) = query.alarm {
                 let rule = Rule { fold: query.row_fold(), every: query.tumbles_every(), ..query.rule };
-                read(Table { answer, alarm, rule, lifetimes: self.sight.lifetimes(answer.id) });
+                read(Table { answer, alarm, rule, lifetimes: self.snapshot.lifetimes(answer.id) });
             }
         }
     }

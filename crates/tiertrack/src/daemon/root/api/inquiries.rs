@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::{Query, State};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
-use tiertrack_protocol::inquiry::{Findings, History, Inquiry, Units};
+use tiertrack_protocol::inquiry::{History, Inquiry, InquiryResult, Units};
 use utoipa::IntoParams;
 
 use super::{Refusal, Viewer, parse};
@@ -67,9 +67,9 @@ pub(super) async fn history(
     root.inquire(Inquiry::History { sensor, from, to, points: points.unwrap_or(200) }).await.map(respond)
 }
 
-fn respond(findings: Findings) -> Response {
+fn respond(findings: InquiryResult) -> Response {
     match findings {
-        Findings::Units(units) => Json(units).into_response(),
-        Findings::History(history) => Json(history).into_response(),
+        InquiryResult::Units(units) => Json(units).into_response(),
+        InquiryResult::History(history) => Json(history).into_response(),
     }
 }

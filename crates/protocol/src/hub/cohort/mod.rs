@@ -1,0 +1,5 @@
+//! The depots that this hub speaks for: what it holds of each, how they join, and what it reports of them.
+
+pub mod adoption;
+pub mod member;
+pub mod report;

@@ -1,0 +1,5 @@
+//! One root's connections to hubs. None of this is replicated, and it only reads the state.
+
+pub mod encode_queue;
+mod inquiries;
+pub mod sessions;

@@ -1,0 +1,4 @@
+//! Reading the state for operators: a cheap copy is taken while commands wait, and answers are made from the copy.
+
+pub mod answers;
+pub mod snapshot;

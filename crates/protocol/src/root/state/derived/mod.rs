@@ -1,0 +1,5 @@
+//! Lookups and sums that follow from the rest of the state. They are rebuilt after a restore, and never saved.
+
+pub mod extremes;
+pub mod index;
+pub mod totals;

@@ -1,0 +1,257 @@
+//! The replicated state. Every root applies the same commands to its own copy, and so holds the same state.
+//!
+//! | Subject | Modules |
+//! |---|---|
+//! | Whether answers are right | `admin`, `cohort`, `report`, `handover`, `ownership`, `ledger`, `rows` |
+//! | Whether they are on time | `hubs`, `placement`, `allowance`, `review_queue`, `budget`, `meter` |
+//! | Alarms, and which windows they have judged | `alarms`, `backlog`, `timeline` |
+//! | What is worked out from the rest, and not saved | `derived`, `digest` |
+
+pub(super) mod admin;
+pub(super) mod alarms;
+mod allowance;
+pub(super) mod backlog;
+mod budget;
+pub(super) mod cohort;
+pub(super) mod derived;
+mod digest;
+mod handover;
+mod hubs;
+pub(super) mod ledger;
+mod meter;
+mod ownership;
+mod placement;
+mod report;
+mod review_queue;
+pub(super) mod rows;
+pub(super) mod timeline;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use serde::{Deserialize, Serialize};
+use tiertrack_query::{Catalog, Cell, DepotId, Millis, Time};
+
+use self::admin::TokenEntry;
+use self::alarms::AlarmRecord;
+use self::backlog::Backlog;
+use self::budget::Budget;
+use self::cohort::{Cohort, Depot};
+use self::derived::extremes::Extremes;
+use self::derived::index::Index;
+use self::derived::totals::Totals;
+use self::hubs::{HubRecord, Roots};
+use self::ledger::Ledger;
+use self::meter::Meter;
+use self::placement::Placement;
+use self::review_queue::ReviewQueue;
+use self::rows::{Coverage, Edit, Holds};
+use self::timeline::Timeline;
+use super::{Applied, Command, LeaderClock, Outcome, RootId};
+use crate::answers::AuditEntry;
+use crate::message::CohortId;
+use crate::rebalance::RebalanceBudget;
+use crate::shared::Shared;
+use crate::{Cursor, Horizon, Tuning};
+
+/// The rhythm of [`Command::Tick`], which is the only time that [`State`] measures.
+pub const TICK: Millis = 500;
+/// A change to [`Command`], or to what applying one does, must raise the versions of the group's log and wire as well.
+const SNAPSHOT_VERSION: u8 = 8;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct State {
+    /// Counts the commands applied.
+    pub(super) version: u64,
+    ticks: u64,
+    /// The time that leaders have measured between their ticks. It stands still while there is no leader.
+    now: Millis,
+    pub(super) leader: Leader,
+    is_behind: bool,
+    pub(super) founded_at: Option<Time>,
+    /// The leader's time at the last tick.
+    ticked_at: Option<Time>,
+    restore_id: u64,
+    horizon: Horizon,
+    pub(super) tuning: Tuning,
+    pub(super) catalog: Shared<Catalog>,
+    tokens: BTreeMap<String, TokenEntry>,
+    revoked: BTreeSet<u64>,
+    audit: VecDeque<AuditEntry>,
+
+    /// By depot id, and by hub id.
+    pub(super) depots: Vec<Depot>,
+    pub(super) hubs: Vec<HubRecord>,
+    pub(super) cohorts: BTreeMap<CohortId, Cohort>,
+    /// The source of cohort ids and generations.
+    serial: u64,
+    /// Depots that lost their disks or left the fleet, waiting for their old values to stand apart.
+    departing: BTreeSet<DepotId>,
+    /// Cells whose grants have not reached their targets.
+    unsettled: BTreeSet<Cell>,
+    rebalance_budget: RebalanceBudget,
+    review_queue: ReviewQueue,
+    pub(super) ledger: Ledger,
+    pub(super) holds: Holds,
+    meter: Meter,
+    roots: Roots,
+    budget: Budget,
+    placement: Placement,
+    alarms: Shared<AlarmRecord>,
+    backlog: Backlog,
+    pub(super) timeline: Shared<Timeline>,
+
+    /// Derived from the rest.
+    #[serde(skip)]
+    pub(super) index: Shared<Index>,
+    #[serde(skip)]
+    pub(super) totals: Totals,
+    #[serde(skip)]
+    extremes: Extremes,
+    /// Empty between commands.
+    #[serde(skip)]
+    edit: Edit,
+    #[serde(skip)]
+    applied: Applied,
+}
+
+/// The leader, as of its last tick.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Leader {
+    clock: LeaderClock,
+    pub(super) root: RootId,
+    /// How many there have been.
+    pub(super) count: u64,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum SnapshotError {
+    #[error("the snapshot has format {0} and this release reads {SNAPSHOT_VERSION}; run the release that wrote it")]
+    Version(u8),
+    #[error("the snapshot is damaged: {0}")]
+    Damaged(#[from] postcard::Error),
+}
+
+impl State {
+    pub fn apply(&mut self, command: Command) -> Applied {
+        self.version += 1;
+        match command {
+            Command::Found { catalog, tuning, admin, time } => self.found(*catalog, tuning, admin, time),
+            _ if !self.is_founded() => self.applied.outcome = Outcome::NotFound,
+            Command::Admin { who, time, change } => self.applied.outcome = self.administer(who, time, change),
+            Command::Alarms(verdicts) => self.take_verdicts(verdicts),
+            Command::Resync => self.resync(),
+            Command::Tick { clock, root, time, is_behind } => self.tick(clock, root, time, is_behind),
+            Command::Link { root, clock, event } => self.hear(root, clock, event),
+            Command::RootLost(root) => self.lose_root(root),
+        }
+        self.applied.version = self.version;
+        self.publish();
+        std::mem::take(&mut self.applied)
+    }
+
+    pub fn snapshot(&self) -> Vec<u8> {
+        postcard::to_extend(self, vec![SNAPSHOT_VERSION]).expect("the state can be serialised")
+    }
+
+    /// Makes the [`State::snapshot`] of this moment, later.
+    pub fn capture(&self) -> impl FnOnce() -> Vec<u8> + Send + Sync + use<> {
+        let copy = self.saved();
+        move || copy.snapshot()
+    }
+
+    /// A copy of what is saved. Commands wait for it, but most of it is shared. Only `Copy` fields can come from `..*self`,
+    /// so one that is added and not listed here does not compile.
+    fn saved(&self) -> State {
+        State {
+            catalog: self.catalog.clone(),
+            tokens: self.tokens.clone(),
+            revoked: self.revoked.clone(),
+            audit: self.audit.clone(),
+            depots: self.depots.clone(),
+            hubs: self.hubs.clone(),
+            cohorts: self.cohorts.clone(),
+            departing: self.departing.clone(),
+            unsettled: self.unsettled.clone(),
+            review_queue: self.review_queue.clone(),
+            ledger: self.ledger.clone(),
+            holds: self.holds.clone(),
+            meter: self.meter.clone(),
+            roots: self.roots.clone(),
+            budget: self.budget.clone(),
+            placement: self.placement.clone(),
+            alarms: self.alarms.clone(),
+            backlog: self.backlog.clone(),
+            timeline: self.timeline.clone(),
+            index: Shared::default(),
+            totals: Totals::default(),
+            extremes: Extremes::default(),
+            edit: Edit::default(),
+            applied: Applied::default(),
+            ..*self
+        }
+    }
+
+    pub fn restore(snapshot: &[u8]) -> Result<State, SnapshotError> {
+        let (format, rest) = postcard::take_from_bytes::<u8>(snapshot)?;
+        if format != SNAPSHOT_VERSION {
+            return Err(SnapshotError::Version(format));
+        }
+        let mut state: State = postcard::from_bytes(rest)?;
+        state.index = Index::new(&state.catalog, &state.tokens, &state.revoked).into();
+        state.recount();
+        Ok(state)
+    }
+
+    /// Marks a state from a backup as having parted from the history that followed it. `restore_id` is random.
+    pub fn branch(&mut self, restore_id: u64) {
+        self.restore_id = restore_id;
+    }
+
+    pub fn is_founded(&self) -> bool {
+        self.founded_at.is_some()
+    }
+
+    /// The last time at which the network is known to have run, for a root to check its clock against.
+    pub fn recorded_time(&self) -> Option<Time> {
+        self.ticked_at.or(self.founded_at).filter(|&time| time >= crate::YEAR_2000)
+    }
+
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    pub fn tuning(&self) -> Tuning {
+        self.tuning
+    }
+
+    pub fn cursor(&self, depot: DepotId) -> Cursor {
+        self.depots[depot as usize].reported.cursor
+    }
+
+    fn tick(&mut self, clock: LeaderClock, root: RootId, time: Time, is_behind: bool) {
+        let is_new = clock.epoch != self.leader.clock.epoch;
+        let elapsed = if is_new { 0 } else { clock.mono - self.leader.clock.mono };
+        self.leader = Leader { clock, root, count: self.leader.count + u64::from(is_new) };
+        (self.ticks, self.now, self.is_behind) = (self.ticks + 1, self.now + elapsed, is_behind);
+        self.applied.ticked = Some(clock);
+        self.ticked_at = Some(time);
+        self.horizon.advance(elapsed.max(TICK), time);
+        self.meter.tick(self.ticks);
+        self.tend_hubs(elapsed);
+        self.release_departing();
+        self.review_allowances();
+        self.backlog.sweep(time, self.version);
+        if self.ticks.is_multiple_of(120) {
+            self.tidy_ledger(time);
+            self.tidy_alarms();
+        }
+    }
+
+    fn coverage(&self) -> Coverage {
+        self.depots.iter().map(|depot| (depot.reported.cursor.time, depot.reported.cursor.version)).collect()
+    }
+}
