@@ -3,39 +3,37 @@
 //! Freshness is proved with monotonic clocks alone ([`PeerClock`]). Wall time only names windows and log times, and the
 //! clocks that do that ([`LogClock`] and [`crate::SteadyClock`]) run on the monotonic clock and are wary of steps.
 
-use tiertrack_query::{Millis, Time};
+use tiertrack_query::Time;
 
 use crate::Now;
+use crate::time::{ClockOffset, Duration, Mono};
+use crate::timing::{CLOCKS_AGREE, DEPOT_CLOCK_WAIT, LONGEST_DOWNTIME, LONGEST_LEAP, ROOT_TIME_DELAY, SLOW_WALL_CLOCK};
 
 /// Two monotonic clocks are assumed to drift apart by less than one part in this many.
-pub(crate) const DRIFT: Millis = 2000;
+pub(crate) const DRIFT: i64 = 2000;
 /// A date before this comes from a clock that was never set.
 pub const YEAR_2000: Time = 946_684_800_000;
-/// One machine's word moves time no further than this: more than any time zone, far less than a wrong year.
-pub(crate) const LONGEST_LEAP: Millis = 25 * 3_600_000;
-/// A clock that says that its machine was off for longer than this is not believed without a second opinion.
-pub(crate) const LONGEST_DOWNTIME: Millis = 7 * 86_400_000;
 
 /// A lower bound on a parent's monotonic clock. Delay, pauses and drift can only make it earlier, so a confirmation
 /// stamped with it errs towards stale.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct PeerClock {
-    theirs: Millis,
-    ours: Millis,
+    theirs: Mono,
+    ours: Mono,
 }
 
 impl PeerClock {
-    pub fn new(theirs: Millis, ours: Millis) -> PeerClock {
+    pub fn new(theirs: Mono, ours: Mono) -> PeerClock {
         PeerClock { theirs, ours }
     }
 
-    pub fn hear(&mut self, theirs: Millis, ours: Millis) {
+    pub fn hear(&mut self, theirs: Mono, ours: Mono) {
         if theirs > self.at(ours) {
             *self = PeerClock { theirs, ours };
         }
     }
 
-    pub fn at(self, ours: Millis) -> Millis {
+    pub fn at(self, ours: Mono) -> Mono {
         let elapsed = ours - self.ours;
         self.theirs + elapsed - elapsed / DRIFT
     }
@@ -47,12 +45,12 @@ impl PeerClock {
 /// *set* until the root's time is heard. No reading is taken meanwhile, since it could be neither judged nor dated.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct LogClock {
-    offset: Millis,
-    steered_at: Millis,
+    offset: ClockOffset,
+    steered_at: Mono,
     /// What it has to lose from then on. That goes evenly, since a step back would make a quiet sensor seem recent.
-    excess: Millis,
+    excess: Duration,
     /// Since when the root has disagreed, with no support from our own wall clock.
-    doubt_since: Option<Millis>,
+    doubt_since: Option<Mono>,
     is_set: bool,
     /// It was not behind the root's time when that was last heard.
     is_confirmed: bool,
@@ -63,38 +61,27 @@ pub(crate) struct LogClock {
 }
 
 impl LogClock {
-    /// Clocks this close agree, given the time that the root's took to arrive.
-    const AGREE: Millis = 2000;
-    /// Word from the root can be this old, so a wall clock that is ahead of it by less may well be right.
-    const DELAY: Millis = 30_000;
-    /// How long the root must insist. Short enough that the depot is current within 30 s.
-    pub const PATIENCE: Millis = 12_000;
-    /// A wall clock that is behind the log by less than this is merely in need of NTP.
-    const SLOW: Millis = 60_000;
     /// A clock that is ahead loses one part in this many. More would hide a silent sensor for over 10 s.
-    const SLEW: Millis = 20;
+    const SLEW: i64 = 20;
 
     pub fn new(now: Now, last_logged: Option<Time>) -> LogClock {
-        let fits = |last: Time| (-Self::SLOW..=LONGEST_DOWNTIME).contains(&(now.wall - last));
-        let is_set = now.wall >= YEAR_2000 && last_logged.is_some_and(fits);
+        let wall = now.wall.to_time();
+        let fits = |last: Time| (-SLOW_WALL_CLOCK..=LONGEST_DOWNTIME).contains(&Duration::between(last, wall));
+        let is_set = wall >= YEAR_2000 && last_logged.is_some_and(fits);
         let last = last_logged.unwrap_or(0);
-        let start = if is_set { now.wall.max(last) } else { last };
+        let start = if is_set { wall.max(last) } else { last };
         if !is_set && last_logged.is_some() {
-            tracing::warn!(
-                wall = now.wall,
-                last,
-                "the clock does not fit the log; taking no readings until a hub is reached"
-            );
+            tracing::warn!(wall, last, "the clock does not fit the log; taking no readings until a hub is reached");
         }
         LogClock {
-            offset: start - now.mono,
+            offset: ClockOffset::new(start, now.mono),
             steered_at: now.mono,
-            excess: 0,
+            excess: Duration::ZERO,
             doubt_since: None,
             is_set,
             is_confirmed: false,
             wall_was_right: false,
-            unused_jump: (start - last > LONGEST_LEAP).then_some((last, start)),
+            unused_jump: (start > last + LONGEST_LEAP).then_some((last, start)),
         }
     }
 
@@ -119,28 +106,28 @@ impl LogClock {
     /// The latest that the true time is likely to be. The wall clock counts unless it is absurd, as it may have just been
     /// corrected.
     pub fn latest(self, now: Now) -> Time {
-        let log = self.at(now);
-        if now.wall - log <= LONGEST_DOWNTIME || log < YEAR_2000 { log.max(now.wall) } else { log }
+        let (log, wall) = (self.at(now), now.wall.to_time());
+        if wall <= log + LONGEST_DOWNTIME || log < YEAR_2000 { log.max(wall) } else { log }
     }
 
     /// The most true time in which this much log time can pass.
-    pub const fn longest(log_time: Millis) -> Millis {
-        log_time + log_time / (Self::SLEW - 1) + 1
+    pub const fn longest(log_time: Duration) -> Duration {
+        log_time.plus(Duration::from_millis(log_time.as_millis() / (Self::SLEW - 1) + 1))
     }
 
     pub fn at(self, now: Now) -> Time {
-        now.mono + self.offset - self.excess.min((now.mono - self.steered_at) / Self::SLEW)
+        self.offset.at(now.mono) - self.excess.min((now.mono - self.steered_at) / Self::SLEW)
     }
 
     fn restart(&mut self, now: Now, time: Time) {
-        (self.offset, self.steered_at, self.excess) = (time - now.mono, now.mono, 0);
+        (self.offset, self.steered_at, self.excess) = (ClockOffset::new(time, now.mono), now.mono, Duration::ZERO);
     }
 
     /// Moves on to a time that is already covered. Waiting for it would stop log time, and hide silent sensors.
     pub fn reach(&mut self, now: Now, covered: Time) {
         self.commit();
         // Just after a restart, the lease is covered a little ahead of true time, and that is waited for.
-        if covered - self.at(now) > Self::AGREE {
+        if covered > self.at(now) + CLOCKS_AGREE {
             self.restart(now, covered);
         }
     }
@@ -148,34 +135,36 @@ impl LogClock {
     /// Takes the root's time at once, if the clock is not set or is free to go back.
     pub fn set(&mut self, now: Now, root: Time) {
         if !self.is_set {
-            let time = if (0..Self::DELAY).contains(&(now.wall - root)) { now.wall } else { root };
+            let wall = now.wall.to_time();
+            let time = if (root..root + ROOT_TIME_DELAY).contains(&wall) { wall } else { root };
             self.restart(now, time.max(self.at(now)));
             self.is_set = true;
-        } else if let Some((last, _)) = self.unused_jump.take().filter(|(_, boot)| root < boot - LONGEST_LEAP) {
+        } else if let Some((last, _)) = self.unused_jump.take().filter(|&(_, boot)| root < boot - LONGEST_LEAP) {
             self.restart(now, root.max(last));
         }
     }
 
     /// `root` is the root's wall time, less however long it took to arrive.
     pub fn steer(&mut self, now: Now, root: Time) {
-        let (log, lead) = (self.at(now), now.wall - root);
-        let earliest = if (0..Self::AGREE).contains(&lead) { now.wall } else { root };
-        let latest = if (0..Self::DELAY).contains(&lead) { now.wall } else { root };
+        let (log, wall) = (self.at(now), now.wall.to_time());
+        let lead = Duration::between(root, wall);
+        let earliest = if (Duration::ZERO..CLOCKS_AGREE).contains(&lead) { wall } else { root };
+        let latest = if (Duration::ZERO..ROOT_TIME_DELAY).contains(&lead) { wall } else { root };
         self.restart(now, log);
 
-        self.wall_was_right |= (-Self::AGREE..Self::DELAY).contains(&lead);
-        self.is_confirmed = root >= YEAR_2000 && log >= root - Self::AGREE;
+        self.wall_was_right |= (-CLOCKS_AGREE..ROOT_TIME_DELAY).contains(&lead);
+        self.is_confirmed = root >= YEAR_2000 && log >= root - CLOCKS_AGREE;
 
-        let supported = lead.abs() < Self::AGREE || (earliest - Self::AGREE..=latest).contains(&log);
+        let supported = lead.abs() < CLOCKS_AGREE || (earliest - CLOCKS_AGREE..=latest).contains(&log);
         if supported {
             self.doubt_since = None;
-        } else if now.mono - *self.doubt_since.get_or_insert(now.mono) < Self::PATIENCE {
+        } else if now.mono - *self.doubt_since.get_or_insert(now.mono) < DEPOT_CLOCK_WAIT {
             return;
         }
         if log > latest {
-            self.excess = (log - latest).min(Self::PATIENCE / Self::SLEW);
-        } else if supported || !self.wall_was_right || earliest - log <= LONGEST_LEAP {
-            self.offset += (earliest - log).max(0);
+            self.excess = Duration::between(latest, log).min(DEPOT_CLOCK_WAIT / Self::SLEW);
+        } else if supported || !self.wall_was_right || earliest <= log + LONGEST_LEAP {
+            self.offset += Duration::between(log, earliest).max(Duration::ZERO);
         } else {
             tracing::error!(log, root, "the root's clock is over a day ahead of this depot's; correct one of them");
         }
@@ -185,15 +174,16 @@ impl LogClock {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use tiertrack_query::Millis;
 
     const T: Time = 1_800_000_000_000;
     const HOUR: Millis = 3_600_000;
 
     /// How far from true time the log clock ends up, after one heartbeat with true clocks and a minute of heartbeats with these.
     fn error_after_a_minute(wall_error: Millis, root_error: Millis) -> Millis {
-        let at = |mono| Now { mono, wall: T + mono + wall_error };
-        let mut clock = LogClock::new(Now { mono: 0, wall: T }, Some(T - 5000));
-        clock.steer(Now { mono: 0, wall: T }, T);
+        let at = |mono| Now::from_millis(mono, T + mono + wall_error);
+        let mut clock = LogClock::new(Now::from_millis(0, T), Some(T - 5000));
+        clock.steer(Now::from_millis(0, T), T);
         for mono in (4000..=60_000).step_by(4000) {
             clock.steer(at(mono), T + mono + root_error);
         }
@@ -216,7 +206,7 @@ mod tests {
 
     /// Whether a depot that was down this long takes readings at once, and its error on first hearing the root and later.
     fn boot(downtime: Millis, wall_error: Millis) -> (bool, Millis, Millis) {
-        let at = |mono| Now { mono, wall: T + mono + wall_error };
+        let at = |mono| Now::from_millis(mono, T + mono + wall_error);
         let mut clock = LogClock::new(at(0), Some(T - downtime));
         let was_set = clock.is_set();
         clock.set(at(100), T + 100);

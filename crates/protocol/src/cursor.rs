@@ -6,10 +6,11 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Floor, Mark, Millis, SensorNo, Time, Version};
+use tiertrack_query::{Floor, Mark, SensorNo, Time, Version};
 
 use crate::Losses;
-use crate::clock::LogClock;
+use crate::time::Duration;
+use crate::timing::{FRESHNESS_STEP, LEAST_FRESHNESS, SENSOR_QUIET};
 
 /// Times from peers are refused beyond this (the year 10889), so that arithmetic on them cannot overflow.
 pub(crate) const END_OF_TIME: Time = 1 << 48;
@@ -80,24 +81,17 @@ impl Cursor {
 pub struct FreshnessLimit(pub u8);
 
 impl FreshnessLimit {
-    /// A sensor is listed as silent after this long.
-    pub(crate) const QUIET: Millis = 3000;
-    /// A cursor may trail the clock by this much in order to be exactly one beat after the last, which costs no bytes.
-    pub(crate) const ROUNDING: Millis = 80;
-    /// What is left of 10 s after both, even if the log clock is being slowed.
-    pub(crate) const LEAST: Millis = 10_000 - LogClock::longest(Self::QUIET + Self::ROUNDING);
-    const STEP: Millis = 250;
     /// At about 9.3 s, a screen that is a little behind still hears in time of a depot that is gone.
     const MOST_STEPS: u8 = 10;
 
     /// Given how long before the cursor each sensor last logged.
-    pub(crate) fn of(quiet_for: impl Iterator<Item = Millis>) -> FreshnessLimit {
-        let longest = quiet_for.filter(|&quiet| quiet <= Self::QUIET).fold(0, Millis::max);
-        FreshnessLimit((((Self::QUIET - longest) / Self::STEP) as u8).min(Self::MOST_STEPS))
+    pub(crate) fn of(quiet_for: impl Iterator<Item = Duration>) -> FreshnessLimit {
+        let longest = quiet_for.filter(|&quiet| quiet <= SENSOR_QUIET).fold(Duration::ZERO, Duration::max);
+        FreshnessLimit((((SENSOR_QUIET - longest) / FRESHNESS_STEP) as u8).min(Self::MOST_STEPS))
     }
 
-    pub(crate) fn fresh_for(self) -> Millis {
-        Self::LEAST + Self::STEP * Millis::from(self.0.min(Self::MOST_STEPS))
+    pub(crate) fn fresh_for(self) -> Duration {
+        LEAST_FRESHNESS + i64::from(self.0.min(Self::MOST_STEPS)) * FRESHNESS_STEP
     }
 }
 
@@ -135,15 +129,18 @@ impl Silent {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::timing::CURSOR_ROUNDING;
 
     #[test]
     fn a_depot_stays_fresh_until_just_before_an_unlisted_sensor_is_ten_seconds_old() {
         for quiet in 500..=3000 {
             // The cursor trails the moment of the report, and a log clock that is ahead loses one part in twenty.
-            let true_age = (quiet + FreshnessLimit::ROUNDING) as f64 / 0.95;
-            let stale_at = true_age + FreshnessLimit::of([0, quiet, 3001].into_iter()).fresh_for() as f64;
+            let true_age = (quiet + CURSOR_ROUNDING.as_millis()) as f64 / 0.95;
+            let stale_at = true_age
+                + FreshnessLimit::of([0, quiet, 3001].into_iter().map(Duration::from_millis)).fresh_for().as_millis()
+                    as f64;
             assert!((9600.0..=10_000.0).contains(&stale_at), "{quiet}: {stale_at}");
         }
-        assert!(FreshnessLimit(u8::MAX).fresh_for() <= 9300);
+        assert!(FreshnessLimit(u8::MAX).fresh_for().as_millis() <= 9300);
     }
 }

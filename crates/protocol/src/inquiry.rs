@@ -11,8 +11,6 @@ use utoipa::ToSchema;
 pub const MOST_SAMPLES: u16 = 500;
 /// The longest stretch of history in one question. A depot reads it in a few seconds.
 pub const LONGEST_HISTORY: Millis = 31 * 86_400_000;
-/// How long a hub waits for its depots and for spare budget. The root waits a second longer.
-pub(crate) const PATIENCE: Millis = 6000;
 
 /// What an operator asks the leader.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,16 +1,27 @@
 //! The whole vocabulary between a state machine and whatever drives it.
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Millis, Time};
 
+use crate::time::{ClockOffset, Mono, Wall};
 use crate::wire::FILLER;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Now {
     /// Never steps, and keeps counting while the process is paused.
-    pub mono: Millis,
+    pub mono: Mono,
     /// May be wrong, and may step.
-    pub wall: Time,
+    pub wall: Wall,
+}
+
+impl Now {
+    pub const fn from_millis(mono: i64, wall: i64) -> Now {
+        Now { mono: Mono::from_millis(mono), wall: Wall::from_millis(wall) }
+    }
+
+    /// A clock that agrees with the wall clock now, and will not step with it.
+    pub fn wall_offset(self) -> ClockOffset {
+        ClockOffset::new(self.wall.to_time(), self.mono)
+    }
 }
 
 /// One ordered, authenticated byte stream. A machine gives odd numbers to those it dials; its driver gives even numbers
@@ -62,7 +73,7 @@ pub struct Effects {
     /// In order. All of it rests only on what is already durable.
     pub actions: Vec<Effect>,
     /// The monotonic time of the next [`Event::Tick`]. It replaces any earlier one.
-    pub wake_at: Millis,
+    pub wake_at: Mono,
 }
 
 /// Payload bytes on a node's links to its children, both ways, by purpose.
@@ -108,7 +119,7 @@ impl Outbox {
         self.actions.push(Effect::Close(conn));
     }
 
-    pub fn finish(&mut self, wake_at: Millis) -> Effects {
+    pub fn finish(&mut self, wake_at: Mono) -> Effects {
         self.actions.extend(self.tail_probes.drain(..).map(|conn| Effect::Send(conn, vec![FILLER])));
         Effects { actions: std::mem::take(&mut self.actions), wake_at }
     }
@@ -129,7 +140,7 @@ mod tests {
             out.send(1, encoder.encode(&HubToDepot::Hurry));
             out.send_tail_probe(1);
             out.send(1, encoder.encode(&HubToDepot::Hurry));
-            for action in out.finish(0).actions {
+            for action in out.finish(Mono::ZERO).actions {
                 let Effect::Send(1, bytes) = action else { panic!("{action:?}") };
                 heard.push(decoder.decode(&bytes).unwrap().len());
             }

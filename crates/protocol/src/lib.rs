@@ -22,6 +22,7 @@ mod packets;
 mod rebalance;
 pub mod root;
 mod shared;
+pub mod time;
 pub mod timing;
 mod tuning;
 mod validate;

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Allowance, Cell, DepotId, MeasureNo, Millis, SensorNo, Spans, Time};
+use tiertrack_query::{Allowance, Cell, DepotId, MeasureNo, SensorNo, Spans, Time};
 
 use crate::inquiry::{Question, Responses, Sample};
+use crate::time::{ClockOffset, Duration, Mono, Wall};
 use crate::{Changes, Cursor, DepotConfig, Digest, Horizon, Intervals, Silence, Silent, Tuning};
 
 /// The depots that one run of one hub speaks for, or one parked depot. Never reused.
@@ -16,7 +17,7 @@ pub type CohortId = u64;
 pub type ProcessId = u32;
 
 /// The unit of [`MemberReport::age`].
-pub const AGE_UNIT: Millis = 200;
+pub const AGE_UNIT: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "nearly every message is a report")]
@@ -71,7 +72,7 @@ pub enum Need {
 pub struct DepotReport {
     pub cursor: Cursor,
     /// A lower bound on the hub's clock when the cursor was sealed.
-    pub confirmed: Millis,
+    pub confirmed: Mono,
     /// How far to extrapolate before applying `changes`.
     pub beats: u32,
     pub changes: Changes<MeasureNo>,
@@ -143,9 +144,9 @@ pub struct Home {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HubHeartbeat {
     /// The hub's monotonic clock. Beats fall on its multiples of [`Tuning::beat`].
-    pub clock: Millis,
+    pub clock: Mono,
     /// The root's wall time less `clock`, if the hub has a root.
-    pub wall_offset: Option<Millis>,
+    pub wall_offset: Option<ClockOffset>,
     /// The root durably covers the depot to this time.
     pub confirmed: Time,
     /// Do not report until a heartbeat says otherwise.
@@ -180,9 +181,9 @@ pub enum HubToRoot {
     Adopt(Vec<Adoption>),
     Report(HubReport),
     /// The hub's own wall clock, in answer to a heartbeat with [`RootHeartbeat::NO_TIME`].
-    WallClock(Time),
+    WallClock(Wall),
     /// A beat has passed with nothing that can be reported. The stamp is as in a report, if the hub knows it yet.
-    Idle(Option<Millis>),
+    Idle(Option<Mono>),
     Tell {
         id: u64,
         responses: Responses,
@@ -256,7 +257,7 @@ pub struct HubReport {
     /// Counts from one in each generation.
     pub seq: u64,
     /// A lower bound on the root's monotonic clock when this was made.
-    pub stamp: Millis,
+    pub stamp: Mono,
     /// How far to extrapolate before applying `changes`.
     pub beats: u32,
     /// The members with news, in order.
@@ -381,7 +382,7 @@ impl RootHeartbeat {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RootHeartbeat {
     /// The monotonic clock of the root at this end of the connection.
-    pub clock: Millis,
+    pub clock: Mono,
     /// The leader's wall time, or [`RootHeartbeat::NO_TIME`].
     pub wall: Time,
     /// Reports up to this generation and sequence number are durable.

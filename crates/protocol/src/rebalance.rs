@@ -10,10 +10,11 @@
 //! give the same result on every root.
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Allowance, Millis};
+use tiertrack_query::Allowance;
 
-/// How often a split is reconsidered.
-pub(crate) const PERIOD: Millis = 30_000;
+use crate::time::Duration;
+use crate::timing::REBALANCE_EVERY;
+
 /// How much of a measurement is kept after each period, so that it spans about four minutes.
 const KEPT: f32 = 0.875;
 /// A value that stood still within its allowance showed nothing of what it would do without it.
@@ -51,7 +52,7 @@ impl Motion {
         self.has_moved = true;
     }
 
-    /// Call once in each [`PERIOD`].
+    /// Call once in each [`REBALANCE_EVERY`].
     pub fn age(&mut self, width: Allowance) {
         let kept = if std::mem::take(&mut self.has_moved) || width == 0 { KEPT } else { KEPT_IF_UNTESTED };
         for sum in [&mut self.changes, &mut self.squares, &mut self.overshoot] {
@@ -66,9 +67,9 @@ impl Motion {
 
     /// Changes in a millisecond, had it `width`. A random walk needs the square of a distance to cover it. A value that
     /// jumps far past its interval gains little from a slightly wider one, and nothing changes twice in a beat.
-    pub fn rate(&self, width: Allowance, beat: Millis) -> f32 {
+    pub fn rate(&self, width: Allowance, beat: Duration) -> f32 {
         let changes = self.squares / (exit_square(width) + self.overshoot / self.changes.max(1e-3));
-        (changes / (self.periods.max(1.0) * PERIOD as f32)).min(1.0 / beat as f32)
+        (changes / (self.periods.max(1.0) * REBALANCE_EVERY.as_millis() as f32)).min(1.0 / beat.as_millis() as f32)
     }
 }
 
@@ -137,7 +138,7 @@ pub(crate) fn improve(
 mod tests {
     use super::*;
 
-    const BEAT: Millis = 2000;
+    const BEAT: Duration = Duration::from_secs(2);
 
     /// Two walks share a width of 40 for an hour, each stepping by `stride(period, party)` at every beat. Returns their
     /// last shares, how many changes they sent, and in how many periods the shares moved.
@@ -147,7 +148,7 @@ mod tests {
             ([Motion::default(); 2], RebalanceBudget::default(), [0_i64; 2]);
         let (mut changes, mut moves, mut dice) = (0, 0, 1_u64);
         for period in 0..120 {
-            for (_, i) in (0..PERIOD / BEAT).flat_map(|beat| [(beat, 0), (beat, 1)]) {
+            for (_, i) in (0..REBALANCE_EVERY / BEAT).flat_map(|beat| [(beat, 0), (beat, 1)]) {
                 dice = dice.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
                 drifts[i] += stride(period, i) * if dice >> 63 == 0 { 1 } else { -1 };
                 if 2 * drifts[i].unsigned_abs() > parties[i].share {

@@ -1,72 +1,201 @@
-//! Every timeout that decides who talks to whom, with its arithmetic.
+//! Every timeout in the protocol, with its arithmetic. The first section has all those that govern a move.
 //!
 //! The figures assume a cellular round trip of about 150 ms, on which a lost packet costs 350 ms more, and a wired one of
-//! under 50 ms, on which it costs 250. None of them can make an answer wrong. Those that depend on the beat are methods
-//! of [`Tuning`].
+//! under 50 ms, on which it costs 250. Nothing in that section can make an answer wrong. Those that depend on the beat are
+//! methods of [`Tuning`].
 //!
 //! ```text
 //! beat        +GATHER         + beat + GATHER + WIRED_LOSS          about 0.6 s later
 //!  | depots report | hub reports ... silence ... | root moves the hub's depots | they are current again
 //! ```
 
-use tiertrack_query::Millis;
-
 use crate::Tuning;
+use crate::clock::LogClock;
+use crate::time::Duration;
 
-/// The contract's: a depot that has not confirmed in for this long is stale.
-pub(crate) const STALE_AFTER: Millis = 10_000;
+const fn millis(count: i64) -> Duration {
+    Duration::from_millis(count)
+}
+
+const fn secs(count: i64) -> Duration {
+    Duration::from_secs(count)
+}
+
+const fn hours(count: i64) -> Duration {
+    secs(3600 * count)
+}
+
+// ---- Links, failures and moves ----
+
 /// The contract's too: a depot that is further behind than this may be left to catch up out of spare budget.
-pub(crate) const LONG_BACKLOG: Millis = 3_600_000;
+pub(crate) const LONG_BACKLOG: Duration = hours(1);
 
 /// What one lost packet adds on a wired link.
-pub(crate) const WIRED_LOSS: Millis = 250;
+pub(crate) const WIRED_LOSS: Duration = millis(250);
 /// The longest that a hub waits for a depot's answer or report: a cellular round trip and one lost packet.
-pub(crate) const GATHER: Millis = 650;
+pub(crate) const GATHER: Duration = millis(650);
 /// A node that has not answered within this time, on top of the link's own delay, is doubted.
-pub(crate) const ANSWER: Millis = 1000;
+pub(crate) const ANSWER: Duration = secs(1);
 /// A link on which a question has gone unanswered for this long is closed.
-pub(crate) const GIVE_UP: Millis = 6000;
+pub(crate) const GIVE_UP: Duration = secs(6);
 /// An answer that came this quickly gives a good enough reading of the parent's clock to confirm in by.
-pub(crate) const TIMELY: Millis = 450;
+pub(crate) const TIMELY: Duration = millis(450);
 
 /// A dial that has not reached the other machine is given up after its second SYN has had a second.
-pub(crate) const DIAL_LIFE: Millis = 1900;
+pub(crate) const DIAL_LIFE: Duration = millis(1900);
 /// But one dial in this many is given [`GIVE_UP`], in case the path is merely slow.
 pub(crate) const PATIENT_DIALS: usize = 4;
 /// The pace of a depot's dials while it has no hub: one to its home, and one to the next on its list. Forty take 24 s.
-pub(crate) const DIAL_EVERY: Millis = 600;
+pub(crate) const DIAL_EVERY: Duration = millis(600);
 /// The pace at which a missing standby link is dialled again.
-pub(crate) const REDIAL_EVERY: Millis = 5000;
+pub(crate) const REDIAL_EVERY: Duration = secs(5);
 /// A depot's idle link is tried this often, so that address translators on the way keep it. That costs 1.1 B/s.
-pub(crate) const KEEPALIVE: Millis = 180_000;
+pub(crate) const KEEPALIVE: Duration = secs(180);
 
 /// The longest that a root says nothing on a hub's active link. Each heartbeat costs the hub an acknowledgement.
-pub(crate) const ROOT_TO_HUB_HEARTBEAT: Millis = 8000;
+pub(crate) const ROOT_TO_HUB_HEARTBEAT: Duration = secs(8);
 /// How often each root tells the leader that it is there.
-pub const ROOT_TO_LEADER_HEARTBEAT: Millis = 150;
+pub const ROOT_TO_LEADER_HEARTBEAT: Duration = millis(150);
 /// A root that the leader has not heard for this long has its hubs switched to their standby links. It is as long as
 /// the leader itself may be silent before an election.
-pub(crate) const ROOT_SILENCE: Millis = 900;
+pub(crate) const ROOT_SILENCE: Duration = millis(900);
 /// Longer than an election takes. A root or hub that has had no leader for this long sends its children looking.
-pub(crate) const LEADERLESS: Millis = 3000;
+pub(crate) const LEADERLESS: Duration = secs(3);
 
 /// How long a depot that asks at a fallback is left to reach its own hub, if that is well: one more dial and a handshake.
-pub(crate) const HOME_FIRST: Millis = DIAL_EVERY + GATHER;
+pub(crate) const HOME_FIRST: Duration = DIAL_EVERY.plus(GATHER);
 /// How long a hub must have been well before its depots are sent back to it.
-pub(crate) const STEADY: Millis = 15_000;
+pub(crate) const STEADY: Duration = secs(15);
 /// Work that can wait for spare budget goes ahead without it after this long.
-pub(crate) const LONGEST_WAIT_FOR_SPARE: Millis = 60_000;
+pub(crate) const LONGEST_WAIT_FOR_SPARE: Duration = secs(60);
 
 impl Tuning {
     /// A hub that may speak, and has said nothing for this long, is down. One report can follow its beat at once, and
     /// the next wait for a slow depot and then lose a packet.
-    pub(crate) fn hub_overdue(self) -> Millis {
+    pub(crate) fn hub_overdue(self) -> Duration {
         self.beat + GATHER + WIRED_LOSS
     }
 
     /// A depot whose last confirmation is this old when its hub reports is overdue. One missed beat makes it `beat` plus
     /// at most [`GATHER`] old, which is tolerated, and two make it twice `beat`.
-    pub(crate) fn depot_overdue(self) -> Millis {
+    pub(crate) fn depot_overdue(self) -> Duration {
         self.beat + (GATHER + self.beat) / 2
     }
 }
+
+// ---- Reporting ----
+
+/// The period of the command that tells the replicated state that time has passed. It has no other clock.
+pub const TICK: Duration = millis(500);
+/// How long the first of a burst waits for others that are expected: about one lost cellular packet.
+pub(crate) const BURST_WAIT: Duration = millis(450);
+/// The pause that ends a burst, when nobody else is expected.
+pub(crate) const BURST_LULL: Duration = millis(20);
+/// A member is parked once it has been away this long: four beats. Until then, its hub's death would leave all the hub's
+/// width with that member, and could hold rows.
+pub(crate) const PARK_AFTER: Duration = secs(8);
+/// The same while the budget is short, since parking costs a large report and a sync.
+pub(crate) const PARK_AFTER_WHEN_SHORT: Duration = secs(40);
+/// Parking is never urgent, so a hub parks at most one absent member in this time.
+pub(crate) const PARK_EVERY: Duration = secs(10);
+/// How soon to look again, when a report cannot yet be vouched for.
+pub(crate) const POSTPONE_REPORT: Duration = millis(100);
+/// An operator's change voids every report in flight, and costs each hub packets. So hubs hear of a lone change at once,
+/// but those that follow within this time are gathered, and go as one. No more are then taken for as long again, in which
+/// hubs fetch their configs and report.
+pub(crate) const GATHER_CHANGES: Duration = secs(1);
+/// How often a split of allowance is reconsidered.
+pub(crate) const REBALANCE_EVERY: Duration = secs(30);
+/// A depot's slices grow no more often than they are reconsidered, since each change costs a packet.
+pub(crate) const LEND_EVERY: Duration = REBALANCE_EVERY;
+/// Clock readings that are only lower bounds are rounded down to this, since a round number is nearly free to send.
+pub(crate) const CLOCK_GRAIN: Duration = millis(25);
+
+// ---- Freshness ----
+
+/// The promise that the rest serve: a depot or a sensor that has not been covered for this long is shown as stale or silent.
+pub(crate) const STALE_AFTER: Duration = secs(10);
+/// A sensor is listed as silent after this long.
+pub(crate) const SENSOR_QUIET: Duration = secs(3);
+/// A cursor may trail the clock by this much in order to be exactly one beat after the last, which costs no bytes.
+pub(crate) const CURSOR_ROUNDING: Duration = millis(80);
+/// The least that a depot stays fresh after a cursor, about 6.8 s. It is what is left of [`STALE_AFTER`] after both of
+/// those, even if the log clock is being slowed.
+pub(crate) const LEAST_FRESHNESS: Duration = STALE_AFTER.minus(LogClock::longest(SENSOR_QUIET.plus(CURSOR_ROUNDING)));
+/// A depot whose sensors have all spoken lately stays fresh for longer, in steps of this length.
+pub(crate) const FRESHNESS_STEP: Duration = millis(250);
+/// Coverage this old may be shown as stale, even by a root whose clock is a little behind.
+pub(crate) const MAY_BE_STALE: Duration = secs(8);
+/// How far ahead of a root the coverage of a depot with a true clock may be.
+pub(crate) const COVERAGE_SKEW: Duration = secs(1);
+/// How long an ended window waits for its slowest depot: the 10 s after which a depot is stale, and time for one move.
+pub const GRACE: Duration = STALE_AFTER.plus(secs(5));
+
+// ---- A depot's start and its disk ----
+
+/// A depot may report coverage this far past its last write, and after a restart logs nothing within it. With a batch
+/// every second, sealing then needs no write of its own.
+pub(crate) const SEAL_LEASE: Duration = millis(1200);
+/// Hubs may be starting too, so a depot that has just started tries only its home for this long.
+pub(crate) const FIRST_START_WAIT: Duration = secs(5);
+/// The same for a depot that has run before, whose home is most likely up.
+pub(crate) const RESTART_WAIT: Duration = millis(1500);
+/// Long enough to dial a hub over a cellular link, and hear from it whether the clock has jumped.
+pub(crate) const CLOCK_WAIT: Duration = millis(2500);
+/// How often to see whether the log can be trimmed.
+pub(crate) const TRIM_EVERY: Duration = secs(60);
+
+// ---- Copied depots and suspect hubs ----
+
+/// The process that reports for a depot keeps its place until it would be shown as stale.
+pub(crate) const OWNER_HOLD: Duration = STALE_AFTER;
+/// Against a proven copy, or while its hub is throttled, it keeps its place through an outage of this length. A copy that
+/// has been refused stays out for as long, even if the roots are restored and forget it.
+pub(crate) const OWNER_HOLD_AGAINST_COPY: Duration = hours(1);
+/// A copy that is running dials again within 20 s, so one that has missed two turns has been switched off.
+pub(crate) const COPY_GONE: Duration = secs(45);
+/// How long a depot refuses a welcome that is far in the future. That is time enough to reach another hub, and short
+/// enough that a depot whose own clock is wrong is current within 30 s.
+pub(crate) const SUSPECT_LEAP_WAIT: Duration = secs(10);
+/// How long it refuses one that lacks sensors. A hub has the newest config within seconds of reaching a root.
+pub(crate) const SUSPECT_LAYOUT_WAIT: Duration = secs(120);
+/// A hub that was hung up on is dialled again within 20 s. After a longer gap than this, those waits start afresh.
+pub(crate) const SUSPICION_LAPSES: Duration = secs(45);
+
+// ---- Wrong clocks ----
+
+/// One machine's word moves time no further than this: more than any time zone, far less than a wrong year.
+pub(crate) const LONGEST_LEAP: Duration = hours(25);
+/// A clock that says that its machine was off for longer than this is not believed without a second opinion.
+pub(crate) const LONGEST_DOWNTIME: Duration = hours(7 * 24);
+/// A depot's clock and the root's agree if they are this close, given the time that the root's took to arrive.
+pub(crate) const CLOCKS_AGREE: Duration = secs(2);
+/// Word from the root can be this old, so a wall clock that is ahead of it by less may well be right.
+pub(crate) const ROOT_TIME_DELAY: Duration = secs(30);
+/// How long the root must disagree with a depot's clock before the depot gives way. It is then current within 30 s.
+pub(crate) const DEPOT_CLOCK_WAIT: Duration = secs(12);
+/// A wall clock that is behind the log by less than this is merely in need of NTP.
+pub(crate) const SLOW_WALL_CLOCK: Duration = secs(60);
+/// How far ahead of the depot's clock a reading may be.
+pub(crate) const READING_AHEAD: Duration = secs(60);
+/// A root follows a step of its wall clock at once if it is no larger than this.
+pub(crate) const SMALL_CLOCK_STEP: Duration = secs(2);
+/// A larger step must last this long, so that a mistake can be corrected before any log has followed it.
+pub(crate) const ROOT_CLOCK_WAIT: Duration = secs(600);
+/// Depots hear of a step forward this long before answers show it: their own wait, and time for heartbeats to come down
+/// and reports to go up.
+pub(crate) const CLOCK_STEP_NOTICE: Duration = DEPOT_CLOCK_WAIT.plus(secs(18));
+/// How long a root that doubts its clock, and has nobody to ask, refuses to answer. Operators may need it in order to
+/// bring hubs back.
+pub(crate) const WAIT_FOR_VOTERS: Duration = secs(10);
+/// How long after the first answer the others are waited for. Hubs redial a root that is back at about this pace.
+pub(crate) const GATHER_VOTES: Duration = secs(2);
+/// Two clocks this close are not both wrong by chance.
+pub(crate) const VOTES_AGREE: Duration = secs(60);
+
+// ---- Drill-down ----
+
+/// How long a hub waits for its depots and for spare budget. The root waits [`ANSWER`] longer.
+pub(crate) const INQUIRY_TIMEOUT: Duration = secs(6);
+/// How long depots have to say which units they have. History may take all of [`INQUIRY_TIMEOUT`].
+pub(crate) const UNITS_TIMEOUT: Duration = secs(2);

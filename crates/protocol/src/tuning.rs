@@ -5,10 +5,12 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Allowance, Measure, Millis, Rule, Scale};
 
+use crate::time::Duration;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tuning {
     /// The rhythm of reports.
-    pub beat: Millis,
+    pub beat: Duration,
     /// A hub answers a depot once in this many beats. The root finds a failed hub by itself, so this matters only
     /// when a depot's standby hubs have failed too.
     pub beats_per_heartbeat: i64,
@@ -39,7 +41,7 @@ pub enum Split {
 impl Default for Tuning {
     fn default() -> Tuning {
         Tuning {
-            beat: 2000,
+            beat: Duration::from_secs(2),
             beats_per_heartbeat: 2,
             standbys: 2,
             limit_ppm: 20_000,
@@ -68,7 +70,7 @@ impl Tuning {
         }
         let mut apply = || {
             match setting.split_once('=')? {
-                ("beat", value) => self.beat = within(value, *BEATS.start(), *BEATS.end())?,
+                ("beat", value) => self.beat = Duration::from_millis(within(value, *BEATS.start(), *BEATS.end())?),
                 ("pulse", value) => self.beats_per_heartbeat = within(value, *HEARTBEATS.start(), *HEARTBEATS.end())?,
                 ("standbys", value) => self.standbys = within(value, 0, MOST_STANDBYS)?,
                 ("limit", value) => self.limit_ppm = (within(value, 0.1, 100.0)? * 10_000.0_f64) as u64,
@@ -87,14 +89,14 @@ impl Tuning {
 
     /// Whether every number is one that [`Tuning::set`] allows.
     pub(crate) fn is_valid(self) -> bool {
-        BEATS.contains(&self.beat)
+        BEATS.contains(&self.beat.as_millis())
             && HEARTBEATS.contains(&self.beats_per_heartbeat)
             && self.lend_percent <= 100
             && self.standbys <= MOST_STANDBYS
     }
 
-    pub(crate) fn heartbeat(self) -> Millis {
-        self.beat * self.beats_per_heartbeat
+    pub(crate) fn heartbeat(self) -> Duration {
+        self.beats_per_heartbeat * self.beat
     }
 
     pub(crate) fn uses_allowance(self) -> bool {

@@ -20,7 +20,7 @@ async fn main() -> Result<()> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let [fleet, url, days] = <[String; 3]>::try_from(arguments).ok().context("give a fleet, a URL and days")?;
     let (fleet, archive) = (tiertrack_query::load(fleet.as_ref())?.0, Archive::open(&url.parse()?)?);
-    let last_hour = tiertrack::clock::now().wall / MINUTE * MINUTE - HOUR;
+    let last_hour = tiertrack::clock::now().wall.to_time() / MINUTE * MINUTE - HOUR;
     let start = last_hour + HOUR - days.parse::<i64>()? * 24 * HOUR;
 
     // History goes an hour at a time, and is merged as it would have been.

@@ -13,7 +13,7 @@ use tiertrack_query::Time;
 /// Both clocks. The monotonic one goes on through a suspend, so that a sleep can never make old news look fresh.
 pub fn now() -> Now {
     let mono = clock_gettime(ClockId::Boottime);
-    Now { mono: mono.tv_sec * 1000 + mono.tv_nsec / 1_000_000, wall: wall() }
+    Now::from_millis(mono.tv_sec * 1000 + mono.tv_nsec / 1_000_000, wall())
 }
 
 /// Read through the C library, which is where libfaketime steps it in tests. rustix would call the kernel directly.
@@ -27,7 +27,7 @@ pub struct WallClockMetric;
 
 impl Collector for WallClockMetric {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        let gauge = ConstGauge::new(now().wall as f64 / 1000.0);
+        let gauge = ConstGauge::new(now().wall.to_time() as f64 / 1000.0);
         let help = "This machine's wall clock in Unix seconds, right or wrong.";
         gauge.encode(encoder.encode_descriptor("wall_clock_seconds", help, None, gauge.metric_type())?)
     }

@@ -93,9 +93,9 @@ async fn measure(args: &Args, dir: &Path) -> Result<bool> {
     let (fleet, fleet_dir) = (args.shape.fleet(), dir.join("generated"));
     args.shape.write(&fleet_dir)?;
     let roots = Roots::start(dir, &fleet_dir, &fleet, args.roots, &args.tune)?;
-    let (began, tally) = (now().wall, Arc::<Mutex<Tally>>::default());
+    let (began, tally) = (now().wall.to_time(), Arc::<Mutex<Tally>>::default());
     roots.status().await?;
-    let founded = now().wall;
+    let founded = now().wall.to_time();
     eprintln!("founded in {} ms", founded - began);
 
     let country = Country::start(&fleet, args, &roots, &mut lock(&tally))?;
@@ -105,27 +105,27 @@ async fn measure(args: &Args, dir: &Path) -> Result<bool> {
     let unstarted = await_coverage(&tally, 0, START_WITHIN).await;
     anyhow::ensure!(unstarted == 0, "{unstarted} depots were not covered within {START_WITHIN} ms");
     let start_cpu: Vec<f64> = roots.usage()?.iter().map(|root| root.seconds).collect();
-    let start_ms = now().wall - founded;
+    let start_ms = now().wall.to_time() - founded;
     eprintln!("every depot covered in {start_ms} ms");
     sleep(Duration::from_secs(args.warm_up.into())).await;
 
     let own = || usage::read(std::process::id() as i32).context("cannot read /proc");
-    let (start, before, own_before) = (now().wall, roots.usage()?, own()?);
+    let (start, before, own_before) = (now().wall.to_time(), roots.usage()?, own()?);
     let end = start + Millis::from(args.seconds) * 1000;
     lock(&tally).measured = start..end;
     country.disturb(args, start..end, &tally).await;
-    let (after, own_after, seconds) = (roots.usage()?, own()?, (now().wall - start) as f64 / 1000.0);
+    let (after, own_after, seconds) = (roots.usage()?, own()?, (now().wall.to_time() - start) as f64 / 1000.0);
     let status = roots.status().await?;
     let mut behind = await_coverage(&tally, end, CLOSE_WITHIN).await;
     let mut add_query_ms = None;
     if args.add_query {
-        let asked = now().wall;
+        let asked = now().wall.to_time();
         let query =
             json!({"sql": "SELECT region, count(*) FROM latest WHERE value > 7.5 GROUP BY region", "within": 2});
         let reply = roots.call(Method::PUT, "/api/v1/queries/added").json(&query).send().await?;
-        eprintln!("the root answered {} after {} ms", reply.status(), now().wall - asked);
-        behind += await_coverage(&tally, now().wall, START_WITHIN).await;
-        add_query_ms = Some(now().wall - asked);
+        eprintln!("the root answered {} after {} ms", reply.status(), now().wall.to_time() - asked);
+        behind += await_coverage(&tally, now().wall.to_time(), START_WITHIN).await;
+        add_query_ms = Some(now().wall.to_time() - asked);
     }
 
     let mut tally = lock(&tally);
@@ -159,10 +159,10 @@ async fn narrate(tally: Arc<Mutex<Tally>>) {
 
 /// Waits for every depot to be covered to `time`, and returns how many are not.
 async fn await_coverage(tally: &Mutex<Tally>, time: Time, patience: Millis) -> usize {
-    let deadline = now().mono + patience;
+    let deadline = now().mono.as_millis() + patience;
     loop {
         let short = lock(tally).short_of(time);
-        if short == 0 || now().mono > deadline {
+        if short == 0 || now().mono.as_millis() > deadline {
             return short;
         }
         sleep(Duration::from_millis(250)).await;
@@ -217,12 +217,12 @@ impl Country {
         }
         script.sort_by_key(|step| step.0);
 
-        let reach = |time: Time| sleep(Duration::from_millis((time - now().wall).max(0) as u64));
+        let reach = |time: Time| sleep(Duration::from_millis((time - now().wall.to_time()).max(0) as u64));
         for (at, pair, order) in script {
             reach(at).await;
             if let Order::Crash(hub) = order {
                 let homeless = (0..self.depots.len()).filter(|&depot| self.depots[depot].0 == 2 * pair + hub);
-                lock(tally).hub_lost(now().wall, homeless.collect());
+                lock(tally).hub_lost(now().wall.to_time(), homeless.collect());
             }
             // A pair that has panicked shows as depots that fall behind.
             let _ = self.pairs[pair].send(order);

@@ -80,7 +80,7 @@ impl Pair {
         let hubs = ring.map(|hub| hub.route.clone()).collect();
         let (config, now) = (depot::Config { hubs, boot: rand::random(), retention: 0, longest_for: 0 }, clock::now());
         let machine = Depot::new(config, MemoryLog::new(), now).expect("an empty log has no note to misread");
-        let read_at = now.mono + rand::random_range(0..PHASES) * 1000 / PHASES;
+        let read_at = now.mono.as_millis() + rand::random_range(0..PHASES) * 1000 / PHASES;
         self.depots.push(DepotSite { machine, trace, diary, wake_at: 0, read_at, is_cut: false });
         self.depots.len() - 1
     }
@@ -95,7 +95,7 @@ impl Pair {
                 tokio::task::coop::consume_budget().await;
             }
             let wake_at = self.depots.iter().map(|depot| depot.wake_at).fold(wake_at, Millis::min);
-            let wait = Duration::from_millis((wake_at - clock::now().mono).max(0) as u64);
+            let wait = Duration::from_millis((wake_at - clock::now().mono.as_millis()).max(0) as u64);
             let uplinks = self.hubs.iter_mut().enumerate().map(|(hub, site)| {
                 Box::pin(async move {
                     let Some((_, links)) = &mut site.running else { return std::future::pending().await };
@@ -142,7 +142,7 @@ impl Pair {
     /// Logs the readings and queues the ticks that are due. Returns when readings are next due.
     fn wake_depots(&mut self) -> Millis {
         let mut read_at = Millis::MAX;
-        let mono = clock::now().mono;
+        let mono = clock::now().mono.as_millis();
         for (number, depot) in self.depots.iter_mut().enumerate() {
             if depot.read_at <= mono {
                 depot.read_at += ((mono - depot.read_at) / 1000 + 1) * 1000;
@@ -160,7 +160,7 @@ impl Pair {
         let actions = match node {
             Node::Depot(depot) => {
                 let effects = self.depots[depot].machine.step(clock::now(), arrival.event());
-                self.depots[depot].wake_at = effects.wake_at;
+                self.depots[depot].wake_at = effects.wake_at.as_millis();
                 effects.actions
             }
             Node::Hub(hub) => {
@@ -215,7 +215,7 @@ impl DepotSite {
             return;
         }
         let now = clock::now();
-        let samples = self.trace.step(now.wall);
+        let samples = self.trace.step(now.wall.to_time());
         let batch = samples.iter().map(|sample| {
             Ok(Incoming { sensor: &sample.sensor, time: sample.time, value: (sample.value * 1000.0).round() as i64 })
         });

@@ -110,7 +110,7 @@ pub async fn follow(request: RequestBuilder, tally: Arc<Mutex<Tally>>) {
         let mut lines = tokio_util::io::StreamReader::new(reply.bytes_stream().map_err(std::io::Error::other)).lines();
         while let Some(line) = lines.next_line().await? {
             if let Some(json) = line.strip_prefix("data: ") {
-                let at = clock::now().wall;
+                let at = clock::now().wall.to_time();
                 let frame = serde_json::from_str(json)?;
                 lock(&tally).observe(frame, at);
             }

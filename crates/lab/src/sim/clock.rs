@@ -2,6 +2,7 @@
 
 use fastrand::Rng;
 use tiertrack_protocol::Now;
+use tiertrack_protocol::time::Mono;
 use tiertrack_query::{Millis, Time};
 
 /// True time, in milliseconds since the run began.
@@ -34,16 +35,17 @@ impl Clock {
     }
 
     pub fn now(&self, at: Instant) -> Now {
-        Now { mono: self.origin + self.elapsed(at), wall: EPOCH + self.elapsed(at) + self.wall_error }
+        Now::from_millis(self.origin + self.elapsed(at), EPOCH + self.elapsed(at) + self.wall_error)
     }
 
     /// The first instant after `at` when the monotonic clock has reached `mono`.
-    pub fn instant_of(&self, mono: Millis, at: Instant) -> Instant {
+    pub fn instant_of(&self, mono: Mono, at: Instant) -> Instant {
+        let mono = mono.as_millis();
         if mono > Millis::MAX / 2_000_000 {
             return NEVER;
         }
         let guess = ((mono - self.origin) * 1_000_000 / (1_000_000 + self.drift_ppm) - 2).max(at + 1);
-        (guess..).find(|&at| self.now(at).mono >= mono).expect("the clock runs forward")
+        (guess..).find(|&at| self.now(at).mono.as_millis() >= mono).expect("the clock runs forward")
     }
 
     fn elapsed(&self, at: Instant) -> Millis {

@@ -10,6 +10,7 @@ use anyhow::{Result, ensure};
 use fastrand::Rng;
 use tiertrack_protocol::answers::Answers;
 use tiertrack_protocol::root::{Applied, Command, Forward, Selection, Sequencer, Sessions, State};
+use tiertrack_protocol::time::Wall;
 use tiertrack_protocol::timing::ROOT_TO_LEADER_HEARTBEAT;
 use tiertrack_protocol::{Effects, Now, SteadyClock, Voter};
 use tiertrack_query::{Millis, Time};
@@ -209,7 +210,7 @@ impl ControlRoom {
         for (_, Root { clock, steady, .. }) in self.roots.iter_mut().enumerate().filter(|(number, _)| *number != leader)
         {
             steady.check(clock.now(at), self.state.recorded_time());
-            time.into_iter().for_each(|time| steady.hear(clock.now(at), Voter::Leader, time));
+            time.into_iter().for_each(|time| steady.hear(clock.now(at), Voter::Leader, Wall::from_millis(time)));
         }
     }
 

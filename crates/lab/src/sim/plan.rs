@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use fastrand::Rng;
+use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::{Split, Tuning};
 use tiertrack_query::Millis;
 
@@ -93,7 +94,7 @@ impl Plan {
         }
         let beat = pick(rng, &[1000, 2000, 2000, 2000, 2000, 3000]);
         let tuning = Tuning {
-            beat,
+            beat: Duration::from_millis(beat),
             beats_per_heartbeat: if beat > 2000 { 1 } else { pick(rng, &[1, 2, 2]) },
             standbys: if seed.is_multiple_of(5) { 1 } else { 2 },
             limit_ppm: pick(rng, &[20_000, 20_000, 20_000, 20_000, 1_000_000, 1_000_000, 10_000, 6000]),

@@ -96,7 +96,7 @@ impl Site {
         ensure!(!true_clocks || error.abs() <= 250, "log time is not true: by {error} ms");
         let log_time = depot.status(now).log_time;
         ensure!(!is_years_out(log_time, at), "log time has followed a wrong clock: to {log_time}");
-        let clock = if (now.wall - log_time).abs() > 7 * DAY { log_time } else { now.wall };
+        let clock = if (now.wall.to_time() - log_time).abs() > 7 * DAY { log_time } else { now.wall.to_time() };
         let known = depot.config().map_or(0, |config| config.layout.sensors.len());
         let sensors = &|sensor: usize| sensor >= known || entry.retired || entry.sensors[sensor].retired;
         truth.receipt(&batch, &receipt, boot, at, Excuses { sensors, clock, has_gaps: !depot.log().gaps().is_empty() })

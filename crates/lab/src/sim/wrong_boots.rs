@@ -51,7 +51,9 @@ impl World {
             Node::Depot(depot) => self.sites[depot].process.as_ref().is_some_and(|it| it.check_ready().is_err()),
             Node::Root(root) => self.control.doubts_its_clock(at, root),
             Node::Copy(_) => false,
-            Node::Hub(hub) => self.relays[hub].process.as_ref().is_some_and(|it| is_years_out(it.wall_clock(), at)),
+            Node::Hub(hub) => {
+                self.relays[hub].process.as_ref().is_some_and(|it| is_years_out(it.wall_clock().to_time(), at))
+            }
         };
         ensure!(has_met_it, "a fault had no effect: {node} did not notice a clock that is out by {error} ms");
         Ok(())

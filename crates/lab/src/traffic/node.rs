@@ -19,7 +19,7 @@ pub const START: Time = 1_800_000_000_000;
 const KEPT: Millis = 20_000;
 
 pub fn now(mono: Millis) -> Now {
-    Now { mono, wall: START + mono }
+    Now::from_millis(mono, START + mono)
 }
 
 /// An [`Event`] that owns its bytes.
@@ -101,7 +101,7 @@ impl Node {
         if let Some(taps) = &mut self.taps {
             actions.iter().for_each(|effect| taps.overhear(&self.machine, effect));
         }
-        self.wake_at = wake_at;
+        self.wake_at = wake_at.as_millis();
         self.effects.extend(actions.into_iter().map(|effect| (at, effect)));
     }
 

@@ -8,10 +8,9 @@ use std::io;
 use tiertrack_query::{Layout, Log, MAX_VALUE, Millis, Reading, Time};
 
 use super::Depot;
+use crate::timing::READING_AHEAD;
 use crate::{Now, YEAR_2000};
 
-/// How far ahead of the depot's clock a reading may be.
-const AHEAD: Millis = 60_000;
 /// No cursor can fall inside a batch, so all its entries go in one report. This is half of what a frame may hold.
 const MOST_ENTRIES: usize = 1_000_000;
 
@@ -91,7 +90,7 @@ impl<L: Log> Depot<L> {
     /// Whether a reading at `time` would be rejected as being in the future, by a clock that may itself be slow. A caller
     /// that cannot tell the sender so should keep the reading until this is false.
     pub fn could_misjudge(&self, now: Now, time: Time) -> bool {
-        !self.clock.is_confirmed() && time > self.clock.latest(now) + AHEAD
+        !self.clock.is_confirmed() && time > self.clock.latest(now) + READING_AHEAD
     }
 
     /// Logs what is new in `batch`, atomically and durably. An item that the caller could not parse is passed as its
@@ -135,7 +134,7 @@ impl<L: Log> Depot<L> {
                 "this sensor is retired".to_owned()
             } else if time <= note.floor.time {
                 format!("not newer than the newest reading covered before this disk was lost, at {}", note.floor.time)
-            } else if time > self.clock.latest(now) + AHEAD {
+            } else if time > self.clock.latest(now) + READING_AHEAD {
                 "more than a minute ahead of the depot's clock".to_owned()
             } else if self.doubted.is_some_and(|newest| time <= newest) {
                 return Err(IntakeError::Unsettled);

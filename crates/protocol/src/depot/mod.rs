@@ -29,22 +29,13 @@ use self::suspicion::Suspicion;
 use crate::clock::{LogClock, PeerClock};
 use crate::io::Outbox;
 use crate::message::{DepotToHub, HubHeartbeat, HubToDepot, Need, ProcessId, Welcome};
-use crate::{Conn, Cursor, DepotConfig, Effects, Event, FreshnessLimit, Horizon, Now, Route, validate};
+use crate::time::{Duration, Mono};
+use crate::timing::{
+    CLOCK_WAIT, FIRST_START_WAIT, MAY_BE_STALE, OWNER_HOLD_AGAINST_COPY, RESTART_WAIT, SEAL_LEASE, SENSOR_QUIET,
+    TRIM_EVERY,
+};
+use crate::{Conn, Cursor, DepotConfig, Effects, Event, Horizon, Now, Route, validate};
 
-/// A depot may report coverage this far past its last write, and after a restart logs nothing within it. With a batch
-/// every second, sealing then needs no write of its own.
-const LEASE: Millis = 1200;
-/// Hubs may be starting too, so a depot that has just started tries only its home for this long.
-const FIRST_WAIT: Millis = 5000;
-const RESTART_WAIT: Millis = 1500;
-/// Long enough to dial a hub over a cellular link, and hear from it whether the clock has jumped.
-const CLOCK_WAIT: Millis = 2500;
-/// Coverage this old may be shown as stale, even by a root whose clock is a little behind.
-const UNVOUCHED: Millis = 8000;
-/// How often to see whether the log can be trimmed.
-const TRIM_EVERY: Millis = 60_000;
-/// As long as the root keeps a depot's place against a proven copy.
-const COPY_STAYS_OUT: Millis = 3_600_000;
 const NOTE_VERSION: u8 = 5;
 /// This one ended before `names`.
 const OLDER_NOTE_VERSION: u8 = 4;
@@ -108,11 +99,11 @@ pub struct Depot<L> {
     /// The root has refused this process as a copy, and has not admitted it since.
     is_copy: bool,
     /// When it was last refused.
-    refused_at: Millis,
+    refused_at: Mono,
     confirmed: Time,
     /// The root's wall time, when last heard.
     root_time: Time,
-    trim_at: Millis,
+    trim_at: Mono,
     suspicion: Suspicion,
     parents: Parents,
     session: Option<Session>,
@@ -134,11 +125,11 @@ impl<L: Log> Depot<L> {
             longest_for: config.longest_for,
             numbering: numbering.into(),
             clock: LogClock::new(now, log.last_time()),
-            sealed: log.last_time().map_or(-1, |last| last + LEASE),
+            sealed: log.last_time().map_or(-1, |last| last + SEAL_LEASE),
             inherited: log.last_time().unwrap_or(-1),
             doubted: None,
             is_copy: false,
-            refused_at: 0,
+            refused_at: Mono::ZERO,
             confirmed: -1,
             root_time: -1,
             trim_at: now.mono + TRIM_EVERY,
@@ -146,7 +137,7 @@ impl<L: Log> Depot<L> {
             parents: Parents::new(
                 config.boot as ProcessId,
                 config.hubs,
-                now.mono + if note.is_some() { RESTART_WAIT } else { FIRST_WAIT },
+                now.mono + if note.is_some() { RESTART_WAIT } else { FIRST_START_WAIT },
             ),
             session: None,
             snapshots: Snapshots::load(&log),
@@ -159,8 +150,12 @@ impl<L: Log> Depot<L> {
     }
 
     /// How long to wait after a start before taking readings, so that their log times are true. At most 2.5 s.
-    pub fn warm_up(&self, now: Now) -> Millis {
-        if self.clock.is_tentative() { CLOCK_WAIT } else { (self.sealed - self.clock.at(now)).clamp(0, LEASE) }
+    pub fn warm_up(&self, now: Now) -> Duration {
+        if self.clock.is_tentative() {
+            CLOCK_WAIT
+        } else {
+            Duration::between(self.clock.at(now), self.sealed).clamp(Duration::ZERO, SEAL_LEASE)
+        }
     }
 
     /// Whether it has a config. An empty depot has none until it has reached the root.
@@ -223,7 +218,7 @@ impl<L: Log> Depot<L> {
         self.session.take_if(|session| Some(session.conn) != self.parents.active());
         let work_at = |session: &Session| session.drill_down.is_busy().then_some(now.mono).or(session.due_at(now.mono));
         let report_at = self.session.as_ref().and_then(work_at);
-        self.out.finish(dial_at.min(report_at.unwrap_or(Millis::MAX)).max(now.mono + 1))
+        self.out.finish(dial_at.min(report_at.unwrap_or(Mono::NEVER)).max(now.mono + Duration::from_millis(1)))
     }
 
     fn handle(&mut self, now: Now, event: Event) -> io::Result<()> {
@@ -236,7 +231,7 @@ impl<L: Log> Depot<L> {
             Event::Closed(conn) => self.parents.closed(conn),
             Event::Received(conn, bytes) => {
                 for message in self.parents.receive(now.mono, conn, bytes, &mut self.out) {
-                    if let Err(why) = validate::from_hub_to_depot(&message, Horizon(now.wall)) {
+                    if let Err(why) = validate::from_hub_to_depot(&message, Horizon(now.wall.to_time())) {
                         tracing::error!(why, "closing the link to a hub");
                         self.parents.hang_up(now.mono, conn, &mut self.out);
                     }
@@ -304,18 +299,18 @@ impl<L: Log> Depot<L> {
             self.confirmed = self.confirmed.max(heartbeat.confirmed.min(self.sealed));
             self.snapshots.forget_before(self.confirmed);
             if let Some(offset) = heartbeat.wall_offset {
-                self.root_time = session.hub_clock().at(now.mono).saturating_add(offset);
+                self.root_time = offset.at(session.hub_clock().at(now.mono));
                 self.clock.steer(now, self.root_time);
             }
         } else if let Some(offset) = heartbeat.wall_offset.filter(|_| self.session.is_none() && !heartbeat.no_root) {
             // A wait for a welcome counts towards the time that the root must insist, or the two would add up.
-            self.clock.steer(now, heartbeat.clock.saturating_add(offset));
+            self.clock.steer(now, offset.at(heartbeat.clock));
         }
     }
 
     fn set_clock(&mut self, now: Now, heartbeat: HubHeartbeat) {
         if let Some(offset) = heartbeat.wall_offset {
-            self.clock.set(now, heartbeat.clock.saturating_add(offset));
+            self.clock.set(now, offset.at(heartbeat.clock));
         }
     }
 
@@ -333,7 +328,7 @@ impl<L: Log> Depot<L> {
     /// Restored roots no longer know which of two processes is the copy, so the copy leaves the place to the original.
     fn is_forgotten_copy(&self, now: Now, welcome: &Welcome) -> bool {
         self.is_copy
-            && now.mono - self.refused_at < COPY_STAYS_OUT
+            && now.mono - self.refused_at < OWNER_HOLD_AGAINST_COPY
             && self.note.as_ref().is_some_and(|note| note.restore_id != welcome.restore_id)
     }
 
@@ -379,7 +374,7 @@ impl<L: Log> Depot<L> {
                 time: note.floor.time.max(start.floor.time),
             });
             self.save_note(config, floor, welcome.restore_id)?;
-            let time = if self.log.last_time().is_some() { start.time } else { self.clock.at(now) - LEASE };
+            let time = if self.log.last_time().is_some() { start.time } else { self.clock.at(now) - SEAL_LEASE };
             self.seal(time.max(start.time).max(0))?;
         }
         let Some((session, opening)) = resumed else {
@@ -443,7 +438,8 @@ impl<L: Log> Depot<L> {
             // On a full disk, what is already logged can still be reported. Another hub would be of no help.
             self.sealed = self.sealed.max(self.log.last_time().unwrap_or(-1));
             let is_reported = self.sealed <= session.reported();
-            let must_wait = is_reported || (to - self.sealed < UNVOUCHED && self.leans_on_earlier_boot(self.sealed)?);
+            let must_wait =
+                is_reported || (to < self.sealed + MAY_BE_STALE && self.leans_on_earlier_boot(self.sealed)?);
             if let Some(session) = self.session.as_mut().filter(|_| must_wait) {
                 tracing::error!(%error, "cannot seal the log");
                 self.fault = Some(error.to_string());
@@ -465,7 +461,7 @@ impl<L: Log> Depot<L> {
         self.snapshots.keep(&session.evaluator, session.cursor);
         self.fault = None;
         if report.behind && self.leans_on_earlier_boot(report.cursor.time)? {
-            report.confirmed = 0;
+            report.confirmed = Mono::ZERO;
         }
         self.parents.send(now.mono, conn, DepotToHub::Report(report), &mut self.out);
         Ok(())
@@ -475,7 +471,7 @@ impl<L: Log> Depot<L> {
     /// out the downtime, so that sensor could have been quiet for any length of time, and the depot cannot vouch for it.
     /// This ends when each sensor has spoken, or after 3 s.
     fn leans_on_earlier_boot(&self, time: Time) -> io::Result<bool> {
-        let recent = time - FreshnessLimit::QUIET..=self.inherited;
+        let recent = time - SENSOR_QUIET..=self.inherited;
         if recent.is_empty() {
             return Ok(false);
         }
@@ -485,7 +481,7 @@ impl<L: Log> Depot<L> {
         }
     }
 
-    fn answer_inquiry(&mut self, mono: Millis) {
+    fn answer_inquiry(&mut self, mono: Mono) {
         let Some(session) = &mut self.session else { return };
         match session.answer_inquiry(&self.log) {
             Ok(Some(answer)) => self.parents.send(mono, session.conn, answer, &mut self.out),
@@ -496,7 +492,7 @@ impl<L: Log> Depot<L> {
 
     /// Ensures that nothing is ever logged at or before `time` again, even after a crash.
     fn seal(&mut self, time: Time) -> io::Result<()> {
-        if self.log.last_time().is_none_or(|last| time > last + LEASE) {
+        if self.log.last_time().is_none_or(|last| time > last + SEAL_LEASE) {
             self.log.append(time, self.boot, &[])?;
         }
         self.sealed = self.sealed.max(time);
@@ -531,7 +527,7 @@ impl<L: Log> Depot<L> {
         let confirmed = self.snapshots.at_or_before(self.confirmed);
         if let Some((evaluator, cursor)) = confirmed.filter(|(evaluator, _)| evaluator.is_of(&self.numbering.layout)) {
             // Every clock must agree that a reading is old. The root's decides where a new query's windows start.
-            let expired = self.clock.at(now).min(now.wall).min(self.root_time).saturating_sub(self.retention);
+            let expired = self.clock.at(now).min(now.wall.to_time()).min(self.root_time).saturating_sub(self.retention);
             // A query that is yet to be added may start with a window that a reading from the future is already in.
             let log = Counted::new(&self.log, &self.numbering.layout, *cursor);
             let expired = expired.min(log.before(expired));

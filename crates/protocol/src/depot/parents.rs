@@ -6,11 +6,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tiertrack_query::Millis;
-
 use crate::clock::PeerClock;
 use crate::io::Outbox;
 use crate::message::{DepotToHub, Home, HubHeartbeat, HubToDepot, Need, ProcessId, Welcome};
+use crate::time::{Duration, Mono};
 use crate::timing::{
     ANSWER, DIAL_EVERY, DIAL_LIFE, GIVE_UP, KEEPALIVE, LEADERLESS, PATIENT_DIALS, REDIAL_EVERY, TIMELY,
 };
@@ -36,11 +35,11 @@ struct HubLink {
     hub: usize,
     stage: Stage,
     is_patient: bool,
-    dialled_at: Millis,
-    heard_at: Millis,
+    dialled_at: Mono,
+    heard_at: Mono,
     /// When the oldest unanswered question was sent, and how long an answer may take.
-    asked_at: Option<Millis>,
-    patience: Millis,
+    asked_at: Option<Mono>,
+    patience: Duration,
     has_no_root: bool,
     /// What the hub was last told, and the last session that it offered.
     told: Need,
@@ -57,9 +56,9 @@ struct HubLink {
 struct Hub {
     route: Route,
     dials: usize,
-    dialled_at: Millis,
+    dialled_at: Mono,
     /// Handshakes cost real bytes, so one that came to nothing is not repeated at once.
-    not_before: Millis,
+    not_before: Mono,
 }
 
 pub(super) struct Parents {
@@ -71,12 +70,12 @@ pub(super) struct Parents {
     active: Option<Conn>,
     /// While the depot is seeking: the next fallback to dial. And in any case, when the next dial to a fallback is due.
     turn: Option<usize>,
-    turn_at: Millis,
+    turn_at: Mono,
 }
 
 impl Parents {
     /// No fallback is tried before `fall_back_at`.
-    pub fn new(process: ProcessId, routes: Vec<Route>, fall_back_at: Millis) -> Parents {
+    pub fn new(process: ProcessId, routes: Vec<Route>, fall_back_at: Mono) -> Parents {
         assert!(!routes.is_empty(), "a depot needs a hub");
         let (hubs, links) = (routes.into_iter().map(Hub::new).collect(), BTreeMap::new());
         Parents { process, tuning: Tuning::default(), hubs, links, active: None, turn: Some(1), turn_at: fall_back_at }
@@ -107,7 +106,7 @@ impl Parents {
         link.config.clone().filter(|config| config.digest == welcome.digest)
     }
 
-    pub fn send(&mut self, mono: Millis, conn: Conn, mut message: DepotToHub, out: &mut Outbox) {
+    pub fn send(&mut self, mono: Mono, conn: Conn, mut message: DepotToHub, out: &mut Outbox) {
         let Some(link) = self.links.get_mut(&conn) else { return };
         let is_question = match &mut message {
             DepotToHub::Report(report) => {
@@ -126,13 +125,13 @@ impl Parents {
         out.send(conn, link.encoder.encode(&message));
     }
 
-    pub fn ping(&mut self, mono: Millis, conn: Conn, need: Need, out: &mut Outbox) {
+    pub fn ping(&mut self, mono: Mono, conn: Conn, need: Need, out: &mut Outbox) {
         let Some(link) = self.links.get(&conn) else { return };
         self.send(mono, conn, DepotToHub::Ping { session: link.session, need }, out);
         self.active.take_if(|active| *active == conn);
     }
 
-    pub fn receive(&mut self, mono: Millis, conn: Conn, bytes: &[u8], out: &mut Outbox) -> Vec<HubToDepot> {
+    pub fn receive(&mut self, mono: Mono, conn: Conn, bytes: &[u8], out: &mut Outbox) -> Vec<HubToDepot> {
         let Some(link) = self.links.get_mut(&conn) else { return Vec::new() };
         match link.decoder.decode(bytes) {
             Ok(messages) => messages.into_iter().map(|(message, _)| message).collect(),
@@ -144,7 +143,7 @@ impl Parents {
         }
     }
 
-    pub fn on_heartbeat(&mut self, mono: Millis, conn: Conn, heartbeat: HubHeartbeat) {
+    pub fn on_heartbeat(&mut self, mono: Mono, conn: Conn, heartbeat: HubHeartbeat) {
         let Some(link) = self.links.get_mut(&conn) else { return };
         link.clock.get_or_insert(PeerClock::new(heartbeat.clock, mono)).hear(heartbeat.clock, mono);
         link.is_timed |= link.asked_at.take().is_some_and(|at| mono - at <= TIMELY);
@@ -159,7 +158,7 @@ impl Parents {
     }
 
     /// `config` is the one that the depot has.
-    pub fn connected(&mut self, mono: Millis, conn: Conn, config: Option<Digest>, out: &mut Outbox) {
+    pub fn connected(&mut self, mono: Mono, conn: Conn, config: Option<Digest>, out: &mut Outbox) {
         let Some(hub) = self.links.get(&conn).map(|link| link.hub) else { return };
         self.hubs[hub].not_before = mono + LEADERLESS;
         // A hub keeps only a depot's newest link, and the older one may have recovered since this was dialled.
@@ -186,7 +185,7 @@ impl Parents {
     }
 
     /// Closes a link after a failure that a new one might repeat.
-    pub fn hang_up(&mut self, mono: Millis, conn: Conn, out: &mut Outbox) {
+    pub fn hang_up(&mut self, mono: Mono, conn: Conn, out: &mut Outbox) {
         if let Some(link) = self.links.get(&conn) {
             self.hubs[link.hub].not_before = mono + REDIAL_EVERY;
         }
@@ -194,13 +193,13 @@ impl Parents {
     }
 
     /// The same for every hub, after a failure of the depot's own.
-    pub fn give_up(&mut self, mono: Millis, out: &mut Outbox) {
+    pub fn give_up(&mut self, mono: Mono, out: &mut Outbox) {
         self.close_where(out, |_, _| true);
         self.hubs.iter_mut().for_each(|hub| hub.not_before = mono + 2 * REDIAL_EVERY);
     }
 
     /// Makes a link the active one. The hub of the last is told that its session is over.
-    pub fn welcomed(&mut self, mono: Millis, conn: Conn, welcome: &Welcome, out: &mut Outbox) {
+    pub fn welcomed(&mut self, mono: Mono, conn: Conn, welcome: &Welcome, out: &mut Outbox) {
         self.tuning = welcome.tuning;
         self.learn_home(&welcome.home);
         let last = self.active.replace(conn);
@@ -218,31 +217,31 @@ impl Parents {
             self.ping(mono, other, Need::Standby, out);
         }
         // A whole fleet may be arriving at once, and its standby links should not get in the way of that.
-        let spread = if self.links.len() > 1 { 0 } else { Millis::from(self.process) % REDIAL_EVERY };
-        (self.turn, self.turn_at) = (None, mono + ANSWER + spread);
+        let spread = if self.links.len() > 1 { 0 } else { i64::from(self.process) % REDIAL_EVERY.as_millis() };
+        (self.turn, self.turn_at) = (None, mono + ANSWER + Duration::from_millis(spread));
     }
 
     /// Finds out which idle links still work. Those that do not are then replaced.
-    pub fn check_links(&mut self, mono: Millis, home: Option<&Home>, out: &mut Outbox) {
+    pub fn check_links(&mut self, mono: Mono, home: Option<&Home>, out: &mut Outbox) {
         home.into_iter().for_each(|home| self.learn_home(home));
         for (conn, need) in self.idle().map(|(conn, link)| (conn, link.told)).collect::<Vec<_>>() {
             self.ping(mono, conn, need, out);
         }
     }
 
-    pub fn need(&self, mono: Millis, config: Option<Digest>) -> Need {
+    pub fn need(&self, mono: Mono, config: Option<Digest>) -> Need {
         let has_hub = self.active.is_some_and(|conn| self.links[&conn].works(mono));
         if has_hub { Need::Standby } else { Need::Seeking(config) }
     }
 
     /// Asks, dials and closes whatever is due, and returns when to call again.
-    pub fn tend(&mut self, mono: Millis, config: Option<Digest>, out: &mut Outbox) -> Millis {
+    pub fn tend(&mut self, mono: Mono, config: Option<Digest>, out: &mut Outbox) -> Mono {
         let active = self.active;
         self.close_where(out, |conn, link| link.expires_at(Some(conn) == active).is_some_and(|at| at <= mono));
 
         let need = self.need(mono, config);
         let is_seeking = need != Need::Standby;
-        let (mut wake_at, mut due) = (Millis::MAX, Vec::new());
+        let (mut wake_at, mut due) = (Mono::NEVER, Vec::new());
         for (&conn, link) in self.links.iter().filter(|(_, link)| link.stage == Stage::Open) {
             let (is_active, was_seeking) = (Some(conn) == self.active, matches!(link.told, Need::Seeking(_)));
             let ask_at = match link.asked_at {
@@ -265,11 +264,11 @@ impl Parents {
         let deadlines = self.links.iter().flat_map(|(&conn, link)| {
             [link.expires_at(Some(conn) == self.active), link.asked_at.map(|at| at + link.patience)]
         });
-        deadlines.flatten().filter(|&at| at > mono).fold(wake_at.min(dial_at), Millis::min)
+        deadlines.flatten().filter(|&at| at > mono).fold(wake_at.min(dial_at), Mono::min)
     }
 
     /// Dials home again and again, and the fallbacks in turn, until there are links on which the root can answer.
-    fn seek(&mut self, mono: Millis, out: &mut Outbox) -> Millis {
+    fn seek(&mut self, mono: Mono, out: &mut Outbox) -> Mono {
         if self.turn.is_none() {
             tracing::info!(
                 hub = self.active_hub(),
@@ -294,14 +293,14 @@ impl Parents {
             self.hang_up(mono, conn, out);
         }
         let due = [self.hubs[0].dialled_at + DIAL_EVERY, self.turn_at];
-        due.into_iter().filter(|&at| at > mono).fold(mono + DIAL_EVERY, Millis::min)
+        due.into_iter().filter(|&at| at > mono).fold(mono + DIAL_EVERY, Mono::min)
     }
 
     /// Keeps links to the first hubs on the list that work, and tries again those before them that do not.
-    fn keep_standbys(&mut self, mono: Millis, out: &mut Outbox) -> Millis {
+    fn keep_standbys(&mut self, mono: Mono, out: &mut Outbox) -> Mono {
         self.turn = None;
         let (wanted, active) = (usize::from(self.tuning.standbys), self.active);
-        let (mut proven, mut hoped_for, mut wake_at) = (0, 0, Millis::MAX);
+        let (mut proven, mut hoped_for, mut wake_at) = (0, 0, Mono::NEVER);
         for hub in 0..self.hubs.len() {
             let links = || self.links.iter().filter(|(_, link)| link.hub == hub);
             if links().any(|(&conn, _)| Some(conn) == active) {
@@ -315,7 +314,7 @@ impl Parents {
             let dialled_at = self.hubs[hub].dialled_at;
             if let Some((_, link)) = links().next() {
                 let is_connecting = link.stage != Stage::Open && mono < dialled_at + ANSWER;
-                wake_at = wake_at.min(if is_connecting { dialled_at + ANSWER } else { Millis::MAX });
+                wake_at = wake_at.min(if is_connecting { dialled_at + ANSWER } else { Mono::NEVER });
                 hoped_for += usize::from(link.works(mono) || is_connecting);
                 proven += usize::from(link.works(mono) && link.asked_at.is_none());
             } else if hub == 0 || (hoped_for < wanted && hub < NEAREST) {
@@ -331,13 +330,13 @@ impl Parents {
     }
 
     /// Whether a dial could find out anything that a link or a handshake in progress will not.
-    fn may_dial(&self, mono: Millis, hub: usize) -> bool {
+    fn may_dial(&self, mono: Mono, hub: usize) -> bool {
         let is_shaking_hands = |link: &HubLink| link.stage == Stage::Handshaking && mono < link.dialled_at + DIAL_LIFE;
         let is_enough = |link: &HubLink| link.hub == hub && (link.is_answering(mono) || is_shaking_hands(link));
         mono >= self.hubs[hub].not_before && !self.links.values().any(is_enough)
     }
 
-    fn dial(&mut self, mono: Millis, hub: usize, out: &mut Outbox) {
+    fn dial(&mut self, mono: Mono, hub: usize, out: &mut Outbox) {
         tracing::debug!(hub = self.hubs[hub].route.name, "dialling");
         (self.hubs[hub].dialled_at, self.hubs[hub].dials) = (mono, self.hubs[hub].dials + 1);
         let link = HubLink {
@@ -392,21 +391,21 @@ impl Parents {
 
 impl Hub {
     fn new(route: Route) -> Hub {
-        Hub { route, dials: 0, dialled_at: Millis::MIN, not_before: Millis::MIN }
+        Hub { route, dials: 0, dialled_at: Mono::LONG_AGO, not_before: Mono::LONG_AGO }
     }
 }
 
 impl HubLink {
-    fn is_answering(&self, mono: Millis) -> bool {
+    fn is_answering(&self, mono: Mono) -> bool {
         self.stage == Stage::Open && self.asked_at.is_none_or(|at| mono < at + self.patience)
     }
 
-    fn works(&self, mono: Millis) -> bool {
+    fn works(&self, mono: Mono) -> bool {
         self.is_answering(mono) && !self.has_no_root
     }
 
     /// The active link has longer, since the depot may have spent that time reading its log before it asked.
-    fn expires_at(&self, is_active: bool) -> Option<Millis> {
+    fn expires_at(&self, is_active: bool) -> Option<Mono> {
         match self.stage {
             Stage::Dialling => Some(self.dialled_at + if self.is_patient { GIVE_UP } else { DIAL_LIFE }),
             Stage::Handshaking => Some(self.dialled_at + if self.is_patient { 2 * GIVE_UP } else { GIVE_UP }),

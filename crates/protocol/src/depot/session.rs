@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::Arc;
 
-use tiertrack_query::{Allowance, Evaluator, Floor, Log, MeasureNo, Millis, SensorNo, Time};
+use tiertrack_query::{Allowance, Evaluator, Floor, Log, MeasureNo, SensorNo, Time};
 
 use super::counted::Counted;
 use super::drill_down::DrillDown;
@@ -14,17 +14,14 @@ use super::numbering::Numbering;
 use crate::clock::PeerClock;
 use crate::intervals::merge_into;
 use crate::message::{DepotReport, DepotToHub, HubHeartbeat, Welcome};
-use crate::timing::LONG_BACKLOG;
+use crate::time::{Duration, Mono};
+use crate::timing::{CLOCK_GRAIN, CURSOR_ROUNDING, LONG_BACKLOG, POSTPONE_REPORT, SENSOR_QUIET};
 use crate::{Conn, Cursor, FreshnessLimit, Intervals, Silence, Silent, Tuning};
 
-/// How soon to look again, when a report cannot yet be vouched for.
-const POSTPONE: Millis = 100;
 /// One step of a catch-up: about 45 minutes of Coldway's windows, which a hub can forward without pausing.
 const STEP_ENTRIES: usize = 1200;
 /// And a few tenths of a second of work, so that the depot keeps taking readings.
 const STEP_READINGS: u64 = 1_000_000;
-/// The time that a report vouches for is only a lower bound, and a round one is nearly free to send.
-const GRAIN: Millis = 25;
 
 pub(super) struct Session {
     pub conn: Conn,
@@ -41,7 +38,7 @@ pub(super) struct Session {
     loan: u32,
     slices: Vec<Allowance>,
     /// On the hub's clock. The first report, and each step of a catch-up, is due at once.
-    next_beat: Millis,
+    next_beat: Mono,
     hold: bool,
     has_reported: bool,
     /// It is catching up or cannot seal its log, so it would be no more current at another hub.
@@ -91,7 +88,7 @@ impl Session {
         self.hub
     }
 
-    pub fn on_heartbeat(&mut self, mono: Millis, heartbeat: HubHeartbeat) {
+    pub fn on_heartbeat(&mut self, mono: Mono, heartbeat: HubHeartbeat) {
         self.hub.hear(heartbeat.clock, mono);
         self.hold = heartbeat.hold;
     }
@@ -110,16 +107,16 @@ impl Session {
     }
 
     /// Tries again shortly.
-    pub fn postpone(&mut self, mono: Millis) {
-        self.next_beat = self.hub.at(mono) + POSTPONE;
+    pub fn postpone(&mut self, mono: Mono) {
+        self.next_beat = self.hub.at(mono) + POSTPONE_REPORT;
     }
 
-    pub fn hurry(&mut self, mono: Millis) {
+    pub fn hurry(&mut self, mono: Mono) {
         self.next_beat = self.hub.at(mono);
     }
 
-    pub fn due_at(&self, mono: Millis) -> Option<Millis> {
-        (!self.hold).then(|| mono + self.next_beat - self.hub.at(mono))
+    pub fn due_at(&self, mono: Mono) -> Option<Mono> {
+        (!self.hold).then(|| mono + (self.next_beat - self.hub.at(mono)))
     }
 
     /// The log time to seal and report next. A step of just one beat is the cheapest to send, so it is rounded back to
@@ -129,10 +126,10 @@ impl Session {
             return log_time.max(self.cursor.time + 1);
         }
         let regular = self.cursor.time + self.tuning.beat;
-        if (log_time - FreshnessLimit::ROUNDING..=log_time).contains(&regular) {
+        if (log_time - CURSOR_ROUNDING..=log_time).contains(&regular) {
             return regular;
         }
-        (log_time - FreshnessLimit::ROUNDING / 4).max(self.cursor.time + 1)
+        (log_time - CURSOR_ROUNDING / 4).max(self.cursor.time + 1)
     }
 
     pub fn reported(&self) -> Time {
@@ -145,12 +142,12 @@ impl Session {
     }
 
     /// Nothing more is due until the hub's next beat.
-    pub fn await_beat(&mut self, mono: Millis) {
-        self.next_beat = (self.hub.at(mono).div_euclid(self.tuning.beat) + 1) * self.tuning.beat;
+    pub fn await_beat(&mut self, mono: Mono) {
+        self.next_beat = self.hub.at(mono).next_multiple(self.tuning.beat);
     }
 
     /// Moves towards `to`, but not past `limit`.
-    pub fn report(&mut self, mono: Millis, disk: &dyn Log, to: Time, limit: Time) -> io::Result<DepotReport> {
+    pub fn report(&mut self, mono: Mono, disk: &dyn Log, to: Time, limit: Time) -> io::Result<DepotReport> {
         let log = &Counted::new(disk, &self.numbering.layout, self.cursor);
         let (old, measures) = (self.cursor, &self.numbering.layout.measures);
         let mut entries = Default::default();
@@ -181,12 +178,13 @@ impl Session {
             floor: old.floor,
             losses: log.losses_at(time),
             freshness: FreshnessLimit::of(
-                lasts(&self.numbering, &self.evaluator).filter_map(|(_, last)| Some(time - last.since?)),
+                lasts(&self.numbering, &self.evaluator)
+                    .filter_map(|(_, last)| Some(Duration::between(last.since?, time))),
             ),
         };
 
         let beat = self.tuning.beat;
-        let beats = u32::try_from((time - old.time + beat / 2) / beat).unwrap_or(u32::MAX);
+        let beats = u32::try_from((Duration::between(old.time, time) + beat / 2) / beat).unwrap_or(u32::MAX);
         let terms = |no: MeasureNo| (measures[no as usize].rule, self.slices[no as usize]);
         let changes =
             self.intervals.drifted(self.tuning.split, beats, &self.evaluator.open(self.cursor.version), terms);
@@ -200,7 +198,7 @@ impl Session {
             self.await_beat(mono);
         }
         // A step of a catch-up vouches only for the moment that it reaches.
-        let confirmed = (hub_time - (to - time)).div_euclid(GRAIN) * GRAIN;
+        let confirmed = (hub_time - Duration::between(time, to)).round_down(CLOCK_GRAIN);
         Ok(DepotReport {
             cursor: self.cursor,
             confirmed,
@@ -223,6 +221,6 @@ fn lasts(numbering: &Numbering, evaluator: &Evaluator) -> impl Iterator<Item = (
 }
 
 fn silent(numbering: &Numbering, evaluator: &Evaluator) -> Silent {
-    let is_quiet = |last: Silence| last.since.is_none_or(|since| evaluator.time() - since > FreshnessLimit::QUIET);
+    let is_quiet = |last: Silence| last.since.is_none_or(|since| evaluator.time() > since + SENSOR_QUIET);
     Silent(lasts(numbering, evaluator).filter(|&(_, last)| is_quiet(last)).collect())
 }

@@ -3,31 +3,24 @@
 //! The depot cannot be sure that such a welcome is false, since its own clock or note may be what is wrong. So it hangs
 //! up and asks other hubs. Any ordinary welcome ends the suspicion, and one that goes on coming with no other is believed.
 
-use tiertrack_query::{Log, Millis, Time};
+use tiertrack_query::{Log, Time};
 
 use super::Depot;
 use crate::message::Welcome;
+use crate::time::{ClockOffset, Mono};
+use crate::timing::{LONGEST_LEAP, SUSPECT_LAYOUT_WAIT, SUSPECT_LEAP_WAIT, SUSPICION_LAPSES};
 use crate::{Conn, DepotConfig, Now};
-
-/// More than any time zone. A log time can never be taken back.
-const GREATEST_LEAP: Millis = 25 * 3_600_000;
-/// Time enough to reach another hub, and short enough that a depot whose own clock is wrong is current within 30 s.
-const LEAP_PATIENCE: Millis = 10_000;
-/// A hub has the newest config within seconds of reaching a root, and welcomes nobody while it has none.
-const LAYOUT_PATIENCE: Millis = 120_000;
-/// A hub that was hung up on is dialled again within 20 s. After a longer gap the wait starts afresh.
-const LONGEST_GAP: Millis = 45_000;
 
 pub(super) struct Suspicion {
     /// The end of the log at this start, less the monotonic time then. No peer can move it.
-    log_offset: Option<Time>,
+    log_offset: Option<ClockOffset>,
     /// When the first and the last of a run of suspect welcomes came.
-    run: Option<(Millis, Millis)>,
+    run: Option<(Mono, Mono)>,
 }
 
 impl Suspicion {
     pub fn new(now: Now, last_logged: Option<Time>) -> Suspicion {
-        Suspicion { log_offset: last_logged.map(|last| last - now.mono), run: None }
+        Suspicion { log_offset: last_logged.map(|last| ClockOffset::new(last, now.mono)), run: None }
     }
 }
 
@@ -35,15 +28,15 @@ impl<L: Log> Depot<L> {
     /// Whether to hang up on this welcome for now.
     pub(super) fn suspects(&mut self, now: Now, conn: Conn, welcome: &Welcome, config: &DepotConfig) -> bool {
         let (why, patience) = if self.lacks_sensors(config, welcome.restore_id) {
-            ("it lacks sensors that another hub brought", LAYOUT_PATIENCE)
+            ("it lacks sensors that another hub brought", SUSPECT_LAYOUT_WAIT)
         } else if self.leaps(now, welcome) {
-            ("it is over a day ahead of this depot's log and clock", LEAP_PATIENCE)
+            ("it is over a day ahead of this depot's log and clock", SUSPECT_LEAP_WAIT)
         } else {
             self.suspicion.run = None;
             return false;
         };
         let has_other_hub = self.session.as_ref().is_some_and(|session| session.conn != conn);
-        let run = self.suspicion.run.filter(|&(_, last)| now.mono - last <= LONGEST_GAP && !has_other_hub);
+        let run = self.suspicion.run.filter(|&(_, last)| now.mono - last <= SUSPICION_LAPSES && !has_other_hub);
         let since = run.map_or(now.mono, |(first, _)| first);
         self.suspicion.run = (now.mono - since < patience).then_some((since, now.mono));
         tracing::warn!(believed = self.suspicion.run.is_none(), "a welcome is suspect: {why}");
@@ -61,7 +54,8 @@ impl<L: Log> Depot<L> {
 
     /// Whether it would carry the log far beyond any time that the depot knows of. An empty log has nothing to lose.
     fn leaps(&self, now: Now, welcome: &Welcome) -> bool {
-        let known = self.suspicion.log_offset.map_or(now.wall, |offset| now.wall.max(now.mono + offset));
-        self.log.last_time().is_some() && welcome.cursor.time > (self.sealed + 1).max(known + GREATEST_LEAP)
+        let wall = now.wall.to_time();
+        let known = self.suspicion.log_offset.map_or(wall, |offset| wall.max(offset.at(now.mono)));
+        self.log.last_time().is_some() && welcome.cursor.time > (self.sealed + 1).max(known + LONGEST_LEAP)
     }
 }

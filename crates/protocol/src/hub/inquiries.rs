@@ -2,22 +2,20 @@
 
 use std::collections::BTreeSet;
 
-use tiertrack_query::{DepotId, Fold, Key, Millis, Span};
+use tiertrack_query::{DepotId, Fold, Key, Span};
 
 use super::Hub;
 use super::cohort::member::Member;
-use crate::inquiry::{PATIENCE, Question, Responses, Sample};
+use crate::inquiry::{Question, Responses, Sample};
 use crate::message::{HubToDepot, HubToRoot};
-use crate::timing::WIRED_LOSS;
-
-/// How long depots have to say which units they have. History may take all of [`PATIENCE`].
-const UNITS_WITHIN: Millis = 2000;
+use crate::time::Mono;
+use crate::timing::{INQUIRY_TIMEOUT, UNITS_TIMEOUT, WIRED_LOSS};
 
 /// The root limits how many there are.
 pub(super) struct PendingInquiry {
     id: u64,
     question: Question,
-    opened: Millis,
+    opened: Mono,
     awaited: BTreeSet<DepotId>,
     responses: Responses,
 }
@@ -55,12 +53,12 @@ impl Hub {
     }
 
     /// Returns when to call again.
-    pub(super) fn close_inquiries(&mut self) -> Millis {
+    pub(super) fn close_inquiries(&mut self) -> Mono {
         let clock = self.clock;
-        self.inquiries.retain(|inquiry| clock - inquiry.opened <= PATIENCE);
+        self.inquiries.retain(|inquiry| clock - inquiry.opened <= INQUIRY_TIMEOUT);
         let is_over = |inquiry: &PendingInquiry| {
             let is_units = matches!(inquiry.question, Question::Units { .. });
-            inquiry.awaited.is_empty() || (is_units && clock - inquiry.opened >= UNITS_WITHIN)
+            inquiry.awaited.is_empty() || (is_units && clock - inquiry.opened >= UNITS_TIMEOUT)
         };
         if let Some(index) = self.inquiries.iter().position(is_over)
             && self.has_spare_budget()
@@ -69,7 +67,7 @@ impl Hub {
             responses.missing.extend(awaited);
             self.uplink.send(&HubToRoot::Tell { id, responses }, &mut self.out);
         }
-        if self.inquiries.is_empty() { Millis::MAX } else { clock + WIRED_LOSS }
+        if self.inquiries.is_empty() { Mono::NEVER } else { clock + WIRED_LOSS }
     }
 }
 

@@ -14,7 +14,7 @@ mod uplink;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tiertrack_query::{DepotId, Millis, Time};
+use tiertrack_query::{DepotId, Time};
 
 use self::allowance::Allowances;
 use self::cohort::adoption::Arrivals;
@@ -27,7 +27,8 @@ use self::uplink::Uplink;
 use self::uplink::schedule::Schedule;
 use crate::io::Outbox;
 use crate::message::{HubToRoot, Membership, RootHeartbeat, RootToHub, Sync};
-use crate::timing::LEADERLESS;
+use crate::time::{ClockOffset, Duration, Mono, Wall};
+use crate::timing::{CLOCK_GRAIN, LEADERLESS};
 use crate::{Conn, Effects, Event, Horizon, Now, Route, Traffic, Tuning};
 
 #[derive(Clone, Debug)]
@@ -51,22 +52,22 @@ pub struct Status {
 
 pub struct Hub {
     /// The hub's clock less the monotonic clock. It is random, so that hubs do not all beat at once.
-    offset: Millis,
+    offset: Duration,
     /// The hub's clock in this step.
-    clock: Millis,
+    clock: Mono,
     tuning: Tuning,
     restore_id: u64,
     /// The root's horizon in the last sync, less the hub's clock then.
-    horizon_offset: Millis,
-    wall_offset: Option<Millis>,
+    horizon_offset: ClockOffset,
+    wall_offset: Option<ClockOffset>,
     /// This machine's wall clock. Its only use is as a second opinion for a root that doubts its own.
-    wall: Time,
+    wall: Wall,
     revoked: BTreeSet<u64>,
 
     uplink: Uplink,
     /// The link that the last sync came on, and when the hub last had one.
     synced_on: Option<Conn>,
-    rooted_at: Millis,
+    rooted_at: Mono,
     /// How many leaders there had been, at the last heartbeat.
     leaders: Option<u64>,
     /// `None` while a sync is awaited.
@@ -76,7 +77,7 @@ pub struct Hub {
     members: BTreeMap<DepotId, Member>,
     announcer: Announcer,
     arrivals: Arrivals,
-    parked_at: Millis,
+    parked_at: Mono,
     allowances: Allowances,
     schedule: Schedule,
     inquiries: Vec<PendingInquiry>,
@@ -86,13 +87,13 @@ pub struct Hub {
 
 impl Hub {
     pub fn new(config: Config, now: Now) -> Hub {
-        let clock = 60_000 + (config.run % 12_000) as Millis;
+        let clock = Mono::from_millis(60_000 + (config.run % 12_000) as i64);
         Hub {
             offset: clock - now.mono,
             clock,
             tuning: Tuning::default(),
             restore_id: 0,
-            horizon_offset: 0,
+            horizon_offset: ClockOffset::default(),
             wall_offset: None,
             wall: now.wall,
             revoked: BTreeSet::new(),
@@ -105,7 +106,7 @@ impl Hub {
             members: BTreeMap::new(),
             announcer: Announcer::default(),
             arrivals: Arrivals::default(),
-            parked_at: 0,
+            parked_at: Mono::ZERO,
             allowances: Allowances::default(),
             schedule: Schedule::default(),
             inquiries: Vec::new(),
@@ -134,11 +135,11 @@ impl Hub {
 
     /// The root's time, counted on since it was last heard.
     pub fn root_time(&self) -> Option<Time> {
-        self.wall_offset.map(|offset| self.clock + offset)
+        self.wall_offset.map(|offset| offset.at(self.clock))
     }
 
     /// What it would tell a root that asked for the time.
-    pub fn wall_clock(&self) -> Time {
+    pub fn wall_clock(&self) -> Wall {
         self.wall
     }
 
@@ -177,12 +178,12 @@ impl Hub {
             self.report_if_due(),
             self.heartbeat(),
         ];
-        let wake_at = deadlines.into_iter().fold(dial_at, Millis::min);
-        self.out.finish(wake_at.max(self.clock + 1) - self.offset)
+        let wake_at = deadlines.into_iter().fold(dial_at, Mono::min);
+        self.out.finish(wake_at.max(self.clock + Duration::from_millis(1)) - self.offset)
     }
 
     fn horizon(&self) -> Horizon {
-        Horizon(self.clock + self.horizon_offset.max(self.wall_offset.unwrap_or(0)))
+        Horizon(self.horizon_offset.max(self.wall_offset.unwrap_or_default()).at(self.clock))
     }
 
     /// Whether depots should keep links to other hubs than this.
@@ -215,9 +216,12 @@ impl Hub {
             self.uplink.say(&HubToRoot::WallClock(self.wall), &mut self.out);
         } else {
             // Left alone while it is close, since a number that does not change costs nothing to send.
-            let delay = self.uplink.root_clock().map_or(0, |root| root.at(self.clock).saturating_sub(heartbeat.clock));
-            let offset = heartbeat.wall + delay - self.clock;
-            self.wall_offset = self.wall_offset.filter(|old| (old - offset).abs() <= 25).or(Some(offset));
+            let delay = self
+                .uplink
+                .root_clock()
+                .map_or(Duration::ZERO, |root| root.at(self.clock).saturating_since(heartbeat.clock));
+            let offset = ClockOffset::new(heartbeat.wall + delay, self.clock);
+            self.wall_offset = self.wall_offset.filter(|&old| (old - offset).abs() <= CLOCK_GRAIN).or(Some(offset));
         }
 
         for (depot, time) in
@@ -297,7 +301,7 @@ impl Hub {
         (self.allowances.grants, self.allowances.granted, self.allowances.honoured) =
             (sync.grants.into_iter().collect(), sync.grant, 0);
         (self.tuning, self.restore_id) = (sync.tuning, sync.restore_id);
-        self.horizon_offset = sync.horizon.0 - self.clock;
+        self.horizon_offset = ClockOffset::new(sync.horizon.0, self.clock);
         if is_first {
             self.inquiries.clear();
             self.announcer.forget(None);

@@ -1,11 +1,12 @@
 //! The entries of the root's replicated log, and what applying one yields.
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Catalog, DepotId, Fleet, FleetDiff, HubId, Millis, Problems, QueryId, QueryText, Time};
+use tiertrack_query::{Catalog, DepotId, Fleet, FleetDiff, HubId, Problems, QueryId, QueryText, Time};
 
 use super::LeaderClock;
 use crate::inquiry::{Question, Responses};
 use crate::message::{HubToRoot, RootToHub};
+use crate::time::{Duration, Wall};
 use crate::{Conn, Token, Tuning};
 
 /// Names one run of one root's [`super::Sessions`]. It is random.
@@ -35,7 +36,7 @@ pub enum Command {
     },
     /// Tells hubs of the operators' changes since the last of these.
     Resync,
-    /// From the leader, which is `root`, every [`super::TICK`]. It `is_behind` if its earlier ticks are still waiting.
+    /// From the leader, which is `root`, every [`crate::timing::TICK`]. It `is_behind` if its earlier ticks are still waiting.
     Tick {
         clock: LeaderClock,
         root: RootId,
@@ -73,7 +74,7 @@ pub enum LinkEvent {
     Heard {
         message: HubToRoot,
         cost: u32,
-        transit: Millis,
+        transit: Duration,
         is_timely: bool,
     },
     /// The hub has had credit, and has said nothing for longer than a working hub would.
@@ -160,7 +161,7 @@ pub struct Applied {
     /// A hub's answer to the inquiry with this id.
     pub(crate) responses: Option<(u64, HubId, Responses)>,
     /// A hub's answer to a leader that doubts its clock.
-    pub(crate) wall_clock: Option<(HubId, Time)>,
+    pub(crate) wall_clock: Option<(HubId, Wall)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -5,17 +5,13 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{HubId, Millis, Time};
+use tiertrack_query::{HubId, Time};
 
 use super::command::{Forwarded, RootId};
-use super::{Applied, Command, State, TICK};
-use crate::timing::{ANSWER, ROOT_SILENCE, ROOT_TO_LEADER_HEARTBEAT};
+use super::{Applied, Command, State};
+use crate::time::{Duration, Mono, Wall};
+use crate::timing::{ANSWER, GATHER_CHANGES, ROOT_SILENCE, ROOT_TO_LEADER_HEARTBEAT, TICK};
 use crate::{Now, SteadyClock, Voter};
-
-/// An operator's change voids every report in flight, and costs each hub packets. So hubs hear of a lone change at once,
-/// but those that follow within this time are gathered, and go as one. No more are then taken for as long again, in which
-/// hubs fetch their configs and report.
-const GATHER_CHANGES: Millis = 1000;
 
 /// The clock that confirmations are judged by. Another root may add its own elapsed time to `mono`, counted from before
 /// it asked, and so err towards stale.
@@ -23,7 +19,7 @@ const GATHER_CHANGES: Millis = 1000;
 pub struct LeaderClock {
     /// Random, and new with each [`Sequencer`].
     pub epoch: u64,
-    pub mono: Millis,
+    pub mono: Mono,
 }
 
 /// What a root sends to the leader. With no events, it is a heartbeat.
@@ -45,7 +41,7 @@ impl Forward {
 pub struct Receipt {
     pub(super) clock: LeaderClock,
     /// The leader's clock in the last tick that it has applied.
-    pub(super) applied: Millis,
+    pub(super) applied: Mono,
     /// Its wall time, unless it doubts that and wants the hubs asked.
     pub(super) wall: Option<Time>,
 }
@@ -57,15 +53,15 @@ pub struct Sequencer {
     epoch: u64,
     own: RootId,
     /// When each root will be taken for silent.
-    deadlines: BTreeMap<RootId, Millis>,
-    tick_at: Millis,
-    applied: Millis,
+    deadlines: BTreeMap<RootId, Mono>,
+    tick_at: Mono,
+    applied: Mono,
     /// When hubs last heard of a change, or will next; and whether that is still to come.
-    resync_at: Millis,
+    resync_at: Mono,
     is_gathering: bool,
-    changes_from: Millis,
+    changes_from: Mono,
     /// While the leader doubts its clock, the hubs' answers that it has yet to be given.
-    wall_clocks: Option<BTreeMap<HubId, Time>>,
+    wall_clocks: Option<BTreeMap<HubId, Wall>>,
 }
 
 impl Sequencer {
@@ -83,7 +79,7 @@ impl Sequencer {
             applied,
             resync_at,
             is_gathering: true,
-            changes_from: Millis::MIN,
+            changes_from: Mono::LONG_AGO,
             wall_clocks: None,
         }
     }
@@ -101,7 +97,7 @@ impl Sequencer {
             Receipt {
                 clock: self.clock(now),
                 applied: self.applied,
-                wall: self.wall_clocks.is_none().then_some(now.wall),
+                wall: self.wall_clocks.is_none().then_some(now.wall.to_time()),
             },
         )
     }
@@ -130,9 +126,9 @@ impl Sequencer {
         [change].into_iter().chain(is_alone.then_some(Command::Resync)).collect()
     }
 
-    pub fn due_at(&self) -> Millis {
+    pub fn due_at(&self) -> Mono {
         let resync_at = self.is_gathering.then_some(self.resync_at);
-        self.deadlines.values().copied().chain(resync_at).fold(self.tick_at, Millis::min)
+        self.deadlines.values().copied().chain(resync_at).fold(self.tick_at, Mono::min)
     }
 
     /// Call at [`Sequencer::due_at`], once every waiting [`Forward`] has been taken.
@@ -145,11 +141,17 @@ impl Sequencer {
         if now.mono >= self.tick_at {
             self.tick_at = now.mono + TICK;
             let is_behind = now.mono - self.applied > TICK + ANSWER;
-            commands.push(Command::Tick { clock: self.clock(now), root: self.own, time: now.wall, is_behind });
+            commands.push(Command::Tick {
+                clock: self.clock(now),
+                root: self.own,
+                time: now.wall.to_time(),
+                is_behind,
+            });
         }
         if self.is_gathering && now.mono >= self.resync_at {
-            let is_first = self.changes_from == Millis::MIN;
-            (self.is_gathering, self.changes_from) = (false, now.mono + if is_first { 0 } else { GATHER_CHANGES });
+            let is_first = self.changes_from == Mono::LONG_AGO;
+            (self.is_gathering, self.changes_from) =
+                (false, now.mono + if is_first { Duration::ZERO } else { GATHER_CHANGES });
             self.resync_at = if is_first { now.mono - GATHER_CHANGES } else { self.changes_from };
             commands.push(Command::Resync);
         }

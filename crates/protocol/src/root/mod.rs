@@ -39,6 +39,6 @@ pub use self::state::admin::TokenEntry;
 pub use self::state::alarms::{
     ALARM_MEMORY, AlarmRecord, Alarms, Breach, Description, Episode, RowName, Subject, Trouble, Verdicts,
 };
-pub use self::state::backlog::{GRACE, WindowRun};
+pub use self::state::backlog::WindowRun;
 pub use self::state::ledger::kept_for;
-pub use self::state::{SnapshotError, State, TICK};
+pub use self::state::{SnapshotError, State};

@@ -40,8 +40,11 @@ fn check_config(DepotConfig { digest, layout, tokens, revoked }: &DepotConfig) -
 }
 
 fn check_heartbeat(heartbeat: &HubHeartbeat, horizon: Horizon) -> Result<(), Fault> {
-    let wall = heartbeat.clock.saturating_add(heartbeat.wall_offset.unwrap_or(0));
-    require([heartbeat.clock, wall, heartbeat.confirmed].into_iter().all(is_time), "its heartbeat tells no time")?;
+    let wall = heartbeat.wall_offset.unwrap_or_default().at(heartbeat.clock);
+    require(
+        [heartbeat.clock.as_millis(), wall, heartbeat.confirmed].into_iter().all(is_time),
+        "its heartbeat tells no time",
+    )?;
     require(horizon.admits_log_time(wall), "its heartbeat is centuries ahead")
 }
 

@@ -17,6 +17,7 @@ pub(crate) use self::downward::from_hub_to_depot;
 pub(crate) use self::upward::from_hub_to_root;
 use crate::Cursor;
 use crate::cursor::END_OF_TIME;
+use crate::time::Duration;
 
 /// Why a message cannot be believed.
 pub(crate) type Fault = &'static str;
@@ -62,7 +63,7 @@ impl Horizon {
     /// A log time costs no memory and can never be taken back, so a log that a wrong clock has dated is still heard.
     const LOG_AHEAD: Millis = 1000 * 365 * DAY;
 
-    pub(crate) fn advance(&mut self, elapsed: Millis, wall: Time) {
+    pub(crate) fn advance(&mut self, elapsed: Duration, wall: Time) {
         self.0 = (self.0 + elapsed).max(wall.min(END_OF_TIME));
     }
 
@@ -93,12 +94,12 @@ mod tests {
     #[test]
     fn wrong_clocks_at_either_end_keep_no_depot_out() {
         let mut horizon = Horizon(T);
-        horizon.advance(500, 0);
+        horizon.advance(Duration::from_millis(500), 0);
         assert!(horizon.admits(Cursor { time: T + 30 * 365 * DAY, newest: T + 7 * DAY + 60_000, ..Cursor::START }));
 
         let too_new = Cursor { time: T, newest: T + 9 * DAY, ..Cursor::START };
         assert!(!horizon.admits(too_new));
-        horizon.advance(DAY, 0);
+        horizon.advance(Duration::from_millis(DAY), 0);
         assert!(horizon.admits(too_new));
     }
 }

@@ -18,7 +18,7 @@ pub(crate) fn from_hub_to_root(message: &HubToRoot) -> Result<(), Fault> {
             require(depots.len() <= MOST_DEPOTS && most_repeats(depots.iter()) <= 1, "it fetches too many configs")
         }
         HubToRoot::Want(bytes) => require(*bytes <= MOST_WANTED, "it wants more than any message costs"),
-        HubToRoot::WallClock(time) => require(is_time(*time), "its clock tells no time"),
+        HubToRoot::WallClock(time) => require(is_time(time.to_time()), "its clock tells no time"),
         HubToRoot::Adopt(adoptions) => check_adoptions(adoptions),
         HubToRoot::Report(report) => check_report(report),
         // The others have a fixed size or are never committed.
@@ -41,7 +41,7 @@ fn check_adoptions(adoptions: &[Adoption]) -> Result<(), Fault> {
 }
 
 fn check_report(report: &HubReport) -> Result<(), Fault> {
-    require(is_time(report.stamp), "its report's stamp is no time")?;
+    require(is_time(report.stamp.as_millis()), "its report's stamp is no time")?;
     require(report.members.len().max(report.parked.len()) <= MOST_DEPOTS, "its report has too many depots")?;
     require(is_in_order(&report.changes), "its changes are out of order")?;
     report.members.iter().try_for_each(|member| {

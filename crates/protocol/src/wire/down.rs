@@ -3,7 +3,7 @@
 use std::mem::take;
 use std::sync::Arc;
 
-use tiertrack_query::{Allowance, Millis};
+use tiertrack_query::Allowance;
 
 use super::coder::{Coder, Field};
 use super::depot_config::{Common, DepotConfigs};
@@ -15,12 +15,13 @@ use super::trend::Trend;
 use super::{Format, Message, depot_config};
 use crate::DepotConfig;
 use crate::message::{HubHeartbeat, HubToDepot, RootHeartbeat, RootToHub, Welcome};
+use crate::time::ClockOffset;
 
 #[derive(Default)]
 pub struct ToDepot {
     clock: Trend,
     confirmed: Trend,
-    wall_offset: Option<Millis>,
+    wall_offset: Option<ClockOffset>,
     loan: u32,
     config: Arc<DepotConfig>,
 }
@@ -59,7 +60,7 @@ impl Format for HubToDepot {
 impl ToDepot {
     fn heartbeat(&mut self, coder: &mut Coder, heartbeat: &mut HubHeartbeat) {
         let HubHeartbeat { clock, wall_offset, confirmed, hold, no_root } = heartbeat;
-        self.clock.code(coder, Field::Clock, 0, clock);
+        self.clock.code(coder, Field::Clock, 0, clock.millis_mut());
         self.confirmed.code_unless_still(coder, Field::Clock, 1, confirmed);
         coder.usually(0, &self.wall_offset, wall_offset);
         self.wall_offset = *wall_offset;
@@ -119,8 +120,8 @@ impl Format for RootToHub {
                 has_leader,
                 leaders,
             }) => {
-                model.clock.code(coder, Field::Clock, 0, clock);
-                coder.int(Field::Clock, &[1], i128::from(*clock) + model.wall_offset, wall);
+                model.clock.code(coder, Field::Clock, 0, clock.millis_mut());
+                coder.int(Field::Clock, &[1], i128::from(clock.as_millis()) + model.wall_offset, wall);
                 coder.int(Field::Serial, &[0], model.generation.into(), generation);
                 model.seq.code(coder, Field::Serial, 1, seq);
                 coder.int(Field::Amount, &[1], model.granted.into(), granted);
@@ -128,7 +129,8 @@ impl Format for RootToHub {
                 *has_leader = coder.is(Field::Flag, &[3], *has_leader);
                 coder.int(Field::Serial, &[3], model.leaders.into(), leaders);
                 (model.granted, model.leaders) = (*granted, *leaders);
-                (model.wall_offset, model.generation) = (i128::from(*wall) - i128::from(*clock), *generation);
+                (model.wall_offset, model.generation) =
+                    (i128::from(*wall) - i128::from(clock.as_millis()), *generation);
             }
             RootToHub::Grants { number, grants, urgent } => {
                 coder.int(Field::Serial, &[2], i128::from(model.grant) + 1, number);

@@ -1,10 +1,11 @@
 //! Clocks, counters and cursors: numbers that mostly rise by what they rose by before.
 
-use tiertrack_query::{Mark, Millis};
+use tiertrack_query::Mark;
 
 use super::coder::{Coder, Field};
 use super::mixer::{Context, context};
 use crate::Cursor;
+use crate::time::Duration;
 
 /// The size of a step, learned so that one odd step does not spoil the guess at the next.
 #[derive(Clone, Copy, Default)]
@@ -83,9 +84,9 @@ impl Cursors {
     }
 
     /// Carries on from `cursor`, whatever came last.
-    pub fn recall(&mut self, cursor: Cursor, beat: Millis) {
+    pub fn recall(&mut self, cursor: Cursor, beat: Duration) {
         if self.seen == 0 {
-            (self.time.usual, self.seen) = (beat, 1);
+            (self.time.usual, self.seen) = (beat.as_millis(), 1);
         }
         self.last = cursor;
     }

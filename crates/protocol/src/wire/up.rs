@@ -87,7 +87,7 @@ impl FromDepot {
     fn report(&mut self, coder: &mut Coder, report: &mut DepotReport) {
         let DepotReport { cursor, confirmed, beats, changes, entries, silent, loan, behind, wants_heartbeat } = report;
         self.cursors.code(coder, 0, &Cursors::default(), cursor);
-        self.confirmed.code(coder, Field::Clock, 0, confirmed);
+        self.confirmed.code(coder, Field::Clock, 0, confirmed.millis_mut());
         coder.int(Field::Serial, &[1, context!(1, self.beats)], 1, beats);
         coder.int(Field::Serial, &[2], self.loan.into(), loan);
         *behind = coder.is(Field::Flag, &[context!(Field::Serial)], *behind);
@@ -243,7 +243,7 @@ impl FromHub {
         coder.int(Field::Serial, &[1], if is_new_generation { 1 } else { i128::from(self.seq) + 1 }, seq);
         coder.int(Field::Serial, &[2], self.grant.into(), grant);
         coder.int(Field::Serial, &[3], 1, beats);
-        self.stamp.code(coder, Field::Clock, 0, stamp);
+        self.stamp.code(coder, Field::Clock, 0, stamp.millis_mut());
         *ack_now = coder.is(Field::Flag, &[context!(Field::Serial)], *ack_now);
         (self.generation, self.seq, self.grant, self.reports) = (*generation, *seq, *grant, self.reports + 1);
 

@@ -9,6 +9,7 @@ use proptest::prelude::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tiertrack_protocol::message::*;
+use tiertrack_protocol::time::{ClockOffset, Mono};
 use tiertrack_protocol::{
     Changes, Cursor, DepotConfig, FreshnessLimit, Intervals, Losses, Role, Silence, Silent, Token,
 };
@@ -99,7 +100,7 @@ pub fn depot_to_hub() -> impl Strategy<Value = DepotToHub> {
         |(cursor, (confirmed, beats, loan, [behind, wants_heartbeat]), changes, entries, silent)| {
             DepotToHub::Report(DepotReport {
                 cursor,
-                confirmed,
+                confirmed: Mono::from_millis(confirmed),
                 beats,
                 changes,
                 entries,
@@ -125,7 +126,7 @@ pub fn hub_to_root() -> impl Strategy<Value = HubToRoot> {
             HubToRoot::Report(HubReport {
                 generation,
                 seq,
-                stamp,
+                stamp: Mono::from_millis(stamp),
                 beats,
                 members,
                 changes,
@@ -154,7 +155,7 @@ pub fn hub_to_root() -> impl Strategy<Value = HubToRoot> {
         6 => report,
         1 => vec(presence, 0..6).prop_map(HubToRoot::Presence),
         1 => vec(adoption, 0..3).prop_map(HubToRoot::Adopt),
-        1 => of(number!(i64)).prop_map(HubToRoot::Idle)
+        1 => of(number!(i64)).prop_map(|stamp| HubToRoot::Idle(stamp.map(Mono::from_millis)))
     ]
 }
 
@@ -197,8 +198,8 @@ pub fn to_depot() -> impl Strategy<Value = Vec<HubToDepot>> {
         let heartbeat = (number!(i64), of(number!(i64)), number!(i64), any::<[bool; 2]>());
         let heartbeat = heartbeat
             .prop_map(|(clock, wall_offset, confirmed, [hold, no_root])| HubHeartbeat {
-                clock,
-                wall_offset,
+                clock: Mono::from_millis(clock),
+                wall_offset: wall_offset.map(ClockOffset::from_millis),
                 confirmed,
                 hold,
                 no_root,
@@ -218,7 +219,15 @@ pub fn to_hub() -> impl Strategy<Value = Vec<RootToHub>> {
         let counts = (number!(u64), number!(u64));
         let heartbeat = (number!(i64), number!(i64), counts.clone(), counts, any::<[bool; 2]>()).prop_map(
             |(clock, wall, applied, (granted, leaders), [has_spare, has_leader])| {
-                RootToHub::Heartbeat(RootHeartbeat { clock, wall, applied, granted, has_spare, has_leader, leaders })
+                RootToHub::Heartbeat(RootHeartbeat {
+                    clock: Mono::from_millis(clock),
+                    wall,
+                    applied,
+                    granted,
+                    has_spare,
+                    has_leader,
+                    leaders,
+                })
             },
         );
         let grants = (number!(u64), vec((cell(), number!(u64)), 0..5), any::<bool>())

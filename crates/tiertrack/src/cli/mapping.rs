@@ -86,7 +86,7 @@ fn try_message(Trial { dir, message, topic, webhook, depot }: Trial) -> anyhow::
                 let refusal = if !sensors.contains(reading.sensor) {
                     Some("there is no such sensor".to_owned())
                 } else {
-                    let is_dated_well = (YEAR_2000..=clock::now().wall + 60_000).contains(&reading.time);
+                    let is_dated_well = (YEAR_2000..=clock::now().wall.to_time() + 60_000).contains(&reading.time);
                     (!is_dated_well && !batch.is_undated(index))
                         .then(|| "it is before 2000, or in the future".to_owned())
                 };

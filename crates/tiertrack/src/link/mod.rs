@@ -16,13 +16,12 @@ mod tls;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
+use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::{Conn, Effect, Effects, Event, Peer, Route};
-use tiertrack_query::Millis;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
 use tokio_util::task::AbortOnDropHandle;
@@ -39,7 +38,7 @@ const MAX_BACKLOG: usize = 64 << 20;
 /// Open links of one child, beyond which its oldest is closed. It needs one, and a second while it replaces that.
 const LINKS_PER_CHILD: usize = 4;
 /// Failed dials are logged at most this often.
-const COMPLAINT_GAP: Millis = 30_000;
+const COMPLAINT_GAP: Duration = Duration::from_millis(30_000);
 const REVOKED: &str = "its certificate is revoked";
 
 /// An [`Event`] that owns its bytes.
@@ -77,8 +76,8 @@ pub struct Links {
     /// Bounded by the links: each has at most its opening, one chunk and its end in here.
     news: mpsc::UnboundedReceiver<(Conn, News)>,
     tell: mpsc::UnboundedSender<(Conn, News)>,
-    wake_at: Millis,
-    complain_at: Millis,
+    wake_at: Mono,
+    complain_at: Mono,
     meters: Meters,
 }
 
@@ -113,8 +112,8 @@ impl Links {
             last_accepted: 0,
             news,
             tell,
-            wake_at: 0,
-            complain_at: 0,
+            wake_at: Mono::ZERO,
+            complain_at: Mono::ZERO,
             meters: Meters::default(),
         }
     }
@@ -132,7 +131,7 @@ impl Links {
     pub async fn next(&mut self) -> Arrival {
         loop {
             self.meters.open.set(self.open.len() as i64);
-            let wait = Duration::from_millis(self.wake_at.saturating_sub(now().mono).try_into().unwrap_or(0));
+            let wait = self.wake_at.saturating_since(now().mono).to_std();
             let accept = async {
                 match &mut self.children {
                     Some(listener) => listener.accept().await,

@@ -270,7 +270,7 @@ fn a_depot_that_reports_but_never_confirms_in_does_not_silence_a_restarted_root(
         let began = now();
         until("the root shows d2 as covered, and as stale", || {
             let cursor = Cursor { time: now(), version, mark, ..cursor };
-            liar.say(&DepotToHub::Report(DepotReport { cursor, confirmed: 0, ..DepotReport::default() })).unwrap();
+            liar.say(&DepotToHub::Report(DepotReport { cursor, ..DepotReport::default() })).unwrap();
             std::thread::sleep(Duration::from_millis(500));
             let is_believed = |source: &serde_json::Value| {
                 source["depot"] == "d2" && source["covered_to"].as_i64() >= Some(began) && source["stale"] == true

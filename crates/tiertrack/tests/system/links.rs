@@ -5,6 +5,7 @@ use std::time::Duration;
 use tiertrack::clock;
 use tiertrack::link::{Arrival, Links, Remote, Stream};
 use tiertrack::pki::Role;
+use tiertrack_protocol::time;
 use tiertrack_protocol::{Conn, Effect, Effects, Route};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
@@ -36,7 +37,7 @@ impl Hub {
 }
 
 fn apply<const N: usize>(links: &mut Links, actions: [Effect; N]) {
-    links.apply(Effects { actions: actions.into(), wake_at: i64::MAX });
+    links.apply(Effects { actions: actions.into(), wake_at: time::Mono::NEVER });
 }
 
 async fn next(links: &mut Links) -> Arrival {
@@ -47,7 +48,7 @@ async fn next(links: &mut Links) -> Arrival {
 async fn a_tick_comes_at_the_start_and_then_no_sooner_than_asked() {
     let mut links = Links::new(None, None);
     assert!(matches!(next(&mut links).await, Arrival::Tick));
-    let wake_at = clock::now().mono + 50;
+    let wake_at = clock::now().mono + time::Duration::from_millis(50);
     links.apply(Effects { actions: Vec::new(), wake_at });
     assert!(matches!(next(&mut links).await, Arrival::Tick));
     assert!(clock::now().mono >= wake_at);

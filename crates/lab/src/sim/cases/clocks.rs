@@ -108,7 +108,7 @@ fn a_network_that_was_switched_off_for_a_month_takes_up_the_new_date() {
         world.now += 30 * DAY;
         after(&mut world, Action::Heal, 60_000);
         // Clocks that are not true have all drifted by minutes, so the root's own is the best that can be had.
-        let now = world.control.roots[0].clock.now(world.now).wall;
+        let now = world.control.roots[0].clock.now(world.now).wall.to_time();
         assert!((world.control.time(world.now) - now).abs() < 2000);
         assert!(world.shown.1.current_rows && world.shown.0.sources.iter().all(|source| !source.stale));
         assert!(world.shown.0.sources.iter().all(|source| source.covered_to > Some(now - 5000)));

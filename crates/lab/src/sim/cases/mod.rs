@@ -175,7 +175,7 @@ fn a_depot_that_is_welcomed_over_a_slow_path_goes_on_looking() {
         after(&mut world, Action::Cut { node, other: Some(slow), delay: Some(3000), deaf: false, mute: true }, 0);
         after(&mut world, Action::Kill { node: Node::Hub(2) }, 0);
         after(&mut world, Action::Kill { node: HOME }, 0);
-        let hub = |world: &World| world.sites[0].process.as_ref().unwrap().status(Now { mono: 0, wall: 0 }).hub;
+        let hub = |world: &World| world.sites[0].process.as_ref().unwrap().status(Now::from_millis(0, 0)).hub;
         while hub(&world) != Some(slow.to_string()) {
             world.run_for(10).unwrap();
         }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tiertrack_protocol::DepotConfig;
 use tiertrack_protocol::message::{DepotToHub, HubToDepot, HubToRoot, Presence, Welcome};
+use tiertrack_protocol::time::Duration;
 use tiertrack_query::{Key, Layout, Sensor, Span};
 
 use super::forger::Lies;
@@ -110,7 +111,8 @@ fn one_hub_cannot_carry_a_log_into_next_year_while_another_can_be_reached() {
 
 #[test]
 fn a_beat_of_zero_is_refused() {
-    recover(&mut under_attack(THIEF_HUB, Welcomes(|welcome: &mut Welcome| welcome.tuning.beat = 0))).unwrap();
+    recover(&mut under_attack(THIEF_HUB, Welcomes(|welcome: &mut Welcome| welcome.tuning.beat = Duration::ZERO)))
+        .unwrap();
 }
 
 #[test]

@@ -5,10 +5,12 @@
 
 use std::collections::BTreeMap;
 
-use tiertrack_query::{Allowance, Cell, DepotId, MeasureNo, Millis, Rule};
+use tiertrack_query::{Allowance, Cell, DepotId, MeasureNo, Rule};
 
 use crate::hub::cohort::member::Member;
-use crate::rebalance::{Motion, PERIOD, Party, RebalanceBudget, improve};
+use crate::rebalance::{Motion, Party, RebalanceBudget, improve};
+use crate::time::{Duration, Mono};
+use crate::timing::REBALANCE_EVERY;
 use crate::{Split, Tuning};
 
 /// The targets for a hub's link and for a depot's are about equal, and a hub has about this many depots.
@@ -26,7 +28,7 @@ pub(crate) struct Planner {
     /// Of the hub's own reports.
     motions: BTreeMap<Cell, Motion>,
     pub rebalance_budget: RebalanceBudget,
-    due_at: Millis,
+    due_at: Mono,
 }
 
 /// One measure of one depot, as a party to one of the cells that it feeds.
@@ -52,7 +54,7 @@ impl Planner {
 
     pub fn review_if_due(
         &mut self,
-        clock: Millis,
+        clock: Mono,
         tuning: Tuning,
         grants: &foldhash::HashMap<Cell, Allowance>,
         members: &mut BTreeMap<DepotId, Member>,
@@ -60,7 +62,7 @@ impl Planner {
         if tuning.split != Split::Adaptive || clock < self.due_at {
             return;
         }
-        self.due_at = clock + PERIOD;
+        self.due_at = clock + REBALANCE_EVERY;
         // Only places are listed for all cells at once, since a crowded hub has a hundred thousand borrowers.
         let mut cells: BTreeMap<Cell, (Rule, Vec<(DepotId, MeasureNo)>)> = BTreeMap::new();
         for (&depot, member) in members.iter_mut().filter(|(_, member)| member.is_adopted()) {
@@ -84,7 +86,7 @@ impl Planner {
         }
     }
 
-    fn review(&mut self, cell: Cell, rule: Rule, grant: Allowance, borrowers: &[Borrower], beat: Millis) {
+    fn review(&mut self, cell: Cell, rule: Rule, grant: Allowance, borrowers: &[Borrower], beat: Duration) {
         let slice = |borrower: &Borrower| self.slice(cell, borrower.depot, grant).unwrap_or(borrower.slice);
         let groups: Vec<&[Borrower]> = borrowers.chunks(if rule.is_shared() { 1 } else { borrowers.len() }).collect();
         let party = |group: &&[Borrower]| Party {

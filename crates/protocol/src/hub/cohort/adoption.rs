@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use tiertrack_query::{Millis, Span, Spans};
+use tiertrack_query::{Span, Spans};
 
 use crate::depot_config::by_cell;
 use crate::hub::Hub;
 use crate::hub::uplink::schedule::Burst;
 use crate::intervals::merge_into;
 use crate::message::{Adoption, CohortId, HubToRoot};
+use crate::time::Mono;
 
 #[derive(Default)]
 pub(crate) struct Arrivals {
@@ -19,9 +20,9 @@ pub(crate) struct Arrivals {
 
 impl Hub {
     /// Returns when to call again.
-    pub(crate) fn adopt_if_due(&mut self) -> Millis {
+    pub(crate) fn adopt_if_due(&mut self) -> Mono {
         if self.arrivals.burst.due_at(true, false).is_none() {
-            return Millis::MAX;
+            return Mono::NEVER;
         }
         let mut groups: BTreeMap<Option<CohortId>, u32> = BTreeMap::new();
         let mut are_newcomers = true;
@@ -34,7 +35,7 @@ impl Hub {
         let is_part = |group @ (_, &count)| count > 1 && !is_whole(group);
         let is_patient = are_newcomers && !groups.iter().all(is_whole);
         let is_complete = !self.is_expecting() && (is_patient || !groups.iter().any(is_part));
-        let due = self.arrivals.burst.due_at(is_complete, is_patient).unwrap_or(Millis::MAX);
+        let due = self.arrivals.burst.due_at(is_complete, is_patient).unwrap_or(Mono::NEVER);
         if due > self.clock {
             return due;
         }
@@ -43,7 +44,7 @@ impl Hub {
             self.report_if_due();
         }
         if self.generation.is_none() || !self.uplink.is_free() {
-            return Millis::MAX;
+            return Mono::NEVER;
         }
         self.arrivals.burst.sent(self.clock);
         self.schedule.hurry();
@@ -54,7 +55,7 @@ impl Hub {
             tracing::info!(depots, bytes, is_complete, "asking the root for depots");
             self.generation = None;
         }
-        Millis::MAX
+        Mono::NEVER
     }
 
     fn adoption(&mut self, from: Option<CohortId>, count: u32) -> Adoption {

@@ -7,12 +7,13 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tiertrack_query::{Cell, Key, MeasureNo, Millis, Span, Spans, Time};
+use tiertrack_query::{Cell, Key, MeasureNo, Span, Spans, Time};
 
 use crate::depot_config::{ancestors, by_cell};
 use crate::hub::allowance::Loan;
 use crate::intervals::{is_sane, merge_into};
 use crate::message::{CohortId, DepotReport, Home, Place, ProcessId, ReportedState};
+use crate::time::Mono;
 use crate::validate::{Fault, has_few_windows};
 use crate::{Cursor, DepotConfig, Digest, Horizon, Intervals, Silent, Tuning};
 
@@ -44,7 +45,7 @@ pub(crate) struct Member {
 
     pub cursor: Cursor,
     /// On the hub's clock.
-    pub confirmed: Option<Millis>,
+    pub confirmed: Option<Mono>,
     pub intervals: Intervals<MeasureNo>,
     pub silent: Silent,
     batches: VecDeque<(Time, Spans<Cell>)>,
@@ -52,12 +53,12 @@ pub(crate) struct Member {
 
     /// What the root will hold once it has applied everything sent in this generation.
     pub told: ReportedState,
-    pub told_confirmed: Option<Millis>,
+    pub told_confirmed: Option<Mono>,
     pub acknowledged: Time,
 
     /// When it last showed life, on the hub's clock.
-    pub heard: Millis,
-    pub reported_at: Millis,
+    pub heard: Mono,
+    pub reported_at: Mono,
     pub behind: bool,
     /// It has lost its disk or left the fleet, so it is parked at the first chance.
     pub leaving: bool,
@@ -66,7 +67,7 @@ pub(crate) struct Member {
 }
 
 impl Member {
-    pub fn new(name: String, place: Place, config: Arc<DepotConfig>, tuning: Tuning, clock: Millis) -> Member {
+    pub fn new(name: String, place: Place, config: Arc<DepotConfig>, tuning: Tuning, clock: Mono) -> Member {
         Member {
             name,
             process: place.verdict.map(|(process, _)| process),
@@ -125,13 +126,7 @@ impl Member {
     }
 
     /// Takes all of a report, or none of it.
-    pub fn absorb(
-        &mut self,
-        report: DepotReport,
-        tuning: Tuning,
-        horizon: Horizon,
-        clock: Millis,
-    ) -> Result<(), Fault> {
+    pub fn absorb(&mut self, report: DepotReport, tuning: Tuning, horizon: Horizon, clock: Mono) -> Result<(), Fault> {
         let layout = self.config.layout.clone();
         if !report.cursor.can_follow(self.cursor) || report.cursor.version != self.cursor.version.max(layout.version) {
             return Err("its cursor does not follow its last");
@@ -175,7 +170,7 @@ impl Member {
         self.intervals.jumps(report.beats, &report.changes).for_each(|(measure, jump)| self.loan.note(measure, jump));
         self.loan.confirm(report.loan);
         (self.cursor, self.intervals, self.behind, self.heard) = (report.cursor, intervals, report.behind, clock);
-        (self.confirmed, self.reported_at) = (Some(report.confirmed.clamp(0, clock)), clock);
+        (self.confirmed, self.reported_at) = (Some(report.confirmed.clamp(Mono::ZERO, clock)), clock);
         Ok(())
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tiertrack_query::{Allowance, Cell, DepotId, MeasureNo, Millis, Span, Spans, Time};
+use tiertrack_query::{Allowance, Cell, DepotId, MeasureNo, Span, Spans, Time};
 
 use super::member::Member;
 use crate::clock::DRIFT;
@@ -10,13 +10,9 @@ use crate::depot_config::by_cell;
 use crate::hub::Hub;
 use crate::intervals::merge_into;
 use crate::message::{AGE_UNIT, HubReport, MemberReport};
+use crate::time::Mono;
+use crate::timing::{PARK_AFTER, PARK_AFTER_WHEN_SHORT, PARK_EVERY};
 use crate::{Intervals, Tuning};
-
-/// A member is parked once it has been away this long, or the longer time if budget is short. Until then, this hub's death
-/// would leave all its width with that member, and could hold rows. Parking is never urgent, so there is only one in a while.
-const ABSENT: Millis = 8000;
-const LONG_ABSENT: Millis = 40_000;
-const PARK_EVERY: Millis = 10_000;
 
 /// The stream of reports since the last sync.
 #[derive(Clone)]
@@ -134,7 +130,7 @@ impl Hub {
         let mut depots: Vec<DepotId> =
             adopted().filter(|(_, member)| member.leaving).map(|(&depot, _)| depot).collect();
         if depots.is_empty() && self.clock - self.parked_at >= PARK_EVERY {
-            let patience = if self.has_spare_budget() { ABSENT } else { LONG_ABSENT };
+            let patience = if self.has_spare_budget() { PARK_AFTER } else { PARK_AFTER_WHEN_SHORT };
             let longest_away = adopted().min_by_key(|(_, member)| member.heard);
             depots.extend(
                 longest_away.filter(|(_, member)| self.clock - member.heard >= patience).map(|(&depot, _)| depot),
@@ -145,7 +141,7 @@ impl Hub {
 }
 
 /// What the root does not yet know about one member.
-fn news_of(depot: DepotId, member: &Member, tuning: Tuning, clock: Millis) -> Option<MemberReport> {
+fn news_of(depot: DepotId, member: &Member, tuning: Tuning, clock: Mono) -> Option<MemberReport> {
     let measures = &member.config.layout.measures;
     let terms = |no: MeasureNo| (measures[no as usize].rule, measures[no as usize].tightest);
     let per_depot = member.told.per_depot.drifted(tuning.split, 0, &member.spans(tuning, true).collect(), terms);
@@ -155,7 +151,6 @@ fn news_of(depot: DepotId, member: &Member, tuning: Tuning, clock: Millis) -> Op
         return None;
     }
     // The greatest age that fits is long stale, so it can stand for any greater.
-    let age =
-        member.confirmed.map(|at| (clock - at) + (clock - at) / DRIFT).map_or(Millis::MAX, |age| age / AGE_UNIT + 1);
+    let age = member.confirmed.map(|at| (clock - at) + (clock - at) / DRIFT).map_or(i64::MAX, |age| age / AGE_UNIT + 1);
     Some(MemberReport { depot, cursor: member.cursor, age: age.try_into().unwrap_or(u8::MAX), per_depot, silent })
 }

@@ -8,13 +8,16 @@ pub mod presence;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tiertrack_query::{DepotId, Millis, Time};
+use tiertrack_query::{DepotId, Time};
 
 use super::Hub;
 use super::cohort::member::Member;
-use super::uplink::schedule::BURST_WAIT;
 use crate::message::{DepotReport, DepotToHub, Home, HubHeartbeat, HubToDepot, Need, Place, ProcessId, Welcome};
-use crate::timing::{ANSWER, GATHER, GIVE_UP, KEEPALIVE, LONG_BACKLOG, LONGEST_WAIT_FOR_SPARE, REDIAL_EVERY};
+use crate::time::Mono;
+use crate::timing::{
+    ANSWER, BURST_WAIT, CLOCK_GRAIN, GATHER, GIVE_UP, KEEPALIVE, LEND_EVERY, LONG_BACKLOG, LONGEST_WAIT_FOR_SPARE,
+    REDIAL_EVERY,
+};
 use crate::validate::Fault;
 use crate::wire::{Decoder, Encoder};
 use crate::{Conn, DepotConfig, Digest, Peer};
@@ -23,8 +26,6 @@ use crate::{Conn, DepotConfig, Digest, Peer};
 const MOST_LINKS: usize = 4096;
 /// Messages from one depot in one beat. An honest one sends one, or a few dozen while it catches up.
 const MOST_MESSAGES: u32 = 500;
-const HEARTBEAT_GRAIN: Millis = 25;
-const LEND_EVERY: Millis = 30_000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Stage {
@@ -47,7 +48,7 @@ pub(crate) struct DepotLink {
     pub rank: u8,
     pub need: Need,
     /// When it was called, if it has yet to answer.
-    pub called_at: Option<Millis>,
+    pub called_at: Option<Mono>,
     /// The depot's config, which is kept after it leaves since it may well come again.
     pub config: Option<Arc<DepotConfig>>,
     /// Where the root has placed it, until its opening makes it a member.
@@ -55,18 +56,18 @@ pub(crate) struct DepotLink {
     depot: Option<DepotId>,
     session: u32,
     /// When it was last welcomed or hurried.
-    pub prompted_at: Millis,
+    pub prompted_at: Mono,
     /// The cursor that it last said is not in its log, and how often it has said so. If that has not helped, it is waiting
     /// for other depots, and asks again at `retry_at`.
     pub lost: Option<(Time, u32)>,
-    pub retry_at: Option<Millis>,
+    pub retry_at: Option<Mono>,
     told: News,
-    heard_at: Millis,
+    heard_at: Mono,
     is_owed_heartbeat: bool,
     /// The beat of its last report, and how many messages came in that beat.
     beat: i64,
     messages: (i64, u32),
-    lent_at: Millis,
+    lent_at: Mono,
     /// Encoded, and waiting for the next heartbeat.
     unsent: Vec<u8>,
     encoder: Encoder<HubToDepot>,
@@ -112,7 +113,7 @@ impl DepotLink {
         }
     }
 
-    fn expires_at(&self) -> Millis {
+    fn expires_at(&self) -> Mono {
         let asked_at = self.called_at.or((self.stage == Stage::New).then_some(self.heard_at));
         asked_at.map_or(self.heard_at + 2 * KEEPALIVE, |at| at + GIVE_UP)
     }
@@ -144,7 +145,7 @@ impl Hub {
             place: None,
             depot: None,
             session: 0,
-            prompted_at: 0,
+            prompted_at: Mono::ZERO,
             lost: None,
             retry_at: None,
             told: News::default(),
@@ -152,7 +153,7 @@ impl Hub {
             is_owed_heartbeat: false,
             beat: -1,
             messages: (0, 0),
-            lent_at: 0,
+            lent_at: Mono::ZERO,
             unsent: Vec::new(),
             encoder: Encoder::default(),
             decoder: Decoder::default(),
@@ -250,14 +251,14 @@ impl Hub {
                     (link.depot, link.place) = (Some(depot), None);
                     self.arrivals.burst.note(clock);
                 }
-                (link.stage, link.lost, link.lent_at) = (Stage::Opened, None, 0);
+                (link.stage, link.lost, link.lent_at) = (Stage::Opened, None, Mono::ZERO);
             }
             (DepotToHub::Lost { session }, Stage::Welcomed) if session == link.session => {
                 let placed_at = link.place.take().map(|place| place.cursor.time);
                 let time = member.as_ref().map(|member| member.cursor.time).or(placed_at);
                 let times = link.lost.filter(|lost| Some(lost.0) == time).map_or(0, |lost| lost.1) + 1;
                 link.lost = time.map(|time| (time, times));
-                link.retry_at = Some(if times <= 2 { clock } else { (clock / REDIAL_EVERY + 1) * REDIAL_EVERY });
+                link.retry_at = Some(if times <= 2 { clock } else { clock.next_multiple(REDIAL_EVERY) });
                 link.invite();
                 if let Some(member) = member {
                     member.leaving = true;
@@ -309,7 +310,7 @@ impl Hub {
         let (was_behind, told_confirmed) = (member.behind, member.told_confirmed);
         member.absorb(report, self.tuning, horizon, clock)?;
         // One that has missed the gathering would be two beats old before the next report, with no time left to move.
-        let missed_beat = |at: Millis| clock - at >= self.tuning.beat + GATHER / 2;
+        let missed_beat = |at: Mono| clock - at >= self.tuning.beat + GATHER / 2;
         let is_straggler = self.schedule.has_reported(beat) && told_confirmed.is_some_and(missed_beat);
         if link.stage == Stage::Opened || was_behind || (is_straggler && has_spare) {
             self.arrivals.burst.note(clock);
@@ -411,7 +412,7 @@ impl Hub {
     /// Has depots report out of turn after a change of leader, unless they have just done so or are about to. What they
     /// said last is from before the old leader failed, so waiting for the beat would be most of the recovery.
     pub(super) fn hurry_depots(&mut self) {
-        let (beat, into_beat) = (self.tuning.beat, self.clock % self.tuning.beat);
+        let (beat, into_beat) = (self.tuning.beat, self.clock - self.clock.round_down(self.tuning.beat));
         if !(GATHER..beat - GATHER / 4).contains(&into_beat) || self.uplink.is_blocked() {
             return;
         }
@@ -439,23 +440,23 @@ impl Hub {
     }
 
     /// Sends the heartbeats that are owed or have news, and closes links that have gone quiet. Returns when to call again.
-    pub(super) fn heartbeat(&mut self) -> Millis {
+    pub(super) fn heartbeat(&mut self) -> Mono {
         let clock = self.clock;
         self.hang_up_on(|_, link| link.expires_at() <= clock);
         for conn in
             self.conns(|link| link.stage != Stage::New && (link.is_owed_heartbeat || link.told != self.news(link)))
         {
             // The depot needs only a lower bound, and a round one is nearly free to send.
-            let heartbeat = HubHeartbeat { clock: clock - clock % HEARTBEAT_GRAIN, ..self.make_heartbeat(conn) };
+            let heartbeat = HubHeartbeat { clock: clock.round_down(CLOCK_GRAIN), ..self.make_heartbeat(conn) };
             self.send(conn, &HubToDepot::Heartbeat(heartbeat));
         }
-        self.links.values().map(DepotLink::expires_at).min().unwrap_or(Millis::MAX)
+        self.links.values().map(DepotLink::expires_at).min().unwrap_or(Mono::NEVER)
     }
 
     fn news(&self, link: &DepotLink) -> News {
         let is_its_turn = |member: &Member| {
             let is_long =
-                self.wall_offset.is_some_and(|offset| self.clock + offset - member.cursor.time > LONG_BACKLOG);
+                self.wall_offset.is_some_and(|offset| offset.at(self.clock) > member.cursor.time + LONG_BACKLOG);
             !is_long || self.has_spare_budget() || self.clock - member.reported_at >= LONGEST_WAIT_FOR_SPARE
         };
         let waits = |member: &Member| member.must_hold() || (member.behind && !is_its_turn(member));

@@ -5,13 +5,12 @@
 
 use std::collections::BTreeMap;
 
-use tiertrack_query::Millis;
-
 use super::{DepotLink, Stage};
 use crate::hub::Hub;
-use crate::hub::uplink::schedule::{BURST_WAIT, Burst};
+use crate::hub::uplink::schedule::Burst;
 use crate::message::{Applicant, HubToDepot, HubToRoot, Need, Place, Presence, Request, Standby, Verdict, tag};
-use crate::timing::LEADERLESS;
+use crate::time::Mono;
+use crate::timing::{BURST_WAIT, LEADERLESS};
 
 #[derive(Default)]
 pub(crate) struct Announcer {
@@ -34,8 +33,8 @@ impl Announcer {
 
 impl Hub {
     /// Returns when to call again.
-    pub(crate) fn announce_if_due(&mut self) -> Millis {
-        let mut due = Millis::MAX;
+    pub(crate) fn announce_if_due(&mut self) -> Mono {
+        let mut due = Mono::NEVER;
         for link in self.links.values_mut() {
             if link.retry_at.take_if(|at| *at <= self.clock).is_some() {
                 self.announcer.requests.note(self.clock);

@@ -8,13 +8,12 @@
 
 pub mod schedule;
 
-use tiertrack_query::Millis;
-
 use crate::clock::PeerClock;
 use crate::credit::Credit;
 use crate::io::Outbox;
 use crate::message::{HubToRoot, RootHeartbeat, RootToHub};
 use crate::packets::{CLIENT_HELLO_BYTES, DIAL_BURST_BYTES, DIAL_BYTES_PER_S, HANDSHAKE_BYTES, SYN_BYTES, ip_bytes};
+use crate::time::Mono;
 use crate::timing::{
     ANSWER, DIAL_EVERY, DIAL_LIFE, GIVE_UP, PATIENT_DIALS, REDIAL_EVERY, ROOT_TO_HUB_HEARTBEAT, TIMELY, WIRED_LOSS,
 };
@@ -35,9 +34,9 @@ struct RootLink {
     stage: Stage,
     is_patient: bool,
     /// When it was dialled, or last heard from.
-    heard_at: Millis,
+    heard_at: Mono,
     /// When the oldest unanswered ping was sent, and whether the last said that the hub is seeking.
-    asked_at: Option<Millis>,
+    asked_at: Option<Mono>,
     told_seeking: bool,
     /// Its last heartbeat.
     heartbeat: Option<RootHeartbeat>,
@@ -65,15 +64,15 @@ pub(super) struct Uplink {
     unspent: u64,
     /// The next root to dial, and when the last was.
     turn: usize,
-    dialled_at: Millis,
+    dialled_at: Mono,
     /// Dials that have ended without a link since the last that made one.
     failed_dials: usize,
     /// The dial bucket, in thousandths of a byte, and when it was last filled.
-    tokens: (u64, Millis),
+    tokens: (u64, Mono),
 }
 
 impl Uplink {
-    pub fn new(roots: Vec<Route>, run: u64, clock: Millis) -> Uplink {
+    pub fn new(roots: Vec<Route>, run: u64, clock: Mono) -> Uplink {
         assert!(!roots.is_empty(), "a hub needs a root");
         // Hubs start at different roots, so that the failure of one touches only some of them.
         let (turn, tokens) = ((run >> 32) as usize % roots.len(), (1000 * DIAL_BURST_BYTES, clock));
@@ -86,7 +85,7 @@ impl Uplink {
             synced: (0, 0),
             unspent: 0,
             turn,
-            dialled_at: Millis::MIN,
+            dialled_at: Mono::LONG_AGO,
             failed_dials: 0,
             tokens,
         }
@@ -148,7 +147,7 @@ impl Uplink {
         }
     }
 
-    pub fn connected(&mut self, clock: Millis, conn: Conn, out: &mut Outbox) {
+    pub fn connected(&mut self, clock: Mono, conn: Conn, out: &mut Outbox) {
         let seeking = self.seeking();
         if let Some(link) = self.links.iter_mut().find(|link| link.conn == conn) {
             (link.stage, link.heard_at) = (Stage::Open, clock);
@@ -159,7 +158,7 @@ impl Uplink {
         }
     }
 
-    pub fn closed(&mut self, clock: Millis, conn: Conn) {
+    pub fn closed(&mut self, clock: Mono, conn: Conn) {
         let Some(link) = self.links.extract_if(.., |link| link.conn == conn).next() else { return };
         if self.active.take_if(|active| *active == conn).is_some() {
             self.unspent = link.credit.balance();
@@ -172,13 +171,13 @@ impl Uplink {
     }
 
     /// Becomes a new run, as a restart would.
-    pub fn start_afresh(&mut self, clock: Millis, out: &mut Outbox) {
+    pub fn start_afresh(&mut self, clock: Mono, out: &mut Outbox) {
         self.run = self.run.wrapping_add(1);
         self.close_where(clock, out, |_| true);
     }
 
     /// Asks the idle link for a sign of life. It is replaced if it gives none.
-    pub fn check_standby(&mut self, clock: Millis, out: &mut Outbox) {
+    pub fn check_standby(&mut self, clock: Mono, out: &mut Outbox) {
         let seeking = self.seeking();
         for link in self.links.iter_mut().filter(|link| Some(link.conn) != self.active && link.is_answering(clock)) {
             link.ping(clock, seeking, out);
@@ -186,7 +185,7 @@ impl Uplink {
     }
 
     /// Returns the messages that are for the hub: those on the active link, which a sync may have just changed.
-    pub fn receive(&mut self, clock: Millis, conn: Conn, bytes: &[u8], out: &mut Outbox) -> Vec<RootToHub> {
+    pub fn receive(&mut self, clock: Mono, conn: Conn, bytes: &[u8], out: &mut Outbox) -> Vec<RootToHub> {
         let Some(link) = self.links.iter_mut().find(|link| link.conn == conn) else { return Vec::new() };
         link.heard_at = clock;
         let decoded = link.decoder.decode(bytes);
@@ -203,7 +202,7 @@ impl Uplink {
 
     fn hear(
         &mut self,
-        clock: Millis,
+        clock: Mono,
         conn: Conn,
         message: RootToHub,
         messages: &mut Vec<RootToHub>,
@@ -235,7 +234,7 @@ impl Uplink {
         Ok(())
     }
 
-    fn activate(&mut self, clock: Millis, conn: Conn, share: u64, out: &mut Outbox) {
+    fn activate(&mut self, clock: Mono, conn: Conn, share: u64, out: &mut Outbox) {
         let last = self.active;
         self.close_where(clock, out, |link| Some(link.conn) == last);
         self.active = Some(conn);
@@ -249,7 +248,7 @@ impl Uplink {
     }
 
     /// Pings, dials and closes whatever is due, and returns when to call again.
-    pub fn tend(&mut self, clock: Millis, out: &mut Outbox) -> Millis {
+    pub fn tend(&mut self, clock: Mono, out: &mut Outbox) -> Mono {
         let active = self.active;
         self.close_where(clock, out, |link| link.expires_at(Some(link.conn) == active).is_some_and(|at| at <= clock));
 
@@ -259,7 +258,7 @@ impl Uplink {
         } else {
             DIAL_BYTES_PER_S / 8
         };
-        let earned = rate * (clock - self.tokens.1) as u64;
+        let earned = rate * (clock - self.tokens.1).as_millis() as u64;
         self.tokens = ((self.tokens.0 + earned).min(1000 * DIAL_BURST_BYTES), clock);
 
         let seeking = self.seeking();
@@ -302,8 +301,8 @@ impl Uplink {
 
     /// The fuller the bucket, the quicker the pace, so a long outage leaves enough in it for the handshake that ends it. A
     /// standby link is never paid for with the last of it, and is not pursued for long.
-    fn may_dial(&self, clock: Millis, is_urgent: bool) -> bool {
-        let (tokens, since) = (self.tokens.0 / 1000, clock.saturating_sub(self.dialled_at));
+    fn may_dial(&self, clock: Mono, is_urgent: bool) -> bool {
+        let (tokens, since) = (self.tokens.0 / 1000, clock.saturating_since(self.dialled_at));
         let is_ample = tokens >= DIAL_BURST_BYTES - HANDSHAKE_BYTES - 4 * SYN_BYTES;
         let is_first_try = self.failed_dials < self.roots.len();
         match (is_ample, is_urgent) {
@@ -322,7 +321,7 @@ impl Uplink {
         self.links.iter().find(|link| Some(link.conn) == self.active)
     }
 
-    fn close_where(&mut self, clock: Millis, out: &mut Outbox, unwanted: impl Fn(&RootLink) -> bool) {
+    fn close_where(&mut self, clock: Mono, out: &mut Outbox, unwanted: impl Fn(&RootLink) -> bool) {
         for conn in self.links.iter().filter(|link| unwanted(link)).map(|link| link.conn).collect::<Vec<_>>() {
             out.close(conn);
             self.closed(clock, conn);
@@ -331,7 +330,7 @@ impl Uplink {
 }
 
 impl RootLink {
-    fn new(root: usize, conn: Conn, clock: Millis) -> RootLink {
+    fn new(root: usize, conn: Conn, clock: Mono) -> RootLink {
         RootLink {
             root,
             conn,
@@ -365,12 +364,12 @@ impl RootLink {
     }
 
     /// Pings are paid for outside the link's credit, since an idle link has none.
-    fn ping(&mut self, clock: Millis, seeking: Option<u64>, out: &mut Outbox) {
+    fn ping(&mut self, clock: Mono, seeking: Option<u64>, out: &mut Outbox) {
         (self.asked_at, self.told_seeking) = (self.asked_at.or(Some(clock)), seeking.is_some());
         out.send(self.conn, self.encoder.aside(&HubToRoot::Ping { seeking }));
     }
 
-    fn on_heartbeat(&mut self, clock: Millis, heartbeat: &RootHeartbeat, out: &mut Outbox) {
+    fn on_heartbeat(&mut self, clock: Mono, heartbeat: &RootHeartbeat, out: &mut Outbox) {
         self.clock.get_or_insert(PeerClock::new(heartbeat.clock, clock)).hear(heartbeat.clock, clock);
         let is_grant = heartbeat.granted > self.credit.granted;
         self.credit.granted = self.credit.granted.max(heartbeat.granted);
@@ -403,15 +402,15 @@ impl RootLink {
         }
     }
 
-    fn is_answering(&self, clock: Millis) -> bool {
+    fn is_answering(&self, clock: Mono) -> bool {
         self.stage == Stage::Open && self.asked_at.is_none_or(|at| clock - at < ANSWER)
     }
 
-    fn works(&self, clock: Millis) -> bool {
+    fn works(&self, clock: Mono) -> bool {
         self.is_answering(clock) && self.heartbeat.as_ref().is_none_or(|heartbeat| heartbeat.has_leader)
     }
 
-    fn expires_at(&self, is_active: bool) -> Option<Millis> {
+    fn expires_at(&self, is_active: bool) -> Option<Mono> {
         match self.stage {
             Stage::Dialling => Some(self.heard_at + if self.is_patient { GIVE_UP } else { DIAL_LIFE }),
             Stage::Handshaking => Some(self.heard_at + if self.is_patient { 2 * GIVE_UP } else { GIVE_UP }),

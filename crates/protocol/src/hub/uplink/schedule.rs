@@ -4,16 +4,10 @@
 //! It says something in every beat that it has credit for, since the root takes silence for failure. Without credit
 //! nothing queues up: a later report covers more.
 
-use tiertrack_query::Millis;
-
 use crate::hub::Hub;
 use crate::message::HubToRoot;
-use crate::timing::{GATHER, STEADY};
-
-/// How long the first of a burst waits for others that are expected: about one lost cellular packet.
-pub(crate) const BURST_WAIT: Millis = 450;
-/// The pause that ends a burst, when nobody else is expected.
-const LULL: Millis = 20;
+use crate::time::{Duration, Mono};
+use crate::timing::{BURST_LULL, BURST_WAIT, GATHER, STEADY};
 
 #[derive(Default)]
 pub(crate) struct Schedule {
@@ -43,36 +37,36 @@ impl Schedule {
 #[derive(Default)]
 pub(crate) struct Burst {
     /// When the first and the last came.
-    span: Option<(Millis, Millis)>,
-    sent_at: Millis,
+    span: Option<(Mono, Mono)>,
+    sent_at: Mono,
 }
 
 impl Burst {
-    pub fn note(&mut self, clock: Millis) {
+    pub fn note(&mut self, clock: Mono) {
         self.span = Some((self.span.map_or(clock, |span| span.0), clock));
     }
 
     /// A burst that is not recovering from anything is `patient`, since a whole fleet may be starting.
-    pub fn due_at(&self, is_complete: bool, is_patient: bool) -> Option<Millis> {
+    pub fn due_at(&self, is_complete: bool, is_patient: bool) -> Option<Mono> {
         let (first, last) = self.span?;
-        let (lull, wait) = if is_patient { (BURST_WAIT, 4 * BURST_WAIT) } else { (LULL, BURST_WAIT) };
+        let (lull, wait) = if is_patient { (BURST_WAIT, 4 * BURST_WAIT) } else { (BURST_LULL, BURST_WAIT) };
         let due = if is_complete { (last + lull).min(first + wait) } else { first + wait };
         Some(due.max(self.sent_at + wait / 3))
     }
 
     /// Whether the last burst went longer ago than `age`.
-    pub fn is_older(&self, clock: Millis, age: Millis) -> bool {
+    pub fn is_older(&self, clock: Mono, age: Duration) -> bool {
         clock - self.sent_at >= age
     }
 
-    pub fn sent(&mut self, clock: Millis) {
+    pub fn sent(&mut self, clock: Mono) {
         *self = Burst { span: None, sent_at: clock };
     }
 }
 
 impl Hub {
     pub(crate) fn beat(&self) -> i64 {
-        self.clock / self.tuning.beat
+        (self.clock - Mono::ZERO) / self.tuning.beat
     }
 
     /// Whether there is room for what can wait: parking, drill-down, and the steps of a long catch-up.
@@ -81,11 +75,11 @@ impl Hub {
     }
 
     /// Returns when to call again. Credit and syncs come as events, so nothing is polled for.
-    pub(crate) fn report_if_due(&mut self) -> Millis {
+    pub(crate) fn report_if_due(&mut self) -> Mono {
         let (beat, period) = (self.beat(), self.tuning.beat);
-        let gathered_at = beat * period + GATHER.min(period / 2);
+        let gathered_at = self.clock.round_down(period) + GATHER.min(period / 2);
         let is_routine = beat > self.schedule.reported && (self.clock >= gathered_at || self.has_gathered());
-        let next = if self.clock < gathered_at { gathered_at } else { (beat + 1) * period };
+        let next = if self.clock < gathered_at { gathered_at } else { self.clock.next_multiple(period) };
         if !self.uplink.is_free() || self.uplink.is_blocked() || !(is_routine || self.schedule.is_hurried) {
             return next;
         }

@@ -204,6 +204,7 @@ mod tests {
     use super::*;
     use crate::Effect;
     use crate::message::{Place, Verdict};
+    use crate::time::Mono;
     use crate::wire::Decoder;
 
     #[test]
@@ -215,7 +216,9 @@ mod tests {
         let (mut decoder, mut heard) = (Decoder::<RootToHub>::default(), Vec::new());
         while let Some(job) = encoder.next_job() {
             encoder.finish(job.run());
-            let [Effect::Send(2, bytes)] = &encoder.out.finish(0).actions[..] else { panic!("a piece goes at once") };
+            let [Effect::Send(2, bytes)] = &encoder.out.finish(Mono::ZERO).actions[..] else {
+                panic!("a piece goes at once")
+            };
             heard.extend(decoder.decode(bytes).unwrap().into_iter().map(|(message, _)| message));
         }
         assert_eq!(heard[2..], [places(0..6), places(6..12), places(12..14)]);
@@ -241,7 +244,7 @@ mod tests {
 
     #[test]
     fn only_heartbeats_pass_a_message_that_waits_for_a_helper() {
-        let heartbeat = |clock| RootHeartbeat { clock, ..RootHeartbeat::default() };
+        let heartbeat = |clock| RootHeartbeat { clock: Mono::from_millis(clock), ..RootHeartbeat::default() };
         let grants = |number| RootToHub::Grants { number, grants: Vec::new(), urgent: false };
         let places = || RootToHub::Places(vec![("d".into(), None)]);
         let mut encoder = EncodeQueue { helpers: 1, ..EncodeQueue::default() };
@@ -258,7 +261,7 @@ mod tests {
         encoder.finish(job.run());
 
         let (mut decoder, mut heard) = (Decoder::<RootToHub>::default(), Vec::new());
-        for action in encoder.out.finish(0).actions {
+        for action in encoder.out.finish(Mono::ZERO).actions {
             if let Effect::Send(4, bytes) = action {
                 heard.extend(decoder.decode(&bytes).unwrap().into_iter().map(|(message, _)| message));
             }

@@ -2,14 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use tiertrack_query::{Cell, DepotId, Fold, HubId, Key, Millis};
+use tiertrack_query::{Cell, DepotId, Fold, HubId, Key};
 
-use crate::FreshnessLimit;
 use crate::inquiry::{
     History, Inquiry, InquiryError, InquiryResult, LONGEST_HISTORY, MOST_SAMPLES, Point, Question, Responses, Unit,
     Units,
 };
 use crate::root::State;
+use crate::time::Mono;
+use crate::timing::LEAST_FRESHNESS;
 
 /// A row's units, and the fewest that one hub is asked for.
 const MOST_UNITS: u16 = 300;
@@ -19,7 +20,7 @@ const LEADING_DEPOTS: usize = 20;
 
 pub(crate) struct PendingInquiry {
     pub question: Question,
-    pub deadline: Millis,
+    pub deadline: Mono,
     /// The depots asked through each hub that has yet to answer.
     pub awaited: BTreeMap<HubId, Vec<DepotId>>,
     /// A history's depot.
@@ -28,7 +29,7 @@ pub(crate) struct PendingInquiry {
 }
 
 impl PendingInquiry {
-    pub fn new(state: &State, inquiry: &Inquiry, deadline: Millis) -> Result<PendingInquiry, InquiryError> {
+    pub fn new(state: &State, inquiry: &Inquiry, deadline: Mono) -> Result<PendingInquiry, InquiryError> {
         let (question, mut depots) = state.resolve(inquiry)?;
         let (subject, mut responses) = (depots.first().copied(), Responses::default());
         if let Question::Units { cell, .. } = question {
@@ -141,7 +142,7 @@ impl State {
         let newest = depots.iter().map(|&depot| self.cursor(depot).time).max().unwrap_or(0);
         let rest = depots.split_off(LEADING_DEPOTS.min(depots.len()));
         let (behind, dropped): (Vec<_>, Vec<_>) =
-            rest.into_iter().partition(|&depot| newest - self.cursor(depot).time > FreshnessLimit::LEAST);
+            rest.into_iter().partition(|&depot| newest > self.cursor(depot).time + LEAST_FRESHNESS);
         depots.extend(behind);
         !dropped.is_empty()
     }

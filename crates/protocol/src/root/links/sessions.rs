@@ -9,18 +9,19 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rayon::prelude::*;
-use tiertrack_query::{DepotId, HubId, Millis};
+use tiertrack_query::{DepotId, HubId};
 
 use super::encode_queue::{EncodeQueue, Job};
 use super::inquiries::PendingInquiry;
 use crate::clock::PeerClock;
 use crate::credit::Credit;
-use crate::inquiry::{Inquiry, InquiryError, InquiryResult, PATIENCE};
+use crate::inquiry::{Inquiry, InquiryError, InquiryResult};
 use crate::message::{HubToRoot, RootHeartbeat, RootToHub};
 use crate::packets::{ACK_BYTES, HANDSHAKE_BYTES, ip_bytes};
 use crate::root::command::{Forwarded, LinkEvent, Mail, RootId};
-use crate::root::{Applied, Forward, LeaderClock, Receipt, State, TICK};
-use crate::timing::{ANSWER, GATHER, LEADERLESS, ROOT_TO_HUB_HEARTBEAT, WIRED_LOSS};
+use crate::root::{Applied, Forward, LeaderClock, Receipt, State};
+use crate::time::{ClockOffset, Duration, Mono};
+use crate::timing::{ANSWER, GATHER, INQUIRY_TIMEOUT, LEADERLESS, ROOT_TO_HUB_HEARTBEAT, TICK, WIRED_LOSS};
 use crate::wire::{Decoder, Encoder, WireError};
 use crate::{Conn, Digest, Effects, Event, Now, Peer, Traffic, validate};
 
@@ -48,15 +49,15 @@ struct Session {
     partial: u64,
     unreported: (u64, u64),
     /// When the hub will have been silent for too long, unless it is waiting for credit.
-    silent_at: Millis,
+    silent_at: Mono,
     /// Until when the hub may be late through this root's fault.
-    excused_until: Millis,
+    excused_until: Mono,
     /// The number of its last event that the hub may be waiting for an answer to.
     awaited: u64,
     applied: (u64, u64),
     /// When a heartbeat was last sent, when the next is due, and whether the last gave the time and said that there is a leader.
-    heartbeat_sent_at: Millis,
-    heartbeat_due_at: Millis,
+    heartbeat_sent_at: Mono,
+    heartbeat_due_at: Mono,
     told_time: bool,
     told_leader: bool,
     /// It is catching up, and was last told that there is no budget to spare.
@@ -73,20 +74,20 @@ pub struct Sessions {
     links: BTreeMap<Conn, Session>,
     /// The events that this root has yet to see applied, each with when it happened. The first `forwarded` of them have
     /// been sent to the present leader.
-    unapplied: VecDeque<(Millis, Forwarded)>,
+    unapplied: VecDeque<(Mono, Forwarded)>,
     forwarded: usize,
     numbered: u64,
     /// The leader's epoch and clock, and when this root was last in touch with it and keeping up.
     leader: Option<(u64, PeerClock)>,
-    led_at: Millis,
+    led_at: Mono,
     /// The leader's wall time less this root's monotonic clock. Every hub hears the one time, whichever root it is at.
-    wall_offset: Option<Millis>,
+    wall_offset: Option<ClockOffset>,
     /// The version of the last command that was applied, and the leader's clock in the last tick.
     version: Option<u64>,
     ticked: LeaderClock,
-    tick_at: Millis,
-    beat: Millis,
-    overdue: Millis,
+    tick_at: Mono,
+    beat: Duration,
+    overdue: Duration,
     inquiries: BTreeMap<u64, PendingInquiry>,
     encoder: EncodeQueue,
 }
@@ -106,8 +107,8 @@ impl Sessions {
             version: None,
             ticked: LeaderClock::default(),
             tick_at: now.mono,
-            beat: 0,
-            overdue: 0,
+            beat: Duration::ZERO,
+            overdue: Duration::ZERO,
             inquiries: BTreeMap::new(),
             encoder: EncodeQueue::default(),
         }
@@ -191,14 +192,14 @@ impl Sessions {
     /// What has to be done on the links, since this was last called.
     pub fn effects(&mut self) -> Effects {
         let watched = self.links.values().filter(|link| link.is_active && !link.credit.is_blocked());
-        self.encoder.out.finish(watched.map(|link| link.silent_at).fold(self.tick_at, Millis::min))
+        self.encoder.out.finish(watched.map(|link| link.silent_at).fold(self.tick_at, Mono::min))
     }
 
     /// The events to send to the leader, if there are any. Give the outcome to [`Sessions::forwarded`] before asking again.
     pub fn forward(&mut self, now: Now) -> Option<Forward> {
         let (epoch, clock) = self.leader.filter(|_| self.forwarded < self.unapplied.len())?;
-        let stamp = |(at, event): &(Millis, Forwarded)| {
-            let age = now.mono - at;
+        let stamp = |(at, event): &(Mono, Forwarded)| {
+            let age = now.mono - *at;
             (LeaderClock { epoch, mono: clock.at(now.mono) - age - age / crate::clock::DRIFT }, event.clone())
         };
         let events = self.unapplied.range(self.forwarded..).map(stamp).collect();
@@ -216,10 +217,10 @@ impl Sessions {
             _ => (self.leader, self.forwarded) = (Some((epoch, PeerClock::new(mono, now.mono))), 0),
         }
         // A receipt can only be late, so the greater of two close readings is the better.
-        let offset = wall.map(|wall| wall - now.mono);
-        let is_late = |(old, new): (Millis, Millis)| (1..LEADERLESS).contains(&(old - new));
+        let offset = wall.map(|wall| ClockOffset::new(wall, now.mono));
+        let is_late = |(old, new): (ClockOffset, ClockOffset)| old > new && old - new < LEADERLESS;
         self.wall_offset = if self.wall_offset.zip(offset).is_some_and(is_late) {
-            self.wall_offset.map(|old| old - 1)
+            self.wall_offset.map(|old| old - Duration::from_millis(1))
         } else {
             offset
         };
@@ -293,7 +294,7 @@ impl Sessions {
         if self.inquiries.len() >= MOST_INQUIRIES {
             return Err(InquiryError::Busy);
         }
-        let pending = PendingInquiry::new(state, inquiry, now.mono + PATIENCE + ANSWER)?;
+        let pending = PendingInquiry::new(state, inquiry, now.mono + INQUIRY_TIMEOUT + ANSWER)?;
         for (&hub, depots) in &pending.awaited {
             let event = LinkEvent::Ask { id, question: pending.question_for_hubs(), depots: depots.clone() };
             self.push(now, hub, 0, (0, 0), event);
@@ -337,12 +338,12 @@ impl Sessions {
             credit: Credit::default(),
             partial: 0,
             unreported: (0, HANDSHAKE_BYTES),
-            silent_at: Millis::MAX,
+            silent_at: Mono::NEVER,
             excused_until: now.mono,
             awaited: 0,
             applied: (0, 0),
             heartbeat_sent_at: now.mono,
-            heartbeat_due_at: Millis::MAX,
+            heartbeat_due_at: Mono::NEVER,
             told_time: true,
             told_leader: true,
             awaits_spare: false,
@@ -356,7 +357,7 @@ impl Sessions {
 
     fn tick(&mut self, now: Now, state: &State) {
         let due_at = self.links.values().filter(|it| it.is_active && !it.credit.is_blocked()).map(|it| it.silent_at);
-        let was_held_up = now.mono - due_at.fold(self.tick_at, Millis::min) > WIRED_LOSS;
+        let was_held_up = now.mono - due_at.fold(self.tick_at, Mono::min) > WIRED_LOSS;
         let is_routine = now.mono >= self.tick_at;
         if is_routine {
             self.tick_at = now.mono + TICK;
@@ -420,9 +421,11 @@ impl Sessions {
             let is_timely =
                 now.mono >= link.excused_until && link.awaited < first_unapplied && !self.encoder.is_busy(conn);
             let (transit, awaits_sync) = match &message {
-                HubToRoot::Report(it) => (now.mono.saturating_sub(it.stamp).max(0), !it.parked.is_empty()),
-                HubToRoot::Idle(Some(stamp)) => (now.mono.saturating_sub(*stamp).max(0), false),
-                message => (0, matches!(message, HubToRoot::Adopt(_) | HubToRoot::Fetch(_))),
+                HubToRoot::Report(it) => {
+                    (now.mono.saturating_since(it.stamp).max(Duration::ZERO), !it.parked.is_empty())
+                }
+                HubToRoot::Idle(Some(stamp)) => (now.mono.saturating_since(*stamp).max(Duration::ZERO), false),
+                message => (Duration::ZERO, matches!(message, HubToRoot::Adopt(_) | HubToRoot::Fetch(_))),
             };
             link.awaited = if awaits_sync { self.numbered + 1 } else { link.awaited };
             // Its reading of this root's clock may be out of date.
@@ -494,7 +497,7 @@ impl Sessions {
         let Some(link) = self.links.get_mut(&conn) else { return };
         let (applied, granted, has_spare, leaders) =
             (link.applied, link.credit.granted, state.has_spare_budget(), state.leader.count);
-        let wall = self.wall_offset.map_or(RootHeartbeat::NO_TIME, |offset| now.mono + offset);
+        let wall = self.wall_offset.map_or(RootHeartbeat::NO_TIME, |offset| offset.at(now.mono));
         let heartbeat = RootHeartbeat { clock: now.mono, wall, applied, granted, has_spare, has_leader, leaders };
         let mut messages = Vec::new();
         for mut message in std::mem::take(&mut link.waiting) {
@@ -513,6 +516,6 @@ impl Sessions {
         self.encoder.send(conn, heartbeat, messages);
         (link.heartbeat_sent_at, link.told_time, link.told_leader) = (now.mono, self.wall_offset.is_some(), has_leader);
         link.awaits_spare &= !has_spare;
-        link.heartbeat_due_at = if link.is_active { now.mono + ROOT_TO_HUB_HEARTBEAT } else { Millis::MAX };
+        link.heartbeat_due_at = if link.is_active { now.mono + ROOT_TO_HUB_HEARTBEAT } else { Mono::NEVER };
     }
 }

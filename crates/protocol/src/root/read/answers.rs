@@ -7,15 +7,14 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use foldhash::{HashMap, HashSet};
-use tiertrack_query::{Cell, DepotId, Estimate, Key, Millis, Query, QueryId, SensorNo, Span, Time, Version};
+use tiertrack_query::{Cell, DepotId, Estimate, Key, Query, QueryId, SensorNo, Span, Time, Version};
 
 use super::snapshot::ReadSnapshot;
 use crate::answers::{Answer, Answers, Row, Source};
 use crate::root::state::derived::index::Group;
 use crate::root::state::rows::Coverage;
-
-/// A held row counts a depot as stale once it covers it no further than this.
-const BEHIND: Millis = 10_000;
+use crate::time::Duration;
+use crate::timing::STALE_AFTER;
 
 /// How far [`ReadSnapshot::next_rows`] has got.
 #[derive(Clone, Copy, Debug, Default)]
@@ -237,8 +236,9 @@ impl<'a> View<'a> {
                     coverage.insert(entry.name.clone(), (time >= 0).then_some(time));
                 }
                 if !depot.released {
-                    let stale =
-                        snapshot.is_mute(id) || silent.binary_search(&id).is_ok() || snapshot.time - time > BEHIND;
+                    let stale = snapshot.is_mute(id)
+                        || silent.binary_search(&id).is_ok()
+                        || Duration::between(time, snapshot.time) > STALE_AFTER;
                     (summary.time, summary.stale) = (summary.time.min(time), summary.stale + u32::from(stale));
                 } else if window_end.is_some_and(|end| time < end) && key.window < entry.retired_at {
                     lacks.push(entry.name.clone());

@@ -3,7 +3,7 @@
 //!
 //! Reports wait while the state is read, so this only copies. The rows are made from the copy, by [`ReadSnapshot::answers`].
 
-use tiertrack_query::{Catalog, Cell, HubId, Key, Millis, Query, QueryId, Span, Time};
+use tiertrack_query::{Catalog, Cell, HubId, Key, Query, QueryId, Span, Time};
 
 use crate::root::state::cohort::Depot;
 use crate::root::state::derived::index::Index;
@@ -12,10 +12,10 @@ use crate::root::state::rows::Holds;
 use crate::root::state::timeline::Timeline;
 use crate::root::{LeaderClock, State};
 use crate::shared::Shared;
+use crate::time::Duration;
+use crate::timing::COVERAGE_SKEW;
 use crate::{Cursor, Silent};
 
-/// How far ahead of a root the coverage of a depot with a true clock may be.
-const SKEW: Millis = 1000;
 /// About 300 MB of JSON.
 const MOST_ROWS: usize = 2_000_000;
 
@@ -127,9 +127,9 @@ impl State {
 
         let is_fresh = |depot: &Depot| {
             let limit = depot.reported.cursor.freshness.fresh_for();
-            depot.reported.cursor.covered_to().is_some_and(|covered| time - covered <= limit)
+            depot.reported.cursor.covered_to().is_some_and(|covered| Duration::between(covered, time) <= limit)
                 && depot.confirmed.is_some_and(|(epoch, at)| {
-                    leaders.iter().any(|it| it.epoch == epoch && it.mono.saturating_sub(at) <= limit)
+                    leaders.iter().any(|it| it.epoch == epoch && it.mono.saturating_since(at) <= limit)
                 })
         };
         let view_of = |depot: &Depot| DepotView {
@@ -173,10 +173,9 @@ impl State {
     pub fn can_judge(&self, time: Time, leaders: &[LeaderClock]) -> bool {
         !self.depots.iter().any(|depot| {
             let cursor = depot.reported.cursor;
-            cursor
-                .covered_to()
-                .is_some_and(|covered| (-SKEW..=cursor.freshness.fresh_for()).contains(&(time - covered)))
-                && depot.confirmed.is_some_and(|(epoch, _)| leaders.iter().all(|leader| leader.epoch != epoch))
+            cursor.covered_to().is_some_and(|covered| {
+                (-COVERAGE_SKEW..=cursor.freshness.fresh_for()).contains(&Duration::between(covered, time))
+            }) && depot.confirmed.is_some_and(|(epoch, _)| leaders.iter().all(|leader| leader.epoch != epoch))
         })
     }
 

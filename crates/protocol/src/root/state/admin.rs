@@ -15,6 +15,7 @@ use super::hubs::HubRecord;
 use crate::answers::AuditEntry;
 use crate::depot_config::ancestors;
 use crate::root::{Change, Outcome, State};
+use crate::time::Duration;
 use crate::{Role, Token, TokenHash, Tuning};
 
 /// Years of changes at any human rate.
@@ -54,7 +55,7 @@ impl State {
         if !self.is_founded() {
             (self.founded_at, self.catalog, self.tuning) = (Some(time), catalog.into(), tuning);
             self.restore_id = time as u64;
-            self.horizon.advance(0, time);
+            self.horizon.advance(Duration::ZERO, time);
             let token = Token { hash: admin, role: Role::Admin };
             self.tokens.insert("admin".to_owned(), TokenEntry { token, created_at: time });
             self.reindex(self.catalog.layouts());

@@ -18,9 +18,10 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{Allowance, Cell, DepotId, Key, Layout, Query, Rule, Span};
 
 use crate::message::{CohortId, HubReport, RootToHub};
-use crate::rebalance::{Motion, PERIOD, Party, improve};
+use crate::rebalance::{Motion, Party, improve};
+use crate::root::State;
 use crate::root::command::Mail;
-use crate::root::{State, TICK};
+use crate::timing::{REBALANCE_EVERY, TICK};
 use crate::{Intervals, Split};
 
 /// One move is as nothing in a cell that more cohorts than this may share, so its review is not urgent. It is also slow.
@@ -234,7 +235,7 @@ impl State {
 
     /// Once in a period, moves targets to where they have been measured to save most.
     fn rebalance(&mut self, accounts: &mut [Account]) {
-        let period = (self.ticks / (PERIOD / TICK) as u64) as u32;
+        let period = (self.ticks / (REBALANCE_EVERY / TICK) as u64) as u32;
         if self.tuning.split != Split::Adaptive || accounts.iter().any(|account| account.period == period) {
             return;
         }

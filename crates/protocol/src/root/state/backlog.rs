@@ -11,8 +11,7 @@ use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Catalog, Millis, QueryId, Time};
 
-/// How long an ended window waits for its slowest depot: the 10 s after which a depot is stale, and time for one move.
-pub const GRACE: Millis = 15_000;
+use crate::timing::GRACE;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Backlog {

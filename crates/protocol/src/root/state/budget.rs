@@ -10,17 +10,18 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{HubId, Millis};
+use tiertrack_query::HubId;
 
 use crate::credit::Credit;
 use crate::packets::{ACK_BYTES, DIAL_BURST_BYTES, DIAL_BYTES_PER_S, ip_bytes};
-use crate::timing::STALE_AFTER;
+use crate::time::{Duration, Mono};
+use crate::timing::{ANSWER, STALE_AFTER};
 
-const MINUTE: Millis = 60_000;
+const MINUTE: Duration = Duration::from_secs(60);
 /// A byte counts for a minute, and for as long as it can have been on its way before it was entered.
-const WINDOW: Millis = MINUTE + 1000;
+const WINDOW: Duration = MINUTE.plus(ANSWER);
 /// Rates are judged over no less than this.
-const SHORT_WINDOW: Millis = 10_000;
+const SHORT_WINDOW: Duration = Duration::from_secs(10);
 /// Of the limit: the margin for resent packets, the most that is kept for dials, and how far spare work may fill it.
 const MARGIN_PERCENT: u64 = 3;
 const DIAL_PERCENT: u64 = 12;
@@ -36,7 +37,7 @@ const FLOAT: u64 = 12;
 pub(super) struct Limit {
     pub bytes_per_s: u64,
     pub hubs: u64,
-    pub beat: Millis,
+    pub beat: Duration,
 }
 
 impl Limit {
@@ -56,8 +57,10 @@ impl Limit {
     }
 
     /// The most in a stretch of this length. The rest of the minute must have room for every hub to lose its root.
-    fn most(self, stretch: Millis) -> u64 {
-        self.usable() - self.hubs * self.dial_bytes_per_s() * (MINUTE - stretch).clamp(0, MINUTE) as u64 / 1000
+    fn most(self, stretch: Duration) -> u64 {
+        self.usable()
+            - self.hubs * self.dial_bytes_per_s() * (MINUTE - stretch).clamp(Duration::ZERO, MINUTE).as_millis() as u64
+                / 1000
     }
 }
 
@@ -67,21 +70,21 @@ struct Account {
     credit: Option<Credit>,
     /// Credit of earlier links, which may or may not have been spent.
     stranded: u64,
-    served_at: Millis,
+    served_at: Mono,
     /// When it last had to wait.
-    refused_at: Option<Millis>,
+    refused_at: Option<Mono>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Budget {
     /// Times and bytes, oldest first.
-    spent: VecDeque<(Millis, u64)>,
+    spent: VecDeque<(Mono, u64)>,
     accounts: BTreeMap<HubId, Account>,
 }
 
 impl Budget {
     /// Enters bytes that needed no credit: handshakes, acknowledgements and pings.
-    pub fn charge(&mut self, now: Millis, bytes: u64) {
+    pub fn charge(&mut self, now: Mono, bytes: u64) {
         match self.spent.back_mut() {
             Some((at, spent)) if *at == now => *spent += bytes,
             _ => self.spent.push_back((now, bytes)),
@@ -90,7 +93,7 @@ impl Budget {
     }
 
     /// Enters bytes that a hub has sent on credit, and gives its account.
-    pub fn spend(&mut self, now: Millis, hub: HubId, bytes: u64) -> Option<&mut Credit> {
+    pub fn spend(&mut self, now: Mono, hub: HubId, bytes: u64) -> Option<&mut Credit> {
         self.charge(now, bytes);
         let credit = self.accounts.get_mut(&hub)?.credit.as_mut()?;
         credit.spent += bytes;
@@ -112,15 +115,15 @@ impl Budget {
     }
 
     /// The hub says how much of its old credit it had left. The rest was spent, though it did not arrive.
-    pub fn settle(&mut self, now: Millis, hub: HubId, unspent: u64) {
+    pub fn settle(&mut self, now: Mono, hub: HubId, unspent: u64) {
         let stranded = self.accounts.get_mut(&hub).map_or(0, |account| std::mem::take(&mut account.stranded));
         self.charge(now, stranded.saturating_sub(unspent));
     }
 
     /// How much more may be granted now.
-    pub fn room(&self, now: Millis, limit: Limit) -> u64 {
+    pub fn room(&self, now: Mono, limit: Limit) -> u64 {
         let mut since = self.unspent();
-        let mut room = limit.most(0).saturating_sub(since);
+        let mut room = limit.most(Duration::ZERO).saturating_sub(since);
         for &(at, bytes) in self.spent.iter().rev().take_while(|spent| now - spent.0 <= WINDOW) {
             since += bytes;
             room = room.min(limit.most(now - at).saturating_sub(since));
@@ -128,9 +131,9 @@ impl Budget {
         room
     }
 
-    pub fn has_spare(&self, now: Millis, limit: Limit) -> bool {
-        let fits = |window: Millis| {
-            100_000 * self.spent_within(now, window) < SPARE_PERCENT * limit.bytes_per_s * window as u64
+    pub fn has_spare(&self, now: Mono, limit: Limit) -> bool {
+        let fits = |window: Duration| {
+            100_000 * self.spent_within(now, window) < SPARE_PERCENT * limit.bytes_per_s * window.as_millis() as u64
         };
         // A burst is welcome while the minute is nearly empty.
         let is_nearly_empty = 200 * self.spent_within(now, MINUTE) < SPARE_PERCENT * 60 * limit.bytes_per_s;
@@ -138,13 +141,13 @@ impl Budget {
     }
 
     /// Whether a hub has had to wait for credit at any time `since`.
-    pub fn was_refused(&self, hub: HubId, since: Millis) -> bool {
+    pub fn was_refused(&self, hub: HubId, since: Mono) -> bool {
         self.accounts.get(&hub).is_some_and(|account| account.refused_at >= Some(since))
     }
 
     /// Grants what can be granted, out of all but the `reserved` bytes. Returns each hub's new total. A root that
     /// `is_behind` grants one report at a time, so that its queue cannot grow.
-    pub fn serve(&mut self, now: Millis, limit: Limit, reserved: u64, is_behind: bool) -> Vec<(HubId, u64)> {
+    pub fn serve(&mut self, now: Mono, limit: Limit, reserved: u64, is_behind: bool) -> Vec<(HubId, u64)> {
         let is_low = |credit: &Credit| credit.is_blocked() || 2 * credit.balance() < 3 * credit.threshold();
         let low = self.accounts.iter().filter(|(_, account)| account.credit.as_ref().is_some_and(is_low));
         let mut queue: Vec<_> = low.map(|(&hub, account)| (account.served_at, hub)).collect();
@@ -184,14 +187,15 @@ impl Budget {
     }
 
     /// How far apart each hub's reports must be, at the greatest rate that can be kept up for the coming minute.
-    fn spacing(&self, now: Millis, limit: Limit) -> Millis {
+    fn spacing(&self, now: Mono, limit: Limit) -> Duration {
         let credits = self.accounts.values().filter_map(|account| account.credit.as_ref());
         let demand: u64 = credits.map(|credit| credit.usual() + ACK_BYTES / 2).sum();
         // Credit in hand is what the next reports will be paid with, so it counts as free.
         let stranded: u64 = self.accounts.values().map(|account| account.stranded).sum();
         let mut free = limit.usable() as i64 - (self.spent_within(now, WINDOW) + stranded) as i64;
-        let mut spacing = 0;
-        let expiries = self.spent.iter().map(|&(at, bytes)| (at + WINDOW - now, bytes)).filter(|it| it.0 >= 0);
+        let mut spacing = Duration::ZERO;
+        let expiries =
+            self.spent.iter().map(|&(at, bytes)| (at + WINDOW - now, bytes)).filter(|it| it.0 >= Duration::ZERO);
         for (after, bytes) in expiries.chain([(WINDOW, 0)]) {
             if after >= SHORT_WINDOW {
                 spacing = spacing.max(demand as i64 * after / free.max(1));
@@ -200,12 +204,15 @@ impl Budget {
         }
         // Depots may be left to go stale only while the limit is in use, which a thin stream after a burst is not.
         let is_in_use = 100 * self.spent_within(now, MINUTE) >= IN_USE_PERCENT * 60 * limit.bytes_per_s;
-        let longest =
-            if is_in_use { MINUTE } else { (100_000 * demand / (IN_USE_PERCENT * limit.bytes_per_s)) as Millis };
+        let longest = if is_in_use {
+            MINUTE
+        } else {
+            Duration::from_millis((100_000 * demand / (IN_USE_PERCENT * limit.bytes_per_s)) as i64)
+        };
         spacing.min(longest.max(STALE_AFTER / 2))
     }
 
-    fn spent_within(&self, now: Millis, window: Millis) -> u64 {
+    fn spent_within(&self, now: Mono, window: Duration) -> u64 {
         self.spent.iter().rev().take_while(|spent| now - spent.0 <= window).map(|spent| spent.1).sum()
     }
 
@@ -220,14 +227,14 @@ mod tests {
     use super::*;
     use crate::message::HubToRoot;
 
-    const LIMIT: Limit = Limit { bytes_per_s: 4 * 480, hubs: 4, beat: 2000 };
+    const LIMIT: Limit = Limit { bytes_per_s: 4 * 480, hubs: 4, beat: Duration::from_secs(2) };
 
     /// Each hub reports at every beat that it has credit for. Returns every report's time, hub and cost.
-    fn run(costs: [u64; 4]) -> Vec<(Millis, HubId, u64)> {
+    fn run(costs: [u64; 4]) -> Vec<(Mono, HubId, u64)> {
         let (mut budget, mut sent) = (Budget::default(), Vec::new());
         (0..4).for_each(|hub| budget.open(hub, LIMIT));
-        let mut due = [0, 500, 1000, 1500];
-        for now in (0..600_000).step_by(100) {
+        let mut due = [0, 500, 1000, 1500].map(Mono::from_millis);
+        for now in (0..600_000).step_by(100).map(Mono::from_millis) {
             for (hub, _) in budget.serve(now, LIMIT, 0, false) {
                 budget.charge(now, ACK_BYTES);
                 sent.push((now, hub, ACK_BYTES));
@@ -246,7 +253,7 @@ mod tests {
         sent
     }
 
-    fn longest_gap(sent: &[(Millis, HubId, u64)], hub: HubId) -> Millis {
+    fn longest_gap(sent: &[(Mono, HubId, u64)], hub: HubId) -> Duration {
         let times: Vec<_> = sent.iter().filter(|it| it.1 == hub && it.2 != ACK_BYTES).map(|it| it.0).collect();
         times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap()
     }
@@ -254,18 +261,19 @@ mod tests {
     #[test]
     fn greedy_hubs_get_most_of_the_limit_and_never_more_in_any_minute_and_none_starves() {
         let sent = run([3000, 3000, 1500, 200]);
-        let in_minute = |from: Millis| sent.iter().filter(move |it| (from..from + MINUTE).contains(&it.0));
+        let in_minute = |from: Mono| sent.iter().filter(move |it| (from..from + MINUTE).contains(&it.0));
         for from in (0..540_000).step_by(500) {
-            let percent = 100 * in_minute(from).map(|it| it.2).sum::<u64>() / (60 * LIMIT.bytes_per_s);
+            let percent =
+                100 * in_minute(Mono::from_millis(from)).map(|it| it.2).sum::<u64>() / (60 * LIMIT.bytes_per_s);
             assert!((70..=85).contains(&percent), "{percent}% from {from}");
         }
-        assert!((0..4).all(|hub| longest_gap(&sent, hub) <= 10_000));
+        assert!((0..4).all(|hub| longest_gap(&sent, hub) <= Duration::from_secs(10)));
     }
 
     #[test]
     fn one_hub_may_use_what_the_others_do_not_and_nobody_waits() {
         let sent = run([2300, 100, 100, 100]);
         // Asking for more takes one step of this loop.
-        assert!((0..4).all(|hub| longest_gap(&sent, hub) <= LIMIT.beat + 100));
+        assert!((0..4).all(|hub| longest_gap(&sent, hub) <= LIMIT.beat + Duration::from_millis(100)));
     }
 }

@@ -6,13 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Cell, DepotId, HubId, Millis, Time, Version};
+use tiertrack_query::{Cell, DepotId, HubId, Time, Version};
 
 use super::allowance::Account;
 use super::ownership::Ownership;
 use crate::message::{CohortId, Membership, ReportedState, RootToHub, Sync};
 use crate::root::{LinkId, State};
 use crate::shared::Shared;
+use crate::time::Mono;
 use crate::{Cursor, Intervals};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,10 +26,10 @@ pub(crate) struct Depot {
     pub via: Option<HubId>,
     /// When it last confirmed in or was adopted, on the state's clock; and whether that was too long ago when its hub last
     /// reported. They decide moves, and never what an answer shows.
-    pub heard_at: Millis,
+    pub heard_at: Mono,
     pub is_overdue: bool,
     /// A lower bound on when it last confirmed in, and the epoch of the monotonic clock that this is on.
-    pub confirmed: Option<(u64, Millis)>,
+    pub confirmed: Option<(u64, Mono)>,
     pub reset_at: Option<Time>,
     /// The ranges that its cursors have left out, in order.
     pub lost: Vec<crate::LostRange>,
@@ -49,7 +50,7 @@ impl Default for Depot {
             reported,
             ownership: Ownership::default(),
             via: None,
-            heard_at: 0,
+            heard_at: Mono::ZERO,
             is_overdue: false,
             confirmed: None,
             reset_at: None,

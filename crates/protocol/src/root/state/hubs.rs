@@ -7,12 +7,13 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{HubId, Millis};
+use tiertrack_query::HubId;
 
 use super::budget::Limit;
 use crate::message::{CohortId, HubToRoot, RootToHub};
 use crate::root::command::{Forwarded, LinkEvent, Mail, RootId};
 use crate::root::{LeaderClock, LinkId, State};
+use crate::time::{Duration, Mono};
 use crate::timing::{ANSWER, LEADERLESS, STEADY};
 
 /// A hello can be delayed for long, in a root that is paused. One from a run that is known to be over is turned away.
@@ -21,16 +22,16 @@ const PAST_RUNS: usize = 4;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Health {
     Up {
-        since: Millis,
+        since: Mono,
     },
     /// It has no active link, and is given a moment to make one. If its link `was_closed`, one depot's word is enough to
     /// end the wait. Otherwise it was the root that failed.
     Unlinked {
-        since: Millis,
+        since: Mono,
         was_closed: bool,
     },
     Down {
-        since: Millis,
+        since: Mono,
     },
 }
 
@@ -47,16 +48,16 @@ pub(crate) struct HubRecord {
     /// Its other links, the newest last.
     standbys: Vec<LinkId>,
     /// When one of its links was last closed.
-    closed_at: Option<Millis>,
+    closed_at: Option<Mono>,
     pub health: Health,
     /// When a report of its last took long to arrive.
-    slow_at: Option<Millis>,
+    slow_at: Option<Mono>,
     /// An operator's change has voided its generation, and it has yet to be told.
     pub is_owed_sync: bool,
 }
 
 impl HubRecord {
-    pub fn new(now: Millis) -> HubRecord {
+    pub fn new(now: Mono) -> HubRecord {
         HubRecord {
             run: 0,
             past_runs: Vec::new(),
@@ -84,12 +85,12 @@ impl HubRecord {
     }
 
     /// Whether depots would be no better off there.
-    pub fn is_slow(&self, now: Millis) -> bool {
+    pub fn is_slow(&self, now: Mono) -> bool {
         self.slow_at.is_some_and(|at| now - at < STEADY)
     }
 
     /// Whether it has been down for too long to be waited for.
-    pub fn is_gone(&self, now: Millis) -> bool {
+    pub fn is_gone(&self, now: Mono) -> bool {
         matches!(self.health, Health::Down { since } if now - since >= STEADY)
     }
 }
@@ -144,7 +145,14 @@ impl State {
         self.grant_credit();
     }
 
-    fn hear_hub(&mut self, hub: HubId, message: HubToRoot, cost: u32, arrival: (LeaderClock, Millis), is_timely: bool) {
+    fn hear_hub(
+        &mut self,
+        hub: HubId,
+        message: HubToRoot,
+        cost: u32,
+        arrival: (LeaderClock, Duration),
+        is_timely: bool,
+    ) {
         let record = &mut self.hubs[hub as usize];
         let cohort = record.cohort.expect("a linked hub has a cohort");
         if !record.is_up() {
@@ -271,12 +279,12 @@ impl State {
     }
 
     /// Call at each tick, with the time since the last.
-    pub(super) fn tend_hubs(&mut self, elapsed: Millis) {
+    pub(super) fn tend_hubs(&mut self, elapsed: Duration) {
         let limit = self.limit();
         for hub in 0..self.hubs.len() as HubId {
             let record = &self.hubs[hub as usize];
             if record.link.is_none() && !self.catalog.hubs[hub as usize].retired {
-                self.budget.charge(self.now, limit.dial_bytes_per_s() * elapsed.min(ANSWER) as u64 / 1000);
+                self.budget.charge(self.now, limit.dial_bytes_per_s() * elapsed.min(ANSWER).as_millis() as u64 / 1000);
             }
             let patience = |was_closed| if was_closed { ANSWER } else { LEADERLESS };
             if matches!(record.health, Health::Unlinked { since, was_closed } if self.now - since >= patience(was_closed))

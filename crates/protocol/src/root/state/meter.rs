@@ -8,10 +8,11 @@ use tiertrack_query::{HubId, QueryId};
 use super::derived::index::RAW_BYTES;
 use crate::answers::{HubStatus, Status};
 use crate::message::HubReport;
-use crate::root::{State, TICK};
+use crate::root::State;
+use crate::timing::TICK;
 
 const BUCKET_TICKS: u64 = 10;
-const BUCKETS: usize = 60_000 / (BUCKET_TICKS * TICK as u64) as usize;
+const BUCKETS: usize = 60_000 / (BUCKET_TICKS * TICK.as_millis() as u64) as usize;
 
 /// The last minute in full buckets, and one that is filling.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -45,7 +46,7 @@ impl Meter {
 
     /// Always over a whole minute, as the limit is, so that a new network's first reports do not read as a breach.
     fn per_second(&self, amount: impl Fn(&Bucket) -> Option<&u64>) -> f64 {
-        let seconds = BUCKETS as f64 * BUCKET_TICKS as f64 * TICK as f64 / 1000.0;
+        let seconds = BUCKETS as f64 * BUCKET_TICKS as f64 * TICK.as_millis() as f64 / 1000.0;
         self.0.iter().skip(1).filter_map(amount).sum::<u64>() as f64 / seconds
     }
 }

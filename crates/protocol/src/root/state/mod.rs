@@ -29,7 +29,7 @@ pub(super) mod timeline;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Catalog, Cell, DepotId, Millis, Time};
+use tiertrack_query::{Catalog, Cell, DepotId, Time};
 
 use self::admin::TokenEntry;
 use self::alarms::AlarmRecord;
@@ -51,10 +51,10 @@ use crate::answers::AuditEntry;
 use crate::message::CohortId;
 use crate::rebalance::RebalanceBudget;
 use crate::shared::Shared;
+use crate::time::{Duration, Mono};
+use crate::timing::TICK;
 use crate::{Cursor, Horizon, Tuning};
 
-/// The rhythm of [`Command::Tick`], which is the only time that [`State`] measures.
-pub const TICK: Millis = 500;
 /// A change to [`Command`], or to what applying one does, must raise the versions of the group's log and wire as well.
 const SNAPSHOT_VERSION: u8 = 8;
 
@@ -64,7 +64,7 @@ pub struct State {
     pub(super) version: u64,
     ticks: u64,
     /// The time that leaders have measured between their ticks. It stands still while there is no leader.
-    now: Millis,
+    now: Mono,
     pub(super) leader: Leader,
     is_behind: bool,
     pub(super) founded_at: Option<Time>,
@@ -234,7 +234,7 @@ impl State {
 
     fn tick(&mut self, clock: LeaderClock, root: RootId, time: Time, is_behind: bool) {
         let is_new = clock.epoch != self.leader.clock.epoch;
-        let elapsed = if is_new { 0 } else { clock.mono - self.leader.clock.mono };
+        let elapsed = if is_new { Duration::ZERO } else { clock.mono - self.leader.clock.mono };
         self.leader = Leader { clock, root, count: self.leader.count + u64::from(is_new) };
         (self.ticks, self.now, self.is_behind) = (self.ticks + 1, self.now + elapsed, is_behind);
         self.applied.ticked = Some(clock);

@@ -15,20 +15,19 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{DepotId, HubId};
 
 use crate::message::{Applicant, ProcessId, Verdict};
-use crate::root::{State, TICK};
+use crate::root::State;
+use crate::time::Duration;
+use crate::timing::{COPY_GONE, OWNER_HOLD, OWNER_HOLD_AGAINST_COPY, TICK};
 
-const SECOND: u64 = (1000 / TICK) as u64;
-/// A holder keeps its place until it would be shown as stale.
-const HOLD: u64 = 10 * SECOND;
-/// Against a proven copy, or while its hub is throttled, it keeps its place through an outage of this length. A copy that is restarted is not yet proven.
-const HOLD_AGAINST_COPY: u64 = 3600 * SECOND;
 /// A report's age is rounded down to ticks, and counts from the tick before it came.
 const ROUNDING: u64 = 2;
 /// A refusal ends a link, and a process that has died can have left one at each of three hubs.
 const REFUSALS_TO_ALARM: u32 = 4;
-/// A copy that is running dials again within 20 s.
-const COPY_GONE: u64 = 45 * SECOND;
 const MOST_RIVALS: usize = 4;
+
+fn ticks(length: Duration) -> u64 {
+    (length / TICK) as u64
+}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Ownership {
@@ -81,7 +80,7 @@ impl Ownership {
         let known = self.rivals.iter().position(|rival| rival.process == process);
         // One that lost its place while it was cut off is more likely the original than a copy.
         let is_copy = known.is_some_and(|at| self.rivals[at].is_copy) && self.former != Some(process);
-        let hold = if is_copy { HOLD_AGAINST_COPY } else { hold };
+        let hold = if is_copy { ticks(OWNER_HOLD_AGAINST_COPY) } else { hold };
         if self.holder.is_none_or(|holder| holder == process) || now - self.alive_at >= hold {
             return Verdict::Admitted;
         }
@@ -116,8 +115,8 @@ impl State {
         let hold = match cohort {
             None => 0,
             Some(_) if is_member && applicant.is_alone => 0,
-            Some(_) if is_throttled => HOLD_AGAINST_COPY,
-            Some(_) => HOLD,
+            Some(_) if is_throttled => ticks(OWNER_HOLD_AGAINST_COPY),
+            Some(_) => ticks(OWNER_HOLD),
         };
         let ownership = &mut self.depots[depot as usize].ownership;
         let verdict = ownership.judge(applicant.process, hold, self.ticks);
@@ -131,7 +130,7 @@ impl State {
 
     /// The names of the depots of which a copy is running, and being refused.
     pub fn copied_depots(&self) -> impl Iterator<Item = &str> {
-        let is_running = |it: &Rival| it.refusals >= REFUSALS_TO_ALARM && self.ticks - it.last_asked < COPY_GONE;
+        let is_running = |it: &Rival| it.refusals >= REFUSALS_TO_ALARM && self.ticks - it.last_asked < ticks(COPY_GONE);
         let depots = self.depots.iter().zip(&self.catalog.depots);
         depots.filter(move |(depot, _)| depot.ownership.rivals.iter().any(is_running)).map(|(_, entry)| &*entry.name)
     }
@@ -148,29 +147,29 @@ mod tests {
     #[test]
     fn a_restart_waits_only_until_the_old_process_is_stale_however_late_its_last_report() {
         let mut ownership = held_by(1);
-        assert_eq!(ownership.judge(2, HOLD, 103), Verdict::Wait);
+        assert_eq!(ownership.judge(2, ticks(OWNER_HOLD), 103), Verdict::Wait);
         ownership.confirm(103);
-        assert_eq!(ownership.judge(2, HOLD, 102 + HOLD), Verdict::Wait);
-        assert_eq!(ownership.judge(2, HOLD, 103 + HOLD), Verdict::Admitted);
+        assert_eq!(ownership.judge(2, ticks(OWNER_HOLD), 102 + ticks(OWNER_HOLD)), Verdict::Wait);
+        assert_eq!(ownership.judge(2, ticks(OWNER_HOLD), 103 + ticks(OWNER_HOLD)), Verdict::Admitted);
     }
 
     #[test]
     fn a_proven_copy_stays_out_while_the_original_is_cut_off_or_restarts() {
         let mut ownership = held_by(1);
-        ownership.judge(2, HOLD, 100);
+        ownership.judge(2, ticks(OWNER_HOLD), 100);
         ownership.confirm(104);
-        assert_eq!(ownership.judge(2, 0, 104 + 1200 * SECOND), Verdict::Copy);
-        assert_eq!(ownership.judge(3, HOLD, 104 + 1200 * SECOND), Verdict::Admitted);
-        assert_eq!(ownership.judge(2, HOLD, 104 + HOLD_AGAINST_COPY), Verdict::Admitted);
+        assert_eq!(ownership.judge(2, 0, 104 + ticks(Duration::from_secs(1200))), Verdict::Copy);
+        assert_eq!(ownership.judge(3, ticks(OWNER_HOLD), 104 + ticks(Duration::from_secs(1200))), Verdict::Admitted);
+        assert_eq!(ownership.judge(2, ticks(OWNER_HOLD), 104 + ticks(OWNER_HOLD_AGAINST_COPY)), Verdict::Admitted);
     }
 
     #[test]
     fn a_process_that_lost_its_place_gets_it_back_as_soon_as_the_other_is_stale() {
         let mut ownership = held_by(1);
         ownership.install(2, 200);
-        ownership.judge(1, HOLD, 201);
+        ownership.judge(1, ticks(OWNER_HOLD), 201);
         ownership.confirm(210);
-        assert_eq!(ownership.judge(1, HOLD, 211), Verdict::Copy);
-        assert_eq!(ownership.judge(1, HOLD, 210 + HOLD), Verdict::Admitted);
+        assert_eq!(ownership.judge(1, ticks(OWNER_HOLD), 211), Verdict::Copy);
+        assert_eq!(ownership.judge(1, ticks(OWNER_HOLD), 210 + ticks(OWNER_HOLD)), Verdict::Admitted);
     }
 }

@@ -13,19 +13,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{DepotId, HubId, Millis};
+use tiertrack_query::{DepotId, HubId};
 
 use super::State;
 use super::handover::Decision;
 use super::hubs::Health;
 use crate::message::{Place, Presence, Request, RootToHub, Standby, Verdict, tag};
+use crate::time::{Duration, Mono};
 use crate::timing::{ANSWER, GIVE_UP, HOME_FIRST, LEADERLESS, LONGEST_WAIT_FOR_SPARE, STALE_AFTER, STEADY};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct StandbyLink {
     standby: Standby,
     /// When its request was made, or it last changed.
-    since: Millis,
+    since: Mono,
     /// The depot has been placed here, and the hub has said nothing of it since.
     is_tried: bool,
 }
@@ -33,7 +34,7 @@ struct StandbyLink {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Move {
     to: HubId,
-    at: Millis,
+    at: Mono,
     /// What the hub will spend on acknowledging the depot's config.
     reserved: u64,
 }
@@ -47,9 +48,9 @@ pub(super) struct Placement {
     /// Placed, and not yet adopted.
     moves: BTreeMap<DepotId, Move>,
     /// When each depot was last called, for as long as that matters.
-    called: BTreeMap<DepotId, Millis>,
+    called: BTreeMap<DepotId, Mono>,
     /// When a move last had to wait for budget.
-    short_at: Option<Millis>,
+    short_at: Option<Mono>,
 }
 
 impl Placement {
@@ -154,7 +155,7 @@ impl State {
                 other != hub && is_better && record.is_up() && !record.is_slow(now) && link.standby.request.is_none()
             };
             let hubs: Vec<_> = self.placement.of(id).filter(is_wanted).map(|link| link.0).collect();
-            let since_call = self.placement.called.get(&id).map_or(Millis::MAX, |at| now - at);
+            let since_call = self.placement.called.get(&id).map_or(Duration::MAX, |&at| now - at);
             if !hubs.is_empty() && since_call >= if depot.is_overdue { GIVE_UP } else { STEADY } {
                 hubs.into_iter().for_each(|other| calls.entry(other).or_default().push(entry.name.clone()));
                 self.placement.called.insert(id, now);

@@ -4,19 +4,27 @@
 //! twice. It is therefore taken only as the very next of its cohort's current generation. Anything that changes a cohort
 //! behind its hub's back starts a new generation.
 
-use tiertrack_query::{Cell, DepotId, Key, Measure, MeasureNo, Millis, Span, Time};
+use tiertrack_query::{Cell, DepotId, Key, Measure, MeasureNo, Span, Time};
 
 use super::cohort::Cohort;
 use crate::intervals::is_sane;
 use crate::message::{AGE_UNIT, CohortId, HubReport, MemberReport};
 use crate::root::command::Mail;
-use crate::root::{LeaderClock, State, TICK};
+use crate::root::{LeaderClock, State};
+use crate::time::{Duration, Mono};
+use crate::timing::TICK;
 use crate::validate::{MOST_OPEN_WINDOWS, has_few_windows};
 use crate::{Changes, Cursor};
 
 impl State {
     /// `arrival` is a lower bound on the leader's clock when the report came, and an upper bound on its time on the way.
-    pub(super) fn take_report(&mut self, id: CohortId, report: HubReport, bytes: u32, arrival: (LeaderClock, Millis)) {
+    pub(super) fn take_report(
+        &mut self,
+        id: CohortId,
+        report: HubReport,
+        bytes: u32,
+        arrival: (LeaderClock, Duration),
+    ) {
         let cohort = &self.cohorts[&id];
         let hub = cohort.hub.expect("a linked cohort has a hub");
         let (link, (clock, transit)) = (self.link_of(cohort).expect("it came on the active link"), arrival);
@@ -53,7 +61,7 @@ impl State {
             self.move_depot(member.depot, member.cursor, &member.per_depot);
             let depot = &mut self.depots[member.depot as usize];
             depot.reported.silent.apply(&member.silent);
-            let age = transit.min(Millis::from(u32::MAX)) + Millis::from(member.age) * AGE_UNIT;
+            let age = transit.min(Duration::from_millis(u32::MAX.into())) + i64::from(member.age) * AGE_UNIT;
             (depot.via, depot.heard_at) = (Some(hub), depot.heard_at.max(self.now - age));
             depot.is_overdue &= age > self.tuning.depot_overdue();
             if member.age < u8::MAX {
@@ -62,7 +70,7 @@ impl State {
             // A hub that has yet to hear from a depot must not wipe out what an earlier leader knew of it. But new coverage
             // must come with this leader's clock, or a depot could keep a restarted root from ever judging it.
             if member.age < u8::MAX || has_moved {
-                let earlier = depot.confirmed.filter(|it| it.0 == clock.epoch).map_or(i64::MIN, |it| it.1);
+                let earlier = depot.confirmed.filter(|it| it.0 == clock.epoch).map_or(Mono::LONG_AGO, |it| it.1);
                 depot.confirmed = Some((clock.epoch, (clock.mono - age).max(earlier)));
             }
         }

@@ -13,6 +13,7 @@ use arc_swap::{ArcSwap, ArcSwapOption};
 use tiertrack_log::{DiskLog, Lookup, Reader, Scrub};
 use tiertrack_protocol::DepotConfig;
 use tiertrack_protocol::depot::{Depot, IntakeError, Receipt};
+use tiertrack_protocol::time::ClockOffset;
 use tiertrack_query::{Layout, Log, Reading, Time};
 use tokio::sync::{mpsc, oneshot};
 
@@ -56,7 +57,7 @@ struct Shown {
 
 impl Shown {
     fn log_time(&self) -> Time {
-        clock::now().mono + self.clock.load(Relaxed)
+        ClockOffset::from_millis(self.clock.load(Relaxed)).at(clock::now().mono)
     }
 }
 
@@ -86,8 +87,7 @@ impl DepotTask {
     /// Runs until every handle is gone.
     pub async fn run(mut self, mut links: Links) {
         // Calls wait out the warm-up: a client would rather be answered a second late than refused.
-        let mut warm_up =
-            std::pin::pin!(tokio::time::sleep(Duration::from_millis(self.depot.warm_up(clock::now()) as u64)));
+        let mut warm_up = std::pin::pin!(tokio::time::sleep(self.depot.warm_up(clock::now()).to_std()));
         let mut scrub_pace = tokio::time::interval(SCRUB_STEP);
         scrub_pace.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
@@ -113,7 +113,7 @@ impl DepotTask {
     fn scrub(&mut self) {
         let now = clock::now();
         let saved_to = self.depot.status(now).totals_saved_to;
-        if let Err(error) = self.scrub.step(self.depot.log_mut(), now.mono, saved_to) {
+        if let Err(error) = self.scrub.step(self.depot.log_mut(), now.mono.as_millis(), saved_to) {
             self.note_failure(&error, "cannot check the log");
         }
     }
@@ -131,7 +131,7 @@ impl DepotTask {
     fn show(&mut self) {
         let now = clock::now();
         let status = self.depot.status(now);
-        self.shown.clock.store(status.log_time - now.mono, Relaxed);
+        self.shown.clock.store(ClockOffset::new(status.log_time, now.mono).as_millis(), Relaxed);
         let takes_readings = self.shown.warm.load(Relaxed) && self.depot.check_ready().is_ok();
         self.shown.takes_readings.store(takes_readings, Release);
         self.failed_at.take_if(|end| *end != self.depot.log().last_time());

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_group::{Group, Machine, Unavailable};
 use tiertrack_protocol::inquiry::{Inquiry, InquiryError, InquiryResult};
 use tiertrack_protocol::root::{Applied, Change, Command, Forward, LeaderClock, Outcome, State};
+use tiertrack_protocol::time::Wall;
 use tiertrack_protocol::{Now, SteadyClock, Voter};
 use tiertrack_query::Time;
 use tokio::sync::{mpsc, oneshot};
@@ -138,7 +139,7 @@ impl Root {
         let (leads, now) = (self.leads(), clock::now());
         let mut clock = self.clock.lock();
         clock.check(now, recorded);
-        leaders.filter(|_| !leads).into_iter().for_each(|wall| clock.hear(now, Voter::Leader, wall));
+        leaders.filter(|_| !leads).into_iter().for_each(|wall| clock.hear(now, Voter::Leader, Wall::from_millis(wall)));
         match clock.can_answer(now) {
             true => Ok(()),
             false => {

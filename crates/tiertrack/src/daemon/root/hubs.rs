@@ -126,7 +126,7 @@ pub(super) async fn send_heartbeats(
             receipts.send_replace(Some(receipt));
         }
         tokio::select! {
-            () = sleep(Duration::from_millis(ROOT_TO_LEADER_HEARTBEAT as u64)) => {}
+            () = sleep(ROOT_TO_LEADER_HEARTBEAT.to_std()) => {}
             Ok(()) = leaders.changed() => {}
         }
     }

@@ -97,7 +97,7 @@ impl Leadership {
             let leader = self.follow().await;
             if !self.root.read(|state| state.is_founded()).await {
                 let founding = self.founding.as_ref().context("the network is new: give --fleet and --token-file")?;
-                let command = founding.command(self.root.now().wall).context("cannot found the network")?;
+                let command = founding.command(self.root.now().wall.to_time()).context("cannot found the network")?;
                 // Whether it worked otherwise shows on the next turn.
                 let outcome = timeout(COMMIT_PATIENCE, self.root.group.propose(&leader, &[command])).await;
                 ensure!(!matches!(outcome, Ok(Err(Unavailable::TooLarge))), "the fleet is too large to replicate");
@@ -167,7 +167,7 @@ impl Leadership {
             if let Some((change, mut asker)) = changes.pop_front_if(|_| takes_changes) {
                 queue.extend(sequencer.administer(now, change).into_iter().map(|command| (command, asker.take())));
             }
-            let mut wait = Duration::from_millis((sequencer.due_at() - now.mono).try_into().unwrap_or(0));
+            let mut wait = (sequencer.due_at() - now.mono).to_std();
             if in_flight.is_terminated() && !queue.is_empty() {
                 let rest = ROUTINE_SPACING.saturating_sub(proposed_at.elapsed());
                 if rest.is_zero() || queue.len() >= MOST_IN_BATCH || !queue.iter().all(|it| it.0.is_routine()) {

@@ -9,12 +9,12 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use tiertrack_protocol::root::LeaderClock;
-use tiertrack_query::Millis;
+use tiertrack_protocol::time;
 
 /// More than can follow one another in the few seconds for which a confirmation counts.
 const KEPT: usize = 8;
 /// Two machines' clocks drift apart by less than one part in this many.
-const DRIFT: Millis = 1000;
+const DRIFT: i64 = 1000;
 
 #[derive(Default)]
 pub(super) struct Leaders(VecDeque<(LeaderClock, Instant)>);
@@ -38,7 +38,7 @@ impl Leaders {
 }
 
 fn advance(clock: LeaderClock, elapsed: Duration) -> LeaderClock {
-    let elapsed = elapsed.as_millis() as Millis + 1;
+    let elapsed = time::Duration::from_millis(elapsed.as_millis() as i64 + 1);
     LeaderClock { mono: clock.mono.saturating_add(elapsed + elapsed / DRIFT), ..clock }
 }
 
@@ -49,7 +49,10 @@ mod tests {
     #[test]
     fn a_former_leaders_clock_runs_on_and_never_slow() {
         let (start, mut leaders) = (Instant::now(), Leaders::default());
-        let (at, clock) = (|s| start + Duration::from_secs(s), |epoch, mono| LeaderClock { epoch, mono });
+        let (at, clock) = (
+            |s| start + Duration::from_secs(s),
+            |epoch, mono| LeaderClock { epoch, mono: time::Mono::from_millis(mono) },
+        );
         leaders.hear(clock(1, 400), at(0), at(0));
         leaders.hear(clock(1, 1000), at(1), at(1));
         leaders.hear(clock(2, 70), at(3), at(3));
@@ -59,7 +62,8 @@ mod tests {
     #[test]
     fn a_slow_barrier_does_not_loosen_the_bound_but_can_refute_it() {
         let (start, mut leaders) = (Instant::now(), Leaders::default());
-        let (at, clock) = (|s| start + Duration::from_secs(s), |mono| LeaderClock { epoch: 1, mono });
+        let (at, clock) =
+            (|s| start + Duration::from_secs(s), |mono| LeaderClock { epoch: 1, mono: time::Mono::from_millis(mono) });
         leaders.hear(clock(0), at(0), at(0));
         leaders.hear(clock(3000), at(1), at(3));
         assert_eq!(leaders.at(at(3)), [clock(3004)]);

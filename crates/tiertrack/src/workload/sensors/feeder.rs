@@ -25,7 +25,7 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 pub async fn feed(traces: Traces, urls: HashMap<String, String>, token: &str, profile: watch::Receiver<Profile>) {
     let client = crate::client::builder().timeout(TIMEOUT).build().expect("these settings are valid");
     let mut gateways = JoinSet::new();
-    let (start, depots) = (now().wall / SECOND * SECOND + SECOND, traces.depots.len());
+    let (start, depots) = (now().wall.to_time() / SECOND * SECOND + SECOND, traces.depots.len());
     for (index, trace) in traces.depots.into_iter().enumerate() {
         let Some(url) = urls.get(trace.depot()) else { continue };
         let gateway = Gateway {
@@ -58,10 +58,11 @@ impl Gateway {
         let mut failing = false;
         loop {
             if failing || self.backlog.is_empty() {
-                tokio::time::sleep(Duration::from_millis((self.due - now().wall).clamp(0, SECOND) as u64)).await;
+                tokio::time::sleep(Duration::from_millis((self.due - now().wall.to_time()).clamp(0, SECOND) as u64))
+                    .await;
             }
             self.trace.set_profile(*profile.borrow());
-            self.read(now().wall);
+            self.read(now().wall.to_time());
             if self.backlog.is_empty() {
                 continue;
             }

@@ -96,7 +96,7 @@ struct Acknowledgement {
 }
 
 pub fn run(Args { subject, archive, period, gap, output, client }: Args) -> anyhow::Result<()> {
-    let (root, made_at) = (client.connect_if_named()?, clock::now().wall);
+    let (root, made_at) = (client.connect_if_named()?, clock::now().wall.to_time());
     let asked = Period { to: period.to.or(Some(made_at)), ..period }.range()?;
     let waiting = spinner("Reading the archive");
     let mut report = block_on(async {
