@@ -237,6 +237,7 @@ impl World {
         }
         self.shown = (answers, demands);
         self.check_copies()?;
+        self.control.state.assert_invariants();
         self.control.state.audit_allowances(false).map_err(|why| anyhow!("allowance is overdrawn: {why}"))
     }
 
@@ -297,6 +298,7 @@ impl World {
             Node::Hub(hub) => {
                 let process = self.relays[hub].process.as_mut().expect("only a running hub is stepped");
                 let effects = process.step(now, arrival.event());
+                process.assert_invariants();
                 let verdict = self.ingress.count(self.now, hub, &arrival, &effects.actions);
                 self.unless_lied_to(verdict)?;
                 effects

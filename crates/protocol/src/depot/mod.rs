@@ -458,6 +458,7 @@ impl<L: Log> Depot<L> {
         let report = session.report(now.mono, &self.log, to, limit);
         self.dead_end = report.as_ref().is_err_and(is_gone).then_some(from);
         let mut report = report?;
+        assert!(report.cursor.time <= self.sealed, "a report covers only log time that has been sealed");
         self.snapshots.keep(&session.evaluator, session.cursor);
         self.fault = None;
         if report.behind && self.leans_on_earlier_boot(report.cursor.time)? {

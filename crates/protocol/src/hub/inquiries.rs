@@ -74,9 +74,9 @@ impl Hub {
 /// A count that is exactly zero needs no question, which spares most cellular links.
 fn has_nothing(member: &Member, question: Question) -> bool {
     let Question::Units { cell, .. } = question else { return false };
-    (0..).zip(&member.config.layout.measures).any(|(id, measure)| {
+    (0..).zip(&member.config().layout.measures).any(|(id, measure)| {
         measure.rule.fold == Fold::Count
-            && measure.feeds.iter().any(|feed| feed.cell == cell && feed.born <= member.cursor.version)
-            && member.intervals.get(Key { id, window: None }).unwrap_or_default() == Span::ZERO
+            && measure.feeds.iter().any(|feed| feed.cell == cell && feed.born <= member.cursor().version)
+            && member.interval(Key { id, window: None }).unwrap_or_default() == Span::ZERO
     })
 }

@@ -71,7 +71,7 @@ pub struct Hub {
     /// How many leaders there had been, at the last heartbeat.
     leaders: Option<u64>,
     /// `None` while a sync is awaited.
-    generation: Option<ReportStream>,
+    stream: Option<ReportStream>,
 
     links: BTreeMap<Conn, DepotLink>,
     members: BTreeMap<DepotId, Member>,
@@ -101,7 +101,7 @@ impl Hub {
             synced_on: None,
             rooted_at: clock,
             leaders: None,
-            generation: None,
+            stream: None,
             links: BTreeMap::new(),
             members: BTreeMap::new(),
             announcer: Announcer::default(),
@@ -167,7 +167,7 @@ impl Hub {
         }
         let dial_at = self.uplink.tend(self.clock, &mut self.out);
         if self.synced_on.take_if(|conn| Some(*conn) != self.uplink.active()).is_some() {
-            self.generation = None;
+            self.stream = None;
         }
         self.fetch_configs();
         self.resume_members();
@@ -180,6 +180,13 @@ impl Hub {
         ];
         let wake_at = deadlines.into_iter().fold(dial_at, Mono::min);
         self.out.finish(wake_at.max(self.clock + Duration::from_millis(1)) - self.offset)
+    }
+
+    /// Panics if its parts disagree. The simulator calls this after every step.
+    pub fn assert_invariants(&self) {
+        self.members.values().for_each(Member::assert_invariants);
+        let awaits_sync = self.members.values().any(|member| member.is_adoption_sent() || member.is_parking());
+        assert!(!awaits_sync || self.stream.is_none(), "nothing is reported while the cohort is being changed");
     }
 
     fn horizon(&self) -> Horizon {
@@ -202,8 +209,7 @@ impl Hub {
             RootToHub::CheckStandby => self.uplink.check_standby(self.clock, &mut self.out),
             RootToHub::Ask { id, question, depots } => self.open_inquiry(id, question, depots),
             RootToHub::Grants { number, grants, urgent } => {
-                self.allowances.granted = number;
-                self.allowances.grants.extend(grants);
+                self.allowances.amend(number, grants);
                 if urgent && self.has_spare_budget() {
                     self.schedule.hurry();
                 }
@@ -225,7 +231,7 @@ impl Hub {
         }
 
         for (depot, time) in
-            self.generation.as_mut().map(|generation| generation.acknowledged(heartbeat.applied)).unwrap_or_default()
+            self.stream.as_mut().map(|stream| stream.acknowledged(heartbeat.applied)).unwrap_or_default()
         {
             self.members.entry(depot).and_modify(|member| member.acknowledge(time));
         }
@@ -236,10 +242,15 @@ impl Hub {
 
     /// Asks for the configs that have changed, and that the root is not sending unasked.
     fn fetch_configs(&mut self) {
-        let is_outdated = |member: &Member| member.wanted != member.config.digest && !member.is_promised;
-        if self.uplink.is_free() && self.members.values().any(is_outdated) {
-            let outdated = self.members.iter_mut().filter(|(_, member)| is_outdated(member));
-            let depots = outdated.map(|(&depot, member)| (member.is_promised = true, depot).1).collect();
+        if !self.uplink.is_free() {
+            return;
+        }
+        let depots: Vec<_> = self
+            .members
+            .iter_mut()
+            .filter_map(|(&depot, member)| member.take_config_request().then_some(depot))
+            .collect();
+        if !depots.is_empty() {
             self.uplink.send(&HubToRoot::Fetch(depots), &mut self.out);
         }
     }
@@ -255,7 +266,7 @@ impl Hub {
             is_other_network && (!self.members.is_empty() || self.links.values().any(DepotLink::was_welcomed));
         let is_ours = |(depot, membership): (&DepotId, &Membership)| {
             let time = membership.reported.cursor.time;
-            self.members.get(depot).is_some_and(|member| (member.acknowledged..=member.cursor.time).contains(&time))
+            self.members.get(depot).is_some_and(|member| member.can_carry_on_from(time))
         };
         if has_branched || !sync.members.iter().all(is_ours) {
             tracing::warn!("the root's copy of this hub's cohort is not one that it sent; starting afresh");
@@ -274,32 +285,23 @@ impl Hub {
         let mut has_news = answered;
         for (&depot, member) in &mut self.members {
             if let Some(membership) = sync.members.remove(&depot) {
-                member.acknowledge(membership.reported.cursor.time);
-                let is_as_told = member.told.cursor == membership.reported.cursor && !is_first;
-                has_news |= !is_as_told || membership.evicted;
-                (member.told, member.told_confirmed) =
-                    (membership.reported, member.told_confirmed.filter(|_| is_as_told));
-                if member.pending_adoption.take().is_some() {
-                    self.announcer.forget(Some(&member.name));
+                if !member.is_adopted() {
+                    self.announcer.forget(Some(member.name()));
                 }
-                (member.wanted, member.parking) = (membership.config, false);
-                member.is_promised = membership.config_follows;
-                member.leaving |= membership.evicted;
-            } else if member.pending_adoption.as_ref().is_none_or(|adopting| adopting.sent && answered) {
+                has_news |= member.sync(membership, is_first);
+            } else if member.is_adopted() || (member.is_adoption_sent() && answered) {
                 gone.push(depot);
             }
         }
-        has_news |= gone.iter().any(|depot| !self.members[depot].parking);
+        has_news |= gone.iter().any(|depot| !self.members[depot].is_parking());
         gone.into_iter().for_each(|depot| self.dismiss(depot));
 
-        let in_flight =
-            self.members.values().any(|member| member.pending_adoption.as_ref().is_some_and(|adopting| adopting.sent));
-        self.generation = (!in_flight).then(|| ReportStream::new(sync.generation, sync.intervals));
+        let in_flight = self.members.values().any(Member::is_adoption_sent);
+        self.stream = (!in_flight).then(|| ReportStream::new(sync.generation, sync.intervals));
         if has_news {
             self.schedule.hurry();
         }
-        (self.allowances.grants, self.allowances.granted, self.allowances.honoured) =
-            (sync.grants.into_iter().collect(), sync.grant, 0);
+        self.allowances.replace(sync.grant, sync.grants);
         (self.tuning, self.restore_id) = (sync.tuning, sync.restore_id);
         self.horizon_offset = ClockOffset::new(sync.horizon.0, self.clock);
         if is_first {

@@ -17,6 +17,7 @@ use self::planning::Planner;
 use super::cohort::member::Member;
 use crate::Tuning;
 use crate::rebalance::Motion;
+use crate::time::Mono;
 
 /// One depot's slices, by measure. They end with its session.
 #[derive(Clone, Debug)]
@@ -85,13 +86,13 @@ impl Account {
 /// The hub's grants, and what it has lent of them. Every report looks up every cell of every member here.
 #[derive(Default)]
 pub(crate) struct Allowances {
-    pub grants: HashMap<Cell, Allowance>,
+    grants: HashMap<Cell, Allowance>,
     /// The number of the root's latest grant, and of the latest that every member has been within.
-    pub granted: u64,
-    pub honoured: u64,
+    granted: u64,
+    honoured: u64,
     /// The cells that adopted members have a part in.
     accounts: HashMap<Cell, Account>,
-    pub planner: Planner,
+    planner: Planner,
 }
 
 impl Allowances {
@@ -101,6 +102,37 @@ impl Allowances {
 
     pub fn grant(&self, cell: Cell) -> Allowance {
         self.grants.get(&cell).copied().unwrap_or(0)
+    }
+
+    /// The number of the latest grant that the hub and all its members have been within.
+    pub fn honoured(&self) -> u64 {
+        self.honoured
+    }
+
+    pub fn is_within_latest(&self) -> bool {
+        self.honoured == self.granted
+    }
+
+    /// Takes the grants that have changed.
+    pub fn amend(&mut self, number: u64, grants: Vec<(Cell, Allowance)>) {
+        self.granted = number;
+        self.grants.extend(grants);
+    }
+
+    /// Takes all the grants, from a sync.
+    pub fn replace(&mut self, number: u64, grants: BTreeMap<Cell, Allowance>) {
+        self.grants = grants.into_iter().collect();
+        self.granted = number;
+        self.honoured = 0;
+    }
+
+    /// Depots' messages pay for rebalancing.
+    pub fn earn(&mut self, bytes: u64) {
+        self.planner.rebalance_budget.earn(bytes);
+    }
+
+    pub fn review_if_due(&mut self, clock: Mono, tuning: Tuning, members: &mut BTreeMap<DepotId, Member>) {
+        self.planner.review_if_due(clock, tuning, &self.grants, members);
     }
 
     /// The hub is reporting a change.
@@ -114,7 +146,7 @@ impl Allowances {
     pub fn tally(&mut self, members: &BTreeMap<DepotId, Member>, tuning: Tuning) {
         self.accounts.clear();
         for member in members.values().filter(|member| member.is_adopted()) {
-            for (measure, &reserve) in member.config.layout.measures.iter().zip(&member.loan.reserves) {
+            for (measure, &reserve) in member.config().layout.measures.iter().zip(&member.loan.reserves) {
                 for feed in measure.feeds.iter().filter(|_| !tuning.is_per_depot(measure.rule)) {
                     let new = Account { rule: measure.rule, borrowers: 0, lent: 0 };
                     let account = self.accounts.entry(feed.cell).or_insert(new);
@@ -136,8 +168,9 @@ impl Allowances {
         tuning: Tuning,
         may_grow: bool,
     ) -> Vec<(MeasureNo, Allowance)> {
+        let layout = member.config().layout.clone();
         let (mut changes, loan) = (Vec::new(), &mut member.loan);
-        for (no, measure) in member.config.layout.measures.iter().enumerate() {
+        for (no, measure) in layout.measures.iter().enumerate() {
             let (slice, reserve) = (loan.slices[no], loan.reserves[no]);
             let (offer, ceiling) = self.offer(depot, measure, tuning);
             let must_shrink = slice > ceiling;

@@ -67,7 +67,7 @@ impl Planner {
         let mut cells: BTreeMap<Cell, (Rule, Vec<(DepotId, MeasureNo)>)> = BTreeMap::new();
         for (&depot, member) in members.iter_mut().filter(|(_, member)| member.is_adopted()) {
             member.loan.age();
-            for (no, measure) in (0..).zip(&member.config.layout.measures) {
+            for (no, measure) in (0..).zip(&member.config().layout.measures) {
                 for feed in measure.feeds.iter().filter(|_| tuning.lends_grants(measure.rule)) {
                     cells.entry(feed.cell).or_insert((measure.rule, Vec::new())).1.push((depot, no));
                 }
@@ -77,7 +77,7 @@ impl Planner {
         self.motions.retain(|cell, _| cells.contains_key(cell));
         let borrower = |(depot, no): (DepotId, MeasureNo)| {
             let member = &members[&depot];
-            let ((slice, motion), measure) = (member.loan.usage(no), &member.config.layout.measures[no as usize]);
+            let ((slice, motion), measure) = (member.loan.usage(no), &member.config().layout.measures[no as usize]);
             Borrower { depot, slice, motion, weight: 1.0 / measure.feeds.len() as f32 }
         };
         for (cell, (rule, places)) in cells {

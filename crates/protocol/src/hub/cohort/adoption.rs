@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use tiertrack_query::{Span, Spans};
 
-use crate::depot_config::by_cell;
 use crate::hub::Hub;
 use crate::hub::uplink::schedule::Burst;
 use crate::intervals::merge_into;
@@ -26,9 +25,9 @@ impl Hub {
         }
         let mut groups: BTreeMap<Option<CohortId>, u32> = BTreeMap::new();
         let mut are_newcomers = true;
-        for adopting in self.members.values().filter_map(|member| member.pending_adoption.as_ref()) {
-            *groups.entry(adopting.cohort).or_default() += 1;
-            are_newcomers &= adopting.time < 0;
+        for (cohort, time) in self.members.values().filter_map(|member| member.adopting_from()) {
+            *groups.entry(cohort).or_default() += 1;
+            are_newcomers &= time < 0;
         }
         // A whole cohort moves without values, which costs next to nothing, so a large part of one waits for the rest.
         let is_whole = |(from, count): (&Option<CohortId>, &u32)| self.arrivals.peers.get(from) == Some(count);
@@ -43,7 +42,7 @@ impl Hub {
         if self.schedule.is_hurried() && !groups.is_empty() {
             self.report_if_due();
         }
-        if self.generation.is_none() || !self.uplink.is_free() {
+        if self.stream.is_none() || !self.uplink.is_free() {
             return Mono::NEVER;
         }
         self.arrivals.burst.sent(self.clock);
@@ -53,7 +52,7 @@ impl Hub {
             let adoptions = groups.into_iter().map(|(from, count)| self.adoption(from, count)).collect();
             let bytes = self.uplink.send(&HubToRoot::Adopt(adoptions), &mut self.out);
             tracing::info!(depots, bytes, is_complete, "asking the root for depots");
-            self.generation = None;
+            self.stream = None;
         }
         Mono::NEVER
     }
@@ -65,13 +64,12 @@ impl Hub {
 
         let (mut depots, mut values) = (Vec::new(), Spans::new());
         for (&depot, member) in &mut self.members {
-            let Some(adopting) = member.pending_adoption.as_mut().filter(|adopting| adopting.cohort == from) else {
+            let Some((_, time)) = member.adopting_from().filter(|&(cohort, _)| cohort == from) else {
                 continue;
             };
-            adopting.sent = true;
-            depots.push((depot, adopting.time));
-            let spans =
-                by_cell(&member.config.layout, member.told.cursor.version, std::mem::take(&mut adopting.values));
+
+            depots.push((depot, time));
+            let spans = member.send_adoption();
             for (key, rule, span) in spans.filter(|(_, rule, _)| needs_values && !self.tuning.is_per_depot(*rule)) {
                 if span != Span::ZERO || rule.fold.is_extreme() {
                     merge_into(&mut values, key, rule, span);

@@ -7,12 +7,15 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tiertrack_query::{Cell, Key, MeasureNo, Span, Spans, Time};
+use tiertrack_query::{Cell, DepotId, Key, MeasureNo, Span, Spans, Time};
 
+use crate::clock::DRIFT;
 use crate::depot_config::{ancestors, by_cell};
 use crate::hub::allowance::Loan;
 use crate::intervals::{is_sane, merge_into};
-use crate::message::{CohortId, DepotReport, Home, Place, ProcessId, ReportedState};
+use crate::message::{
+    AGE_UNIT, CohortId, DepotReport, Home, MemberReport, Membership, Place, ProcessId, ReportedState,
+};
 use crate::time::Mono;
 use crate::validate::{Fault, has_few_windows};
 use crate::{Cursor, DepotConfig, Digest, Horizon, Intervals, Silent, Tuning};
@@ -23,47 +26,47 @@ const DEPOT_LIMIT: i128 = 1 << 76;
 const BACKLOG: usize = 5000;
 
 /// A depot that the root has yet to move into this hub's cohort.
-pub(crate) struct PendingAdoption {
-    pub cohort: Option<CohortId>,
-    pub time: Time,
+struct PendingAdoption {
+    cohort: Option<CohortId>,
+    time: Time,
     /// Its exact values at that cursor.
-    pub values: Spans<MeasureNo>,
-    pub sent: bool,
+    values: Spans<MeasureNo>,
+    sent: bool,
 }
 
 pub(crate) struct Member {
-    pub name: String,
+    name: String,
     /// The process that the root last admitted. Only that one is welcomed without asking.
-    pub process: Option<ProcessId>,
-    pub home: Home,
-    pub config: Arc<DepotConfig>,
+    process: Option<ProcessId>,
+    home: Home,
+    config: Arc<DepotConfig>,
     /// The config that the root has for it now.
-    pub wanted: Digest,
+    wanted: Digest,
     /// The root is sending it unasked.
-    pub is_promised: bool,
-    pub pending_adoption: Option<PendingAdoption>,
+    is_promised: bool,
+    pending_adoption: Option<PendingAdoption>,
 
-    pub cursor: Cursor,
+    cursor: Cursor,
     /// On the hub's clock.
-    pub confirmed: Option<Mono>,
-    pub intervals: Intervals<MeasureNo>,
-    pub silent: Silent,
+    confirmed: Option<Mono>,
+    intervals: Intervals<MeasureNo>,
+    silent: Silent,
     batches: VecDeque<(Time, Spans<Cell>)>,
     pub loan: Loan,
 
     /// What the root will hold once it has applied everything sent in this generation.
-    pub told: ReportedState,
-    pub told_confirmed: Option<Mono>,
-    pub acknowledged: Time,
+    told: ReportedState,
+    told_confirmed: Option<Mono>,
+    acknowledged: Time,
 
     /// When it last showed life, on the hub's clock.
-    pub heard: Mono,
-    pub reported_at: Mono,
-    pub behind: bool,
+    heard: Mono,
+    reported_at: Mono,
+    behind: bool,
     /// It has lost its disk or left the fleet, so it is parked at the first chance.
-    pub leaving: bool,
+    leaving: bool,
     /// A report that parks it is in flight.
-    pub parking: bool,
+    parking: bool,
 }
 
 impl Member {
@@ -98,8 +101,65 @@ impl Member {
         }
     }
 
-    pub fn is_adopted(&self) -> bool {
-        self.pending_adoption.is_none()
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    pub fn process(&self) -> Option<ProcessId> {
+        self.process
+    }
+
+    pub fn home(&self) -> &Home {
+        &self.home
+    }
+
+    pub fn config(&self) -> &Arc<DepotConfig> {
+        &self.config
+    }
+
+    pub fn cursor(&self) -> Cursor {
+        self.cursor
+    }
+
+    pub fn interval(&self, key: Key<MeasureNo>) -> Option<Span> {
+        self.intervals.get(key)
+    }
+
+    /// The root has admitted this process in place of the last.
+    pub fn admit(&mut self, process: ProcessId) {
+        self.process = Some(process);
+    }
+
+    pub fn is_run_by(&self, name: &str, process: ProcessId) -> bool {
+        self.name == name && self.process == Some(process)
+    }
+
+    /// Whether it can be welcomed again without asking the root.
+    pub fn can_resume(&self) -> bool {
+        !self.leaving && !self.parking && self.has_latest_config()
+    }
+
+    /// It is being welcomed again, at its cursor.
+    pub fn resume(&mut self, clock: Mono) {
+        self.heard = clock;
+        self.behind = false;
+    }
+
+    pub fn hear(&mut self, clock: Mono) {
+        self.heard = clock;
+    }
+
+    pub fn heard_at(&self) -> Mono {
+        self.heard
+    }
+
+    pub fn reported_at(&self) -> Mono {
+        self.reported_at
+    }
+
+    /// Whether its last report was one step of a long catch-up.
+    pub fn is_behind(&self) -> bool {
+        self.behind
     }
 
     /// Takes the depot's exact state at the cursor that it was welcomed at.
@@ -175,11 +235,23 @@ impl Member {
     }
 
     /// The depot is then welcomed again, but it may be away, so what it last said is carried over.
-    pub fn reconfigure(&mut self, config: Arc<DepotConfig>) {
+    pub fn reconfigure(&mut self, config: Arc<DepotConfig>, home: Home) {
+        self.home = home;
         let ancestors = ancestors(&self.config.layout, &config.layout);
         self.intervals = self.intervals.renumbered(&ancestors);
         self.loan = self.loan.renumbered(&ancestors);
         (self.wanted, self.config) = (config.digest, config);
+    }
+
+    pub fn has_latest_config(&self) -> bool {
+        self.wanted == self.config.digest
+    }
+
+    /// Whether the root has a newer config for it, and has to be asked. If so, the caller must ask.
+    pub fn take_config_request(&mut self) -> bool {
+        let is_needed = !self.has_latest_config() && !self.is_promised;
+        self.is_promised |= is_needed;
+        is_needed
     }
 
     /// The entries that the root has not been sent in this generation.
@@ -222,5 +294,117 @@ impl Member {
 
     fn knows_sensors<'a>(&self, mut sensors: impl Iterator<Item = &'a u16>) -> bool {
         sensors.all(|&no| usize::from(no) < self.config.layout.sensors.len())
+    }
+}
+
+/// Joining the cohort and leaving it. A member has an adoption that is unsent, then one that is sent, and then none.
+impl Member {
+    pub fn is_adopted(&self) -> bool {
+        self.pending_adoption.is_none()
+    }
+
+    pub fn is_adoption_sent(&self) -> bool {
+        self.pending_adoption.as_ref().is_some_and(|adoption| adoption.sent)
+    }
+
+    pub fn is_adoption_unsent(&self) -> bool {
+        !self.is_adopted() && !self.is_adoption_sent()
+    }
+
+    /// The cohort that it is to be adopted from, and the time of its cursor there.
+    pub fn adopting_from(&self) -> Option<(Option<CohortId>, Time)> {
+        self.pending_adoption.as_ref().map(|adoption| (adoption.cohort, adoption.time))
+    }
+
+    /// Gives its exact part of each cell at that cursor.
+    pub fn send_adoption(&mut self) -> impl Iterator<Item = (Key<Cell>, tiertrack_query::Rule, Span)> {
+        let adoption = self.pending_adoption.as_mut().expect("only a depot that is arriving is adopted");
+        adoption.sent = true;
+        by_cell(&self.config.layout, self.told.cursor.version, std::mem::take(&mut adoption.values))
+    }
+
+    pub fn leave(&mut self) {
+        self.leaving = true;
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.leaving
+    }
+
+    pub fn start_parking(&mut self) {
+        self.parking = true;
+    }
+
+    pub fn is_parking(&self) -> bool {
+        self.parking
+    }
+}
+
+/// Keeping track of the root's copy.
+impl Member {
+    /// How far the root durably covers it.
+    pub fn acknowledged(&self) -> Time {
+        self.acknowledged
+    }
+
+    /// The confirmation that the root was last told of.
+    pub fn told_confirmed(&self) -> Option<Mono> {
+        self.told_confirmed
+    }
+
+    /// Whether the hub still has every entry that came after a cursor at this time.
+    pub fn can_carry_on_from(&self, time: Time) -> bool {
+        (self.acknowledged..=self.cursor.time).contains(&time)
+    }
+
+    /// Rolls back to what the root holds. Returns whether there is now something to report.
+    pub fn sync(&mut self, membership: Membership, is_new_link: bool) -> bool {
+        let Membership { reported, config, config_follows, evicted } = membership;
+        assert!(self.can_carry_on_from(reported.cursor.time), "a sync is checked before any of it is taken");
+        self.acknowledge(reported.cursor.time);
+        let is_as_told = self.told.cursor == reported.cursor && !is_new_link;
+        self.told = reported;
+        self.told_confirmed = self.told_confirmed.filter(|_| is_as_told);
+        self.pending_adoption = None;
+        self.wanted = config;
+        self.is_promised = config_follows;
+        self.parking = false;
+        self.leaving |= evicted;
+        !is_as_told || evicted
+    }
+
+    /// What the root does not yet know about it.
+    pub fn news(&self, depot: DepotId, tuning: Tuning, clock: Mono) -> Option<MemberReport> {
+        let measures = &self.config.layout.measures;
+        let terms = |no: MeasureNo| (measures[no as usize].rule, measures[no as usize].tightest);
+        let per_depot = self.told.per_depot.drifted(tuning.split, 0, &self.spans(tuning, true).collect(), terms);
+        let silent = self.told.silent.changes_to(&self.silent);
+        let is_same = self.told.cursor == self.cursor && self.told_confirmed == self.confirmed;
+        if is_same && per_depot.is_empty() && silent.is_empty() {
+            return None;
+        }
+        // The greatest age that fits is long stale, so it can stand for any greater.
+        let age =
+            self.confirmed.map(|at| (clock - at) + (clock - at) / DRIFT).map_or(i64::MAX, |age| age / AGE_UNIT + 1);
+        Some(MemberReport { depot, cursor: self.cursor, age: age.try_into().unwrap_or(u8::MAX), per_depot, silent })
+    }
+
+    /// Makes the changes that the root will make on hearing this news.
+    pub fn take_as_told(&mut self, news: &MemberReport) {
+        self.told.per_depot.advance(0, &news.per_depot, |_| false, |_, _, _| {});
+        self.told.silent.apply(&news.silent);
+        self.told.cursor = self.cursor;
+        self.told_confirmed = self.confirmed;
+    }
+
+    /// Panics unless it holds just the entries that the root may lack, in order.
+    pub fn assert_invariants(&self) {
+        let times = || self.batches.iter().map(|batch| batch.0);
+        assert!(times().is_sorted_by(|a, b| a < b), "entries are kept in the order of their cursors");
+        assert!(
+            times().all(|time| self.acknowledged < time && time <= self.cursor.time),
+            "only unacknowledged entries are kept"
+        );
+        assert!(self.told.cursor.time <= self.cursor.time, "the root is told nothing that the depot has not said");
     }
 }

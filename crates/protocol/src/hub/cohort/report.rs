@@ -5,14 +5,14 @@ use std::collections::{BTreeMap, VecDeque};
 use tiertrack_query::{Allowance, Cell, DepotId, MeasureNo, Span, Spans, Time};
 
 use super::member::Member;
-use crate::clock::DRIFT;
+
 use crate::depot_config::by_cell;
 use crate::hub::Hub;
 use crate::intervals::merge_into;
-use crate::message::{AGE_UNIT, HubReport, MemberReport};
-use crate::time::Mono;
+use crate::message::HubReport;
+
+use crate::Intervals;
 use crate::timing::{PARK_AFTER, PARK_AFTER_WHEN_SHORT, PARK_EVERY};
-use crate::{Intervals, Tuning};
 
 /// The stream of reports since the last sync.
 #[derive(Clone)]
@@ -50,7 +50,7 @@ impl Hub {
     pub(crate) fn compose(&mut self, beats: u32) -> Option<HubReport> {
         self.allowances.tally(&self.members, self.tuning);
         let (root_clock, allowances, tuning) = (self.uplink.root_clock()?, &self.allowances, self.tuning);
-        let (generation, leavers) = (self.generation.as_ref()?, self.leavers());
+        let (stream, leavers) = (self.stream.as_ref()?, self.leavers());
 
         let (mut members, mut parked, mut merged, mut entries) = (Vec::new(), Vec::new(), Spans::new(), Spans::new());
         // A parked depot takes with it the allowance that its intervals use. The root does the same sum.
@@ -60,8 +60,8 @@ impl Hub {
             for (&key, &span) in member.untold_entries() {
                 allowances.rule(key.id).into_iter().for_each(|rule| merge_into(&mut entries, key, rule, span));
             }
-            let (layout, spans) = (&member.config.layout, || member.spans(tuning, false));
-            let parts = by_cell(layout, member.cursor.version, spans());
+            let (layout, spans) = (&member.config().layout, || member.spans(tuning, false));
+            let parts = by_cell(layout, member.cursor().version, spans());
             if leavers.contains(&depot) {
                 let mut used: BTreeMap<Cell, i128> = BTreeMap::new();
                 for (key, _, span) in parts.filter(|(_, rule, _)| rule.is_shared()) {
@@ -73,54 +73,49 @@ impl Hub {
             } else {
                 parts.for_each(|(key, rule, span)| merge_into(&mut merged, key, rule, span));
             }
-            members.extend(news_of(depot, member, tuning, self.clock));
+            members.extend(member.news(depot, tuning, self.clock));
         }
 
         let beats = if members.is_empty() { 0 } else { beats };
         let grant = |cell| allowances.grant(cell).saturating_sub(set_aside.get(&cell).copied().unwrap_or(0));
         let terms = |cell| (allowances.rule(cell).expect("a member has a part in it"), grant(cell));
-        let changes = generation.intervals.drifted(tuning.split, beats, &merged, terms);
+        let changes = stream.intervals.drifted(tuning.split, beats, &merged, terms);
         let has_news = !members.is_empty()
             || !changes.is_empty()
             || !parked.is_empty()
-            || generation.honoured != allowances.honoured;
+            || stream.honoured != allowances.honoured();
         has_news.then(|| HubReport {
-            generation: generation.number,
-            seq: generation.seq + 1,
+            generation: stream.number,
+            seq: stream.seq + 1,
             stamp: root_clock.at(self.clock),
             beats,
             members,
             changes,
             entries,
             parked,
-            grant: allowances.honoured,
-            ack_now: self.members.values().any(|member| member.must_hold() || member.behind),
+            grant: allowances.honoured(),
+            ack_now: self.members.values().any(|member| member.must_hold() || member.is_behind()),
         })
     }
 
     /// Makes the changes to this hub's copies that the root will make to its own.
     pub(crate) fn take_as_sent(&mut self, report: &HubReport) {
-        let Some(generation) = &mut self.generation else { return };
-        generation
-            .intervals
-            .jumps(report.beats, &report.changes)
-            .for_each(|(cell, jump)| self.allowances.note(cell, jump));
+        let Some(stream) = &mut self.stream else { return };
+        stream.intervals.jumps(report.beats, &report.changes).for_each(|(cell, jump)| self.allowances.note(cell, jump));
         let predicts = |cell| self.allowances.rule(cell).is_some_and(|rule| self.tuning.predicts(rule));
-        generation.intervals.advance(report.beats, &report.changes, predicts, |_, _, _| {});
-        (generation.seq, generation.honoured) = (report.seq, report.grant);
+        stream.intervals.advance(report.beats, &report.changes, predicts, |_, _, _| {});
+        (stream.seq, stream.honoured) = (report.seq, report.grant);
         let cursors = report.members.iter().map(|news| (news.depot, news.cursor.time)).collect();
-        generation.in_flight.push_back(Sent { seq: report.seq, cursors });
+        stream.in_flight.push_back(Sent { seq: report.seq, cursors });
         for news in &report.members {
             let member = self.members.get_mut(&news.depot).expect("the report was composed from it");
-            member.told.per_depot.advance(0, &news.per_depot, |_| false, |_, _, _| {});
-            member.told.silent.apply(&news.silent);
-            (member.told.cursor, member.told_confirmed) = (member.cursor, member.confirmed);
+            member.take_as_told(news);
         }
         for &(depot, _) in &report.parked {
             self.stop_hearing(depot);
-            self.members.entry(depot).and_modify(|member| member.parking = true);
+            self.members.entry(depot).and_modify(Member::start_parking);
             self.parked_at = self.clock;
-            self.generation = None;
+            self.stream = None;
         }
     }
 
@@ -128,29 +123,14 @@ impl Hub {
     fn leavers(&self) -> Vec<DepotId> {
         let adopted = || self.members.iter().filter(|(_, member)| member.is_adopted());
         let mut depots: Vec<DepotId> =
-            adopted().filter(|(_, member)| member.leaving).map(|(&depot, _)| depot).collect();
+            adopted().filter(|(_, member)| member.is_leaving()).map(|(&depot, _)| depot).collect();
         if depots.is_empty() && self.clock - self.parked_at >= PARK_EVERY {
             let patience = if self.has_spare_budget() { PARK_AFTER } else { PARK_AFTER_WHEN_SHORT };
-            let longest_away = adopted().min_by_key(|(_, member)| member.heard);
+            let longest_away = adopted().min_by_key(|(_, member)| member.heard_at());
             depots.extend(
-                longest_away.filter(|(_, member)| self.clock - member.heard >= patience).map(|(&depot, _)| depot),
+                longest_away.filter(|(_, member)| self.clock - member.heard_at() >= patience).map(|(&depot, _)| depot),
             );
         }
         depots
     }
-}
-
-/// What the root does not yet know about one member.
-fn news_of(depot: DepotId, member: &Member, tuning: Tuning, clock: Mono) -> Option<MemberReport> {
-    let measures = &member.config.layout.measures;
-    let terms = |no: MeasureNo| (measures[no as usize].rule, measures[no as usize].tightest);
-    let per_depot = member.told.per_depot.drifted(tuning.split, 0, &member.spans(tuning, true).collect(), terms);
-    let silent = member.told.silent.changes_to(&member.silent);
-    let is_same = member.told.cursor == member.cursor && member.told_confirmed == member.confirmed;
-    if is_same && per_depot.is_empty() && silent.is_empty() {
-        return None;
-    }
-    // The greatest age that fits is long stale, so it can stand for any greater.
-    let age = member.confirmed.map(|at| (clock - at) + (clock - at) / DRIFT).map_or(i64::MAX, |age| age / AGE_UNIT + 1);
-    Some(MemberReport { depot, cursor: member.cursor, age: age.try_into().unwrap_or(u8::MAX), per_depot, silent })
 }

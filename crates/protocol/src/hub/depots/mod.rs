@@ -42,25 +42,25 @@ pub(crate) enum Stage {
 
 pub(crate) struct DepotLink {
     peer: Peer,
-    pub stage: Stage,
-    pub process: ProcessId,
+    stage: Stage,
+    process: ProcessId,
     serial: u64,
-    pub rank: u8,
-    pub need: Need,
+    rank: u8,
+    need: Need,
     /// When it was called, if it has yet to answer.
-    pub called_at: Option<Mono>,
+    called_at: Option<Mono>,
     /// The depot's config, which is kept after it leaves since it may well come again.
-    pub config: Option<Arc<DepotConfig>>,
+    config: Option<Arc<DepotConfig>>,
     /// Where the root has placed it, until its opening makes it a member.
-    pub place: Option<Place>,
+    place: Option<Place>,
     depot: Option<DepotId>,
     session: u32,
     /// When it was last welcomed or hurried.
-    pub prompted_at: Mono,
+    prompted_at: Mono,
     /// The cursor that it last said is not in its log, and how often it has said so. If that has not helped, it is waiting
     /// for other depots, and asks again at `retry_at`.
-    pub lost: Option<(Time, u32)>,
-    pub retry_at: Option<Mono>,
+    lost: Option<(Time, u32)>,
+    retry_at: Option<Mono>,
     told: News,
     heard_at: Mono,
     is_owed_heartbeat: bool,
@@ -167,7 +167,7 @@ impl Hub {
             messages.into_iter().try_for_each(|(message, size)| {
                 let is_report = matches!(message, DepotToHub::Report(_));
                 *(if is_report { &mut self.traffic.report } else { &mut self.traffic.other }) += size as u64;
-                self.allowances.planner.rebalance_budget.earn(size as u64);
+                self.allowances.earn(size as u64);
                 self.hear_depot(conn, message).map_err(str::to_owned)
             })
         });
@@ -193,8 +193,8 @@ impl Hub {
         else {
             return;
         };
-        let is_unasked = |member: &Member| member.pending_adoption.as_ref().is_some_and(|adopting| !adopting.sent);
-        let depot = link.depot.take().filter(|depot| self.members.get(depot).is_some_and(is_unasked));
+
+        let depot = link.depot.take().filter(|depot| self.members.get(depot).is_some_and(Member::is_adoption_unsent));
         if depot.and_then(|depot| self.members.remove(&depot)).is_some() || link.place.take().is_some() {
             self.announcer.repeat(&link.peer.name);
         }
@@ -239,7 +239,7 @@ impl Hub {
                 self.end_session(conn);
                 self.hear_need(conn, need, is_prompt || stage == Stage::Welcomed);
             }
-            (DepotToHub::Alive, _) => member.into_iter().for_each(|member| member.heard = clock),
+            (DepotToHub::Alive, _) => member.into_iter().for_each(|member| member.hear(clock)),
             (DepotToHub::Opening { session, values, silent }, Stage::Welcomed) if session == link.session => {
                 if let Some(member) = member {
                     member.open(values, silent, self.tuning, horizon)?;
@@ -255,13 +255,13 @@ impl Hub {
             }
             (DepotToHub::Lost { session }, Stage::Welcomed) if session == link.session => {
                 let placed_at = link.place.take().map(|place| place.cursor.time);
-                let time = member.as_ref().map(|member| member.cursor.time).or(placed_at);
+                let time = member.as_ref().map(|member| member.cursor().time).or(placed_at);
                 let times = link.lost.filter(|lost| Some(lost.0) == time).map_or(0, |lost| lost.1) + 1;
                 link.lost = time.map(|time| (time, times));
                 link.retry_at = Some(if times <= 2 { clock } else { clock.next_multiple(REDIAL_EVERY) });
                 link.invite();
                 if let Some(member) = member {
-                    member.leaving = true;
+                    member.leave();
                     self.arrivals.burst.note(clock);
                 }
             }
@@ -297,7 +297,7 @@ impl Hub {
     fn hear_need(&mut self, conn: Conn, need: Need, is_prompt: bool) {
         let link = self.links.get_mut(&conn).expect("the caller found it");
         link.need = if matches!(need, Need::Called(_)) && !is_prompt { Need::Standby } else { need };
-        let is_holder = |member: &Member| member.name == link.peer.name && member.process == Some(link.process);
+        let is_holder = |member: &Member| member.is_run_by(link.name(), link.process);
         if link.need != Need::Standby && !self.members.values().any(is_holder) {
             self.announcer.requests.note(self.clock);
         }
@@ -307,7 +307,7 @@ impl Hub {
         let (clock, beat, horizon, has_spare) = (self.clock, self.beat(), self.horizon(), self.has_spare_budget());
         let link = self.links.get_mut(&conn).expect("the caller found it");
         let member = link.depot.and_then(|depot| self.members.get_mut(&depot)).ok_or("it is not a member")?;
-        let (was_behind, told_confirmed) = (member.behind, member.told_confirmed);
+        let (was_behind, told_confirmed) = (member.is_behind(), member.told_confirmed());
         member.absorb(report, self.tuning, horizon, clock)?;
         // One that has missed the gathering would be two beats old before the next report, with no time left to move.
         let missed_beat = |at: Mono| clock - at >= self.tuning.beat + GATHER / 2;
@@ -315,7 +315,7 @@ impl Hub {
         if link.stage == Stage::Opened || was_behind || (is_straggler && has_spare) {
             self.arrivals.burst.note(clock);
         }
-        link.told.hold |= member.behind;
+        link.told.hold |= member.is_behind();
         (link.stage, link.beat) = (Stage::Flowing, beat);
         Ok(())
     }
@@ -327,10 +327,7 @@ impl Hub {
         }
         for conn in self.conns(|link| link.stage == Stage::Idle && link.need != Need::Standby) {
             let link = &self.links[&conn];
-            let is_ready = |member: &Member| {
-                let is_settled = !member.leaving && !member.parking && member.wanted == member.config.digest;
-                member.process == Some(link.process) && member.name == link.peer.name && is_settled
-            };
+            let is_ready = |member: &Member| member.is_run_by(link.name(), link.process) && member.can_resume();
             if let Some((&depot, _)) = self.members.iter().find(|(_, member)| is_ready(member)) {
                 self.welcome(conn, Some(depot));
             }
@@ -349,8 +346,9 @@ impl Hub {
         (link.need, link.called_at, link.prompted_at) = (Need::Standby, None, self.clock);
         let (cursor, frozen, per_depot, home) = match (depot.and_then(|it| self.members.get_mut(&it)), &link.place) {
             (Some(member), _) => {
-                (member.heard, member.behind, link.config) = (self.clock, false, Some(member.config.clone()));
-                (member.cursor, false, member.spans(self.tuning, true).collect(), member.home.clone())
+                member.resume(self.clock);
+                link.config = Some(member.config().clone());
+                (member.cursor(), false, member.spans(self.tuning, true).collect(), member.home().clone())
             }
             (None, Some(place)) => (place.cursor, place.frozen, place.per_depot.clone(), place.home.clone()),
             (None, None) => unreachable!("a depot is welcomed as a member or from a place"),
@@ -367,9 +365,8 @@ impl Hub {
     /// Takes a member's new config. The depot is then welcomed again, under it.
     pub(super) fn reconfigure(&mut self, Place { depot, config, home, .. }: Place) {
         let member = self.members.get_mut(&depot).filter(|member| member.is_adopted());
-        if let Some((member, config)) = member.zip(config).filter(|(it, new)| it.config.digest != new.digest) {
-            member.reconfigure(config);
-            member.home = home;
+        if let Some((member, config)) = member.zip(config).filter(|(it, new)| it.config().digest != new.digest) {
+            member.reconfigure(config, home);
             self.links.values_mut().filter(|link| link.depot == Some(depot)).for_each(DepotLink::invite);
         }
     }
@@ -383,7 +380,7 @@ impl Hub {
             // Its adoption was refused, because its cursor had moved. It is still here, and has left its last hub.
             self.links.values_mut().filter(|link| link.depot == Some(depot)).for_each(DepotLink::invite);
         }
-        let name = self.members.remove(&depot).expect("it was there a moment ago").name;
+        let name = self.members.remove(&depot).expect("it was there a moment ago").name().to_owned();
         if self.links.values().any(|link| link.name() == name && link.need != Need::Standby) {
             self.announcer.requests.note(self.clock);
         }
@@ -456,10 +453,10 @@ impl Hub {
     fn news(&self, link: &DepotLink) -> News {
         let is_its_turn = |member: &Member| {
             let is_long =
-                self.wall_offset.is_some_and(|offset| offset.at(self.clock) > member.cursor.time + LONG_BACKLOG);
-            !is_long || self.has_spare_budget() || self.clock - member.reported_at >= LONGEST_WAIT_FOR_SPARE
+                self.wall_offset.is_some_and(|offset| offset.at(self.clock) > member.cursor().time + LONG_BACKLOG);
+            !is_long || self.has_spare_budget() || self.clock - member.reported_at() >= LONGEST_WAIT_FOR_SPARE
         };
-        let waits = |member: &Member| member.must_hold() || (member.behind && !is_its_turn(member));
+        let waits = |member: &Member| member.must_hold() || (member.is_behind() && !is_its_turn(member));
         let hold = link.depot.and_then(|depot| self.members.get(&depot)).is_some_and(waits);
         News { hold, no_root: self.has_no_root() || link.stage == Stage::Unknown }
     }
@@ -469,10 +466,10 @@ impl Hub {
         let link = self.links.get_mut(&conn).expect("it was there a moment ago");
         let mut member = link.depot.and_then(|depot| self.members.get_mut(&depot));
         if let Some(member) = member.as_mut().filter(|_| news.hold || link.told.hold) {
-            member.heard = self.clock; // It is not absent for doing as it was told.
+            member.hear(self.clock); // It is not absent for doing as it was told.
         }
         (link.told, link.is_owed_heartbeat) = (news, false);
-        let confirmed = member.map_or(-1, |member| member.acknowledged);
+        let confirmed = member.map_or(-1, |member| member.acknowledged());
         HubHeartbeat {
             clock: self.clock,
             wall_offset: self.wall_offset,
@@ -484,11 +481,11 @@ impl Hub {
 
     /// Adjusts the slices of the depots that are reporting.
     pub(super) fn lend(&mut self) {
-        self.allowances.planner.review_if_due(self.clock, self.tuning, &self.allowances.grants, &mut self.members);
+        self.allowances.review_if_due(self.clock, self.tuning, &mut self.members);
         let mut messages = Vec::new();
         for (&conn, link) in self.links.iter_mut().filter(|(_, link)| link.is_reporting()) {
             let Some(depot) = link.depot else { continue };
-            let member = self.members.get_mut(&depot).filter(|member| member.is_adopted() && !member.parking);
+            let member = self.members.get_mut(&depot).filter(|member| member.is_adopted() && !member.is_parking());
             let Some(member) = member else { continue };
             let slices = self.allowances.relend(depot, member, self.tuning, self.clock - link.lent_at >= LEND_EVERY);
             if !slices.is_empty() {
@@ -497,7 +494,7 @@ impl Hub {
             }
         }
         // Unless the root is waiting for this hub to narrow, a loan can share the next heartbeat's packet.
-        let can_wait = self.allowances.honoured == self.allowances.granted;
+        let can_wait = self.allowances.is_within_latest();
         for (conn, message) in messages {
             self.post(conn, &message, can_wait);
         }

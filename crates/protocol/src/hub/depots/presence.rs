@@ -58,7 +58,7 @@ impl Hub {
             return;
         }
         self.announcer.requests.sent(self.clock);
-        let holders: BTreeMap<&str, _> = self.members.values().map(|it| (it.name.as_str(), it.process)).collect();
+        let holders: BTreeMap<&str, _> = self.members.values().map(|it| (it.name(), it.process())).collect();
         let mut present: BTreeMap<String, Option<Standby>> = BTreeMap::new();
         for link in self.links.values().filter(|link| link.stage != Stage::New) {
             let (name, holder) = (link.name(), holders.get(link.name()));
@@ -127,12 +127,12 @@ impl Hub {
         }
         match self.members.get_mut(&place.depot) {
             Some(member) if member.is_adopted() => {
-                member.process = Some(process);
+                member.admit(process);
                 self.announcer.forget(Some(name));
                 return self.hang_up_on(|_, link| is_named(link) && link.process != process);
             }
             // The answer to its adoption is on the way.
-            Some(member) if member.pending_adoption.as_ref().is_some_and(|adopting| adopting.sent) => return,
+            Some(member) if member.is_adoption_sent() => return,
             _ => self.members.remove(&place.depot),
         };
         let Some((conn, link)) = conn.and_then(|conn| Some((conn, self.links.get_mut(&conn)?))) else {

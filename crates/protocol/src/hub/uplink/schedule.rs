@@ -84,8 +84,8 @@ impl Hub {
             return next;
         }
         let has_spare = self.has_spare_budget();
-        let has_configs = self.members.values().all(|member| member.wanted == member.config.digest);
-        let is_ready = self.generation.is_some() && has_configs && self.uplink.root_clock().is_some();
+        let has_configs = self.members.values().all(|member| member.has_latest_config());
+        let is_ready = self.stream.is_some() && has_configs && self.uplink.root_clock().is_some();
         if is_ready {
             let beats = if is_routine { beat - self.schedule.reported } else { 0 };
             if let Some(report) = self.compose(beats.try_into().unwrap_or(u32::MAX)) {

@@ -100,7 +100,7 @@ impl ReadSnapshot {
         let of_group = |group: &Group| {
             let (first, furthest) = *sets.entry(group.set).or_insert_with(|| {
                 let depots = self.index.sets[group.set].iter();
-                let first = depots.clone().filter_map(|id| self.timeline.first_covered.get(id).copied()).min();
+                let first = depots.clone().filter_map(|&id| self.timeline.first_covered(id)).min();
                 let furthest = depots.map(|&id| self.depots[id as usize].cursor.time).max();
                 (first.unwrap_or(Time::MAX), furthest.unwrap_or(-1))
             });

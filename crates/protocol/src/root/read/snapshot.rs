@@ -128,7 +128,7 @@ impl State {
         let is_fresh = |depot: &Depot| {
             let limit = depot.reported.cursor.freshness.fresh_for();
             depot.reported.cursor.covered_to().is_some_and(|covered| Duration::between(covered, time) <= limit)
-                && depot.confirmed.is_some_and(|(epoch, at)| {
+                && depot.liveness.confirmed().is_some_and(|LeaderClock { epoch, mono: at }| {
                     leaders.iter().any(|it| it.epoch == epoch && it.mono.saturating_since(at) <= limit)
                 })
         };
@@ -137,8 +137,8 @@ impl State {
             silent: depot.reported.silent.clone(),
             stale: !is_fresh(depot),
             via: depot.via,
-            reset_at: depot.reset_at,
-            lost: depot.lost.clone(),
+            reset_at: depot.losses.reset_at(),
+            lost: depot.losses.ranges().to_vec(),
             released: depot.released,
         };
         let query_view = |(&(query, _), windows): (&(QueryId, _), Vec<Option<Time>>)| {
@@ -175,7 +175,10 @@ impl State {
             let cursor = depot.reported.cursor;
             cursor.covered_to().is_some_and(|covered| {
                 (-COVERAGE_SKEW..=cursor.freshness.fresh_for()).contains(&Duration::between(covered, time))
-            }) && depot.confirmed.is_some_and(|(epoch, _)| leaders.iter().all(|leader| leader.epoch != epoch))
+            }) && depot
+                .liveness
+                .confirmed()
+                .is_some_and(|LeaderClock { epoch, .. }| leaders.iter().all(|leader| leader.epoch != epoch))
         })
     }
 

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
+
 use tiertrack_query::{Catalog, DepotId, HubId, LONGEST_FOR, Layout, Problems, Reviser, Time};
 
 use super::cohort::Depot;
@@ -18,70 +18,35 @@ use crate::root::{Change, Outcome, State};
 use crate::time::Duration;
 use crate::{Role, Token, TokenHash, Tuning};
 
-/// Years of changes at any human rate.
-const AUDIT_ENTRIES: usize = 100_000;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TokenEntry {
-    pub token: Token,
-    pub created_at: Time,
-}
-
 impl State {
-    /// The name and role of a token.
-    pub fn authorize(&self, hash: &TokenHash) -> Option<(&str, &Role)> {
-        self.tokens().find(|(_, entry)| entry.token.hash == *hash).map(|(name, entry)| (name, &entry.token.role))
-    }
-
-    pub fn tokens(&self) -> impl Iterator<Item = (&str, &TokenEntry)> {
-        self.tokens.iter().map(|(name, entry)| (name.as_str(), entry))
-    }
-
-    pub fn is_revoked(&self, serial: u64) -> bool {
-        self.revoked.contains(&serial)
-    }
-
-    /// The serial numbers of revoked certificates.
-    pub fn revoked(&self) -> impl Iterator<Item = u64> {
-        self.revoked.iter().copied()
-    }
-
-    /// Oldest first.
-    pub fn audit(&self) -> impl DoubleEndedIterator<Item = &AuditEntry> {
-        self.audit.iter()
-    }
-
     pub(super) fn found(&mut self, catalog: Catalog, tuning: Tuning, admin: TokenHash, time: Time) {
         if !self.is_founded() {
             (self.founded_at, self.catalog, self.tuning) = (Some(time), catalog.into(), tuning);
             self.restore_id = time as u64;
             self.horizon.advance(Duration::ZERO, time);
             let token = Token { hash: admin, role: Role::Admin };
-            self.tokens.insert("admin".to_owned(), TokenEntry { token, created_at: time });
+            self.access.add_token("admin".to_owned(), token, time);
             self.reindex(self.catalog.layouts());
-            self.timeline.fleets.insert(self.catalog.version, time);
+            self.timeline.fleet_changed(self.catalog.version, time);
             self.backlog.follow(&self.catalog, time);
         }
     }
 
     pub(super) fn administer(&mut self, who: String, time: Time, change: Change) -> Outcome {
-        let (version, access) = (self.catalog.version, (self.tokens.len(), self.revoked.len()));
+        let (version, access) = (self.catalog.version, self.access.counts());
         let (what, outcome) = match self.make(change, time) {
             Ok(done) => done,
             Err(outcome) => return outcome,
         };
         // A request that is repeated, perhaps after its reply was lost, leaves no second trace.
-        if self.catalog.version == version && (self.tokens.len(), self.revoked.len()) == access {
+        if self.catalog.version == version && self.access.counts() == access {
             return outcome;
         }
-        if self.audit.len() == AUDIT_ENTRIES {
-            self.audit.pop_front();
-        }
-        self.audit.push_back(AuditEntry { time, who, what });
+        self.access.record(AuditEntry { time, who, what });
 
         if self.catalog.version != version {
             if matches!(outcome, Outcome::Fleet(_)) {
-                self.timeline.fleets.insert(self.catalog.version, time);
+                self.timeline.fleet_changed(self.catalog.version, time);
                 self.recompile();
                 self.recount();
             } else {
@@ -91,7 +56,7 @@ impl State {
             self.backlog.follow(&self.catalog, time);
         } else {
             let layouts = self.index.layouts();
-            self.index.issue_configs(&self.catalog, layouts, &self.tokens, &self.revoked);
+            self.index.issue_configs(&self.catalog, layouts, self.access.tokens(), self.access.revoked());
         }
         for hub in 0..self.hubs.len() as HubId {
             if self.catalog.hubs[hub as usize].retired {
@@ -128,7 +93,7 @@ impl State {
                 return Ok((what, Outcome::Fleet(Box::new(diff))));
             }
             Change::CreateToken { name, token } => {
-                if self.tokens.contains_key(&name) {
+                if self.access.tokens().contains_key(&name) {
                     return refuse(format!("there is already a token named {name}; revoke it or choose another name"));
                 }
                 if let Role::Send(depot) = &token.role
@@ -137,18 +102,18 @@ impl State {
                     return refuse(format!("there is no depot named {depot}; add it to the fleet first"));
                 }
                 let what = format!("created token {name} with role {:?}", token.role);
-                self.tokens.insert(name, TokenEntry { token, created_at: time });
+                self.access.add_token(name, token, time);
                 what
             }
             Change::RevokeToken { name } => {
                 if !self.tokens().any(|(other, entry)| other != name && entry.token.role == Role::Admin) {
                     return refuse(format!("{name} is the last token that can administer; create another first"));
                 }
-                self.tokens.remove(&name).ok_or(Outcome::NotFound)?;
+                self.access.revoke_token(&name).ok_or(Outcome::NotFound)?;
                 format!("revoked token {name}")
             }
             Change::RevokeCertificate { serial } => {
-                self.revoked.insert(serial);
+                self.access.revoke_certificate(serial);
                 format!("revoked certificate {serial}")
             }
         };
@@ -182,7 +147,7 @@ impl State {
 
     /// Brings everything else into line with a changed catalog and its layouts. No surviving row's interval changes.
     fn reindex(&mut self, layouts: Vec<Arc<Layout>>) {
-        let index = Index::of(&self.catalog, layouts, &self.tokens, &self.revoked);
+        let index = Index::of(&self.catalog, layouts, self.access.tokens(), self.access.revoked());
         let old = std::mem::replace(&mut self.index, index.into());
         self.depots.resize_with(self.catalog.depots.len(), Default::default);
         self.hubs.resize(self.catalog.hubs.len(), HubRecord::new(self.now));
@@ -195,7 +160,7 @@ impl State {
         }
         self.holds.retain(|key| exists(key.id.query));
         for cohort in self.cohorts.values_mut() {
-            cohort.accounts.retain(|cell, _| exists(cell.query));
+            cohort.grants.retain(|cell| exists(cell.query));
             cohort.intervals.retain(|key| exists(key.id.query));
         }
         self.unsettled.extend(self.index.cells().filter(|&cell| old.group(cell).is_none()));

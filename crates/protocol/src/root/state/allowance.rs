@@ -21,6 +21,7 @@ use crate::message::{CohortId, HubReport, RootToHub};
 use crate::rebalance::{Motion, Party, improve};
 use crate::root::State;
 use crate::root::command::Mail;
+use crate::shared::Shared;
 use crate::timing::{REBALANCE_EVERY, TICK};
 use crate::{Intervals, Split};
 
@@ -32,10 +33,10 @@ const SIXTEENTHS: i128 = 16;
 const TOP_LEVEL: i128 = 14;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Account {
+struct Account {
     /// Where the grant is heading.
     target: Allowance,
-    pub grant: Allowance,
+    grant: Allowance,
     reserve: Allowance,
     /// The number of the grant that last changed it.
     changed: u64,
@@ -46,37 +47,61 @@ pub(crate) struct Account {
     is_donor: bool,
 }
 
+/// What one cohort has been granted.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Grants {
+    accounts: Shared<BTreeMap<Cell, Account>>,
+    /// The number of the latest grant, and of the latest that the hub has confirmed.
+    granted: u64,
+    honoured: u64,
+}
+
+impl Grants {
+    /// The number of the latest grant.
+    pub fn latest(&self) -> u64 {
+        self.granted
+    }
+
+    pub fn amounts(&self) -> impl Iterator<Item = (Cell, Allowance)> {
+        self.accounts.iter().map(|(&cell, account)| (cell, account.grant))
+    }
+
+    /// A report says that its cohort is within grant `number`.
+    pub(super) fn honour(&mut self, number: u64) {
+        if (self.honoured + 1..=self.granted).contains(&number) {
+            self.honoured = number;
+            self.accounts.values_mut().filter(|a| a.changed <= number).for_each(|a| a.reserve = a.grant);
+        }
+    }
+
+    pub(super) fn retain(&mut self, keep: impl Fn(Cell) -> bool) {
+        self.accounts.retain(|&cell, _| keep(cell));
+    }
+}
+
 /// The cohorts that have a part in a cell, each with how many of its members do. `None` is the depots in no cohort.
 type Holders = BTreeMap<Option<CohortId>, u64>;
 
 impl State {
-    /// A report says that its cohort is within grant `number`.
-    pub(super) fn honour(&mut self, id: CohortId, number: u64) {
-        let cohort = self.cohort(id);
-        if (cohort.honoured + 1..=cohort.granted).contains(&number) {
-            cohort.honoured = number;
-            cohort.accounts.values_mut().filter(|a| a.changed <= number).for_each(|a| a.reserve = a.grant);
-        }
-    }
-
     /// Call before a report is applied.
     pub(super) fn measure(&mut self, id: CohortId, report: &HubReport, bytes: u32) {
         self.rebalance_budget.earn(bytes.into());
         let cohort = self.cohort(id);
         for (cell, jump) in cohort.intervals.jumps(report.beats, &report.changes) {
-            cohort.accounts.entry(cell).and_modify(|account| account.motion.note(jump, account.grant));
+            cohort.grants.accounts.entry(cell).and_modify(|account| account.motion.note(jump, account.grant));
         }
     }
 
     /// After an adoption, allowance follows the cells that `from` no longer has a part in. The rest has to be shrunk
     /// out of it, if it is live, or stays with it.
     pub(super) fn hand_over_allowance(&mut self, from: CohortId, to: CohortId, remaining: &BTreeSet<Cell>) {
-        let freed: Vec<_> = self.cohort(from).accounts.extract_if(.., |cell, _| !remaining.contains(cell)).collect();
-        self.cohort(to).granted += 1;
-        let changed = self.cohort(to).granted;
+        let freed: Vec<_> =
+            self.cohort(from).grants.accounts.extract_if(.., |cell, _| !remaining.contains(cell)).collect();
+        self.cohort(to).grants.granted += 1;
+        let changed = self.cohort(to).grants.granted;
         for (cell, old) in freed {
             let shared = self.rule(cell).is_some_and(Rule::is_shared);
-            let new = self.cohort(to).accounts.entry(cell).and_modify(|account| {
+            let new = self.cohort(to).grants.accounts.entry(cell).and_modify(|account| {
                 if shared {
                     account.target += old.target;
                     account.grant += old.grant;
@@ -97,8 +122,8 @@ impl State {
         // A rate is the same for every cohort, so there is no need to consult them all.
         for cell in wide {
             let is_rate = self.rule(cell).is_some_and(|rule| !rule.is_shared());
-            if let Some(&rate) = self.cohorts[&from].accounts.get(&cell).filter(|_| is_rate) {
-                self.cohort(to).accounts.entry(cell).or_insert(Account { changed, ..rate });
+            if let Some(&rate) = self.cohorts[&from].grants.accounts.get(&cell).filter(|_| is_rate) {
+                self.cohort(to).grants.accounts.entry(cell).or_insert(Account { changed, ..rate });
             }
         }
     }
@@ -116,7 +141,7 @@ impl State {
         for measure in &layout.measures {
             for cell in measure.feeds.iter().map(|feed| feed.cell) {
                 let used = widest(&self.cohorts[&to].intervals, cell);
-                let Some(account) = self.cohort(from).accounts.get_mut(&cell) else { continue };
+                let Some(account) = self.cohort(from).grants.accounts.get_mut(&cell) else { continue };
                 let mut taken = *account;
                 if measure.rule.is_shared() {
                     let take =
@@ -125,7 +150,7 @@ impl State {
                     taken.grant = take(&mut account.grant);
                     taken.reserve = take(&mut account.reserve);
                 }
-                self.cohort(to).accounts.insert(cell, taken);
+                self.cohort(to).grants.accounts.insert(cell, taken);
             }
         }
     }
@@ -133,7 +158,7 @@ impl State {
     /// Frees what a cohort has of the cells that it no longer has a part in. Nobody would count it as reserved, and yet
     /// the cohort would spend it again if a depot returned.
     pub(super) fn close_accounts(&mut self, id: CohortId, remaining: &BTreeSet<Cell>) {
-        let closed = self.cohort(id).accounts.extract_if(.., |cell, _| !remaining.contains(cell));
+        let closed = self.cohort(id).grants.accounts.extract_if(.., |cell, _| !remaining.contains(cell));
         let cells: Vec<Cell> = closed.map(|(cell, _)| cell).collect();
         self.unsettled.extend(cells);
     }
@@ -167,20 +192,20 @@ impl State {
             };
             for (id, grant) in grants {
                 let cohort = self.cohort(id);
-                let account = cohort.accounts.entry(cell).or_default();
+                let account = cohort.grants.accounts.entry(cell).or_default();
                 if account.grant != grant {
                     // A rate has no reserve to wait on. It falls only when the row is about to be too wide.
                     urgent.extend((held.contains(&cell) || (!is_shared && grant < account.grant)).then_some(id));
                     (account.grant, account.reserve) = (grant, account.reserve.max(grant));
-                    account.changed = cohort.granted + 1;
+                    account.changed = cohort.grants.granted + 1;
                     news.entry(id).or_default().push((cell, grant));
                 }
             }
         }
         for (id, grants) in news {
-            self.cohort(id).granted += 1;
+            self.cohort(id).grants.granted += 1;
             let (cohort, urgent) = (&self.cohorts[&id], urgent.contains(&id));
-            let message = RootToHub::Grants { number: cohort.granted, grants, urgent };
+            let message = RootToHub::Grants { number: cohort.grants.granted, grants, urgent };
             self.applied.mail.extend(self.link_of(cohort).map(|link| (link, Mail::Send(message))));
         }
         last
@@ -206,7 +231,7 @@ impl State {
     /// Sets the targets of a shared cell, and returns the grants that are safe now.
     fn share_out(&mut self, cell: Cell, bound: Allowance, holders: &Holders) -> Vec<(CohortId, Allowance)> {
         let live: Vec<CohortId> = self.live(holders).collect();
-        let account = |id: &CohortId| self.cohorts[id].accounts.get(&cell).copied().unwrap_or_default();
+        let account = |id: &CohortId| self.cohorts[id].grants.accounts.get(&cell).copied().unwrap_or_default();
         let mut accounts: Vec<Account> = live.iter().map(account).collect();
         let reserved: Allowance = holders.keys().flatten().map(|id| account(id).reserve).sum();
         let frozen = reserved - accounts.iter().map(|account| account.reserve).sum::<Allowance>();
@@ -224,7 +249,7 @@ impl State {
         for (id, account) in live.into_iter().zip(accounts) {
             let grant = account.target.min(account.reserve + free);
             free -= grant.saturating_sub(account.reserve);
-            self.cohort(id).accounts.insert(cell, account);
+            self.cohort(id).grants.accounts.insert(cell, account);
             if grant != account.target {
                 self.unsettled.insert(cell);
             }
@@ -304,7 +329,7 @@ impl State {
     /// Checks the books of every shared cell: reserves never exceed the bound, and at rest none of it is left unused.
     pub fn audit_allowances(&self, at_rest: bool) -> Result<(), String> {
         let mut reserved: BTreeMap<Cell, (Allowance, Allowance)> = BTreeMap::new();
-        for (&cell, account) in self.cohorts.values().flat_map(|cohort| cohort.accounts.iter()) {
+        for (&cell, account) in self.cohorts.values().flat_map(|cohort| cohort.grants.accounts.iter()) {
             let sums = reserved.entry(cell).or_default();
             *sums = (sums.0 + account.reserve, sums.1 + account.grant);
         }

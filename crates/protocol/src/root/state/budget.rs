@@ -106,6 +106,10 @@ impl Budget {
     }
 
     /// If the link `was_closed`, the hub finds that out by its next packet at the latest.
+    pub fn is_open(&self, hub: HubId) -> bool {
+        self.accounts.get(&hub).is_some_and(|account| account.credit.is_some())
+    }
+
     pub fn close(&mut self, hub: HubId, was_closed: bool) {
         if let Some(account) = self.accounts.get_mut(&hub)
             && let Some(credit) = account.credit.take()

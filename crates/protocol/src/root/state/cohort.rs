@@ -3,17 +3,18 @@
 //! A **cohort** is the depots that one run of one hub speaks for. The root holds only their merged intervals. When the
 //! hub is gone the cohort stays, as an **orphan**, until its members have been adopted out of it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Cell, DepotId, HubId, Time, Version};
+use tiertrack_query::{Cell, DepotId, HubId};
 
-use super::allowance::Account;
+use super::allowance::Grants;
+use super::liveness::Liveness;
+use super::loss_history::LossHistory;
 use super::ownership::Ownership;
-use crate::message::{CohortId, Membership, ReportedState, RootToHub, Sync};
+use crate::message::{CohortId, Membership, ReportedState, Sync};
 use crate::root::{LinkId, State};
-use crate::shared::Shared;
-use crate::time::Mono;
+
 use crate::{Cursor, Intervals};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,18 +25,8 @@ pub(crate) struct Depot {
     pub ownership: Ownership,
     /// The hub that its last report came through.
     pub via: Option<HubId>,
-    /// When it last confirmed in or was adopted, on the state's clock; and whether that was too long ago when its hub last
-    /// reported. They decide moves, and never what an answer shows.
-    pub heard_at: Mono,
-    pub is_overdue: bool,
-    /// A lower bound on when it last confirmed in, and the epoch of the monotonic clock that this is on.
-    pub confirmed: Option<(u64, Mono)>,
-    pub reset_at: Option<Time>,
-    /// The ranges that its cursors have left out, in order.
-    pub lost: Vec<crate::LostRange>,
-    /// After a lost disk: readings as new as this were covered under this catalog version, and no later query can ever
-    /// be told about them.
-    pub forgotten: Vec<(Version, Time)>,
+    pub liveness: Liveness,
+    pub losses: LossHistory,
     /// Its hub has been told to park it.
     pub evicted: bool,
     /// It has left the fleet, and nothing waits for it any more.
@@ -50,27 +41,11 @@ impl Default for Depot {
             reported,
             ownership: Ownership::default(),
             via: None,
-            heard_at: Mono::ZERO,
-            is_overdue: false,
-            confirmed: None,
-            reset_at: None,
-            lost: vec![],
-            forgotten: vec![],
+            liveness: Liveness::default(),
+            losses: LossHistory::default(),
             evicted: false,
             released: false,
         }
-    }
-}
-
-impl Depot {
-    /// A disk that has failed this often has long needed replacing. Beyond it, the oldest ranges are forgotten.
-    const MOST_LOST: usize = 256;
-
-    /// Call before its cursor moves to `next`.
-    pub fn note_losses(&mut self, next: Cursor) {
-        let covered_to = self.reported.cursor.time;
-        self.lost.extend(next.losses.ranges().filter(|range| range.0 > covered_to));
-        self.lost.drain(..self.lost.len().saturating_sub(Self::MOST_LOST));
     }
 }
 
@@ -79,30 +54,31 @@ pub(crate) struct Cohort {
     /// `None` for an orphan, whose intervals and cursors can never move again.
     pub hub: Option<HubId>,
     /// Only report `seq + 1` of this generation is accepted.
-    pub generation: u64,
-    pub seq: u64,
+    generation: u64,
+    seq: u64,
     pub members: BTreeSet<DepotId>,
     pub intervals: Intervals<Cell>,
-    pub accounts: Shared<BTreeMap<Cell, Account>>,
-    /// The number of the latest grant, and of the latest that the hub has confirmed.
-    pub granted: u64,
-    pub honoured: u64,
+    pub grants: Grants,
+}
+
+impl Cohort {
+    pub fn generation(&self) -> u64 {
+        self.generation
+    }
+
+    pub fn next_seq(&self) -> u64 {
+        self.seq + 1
+    }
+
+    /// Call as a report is applied. Entries add, so this is what keeps one from counting twice.
+    pub(super) fn count_report(&mut self, generation: u64, seq: u64) {
+        assert!(self.hub.is_some(), "an orphan's intervals and cursors never move");
+        assert_eq!((generation, seq), (self.generation, self.next_seq()), "reports count once, and in order");
+        self.seq = seq;
+    }
 }
 
 impl State {
-    /// Parts a hub from its cohort. If it is still there, it starts again with an empty one.
-    pub(super) fn orphan(&mut self, hub: HubId) {
-        if let Some(old) = self.hubs[hub as usize].cohort.take() {
-            self.cohort(old).hub = None;
-            self.fence(old);
-        }
-        if self.hubs[hub as usize].has_links() {
-            let new = self.new_cohort(Some(hub));
-            self.hubs[hub as usize].cohort = Some(new);
-            self.fence(new);
-        }
-    }
-
     pub(super) fn new_cohort(&mut self, hub: Option<HubId>) -> CohortId {
         self.serial += 1;
         self.cohorts.insert(self.serial, Cohort { hub, ..Cohort::default() });
@@ -114,13 +90,13 @@ impl State {
     }
 
     pub(crate) fn link_of(&self, cohort: &Cohort) -> Option<LinkId> {
-        self.hubs[cohort.hub? as usize].link
+        self.hubs[cohort.hub? as usize].active_link()
     }
 
     /// Whether the cohort can be expected to answer.
     pub(super) fn is_live(&self, cohort: &Cohort) -> bool {
         let record = cohort.hub.map(|hub| &self.hubs[hub as usize]);
-        record.is_some_and(|record| record.link.is_some() && !record.is_down())
+        record.is_some_and(|record| record.is_connected())
     }
 
     /// Voids every report in flight, by a generation that no hub has seen, and tells the hub where things stand.
@@ -128,20 +104,7 @@ impl State {
         self.sync(id, false);
     }
 
-    /// A fence that the hub is not told of until the next [`crate::root::Command::Resync`].
-    pub(super) fn void(&mut self, hub: HubId) {
-        if let Some(id) = self.hubs[hub as usize].cohort {
-            self.new_generation(id);
-            self.hubs[hub as usize].is_owed_sync = true;
-        }
-    }
-
-    pub(super) fn resync(&mut self) {
-        let owed = self.hubs.iter().filter(|record| record.is_owed_sync).filter_map(|record| record.cohort);
-        owed.collect::<Vec<_>>().into_iter().for_each(|id| self.fence(id));
-    }
-
-    fn new_generation(&mut self, id: CohortId) -> u64 {
+    pub(super) fn new_generation(&mut self, id: CohortId) -> u64 {
         self.serial += 1;
         let generation = self.serial;
         (self.cohort(id).generation, self.cohort(id).seq) = (generation, 0);
@@ -177,12 +140,11 @@ impl State {
             horizon: self.horizon,
             members: cohort.members.iter().map(membership).collect(),
             intervals: cohort.intervals.clone(),
-            grant: cohort.granted,
-            grants: cohort.accounts.iter().map(|(&cell, account)| (cell, account.grant)).collect(),
+            grant: cohort.grants.latest(),
+            grants: cohort.grants.amounts().collect(),
             share: self.limit().share(),
-            revoked: self.revoked.iter().copied().collect(),
+            revoked: self.revoked().collect(),
         };
-        self.hubs[hub as usize].is_owed_sync = false;
-        self.tell(hub, RootToHub::Sync(Box::new(sync)));
+        self.send_sync(hub, sync);
     }
 }

@@ -71,7 +71,7 @@ impl State {
     pub(super) fn send_configs(&mut self, hub: HubId, depots: Vec<DepotId>) {
         let asked: BTreeSet<_> = depots.into_iter().collect();
         let members =
-            self.hubs[hub as usize].cohort.iter().flat_map(|id| self.cohorts[id].members.intersection(&asked));
+            self.hubs[hub as usize].cohort().into_iter().flat_map(|id| self.cohorts[&id].members.intersection(&asked));
         let places: Vec<_> = members.map(|&depot| self.config_of(depot)).collect();
         places.chunks(CONFIGS_AT_ONCE).for_each(|piece| self.tell(hub, RootToHub::Places(piece.to_vec())));
     }
@@ -144,7 +144,7 @@ impl State {
             self.placement.adopted(depot, hub);
             let depot = &mut self.depots[depot as usize];
             depot.ownership.adopted_by(hub, self.ticks);
-            (depot.heard_at, depot.is_overdue) = (self.now, false);
+            depot.liveness.adopted(self.now);
         }
         let Some(from) = adoption.from else {
             let layouts = adoption.depots.iter().map(|&(depot, _)| self.index.layout(depot));
@@ -253,7 +253,7 @@ impl State {
                         self.enter(key, span);
                     }
                     self.cohorts[&id].members.clone().into_iter().for_each(|member| self.release(member));
-                    self.unsettled.extend(self.cohorts[&id].accounts.keys());
+                    self.unsettled.extend(self.cohorts[&id].grants.amounts().map(|(cell, _)| cell));
                     self.fence(id);
                 }
                 _ => {}
@@ -263,20 +263,21 @@ impl State {
 
     fn release(&mut self, id: DepotId) {
         self.departing.remove(&id);
+        assert!(self.hub_of(id).is_none(), "a depot is released only once no report can move its cursor");
         self.transfer(id, None);
         let (old, retired) = (self.cursor(id), self.catalog.depots[id as usize].retired_at.is_some());
         let per_depot = self.depots[id as usize].reported.per_depot.iter().map(|(key, _)| (key, None)).collect();
         self.move_depot(id, if retired { old } else { old.after_loss() }, &per_depot);
         let depot = &mut self.depots[id as usize];
         if retired {
-            (depot.reported.silent, depot.confirmed, depot.released) = (Silent::default(), None, true);
+            depot.reported.silent = Silent::default();
+            depot.liveness.retired();
+            depot.released = true;
         } else {
             // It stays as fresh as it was, but no sensor has a reading above the floor.
             let sensors = self.index.layout(id).sensors.iter().zip(0..).filter(|(sensor, _)| sensor.retired.is_none());
             depot.reported.silent = Silent(sensors.map(|(_, no)| (no, Silence { since: None })).collect());
-            depot.reset_at = old.covered_to();
-            depot.forgotten.retain(|&(version, _)| version < old.version);
-            depot.forgotten.push((old.version, old.newest));
+            depot.losses.disk_lost(old);
             self.hold_forgotten_windows(id, 0);
         }
     }
@@ -285,7 +286,7 @@ impl State {
     /// known, so they stay held at a coverage that leaves the readings out.
     pub(super) fn hold_forgotten_windows(&mut self, depot: DepotId, born_from: tiertrack_query::Version) {
         let layout = self.index.layout(depot).clone();
-        for (version, newest) in self.depots[depot as usize].forgotten.clone() {
+        for (version, newest) in self.depots[depot as usize].losses.forgotten().to_vec() {
             let feeds = layout.measures.iter().flat_map(|measure| &measure.feeds);
             for feed in feeds.filter(|feed| feed.born > version && feed.born >= born_from) {
                 if let Some(since) = self.catalog.queries[&feed.cell.query].since.filter(|&since| since <= newest) {

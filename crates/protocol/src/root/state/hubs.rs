@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::HubId;
 
 use super::budget::Limit;
-use crate::message::{CohortId, HubToRoot, RootToHub};
+use crate::message::{CohortId, HubToRoot, RootToHub, Sync};
 use crate::root::command::{Forwarded, LinkEvent, Mail, RootId};
 use crate::root::{LeaderClock, LinkId, State};
 use crate::time::{Duration, Mono};
@@ -41,19 +41,19 @@ pub(crate) struct HubRecord {
     run: u64,
     past_runs: Vec<u64>,
     /// The cohort of that run.
-    pub cohort: Option<CohortId>,
+    cohort: Option<CohortId>,
     /// Its active link, and the generation of the first sync on it.
-    pub link: Option<LinkId>,
+    link: Option<LinkId>,
     linked_in: u64,
     /// Its other links, the newest last.
     standbys: Vec<LinkId>,
     /// When one of its links was last closed.
     closed_at: Option<Mono>,
-    pub health: Health,
+    health: Health,
     /// When a report of its last took long to arrive.
     slow_at: Option<Mono>,
     /// An operator's change has voided its generation, and it has yet to be told.
-    pub is_owed_sync: bool,
+    is_owed_sync: bool,
 }
 
 impl HubRecord {
@@ -70,6 +70,23 @@ impl HubRecord {
             slow_at: None,
             is_owed_sync: false,
         }
+    }
+
+    pub fn cohort(&self) -> Option<CohortId> {
+        self.cohort
+    }
+
+    pub fn active_link(&self) -> Option<LinkId> {
+        self.link
+    }
+
+    pub fn health(&self) -> Health {
+        self.health
+    }
+
+    /// Whether it can be expected to answer.
+    pub fn is_connected(&self) -> bool {
+        self.link.is_some() && !self.is_down()
     }
 
     pub fn has_links(&self) -> bool {
@@ -317,6 +334,37 @@ impl State {
             hubs: self.index.working_hubs.max(1),
             beat: self.tuning.beat,
         }
+    }
+
+    /// Parts a hub from its cohort. If it is still there, it starts again with an empty one.
+    pub(super) fn orphan(&mut self, hub: HubId) {
+        if let Some(old) = self.hubs[hub as usize].cohort.take() {
+            self.cohort(old).hub = None;
+            self.fence(old);
+        }
+        if self.hubs[hub as usize].has_links() {
+            let new = self.new_cohort(Some(hub));
+            self.hubs[hub as usize].cohort = Some(new);
+            self.fence(new);
+        }
+    }
+
+    /// A fence that the hub is not told of until the next [`crate::root::Command::Resync`].
+    pub(super) fn void(&mut self, hub: HubId) {
+        if let Some(id) = self.hubs[hub as usize].cohort {
+            self.new_generation(id);
+            self.hubs[hub as usize].is_owed_sync = true;
+        }
+    }
+
+    pub(super) fn resync(&mut self) {
+        let owed = self.hubs.iter().filter(|record| record.is_owed_sync).filter_map(|record| record.cohort);
+        owed.collect::<Vec<_>>().into_iter().for_each(|id| self.fence(id));
+    }
+
+    pub(super) fn send_sync(&mut self, hub: HubId, sync: Sync) {
+        self.hubs[hub as usize].is_owed_sync = false;
+        self.tell(hub, RootToHub::Sync(Box::new(sync)));
     }
 
     /// Sends a message on a hub's active link, if it has one.

@@ -75,9 +75,9 @@ impl State {
         let hubs: Vec<HubStatus> = working
             .map(|((id, hub), record)| HubStatus {
                 hub: hub.name.clone(),
-                connected: record.link.is_some() && !record.is_down(),
+                connected: record.is_connected(),
                 throttled: self.is_throttled(id),
-                depots: record.cohort.map_or(0, |cohort| self.cohorts[&cohort].members.len()),
+                depots: record.cohort().map_or(0, |cohort| self.cohorts[&cohort].members.len()),
                 bytes_per_s: self.meter.per_second(|bucket| bucket.hubs.get(&id)),
                 budget_bytes_per_s: self.limit().share() / 60,
             })

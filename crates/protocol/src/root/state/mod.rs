@@ -2,12 +2,17 @@
 //!
 //! | Subject | Modules |
 //! |---|---|
-//! | Whether answers are right | `admin`, `cohort`, `report`, `handover`, `ownership`, `ledger`, `rows` |
-//! | Whether they are on time | `hubs`, `placement`, `allowance`, `review_queue`, `budget`, `meter` |
+//! | Whether answers are right | `admin`, `cohort`, `report`, `handover`, `ownership`, `loss_history`, `ledger`, `rows` |
+//! | Whether they are on time | `hubs`, `liveness`, `placement`, `allowance`, `review_queue`, `budget`, `meter` |
+//! | Tokens, revocations and the audit log | `access` |
 //! | Alarms, and which windows they have judged | `alarms`, `backlog`, `timeline` |
 //! | What is worked out from the rest, and not saved | `derived`, `digest` |
+//! | What holds between any two commands | `invariants` |
+//!
+//! Each part keeps its fields private. The methods of [`State`] in its module are the steps that span several parts.
 
-pub(super) mod admin;
+pub(super) mod access;
+mod admin;
 pub(super) mod alarms;
 mod allowance;
 pub(super) mod backlog;
@@ -17,7 +22,10 @@ pub(super) mod derived;
 mod digest;
 mod handover;
 mod hubs;
+mod invariants;
 pub(super) mod ledger;
+mod liveness;
+mod loss_history;
 mod meter;
 mod ownership;
 mod placement;
@@ -26,12 +34,12 @@ mod review_queue;
 pub(super) mod rows;
 pub(super) mod timeline;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Catalog, Cell, DepotId, Time};
 
-use self::admin::TokenEntry;
+use self::access::Access;
 use self::alarms::AlarmRecord;
 use self::backlog::Backlog;
 use self::budget::Budget;
@@ -47,7 +55,7 @@ use self::review_queue::ReviewQueue;
 use self::rows::{Coverage, Edit, Holds};
 use self::timeline::Timeline;
 use super::{Applied, Command, LeaderClock, Outcome, RootId};
-use crate::answers::AuditEntry;
+
 use crate::message::CohortId;
 use crate::rebalance::RebalanceBudget;
 use crate::shared::Shared;
@@ -74,9 +82,7 @@ pub struct State {
     horizon: Horizon,
     pub(super) tuning: Tuning,
     pub(super) catalog: Shared<Catalog>,
-    tokens: BTreeMap<String, TokenEntry>,
-    revoked: BTreeSet<u64>,
-    audit: VecDeque<AuditEntry>,
+    access: Access,
 
     /// By depot id, and by hub id.
     pub(super) depots: Vec<Depot>,
@@ -164,9 +170,7 @@ impl State {
     fn saved(&self) -> State {
         State {
             catalog: self.catalog.clone(),
-            tokens: self.tokens.clone(),
-            revoked: self.revoked.clone(),
-            audit: self.audit.clone(),
+            access: self.access.clone(),
             depots: self.depots.clone(),
             hubs: self.hubs.clone(),
             cohorts: self.cohorts.clone(),
@@ -197,7 +201,7 @@ impl State {
             return Err(SnapshotError::Version(format));
         }
         let mut state: State = postcard::from_bytes(rest)?;
-        state.index = Index::new(&state.catalog, &state.tokens, &state.revoked).into();
+        state.index = Index::new(&state.catalog, state.access.tokens(), state.access.revoked()).into();
         state.recount();
         Ok(state)
     }

@@ -58,6 +58,14 @@ impl Placement {
         self.moves.values().map(|it| it.reserved).sum()
     }
 
+    /// Whether the two indexes say what `links` does.
+    pub fn is_consistent(&self) -> bool {
+        let asking = self.links.iter().filter(|(_, link)| link.standby.request.is_some()).map(|(&(depot, _), _)| depot);
+        self.by_hub.len() == self.links.len()
+            && self.links.keys().all(|&(depot, hub)| self.by_hub.contains(&(hub, depot)))
+            && self.asking == asking.collect()
+    }
+
     pub fn forget_hub(&mut self, hub: HubId) {
         let depots: Vec<_> = self.by_hub.range((hub, 0)..=(hub, DepotId::MAX)).map(|it| it.1).collect();
         depots.iter().for_each(|&depot| self.set(depot, hub, None));
@@ -138,25 +146,25 @@ impl State {
         self.placement.moves.retain(|_, it| it.to != hub || now - it.at < LEADERLESS);
         let mut calls: BTreeMap<HubId, Vec<String>> = BTreeMap::new();
         let mut strays: BTreeMap<HubId, Vec<DepotId>> = BTreeMap::new();
-        let members = self.hubs[hub as usize].cohort.iter().flat_map(|cohort| &self.cohorts[cohort].members);
+        let members = self.hubs[hub as usize].cohort().into_iter().flat_map(|cohort| &self.cohorts[&cohort].members);
         for &id in members {
             let (depot, entry) = (&mut self.depots[id as usize], &self.catalog.depots[id as usize]);
-            depot.is_overdue = now - depot.heard_at > self.tuning.depot_overdue();
+            depot.liveness.judge(now, self.tuning.depot_overdue());
             let is_away = entry.home != hub;
-            if !(depot.is_overdue || is_away) || self.placement.moves.contains_key(&id) {
+            if !(depot.liveness.is_overdue() || is_away) || self.placement.moves.contains_key(&id) {
                 continue;
             }
             let wait = if has_spare { STEADY } else { LONGEST_WAIT_FOR_SPARE };
             let is_home_well =
-                matches!(self.hubs[entry.home as usize].health, Health::Up { since } if now - since >= wait);
+                matches!(self.hubs[entry.home as usize].health(), Health::Up { since } if now - since >= wait);
             let is_wanted = |&(other, link): &(HubId, &StandbyLink)| {
                 let record = &self.hubs[other as usize];
-                let is_better = depot.is_overdue || (other == entry.home && is_home_well);
+                let is_better = depot.liveness.is_overdue() || (other == entry.home && is_home_well);
                 other != hub && is_better && record.is_up() && !record.is_slow(now) && link.standby.request.is_none()
             };
             let hubs: Vec<_> = self.placement.of(id).filter(is_wanted).map(|link| link.0).collect();
             let since_call = self.placement.called.get(&id).map_or(Duration::MAX, |&at| now - at);
-            if !hubs.is_empty() && since_call >= if depot.is_overdue { GIVE_UP } else { STEADY } {
+            if !hubs.is_empty() && since_call >= if depot.liveness.is_overdue() { GIVE_UP } else { STEADY } {
                 hubs.into_iter().for_each(|other| calls.entry(other).or_default().push(entry.name.clone()));
                 self.placement.called.insert(id, now);
             } else if hubs.is_empty() && is_away && is_home_well && since_call >= STEADY {
@@ -175,11 +183,11 @@ impl State {
     pub(super) fn place_depots(&mut self) {
         self.placement.called.retain(|_, at| self.now - *at < STEADY);
         let is_in_doubt =
-            |hub: &HubId| matches!(self.hubs[*hub as usize].health, Health::Unlinked { was_closed: true, .. });
+            |hub: &HubId| matches!(self.hubs[*hub as usize].health(), Health::Unlinked { was_closed: true, .. });
         if let Some(hub) = self.placement.asking.iter().filter_map(|&depot| self.hub_of(depot)).find(is_in_doubt) {
             return self.declare_down(hub, "its link was closed, and a depot has lost it too");
         }
-        let down = self.hubs.iter().filter(|record| record.is_down()).filter_map(|record| record.cohort);
+        let down = self.hubs.iter().filter(|record| record.is_down()).filter_map(|record| record.cohort());
         let displaced = down.flat_map(|cohort| &self.cohorts[&cohort].members).chain(&self.placement.asking);
         let waiting = displaced.filter(|depot| !self.placement.moves.contains_key(depot));
         let queue: BTreeSet<_> = waiting.map(|&depot| (self.cursor(depot).time, depot)).collect();
@@ -229,10 +237,11 @@ impl State {
         let (depot, entry) = (&self.depots[id as usize], &self.catalog.depots[id as usize]);
         let own = self.hub_of(id).map(|hub| &self.hubs[hub as usize]);
         let is_displaced = own.is_some_and(|record| record.is_down());
-        let is_served = own.is_some_and(|record| if record.is_up() { !depot.is_overdue } else { !record.is_down() });
+        let is_served =
+            own.is_some_and(|record| if record.is_up() { !depot.liveness.is_overdue() } else { !record.is_down() });
         let is_home_down = self.hubs[entry.home as usize].is_down();
         let is_home_expected =
-            matches!(self.hubs[entry.home as usize].health, Health::Unlinked { was_closed: false, .. });
+            matches!(self.hubs[entry.home as usize].health(), Health::Unlinked { was_closed: false, .. });
         let is_open = |&(hub, link): &(HubId, &StandbyLink)| {
             let has_waited =
                 hub == entry.home || is_home_down || (!is_home_expected && self.now - link.since >= HOME_FIRST);

@@ -11,7 +11,7 @@ use crate::intervals::is_sane;
 use crate::message::{AGE_UNIT, CohortId, HubReport, MemberReport};
 use crate::root::command::Mail;
 use crate::root::{LeaderClock, State};
-use crate::time::{Duration, Mono};
+use crate::time::Duration;
 use crate::timing::TICK;
 use crate::validate::{MOST_OPEN_WINDOWS, has_few_windows};
 use crate::{Changes, Cursor};
@@ -28,10 +28,10 @@ impl State {
         let cohort = &self.cohorts[&id];
         let hub = cohort.hub.expect("a linked cohort has a hub");
         let (link, (clock, transit)) = (self.link_of(cohort).expect("it came on the active link"), arrival);
-        if report.generation != cohort.generation {
+        if report.generation != cohort.generation() {
             return; // The sync that voided it is on its way.
         }
-        if report.seq != cohort.seq + 1 || !self.is_well_formed(id, &report) {
+        if report.seq != cohort.next_seq() || !self.is_well_formed(id, &report) {
             tracing::error!(hub = self.catalog.hubs[hub as usize].name, "refusing a report that cannot be right");
             return self.unlink(hub, link, false);
         }
@@ -47,7 +47,7 @@ impl State {
 
         let (mut moves, tuning, index) = (Vec::new(), self.tuning, &self.index);
         let cohort = self.cohorts.get_mut(&id).expect("it was there a moment ago");
-        cohort.seq = report.seq;
+        cohort.count_report(report.generation, report.seq);
         let predicts = |cell| index.terms(cell).is_some_and(|terms| tuning.predicts(terms.rule));
         cohort.intervals.advance(report.beats, &report.changes, predicts, |key, old, new| moves.push((key, old, new)));
         for (key, old, new) in moves {
@@ -62,19 +62,18 @@ impl State {
             let depot = &mut self.depots[member.depot as usize];
             depot.reported.silent.apply(&member.silent);
             let age = transit.min(Duration::from_millis(u32::MAX.into())) + i64::from(member.age) * AGE_UNIT;
-            (depot.via, depot.heard_at) = (Some(hub), depot.heard_at.max(self.now - age));
-            depot.is_overdue &= age > self.tuning.depot_overdue();
+            depot.via = Some(hub);
+            depot.liveness.hear(self.now, age, self.tuning.depot_overdue());
             if member.age < u8::MAX {
                 depot.ownership.confirm(self.ticks.saturating_sub((age / TICK) as u64));
             }
             // A hub that has yet to hear from a depot must not wipe out what an earlier leader knew of it. But new coverage
             // must come with this leader's clock, or a depot could keep a restarted root from ever judging it.
             if member.age < u8::MAX || has_moved {
-                let earlier = depot.confirmed.filter(|it| it.0 == clock.epoch).map_or(Mono::LONG_AGO, |it| it.1);
-                depot.confirmed = Some((clock.epoch, (clock.mono - age).max(earlier)));
+                depot.liveness.confirm(clock, age);
             }
         }
-        self.honour(id, report.grant);
+        self.cohort(id).grants.honour(report.grant);
 
         self.applied
             .mail
@@ -91,7 +90,9 @@ impl State {
     /// Moves a depot's cursor, together with the values that the root keeps for it alone.
     pub(super) fn move_depot(&mut self, depot: DepotId, cursor: Cursor, per_depot: &Changes<MeasureNo>) {
         self.touch_cursor(depot);
-        self.depots[depot as usize].note_losses(cursor);
+        let old = self.cursor(depot);
+        assert!(cursor.time >= old.time, "coverage is never taken back");
+        self.depots[depot as usize].losses.cursor_moved(old, cursor);
         let layout = self.index.layout(depot).clone();
         let reported = &mut self.depots[depot as usize].reported;
         let was = std::mem::replace(&mut reported.cursor, cursor).version;

@@ -216,7 +216,7 @@ impl State {
     fn note_coverage(&mut self, depot: DepotId, mut before: Time) {
         let Some(time) = self.cursor(depot).covered_to() else { return };
         if before < 0 {
-            self.timeline.first_covered.entry(depot).or_insert(time);
+            self.timeline.covered(depot, time);
             before = self.index.layout(depot).sensors.first().map_or(time, |it| self.timeline.time_of(it.added));
         }
         self.backlog.cover(before, time, self.version);

@@ -11,12 +11,25 @@ use tiertrack_query::{DepotId, Time, Version};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Timeline {
     /// The catalog versions that founded or changed the fleet.
-    pub fleets: BTreeMap<Version, Time>,
+    fleets: BTreeMap<Version, Time>,
     /// How far each depot's first report covered it.
-    pub first_covered: BTreeMap<DepotId, Time>,
+    first_covered: BTreeMap<DepotId, Time>,
 }
 
 impl Timeline {
+    pub(super) fn fleet_changed(&mut self, version: Version, time: Time) {
+        self.fleets.insert(version, time);
+    }
+
+    /// Only a depot's first call has any effect.
+    pub(super) fn covered(&mut self, depot: DepotId, time: Time) {
+        self.first_covered.entry(depot).or_insert(time);
+    }
+
+    pub fn first_covered(&self, depot: DepotId) -> Option<Time> {
+        self.first_covered.get(&depot).copied()
+    }
+
     /// When the fleet of this catalog version came into force.
     pub fn time_of(&self, version: Version) -> Time {
         self.fleets.range(..=version).next_back().map_or(0, |(_, &time)| time)

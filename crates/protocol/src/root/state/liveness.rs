@@ -1,0 +1,55 @@
+//! When a depot last confirmed in. The root keeps that twice, since it serves two ends.
+//!
+//! What an answer shows needs proof, so it rests on a lower bound on one leader's monotonic clock. A move needs only a
+//! fair guess, so it goes by the state's own clock, which stands still while there is no leader.
+
+use serde::{Deserialize, Serialize};
+
+use crate::root::LeaderClock;
+use crate::time::{Duration, Mono};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Liveness {
+    /// When it last confirmed in or was adopted, on the state's clock.
+    heard_at: Mono,
+    /// That was too long ago when its hub last reported.
+    is_overdue: bool,
+    confirmed: Option<LeaderClock>,
+}
+
+impl Liveness {
+    pub fn is_overdue(&self) -> bool {
+        self.is_overdue
+    }
+
+    /// A lower bound on when it last confirmed in.
+    pub fn confirmed(&self) -> Option<LeaderClock> {
+        self.confirmed
+    }
+
+    /// A report says that it confirmed in `age` ago.
+    pub(super) fn hear(&mut self, now: Mono, age: Duration, overdue_after: Duration) {
+        self.heard_at = self.heard_at.max(now - age);
+        self.is_overdue &= age > overdue_after;
+    }
+
+    /// It confirmed in no more than `age` before the leader's clock read `clock`.
+    pub(super) fn confirm(&mut self, clock: LeaderClock, age: Duration) {
+        let earlier = self.confirmed.filter(|it| it.epoch == clock.epoch).map_or(Mono::LONG_AGO, |it| it.mono);
+        self.confirmed = Some(LeaderClock { mono: (clock.mono - age).max(earlier), ..clock });
+    }
+
+    /// Call only when its hub has just spoken, so that the hub's silence is not blamed on the depot.
+    pub(super) fn judge(&mut self, now: Mono, overdue_after: Duration) {
+        self.is_overdue = now - self.heard_at > overdue_after;
+    }
+
+    pub(super) fn adopted(&mut self, now: Mono) {
+        self.heard_at = now;
+        self.is_overdue = false;
+    }
+
+    pub(super) fn retired(&mut self) {
+        self.confirmed = None;
+    }
+}

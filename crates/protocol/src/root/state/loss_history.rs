@@ -1,0 +1,45 @@
+//! What the root remembers of the readings that a depot has lost, to damage or with a whole disk.
+
+use serde::{Deserialize, Serialize};
+use tiertrack_query::{Time, Version};
+
+use crate::{Cursor, LostRange};
+
+/// A disk that has failed this often has long needed replacing. Beyond it, the oldest ranges are forgotten.
+const MOST_RANGES: usize = 256;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct LossHistory {
+    reset_at: Option<Time>,
+    ranges: Vec<LostRange>,
+    forgotten: Vec<(Version, Time)>,
+}
+
+impl LossHistory {
+    /// How far it was covered when its disk was last lost.
+    pub fn reset_at(&self) -> Option<Time> {
+        self.reset_at
+    }
+
+    /// The ranges that its cursors have left out, in order.
+    pub fn ranges(&self) -> &[LostRange] {
+        &self.ranges
+    }
+
+    /// For each lost disk: readings as new as this were covered under this catalog version, and no later query can ever
+    /// be told about them.
+    pub(super) fn forgotten(&self) -> &[(Version, Time)] {
+        &self.forgotten
+    }
+
+    pub(super) fn cursor_moved(&mut self, old: Cursor, new: Cursor) {
+        self.ranges.extend(new.losses.ranges().filter(|range| range.0 > old.time));
+        self.ranges.drain(..self.ranges.len().saturating_sub(MOST_RANGES));
+    }
+
+    pub(super) fn disk_lost(&mut self, last: Cursor) {
+        self.reset_at = last.covered_to();
+        self.forgotten.retain(|&(version, _)| version < last.version);
+        self.forgotten.push((last.version, last.newest));
+    }
+}
