@@ -9,6 +9,7 @@ pub mod capped_listener;
 pub mod cli;
 pub mod client;
 pub mod clock;
+pub mod config_file;
 pub mod daemon;
 pub mod files;
 mod heap;

@@ -9,6 +9,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
+use crate::config_file::ConfigArgs;
 use crate::http::HttpArgs;
 use crate::link::Dialer;
 use crate::pki::{self, Identity, Role};
@@ -16,6 +17,8 @@ use crate::pki::{self, Identity, Role};
 /// Options that roots, hubs and depots have in common.
 #[derive(clap::Args, Clone, Debug)]
 pub struct NodeArgs {
+    #[command(flatten)]
+    files: ConfigArgs,
     /// This node's name. It must be the name in its certificate.
     #[arg(long)]
     pub name: String,

@@ -25,6 +25,7 @@ mod outages;
 mod page_with_chromium;
 mod prometheus;
 mod promises;
+mod releases;
 mod roots;
 mod thieves;
 mod tls;

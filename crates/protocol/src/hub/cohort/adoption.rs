@@ -6,6 +6,7 @@ use tiertrack_query::{Span, Spans};
 
 use crate::hub::Hub;
 use crate::hub::uplink::schedule::Burst;
+
 use crate::intervals::merge_into;
 use crate::message::{Adoption, CohortId, HubToRoot};
 use crate::time::Mono;
@@ -64,9 +65,7 @@ impl Hub {
 
         let (mut depots, mut values) = (Vec::new(), Spans::new());
         for (&depot, member) in &mut self.members {
-            let Some((_, time)) = member.adopting_from().filter(|&(cohort, _)| cohort == from) else {
-                continue;
-            };
+            let Some((_, time)) = member.adopting_from().filter(|&(cohort, _)| cohort == from) else { continue };
 
             depots.push((depot, time));
             let spans = member.send_adoption();

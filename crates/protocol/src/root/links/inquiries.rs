@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use tiertrack_query::{Cell, DepotId, Fold, HubId, Key};
 
+use crate::root::State;
+
 use crate::inquiry::{
     History, Inquiry, InquiryError, InquiryResult, LONGEST_HISTORY, MOST_SAMPLES, Point, Question, Responses, Unit,
     Units,
 };
-use crate::root::State;
 use crate::time::Mono;
 use crate::timing::LEAST_FRESHNESS;
 

@@ -16,6 +16,11 @@ pub(crate) struct LossHistory {
 }
 
 impl LossHistory {
+    /// From a release that knew only of lost disks.
+    pub(super) fn imported(reset_at: Option<Time>, forgotten: Vec<(Version, Time)>) -> LossHistory {
+        LossHistory { reset_at, forgotten, ..LossHistory::default() }
+    }
+
     /// How far it was covered when its disk was last lost.
     pub fn reset_at(&self) -> Option<Time> {
         self.reset_at

@@ -22,6 +22,7 @@ pub(super) mod derived;
 mod digest;
 mod handover;
 mod hubs;
+mod import;
 mod invariants;
 pub(super) mod ledger;
 mod liveness;
@@ -39,8 +40,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Catalog, Cell, DepotId, Time};
 
-use self::access::Access;
-use self::alarms::AlarmRecord;
 use self::backlog::Backlog;
 use self::budget::Budget;
 use self::cohort::{Cohort, Depot};
@@ -54,8 +53,10 @@ use self::placement::Placement;
 use self::review_queue::ReviewQueue;
 use self::rows::{Coverage, Edit, Holds};
 use self::timeline::Timeline;
-use super::{Applied, Command, LeaderClock, Outcome, RootId};
 
+use self::access::Access;
+use self::alarms::AlarmRecord;
+use super::{Applied, Command, LeaderClock, Outcome, RootId};
 use crate::message::CohortId;
 use crate::rebalance::RebalanceBudget;
 use crate::shared::Shared;
@@ -135,6 +136,8 @@ pub enum SnapshotError {
     Version(u8),
     #[error("the snapshot is damaged: {0}")]
     Damaged(#[from] postcard::Error),
+    #[error("this release cannot take the snapshot's fleet and queries: {0}")]
+    Unfit(tiertrack_query::Problems),
 }
 
 impl State {
@@ -197,8 +200,10 @@ impl State {
 
     pub fn restore(snapshot: &[u8]) -> Result<State, SnapshotError> {
         let (format, rest) = postcard::take_from_bytes::<u8>(snapshot)?;
-        if format != SNAPSHOT_VERSION {
-            return Err(SnapshotError::Version(format));
+        match format {
+            SNAPSHOT_VERSION => {}
+            import::FORMAT => return State::import(rest),
+            _ => return Err(SnapshotError::Version(format)),
         }
         let mut state: State = postcard::from_bytes(rest)?;
         state.index = Index::new(&state.catalog, state.access.tokens(), state.access.revoked()).into();

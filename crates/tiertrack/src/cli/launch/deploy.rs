@@ -1,6 +1,7 @@
 //! `tiertrack deploy`: turns a fleet and a list of machines into keys, command lines and systemd units.
 //!
 //! It only writes files. For each machine it lists the ones that belong there, so no machine gets another's key.
+//! Each unit also reads a configuration file, which is the operator's: nothing here writes or lists it.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs;
@@ -37,7 +38,7 @@ pub struct Args {
     #[arg(long)]
     open_http: bool,
     /// Where the program will be on the machines.
-    #[arg(long, value_name = "FILE", default_value = "/usr/local/bin/tiertrack")]
+    #[arg(long, value_name = "FILE", default_value = "/usr/bin/tiertrack")]
     program: PathBuf,
     /// Where the files of --out will be on the machines.
     #[arg(long, value_name = "DIR", default_value = "/etc/tiertrack")]
@@ -77,7 +78,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let unit_file = per_host.join(&site.host).join(format!("tiertrack-{}.service", file_name(site)));
         // These can be made again, and a sync each would take a large fleet minutes.
         fs::create_dir_all(per_host.join(&site.host))?;
-        fs::write(unit_file, unit(node, &state))?;
+        fs::write(unit_file, unit(node, &config.settings(site), &state))?;
         let needed = needs.entry(&site.host).or_default();
         needed.insert(out.tls(site));
         if site.role == Role::Root {
@@ -159,9 +160,10 @@ fn place(args: &Args, lines: &[Line], earlier: Vec<Site>) -> anyhow::Result<Plan
     Ok(Plan { sites, tune: args.tune.clone(), alertmanagers: args.alertmanager.clone() })
 }
 
-fn unit(node: &Node, state: &Folder) -> String {
+fn unit(node: &Node, settings: &Path, state: &Folder) -> String {
     let quote = |word: &str| format!("{word:?}").replace('%', "%%");
-    let command: Vec<_> = node.command.iter().map(|word| quote(word).replace('$', "$$")).collect();
+    let settings = ["--optional-config".into(), settings.display().to_string()];
+    let command: Vec<_> = node.command.iter().chain(&settings).map(|word| quote(word).replace('$', "$$")).collect();
     // A root notes beside its certificate how far its data had got.
     let writable = [state.path()].into_iter().chain((node.role == Role::Root).then_some(&*node.tls));
     let writable: Vec<_> = writable.map(|path| quote(&path.display().to_string())).collect();

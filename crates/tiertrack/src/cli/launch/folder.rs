@@ -61,6 +61,11 @@ impl Folder {
         self.0.join("tls").join(file_name(site))
     }
 
+    /// A node's configuration file, which only people write.
+    pub(super) fn settings(&self, site: &Site) -> PathBuf {
+        self.0.join(file_name(site) + ".toml")
+    }
+
     pub(super) fn data(&self, site: &Site) -> PathBuf {
         self.0.join("data").join(file_name(site))
     }

@@ -22,6 +22,7 @@ const LOG_LINES_SHOWN: usize = 25;
 pub struct Network {
     pub token: String,
     pub nodes: Vec<Node>,
+    program: String,
     up: Option<Group>,
     /// Nodes that the test has started, which `up` knows nothing of.
     restarted: HashMap<String, Group>,
@@ -36,9 +37,14 @@ impl Network {
 
     /// The fleet that `fleet` writes into a folder, with these options of `up`.
     pub fn start_with(fleet: impl FnOnce(&Path), options: &[&str]) -> Self {
-        let scratch = tempfile::tempdir().unwrap();
+        Self::start_program(PROGRAM, fleet, options)
+    }
+
+    /// The same, with the program of some other release.
+    pub fn start_program(program: &str, fleet: impl FnOnce(&Path), options: &[&str]) -> Self {
+        let (program, scratch) = (program.into(), tempfile::tempdir().unwrap());
         let mut network =
-            Self { token: String::new(), nodes: Vec::new(), up: None, restarted: HashMap::new(), scratch };
+            Self { token: String::new(), nodes: Vec::new(), program, up: None, restarted: HashMap::new(), scratch };
         fs::create_dir(network.path("fleet")).unwrap();
         fleet(&network.path("fleet"));
         network.up(options);
@@ -49,7 +55,7 @@ impl Network {
     pub fn up(&mut self, options: &[&str]) {
         let folder = self.folder();
         fs::remove_file(folder.network_file()).ok();
-        let mut command = Command::new(PROGRAM);
+        let mut command = Command::new(&self.program);
         command.args(["up", "--fleet", "fleet", "--data", "network"]).args(options).current_dir(self.scratch.path());
         let Group(up, _) = self.up.insert(Group::spawn(&mut command));
         let published = eventually("up has written nodes.json", || {
@@ -92,7 +98,7 @@ impl Network {
 
     /// Runs a `tiertrack` command against a node's API, as the administrator.
     pub fn cli(&self, name: &str, args: &[&str]) -> std::process::Output {
-        let mut command = Command::new(PROGRAM);
+        let mut command = Command::new(&self.program);
         command.args(args).env("TIERTRACK_URL", &self.node(name).http).env("TIERTRACK_TOKEN", &self.token);
         command.current_dir(self.scratch.path()).output().unwrap()
     }
