@@ -8,7 +8,7 @@ cellular links, the storm and single failures met their recovery targets, and th
 Earlier runs of `chaos` did, and so did [a longer one on one
 machine](promises.md#the-last-check-one-passed-and-one-failed). **Twenty times Coldway was a miss.** It ran, and its
 share was 0.56%, but the root could not keep up [until later](../twenty-times.md). Every checked run is in
-[`benchmarks/many-machines.json`](../../benchmarks/many-machines.json), and each is a single run.
+[`many-machines.json`](many-machines.json), and each is a single run.
 
 The machines were virtual, on AMD EPYC hosts with 4 GB a core, joined by tunnels with 1,500-byte packets. The tunnels
 use the machines' own cores, and processors differ by up to a factor of two. Nine machines were lost without warning.
