@@ -13,73 +13,26 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use openraft::storage::RaftLogStorage;
-use openraft::vote::RaftLeaderId;
-use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
-use crate::group::{Running, Shared};
-use crate::health::Health;
+use crate::data_dir::{FOLDER, LOG, SNAPSHOT, SetAside, Store, set_aside};
 use crate::log::Log;
 use crate::peers::PATIENCE;
-use crate::recovery::{SetAside, set_aside};
 use crate::replica::Replica;
 use crate::rollback_marker::{self, Disk, RollbackMarker};
-use crate::room::Room;
-use crate::snapshot::{Snapshots, sync_parent};
-use crate::types::{Id, LogId, Member, Membership, Meta, Vote};
-use crate::wire::{Call, Reply, Request};
+use crate::shared::{Running, Shared};
+use crate::snapshot::sync_parent;
+use crate::types::{Id, Member};
+use crate::wire::{DiskReport, Floor, Reply, Request};
 use crate::{Error, Machine, Unavailable, barrier};
 
-pub(crate) const FOLDER: &str = "group";
-const LOG: &str = "log.redb";
-const SNAPSHOT: &str = "snapshot";
 const RETRY: Duration = Duration::from_millis(100);
-
-/// What a member says of itself.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Testimony {
-    id: Id,
-    disk: Disk,
-    floor: Floor,
-    /// The group's ids, from a leader that a majority has just confirmed.
-    leads: Option<Vec<Id>>,
-}
-
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(crate) struct Floor {
-    vote: Option<Vote>,
-    pub last: Option<LogId>,
-}
-
-impl Floor {
-    pub fn admits(&self, call: &Call) -> bool {
-        let high_enough = |vote: &Vote| self.vote.is_none_or(|floor| vote.leader_id >= floor.leader_id);
-        match call {
-            Call::Append(request) => high_enough(&request.vote),
-            Call::Snapshot { vote, .. } => high_enough(vote),
-            Call::PreVote(request) | Call::Vote(request) => {
-                high_enough(&request.vote) && request.last_log_id >= self.last
-            }
-        }
-    }
-}
-
-/// The opened data directory.
-#[derive(Clone)]
-pub(crate) struct Store {
-    pub log: Log,
-    pub disk: Disk,
-    /// Set once the log has reached its floor.
-    pub proven: Arc<AtomicBool>,
-}
 
 /// Returns once this member may start Raft.
 pub(crate) async fn admit<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(Store, Replica<M>, Floor), Error> {
@@ -138,7 +91,7 @@ async fn find_floor<M: Machine>(shared: &Shared<M>, store: &Store) -> Option<Flo
         return Some(Floor::default());
     }
     loop {
-        let heard = canvass(shared).await;
+        let heard = ask_about_disks(shared).await;
         if let Some((ids, floor)) = heard.values().find_map(|peer| Some((peer.leads.as_ref()?, peer.floor))) {
             return (store.disk == Disk::Unproven && ids.contains(&store.log.id())).then_some(floor);
         }
@@ -156,20 +109,21 @@ async fn find_floor<M: Machine>(shared: &Shared<M>, store: &Store) -> Option<Flo
 /// Returns once a majority that does not include the stopped member `id` has confirmed a leader of its group. That leader
 /// has applied every entry that was committed before.
 pub(crate) async fn await_leader_elsewhere<M: Machine>(shared: &Shared<M>, id: Id) {
-    while !canvass(shared).await.values().filter_map(|peer| peer.leads.as_ref()).any(|ids| ids.contains(&id)) {
+    while !ask_about_disks(shared).await.values().filter_map(|peer| peer.leads.as_ref()).any(|ids| ids.contains(&id)) {
         tokio::time::sleep(RETRY).await;
     }
 }
 
 /// Asks every named member, but waits for no more once a leader has answered.
-async fn canvass<M: Machine>(shared: &Shared<M>) -> BTreeMap<String, Testimony> {
-    let ask = |peer: Member| async move { (shared.peers.call(&peer, &Request::Testify, PATIENCE).await, peer.name) };
+async fn ask_about_disks<M: Machine>(shared: &Shared<M>) -> BTreeMap<String, DiskReport> {
+    let ask =
+        |peer: Member| async move { (shared.peers.call(&peer, &Request::DescribeDisk, PATIENCE).await, peer.name) };
     let mut replies: FuturesUnordered<_> = shared.peers.named().map(ask).collect();
     let mut heard = BTreeMap::new();
     while let Some((reply, name)) = replies.next().await {
-        if let Ok(Reply::Testimony(testimony)) = reply {
-            let leads = testimony.leads.is_some();
-            heard.insert(name, testimony);
+        if let Ok(Reply::DiskReport(report)) = reply {
+            let leads = report.leads.is_some();
+            heard.insert(name, report);
             if leads {
                 break;
             }
@@ -178,7 +132,7 @@ async fn canvass<M: Machine>(shared: &Shared<M>) -> BTreeMap<String, Testimony> 
     heard
 }
 
-pub(crate) async fn testify<M: Machine>(shared: &Shared<M>) -> Result<Testimony, Unavailable> {
+pub(crate) async fn describe_disk<M: Machine>(shared: &Shared<M>) -> Result<DiskReport, Unavailable> {
     let Store { log, disk, .. } = shared.store.lock().clone().ok_or(Unavailable::Joining)?;
     let mut leads = None;
     if let Ok(running) = shared.running()
@@ -189,17 +143,17 @@ pub(crate) async fn testify<M: Machine>(shared: &Shared<M>) -> Result<Testimony,
     let floor = Floor { vote: log.vote(), last: log.last() };
     // A disk that started empty stops being so once it is written to.
     let disk = if matches!(disk, Disk::New | Disk::Wiped) && floor.vote.is_some() { Disk::Intact } else { disk };
-    Ok(Testimony { id: log.id(), disk, floor, leads })
+    Ok(DiskReport { id: log.id(), disk, floor, leads })
 }
 
 /// Founds the group, if it falls to this member and every member is new.
 pub(crate) async fn found<M: Machine>(shared: &Shared<M>, running: &Running<M>) {
     let config = &shared.config;
     let first = config.peers.keys().all(|peer| *peer > config.name);
-    if !first || !testify(shared).await.is_ok_and(|own| own.disk == Disk::New) {
+    if !first || !describe_disk(shared).await.is_ok_and(|own| own.disk == Disk::New) {
         return;
     }
-    let heard = canvass(shared).await;
+    let heard = ask_about_disks(shared).await;
     if heard.len() < config.peers.len() || heard.values().any(|peer| peer.disk != Disk::New) {
         return;
     }
@@ -210,29 +164,4 @@ pub(crate) async fn found<M: Machine>(shared: &Shared<M>, running: &Running<M>) 
     if let Err(error) = running.raft.initialize(members).await {
         tracing::warn!("the group was not founded: {error}");
     }
-}
-
-/// Makes `data` the only member of a new group that holds `state`, a [`Machine`]'s snapshot.
-/// The members that it is then started with join it, from empty disks.
-pub async fn restore(name: &str, data: &Path, rollback_marker: &Path, state: &[u8]) -> Result<(), Error> {
-    let folder = data.join(FOLDER);
-    if folder.exists() {
-        return Err(Error::Occupied(folder));
-    }
-    fs::create_dir_all(&folder).map_err(Error::at(&folder))?;
-    // Somebody is waiting at a terminal, so a full disk is an error.
-    let room = Room::default();
-    room.give_up();
-    let rollback_marker = RollbackMarker::new(rollback_marker.into(), Arc::new(AtomicBool::new(true)));
-    let mut log = Log::open(&folder.join(LOG), rollback_marker, room.clone(), Health::default())?;
-    let id = log.id();
-    let vote = Vote::new(1, id);
-    let last = LogId::new(vote.leader_id.to_committed(), 1);
-    let members = BTreeMap::from([(id, Member { name: name.into(), address: None })]);
-    let meta = Meta { last_log_id: Some(last), last_membership: Membership::new(Some(last), members.into()) };
-    Snapshots::open(folder.join(SNAPSHOT), room)?.0.save(&meta, state).map_err(Error::at(&folder))?;
-    log.purge(last).await.map_err(Error::at(&folder))?;
-    log.save_vote(&vote).await.map_err(Error::at(&folder))?;
-    log.close().await;
-    sync_parent(&folder).map_err(Error::at(&folder))
 }

@@ -11,8 +11,8 @@ use openraft::{LinearizerOption, ReadPolicy};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
-use crate::group::Shared;
 use crate::peers::PATIENCE;
+use crate::shared::{Barrier, Shared};
 use crate::types::Id;
 use crate::wire::{Reply, Request};
 use crate::{Machine, Unavailable};
@@ -20,14 +20,6 @@ use crate::{Machine, Unavailable};
 /// Callers that may wait for a round. More are told that the member is busy.
 pub(crate) const WAITING: usize = 4096;
 const RETRY: Duration = Duration::from_millis(25);
-
-/// Proof that the local machine is at least as new as any that was read before the barrier was asked for.
-#[derive(Clone, Debug)]
-pub struct Barrier {
-    /// What the leader's `Config::stamp` gave, at some moment after `asked`.
-    pub stamp: Vec<u8>,
-    pub asked: Instant,
-}
 
 /// Runs rounds for as long as anyone waits.
 pub(crate) async fn run<M: Machine>(shared: &Shared<M>, mut callers: mpsc::Receiver<oneshot::Sender<Barrier>>) {

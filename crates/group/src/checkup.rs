@@ -5,26 +5,17 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use crate::Machine;
 use crate::digests::{self, Recent, Verdict};
-use crate::group::{Running, Shared};
 use crate::health::Fault;
 use crate::peers::PATIENCE;
-use crate::types::{Batch, Id, Member};
-use crate::wire::{Reply, Request};
+use crate::shared::{Running, Shared};
+use crate::types::{Batch, Member};
+use crate::wire::{Checkup, Reply, Request};
 
 const ROUND: Duration = Duration::from_millis(250);
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Checkup {
-    /// `None` until it takes part.
-    id: Option<Id>,
-    digests: Recent,
-    trouble: Option<String>,
-}
 
 pub(crate) fn own<M: Machine>(shared: &Shared<M>) -> Checkup {
     let running = shared.running().ok();

@@ -10,21 +10,18 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::errors::ClientWriteError;
 use openraft::impls::ProgressResponder;
 use openraft::{RaftMetrics, SnapshotPolicy};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
-use crate::admission::{self, Floor, Store};
-use crate::barrier::{self, Barrier};
-use crate::digests::Digests;
 use crate::health::{Fault, Health};
 use crate::peers::{Peers, patience_for};
-use crate::recovery::{self, SetAside, Start};
 use crate::room::Room;
-use crate::types::{Batch, Id, Member, Membership, Raft, Types, encode};
+use crate::shared::{Barrier, Leader, Question, Raft, Running, Shared, Start, THINKING};
+use crate::types::{Batch, Id, Member, Types, encode};
 use crate::wire::{MAX_BATCH, Reply, Request};
-use crate::{Config, Error, Machine, Stream, Unavailable, checkup, roster, serve};
+use crate::{Config, Error, Machine, Stream, Unavailable, admission, barrier, checkup, recovery, roster, serve};
 
 const HEARTBEAT_MS: u64 = 75;
 /// A follower stands after the longest of these (the leader's lease) plus a random one: 0.7 to 0.9 s of
@@ -35,23 +32,6 @@ const ELECTION_CHECK: Duration = Duration::from_millis(25);
 const REPLAY_CHECK: Duration = Duration::from_millis(500);
 /// Questions that may wait for the leader. More are told that it is busy.
 const QUESTIONS: usize = 64;
-/// How long the leader may think about a question.
-const THINKING: Duration = Duration::from_secs(20);
-
-/// One member's time as leader.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Leader {
-    pub name: String,
-    pub term: u64,
-    pub is_self: bool,
-    id: Id,
-}
-
-/// What some member passed to [`Group::ask`], for the leader to answer.
-pub struct Question {
-    pub body: Bytes,
-    pub reply: oneshot::Sender<Bytes>,
-}
 
 /// One member's view of the group, which may be out of date.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -72,81 +52,6 @@ pub struct MemberStatus {
     pub voter: bool,
     /// The last entry that it holds. Only the leader knows.
     pub matched: Option<u64>,
-}
-
-pub(crate) struct Running<M: Machine> {
-    pub raft: Raft<M>,
-    pub floor: Floor,
-    pub digests: Arc<Mutex<Digests>>,
-    start: Start,
-}
-
-impl<M: Machine> Running<M> {
-    pub fn membership(&self) -> Arc<Membership> {
-        self.raft.metrics().borrow_watched().membership_config.clone()
-    }
-}
-
-pub(crate) struct Shared<M: Machine> {
-    pub config: Arc<Config>,
-    pub peers: Peers,
-    pub room: Room,
-    pub health: Health,
-    pub machine: Arc<RwLock<M>>,
-    pub store: Mutex<Option<Store>>,
-    pub leader: watch::Sender<Option<Leader>>,
-    /// Why the last attempt to serve failed.
-    pub last_refusal: Mutex<Unavailable>,
-    /// Whether the last attempt succeeded.
-    pub is_serving: AtomicBool,
-    pub set_aside: Mutex<Option<SetAside>>,
-    /// What the last checkup found, by member.
-    pub troubles: Mutex<BTreeMap<String, Option<String>>>,
-    running: OnceLock<Running<M>>,
-    watcher: crate::replica::Watcher<M>,
-    barriers: mpsc::Sender<oneshot::Sender<Barrier>>,
-    questions: mpsc::Sender<Question>,
-    stop: watch::Sender<bool>,
-}
-
-impl<M: Machine> Shared<M> {
-    pub fn running(&self) -> Result<&Running<M>, Unavailable> {
-        self.health.may_take_part().and(self.room.check())?;
-        self.running.get().ok_or_else(|| self.refusal())
-    }
-
-    /// Why this member cannot serve.
-    fn refusal(&self) -> Unavailable {
-        self.health.may_answer().and(self.room.check()).err().unwrap_or_else(|| self.last_refusal.lock().clone())
-    }
-
-    /// What an operator should know about this member, if anything.
-    pub fn trouble(&self) -> Option<String> {
-        let works = self.is_serving.load(Ordering::Relaxed) && self.running().and(self.health.may_answer()).is_ok();
-        let set_aside = self.set_aside.lock().as_ref().and_then(SetAside::report);
-        set_aside.or_else(|| (!works).then(|| self.refusal().to_string()))
-    }
-
-    /// Who to call for the leader, or `None` if it is this member.
-    pub fn leading_member(&self) -> Result<Option<Member>, Unavailable> {
-        let membership = self.running()?.membership();
-        if membership.log_id().is_none() {
-            // It has never heard from a group, so the reason found at start still stands.
-            return Err(self.last_refusal.lock().clone());
-        }
-        let leader = self.leader.borrow().clone().ok_or(Unavailable::NoLeader)?;
-        let member = membership.get_node(&leader.id).ok_or(Unavailable::NoLeader)?;
-        Ok((!leader.is_self).then(|| member.clone()))
-    }
-
-    pub async fn answer(&self, body: Bytes) -> Result<Bytes, Unavailable> {
-        if self.leading_member()?.is_some() {
-            return Err(Unavailable::Deposed);
-        }
-        let (reply, answer) = oneshot::channel();
-        self.questions.try_send(Question { body, reply }).map_err(|_| Unavailable::Busy)?;
-        timeout(THINKING, answer).await.map_err(|_| Unavailable::Busy)?.map_err(|_| Unavailable::Deposed)
-    }
 }
 
 /// A member of a group. Clones share it.

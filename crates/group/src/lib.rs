@@ -12,10 +12,14 @@
 //! Raft also assumes that a disk never lies and that every member computes the same state. So all that is stored has a
 //! checksum, and members compare their states as they run (`digests`, `checkup`). One that finds itself at fault stops
 //! voting and answering (`health`), and rebuilds from the others (`recovery`).
+//!
+//! The modules form layers, and imports point only downwards: storage and the network at the bottom, then `shared`, then
+//! the member's tasks (`barrier`, `admission`, `checkup`, `recovery`, `roster`, `serve`), and `group` at the top.
 
 mod admission;
 mod barrier;
 mod checkup;
+mod data_dir;
 mod digests;
 mod error;
 mod group;
@@ -30,6 +34,7 @@ mod rollback_marker;
 mod room;
 mod roster;
 mod serve;
+mod shared;
 mod snapshot;
 mod types;
 mod wire;
@@ -45,10 +50,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
 
-pub use admission::restore;
-pub use barrier::Barrier;
+pub use data_dir::restore;
 pub use error::{Error, Unavailable};
-pub use group::{Group, Leader, MemberStatus, Question, Status};
+pub use group::{Group, MemberStatus, Status};
+pub use shared::{Barrier, Leader, Question};
 
 /// The replicated state. It lives in memory, and is rebuilt from a snapshot and the log.
 pub trait Machine: Default + Send + Sync + 'static {

@@ -120,7 +120,7 @@ impl Peer {
         self.peers.call_with(&self.member, &Request::Raft { to: self.id, call }, file, patience).await
     }
 
-    async fn canvass(&self, call: Call) -> Result<VoteResponse<Types>, RPCError<Types>> {
+    async fn ask_about_disks(&self, call: Call) -> Result<VoteResponse<Types>, RPCError<Types>> {
         match self.call(call, None, PATIENCE).await {
             Ok(Reply::Voted(response)) => Ok(response),
             other => Err(unreachable(other).into()),
@@ -160,7 +160,7 @@ impl RaftNetworkV2<Types> for Peer {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.canvass(Call::Vote(request)).await
+        self.ask_about_disks(Call::Vote(request)).await
     }
 
     async fn pre_vote(
@@ -168,7 +168,7 @@ impl RaftNetworkV2<Types> for Peer {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.canvass(Call::PreVote(request)).await
+        self.ask_about_disks(Call::PreVote(request)).await
     }
 
     async fn full_snapshot(

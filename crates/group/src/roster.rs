@@ -12,8 +12,8 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{ChangeMembers, Instant, RaftMetrics};
 use tokio::time::{sleep, timeout};
 
-use crate::group::{Running, Shared};
 use crate::peers::PATIENCE;
+use crate::shared::{Running, Shared};
 use crate::types::{Id, Member, Types};
 use crate::wire::Request;
 use crate::{Machine, Unavailable, admission};

@@ -8,8 +8,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use crate::group::Shared;
 use crate::peers::patience_for;
+use crate::shared::Shared;
 use crate::types::{Id, Member, Snapshot};
 use crate::wire::{self, Call, Reply, Request};
 use crate::{Machine, Stream, Unavailable, admission, barrier, checkup, roster, snapshot};
@@ -21,7 +21,7 @@ pub(crate) async fn serve<M: Machine>(shared: &Shared<M>, peer: &str, mut stream
     loop {
         let reply = match timeout(IDLE, wire::receive(&mut stream)).await?? {
             Request::Raft { to, call } => raft_call(shared, to, call, &mut stream).await?,
-            Request::Testify => admission::testify(shared).await.map(Reply::Testimony),
+            Request::DescribeDisk => admission::describe_disk(shared).await.map(Reply::DiskReport),
             Request::Join { id, address } => {
                 roster::admit(shared, id, Member { name: peer.into(), address }).await.map(|()| Reply::Joined)
             }

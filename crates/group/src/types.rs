@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 openraft::declare_raft_types!(pub(crate) Types: D = Batch, R = Outputs, Node = Member);
 
 pub(crate) type Id = u64;
-pub(crate) type Raft<M> = openraft::Raft<Types, crate::replica::Replica<M>>;
 pub(crate) type Entry = alias::EntryOf<Types>;
 pub(crate) type LogId = alias::LogIdOf<Types>;
 pub(crate) type Vote = alias::VoteOf<Types>;

@@ -13,8 +13,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::admission::Testimony;
-use crate::checkup::Checkup;
+use crate::digests::Recent;
+use crate::rollback_marker::Disk;
 use crate::types::{Id, LogId, Meta, Types, Vote, decode};
 use crate::{Stream, Unavailable};
 
@@ -32,7 +32,7 @@ pub(crate) enum Request {
         to: Id,
         call: Call,
     },
-    Testify,
+    DescribeDisk,
     Join {
         id: Id,
         address: Option<String>,
@@ -57,12 +57,51 @@ pub(crate) enum Reply {
     Appended(Result<Option<LogId>, StreamAppendError<Types>>),
     Voted(VoteResponse<Types>),
     Installed(SnapshotResponse<Types>),
-    Testimony(Testimony),
+    DiskReport(DiskReport),
     Joined,
     ReadIndex { index: u64, stamp: Vec<u8> },
     Answer(Bytes),
     Refused(Unavailable),
     Checkup(Checkup),
+}
+
+/// What a member says of itself.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct DiskReport {
+    pub id: Id,
+    pub disk: Disk,
+    pub floor: Floor,
+    /// The group's ids, from a leader that a majority has just confirmed.
+    pub leads: Option<Vec<Id>>,
+}
+
+/// The vote and the last entry below which a member that may have forgotten something helps nobody. See `admission`.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Floor {
+    pub vote: Option<Vote>,
+    pub last: Option<LogId>,
+}
+
+impl Floor {
+    pub fn admits(&self, call: &Call) -> bool {
+        let high_enough = |vote: &Vote| self.vote.is_none_or(|floor| vote.leader_id >= floor.leader_id);
+        match call {
+            Call::Append(request) => high_enough(&request.vote),
+            Call::Snapshot { vote, .. } => high_enough(vote),
+            Call::PreVote(request) | Call::Vote(request) => {
+                high_enough(&request.vote) && request.last_log_id >= self.last
+            }
+        }
+    }
+}
+
+/// How a member is. See `checkup`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Checkup {
+    /// `None` until it takes part.
+    pub id: Option<Id>,
+    pub digests: Recent,
+    pub trouble: Option<String>,
 }
 
 pub(crate) async fn send(stream: &mut impl Stream, message: &impl Serialize) -> io::Result<()> {
