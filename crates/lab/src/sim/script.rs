@@ -6,10 +6,13 @@
 use std::collections::BTreeMap;
 use std::error::Error;
 use std::fmt::Write;
+use std::panic::catch_unwind;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::Parser;
 use goldenscript::{Argument, Command};
+use rayon::prelude::*;
 use tiertrack_protocol::Traffic;
 use tiertrack_query::Millis;
 
@@ -35,6 +38,12 @@ enum Line {
     CutRegion { hub: usize },
     /// Let seconds pass, and tell what changes at the root.
     Run { seconds: i64 },
+    /// Let seconds pass in silence, where the story does not depend on just when things happen.
+    Wait { seconds: i64 },
+    /// Show what the root says of each depot.
+    Depots,
+    /// Show which rows are settled or held. The simulation checks their values.
+    Rows,
     /// Show every depot's count, and the rows of every window.
     Show,
     /// Show the bytes since the last time.
@@ -94,6 +103,9 @@ impl Script {
                 nodes.into_iter().try_for_each(|node| world.act(Action::cut(node, None)))?;
             }
             Line::Run { seconds } => return self.narrate(seconds * 1000),
+            Line::Wait { seconds } => drop(self.narrate(seconds * 1000)?),
+            Line::Depots => return self.depots(),
+            Line::Rows => return self.rows(false),
             Line::Show => return self.show(),
             Line::Traffic => return self.traffic(),
             Line::Rest => come_to_rest(self.world()?)?,
@@ -136,10 +148,36 @@ impl Script {
         let readings: u64 = answers.sources.iter().map(|source| source.readings).sum();
         let stale = answers.sources.iter().filter(|source| source.stale).count();
         writeln!(text, "{readings} readings covered, {stale} of {} depots stale", answers.sources.len())?;
+        Ok(text + &self.rows(true)?)
+    }
+
+    fn depots(&mut self) -> Result<String> {
+        let world = self.world()?;
+        world.look(true)?;
+        let (answers, mut text) = (&world.shown.0, String::new());
+        for source in &answers.sources {
+            let state = if source.stale { "stale".to_owned() } else { format!("current through {}", source.hub) };
+            let notes = [
+                (!source.silent.is_empty(), format!(", {} silent", source.silent.len())),
+                (source.reset_at.is_some(), ", has lost a disk".to_owned()),
+                (!source.lost.is_empty(), ", has lost readings".to_owned()),
+                (world.control.state.copied_depots().any(|name| name == source.depot), ", has a copy".to_owned()),
+            ];
+            let notes: String = notes.into_iter().filter(|note| note.0).map(|note| note.1).collect();
+            writeln!(text, "{}: {state}{notes}", source.depot)?;
+        }
+        answers.retired.iter().try_for_each(|source| writeln!(text, "{}: retired", source.depot))?;
+        Ok(text)
+    }
+
+    fn rows(&mut self, with_values: bool) -> Result<String> {
+        self.world()?.look(true)?;
+        let (answers, mut text) = (&self.world()?.shown.0, String::new());
         for (query, row) in answers.answers.iter().flat_map(|a| a.rows.iter().map(move |row| (&a.query, row))) {
             let window = row.window.map_or(String::new(), |start| format!(" from {} s", (start - EPOCH) / 1000));
             match row.value.filter(|_| row.settled) {
-                Some(value) => writeln!(text, "{query}{window}: settled at {value}")?,
+                Some(value) if with_values => writeln!(text, "{query}{window}: settled at {value}")?,
+                Some(_) => writeln!(text, "{query}{window}: settled")?,
                 None => writeln!(text, "{query}{window}: {}", if row.held { "held" } else { "within bound" })?,
             }
         }
@@ -150,9 +188,9 @@ impl Script {
         let world = self.world()?;
         let add =
             |a: Traffic, b: Traffic| Traffic { report: a.report + b.report, rebalance: a.rebalance + b.rebalance, ..a };
-        let gates = world.control.roots.iter().filter_map(|root| Some(root.sessions.as_ref()?.traffic()));
+        let roots = world.control.roots.iter().filter_map(|root| Some(root.sessions.as_ref()?.traffic()));
         let hubs = world.relays.iter().filter_map(|relay| Some(relay.process.as_ref()?.traffic()));
-        let totals = [gates.fold(Traffic::default(), add), hubs.fold(Traffic::default(), add)];
+        let totals = [roots.fold(Traffic::default(), add), hubs.fold(Traffic::default(), add)];
         let before = std::mem::replace(&mut self.counted, totals);
         let line = |((links, now), before): ((&str, Traffic), Traffic)| {
             let (reports, rebalancing) = (now.report - before.report, now.rebalance - before.rebalance);
@@ -184,22 +222,12 @@ fn states(world: &World) -> Vec<(String, String)> {
     hubs.chain(depots).collect()
 }
 
-fn check(name: &str) {
-    let path = format!("{}/../protocol/scripts/{name}", env!("CARGO_MANIFEST_DIR"));
-    goldenscript::run(&mut Script::default(), path).unwrap();
-}
-
+/// Runs every file in `crates/protocol/scripts`, and names all those that fail.
 #[test]
-fn reconnection_storm() {
-    check("reconnection_storm");
-}
-
-#[test]
-fn budget_thrash() {
-    check("budget_thrash");
-}
-
-#[test]
-fn reparent_in_flight() {
-    check("reparent_in_flight");
+fn every_script_gives_its_transcript() {
+    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../protocol/scripts");
+    let paths: Vec<_> = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).collect();
+    let fails = |path: &&PathBuf| catch_unwind(|| goldenscript::run(&mut Script::default(), path).unwrap()).is_err();
+    let failed: Vec<_> = paths.par_iter().filter(fails).collect();
+    assert!(!paths.is_empty() && failed.is_empty(), "these scripts failed: {failed:?}");
 }

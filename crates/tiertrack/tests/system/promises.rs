@@ -23,6 +23,9 @@ fn every_promise_names_a_test_that_exists() {
     let repository = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let mut tests = HashSet::new();
     collect_tests(&repository.join("crates"), &mut tests);
+    // One test runs all the failure scripts.
+    let stories = fs::read_dir(repository.join("crates/protocol/scripts")).unwrap();
+    tests.extend(stories.map(|entry| entry.unwrap().file_name().into_string().unwrap()));
     let [promises, script] = ["PROMISES.md", "test"].map(|name| fs::read_to_string(repository.join(name)).unwrap());
 
     let rows = promises.lines().filter(|line| line.starts_with("| ") && !line.starts_with("| Promise |"));
