@@ -77,6 +77,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 
 **Checking and tools**
 - [A checker that shares nothing with the system](checker.md)
+- [Making the protocol readable](readable-code.md)
 - [The generated workload](generated-workload.md)
 - [The hard workload](hard-workload.md)
 - [Cellular links on one machine](cellular-links.md)

@@ -5,6 +5,9 @@
 //! allowances can delay an answer but cannot make it wrong.
 //!
 //! Time and bytes come in as arguments, and [`Effects`] come out, so the daemons and the simulator run the same code.
+//!
+//! Every timeout is in [`timing`], and the kinds of time are in [`time`]. `docs/glossary.md` defines the terms, and the
+//! files in this crate's `scripts` folder each tell one failure from start to finish.
 
 pub mod answers;
 mod clock;

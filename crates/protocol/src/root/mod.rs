@@ -7,7 +7,7 @@
 //!
 //! ```text
 //! hub bytes -> Sessions -> Sequencer -> Command -> (replicate) -> State::apply -> Applied -> Sessions -> hub bytes
-//!                                                                 State::sight -> Sight::answers -> operators
+//!                                                                 State::read_snapshot -> ReadSnapshot::answers -> operators
 //! ```
 //!
 //! | Module | Runs on | Holds |
