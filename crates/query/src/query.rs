@@ -137,9 +137,6 @@ impl Query {
         let every = window(parsed.windowed, text.every.as_deref()).map_err(blame("every"))?;
         let held_for = text.held_for.as_deref().map(|text| hold(parsed.windowed, text));
         let over = text.over.as_deref().map(|text| slide(every, text)).transpose().map_err(blame("over"))?;
-        if over.is_some() {
-            return Err(blame("over")("`over` is not supported; add up the windows of `every`".into()));
-        }
         let Cells { fold, scale, allowance, histogram } = cells(&parsed, &text.within, over.is_some())?;
         if parsed.ranking.is_some() && text.alarm.is_some() {
             return Err(blame("alarm")("a ranking takes no `alarm`; set it on a query without LIMIT".into()));
@@ -318,7 +315,7 @@ fn cells(parsed: &Parsed, within: &Within, slides: bool) -> Result<Cells, Flaw> 
     }
     // A sliding row merges every window that any depot still has open. Only an absolute bound on a maximum or minimum
     // survives that, however many there are.
-    let is_exact = (slides || parsed.ranking.is_some()) && !(fold.is_extreme() && scale == Scale::Flat);
+    let is_exact = slides && !(fold.is_extreme() && scale == Scale::Flat);
     Ok(Cells { fold, scale, allowance: if is_exact { 0 } else { allowance }, histogram: None })
 }
 

@@ -54,7 +54,7 @@ impl Backlog {
     pub fn follow(&mut self, catalog: &Catalog, time: Time) {
         self.queries.retain(|id, _| catalog.queries.get(id).is_some_and(|query| query.alarm.is_some()));
         for (&id, query) in &catalog.queries {
-            if let Some((every, _)) = query.rule.every.zip(query.alarm) {
+            if let Some((every, _)) = query.tumbles_every().zip(query.alarm) {
                 self.queries.entry(id).or_insert(Watched { every, since: time, windows: RangeMap::new() });
             }
         }

@@ -289,8 +289,12 @@ impl State {
         for (version, newest) in self.depots[depot as usize].losses.forgotten().to_vec() {
             let feeds = layout.measures.iter().flat_map(|measure| &measure.feeds);
             for feed in feeds.filter(|feed| feed.born > version && feed.born >= born_from) {
-                if let Some(since) = self.catalog.queries[&feed.cell.query].since.filter(|&since| since <= newest) {
-                    self.hold_for_good(feed.cell, since..=newest);
+                let query = &self.catalog.queries[&feed.cell.query];
+                if let Some(since) = query.since.filter(|&since| since <= newest) {
+                    // A sliding row needs all of its panes at one coverage, so every pane that has anything in it is held.
+                    let others = self.index.contributors(feed.cell).iter().filter(|_| query.over.is_some());
+                    let last = others.map(|&other| self.cursor(other).newest).fold(newest, Time::max);
+                    self.hold_for_good(feed.cell, since..=last);
                 }
             }
         }

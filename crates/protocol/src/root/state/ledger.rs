@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Cell, Fold, Key, Millis, QueryId, Span, Time};
+use tiertrack_query::{Cell, Fold, Key, MAX_SLIDING_WINDOWS, Millis, QueryId, Span, Time};
 
 use super::State;
 use crate::shared::Shared;
@@ -16,9 +16,9 @@ use crate::shared::Shared;
 pub(crate) const KEPT_WINDOWS: i64 = 10_000;
 const KEPT_TIME: Millis = 400 * 86_400_000;
 
-/// How long windows of this length are kept, at least.
+/// How long windows of this length are kept, at least. The longest sliding row can reach back further than 400 days.
 pub fn kept_for(every: Millis) -> Millis {
-    (KEPT_WINDOWS * every).min(KEPT_TIME)
+    (KEPT_WINDOWS * every).min(KEPT_TIME).max(MAX_SLIDING_WINDOWS * every)
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

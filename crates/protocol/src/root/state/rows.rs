@@ -2,13 +2,14 @@
 //!
 //! A row is the merge of every cohort's part, and of the ledger's. If a command leaves it wider than its bound, the row
 //! is **held**: it keeps the value *and the coverage* that it had before that command, until it can be proved again.
+//! A ranking's rows are compared with each other, so they are held together.
 //! Holds are decided here, after every command, so they are the same on every root and after any restart.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Cell, DepotId, Fold, Key, Rule, Span, Time, Version};
+use tiertrack_query::{Cell, DepotId, Fold, Key, QueryId, Rule, Span, Time, Version};
 
 use super::cohort::Depot;
 use super::derived::extremes::Extremes;
@@ -58,6 +59,10 @@ impl Holds {
     fn held_for_good(&self, key: Key<Cell>) -> Option<u64> {
         let (window, ranges) = (key.window?, self.ranges.get(&key.id)?);
         ranges.iter().find(|(windows, _)| windows.contains(&window)).map(|&(_, version)| version)
+    }
+
+    fn has_ranking(&self, query: QueryId) -> bool {
+        self.rows.contains_key(&Key { id: Cell { query, group: 0 }, window: None })
     }
 
     /// The rows that are held one by one.
@@ -179,12 +184,16 @@ impl State {
         }
         edit.cursors.iter().for_each(|(&depot, &(before, _))| self.note_coverage(depot, before));
         let (mut held, mut freed) = (false, false);
-        for (key, before) in edit.rows.drain() {
+        let mut rankings = BTreeSet::new();
+        for (&key, &before) in &edit.rows {
             let Some(query) = self.index.terms(key.id) else { continue };
             if self.holds.held_for_good(key).is_some() {
                 continue;
             }
-            if is_provable(query, self.row(key, query.rule.fold)) {
+            let is_provable = is_provable(query, self.row(key, query.rule.fold));
+            if query.is_ranked {
+                rankings.extend((!is_provable || self.holds.has_ranking(key.id.query)).then_some(key.id.query));
+            } else if is_provable {
                 if self.holds.rows.remove(&key).is_some() {
                     key.window.into_iter().for_each(|window| self.backlog.amend(key.id.query, window, self.version));
                     freed = true;
@@ -195,11 +204,17 @@ impl State {
                 held = true;
             }
         }
+        for query in rankings {
+            let was_held = self.holds.has_ranking(query);
+            let is_held = self.hold_ranking(query, &edit.rows);
+            (held, freed) = (held || (is_held && !was_held), freed || !is_held);
+        }
         for (cell, windows) in edit.unknowable {
             self.holds.ranges.entry(cell).or_default().push((windows, self.version));
             held = true;
         }
         // The next report will need about as much room, unless this was something far larger.
+        edit.rows.clear();
         self.edit.rows = edit.rows;
         self.edit.rows.shrink_to(USUAL_EDIT);
         if held {
@@ -210,6 +225,24 @@ impl State {
         if freed {
             self.holds.retain(|_| true);
         }
+    }
+
+    /// Holds all of a ranking if any of it is too wide, and otherwise frees it. Returns whether it is held. `before` has the
+    /// cells that this command touched, as they were.
+    fn hold_ranking(&mut self, query: QueryId, before: &foldhash::HashMap<Key<Cell>, Option<Span>>) -> bool {
+        let cells = self.index.cells_from(query).take_while(|cell| cell.query == query);
+        let now: Vec<_> = cells.map(|id| Key { id, window: None }).map(|key| (key, self.totals.get(key))).collect();
+        let is_wide = |&(key, span): &(Key<Cell>, _)| self.index.terms(key.id).is_some_and(|it| !is_provable(it, span));
+        let wide: Vec<Cell> = now.iter().filter(|row| is_wide(row)).map(|(key, _)| key.id).collect();
+        if wide.is_empty() {
+            self.holds.rows.retain(|key, _| key.id.query != query);
+        } else if !self.holds.has_ranking(query) {
+            let then =
+                now.into_iter().map(|(key, span)| (key, (before.get(&key).map_or(span, |it| *it), self.version)));
+            self.holds.rows.extend(then);
+            self.unsettled.extend(&wide);
+        }
+        !wide.is_empty()
     }
 
     /// Tells the alarms that a depot's cursor has moved on from `before`.

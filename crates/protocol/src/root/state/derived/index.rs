@@ -48,6 +48,8 @@ pub(crate) struct Terms {
     pub allowance: Allowance,
     /// It is a maximum or minimum whose parts are counted in [`super::extremes`]: one over windows, or over many depots.
     pub has_extremes: bool,
+    /// Its cells are held all together, or not at all.
+    pub is_ranked: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -131,11 +133,11 @@ impl Index {
             }
         }
 
-        let terms = |id: QueryId, &Query { rule, allowance, .. }: &Query| {
+        let terms = |id: QueryId, &Query { rule, allowance, ranking, .. }: &Query| {
             let groups: &Vec<Group> = &groups[&id];
             let is_wide = groups.iter().any(|group| sets[group.set].len() > MANY_DEPOTS.min(layouts.len() / 2));
             let has_extremes = rule.fold.is_extreme() && (rule.every.is_some() || is_wide);
-            (Terms { rule, allowance, has_extremes }, groups.len() as u32)
+            (Terms { rule, allowance, has_extremes, is_ranked: ranking.is_some() }, groups.len() as u32)
         };
         let mut index = Index {
             terms: catalog.queries.iter().map(|(&id, query)| (id, terms(id, query))).collect(),
