@@ -136,6 +136,11 @@ pub enum Action {
         number: usize,
         seed: u64,
     },
+    /// The same, with one that may be a ranking, a percentile or sliding.
+    PutRicherQuery {
+        number: usize,
+        seed: u64,
+    },
     DeleteQuery {
         number: usize,
     },
@@ -296,8 +301,9 @@ impl World {
             return;
         }
         let (change, edit) = match action {
-            Action::PutQuery { number, seed } => {
-                let (name, question) = (format!("q{number}"), Question::random(&mut Rng::with_seed(seed)));
+            Action::PutQuery { number, seed } | Action::PutRicherQuery { number, seed } => {
+                let draw = if matches!(action, Action::PutQuery { .. }) { Question::random } else { Question::richer };
+                let (name, question) = (format!("q{number}"), draw(&mut Rng::with_seed(seed)));
                 self.note(format_args!("{name} = {:?}", question.text()));
                 (Change::PutQuery { name: name.clone(), text: question.text() }, Some(Edit::Put(name, question)))
             }

@@ -20,6 +20,7 @@ mod oracle;
 mod plan;
 mod progress;
 mod question;
+mod richer_queries;
 mod roster;
 mod rows;
 #[cfg(test)]
@@ -126,7 +127,8 @@ impl Outcome {
 fn run_seed(args: &Args, seed: u64) -> Outcome {
     let mut plan = Plan { forbidden: args.forbid.clone(), ..Plan::random(seed).with_copy() };
     args.tune.iter().for_each(|setting| plan.tuning.set(setting).expect("the settings were tried first"));
-    let others = plan.with_wrong_boots().into_iter().chain(plan.with_storage_faults());
+    let others =
+        plan.with_wrong_boots().into_iter().chain(plan.with_storage_faults()).chain(plan.with_richer_queries());
     [plan].into_iter().chain(others).map(|plan| run_plan(args, plan)).fold(Outcome::default(), Outcome::and)
 }
 

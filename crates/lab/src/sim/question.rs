@@ -10,14 +10,39 @@ use tiertrack_query::{Millis, QueryText, Within};
 
 use super::pick;
 use super::roster::{KINDS, Labels, REGIONS};
+use super::truth::Fact;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Aggregate {
     Count,
     Sum,
     Avg,
     Min,
     Max,
+    Share(Condition),
+    Elapsed,
+    Percentile(f64),
+}
+
+impl fmt::Display for Aggregate {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Aggregate::Count => write!(f, "count(*)"),
+            Aggregate::Sum => write!(f, "sum(value)"),
+            Aggregate::Avg => write!(f, "avg(value)"),
+            Aggregate::Min => write!(f, "min(value)"),
+            Aggregate::Max => write!(f, "max(value)"),
+            Aggregate::Share(condition) => write!(f, "avg({condition})"),
+            Aggregate::Elapsed => write!(f, "sum(elapsed)"),
+            Aggregate::Percentile(fraction) => write!(f, "percentile_disc(value, {fraction})"),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Ranking {
+    pub limit: usize,
+    pub descending: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +50,7 @@ pub enum Column {
     Region,
     Kind,
     Depot,
+    Sensor,
 }
 
 impl Column {
@@ -33,6 +59,7 @@ impl Column {
             Column::Region => "region",
             Column::Kind => "kind",
             Column::Depot => "depot",
+            Column::Sensor => "sensor",
         }
     }
 
@@ -41,6 +68,7 @@ impl Column {
             Column::Region => labels.region,
             Column::Kind => labels.kind,
             Column::Depot => &labels.depot,
+            Column::Sensor => &labels.sensor,
         }
     }
 }
@@ -62,6 +90,8 @@ pub enum Condition {
     Is(Column, &'static str),
     Value(Ordering, i64),
     Previous(Ordering, i64),
+    /// `value` against the sensor's own limit.
+    Limit(Ordering),
     Between(i64, i64),
     Not(Box<Condition>),
     And(Box<[Condition; 2]>),
@@ -69,7 +99,7 @@ pub enum Condition {
 }
 
 impl Condition {
-    fn random(rng: &mut Rng, depth: u32) -> Condition {
+    pub fn random(rng: &mut Rng, depth: u32) -> Condition {
         let (order, constant) = (pick(rng, &[Ordering::Less, Ordering::Equal, Ordering::Greater]), rng.i64(CONSTANTS));
         let mut inner = Rng::with_seed(rng.u64(..));
         let mut part = || Condition::random(&mut inner, depth - 1);
@@ -95,6 +125,9 @@ impl Condition {
             Condition::Is(column, text) => Some(column.of(labels) == *text),
             Condition::Value(order, constant) => Some(value.cmp(&(constant * 1000)) == *order),
             Condition::Previous(order, constant) => previous.map(|previous| previous.cmp(&(constant * 1000)) == *order),
+            Condition::Limit(order) => {
+                Some(value.cmp(&labels.limit.parse().map_or(i64::MAX, |limit: i64| limit * 1000)) == *order)
+            }
             Condition::Between(low, high) => Some((low * 1000..=high * 1000).contains(&value)),
             Condition::Not(inner) => inner.holds(labels, value, previous).map(|holds| !holds),
             Condition::And(parts) => both(parts, false),
@@ -110,6 +143,7 @@ impl fmt::Display for Condition {
             Condition::Is(column, text) => write!(f, "{} = '{text}'", column.name()),
             Condition::Value(order, constant) => write!(f, "value {} {constant}", sign(order)),
             Condition::Previous(order, constant) => write!(f, "previous {} {constant}", sign(order)),
+            Condition::Limit(order) => write!(f, "value {} max_c", sign(order)),
             Condition::Between(low, high) => write!(f, "value BETWEEN {low} AND {high}"),
             Condition::Not(inner) => write!(f, "NOT ({inner})"),
             Condition::And(parts) => write!(f, "({} AND {})", parts[0], parts[1]),
@@ -123,7 +157,9 @@ pub struct Question {
     pub aggregate: Aggregate,
     /// `None` over `latest`.
     pub every: Option<Millis>,
+    pub over: Option<Millis>,
     pub held_for: Option<Millis>,
+    pub ranking: Option<Ranking>,
     pub condition: Option<Condition>,
     pub group_by: Vec<Column>,
     pub bound: Bound,
@@ -136,8 +172,10 @@ impl Question {
         let every = rng.bool().then(|| pick(rng, &[10_000, 10_000, 20_000, 30_000, 60_000]));
         let groupings: [&[Column]; 7] = [&[], &[], &[], &[Region], &[Kind], &[Region, Kind], &[Depot]];
         Question {
-            aggregate: pick(rng, &[Count, Count, Sum, Sum, Avg, Min, Max]),
+            aggregate: [Count, Count, Sum, Sum, Avg, Min, Max][rng.usize(0..7)].clone(),
             every,
+            over: None,
+            ranking: None,
             held_for: (every.is_none() && rng.u32(0..5) == 0).then(|| rng.i64(1..LONGEST_FOR / 1000 + 1) * 1000),
             condition: (rng.u32(0..3) > 0).then(|| Condition::random(rng, 2)),
             group_by: pick(rng, &groupings).to_vec(),
@@ -151,7 +189,7 @@ impl Question {
 
     pub fn text(&self) -> QueryText {
         let columns: Vec<&str> = self.group_by.iter().map(|column| column.name()).collect();
-        let aggregate = ["count(*)", "sum(value)", "avg(value)", "min(value)", "max(value)"][self.aggregate as usize];
+        let aggregate = &*self.aggregate.to_string();
         let table = if self.every.is_some() { "readings" } else { "latest" };
         let mut sql = format!("SELECT {} FROM {table}", [&columns[..], &[aggregate]].concat().join(", "));
         if let Some(condition) = &self.condition {
@@ -159,6 +197,9 @@ impl Question {
         }
         if !columns.is_empty() {
             sql += &format!(" GROUP BY {}", columns.join(", "));
+        }
+        if let Some(Ranking { limit, descending }) = self.ranking {
+            sql += &format!(" ORDER BY {aggregate}{} LIMIT {limit}", if descending { " DESC" } else { "" });
         }
         let within = match self.bound {
             Bound::Absolute(bound) => Within::Absolute(bound),
@@ -169,13 +210,46 @@ impl Question {
             sql,
             within,
             every: self.every.map(seconds),
-            over: None,
+            over: self.over.map(seconds),
             held_for: self.held_for.map(seconds),
             alarm: None,
         }
     }
 
-    pub fn passes(&self, labels: &Labels, value: i64, previous: Option<i64>) -> bool {
+    pub fn accepts(&self, labels: &Labels, fact: &Fact) -> bool {
+        self.passes(labels, fact.logged.reading.value, fact.previous.map(|previous| previous.value))
+    }
+
+    /// What a reading that it accepts gives to the aggregate, in thousandths. `None` is NULL.
+    pub fn term(&self, labels: &Labels, fact: &Fact) -> Option<i64> {
+        let (reading, previous) = (fact.logged.reading, fact.previous);
+        match &self.aggregate {
+            Aggregate::Share(condition) => {
+                Some(1000 * i64::from(condition.holds(labels, reading.value, previous.map(|it| it.value))?))
+            }
+            Aggregate::Elapsed => Some(reading.time - previous?.time),
+            _ => Some(reading.value),
+        }
+    }
+
+    /// The aggregate over some terms. Only a percentile needs them one by one.
+    pub fn result(&self, tally: Tally, terms: impl Iterator<Item = i64>) -> Option<f64> {
+        let thousandths = match self.aggregate {
+            Aggregate::Count => return Some(tally.count as f64),
+            Aggregate::Sum | Aggregate::Elapsed => tally.sum as f64,
+            _ if tally.count == 0 => return None,
+            Aggregate::Avg | Aggregate::Share(_) => tally.sum as f64 / tally.count as f64,
+            Aggregate::Min => tally.min as f64,
+            Aggregate::Max => tally.max as f64,
+            Aggregate::Percentile(fraction) => {
+                let index = (fraction * (tally.count - 1) as f64) as usize;
+                *terms.collect::<Vec<_>>().select_nth_unstable(index).1 as f64
+            }
+        };
+        Some(thousandths / 1000.0)
+    }
+
+    fn passes(&self, labels: &Labels, value: i64, previous: Option<i64>) -> bool {
         self.condition.as_ref().is_none_or(|condition| condition.holds(labels, value, previous) == Some(true))
     }
 
@@ -187,7 +261,7 @@ impl Question {
     }
 }
 
-/// Enough about some readings to work out any aggregate over them.
+/// Enough about some readings to work out any aggregate over them but a percentile.
 #[derive(Clone, Copy, Debug)]
 pub struct Tally {
     count: i64,
@@ -206,16 +280,5 @@ impl Tally {
     pub fn and(self, other: Tally) -> Tally {
         let (count, sum) = (self.count + other.count, self.sum + other.sum);
         Tally { count, sum, min: self.min.min(other.min), max: self.max.max(other.max) }
-    }
-
-    pub fn result(self, aggregate: Aggregate) -> Option<f64> {
-        match aggregate {
-            Aggregate::Count => Some(self.count as f64),
-            Aggregate::Sum => Some(self.sum as f64 / 1000.0),
-            _ if self.count == 0 => None,
-            Aggregate::Avg => Some(self.sum as f64 / self.count as f64 / 1000.0),
-            Aggregate::Min => Some(self.min as f64 / 1000.0),
-            Aggregate::Max => Some(self.max as f64 / 1000.0),
-        }
     }
 }

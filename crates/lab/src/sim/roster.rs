@@ -7,6 +7,8 @@ use tiertrack_protocol::Route;
 use tiertrack_query::{Fleet, FleetDepot, FleetHub, FleetSensor};
 
 pub const REGIONS: [&str; 3] = ["north", "south", ""];
+/// Each sensor's own limit. One is no number.
+const LIMITS: [&str; 4] = ["2", "-1", "", "5"];
 pub const KINDS: [&str; 3] = ["temperature", "door", "pallets"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -57,7 +59,9 @@ impl FromStr for Node {
 pub struct Labels {
     pub region: &'static str,
     pub kind: &'static str,
+    pub limit: &'static str,
     pub depot: String,
+    pub sensor: String,
 }
 
 #[derive(Clone, Debug)]
@@ -100,8 +104,9 @@ impl Roster {
     pub fn add_sensor(&mut self, depot: usize) {
         let Depot { region, sensors, .. } = &mut self.depots[depot];
         let kind = KINDS[(depot + sensors.len()) % KINDS.len()];
-        let labels = Labels { region, kind, depot: Node::Depot(depot).to_string() };
-        sensors.push(Sensor { name: format!("s{depot}-{}", sensors.len()), labels, retired: false });
+        let (name, limit) = (format!("s{depot}-{}", sensors.len()), LIMITS[(depot + sensors.len()) % LIMITS.len()]);
+        let labels = Labels { region, kind, limit, depot: Node::Depot(depot).to_string(), sensor: name.clone() };
+        sensors.push(Sensor { name, labels, retired: false });
     }
 
     pub fn fleet(&self) -> Fleet {
@@ -115,13 +120,13 @@ impl Roster {
         let sensor = |Sensor { name, labels, .. }: &Sensor| FleetSensor {
             name: name.clone(),
             depot: labels.depot.clone(),
-            labels: vec![labels.kind.to_owned()],
+            labels: vec![labels.kind.to_owned(), labels.limit.to_owned()],
         };
         Fleet {
             hubs: self.working_hubs().map(hub).collect(),
             depot_labels: vec!["region".to_owned()],
             depots: self.working_depots().map(depot).collect(),
-            sensor_labels: vec!["kind".to_owned()],
+            sensor_labels: vec!["kind".to_owned(), "max_c".to_owned()],
             sensors: sensors.map(sensor).collect(),
             mappings: String::new(),
         }

@@ -1,12 +1,14 @@
 //! Checks one query's rows against the truth, over exactly the coverage that each row claims.
 
+mod ranking;
+
 use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result, bail, ensure};
 use tiertrack_protocol::answers::{Answer, Row, Source};
 use tiertrack_query::{Time, Version};
 
-use super::question::{Aggregate, Bound, Question, Tally};
+use super::question::{Aggregate, Bound, Question, Ranking, Tally};
 use super::roster::Roster;
 use super::truth::DepotTruth;
 
@@ -26,12 +28,24 @@ pub struct Scene<'a> {
     pub must_be_current: bool,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 struct Group {
     labels: BTreeMap<String, String>,
     /// The depots that can contribute, each with the sensors that can.
     members: Vec<(usize, Vec<usize>)>,
 }
+
+impl Group {
+    fn add(&mut self, depot: usize, sensor: usize) {
+        match self.members.iter_mut().find(|member| member.0 == depot) {
+            Some(member) => member.1.push(sensor),
+            None => self.members.push((depot, vec![sensor])),
+        }
+    }
+}
+
+/// A reading in a window: its log time, what it gives, and its depot's total there with it.
+type Entry = (Time, i64, Tally);
 
 /// How a row was last seen.
 #[derive(Clone, Default)]
@@ -49,21 +63,24 @@ pub struct Watch {
     /// The times between which `since` must lie. `None` if it must be null.
     since: Option<(Time, Time)>,
     groups: Vec<Group>,
+    /// All of them as one, which is what a ranking's rows cover.
+    whole: Group,
     /// By depot and sensor.
     group_of: Vec<Vec<Option<usize>>>,
     /// By depot, how many of its facts are in `running`.
     folded: Vec<usize>,
-    /// By group, window and depot, the total after each log time.
-    running: HashMap<(usize, Time, usize), Vec<(Time, Tally)>>,
-    seen: HashMap<(usize, Option<Time>), Seen>,
+    /// By group, depot and window, in log order.
+    running: BTreeMap<(usize, usize, Time), Vec<Entry>>,
+    /// By group, or `None` for the whole, and window.
+    seen: HashMap<(Option<usize>, Option<Time>), Seen>,
 }
 
 impl Watch {
     /// `added_at` is `None` for a query that the network was founded with.
     pub fn new(question: Question, added_at: Option<Time>, roster: &Roster) -> Watch {
         let since = added_at.zip(question.every).map(|(time, every)| (0, (time / every + 1) * every));
-        let (groups, group_of, folded, running, seen) = Default::default();
-        let mut watch = Watch { question, since, groups, group_of, folded, running, seen };
+        let (groups, whole, group_of, folded, running, seen) = Default::default();
+        let mut watch = Watch { question, since, groups, whole, group_of, folded, running, seen };
         watch.enrol(roster);
         watch
     }
@@ -91,11 +108,8 @@ impl Watch {
             self.groups.push(Group { labels, members: Vec::new() });
             self.groups.len() - 1
         });
-        let members = &mut self.groups[group].members;
-        match members.iter_mut().find(|member| member.0 == depot) {
-            Some(member) => member.1.push(sensor),
-            None => members.push((depot, vec![sensor])),
-        }
+        self.groups[group].add(depot, sensor);
+        self.whole.add(depot, sensor);
         group
     }
 
@@ -105,6 +119,10 @@ impl Watch {
         ensure!(is_right, "`since` is wrong, or has moved: {:?}", answer.since);
         self.since = answer.since.map(|since| (since, since));
         self.fold_in(scene);
+        ensure!(answer.ranked == self.question.ranking.is_some(), "`ranked` is wrong: {}", answer.ranked);
+        if let Some(ranking) = self.question.ranking {
+            return self.check_ranking(ranking, &answer.rows, scene);
+        }
 
         let mut shown = Vec::with_capacity(answer.rows.len());
         for row in &answer.rows {
@@ -117,14 +135,19 @@ impl Watch {
             }
         }
         shown.sort_unstable();
-        let windows = match self.question.every {
-            None => vec![None],
-            Some(every) => {
+        let windows = match (self.question.every, self.question.over) {
+            (None, _) => vec![None],
+            (Some(every), Some(over)) => {
+                let start = Some((scene.time / every + 1) * every - over);
+                ensure!(answer.rows.iter().all(|row| row.window == start), "a sliding row is misplaced: not {start:?}");
+                vec![start]
+            }
+            (Some(every), None) => {
                 let current = scene.time / every * every;
                 let oldest = self
                     .running
                     .keys()
-                    .map(|key| key.1)
+                    .map(|key| key.2)
                     .filter(|&window| scene.is_complete && window > current - 10_000 * every);
                 let first = oldest.fold(current - 2 * every, Time::min).max(answer.since.unwrap_or(0));
                 (first..=current).step_by(every as usize).map(Some).collect()
@@ -144,24 +167,33 @@ impl Watch {
                 let (reading, sensor) = (fact.logged.reading, usize::from(fact.logged.reading.sensor));
                 let labels = &scene.roster.depots[depot].sensors[sensor].labels;
                 if let Some(group) = self.group_of[depot][sensor]
-                    && self.question.passes(labels, reading.value, fact.previous)
+                    && self.question.accepts(labels, fact)
+                    && let Some(generation) = self.question.generation(labels, fact)
                 {
-                    let totals = self.running.entry((group, reading.time / every * every, depot)).or_default();
-                    let before = totals.last().map_or(Tally::EMPTY, |last| last.1);
-                    totals.push((fact.logged.logged_at, before.and(Tally::of(reading.value))));
+                    let entries = self.running.entry((group, depot, reading.time / every * every)).or_default();
+                    let before = entries.last().map_or(Tally::EMPTY, |last| last.2);
+                    entries.push((fact.logged.logged_at, generation, before.and(Tally::of(generation))));
                 }
             }
         }
     }
 
     fn check_row(&mut self, group: usize, row: &Row, scene: &Scene) -> Result<()> {
-        let mut seen = self.seen.remove(&(group, row.window)).unwrap_or_default();
+        let seen = self.check_coverage(Some(group), row, scene)?;
+        let is_exact = (seen.settled || row.settled) && !matches!(self.question.aggregate, Aggregate::Percentile(_));
+        self.check_value(row, self.truth(group, row.window, &seen.coverage, seen.released, scene), is_exact)
+    }
+
+    /// Checks all that a row says of what it covers, as one of a group or else of the whole.
+    fn check_coverage(&mut self, number: Option<usize>, row: &Row, scene: &Scene) -> Result<Seen> {
+        let mut seen = self.seen.remove(&(number, row.window)).unwrap_or_default();
         if !row.held || seen.coverage.is_empty() {
             seen.released = scene.released;
         }
-        let members = &self.groups[group].members;
+        let group = number.map_or(&self.whole, |number| &self.groups[number]);
+        let members = &group.members;
         seen.settled &= seen.coverage.len() == members.len();
-        let (mut tally, mut least, mut stale) = (Tally::EMPTY, None, 0);
+        let (mut least, mut stale) = (None, 0);
         for (index, (depot, sensors)) in members.iter().enumerate() {
             let source = scene.sources[*depot];
             let time = row.coverage.get(&source.depot).copied().unwrap_or(source.covered_to).unwrap_or(-1);
@@ -173,11 +205,6 @@ impl Watch {
                 Some((_, last)) => *last = time,
                 None => seen.coverage.push((*depot, time)),
             }
-            tally = tally.and(match row.window {
-                Some(window) => self.in_window(group, window, *depot, time),
-                None if seen.released >> depot & 1 == 1 => Tally::EMPTY,
-                None => self.over_latest(*depot, sensors, time, scene),
-            });
             if scene.released >> depot & 1 == 0 {
                 let is_silent = |&no: &usize| source.silent.contains_key(&scene.roster.depots[*depot].sensors[no].name);
                 stale += u32::from(source.stale || scene.time - time > 10_000 || sensors.iter().any(is_silent));
@@ -190,32 +217,36 @@ impl Watch {
         ensure!(row.covered_to == least.filter(|&least| least >= 0), "a row's covered_to is wrong: not {least:?}");
         ensure!(row.stale_sources == stale, "stale_sources is wrong: not {stale}");
 
-        let end = row.window.zip(self.question.every).map(|(start, every)| start + every);
+        let tumbles_every = self.question.every.filter(|_| self.question.over.is_none());
+        let end = row.window.zip(tumbles_every).map(|(start, every)| start + every);
         let is_past = end.is_some_and(|end| least.unwrap_or(Time::MAX) >= end);
         ensure!(is_past || !row.settled, "a row settled too early: it is covered to {least:?}");
         seen.settled |= row.settled && least.is_some();
-        self.check_value(row, tally.result(self.question.aggregate), seen.settled || row.settled)?;
-        self.seen.insert((group, row.window), seen);
-        if scene.must_be_current && !self.has_unknown_part(group, row.window, scene) {
+        if scene.must_be_current && !self.has_unknown_part(group, row, scene) {
             ensure!(least.is_none_or(|least| scene.time - least <= 10_000), "a row is not current: at {}", scene.time);
             let is_due = end.is_some_and(|end| scene.time - end > 10_000);
             ensure!(row.settled || !is_due, "an ended window has not settled: at {}", scene.time);
         }
-        Ok(())
+        self.seen.insert((number, row.window), seen.clone());
+        Ok(seen)
+    }
+
+    /// When the last of a group's sensors was retired, if all have been.
+    fn last_retirement(&self, group: &Group, scene: &Scene) -> Option<(Version, Time)> {
+        let sensors = group.members.iter().flat_map(|(depot, sensors)| sensors.iter().map(|&sensor| (*depot, sensor)));
+        let retirements: Option<Vec<_>> = sensors.map(|sensor| scene.retirements.get(&sensor)).collect();
+        retirements.into_iter().flatten().max().copied()
     }
 
     /// Whether all of a row's sensors were retired before its window, their depots have said so, and it shows no readings.
-    fn has_no_sensors(&self, group: usize, row: &Row, scene: &Scene) -> bool {
-        let members = &self.groups[group].members;
-        let sensors = members.iter().flat_map(|(depot, sensors)| sensors.iter().map(|&sensor| (*depot, sensor)));
-        let retirements: Option<Vec<_>> = sensors.map(|sensor| scene.retirements.get(&sensor)).collect();
-        let Some(&(version, time)) = retirements.into_iter().flatten().max() else { return false };
+    fn has_no_sensors(&self, group: &Group, row: &Row, scene: &Scene) -> bool {
+        let Some((version, time)) = self.last_retirement(group, scene) else { return false };
         let knows = |&(depot, _): &(usize, _)| {
             let truth = &scene.truths[depot];
             scene.released >> depot & 1 == 1 || truth.version_at(truth.covered_to) >= version
         };
-        let is_empty = [row.low, row.high] == [Tally::EMPTY.result(self.question.aggregate); 2];
-        !row.held && members.iter().all(knows) && row.window.is_none_or(|start| is_empty && start >= time)
+        let is_empty = [row.low, row.high] == [self.question.result(Tally::EMPTY, std::iter::empty()); 2];
+        !row.held && group.members.iter().all(knows) && row.window.is_none_or(|start| is_empty && start >= time)
     }
 
     fn check_value(&self, row: &Row, truth: Option<f64>, is_exact: bool) -> Result<()> {
@@ -237,12 +268,36 @@ impl Watch {
         Ok(())
     }
 
-    fn in_window(&self, group: usize, window: Time, depot: usize, time: Time) -> Tally {
-        let totals = self.running.get(&(group, window, depot)).map_or(&[][..], Vec::as_slice);
-        totals.iter().rfind(|total| total.0 <= time).map_or(Tally::EMPTY, |total| total.1)
+    /// A group's true value, with each depot covered to its time. `released` are those that have left `latest`.
+    fn truth(
+        &self,
+        group: usize,
+        window: Option<Time>,
+        coverage: &[(usize, Time)],
+        released: u64,
+        scene: &Scene,
+    ) -> Option<f64> {
+        let covered = self.groups[group]
+            .members
+            .iter()
+            .map(|(depot, sensors)| (*depot, sensors, coverage.iter().find(|it| it.0 == *depot).map_or(-1, |it| it.1)));
+        let Some((start, length)) = window.zip(self.question.over.or(self.question.every)) else {
+            let working = covered.filter(|(depot, ..)| released >> depot & 1 == 0);
+            let terms = working.flat_map(|(depot, sensors, time)| self.over_latest(depot, sensors, time, scene));
+            let terms: Vec<i64> = terms.collect();
+            let tally = terms.iter().copied().map(Tally::of).fold(Tally::EMPTY, Tally::and);
+            return self.question.result(tally, terms.into_iter());
+        };
+        let first = start.max(self.since.map_or(start, |since| since.0)).min(start + length);
+        let parts = covered.flat_map(|(depot, _, time)| {
+            let windows = self.running.range((group, depot, first)..(group, depot, start + length));
+            windows.map(move |(_, entries)| &entries[..entries.partition_point(|entry| entry.0 <= time)])
+        });
+        let tally = parts.clone().filter_map(<[Entry]>::last).fold(Tally::EMPTY, |tally, last| tally.and(last.2));
+        self.question.result(tally, parts.flatten().map(|entry| entry.1))
     }
 
-    fn over_latest(&self, depot: usize, sensors: &[usize], time: Time, scene: &Scene) -> Tally {
+    fn over_latest(&self, depot: usize, sensors: &[usize], time: Time, scene: &Scene) -> Vec<i64> {
         let truth = &scene.truths[depot];
         let value = |&sensor: &usize| {
             if scene.retirements.get(&(depot, sensor)).is_some_and(|&(version, _)| version <= truth.version_at(time)) {
@@ -250,19 +305,23 @@ impl Watch {
             }
             let labels = &scene.roster.depots[depot].sensors[sensor].labels;
             let chain = truth.chain(sensor, time);
-            let run = chain.take_while(|fact| self.question.passes(labels, fact.logged.reading.value, fact.previous));
-            let mut run = run.map(|fact| fact.logged.reading).peekable();
+            let mut run = chain.take_while(|fact| self.question.accepts(labels, fact)).peekable();
             let last = *run.peek()?;
-            run.any(|first| last.time - first.time >= self.question.held_for.unwrap_or(0)).then_some(last.value)
+            let held_for = self.question.held_for.unwrap_or(0);
+            let has_held = run.any(|first| last.logged.reading.time - first.logged.reading.time >= held_for);
+            self.question.generation(labels, last).filter(|_| has_held)
         };
-        sensors.iter().filter_map(value).map(Tally::of).fold(Tally::EMPTY, Tally::and)
+        sensors.iter().filter_map(value).collect()
     }
 
     /// "Windows that were open at `reset_at` stay within bound and may never settle." A retirement ends a log too.
-    fn has_unknown_part(&self, group: usize, window: Option<Time>, scene: &Scene) -> bool {
+    /// A sliding row is excused only if it is held, and such a window is the first of a query that was added later.
+    fn has_unknown_part(&self, group: &Group, row: &Row, scene: &Scene) -> bool {
+        let first = self.since.map(|since| since.0).filter(|_| row.held);
+        let window = if self.question.over.is_some() { first } else { row.window };
         let Some((start, every)) = window.zip(self.question.every) else { return false };
         let was_open = |(at, newest): (Time, Time)| at < start + every && start <= at.max(newest);
-        self.groups[group].members.iter().any(|&(depot, _)| {
+        group.members.iter().any(|&(depot, _)| {
             let truth = &scene.truths[depot];
             let newest = || truth.facts.iter().map(|fact| fact.logged.reading.time).max().unwrap_or(-1);
             truth.resets.iter().copied().any(was_open)

@@ -43,7 +43,7 @@ pub struct History {
 #[derive(Clone, Copy, Debug)]
 pub struct Fact {
     pub logged: Logged,
-    pub previous: Option<i64>,
+    pub previous: Option<Reading>,
 }
 
 /// What a depot was entitled to refuse, beyond readings that are out of order.
@@ -323,7 +323,7 @@ impl DepotTruth {
                 self.newest_covered = self.newest_covered.max(logged.reading.time);
                 ensure!(logged.logged_at > self.covered_to, "a reading appeared in covered time: {logged:?}");
                 let sensor = usize::from(logged.reading.sensor);
-                let previous = self.chain(sensor, logged.logged_at).next().map(|fact| fact.logged.reading.value);
+                let previous = self.chain(sensor, logged.logged_at).next().map(|fact| fact.logged.reading);
                 self.by_sensor.resize(self.by_sensor.len().max(sensor + 1), Vec::new());
                 self.by_sensor[sensor].push(self.facts.len());
                 self.facts.push(Fact { logged, previous });

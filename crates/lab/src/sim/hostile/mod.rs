@@ -52,6 +52,8 @@ pub fn attack(input: &[u8], trace: bool) -> Result<u64> {
 fn network(thief: Node, seed: u64, trace: bool) -> Result<World> {
     let rng = &mut Rng::with_seed(seed);
     let tally = Question {
+        over: None,
+        ranking: None,
         aggregate: Aggregate::Count,
         every: Some(DAY),
         held_for: None,
