@@ -246,7 +246,13 @@ fn invent(name: String, rng: &mut impl Rng) -> Definition {
         _ => format!("SELECT {group}, {aggregate} {from} GROUP BY {group}"),
     };
     let bounds = [Within::Absolute(0.0), Within::Absolute(0.5), Within::Absolute(5.0), Within::Percent(1.0)];
-    Definition { name, sql, within: bounds[rng.random_range(0..bounds.len())], every: every.map(String::from) }
+    Definition {
+        name,
+        sql,
+        within: bounds[rng.random_range(0..bounds.len())],
+        every: every.map(String::from),
+        over: None,
+    }
 }
 
 /// The queries that a restore would take away, and those that one has, which are no longer there to be deleted.

@@ -120,7 +120,8 @@ pub fn run(args: Args) -> Result<bool> {
 fn write_fleet(args: &Args, dir: &Path) -> Result<()> {
     let skew = args.skew.unwrap_or(if args.plan.scenario == Scenario::Chaos { 0.5 } else { 0.0 });
     ensure!(args.hubs > 0 && (0.0..=4.0).contains(&skew), "use at least one hub, and a skew from 0 to 4");
-    Shape { skew, workload: args.workload, ..Shape::new(args.hubs, args.plan.seed) }.write(dir)?;
+    let shape = Shape { skew, workload: args.workload, ..Shape::new(args.hubs, args.plan.seed) };
+    if args.plan.scenario == Scenario::Chaos { shape.write_with_richer_queries(dir) } else { shape.write(dir) }?;
 
     if let Some(scale) = args.bound_scale.or((args.plan.scenario == Scenario::Flood).then_some(0.0)) {
         let rescale =

@@ -47,6 +47,8 @@ pub struct Row {
     pub low: Option<f64>,
     pub high: Option<f64>,
     pub settled: bool,
+    /// Not in the contract: a ranking may say that a row surely belongs in it.
+    pub certain: Option<bool>,
     pub covered_to: Option<Ms>,
     pub stale_sources: u32,
     pub coverage: BTreeMap<String, Option<Ms>>,

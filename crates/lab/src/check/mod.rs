@@ -17,6 +17,7 @@ pub mod history;
 pub mod losses;
 pub mod observer;
 pub mod questions;
+mod ranking;
 pub mod record;
 mod rows;
 mod sources;
@@ -83,7 +84,7 @@ pub fn judge(
     sent: impl Fn(usize) -> Sent + Sync,
 ) -> Result<Verdict> {
     let questions = Question::compile_all(fleet, &watched.definitions)?;
-    let truth = truth::Truth::new(fleet, &questions, &watched.snapshots);
+    let truth = truth::Truth::new(fleet, &questions, watched);
     let excursions = Mutex::new(excursions::Outcome::default());
     let check_depot = |depot: usize| -> Result<_> {
         let mut found = Violations::default();
@@ -128,6 +129,7 @@ pub fn judge(
     }
     for (snapshot, truths) in watched.snapshots.iter().zip(truth.finish()) {
         rows::check_values(&questions, snapshot, &truths, &mut verdict.violations);
+        ranking::check(&questions, snapshot, &truths.ranked, &mut verdict.violations);
     }
     throttling::check_neighbours(fleet, watched, faults, ingress, &verdict.backlogs, &mut verdict.violations);
     let backlogs = verdict.backlogs.concat();

@@ -328,7 +328,7 @@ impl Observer {
             view.rows.iter().filter(|(key, row)| !row.coverage.is_empty() && !self.is_new(key.query, view.moment))
         {
             let put_at = self.put_at[key.query as usize];
-            let depots = &self.questions[key.query as usize].groups[key.group as usize].depots;
+            let depots = &self.questions[key.query as usize].sources(key.group).depots;
             let mut behind = 0;
             for &(depot, to) in row.coverage.iter().filter(|(depot, _)| depots.binary_search(depot).is_ok()) {
                 let source = view.sources[depot as usize].covered_to.unwrap_or(0);

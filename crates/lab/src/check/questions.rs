@@ -2,7 +2,8 @@
 //!
 //! The checker has no SQL parser. To learn which sensors *can contribute* to which row, it gives SQLite one made-up
 //! reading for every sensor and every value at or beside a number in the query's text. A WHERE only compares columns
-//! with constants, so if it can hold for any value, it holds for one of those.
+//! with constants, so if it can hold for any value, it holds for one of those. The least and greatest of all values are
+//! tried too, which does the same for a limit in a label.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Ms;
 use super::fleet::Fleet;
+use super::ranking::Ranking;
 
 /// A query as its user wrote it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,6 +24,7 @@ pub struct Definition {
     pub sql: String,
     pub within: Within,
     pub every: Option<String>,
+    pub over: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -43,7 +46,8 @@ impl Definition {
                 Some(toml::Value::String(bound)) => Within::Percent(bound.trim_end_matches('%').parse()?),
                 _ => bail!("query {name} has no bound"),
             };
-            Ok(Definition { sql: text("sql").context("a query has no sql")?, within, every: text("every"), name })
+            let sql = text("sql").context("a query has no sql")?;
+            Ok(Definition { sql, within, every: text("every"), over: text("over"), name })
         };
         tables.into_iter().map(define).collect()
     }
@@ -55,8 +59,8 @@ impl Definition {
             Within::Absolute(bound) => bound.into(),
             Within::Percent(bound) => format!("{bound}%").into(),
         };
-        if let Some(every) = &self.every {
-            body["every"] = every.as_str().into();
+        for (key, length) in [("every", &self.every), ("over", &self.over)] {
+            length.iter().for_each(|length| body[key] = length.as_str().into());
         }
         body
     }
@@ -80,26 +84,35 @@ impl Within {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Aggregate {
     Count,
     Sum,
     Avg,
     Min,
     Max,
+    Percentile(f64),
 }
 
 /// A query with its groups worked out for one fleet.
 pub struct Question {
     pub definition: Definition,
     pub every: Option<Ms>,
+    pub over: Option<Ms>,
+    pub(super) ranking: Option<Ranking>,
+    /// Its SQL without `ORDER BY` and `LIMIT`, which gives every group.
+    pub unranked: String,
     pub aggregate: Aggregate,
+    /// What the aggregate is of, such as `*` or `value > 8`.
+    pub argument: String,
     /// Where the aggregate stands among the selected columns.
     pub aggregate_column: usize,
     /// The grouping columns in order of name, each with its place among the selected columns.
     pub group_columns: Vec<(String, usize)>,
     /// In order of `labels`.
     pub groups: Vec<Group>,
+    /// For a ranking, all of them as one.
+    whole: Option<Group>,
 }
 
 /// One row of an answer, and who can contribute to it. Both lists are sorted.
@@ -109,12 +122,20 @@ pub struct Group {
     pub depots: Vec<u32>,
 }
 
+impl Group {
+    fn new(fleet: &Fleet, labels: Vec<String>, mut sensors: Vec<u32>) -> Group {
+        sensors.sort_unstable();
+        let depots: BTreeSet<_> = sensors.iter().map(|&id| fleet.sensors[id as usize].depot as u32).collect();
+        Group { labels, sensors, depots: depots.into_iter().collect() }
+    }
+}
+
 impl Question {
     pub fn compile_all(fleet: &Fleet, definitions: &[Definition]) -> Result<Vec<Question>> {
         let compile_some = |definitions: &[Definition]| -> Result<Vec<Question>> {
             let db = sensor_table(fleet, 0..fleet.sensors.len())?;
             db.execute_batch(
-                "CREATE TABLE trials (value REAL, previous REAL);
+                "CREATE TABLE trials (value REAL, previous REAL, elapsed REAL);
                  CREATE VIEW latest AS SELECT * FROM sensors CROSS JOIN trials;
                  CREATE VIEW readings AS SELECT * FROM latest;",
             )?;
@@ -128,24 +149,40 @@ impl Question {
 
     fn compile(db: &Connection, fleet: &Fleet, definition: &Definition) -> Result<Question> {
         use Aggregate::*;
-        let sql = &definition.sql;
+        let (sql, ranking) = Ranking::split(&definition.sql)?;
         let (mut aggregate, mut group_columns) = (None, Vec::new());
-        for (place, name) in db.prepare(sql)?.column_names().enumerate() {
-            match name.split_once('(').map(|(function, _)| function.trim().to_lowercase()).as_deref() {
-                None => group_columns.push((name.to_owned(), place)),
-                Some("count") => aggregate = Some((Count, place)),
-                Some("sum") => aggregate = Some((Sum, place)),
-                Some("avg") => aggregate = Some((Avg, place)),
-                Some("min") => aggregate = Some((Min, place)),
-                Some("max") => aggregate = Some((Max, place)),
-                Some(other) => bail!("{other} is not one of the contract's aggregates"),
-            }
+        for (place, name) in db.prepare(&definition.sql)?.column_names().enumerate() {
+            let Some((function, arguments)) = name.strip_suffix(')').and_then(|call| call.split_once('(')) else {
+                group_columns.push((name.to_owned(), place));
+                continue;
+            };
+            let (kind, argument) = match (function.trim().to_lowercase().as_str(), arguments.split_once(',')) {
+                ("count", _) => (Count, arguments),
+                ("sum", _) => (Sum, arguments),
+                ("avg", _) => (Avg, arguments),
+                ("min", _) => (Min, arguments),
+                ("max", _) => (Max, arguments),
+                ("percentile_disc", Some((argument, fraction))) => (Percentile(fraction.trim().parse()?), argument),
+                _ => bail!("{name} is not one of the contract's aggregates"),
+            };
+            aggregate = Some((kind, argument.to_owned(), place));
         }
         group_columns.sort();
-        let (aggregate, aggregate_column) = aggregate.context("no aggregate is selected under its own name")?;
-        let every = definition.every.as_deref().map(duration).transpose()?;
-        let definition = definition.clone();
-        let mut question = Question { definition, every, aggregate, aggregate_column, group_columns, groups: vec![] };
+        let (aggregate, argument, aggregate_column) =
+            aggregate.context("no aggregate is selected under its own name")?;
+        let mut question = Question {
+            definition: definition.clone(),
+            every: definition.every.as_deref().map(duration).transpose()?,
+            over: definition.over.as_deref().map(duration).transpose()?,
+            ranking,
+            unranked: sql.to_owned(),
+            aggregate,
+            argument,
+            aggregate_column,
+            group_columns,
+            groups: Vec::new(),
+            whole: None,
+        };
 
         fill_trials(db, sql)?;
         let ungrouped = &sql[..sql.to_ascii_uppercase().rfind(" GROUP BY ").unwrap_or(sql.len())];
@@ -155,12 +192,24 @@ impl Question {
         while let Some(row) = rows.next()? {
             members.entry(question.labels(row)?).or_default().push(row.get(0)?);
         }
-        for (labels, mut sensors) in members {
-            sensors.sort_unstable();
-            let depots: BTreeSet<_> = sensors.iter().map(|&id| fleet.sensors[id as usize].depot as u32).collect();
-            question.groups.push(Group { labels, sensors, depots: depots.into_iter().collect() });
-        }
+        question.whole = ranking.map(|_| Group::new(fleet, Vec::new(), members.values().flatten().copied().collect()));
+        question.groups = members.into_iter().map(|(labels, sensors)| Group::new(fleet, labels, sensors)).collect();
         Ok(question)
+    }
+
+    /// Those whom a group's row speaks for. In a ranking, that is everyone who can contribute to any group.
+    pub fn sources(&self, group: u32) -> &Group {
+        self.whole.as_ref().unwrap_or(&self.groups[group as usize])
+    }
+
+    /// The length of its windows, if they end and settle.
+    pub fn tumbles_every(&self) -> Option<Ms> {
+        self.every.filter(|_| self.over.is_none())
+    }
+
+    /// Where its rows start at `time`, if they slide.
+    pub fn slid_to(&self, time: Ms) -> Option<Ms> {
+        self.every.zip(self.over).map(|(every, over)| (time / every + 1) * every - over)
     }
 
     /// The group of a row that this query gave after [`also_select`].
@@ -203,13 +252,10 @@ pub(crate) fn sensor_table(fleet: &Fleet, sensors: impl Iterator<Item = usize>) 
 fn fill_trials(db: &Connection, sql: &str) -> Result<()> {
     let outside_quotes = sql.split('\'').step_by(2);
     let words = outside_quotes.flat_map(|text| text.split(|c: char| !(c.is_alphanumeric() || "._-".contains(c))));
-    let mut thousandths = BTreeSet::new();
+    let mut thousandths = BTreeSet::from([-1_000_000_000_000, 1_000_000_000_000]);
     for number in words.filter_map(|word| word.parse::<f64>().ok()) {
         let nearest = (number * 1000.0).round() as i64;
         thousandths.extend([nearest - 1, nearest, nearest + 1]);
-    }
-    if thousandths.is_empty() {
-        thousandths.insert(0);
     }
     let values: Vec<f64> = thousandths.into_iter().map(|value| value as f64 / 1000.0).collect();
     let mut previous = vec![None];
@@ -219,7 +265,7 @@ fn fill_trials(db: &Connection, sql: &str) -> Result<()> {
     db.execute("DELETE FROM trials", [])?;
     for value in &values {
         for previous in &previous {
-            db.execute("INSERT INTO trials VALUES (?, ?)", (value, previous))?;
+            db.execute("INSERT INTO trials VALUES (?, ?, NULL)", (value, previous))?;
         }
     }
     Ok(())

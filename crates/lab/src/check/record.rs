@@ -1,5 +1,6 @@
 //! What is kept of the roots' answers. The stream itself runs to gigabytes; this is a few megabytes a minute at most.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -110,6 +111,8 @@ pub struct Snapshot {
     /// How many times the roots had been restored by then.
     pub restores: usize,
     pub sources: Vec<Source>,
+    /// By query, for all that were answered.
+    pub since: BTreeMap<u32, Option<Ms>>,
     /// In order of key.
     pub rows: Vec<(Key, Row)>,
 }
@@ -128,6 +131,7 @@ pub struct Row {
     pub low: Option<f64>,
     pub high: Option<f64>,
     pub settled: bool,
+    pub certain: Option<bool>,
     pub covered_to: Option<Ms>,
     pub stale_sources: u32,
     /// In order of depot.
@@ -140,6 +144,13 @@ impl Watched {
         let error = |answer: &Answered| answer.time - answer.moment;
         let jumps = self.answers.array_windows().filter(|[before, after]| (error(after) - error(before)).abs() > JUMP);
         jumps.map(|[before, after]| before.moment..after.moment + 1).collect()
+    }
+}
+
+impl Snapshot {
+    pub fn rows_of(&self, query: u32) -> &[(Key, Row)] {
+        let first_of = |query| self.rows.partition_point(|(key, _)| key.query < query);
+        &self.rows[first_of(query)..first_of(query + 1)]
     }
 }
 

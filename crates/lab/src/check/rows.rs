@@ -3,18 +3,19 @@
 use super::faults::{Faults, clear_of};
 use super::questions::{Aggregate, Question, Within};
 use super::record::{Answered, Key, Row, Snapshot, Source, Watched};
-use super::truth::Piece;
+use super::truth::Truths;
 use super::violation::{Kind, Violations};
 use super::{GRACE, LOG_TIME_SLACK, Ms, STALE_AFTER};
 
 /// The contract's tolerance for comparing with SQLite.
-const TOLERANCE: f64 = 1e-6;
+pub const TOLERANCE: f64 = 1e-6;
 
-pub fn check_values(questions: &[Question], snapshot: &Snapshot, truths: &[Piece], found: &mut Violations) {
-    for ((key, row), truth) in snapshot.rows.iter().zip(truths) {
-        let question = &questions[key.query as usize];
+pub fn check_values(questions: &[Question], snapshot: &Snapshot, truths: &Truths, found: &mut Violations) {
+    for ((key, row), truth) in snapshot.rows.iter().zip(&truths.rows) {
+        let (question, truth) = (&questions[key.query as usize], truths.ranked.get(key).unwrap_or(truth));
+        let is_exact = row.settled && !matches!(question.aggregate, Aggregate::Percentile(_));
         let (truth, within) = (truth.value(question.aggregate), question.definition.within);
-        if let Some(flaw) = flaw(row, truth, within) {
+        if let Some(flaw) = flaw(row, truth, within, is_exact) {
             found.add(Kind::Bound, snapshot.moment, || {
                 let Row { value, low, high, covered_to, .. } = row;
                 format!(
@@ -29,7 +30,7 @@ pub fn check_values(questions: &[Question], snapshot: &Snapshot, truths: &[Piece
     }
 }
 
-fn flaw(row: &Row, truth: Option<f64>, within: Within) -> Option<&'static str> {
+fn flaw(row: &Row, truth: Option<f64>, within: Within, is_exact: bool) -> Option<&'static str> {
     let (truth, value, low, high) = match (truth, row.value, row.low, row.high) {
         (Some(truth), Some(value), Some(low), Some(high)) => (truth, value, low, high),
         (None, None, None, None) => return None,
@@ -38,7 +39,7 @@ fn flaw(row: &Row, truth: Option<f64>, within: Within) -> Option<&'static str> {
     let error = (value - truth).abs() - TOLERANCE;
     if error > within.of(truth) {
         Some("is outside its bound")
-    } else if row.settled && error > 0.0 {
+    } else if is_exact && error > 0.0 {
         Some("is settled but not exact")
     } else if truth < low - TOLERANCE || truth > high + TOLERANCE {
         Some("has the truth outside low..high")
@@ -49,7 +50,7 @@ fn flaw(row: &Row, truth: Option<f64>, within: Within) -> Option<&'static str> {
 
 /// What is wrong with a row whatever the truth is. This needs no database, so every answer is held to it.
 pub fn flaw_on_its_face(question: &Question, key: &Key, row: &Row) -> Option<&'static str> {
-    let end = key.window.zip(question.every).map(|(start, every)| start + every);
+    let end = key.window.zip(question.tumbles_every()).map(|(start, every)| start + every);
     if row.settled && (end.is_none() || row.covered_to < end) {
         return Some("is settled before it is covered");
     }
@@ -75,7 +76,7 @@ pub fn flaw_on_its_face(question: &Question, key: &Key, row: &Row) -> Option<&'s
 /// Whether a row is not settled although its window ended over 10 s before `time`, and no lost disk had it open.
 pub fn is_overdue(questions: &[Question], key: &Key, row: &Row, sources: &[Source], time: Ms) -> bool {
     let question = &questions[key.query as usize];
-    let Some((start, every)) = key.window.zip(question.every).filter(|_| !row.settled) else { return false };
+    let Some((start, every)) = key.window.zip(question.tumbles_every()).filter(|_| !row.settled) else { return false };
     let depots = &question.groups[key.group as usize].depots;
     let mut resets = depots.iter().filter_map(|&depot| sources[depot as usize].reset_at);
     start + every <= time - STALE_AFTER && !resets.any(|reset_at| (start..start + every).contains(&reset_at))

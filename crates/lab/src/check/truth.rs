@@ -4,7 +4,8 @@
 //! of it. So the query's own text runs over small pieces: for `latest`, one depot at one coverage; for `readings`, the
 //! stretch of one depot's log between two coverages that some row states, window by window. Every reading is then
 //! scanned once per query however many snapshots there are. All that is left to do here is to add the pieces' counts
-//! and sums, in whole thousandths, and to take the least and greatest of their extremes.
+//! and sums, in whole thousandths, and to take the least and greatest of their extremes. A percentile's pieces are its
+//! values, a sliding row's are those of several windows, and a ranking's are found for every group, listed or not.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Mutex;
@@ -16,35 +17,60 @@ use super::Ms;
 use super::fleet::Fleet;
 use super::history::{History, Reading};
 use super::questions::{Aggregate, Question, also_select, sensor_table};
-use super::record::{Key, Snapshot};
+use super::record::{Key, Snapshot, Watched};
 
 /// An aggregate over some of a row's readings.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct Piece {
     readings: i64,
     /// The count, sum, least or greatest value, in thousandths.
     amount: i128,
+    /// For a percentile, how many readings have each value.
+    values: BTreeMap<i64, i64>,
 }
 
 impl Piece {
-    fn add(&mut self, other: Piece, aggregate: Aggregate) {
+    /// From a row whose first column counts the aggregate's terms, or for a percentile, lists them.
+    fn of(row: &rusqlite::Row, question: &Question) -> Result<Piece> {
+        let mut piece = Piece::default();
+        if let Aggregate::Percentile(_) = question.aggregate {
+            for value in row.get::<_, Option<String>>(0)?.unwrap_or_default().split_terminator(',') {
+                *piece.values.entry((value.parse::<f64>()? * 1000.0).round() as i64).or_default() += 1;
+                piece.readings += 1;
+            }
+        } else {
+            piece.readings = row.get(0)?;
+            let value = row.get::<_, Option<f64>>(question.aggregate_column + 1)?.unwrap_or(0.0);
+            let weight = if question.aggregate == Aggregate::Avg { piece.readings as f64 } else { 1.0 };
+            piece.amount = (value * weight * 1000.0).round() as i128;
+        }
+        Ok(piece)
+    }
+
+    fn add(&mut self, other: &Piece, aggregate: Aggregate) {
+        other.values.iter().for_each(|(&value, count)| *self.values.entry(value).or_default() += count);
         self.amount = match aggregate {
             _ if other.readings == 0 => self.amount,
             _ if self.readings == 0 => other.amount,
             Aggregate::Min => self.amount.min(other.amount),
             Aggregate::Max => self.amount.max(other.amount),
-            Aggregate::Count | Aggregate::Sum | Aggregate::Avg => self.amount + other.amount,
+            Aggregate::Count | Aggregate::Sum | Aggregate::Avg | Aggregate::Percentile(_) => self.amount + other.amount,
         };
         self.readings += other.readings;
     }
 
-    pub fn value(self, aggregate: Aggregate) -> Option<f64> {
+    pub fn value(&self, aggregate: Aggregate) -> Option<f64> {
         let amount = self.amount as f64 / 1000.0;
         match aggregate {
             Aggregate::Count | Aggregate::Sum => Some(amount),
             _ if self.readings == 0 => None,
             Aggregate::Avg => Some(amount / self.readings as f64),
             Aggregate::Min | Aggregate::Max => Some(amount),
+            Aggregate::Percentile(fraction) => {
+                let mut sorted =
+                    self.values.iter().flat_map(|(&value, &count)| std::iter::repeat_n(value, count as usize));
+                Some(sorted.nth((fraction * (self.readings - 1) as f64) as usize)? as f64 / 1000.0)
+            }
         }
     }
 }
@@ -53,27 +79,44 @@ pub struct Truth<'a> {
     fleet: &'a Fleet,
     questions: &'a [Question],
     snapshots: &'a [Snapshot],
-    /// One for each row of each snapshot.
-    totals: Mutex<Vec<Vec<Piece>>>,
+    /// Whether the last snapshot is the closing one.
+    closed: bool,
+    /// One for each snapshot.
+    totals: Mutex<Vec<Truths>>,
+}
+
+/// The truth behind one snapshot.
+pub struct Truths {
+    /// One for each row. Those of rankings are left empty.
+    pub rows: Vec<Piece>,
+    /// One for each group of each ranking.
+    pub ranked: HashMap<Key, Piece>,
 }
 
 /// A row of a snapshot that needs a depot's piece.
 struct Want {
     key: Key,
     snapshot: usize,
-    row: usize,
+    /// `None` for a group of a ranking.
+    row: Option<usize>,
 }
 
-/// A reading with its sensor's previous value.
-type Paired = (Reading, Option<f64>);
+/// A reading with its sensor's previous one.
+type Paired = (Reading, Option<Reading>);
 
 impl<'a> Truth<'a> {
-    pub fn new(fleet: &'a Fleet, questions: &'a [Question], snapshots: &'a [Snapshot]) -> Self {
-        let totals = snapshots.iter().map(|snapshot| vec![Piece::default(); snapshot.rows.len()]).collect();
-        Truth { fleet, questions, snapshots, totals: Mutex::new(totals) }
+    pub fn new(fleet: &'a Fleet, questions: &'a [Question], Watched { snapshots, closed, .. }: &'a Watched) -> Self {
+        let empty = |it: &Snapshot| Truths { rows: vec![Piece::default(); it.rows.len()], ranked: HashMap::new() };
+        Truth {
+            fleet,
+            questions,
+            snapshots,
+            closed: *closed,
+            totals: Mutex::new(snapshots.iter().map(empty).collect()),
+        }
     }
 
-    pub fn finish(self) -> Vec<Vec<Piece>> {
+    pub fn finish(self) -> Vec<Truths> {
         self.totals.into_inner().expect("no thread panicked")
     }
 
@@ -98,7 +141,7 @@ impl<'a> Truth<'a> {
             for (logged_at, readings) in &history.batches[done..batches] {
                 start_afresh(history.is_afresh(Some(*logged_at)), &mut latest);
                 for &reading in readings {
-                    let paired = (reading, latest.get(&reading.sensor).map(|last| last.0.value));
+                    let paired = (reading, latest.get(&reading.sensor).map(|last| last.0));
                     latest.insert(reading.sensor, paired);
                     stretch.extend((reading.time >= oldest_window).then_some(paired));
                 }
@@ -112,15 +155,33 @@ impl<'a> Truth<'a> {
             asked.sort_unstable();
             asked.dedup();
             let now = tables.ask_latest(latest.values(), &asked)?;
-            pieces.extend(
-                wants.into_iter().filter_map(|want| Some((*now.get(&want.key).or(windows.get(&want.key))?, want))),
-            );
+            for want in wants {
+                let mut piece = Piece::default();
+                for key in self.parts(&want) {
+                    let part = now.get(&key).or(windows.get(&key));
+                    part.into_iter().for_each(|part| piece.add(part, self.questions[key.query as usize].aggregate));
+                }
+                pieces.push((piece, want));
+            }
         }
         let mut totals = self.totals.lock().expect("no thread panicked");
-        for (piece, want) in pieces {
-            totals[want.snapshot][want.row].add(piece, self.questions[want.key.query as usize].aggregate);
+        for (piece, Want { key, snapshot, row }) in pieces {
+            let Truths { rows, ranked } = &mut totals[snapshot];
+            let total = row.map_or_else(|| ranked.entry(key).or_default(), |row| &mut rows[row]);
+            total.add(&piece, self.questions[key.query as usize].aggregate);
         }
         Ok(())
+    }
+
+    /// The row itself, or the windows that it slides over.
+    fn parts(&self, &Want { key, snapshot, .. }: &Want) -> Vec<Key> {
+        let question = &self.questions[key.query as usize];
+        let (Some(start), Some(every), Some(over)) = (key.window, question.every, question.over) else {
+            return vec![key];
+        };
+        let since = self.snapshots[snapshot].since.get(&key.query).copied().flatten();
+        let windows = (start..start + over).step_by(every as usize).map(Some).filter(|window| *window >= since);
+        windows.map(|window| Key { window, ..key }).collect()
     }
 
     /// The rows that the depot can contribute to, by how many of its batches they cover and whether that is past a reset.
@@ -132,14 +193,24 @@ impl<'a> Truth<'a> {
         });
         for id in groups {
             let taken_then = self.snapshots.iter().enumerate().filter(|(_, it)| restores.contains(&it.restores));
-            for (snapshot, Snapshot { rows, sources, .. }) in taken_then {
+            for (snapshot, taken @ Snapshot { rows, sources, since, .. }) in taken_then {
+                let mut want = |to, key, row| {
+                    let cut = (history.batches_to(to), history.is_afresh(to));
+                    wants.entry(cut).or_default().push(Want { key, snapshot, row });
+                };
+                if self.questions[id.0 as usize].ranking.is_some() {
+                    // A ranking with no rows states no coverage. In the closing snapshot it must be current.
+                    let is_closing = self.closed && snapshot + 1 == self.snapshots.len() && since.contains_key(&id.0);
+                    let stated = taken.rows_of(id.0).first().map(|(_, row)| row.covers(depot, sources));
+                    let to = stated.or(is_closing.then_some(sources[depot as usize].covered_to));
+                    to.into_iter().for_each(|to| want(to, Key { query: id.0, group: id.1, window: None }, None));
+                    continue;
+                }
                 let first = rows.partition_point(|(key, _)| (key.query, key.group) < id);
                 let same_group = rows[first..].iter().take_while(|(key, _)| (key.query, key.group) == id);
-                for ((key, shown), row) in same_group.zip(first..) {
-                    let to = shown.covers(depot, sources);
-                    let cut = (history.batches_to(to), history.is_afresh(to));
-                    wants.entry(cut).or_default().push(Want { key: *key, snapshot, row });
-                }
+                same_group
+                    .zip(first..)
+                    .for_each(|((key, shown), row)| want(shown.covers(depot, sources), *key, Some(row)));
             }
         }
         wants
@@ -158,14 +229,18 @@ impl<'a> Tables<'a> {
         // Views keep labels out of the big table, and let SQLite skip a sensor by its labels without reading its rows.
         for table in ["latest", "readings"] {
             db.execute_batch(&format!(
-                "CREATE TABLE _{table} (_of INTEGER, _n INTEGER, value REAL, previous REAL, PRIMARY KEY (_of, _n)) WITHOUT ROWID;
+                "CREATE TABLE _{table} (_of INTEGER, _n INTEGER, value REAL, previous REAL, elapsed REAL,
+                                        PRIMARY KEY (_of, _n)) WITHOUT ROWID;
                  CREATE VIEW {table} AS SELECT * FROM sensors CROSS JOIN _{table} ON _of = _id;"
             ))?;
         }
         let mut prepared = BTreeMap::new();
         for (question, query) in questions.iter().zip(0..) {
             if question.groups.iter().any(|group| group.depots.binary_search(&depot).is_ok()) {
-                prepared.insert(query, db.prepare(&also_select("count(*)", &question.definition.sql))?);
+                let function =
+                    if matches!(question.aggregate, Aggregate::Percentile(_)) { "group_concat" } else { "count" };
+                let terms = format!("{function}({})", question.argument);
+                prepared.insert(query, db.prepare(&also_select(&terms, &question.unranked))?);
             }
         }
         Ok(Tables { db, questions, prepared })
@@ -201,9 +276,10 @@ impl<'a> Tables<'a> {
 
     fn fill<'r>(&self, table: &str, rows: impl Iterator<Item = &'r Paired>) -> Result<()> {
         self.db.prepare_cached(&format!("DELETE FROM {table}"))?.execute([])?;
-        let mut insert = self.db.prepare_cached(&format!("INSERT INTO {table} VALUES (?, ?, ?, ?)"))?;
+        let mut insert = self.db.prepare_cached(&format!("INSERT INTO {table} VALUES (?, ?, ?, ?, ?)"))?;
         for ((reading, previous), place) in rows.zip(0_i64..) {
-            insert.execute((reading.sensor as i64, place, reading.value, previous))?;
+            let elapsed = previous.map(|previous| (reading.time - previous.time) as f64 / 1000.0);
+            insert.execute((reading.sensor as i64, place, reading.value, previous.map(|it| it.value), elapsed))?;
         }
         Ok(())
     }
@@ -212,13 +288,10 @@ impl<'a> Tables<'a> {
         let question = &self.questions[query as usize];
         let mut rows = self.prepared.get_mut(&query).context("the depot cannot contribute")?.query([])?;
         while let Some(row) = rows.next()? {
-            let readings: i64 = row.get(0)?;
-            if readings > 0 {
-                let value: f64 = row.get(question.aggregate_column + 1)?;
-                let weight = if question.aggregate == Aggregate::Avg { readings as f64 } else { 1.0 };
-                let piece = Piece { readings, amount: (value * weight * 1000.0).round() as i128 };
+            let piece = Piece::of(row, question)?;
+            if piece.readings > 0 {
                 let group = question.group(question.labels(row)?.iter()).context("a group was not foreseen")? as u32;
-                pieces.entry(Key { query, group, window }).or_default().add(piece, question.aggregate);
+                pieces.entry(Key { query, group, window }).or_default().add(&piece, question.aggregate);
             }
         }
         Ok(())

@@ -70,10 +70,18 @@ impl View {
     fn apply_answer(&mut self, query: u32, answer: &api::Answer, cx: &Context, found: &mut Violations) {
         let question = &cx.questions[query as usize];
         self.since.insert(query, answer.since);
+        if let Some(ranking) = question.ranking {
+            self.rows.retain(|key, _| key.query != query);
+            if let Some(flaw) = ranking.flaw_on_its_face(&answer.rows) {
+                found.add(Kind::Bound, self.moment, || format!("{} {flaw}: {:?}", answer.query, answer.rows));
+            }
+        }
         for row in &answer.rows {
             let named_right = row.group.keys().eq(question.group_columns.iter().map(|column| &column.0));
             let aligned = match (question.every, row.window) {
-                (Some(every), Some(window)) => window % every == 0,
+                (Some(every), Some(window)) => {
+                    window % every == 0 && question.slid_to(self.time).is_none_or(|it| it == window)
+                }
                 (every, window) => every.is_none() && window.is_none(),
             };
             let entry = |(name, to): (&String, &Option<Ms>)| Some((cx.fleet.depot(name)? as u32, *to));
@@ -89,20 +97,24 @@ impl View {
                 continue;
             };
             coverage.sort_unstable();
-            let api::Row { value, low, high, settled, covered_to, stale_sources, window, .. } = *row;
-            let row = Row { value, low, high, settled, covered_to, stale_sources, coverage: coverage.into() };
+            let api::Row { value, low, high, settled, certain, covered_to, stale_sources, window, .. } = *row;
+            let row = Row { value, low, high, settled, certain, covered_to, stale_sources, coverage: coverage.into() };
             self.rows.insert(Key { query, group: group as u32, window }, row);
         }
     }
 
-    /// Drops what a stream no longer keeps up to date: queries that are changing, and all but three windows.
+    /// Drops what a stream no longer keeps up to date: queries that are changing, all but three windows, and rows that have slid.
     pub fn prune(&mut self, cx: &Context) {
         let mut oldest = vec![None; cx.questions.len()];
         for query in cx.queries() {
             let every = cx.questions[query as usize].every;
             oldest[query as usize] = Some(every.map(|every| (self.time / every - 2) * every));
         }
-        self.rows.retain(|key, _| oldest[key.query as usize].is_some_and(|oldest| key.window >= oldest));
+        self.rows.retain(|key, _| {
+            let slid_to = cx.questions[key.query as usize].slid_to(self.time);
+            oldest[key.query as usize]
+                .is_some_and(|oldest| slid_to.map_or(key.window >= oldest, |it| key.window == Some(it)))
+        });
     }
 
     /// Promise 3: nothing here is behind `earlier`, which some client had seen before this was asked for.
@@ -123,9 +135,12 @@ impl View {
         }
         // Where a row follows a source, the check of that source has spoken for it.
         for (key, row) in self.rows.iter().filter(|(_, row)| !row.coverage.is_empty()) {
-            let Some(was) = earlier.rows.get(key) else { continue };
             let question = &cx.questions[key.query as usize];
-            let depots = &question.groups[key.group as usize].depots;
+            // Any row of a ranking speaks for all of them.
+            let any = earlier.rows.range(Key { group: 0, ..*key }..).next().filter(|it| it.0.query == key.query);
+            let was = if question.ranking.is_some() { any.map(|it| it.1) } else { earlier.rows.get(key) };
+            let Some(was) = was else { continue };
+            let depots = &question.sources(key.group).depots;
             let fell = |(depot, to): &&(u32, Option<Ms>)| {
                 *to < was.covers(*depot, &earlier.sources) && depots.binary_search(depot).is_ok()
             };
@@ -143,7 +158,9 @@ impl View {
         for query in cx.queries() {
             let question = &cx.questions[query as usize];
             let windows: Vec<Option<Ms>> = match question.every {
+                _ if question.ranking.is_some() && self.since.contains_key(&query) => Vec::new(),
                 None => vec![None],
+                Some(_) if question.over.is_some() => vec![question.slid_to(self.time)],
                 Some(every) => {
                     let since = self.since.get(&query).copied().flatten().unwrap_or(0);
                     let first = (from.unwrap_or(self.time - 2 * every) / every * every).max(since);
@@ -170,7 +187,7 @@ impl View {
         }
         for (key, row) in &self.rows {
             let question = &cx.questions[key.query as usize];
-            let group = &question.groups[key.group as usize];
+            let group = question.sources(key.group);
             let name = || question.describe(key.group, key.window);
             let (mut least, mut stale) = (Some(Ms::MAX), 0);
             for &depot in &group.depots {
@@ -200,7 +217,7 @@ impl View {
 
     pub fn snapshot(&self, restores: usize) -> Snapshot {
         let rows = self.rows.iter().map(|(key, row)| (*key, row.clone())).collect();
-        Snapshot { moment: self.moment, restores, sources: self.sources.clone(), rows }
+        Snapshot { moment: self.moment, restores, sources: self.sources.clone(), since: self.since.clone(), rows }
     }
 }
 

@@ -104,6 +104,7 @@ impl Translation {
             }
             (Aggregate::Max, Some(range)) => format!("max by ({by}) (max_over_time({}[{range}ms]))", series("max")),
             (aggregate, Some(_)) => bail!("cannot translate a windowed {aggregate:?}"),
+            (Aggregate::Percentile(_), None) => bail!("cannot translate a percentile"),
             (Aggregate::Count, None) => format!("sum by ({by}) ({})", series("count")),
             (Aggregate::Sum, None) => format!("sum by ({by}) ({})", series("sum")),
             (Aggregate::Min, None) => format!("min by ({by}) ({})", series("min")),
@@ -159,6 +160,7 @@ mod tests {
     fn translate(sql: &[&str]) -> Result<(Vec<String>, Translation)> {
         let fleet = Fleet::parse("depot,hub,region\nd,h,r", "sensor,depot,kind,product_line,unit\ns,d,t,a,u")?;
         let define = |sql: &&str| Definition {
+            over: None,
             name: "it".into(),
             sql: sql.to_string(),
             within: Within::Absolute(0.0),

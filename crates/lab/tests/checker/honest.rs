@@ -22,6 +22,8 @@ use tiertrack_lab::check::throttling::Ingress;
 use tiertrack_lab::check::timing::RecoveryFrom;
 use tiertrack_lab::check::{Ms, Observer, Verdict, judge};
 
+use crate::richer;
+
 pub const START: Ms = 1_800_000_000_000;
 const SECONDS: Ms = 150;
 const DEPOTS: &str = "depot,hub,region\nd1,h1,north\nd2,h1,north\nd3,h2,south\nd4,h2,south\n";
@@ -66,9 +68,9 @@ pub fn definitions() -> Vec<Definition> {
         let table = if every > 0 { "readings" } else { "latest" };
         let (select, group) = if by_region { ("region, ", " GROUP BY region") } else { ("", "") };
         let sql = format!("SELECT {select}{aggregate} FROM {table} WHERE kind = '{kind}' {more}{group}");
-        Definition { name: name.into(), sql, within, every: (every > 0).then(|| format!("{every}s")) }
+        Definition { name: name.into(), sql, within, every: (every > 0).then(|| format!("{every}s")), over: None }
     };
-    QUERIES.into_iter().map(define).collect()
+    QUERIES.into_iter().map(define).chain(richer::definitions()).collect()
 }
 
 fn sent(fleet: &Fleet, depot: usize) -> Sent {
@@ -98,7 +100,7 @@ pub fn covered_to(depot: usize, second: Ms) -> Ms {
 }
 
 /// The readings that count, with their `logged_at` and `previous`, and whether `latest` still has them.
-pub fn covered(sent: &Sent, to: Ms) -> Vec<(Ms, Reading, Option<f64>, bool)> {
+pub fn covered(sent: &Sent, to: Ms) -> Vec<(Ms, Reading, Option<Reading>, bool)> {
     let afresh = |time: Ms| sent.loss.is_some() && time > RESET_AT;
     let mut previous = HashMap::new();
     let mut rows = Vec::new();
@@ -106,7 +108,7 @@ pub fn covered(sent: &Sent, to: Ms) -> Vec<(Ms, Reading, Option<f64>, bool)> {
         let logged_at = batch.logged_at.unwrap();
         if logged_at <= to && !(afresh(logged_at) && logged_at < at(95)) {
             for &reading in &batch.logged {
-                let before = previous.insert((reading.sensor, afresh(logged_at)), reading.value);
+                let before = previous.insert((reading.sensor, afresh(logged_at)), reading);
                 rows.push((logged_at, reading, before, afresh(logged_at) == afresh(to)));
             }
         }
@@ -117,17 +119,18 @@ pub fn covered(sent: &Sent, to: Ms) -> Vec<(Ms, Reading, Option<f64>, bool)> {
 fn database(fleet: &Fleet, sent: &[Sent], second: Ms) -> Connection {
     let db = Connection::open_in_memory().unwrap();
     db.execute_batch(
-        "CREATE TABLE log (sensor, kind, region, time, value REAL, previous REAL, current);
+        "CREATE TABLE log (sensor, kind, region, time, value REAL, previous REAL, current, elapsed REAL);
          CREATE TABLE shown (start, length); INSERT INTO shown VALUES (0, 0);
          CREATE VIEW readings AS SELECT * FROM log, shown WHERE time >= start AND time < start + length;
          CREATE VIEW latest AS SELECT *, max(time) FROM log WHERE current GROUP BY sensor;",
     )
     .unwrap();
-    let mut insert = db.prepare("INSERT INTO log VALUES (?, ?, ?, ?, ?, ?, ?)").unwrap();
+    let mut insert = db.prepare("INSERT INTO log VALUES (?, ?, ?, ?, ?, ?, ?, ?)").unwrap();
     for (depot, sent) in sent.iter().enumerate() {
         for (_, Reading { sensor, time, value }, previous, current) in covered(sent, covered_to(depot, second)) {
             let labels = &fleet.sensors[sensor].labels;
-            insert.execute((&labels[0], &labels[2], &labels[3], time, value, previous, current)).unwrap();
+            let (previous, elapsed) = previous.map(|it| (it.value, (time - it.time) as f64 / 1000.0)).unzip();
+            insert.execute((&labels[0], &labels[2], &labels[3], time, value, previous, current, elapsed)).unwrap();
         }
     }
     drop(insert);
@@ -191,6 +194,7 @@ fn frame(fleet: &Fleet, sent: &[Sent], second: Ms, closing: bool) -> Frame {
                 low: value,
                 high: value,
                 settled: window.is_some_and(|start| least >= Some(start + every * 1000)),
+                certain: None,
                 covered_to: least,
                 stale_sources: stale.values().filter(|stale| **stale).count() as u32,
                 coverage: stale.keys().filter(|_| is_held).map(earlier).collect(),
@@ -198,6 +202,8 @@ fn frame(fleet: &Fleet, sent: &[Sent], second: Ms, closing: bool) -> Frame {
         }
         answers.push(Answer { query: name.into(), since: None, rows });
     }
+    // They are about all the thermometers, as `total` is.
+    answers.extend(richer::answers(&now, &answers[1].rows[0], second, closing));
     Frame { version: second as u64, time: at(second), throttled: Some(Vec::new()), sources, answers }
 }
 

@@ -3,6 +3,7 @@
 mod excursions;
 mod harsh;
 mod honest;
+mod richer;
 mod timing;
 mod waivers;
 

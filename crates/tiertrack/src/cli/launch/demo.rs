@@ -76,7 +76,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let fleet = args.dir.join("fleet");
     if !fleet.join("queries.toml").exists() {
-        Shape::new(args.hubs.into(), SEED).write(&fleet)?;
+        Shape::new(args.hubs.into(), SEED).write_with_richer_queries(&fleet)?;
     }
     let up = up::Args { fleet: Some(fleet), data: args.dir, seed: SEED, ..up::Args::default() };
     Launch::run(&up, async |launch| {

@@ -2,6 +2,7 @@
 
 pub(crate) mod hard;
 mod queries;
+mod richer;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -150,7 +151,19 @@ impl Shape {
 
     /// Writes the fleet folder, replacing any that is there.
     pub fn write(&self, dir: &Path) -> anyhow::Result<()> {
-        let Fleet { depot_labels, depots, sensor_labels, sensors, .. } = self.fleet();
+        Shape::write_files(dir, self.fleet(), &self.queries())
+    }
+
+    /// The same, with rankings, percentiles and sliding rows as well, and the label that some of them need.
+    pub fn write_with_richer_queries(&self, dir: &Path) -> anyhow::Result<()> {
+        let (mut fleet, mut queries) = (self.fleet(), self.queries());
+        richer::add_limits(&mut fleet);
+        queries.extend(richer::queries());
+        Shape::write_files(dir, fleet, &queries)
+    }
+
+    fn write_files(dir: &Path, fleet: Fleet, queries: &Queries) -> anyhow::Result<()> {
+        let Fleet { depot_labels, depots, sensor_labels, sensors, .. } = fleet;
         // No generated field needs quoting.
         let line = |first: &str, second: &str, labels: &[String]| format!("{first},{second},{}\n", labels.join(","));
         let depots: String = depots.iter().map(|depot| line(&depot.name, &depot.hub, &depot.labels)).collect();
@@ -158,7 +171,7 @@ impl Shape {
         let files = [
             ("depots.csv", line("depot", "hub", &depot_labels) + &depots),
             ("sensors.csv", line("sensor", "depot", &sensor_labels) + &sensors),
-            ("queries.toml", toml::to_string(&self.queries())?),
+            ("queries.toml", toml::to_string(queries)?),
         ];
         fs::create_dir_all(dir)
             .and_then(|()| files.iter().try_for_each(|(name, text)| fs::write(dir.join(name), text)))
