@@ -51,6 +51,9 @@ pub struct Answer {
     /// Changes when the query does. Rows with different ids belong to different answers.
     pub id: u32,
     pub since: Option<i64>,
+    /// If its rows slide, how many milliseconds each covers from its `window`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub over: Option<i64>,
     /// Whether it is a ranking, whose rows come and go, and so are always sent whole.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub ranked: bool,

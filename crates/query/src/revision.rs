@@ -53,8 +53,10 @@ fn revise(catalog: &Catalog, old: &Layout, deleted: &[QueryId], added: &Layout) 
     let (mut predicates, mut later) = (IndexSet::default(), added.measures.clone());
     renumber(&mut measures, &old.predicates, &mut predicates);
     renumber(&mut later, &added.predicates, &mut predicates);
+    // The later measures already differ from each other, and a percentile can have thousands.
+    let earlier = measures.len();
     for measure in later {
-        match measures.iter_mut().find(|other| are_twins(other, &measure)) {
+        match measures[..earlier].iter_mut().find(|other| are_twins(other, &measure)) {
             Some(twin) => {
                 twin.tightest = twin.tightest.min(measure.tightest);
                 twin.feeds.extend(measure.feeds);

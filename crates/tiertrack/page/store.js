@@ -11,17 +11,18 @@ export const groupKey = (group) => JSON.stringify(group);
 export const isCurrent = (row) => row.settled || (!row.held && row.stale_sources === 0 && row.covered_to !== null);
 
 class Answer {
-  /** By window, then by group. A query over `latest` has the one window `null`. */
+  /** By window, then by group. A query over `latest` has the one window `null`, and so does one that slides. */
   windows = new Map();
   traces = new Map();
 
-  constructor({ query, id, since }) {
-    Object.assign(this, { name: query, id, since });
+  constructor({ query, id, since, ranked, over }) {
+    Object.assign(this, { name: query, id, since, ranked, over });
   }
 
   apply({ rows, dropped_windows = [] }) {
     dropped_windows.forEach((start) => this.windows.delete(start));
     for (const row of rows) {
+      if (this.over) Object.assign(row, { window: null, slidesFrom: Math.max(row.window, this.since) });
       if (!this.windows.has(row.window)) this.windows.set(row.window, new Map());
       this.windows.get(row.window).set(groupKey(row.group), row);
     }

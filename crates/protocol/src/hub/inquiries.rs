@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tiertrack_query::{DepotId, Fold, Key, Span};
+use tiertrack_query::{DepotId, Fold, Key, Predicate, Span};
 
 use super::Hub;
 use super::cohort::member::Member;
@@ -71,12 +71,15 @@ impl Hub {
     }
 }
 
-/// A count that is exactly zero needs no question, which spares most cellular links.
+/// A count that is exactly zero needs no question, which spares most cellular links. A percentile's bucket is a count too,
+/// but its row's units are also in the other buckets.
 fn has_nothing(member: &Member, question: Question) -> bool {
     let Question::Units { cell, .. } = question else { return false };
-    (0..).zip(&member.config().layout.measures).any(|(id, measure)| {
+    let layout = &member.config().layout;
+    (0..).zip(&layout.measures).any(|(id, measure)| {
         measure.rule.fold == Fold::Count
             && measure.feeds.iter().any(|feed| feed.cell == cell && feed.born <= member.cursor().version)
             && member.interval(Key { id, window: None }).unwrap_or_default() == Span::ZERO
+            && !measure.filter.iter().filter_map(|&no| layout.predicates.get(no as usize)).any(Predicate::has_nulls)
     })
 }

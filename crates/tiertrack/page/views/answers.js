@@ -8,6 +8,7 @@ import { History, Units } from "./drill.js";
 import { Editor } from "./editor.js";
 import { Badge, Card, RowState, Value, useFetch } from "./parts.js";
 import { pins } from "./pins.js";
+import { Ranking } from "./ranking.js";
 import { RowChart, RowTable, sorted } from "./rows.js";
 
 export function Answers({ at }) {
@@ -58,6 +59,11 @@ function Answer({ answer, text, at }) {
   const all = sorted(answer.rows(start), at.order);
   const rows = all.filter(({ group }) => groupName(group).includes(filter));
   const row = all.find(({ group }) => groupKey(group) === at.group) ?? all[0];
+  const top = html`
+    <${Heading} answer=${answer} text=${text} />
+    ${row && html`<${Focus} answer=${answer} row=${row} at=${at} />`}
+  `;
+  if (answer.ranked) return html`${top}<${Ranking} answer=${answer} chosen=${row} />`;
   const tab = (parts, isChosen, label) => html`
     <a href=${amended(parts)} aria-current=${isChosen ? "true" : null}>${label}</a>
   `;
@@ -73,8 +79,7 @@ function Answer({ answer, text, at }) {
   `;
   const doubtful = all.filter((row) => !isCurrent(row)).length;
   return html`
-    <${Heading} answer=${answer} text=${text} />
-    ${row && html`<${Focus} answer=${answer} row=${row} at=${at} />`}
+    ${top}
     <${Card} class="rows" aside=${controls}
       title="${plural(all.length, "row")}${doubtful ? `, ${doubtful} not current` : ""}">
       ${rows.length > 0 && html`<${RowTable} answer=${answer} rows=${rows} chosen=${row} />`}
@@ -95,6 +100,7 @@ function Heading({ answer: { name }, text }) {
   const facts = [
     ["within", text?.within === 0 ? "exact" : text && `±${text.within}`],
     ["every", text?.every],
+    ["over", text?.over],
     ["for", text?.for],
     ["alarm", text?.alarm && limits(text.alarm)],
     ["costs", cost !== undefined && rate(cost)],
@@ -111,13 +117,14 @@ function Heading({ answer: { name }, text }) {
 /** The chosen row: its chart, and the way down to its sensors. */
 function Focus({ answer, row, at }) {
   const group = groupKey(row.group);
-  const isDrilling = row.window === null && at.units && at.group === group;
+  const hasUnits = row.window === null && !row.slidesFrom;
+  const isDrilling = hasUnits && at.units && at.group === group;
   const drill = amended({ query: answer.name, group, units: isDrilling ? null : "yes", sensor: null });
   const span = (recent, label) => html`
     <a href=${amended({ recent })} aria-current=${at.recent == recent ? "true" : null}>${label}</a>
   `;
   const aside =
-    row.window === null &&
+    hasUnits &&
     html`<div class="controls">
       <nav class="tabs">${span("yes", "10 min")}${span(null, "24 h")}</nav>
       <a class="button" href=${drill}>${isDrilling ? "Hide units" : "Which units?"}</a>

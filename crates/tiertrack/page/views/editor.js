@@ -11,16 +11,17 @@ const EXAMPLE = "SELECT region, count(*) FROM latest WHERE kind = 'temperature' 
 
 /** The field that the root's message names. */
 function blame(message) {
-  const named = message.replace(/^query `.*?`: /, "").match(/`(within|every|for|alarm)`/)?.[1];
+  const named = message.replace(/^query `.*?`: /, "").match(/`(within|every|over|for|alarm)`/)?.[1];
   return named ?? (/\bquery name\b/.test(message) ? "name" : "sql");
 }
 
-function toText({ sql, within, every, for: held, above, below }) {
+function toText({ sql, within, every, over, for: held, above, below }) {
   const limit = (typed) => (typed === "" ? undefined : Number(typed));
   return {
     sql,
     within: Number.isFinite(Number(within)) ? Number(within) : within,
     every: every || undefined,
+    over: over || undefined,
     for: held || undefined,
     alarm: above || below ? { above: limit(above), below: limit(below) } : undefined,
   };
@@ -28,15 +29,17 @@ function toText({ sql, within, every, for: held, above, below }) {
 
 export function Editor({ text }) {
   const [draft, setDraft] = useState({ name: "", sql: "", within: "", every: "", for: "", ...text, ...text?.alarm });
-  const [{ problem, isBusy }, setProgress] = useState({});
+  const [{ problem, warnings, saved, isBusy }, setProgress] = useState({});
   const back = href({ view: "answers", query: text?.name });
 
   const send = async (name, options, next) => {
     setProgress({ isBusy: true });
     try {
-      await request(`queries/${encodeURIComponent(name)}`, options);
+      const reply = await request(`queries/${encodeURIComponent(name)}`, options);
+      const { warnings } = options.body ? await reply.json() : {};
       await loadQueries();
-      go(next);
+      if (warnings?.length) setProgress({ warnings, saved: name });
+      else go(next);
     } catch ({ status, message }) {
       setProgress({ problem: { field: status === 400 ? blame(message) : "form", message } });
     }
@@ -45,7 +48,8 @@ export function Editor({ text }) {
     event.preventDefault();
     const typed = Object.fromEntries([...new FormData(event.target)].map(([key, value]) => [key, value.trim()]));
     const { name } = typed;
-    if (!text && store.answers.has(name)) setProgress({ problem: { field: "name", message: "That name is taken." } });
+    const isTaken = !text && name !== saved && store.answers.has(name);
+    if (isTaken) setProgress({ problem: { field: "name", message: "That name is taken." } });
     else send(name, { method: "PUT", body: toText(typed) }, href({ view: "answers", query: name }));
   };
   const remove = () => {
@@ -67,15 +71,17 @@ export function Editor({ text }) {
     <${Card} title=${text ? `Edit ${text.name}` : "New query"} class="named">
       <form class="editor" onSubmit=${save}>
         ${field("name", "Name", "", { required: true, readonly: Boolean(text) })}
-        ${field("sql", "SQL", "One of count(*), sum, avg, min or max of value, from latest or readings.", sql)}
+        ${field("sql", "SQL", "One aggregate, from latest or readings. ORDER BY it with a LIMIT to rank.", sql)}
         <div class="fields">
           ${field("within", "Within", "The error allowed: 2, 0.5%, or 0 for exact.", { required: true })}
           ${field("every", "Every", "The window over readings, such as 1h.")}
+          ${field("over", "Over", "With every: one sliding row this long, such as 24h.")}
           ${field("for", "For", "Over latest: how long the WHERE must hold, such as 30m.")}
           ${field("above", "Alarm above", "Optional.", limit)}
           ${field("below", "Alarm below", "Optional.", limit)}
         </div>
         ${problemOf("alarm")}${problemOf("form")}
+        ${warnings?.map((warning) => html`<p class="problem" role="alert">Saved, but ${warning}.</p>`)}
         ${text && html`<p class="note">Changing anything but the alarm starts a new answer, with no past.</p>`}
         <div class="controls">
           <button class="primary" disabled=${isBusy}>Save</button>

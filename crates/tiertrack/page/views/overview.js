@@ -100,7 +100,7 @@ function Watched({ answer }) {
   `;
   const lines = rows.slice(0, ROWS_ON_A_CARD).map(line);
   const aside =
-    rows.length > 1 && html`<span class="dim">highest of ${rows.length}: ${groupName(rows[0].group)}</span>`;
+    rows.length > 1 && html`<span class="dim">${answer.ranked ? "first" : "highest"} of ${rows.length}: ${groupName(rows[0].group)}</span>`;
   return html`
     <${Card} title=${html`<a href=${at()}>${answer.name}</a>`} aside=${aside} class="named">
       ${rows.length > 0 && html`<${RowChart} answer=${answer} row=${rows[0]} height=${CARD_PX - LINE_PX * lines.length} />`}

@@ -1,7 +1,7 @@
 // Small pieces that several views share.
 
 import { get } from "../api.js";
-import { estimate, plural } from "../format.js";
+import { estimate, moment, plural } from "../format.js";
 import { isCurrent, store } from "../store.js";
 import { html, useEffect, useState } from "../vendor/htm-preact.js";
 
@@ -51,8 +51,8 @@ export function RowState({ answer, row }) {
   const limit = past && html`<${Badge} tone=${past[0]}>${past[1]}<//>`;
   const badge = (tone, text, title) => html`<${Badge} tone=${tone} title=${title}>${text}<//>`;
   const lacks = row.lacks && badge("warn", `lacks ${row.lacks.join(", ")}`, "Retired before this window was complete");
-  const exact = "Every source is covered past the window's end: exact";
-  if (row.settled) return [limit, badge(past ? "open" : "good", "settled", exact), lacks];
+  const covered = "Every source is covered past the window's end";
+  if (row.settled) return [limit, badge(past ? "open" : "good", "settled", covered), lacks];
   if (row.covered_to === null && !row.stale_sources) return badge("open", "no sensors", "No sensor can contribute");
   return [
     limit,
@@ -61,6 +61,7 @@ export function RowState({ answer, row }) {
       badge("warn", `${row.stale_sources} stale`, "Depots that are behind, or have a silent sensor"),
     row.window !== null && badge("open", "unsettled", "The window is still being counted"),
     row.window === null && isCurrent(row) && !past && badge("good", "current"),
+    row.slidesFrom && badge("open", "sliding", `It covers readings from ${moment(row.slidesFrom)} UTC`),
     lacks,
   ];
 }

@@ -16,6 +16,8 @@ const REFETCH_MS = 30_000;
 const TREND_STEP_MS = 600_000;
 
 export function sorted(rows, order) {
+  // A ranking comes in its own order.
+  if (rows[0]?.certain !== undefined) return rows;
   const byGroup = (a, b) => byName(groupName(a.group), groupName(b.group));
   const byValue = (a, b) => (b.value ?? -Infinity) - (a.value ?? -Infinity);
   return rows.toSorted((a, b) => (order === "value" && byValue(a, b)) || byGroup(a, b));
@@ -68,18 +70,22 @@ function Windows({ answer, group, draw }) {
   return draw(points);
 }
 
-export function RowTable({ answer, rows, chosen }) {
-  const marks = alarmLevels(answer);
+/** Draws a row's interval, on a scale that holds all of `rows` and `marks`. */
+export function rangeBar(rows, marks) {
   const levels = [...rows.flatMap(({ low, high }) => (low === null ? [] : [low, high])), ...marks];
   const [least, most] = [Math.min(...levels), Math.max(...levels)];
   const place = (level) => `${(100 * (level - least)) / (most - least || 1)}%`;
-  const bar = ({ low, value, high }) => html`
+  return ({ low, value, high }) => html`
     <div class="range">
       ${marks.map((mark) => html`<u style=${{ left: place(mark) }}></u>`)}
       <i style=${{ left: place(low), width: place(least + high - low) }}></i>
       <b style=${{ left: place(value) }}></b>
     </div>
   `;
+}
+
+export function RowTable({ answer, rows, chosen }) {
+  const bar = rangeBar(rows, alarmLevels(answer));
   const line = (row) => {
     const address = amended({ group: groupKey(row.group), sensor: null });
     return html`

@@ -8,12 +8,12 @@ use tiertrack::cli::launch::Ports;
 
 use crate::common::{Group, PROGRAM, tiertrack};
 
-fn repository() -> PathBuf {
+pub fn repository() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
 }
 
 /// Each fenced block's language and text.
-fn blocks(document: &str) -> impl Iterator<Item = (&str, &str)> {
+pub fn blocks(document: &str) -> impl Iterator<Item = (&str, &str)> {
     document.split("```").skip(1).step_by(2).filter_map(|block| block.split_once('\n'))
 }
 

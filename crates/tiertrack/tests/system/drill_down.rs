@@ -23,6 +23,11 @@ fn every_root_names_a_rows_units_and_the_depots_that_it_cannot_reach() {
         assert_eq!(units["units"][0]["value"], 11.0);
     }
 
+    let sql = "SELECT region, percentile_disc(value, 1) FROM latest WHERE value BETWEEN 0 AND 50 GROUP BY region";
+    network.api("r1").put("/api/v1/queries/top", &json!({"sql": sql, "within": 1})).unwrap();
+    network.await_value("top", logged_at);
+    assert_eq!(sensors(&network.api("r1").get(&NORTH.replace("warm_units", "top")).unwrap()), ["t2", "t1"]);
+
     network.kill("d2");
     let units = network.api("r1").get(NORTH).unwrap();
     assert_eq!((sensors(&units), &units["unreachable"]), (vec!["t1"], &json!(["d2"])));

@@ -8,6 +8,7 @@ mod archive_commands;
 mod command_line;
 mod contract;
 mod control_room;
+mod cookbook;
 mod copies;
 mod demo;
 mod deploy;

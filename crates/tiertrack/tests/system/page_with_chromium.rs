@@ -180,3 +180,32 @@ fn a_sensor_is_found_by_its_labels_and_every_view_fits_a_phone() {
     }
     assert_eq!(page.errors, [""; 0]);
 }
+
+#[test]
+fn a_ranking_marks_its_certain_places_and_a_sliding_row_says_that_it_slides() {
+    let (network, sensors, mut page) = open();
+    let sql =
+        "SELECT sensor, max(value) FROM latest WHERE kind = 'temperature' GROUP BY sensor ORDER BY 2 DESC LIMIT 2";
+    network.api("r1").put("/api/v1/queries/warmest", &serde_json::json!({"sql": sql, "within": 0.5})).unwrap();
+    go(&mut page, "#/answers?query=warmest");
+    // `t2` and `t3` read alike, so either could be second.
+    page.see(".ranking h2", "2 PLACES, 1 CERTAIN");
+    page.see(".ranking tbody tr:first-child", "1 t1 9.5 9 to 10 certain");
+    page.see(".ranking tbody tr:last-child", "possible");
+    sensors.set("t3", 20.0);
+    page.see(".ranking tbody tr:first-child", "1 t3 20");
+    page.see(".ranking tbody tr:last-child", "2 t1 9.5 9 to 10 certain");
+
+    page.click("a", "New query");
+    let sql = "SELECT max(value) FROM readings WHERE value < kind";
+    for (field, text) in [("name", "peak"), ("sql", sql), ("within", "0"), ("every", "10s"), ("over", "1m")] {
+        page.fill(&format!("[name={field}]"), text);
+    }
+    page.click("button", "Save");
+    page.see(".editor .problem", "Saved, but label `kind` is 'door'");
+    page.click(".finder a", "peak");
+    page.see(".focus .figure", "20 exact current");
+    page.see(".focus .badge", "sliding");
+    page.see(".facts", "over 1m");
+    assert_eq!(page.errors, [""; 0]);
+}

@@ -77,7 +77,7 @@ fn describe(Answers { time, sources, answers, .. }: Answers) -> String {
             answer.query.clone(),
             [group(&row.group), row.window.map(start).unwrap_or_default()].join(" ").trim().into(),
             // Before the value, so that a narrow screen never cuts it off and leaves the value.
-            state(row),
+            state(answer, row),
             number(row.value, f64::round),
             number(row.low, f64::floor),
             number(row.high, f64::ceil),
@@ -94,11 +94,12 @@ fn start(window: i64) -> String {
     rfc3339(window).replace(".000", "")
 }
 
-fn state(row: &Row) -> String {
+fn state(answer: &Answer, row: &Row) -> String {
+    let unsettled = if answer.over.is_some() { "sliding" } else { "unsettled" };
     let words = [
         (row.held && !row.settled).then(|| "HELD".into()),
         (row.stale_sources > 0 && !row.settled).then(|| format!("{} STALE", row.stale_sources)),
-        row.window.map(|_| if row.settled { "settled" } else { "unsettled" }.into()),
+        row.window.map(|_| if row.settled { "settled" } else { unsettled }.into()),
         row.certain.map(|certain| if certain { "certain" } else { "possible" }.into()),
         (!row.lacks.is_empty()).then(|| format!("LACKS {}", row.lacks.join(" "))),
     ];

@@ -33,6 +33,8 @@ struct AnswerChange<'a> {
     query: &'a str,
     id: u32,
     since: Option<i64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    over: Option<i64>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     ranked: bool,
     rows: Vec<&'a Row>,
@@ -82,6 +84,7 @@ impl<'a> AnswerChange<'a> {
                 query: &new.query,
                 id: new.id,
                 since: new.since,
+                over: new.over,
                 ranked: new.ranked,
                 rows,
                 replaced,

@@ -25,7 +25,14 @@ impl View<'_> {
             }
             (None, None) => self.plain_rows(query_view, query, part),
         };
-        Answer { query: query.name.clone(), id, since: query.since, ranked: query.ranking.is_some(), rows }
+        Answer {
+            query: query.name.clone(),
+            id,
+            since: query.since,
+            over: query.over,
+            ranked: query.ranking.is_some(),
+            rows,
+        }
     }
 
     fn plain_rows(&self, query_view: &QueryView, query: &Query, part: Range<usize>) -> Vec<Row> {
