@@ -4,12 +4,12 @@
 //! sensor is *projected* once onto each list of columns that some query reads, and a `WHERE` is worked out once for each
 //! different projection. What is left per sensor and query is one look-up in an array.
 
-use foldhash::HashMap;
 use foldhash::fast::RandomState;
+use foldhash::{HashMap, HashSet};
 use indexmap::{IndexMap, IndexSet};
 
 use crate::condition::Label;
-use crate::{Catalog, DepotEntry, Predicate, Query, SensorNo};
+use crate::{Catalog, DepotEntry, MAX_BUCKETS, Predicate, Query, SensorNo};
 
 /// The number of the predicate that never holds.
 const NEVER: u32 = 0;
@@ -138,8 +138,15 @@ impl<'a> Matcher<'a> {
 
     /// For each query, the groups that it lacks, in order; or `None` if with them it would have too many.
     pub fn new_groups(mut self) -> Vec<Option<Vec<Vec<String>>>> {
+        let mut is_crowded: Vec<Option<bool>> =
+            self.memos.iter().map(|memo| (memo.query.cells_per_group() > 1).then_some(false)).collect();
         for depot in &self.catalog.depots {
-            self.scan(depot, |_| {});
+            let mut queries = is_crowded.iter_mut();
+            self.scan(depot, |matches| {
+                if let Some(Some(is_crowded)) = queries.next() {
+                    *is_crowded |= matches.iter().map(|it| it.group).collect::<HashSet<_>>().len() > MAX_BUCKETS;
+                }
+            });
         }
         let of_query = |memo: &Memo| {
             let rows = &self.projections[memo.grouped_by].rows;
@@ -149,7 +156,8 @@ impl<'a> Matcher<'a> {
             groups
         };
         let fits = |memo: &Memo| memo.query.groups.len() + memo.new_groups.len() <= memo.query.max_groups();
-        self.memos.iter().map(|memo| fits(memo).then(|| of_query(memo))).collect()
+        let memos = self.memos.iter().zip(is_crowded);
+        memos.map(|(memo, is_crowded)| (fits(memo) && is_crowded != Some(true)).then(|| of_query(memo))).collect()
     }
 }
 

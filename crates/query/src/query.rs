@@ -285,10 +285,11 @@ struct Cells {
 
 fn cells(parsed: &Parsed, within: &Within, slides: bool) -> Result<Cells, Flaw> {
     let blame = |key, message: &str| Flaw { key, message: message.into() };
-    // Over one reading every aggregate is a maximum, and the root keeps a depot's maxima without any allowance to share.
-    let ranks_sensors = parsed.ranking.is_some() && parsed.group_by.contains(&Label::Sensor);
     let is_percentile = matches!(parsed.aggregate, Aggregate::Percentile(_));
-    let fold = Some(parsed.aggregate.fold()).filter(|fold| fold.is_extreme() || !ranks_sensors).unwrap_or(Fold::Max);
+    // Over one reading every aggregate is a maximum, which needs no buckets, and no allowance to be shared out.
+    let is_one_reading = !parsed.windowed && parsed.group_by.contains(&Label::Sensor);
+    let as_maximum = is_one_reading && (parsed.ranking.is_some() || is_percentile);
+    let fold = Some(parsed.aggregate.fold()).filter(|fold| fold.is_extreme() || !as_maximum).unwrap_or(Fold::Max);
     let (scale, allowance) =
         allowance(if is_percentile { Fold::Max } else { fold }, within).map_err(|it| blame("within", &it))?;
     if parsed.ranking.is_some() && scale == Scale::Relative {
@@ -309,7 +310,7 @@ fn cells(parsed: &Parsed, within: &Within, slides: bool) -> Result<Cells, Flaw> 
             );
             return Err(blame("sql", &format!("this percentile {problem}; {fix}")));
         }
-        if !ranks_sensors {
+        if !as_maximum {
             return Ok(Cells { fold, scale, allowance: 0, histogram: Some(Histogram::new(values, allowance)) });
         }
     }

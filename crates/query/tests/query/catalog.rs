@@ -130,6 +130,8 @@ fn a_fleet_that_would_change_the_past_is_refused_whole() {
 fn too_many_groups_are_refused_however_they_come() {
     let sized = |n| fleet(&[DEPOTS[0].to_owned()], &(0..n).map(|s| format!("s{s} d1 door dairy")).collect::<Vec<_>>());
     let (text, over) = (exact("SELECT count(*) FROM latest GROUP BY sensor"), sized(MAX_GROUPS + 1));
+    let ranking = exact("SELECT max(value) FROM latest GROUP BY sensor ORDER BY 1 LIMIT 100");
+    assert!(Catalog::found(&over, &[("q".into(), ranking)].into()).is_ok());
     let queries = Queries::from([("q".into(), text.clone())]);
     let refusals = [
         Catalog::found(&over, &queries).unwrap_err(),

@@ -135,6 +135,32 @@ fn rankings_and_percentiles_need_the_right_bounds() {
 }
 
 #[test]
+fn a_percentile_may_not_crowd_a_depot_with_buckets() {
+    let found = |sensors: usize, table: &str| {
+        let sensors: Vec<_> = (0..sensors).map(|number| format!("s{number} d1 temperature dairy")).collect();
+        let sql =
+            format!("SELECT percentile_disc(value, 0.5) FROM {table} WHERE value BETWEEN 0 AND 1000 GROUP BY sensor");
+        let queries = [("q".into(), QueryText { within: Within::Absolute(1.0), ..exact(&sql) })].into();
+        Catalog::found(&fleet(&DEPOTS.map(String::from), &sensors), &queries).map(drop)
+    };
+    assert!(found(20, "readings").is_ok() && found(5000, "latest").is_ok());
+    assert!(found(21, "readings").unwrap_err().to_string().contains("10000 buckets at one depot"));
+}
+
+#[test]
+fn a_sliding_row_covers_up_to_a_thousand_whole_windows() {
+    let sliding = |table: &str, over: &str| QueryText {
+        over: Some(over.into()),
+        ..exact(&format!("SELECT count(*) FROM {table}"))
+    };
+    assert_refused(sliding("latest", "1m"), "takes no `over`");
+    for over in ["0s", "25s", "10010s", "soon"] {
+        assert_refused(sliding("readings", over), "a multiple of `every`");
+    }
+    Catalog::found(&fleet(&DEPOTS, &SENSORS), &[("q".into(), sliding("readings", "10000s"))].into()).unwrap();
+}
+
+#[test]
 fn a_limit_that_is_no_number_is_a_warning() {
     let sensors = ["s1 d1 temperature 8", "s2 d1 door ", "s3 d2 temperature n/a", "s4 d2 temperature n/a"];
     let catalog = Catalog::found(&fleet(&DEPOTS, &sensors), &Default::default()).unwrap();

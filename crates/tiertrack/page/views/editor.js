@@ -29,17 +29,15 @@ function toText({ sql, within, every, over, for: held, above, below }) {
 
 export function Editor({ text }) {
   const [draft, setDraft] = useState({ name: "", sql: "", within: "", every: "", for: "", ...text, ...text?.alarm });
-  const [{ problem, warnings, saved, isBusy }, setProgress] = useState({});
+  const [{ problem, isBusy }, setProgress] = useState({});
   const back = href({ view: "answers", query: text?.name });
 
   const send = async (name, options, next) => {
     setProgress({ isBusy: true });
     try {
-      const reply = await request(`queries/${encodeURIComponent(name)}`, options);
-      const { warnings } = options.body ? await reply.json() : {};
+      await request(`queries/${encodeURIComponent(name)}`, options);
       await loadQueries();
-      if (warnings?.length) setProgress({ warnings, saved: name });
-      else go(next);
+      go(next);
     } catch ({ status, message }) {
       setProgress({ problem: { field: status === 400 ? blame(message) : "form", message } });
     }
@@ -48,8 +46,7 @@ export function Editor({ text }) {
     event.preventDefault();
     const typed = Object.fromEntries([...new FormData(event.target)].map(([key, value]) => [key, value.trim()]));
     const { name } = typed;
-    const isTaken = !text && name !== saved && store.answers.has(name);
-    if (isTaken) setProgress({ problem: { field: "name", message: "That name is taken." } });
+    if (!text && store.answers.has(name)) setProgress({ problem: { field: "name", message: "That name is taken." } });
     else send(name, { method: "PUT", body: toText(typed) }, href({ view: "answers", query: name }));
   };
   const remove = () => {
@@ -81,7 +78,6 @@ export function Editor({ text }) {
           ${field("below", "Alarm below", "Optional.", limit)}
         </div>
         ${problemOf("alarm")}${problemOf("form")}
-        ${warnings?.map((warning) => html`<p class="problem" role="alert">Saved, but ${warning}.</p>`)}
         ${text && html`<p class="note">Changing anything but the alarm starts a new answer, with no past.</p>`}
         <div class="controls">
           <button class="primary" disabled=${isBusy}>Save</button>

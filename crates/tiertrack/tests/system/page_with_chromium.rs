@@ -202,8 +202,7 @@ fn a_ranking_marks_its_certain_places_and_a_sliding_row_says_that_it_slides() {
         page.fill(&format!("[name={field}]"), text);
     }
     page.click("button", "Save");
-    page.see(".editor .problem", "Saved, but label `kind` is 'door'");
-    page.click(".finder a", "peak");
+    page.see(".warning", "label `kind` is 'door'");
     page.see(".focus .figure", "20 exact current");
     page.see(".focus .badge", "sliding");
     page.see(".facts", "over 1m");
