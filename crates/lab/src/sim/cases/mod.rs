@@ -3,6 +3,7 @@
 
 mod answers;
 mod clocks;
+mod richer_queries;
 mod storage;
 mod thrift;
 

@@ -40,7 +40,7 @@ struct Sample {
     is_current: bool,
 }
 
-/// A row as it was at one time. For a query over windows, it is the window that had last ended.
+/// A row as it was at one time. For a query over windows, it is the window that had last ended, unless they slide.
 #[derive(Serialize, ToSchema)]
 pub struct TrendPoint {
     time: i64,
@@ -89,7 +89,7 @@ impl Trends {
         for answer in answers {
             let newest = answer.rows.iter().map(|row| row.window).max().flatten();
             let ended = answer.rows.iter().map(|row| row.window).filter(|&window| window < newest).max().flatten();
-            for row in answer.rows.iter().filter(|row| row.window == ended) {
+            for row in answer.rows.iter().filter(|row| row.window == ended || answer.over.is_some()) {
                 let key = (answer.id, row.group.clone());
                 if let Some(sample) =
                     Sample::of(row, time).filter(|_| rows.len() < MOST_ROWS || rows.contains_key(&key))
@@ -111,8 +111,8 @@ pub(super) async fn sample(root: Root) {
         }
         let snapshot = root.read(move |state| {
             let mut room = MOST_ROWS;
-            let short = state.catalog().queries.values().filter(|query| query.rule.every <= Some(LONGEST_WINDOW));
-            let fitting = short.filter(|query| room.checked_sub(query.groups.len()).map(|left| room = left).is_some());
+            let short = state.catalog().queries.values().filter(|query| query.tumbles_every() <= Some(LONGEST_WINDOW));
+            let fitting = short.filter(|query| room.checked_sub(query.rows()).map(|left| room = left).is_some());
             let queries = Some(fitting.map(|query| query.name.clone()).collect());
             state.read_snapshot(&Selection { queries, ..Selection::default() }, reader.time(), &reader.leader_clocks())
         });
