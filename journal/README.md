@@ -39,6 +39,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Compiling layouts quickly](compiling-layouts.md)
 - [A `WHERE` goes to depots as a step function](where-as-step-functions.md)
 - [`for` and `previous` are rebuilt from the log](held-for.md)
+- [Rankings, percentiles and sliding rows are made from ordinary cells](richer-queries.md)
 - [What a change of queries costs a depot](changing-queries.md)
 
 **Depots**

@@ -4,6 +4,7 @@
 
 use std::cmp::Ordering;
 use std::fmt;
+use std::str::FromStr;
 
 use fastrand::Rng;
 use tiertrack_query::{Millis, QueryText, Within};
@@ -22,6 +23,15 @@ pub enum Aggregate {
     Share(Condition),
     Elapsed,
     Percentile(f64),
+}
+
+impl FromStr for Aggregate {
+    type Err = &'static str;
+
+    fn from_str(name: &str) -> Result<Aggregate, Self::Err> {
+        let mut plain = [Aggregate::Count, Aggregate::Sum, Aggregate::Avg, Aggregate::Min, Aggregate::Max].into_iter();
+        plain.find(|it| it.to_string().split('(').next() == Some(name)).ok_or("use count, sum, avg, min or max")
+    }
 }
 
 impl fmt::Display for Aggregate {

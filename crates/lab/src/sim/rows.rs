@@ -168,11 +168,11 @@ impl Watch {
                 let labels = &scene.roster.depots[depot].sensors[sensor].labels;
                 if let Some(group) = self.group_of[depot][sensor]
                     && self.question.accepts(labels, fact)
-                    && let Some(generation) = self.question.generation(labels, fact)
+                    && let Some(term) = self.question.term(labels, fact)
                 {
                     let entries = self.running.entry((group, depot, reading.time / every * every)).or_default();
                     let before = entries.last().map_or(Tally::EMPTY, |last| last.2);
-                    entries.push((fact.logged.logged_at, generation, before.and(Tally::of(generation))));
+                    entries.push((fact.logged.logged_at, term, before.and(Tally::of(term))));
                 }
             }
         }
@@ -309,7 +309,7 @@ impl Watch {
             let last = *run.peek()?;
             let held_for = self.question.held_for.unwrap_or(0);
             let has_held = run.any(|first| last.logged.reading.time - first.logged.reading.time >= held_for);
-            self.question.generation(labels, last).filter(|_| has_held)
+            self.question.term(labels, last).filter(|_| has_held)
         };
         sensors.iter().filter_map(value).collect()
     }

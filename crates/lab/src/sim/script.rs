@@ -90,7 +90,16 @@ impl Script {
         match line {
             Line::Query { name, aggregate, within, every } => {
                 let (every, bound) = (every.map(|seconds| seconds * 1000), Bound::Absolute(within));
-                let question = Question { aggregate, every, held_for: None, condition: None, group_by: vec![], bound };
+                let question = Question {
+                    aggregate,
+                    every,
+                    over: None,
+                    held_for: None,
+                    ranking: None,
+                    condition: None,
+                    group_by: vec![],
+                    bound,
+                };
                 self.questions.insert(name, question);
             }
             Line::Found { depots } => {

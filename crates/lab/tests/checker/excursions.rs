@@ -30,7 +30,7 @@ fn list(run: &Run, second: Ms) -> Vec<Listed> {
         let rows = covered(&run.sent[depot], covered_to(depot, second));
         for (_, reading, previous, is_current) in rows.into_iter().filter(|row| row.1.sensor == sensor) {
             close(open.take_if(|open| open.2 != is_current), None);
-            if !holds(&reading, previous) {
+            if !holds(&reading, previous.map(|it| it.value)) {
                 close(open.take(), Some(reading.time));
                 continue;
             }

@@ -66,7 +66,7 @@ fn a_sliding_row_with_an_unknowable_window_is_held_until_that_has_slid_out() {
         after(&mut world, Action::Wipe { depot: 0 }, 0);
         let change = Change::PutQuery { name: "q1".into(), text: question.text() };
         let command = Command::Admin { who: "operator".into(), time, change };
-        world.control.propose(world.now, command, Some(Edit::Put("q1".into(), question)));
+        world.control.administer(world.now, command, Some(Edit::Put("q1".into(), question)));
         world.run_for(40_000).unwrap();
         after(&mut world, Action::Start { node: Node::Depot(0) }, 30_000);
         assert!(rows(&world)[0].held && rows(&world)[0].value.is_some(), "{:?}", rows(&world));

@@ -34,7 +34,16 @@ fn network_of(
 }
 
 fn latest(aggregate: Aggregate, condition: Option<Condition>, bound: Bound) -> Question {
-    Question { aggregate, every: None, held_for: None, condition, group_by: Vec::new(), bound }
+    Question {
+        aggregate,
+        every: None,
+        over: None,
+        held_for: None,
+        ranking: None,
+        condition,
+        group_by: Vec::new(),
+        bound,
+    }
 }
 
 /// Exact sums for each depot, which all change at every beat.

@@ -245,6 +245,22 @@ mod tests {
     }
 
     #[test]
+    fn a_sliding_row_is_judged_as_it_stands_and_is_not_too_low_until_it_is_full() {
+        let rule = Rule { fold: Fold::Count, scale: Scale::Flat, every: None };
+        let life = Lifetime { times: 0..Time::MAX, ..ALWAYS };
+        for (alarm, window, count, is_raised) in
+            [(ABOVE, -50_000, 6, true), (BELOW, -50_000, 4, false), (BELOW, 10_000, 4, true)]
+        {
+            let sign = Test { alarm, rule, certainly: true, life: &life }.sign(&[&row(
+                count,
+                count,
+                json!({"window": window}),
+            )]);
+            assert_eq!(matches!(sign, Sign::Present { patience: 0, .. }), is_raised, "{alarm:?} from {window}");
+        }
+    }
+
+    #[test]
     fn missing_data_can_show_a_breach_but_never_its_absence() {
         for missing in [json!({"stale_sources": 1}), json!({"held": true}), json!({"covered_to": null})] {
             assert_eq!(signs(ABOVE, &[row(0, 0, missing.clone())]), ["unknown"; 2], "{missing}");
