@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Cell, Key, Layout, MeasureNo, Span, Version};
 
-/// Names a config by its content.
+/// Names a config by its content. It is the sum of its parts' digests, so that each part can change by itself.
 pub type Digest = u64;
 
 /// The SHA-256 of an API token. The token itself is never stored or sent between nodes.
@@ -38,8 +38,8 @@ pub struct DepotConfig {
 
 impl DepotConfig {
     pub fn new(layout: Arc<Layout>, tokens: Vec<Token>, revoked: Arc<[u64]>) -> DepotConfig {
-        let bytes = postcard::to_stdvec(&(&layout, &tokens, &revoked)).expect("a config can be serialised");
-        DepotConfig { digest: xxhash_rust::xxh3::xxh3_64(&bytes), layout, tokens, revoked }
+        let digest = layout.digest().wrapping_add(digest_of_tokens(&tokens)).wrapping_add(digest_of_revoked(&revoked));
+        DepotConfig { digest, layout, tokens, revoked }
     }
 
     /// A working depot always has an administrator's token, and a retired one keeps none.
@@ -51,6 +51,18 @@ impl DepotConfig {
     pub fn authorize(&self, hash: &TokenHash) -> Option<&Role> {
         self.tokens.iter().find(|token| token.hash == *hash).map(|token| &token.role)
     }
+}
+
+pub(crate) fn digest_of_tokens(tokens: &[Token]) -> Digest {
+    tokens.iter().map(hash).fold(0, Digest::wrapping_add)
+}
+
+pub(crate) fn digest_of_revoked(serials: &[u64]) -> Digest {
+    hash(&serials)
+}
+
+fn hash(value: &impl Serialize) -> Digest {
+    xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(value).expect("a config can be serialised"))
 }
 
 /// For each measure of `new`, the measure of `old` that had the same value at every cursor reported under `old`.

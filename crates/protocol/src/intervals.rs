@@ -9,8 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Allowance, Key, MeasureNo, Rule, Scale, Span, Spans};
 
-use crate::Split;
-use crate::shared::Shared;
+use crate::{Renumbering, Shared, Split};
 
 /// New intervals, in key order. `None` is a key over no readings, or a window that has ended.
 pub type Changes<I> = Vec<(Key<I>, Option<Span>)>;
@@ -261,12 +260,8 @@ impl<I: Ord + Copy> Intervals<I> {
 }
 
 impl Intervals<MeasureNo> {
-    /// The same intervals under a new layout, given each new measure's ancestor.
-    pub(crate) fn renumbered(&self, ancestors: &[Option<MeasureNo>]) -> Self {
-        let inherited = (0..).zip(ancestors).filter_map(|(id, &ancestor)| Some((id, ancestor?)));
-        inherited
-            .flat_map(|(id, ancestor)| self.of(ancestor).map(move |(key, span)| (Key { id, ..key }, span)))
-            .collect()
+    pub(crate) fn renumber(&mut self, renumbering: &Renumbering) {
+        self.0 = renumbering.apply(&self.0).into();
     }
 }
 

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Allowance, Cell, DepotId, MeasureNo, SensorNo, Spans, Time};
+use tiertrack_query::{Allowance, Amendment, Cell, DepotId, MeasureNo, QueryId, SensorNo, Spans, Time};
 
 use crate::inquiry::{Question, Responses, Sample};
 use crate::time::{ClockOffset, Duration, Mono, Wall};
-use crate::{Changes, Cursor, DepotConfig, Digest, Horizon, Intervals, Silence, Silent, Tuning};
+use crate::{Changes, Cursor, DepotConfig, Digest, Horizon, Intervals, Renumbering, Silence, Silent, Token, Tuning};
 
 /// The depots that one run of one hub speaks for, or one parked depot. Never reused.
 pub type CohortId = u64;
@@ -256,6 +256,8 @@ pub struct HubReport {
     pub generation: u64,
     /// Counts from one in each generation.
     pub seq: u64,
+    /// How many of this generation's [`Revision`]s it was written under.
+    pub revisions: u64,
     /// A lower bound on the root's monotonic clock when this was made.
     pub stamp: Mono,
     /// How far to extrapolate before applying `changes`.
@@ -288,7 +290,7 @@ pub enum RootToHub {
     /// The hub is revoked or not in the fleet.
     Refused,
     Sync(Box<Sync>),
-    /// Depots to welcome, and members' new configs. `None` for a depot that is not in the fleet.
+    /// Depots to welcome, and the configs that the hub has asked for. `None` for a depot that is not in the fleet.
     Places(Vec<(String, Option<Place>)>),
     /// `urgent` if a row is held, or is about to be, until the hub narrows.
     Grants {
@@ -308,6 +310,38 @@ pub enum RootToHub {
     CheckLinks(Vec<DepotId>, Option<Home>),
     /// The root at the other end of the hub's idle link has fallen silent.
     CheckStandby,
+    Revise(Revision),
+}
+
+/// What an operator's change means for one hub. It voids nothing, and the hub takes it up when it likes, but in order.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Revision {
+    pub deleted: Vec<QueryId>,
+    /// Serial numbers of all revoked certificates.
+    pub revoked: Arc<[u64]>,
+    /// Those whose configs change.
+    pub members: Vec<MemberRevision>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MemberRevision {
+    pub depot: DepotId,
+    /// Of its new config.
+    pub digest: Digest,
+    pub layout: LayoutChange,
+    /// What the root has done to the intervals that it keeps for this depot alone.
+    pub renumbering: Option<Renumbering>,
+    /// Left out if they are as they were.
+    pub tokens: Option<Vec<Token>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum LayoutChange {
+    #[default]
+    None,
+    Amended(Amendment),
+    /// Its sensors have changed, so this is its whole config. `None` only until the root has compiled that.
+    Replaced(Option<Arc<DepotConfig>>),
 }
 
 /// The root's whole copy of a cohort, in a generation never used before. It voids every report in flight, and the hub carries
@@ -335,8 +369,6 @@ pub struct Sync {
 pub struct Membership {
     pub reported: ReportedState,
     pub config: Digest,
-    /// That config is in the next message, and need not be asked for.
-    pub config_follows: bool,
     /// It has lost its disk or left the fleet, so park it.
     pub evicted: bool,
 }

@@ -100,10 +100,8 @@ pub(crate) const PARK_AFTER_WHEN_SHORT: Duration = secs(40);
 pub(crate) const PARK_EVERY: Duration = secs(10);
 /// How soon to look again, when a report cannot yet be vouched for.
 pub(crate) const POSTPONE_REPORT: Duration = millis(100);
-/// An operator's change voids every report in flight, and costs each hub packets. So hubs hear of a lone change at once,
-/// but those that follow within this time are gathered, and go as one. No more are then taken for as long again, in which
-/// hubs fetch their configs and report.
-pub(crate) const GATHER_CHANGES: Duration = secs(1);
+/// Each packet costs its hub an acknowledgement, so the revisions from a run of changes go together, this far apart.
+pub(crate) const REVISE_EVERY: Duration = secs(1);
 /// How often a split of allowance is reconsidered.
 pub(crate) const REBALANCE_EVERY: Duration = secs(30);
 /// A depot's slices grow no more often than they are reconsidered, since each change costs a packet.

@@ -5,7 +5,7 @@ use std::hint::black_box;
 use std::path::PathBuf;
 use std::time::Instant;
 
-use tiertrack_query::{Catalog, Evaluator, Floor, Log, MemoryLog, Reading, Reviser, SensorNo, load};
+use tiertrack_query::{Catalog, Evaluator, Floor, Log, MemoryLog, Outline, Reading, Reviser, SensorNo, load};
 
 const ALMOST_AN_HOUR_S: i64 = 3_599;
 
@@ -25,11 +25,11 @@ fn main() -> Result<(), Box<dyn Error>> {
     println!("catalog: {} bytes", postcard::to_stdvec(&catalog)?.len());
 
     let mut layouts = timed("layouts", || catalog.layouts());
-    let before: Vec<_> = catalog.queries.keys().copied().collect();
+    let outlines: Vec<_> = timed("outlines", || layouts.iter().map(|layout| Outline::of(layout)).collect());
     let mut edited = catalog.clone();
     edited.put_query("and another", text, 0)?;
-    let mut reviser = Reviser::new(&edited, &before);
-    timed("revising, on one core", || (0..).zip(&layouts).for_each(|(depot, old)| drop(reviser.layout(depot, old))));
+    let mut reviser = Reviser::new(&catalog, &edited);
+    timed("revising, on one core", || (0..).zip(&outlines).for_each(|(depot, old)| drop(reviser.revise(depot, old))));
     let (mut feeds, mut measures, mut bytes, depots) = (0, 0, 0, layouts.len());
     for layout in &layouts {
         feeds += layout.measures.iter().map(|measure| measure.feeds.len()).sum::<usize>();

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::thread;
 
 use serde::{Deserialize, Serialize};
 
@@ -11,7 +10,8 @@ use crate::matcher::Matcher;
 use crate::query::Flaw;
 use crate::sql::Schema;
 use crate::{
-    Compiler, Fleet, Layout, Problems, Queries, Query, QueryId, QueryText, RuleSet, Sensor, SensorNo, Time, Version,
+    Compiler, Fleet, Layout, Problems, Queries, Query, QueryId, QueryText, RuleSet, Sensor, SensorNo, Shared, Time,
+    Version,
 };
 
 /// An index into [`Catalog::depots`]. Never reused.
@@ -27,15 +27,13 @@ pub const MAX_BUCKETS: usize = 10_000;
 /// Over thirty times Coldway's. Every query costs every depot memory and traffic.
 pub const MAX_QUERIES: usize = 10_000;
 
-/// Enough work to be worth a thread and its own memos: some tens of milliseconds.
-const DEPOTS_PER_THREAD: usize = 200;
-
-/// Round-trips through any serde format, postcard included. Every change is deterministic, and all or nothing.
+/// Round-trips through any serde format, postcard included. Every change is deterministic, and all or nothing. A copy
+/// shares the large parts.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Catalog {
     pub version: Version,
     pub hubs: Vec<HubEntry>,
-    pub depots: Vec<DepotEntry>,
+    pub depots: Shared<Vec<DepotEntry>>,
     pub queries: BTreeMap<QueryId, Query>,
     next_query: QueryId,
     pub rules: RuleSet,
@@ -86,7 +84,9 @@ impl Catalog {
                 Err(flaw) => flaws.push((name.as_str(), flaw)),
             }
         }
-        flaws.extend(catalog.find_groups().into_iter().map(|id| (names[id as usize], too_many_groups())));
+        flaws.extend(
+            catalog.find_groups(&Catalog::default()).into_iter().map(|id| (names[id as usize], too_many_groups())),
+        );
         (catalog, flaws)
     }
 
@@ -104,7 +104,7 @@ impl Catalog {
         }
         query.born = self.version + 1;
         query.since = query.rule.every.map(|every| now - now.rem_euclid(every) + every);
-        let groups = Matcher::new(self, [&query]).new_groups().pop().flatten();
+        let groups = Matcher::new(self, [&query]).new_groups(&self.depots).pop().flatten();
         query.groups.extend(groups.ok_or_else(|| too_many_groups().problems(name))?);
         self.version = query.born;
         self.queries.retain(|_, old| old.name != name);
@@ -122,22 +122,29 @@ impl Catalog {
         self.queries.iter().map(|(&id, query)| (id, query)).find(|(_, query)| query.name == name)
     }
 
-    /// Every depot's layout, by depot id, retired depots included. A large fleet is spread over the machine's cores.
+    /// The id that the next query will have.
+    pub fn next_query(&self) -> QueryId {
+        self.next_query
+    }
+
+    /// The queries of an earlier catalog that this one no longer has.
+    pub fn deleted_since(&self, before: &Catalog) -> Vec<QueryId> {
+        before.queries.keys().copied().filter(|id| !self.queries.contains_key(id)).collect()
+    }
+
+    /// Whether a depot has the sensors that it had in an earlier catalog, so that a [`crate::Reviser`] can follow it.
+    pub fn has_same_sensors(&self, before: &Catalog, depot: DepotId) -> bool {
+        let sensors = &self.depots[depot as usize].sensors;
+        before
+            .depots
+            .get(depot as usize)
+            .is_some_and(|old| std::ptr::eq(&old.sensors, sensors) || old.sensors == *sensors)
+    }
+
+    /// Every depot's layout, by depot id, retired depots included.
     pub fn layouts(&self) -> Vec<Arc<Layout>> {
-        let depots: Vec<_> = (0..self.depots.len() as DepotId).collect();
-        let compile = |depots: &[DepotId]| {
-            let mut compiler = self.compiler();
-            depots.iter().map(|&depot| Arc::new(compiler.layout(depot))).collect::<Vec<_>>()
-        };
-        if depots.len() <= DEPOTS_PER_THREAD {
-            return compile(&depots);
-        }
-        let cores = thread::available_parallelism().map_or(1, usize::from);
-        let shares = depots.chunks(depots.len().div_ceil(cores).max(DEPOTS_PER_THREAD));
-        thread::scope(|scope| {
-            let threads: Vec<_> = shares.map(|share| scope.spawn(|| compile(share))).collect();
-            threads.into_iter().flat_map(|thread| thread.join().expect("compiling does not panic")).collect()
-        })
+        let mut compiler = self.compiler();
+        (0..self.depots.len() as DepotId).map(|depot| Arc::new(compiler.layout(depot))).collect()
     }
 
     /// For making layouts one at a time.
@@ -176,12 +183,15 @@ impl Catalog {
         id
     }
 
-    /// Appends to each query the groups that it lacks, and returns the queries that would have too many.
-    pub(crate) fn find_groups(&mut self) -> Vec<QueryId> {
-        let found = Matcher::new(self, self.queries.values()).new_groups();
+    /// Appends to each query the groups that it lacks, and returns the queries that would have too many. It had all
+    /// those of the depots in `before`.
+    pub(crate) fn find_groups(&mut self, before: &Catalog) -> Vec<QueryId> {
+        let changed = (0..).zip(&self.depots).filter(|&(depot, _)| !self.has_same_sensors(before, depot));
+        let found = Matcher::new(self, self.queries.values()).new_groups(changed.map(|(_, entry)| entry));
         let mut overfull = Vec::new();
         for ((&id, query), groups) in self.queries.iter_mut().zip(found) {
             match groups {
+                Some(groups) if groups.is_empty() => {}
                 Some(groups) => query.groups.extend(groups),
                 None => overfull.push(id),
             }

@@ -64,18 +64,13 @@ impl<'a> Matcher<'a> {
                 entry.or_default();
                 index
             });
-            let mut groups = Vec::new();
-            for (group, labels) in (0..).zip(&query.groups) {
-                let (row, _) = projections[grouped_by].rows.insert_full(labels.iter().map(String::as_str).collect());
-                *slot(&mut groups, row) = Some(group);
-            }
             Memo {
                 query,
                 filtered_by,
                 predicates: Vec::new(),
                 by_cell: HashMap::default(),
                 grouped_by,
-                groups,
+                groups: Vec::new(),
                 new_groups: Vec::new(),
             }
         });
@@ -114,8 +109,10 @@ impl<'a> Matcher<'a> {
                     continue;
                 }
                 let group = *slot(groups, group_rows[number]).get_or_insert_with(|| {
-                    new_groups.push(group_rows[number]);
-                    (query.groups.len() + new_groups.len() - 1) as u32
+                    find_group(query, &self.projections[*grouped_by].rows[group_rows[number]]).unwrap_or_else(|| {
+                        new_groups.push(group_rows[number]);
+                        query.groups.len() + new_groups.len() - 1
+                    }) as u32
                 });
                 let sensor = number as SensorNo;
                 if cells == 1 {
@@ -136,11 +133,11 @@ impl<'a> Matcher<'a> {
         }
     }
 
-    /// For each query, the groups that it lacks, in order; or `None` if with them it would have too many.
-    pub fn new_groups(mut self) -> Vec<Option<Vec<Vec<String>>>> {
+    /// For each query, the groups of these depots that it lacks, in order; or `None` if with them it would have too many.
+    pub fn new_groups(mut self, depots: impl IntoIterator<Item = &'a DepotEntry>) -> Vec<Option<Vec<Vec<String>>>> {
         let mut is_crowded: Vec<Option<bool>> =
             self.memos.iter().map(|memo| (memo.query.cells_per_group() > 1).then_some(false)).collect();
-        for depot in &self.catalog.depots {
+        for depot in depots {
             let mut queries = is_crowded.iter_mut();
             self.scan(depot, |matches| {
                 if let Some(Some(is_crowded)) = queries.next() {
@@ -159,6 +156,12 @@ impl<'a> Matcher<'a> {
         let memos = self.memos.iter().zip(is_crowded);
         memos.map(|(memo, is_crowded)| (fits(memo) && is_crowded != Some(true)).then(|| of_query(memo))).collect()
     }
+}
+
+/// Each change of fleet appends its groups in order, so all but a few are found by halving.
+fn find_group(query: &Query, labels: &[&str]) -> Option<usize> {
+    let compare = |group: &Vec<String>| group.iter().map(String::as_str).cmp(labels.iter().copied());
+    query.groups.binary_search_by(compare).ok().or_else(|| query.groups.iter().rposition(|it| compare(it).is_eq()))
 }
 
 fn slot(memo: &mut Vec<Option<u32>>, row: usize) -> &mut Option<u32> {

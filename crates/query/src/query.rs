@@ -81,7 +81,7 @@ pub struct Query {
     /// The `GROUP BY` columns.
     pub columns: Vec<String>,
     /// Every group that a sensor can, or once could, contribute to. Without `GROUP BY`, always the one empty group.
-    pub groups: Vec<Vec<String>>,
+    pub groups: crate::Shared<Vec<Vec<String>>>,
     /// Its `for`.
     pub held_for: Option<Millis>,
     /// The length of time that a sliding row covers.
@@ -152,7 +152,7 @@ impl Query {
             rule: Rule { fold, scale, every },
             allowance,
             columns: parsed.group_by.iter().map(|&label| schema.name(label).into()).collect(),
-            groups: if parsed.group_by.is_empty() { vec![Vec::new()] } else { Vec::new() },
+            groups: if parsed.group_by.is_empty() { vec![Vec::new()] } else { Vec::new() }.into(),
             held_for: held_for.transpose().map_err(blame("for"))?,
             over,
             ranking: parsed.ranking,

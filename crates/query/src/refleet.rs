@@ -46,7 +46,7 @@ impl Catalog {
         let mut changed = self.clone();
         changed.version += 1;
         let diff = changed.merge(fleet, now)?;
-        let overfull = changed.find_groups();
+        let overfull = changed.find_groups(self);
         Problems::check(overfull.iter().map(|id| too_many_groups().describe(&self.queries[id].name)))?;
         Ok((changed, diff))
     }

@@ -19,6 +19,7 @@ use tokio::task::block_in_place;
 
 use super::clock::now;
 use super::plan::{Dice, Plan, Scenario, Variant};
+use super::schedule::WARM_UP;
 use super::watcher::Watcher;
 use crate::check::Ms;
 use crate::check::api::Frame;
@@ -75,6 +76,8 @@ impl Editor {
         let (plan, admin) = (self.plan, Admin { watcher, made });
         if let Some(fleet) = self.fleet {
             in_turn(&admin, &plan, originals, fleet).await;
+        } else if plan.scenario == Scenario::Nation {
+            two_and_back(&admin, &plan).await;
         } else if plan.scenario == Scenario::Chaos || plan.variant == Some(Variant::Barrage) {
             at_random(&admin, &plan, originals).await;
         }
@@ -85,6 +88,23 @@ impl Editor {
 pub fn without_spares(mut frame: Frame) -> Frame {
     frame.sources.iter_mut().for_each(|source| source.silent.retain(|sensor, _| !sensor.starts_with(SPARE)));
     frame
+}
+
+/// Adds two queries that every depot has a part in, and deletes the first.
+async fn two_and_back(admin: &Admin, plan: &Plan) {
+    let mut rng = plan.dice(Dice::Queries, 0);
+    let edits = [
+        (Change::AddQuery, "added_0", Some("SELECT region, max(value) FROM latest WHERE value < 7.5 GROUP BY region")),
+        (Change::AddQuery, "added_1", Some("SELECT kind, count(*) FROM latest WHERE value > 7.5 GROUP BY kind")),
+        (Change::DeleteQuery, "added_0", None),
+    ];
+    for (serial, (change, name, sql)) in edits.into_iter().enumerate() {
+        admin.watcher.clock.reach(WARM_UP + 12_000 * serial as Ms + rng.random_range(0..2000)).await;
+        let within = Within::Absolute(2.0);
+        let definition =
+            sql.map(|sql| Definition { name: name.into(), sql: sql.into(), within, every: None, over: None });
+        admin.edit_query(change, name.into(), definition, serial).await;
+    }
 }
 
 async fn at_random(admin: &Admin, plan: &Plan, mut originals: Vec<String>) {

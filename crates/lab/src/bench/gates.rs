@@ -2,6 +2,7 @@
 
 use tiertrack::workload::generate::Workload;
 
+use super::client::Role;
 use super::feeder::PATIENCE;
 use super::plan::{Scenario, Variant};
 use super::report::{READING_BYTES, Report};
@@ -92,6 +93,13 @@ pub fn missed(report: &Report) -> Vec<String> {
         (Scenario::Failover, None) => at_most("recovery_ms", recovery, by_size(2000.0, 8000.0)),
         (Scenario::Failover, _) => at_most("recovery_ms", recovery, by_size(3000.0, 8000.0)),
         (Scenario::Cascade, _) => at_most("recovery_ms", recovery, 5000.0),
+        (Scenario::Nation, _) => {
+            at_most("edit_answered_worst_ms", ms(report.edit_answered_worst_ms), 1000.0);
+            at_most("query_covers_worst_ms", ms(report.query_covers_worst_ms), 10_000.0);
+            for (role, most) in [(Role::Hub, 6000.0), (Role::Root, 4000.0), (Role::Depot, 15_000.0)] {
+                at_most(&format!("recovery_ms of {role:?}"), ms(report.recovery_by_role_ms.get(&role).copied()), most);
+            }
+        }
         (Scenario::Edits, _) => {
             at_most("lag_p99_ms", lag, LAG_P99);
             at_most("edit_answered_worst_ms", ms(report.edit_answered_worst_ms), 250.0);

@@ -31,6 +31,8 @@ pub enum Scenario {
     Cascade,
     /// A query, a token or the fleet changes every 5 s.
     Edits,
+    /// What touches a whole country, in turn: new queries, a sixth of the hubs, the leader twice, and every uplink.
+    Nation,
 }
 
 // A record holds a variant by its place here, so new ones go last.
@@ -118,6 +120,7 @@ impl Plan {
     pub fn restore_at(&self) -> Ms {
         let default = match self.scenario {
             Scenario::Chaos => 1800,
+            Scenario::Nation => 320,
             Scenario::Storm if self.variant != Some(Variant::History) => self.storm_seconds + 100,
             _ => 300,
         };
@@ -130,7 +133,11 @@ impl Plan {
     }
 
     pub fn roots(&self) -> usize {
-        if matches!(self.scenario, Scenario::Failover | Scenario::Chaos | Scenario::Cascade) { 3 } else { 1 }
+        if matches!(self.scenario, Scenario::Failover | Scenario::Chaos | Scenario::Cascade | Scenario::Nation) {
+            3
+        } else {
+            1
+        }
     }
 
     pub fn dice(&self, purpose: Dice, index: usize) -> ChaCha8Rng {

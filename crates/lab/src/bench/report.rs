@@ -73,6 +73,7 @@ pub struct Report {
     recovery_p90_ms: Option<Ms>,
     pub recovery_p99_ms: Option<Ms>,
     pub recovery_ms: Option<Ms>,
+    pub recovery_by_role_ms: BTreeMap<Role, Ms>,
     drop_recovery_ms: Option<Ms>,
     pub catch_up_bytes: Option<u64>,
     pub depots_moved: usize,
@@ -97,6 +98,7 @@ pub struct Report {
     rss_mb: BTreeMap<Role, f64>,
     cores: BTreeMap<Role, f64>,
     rss_mb_over_time: BTreeMap<Role, Vec<f64>>,
+    lag_elsewhere_over_time_ms: BTreeMap<Ms, [Option<Ms>; 2]>,
     recoveries: Vec<Recovery>,
     edits: Vec<TimedEdit>,
 }
@@ -179,6 +181,13 @@ pub fn conclude(fleet_dir: &Path, evidence: Evidence, gated: bool, allow_lost: b
     slowest.sort_unstable();
     let percentile = |percent: usize| slowest.get((slowest.len() * percent).div_ceil(100).checked_sub(1)?).copied();
     let edits: Vec<_> = edits.iter().map(|edit| timed(edit, &watched, &faults)).collect();
+    let mut recovery_by_role_ms = BTreeMap::new();
+    for Recovery { node, ms, .. } in &recoveries {
+        let role = node.as_ref().map_or(Role::Depot, |node| if roots.contains(node) { Role::Root } else { Role::Hub });
+        recovery_by_role_ms.entry(role).and_modify(|worst| *worst = Ms::max(*worst, *ms)).or_insert(*ms);
+    }
+    let stretches = timing.lag_elsewhere_over_time.iter();
+    let stretches = stretches.map(|(at, lags)| (at / 1000, [0.99, 1.0].map(|fraction| lags.quantile(fraction))));
     let mut fault_counts = BTreeMap::new();
     faults.outages.iter().for_each(|(_, outage)| *fault_counts.entry(outage.fault).or_default() += 1);
     let mut report = Report {
@@ -221,6 +230,7 @@ pub fn conclude(fleet_dir: &Path, evidence: Evidence, gated: bool, allow_lost: b
         recovery_p90_ms: percentile(90),
         recovery_p99_ms: percentile(99),
         recovery_ms: percentile(100),
+        recovery_by_role_ms,
         drop_recovery_ms: drops.iter().map(|it| it.ms).max(),
         catch_up_bytes: recoveries.iter().map(|it| it.catch_up_bytes).max(),
         depots_moved: depots_moved(&watched, &faults),
@@ -245,6 +255,7 @@ pub fn conclude(fleet_dir: &Path, evidence: Evidence, gated: bool, allow_lost: b
         rss_mb: usage.peak_mb.iter().map(|(role, mb)| (*role, round(*mb))).collect(),
         cores: usage.cores().into_iter().map(|(role, cores)| (role, round(cores))).collect(),
         rss_mb_over_time: rss_over_time(&usage),
+        lag_elsewhere_over_time_ms: stretches.collect(),
         recoveries,
         edits,
     };

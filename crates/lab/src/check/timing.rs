@@ -60,6 +60,9 @@ pub struct Timing {
     pub lag: Lags,
     /// The same, over the depots that had no backlog, and that no fault but an everyday drop affected.
     pub lag_elsewhere: Lags,
+    /// For each 10 s of the run, or each fiftieth if that is longer, by its start. Only a depot whose hub has failed in the
+    /// last 30 s is left out, so this shows one fault after another.
+    pub lag_elsewhere_over_time: BTreeMap<Ms, Lags>,
     /// The oldest that the slowest row ever was, for a depot that had lost its disk with its hub, while it may wait.
     pub coverage_age_lost_with_hub: Ms,
     /// The same at any other time when a depot was owed progress, throttled or not.
@@ -84,21 +87,30 @@ impl Timing {
         let never = watched.answers.last().map_or(watched.end, |answer| answer.received.max(watched.end));
         let mut timing = Timing::default();
 
-        let mut affected = had_backlog;
-        for incident in faults.outages.iter().filter_map(|(node, it)| incident(depot, *node, it, watched, faults)) {
+        let (mut affected, mut hub_failures) = (had_backlog, Vec::new());
+        for (node, outage) in &faults.outages {
+            let Some(incident) = incident(depot, *node, outage, watched, faults) else { continue };
             let in_cascade = recovery_from == RecoveryFrom::LastFailure && incident.node.is_some();
             let incident = if in_cascade { last_of_cascade(incident, faults) } else { incident };
             let current = |it: &&Reach| it.fresh && it.to > incident.moment && it.at - it.to <= CURRENT_WITHIN;
             let recovered = reaches.iter().find(current).map_or(never, |reach| reach.at);
             affected |= incident.fault != Fault::Drop;
+            if matches!(node, Node::Hub(_)) {
+                hub_failures.push(incident.moment - CURRENT_WITHIN..incident.moment + GRACE);
+            }
             if counts(incident.moment, recovered) {
                 timing.recoveries.insert(incident.clone(), vec![(depot, recovered - incident.moment)]);
             }
         }
+        let stretch = ((watched.end - watched.start) / 50_000 * 1000).max(10_000);
         for (logged_at, readings) in &history.batches {
             let covered = reaches.get(reaches.partition_point(|reach| reach.to < *logged_at)).map_or(never, |it| it.at);
             if counts(logged_at - GRACE, covered) {
                 timing.lag.add(covered - logged_at, readings.len() as u64);
+                if clear_of(&hub_failures, *logged_at, *logged_at) {
+                    let lags = timing.lag_elsewhere_over_time.entry((logged_at - watched.start) / stretch * stretch);
+                    lags.or_default().add((covered - logged_at + 9) / 10 * 10, readings.len() as u64);
+                }
                 if !affected {
                     timing.lag_elsewhere.add(covered - logged_at, readings.len() as u64);
                 }
@@ -106,7 +118,9 @@ impl Timing {
         }
         // Coverage is oldest just before it advances, or just before a fault ends what the depot is owed.
         let advances = reaches.iter().zip(reaches.iter().skip(1).map(|next| next.at).chain([never]));
-        let faults_begin = faults.outages.iter().map(|(_, outage)| outage.from - 1).filter(|&at| at < never);
+        let mut faults_begin: Vec<_> = faults.outages.iter().map(|(_, outage)| outage.from - 1).collect();
+        faults_begin.dedup();
+        let faults_begin = faults_begin.into_iter().filter(|&at| at < never);
         let reach_at = |at: Ms| Some((reaches[..reaches.partition_point(|reach| reach.at <= at)].last()?, at));
         let may_wait = lost_with_hub(depot, history, watched, faults);
         for (reach, at) in advances.chain(faults_begin.filter_map(reach_at)).filter(|&(_, at)| counts(at - GRACE, at)) {
@@ -128,6 +142,9 @@ impl Timing {
     pub(super) fn merge(&mut self, other: Timing) {
         self.lag.merge(other.lag);
         self.lag_elsewhere.merge(other.lag_elsewhere);
+        for (at, lags) in other.lag_elsewhere_over_time {
+            self.lag_elsewhere_over_time.entry(at).or_default().merge(lags);
+        }
         self.coverage_age_lost_with_hub = self.coverage_age_lost_with_hub.max(other.coverage_age_lost_with_hub);
         self.coverage_age_otherwise = self.coverage_age_otherwise.max(other.coverage_age_otherwise);
         for (incident, depots) in other.recoveries {
@@ -147,15 +164,17 @@ fn last_of_cascade(mut incident: Incident, faults: &Faults) -> Incident {
 /// What `depot` has to recover from because of this outage, if anything.
 fn incident(depot: usize, node: Node, outage: &Outage, watched: &Watched, faults: &Faults) -> Option<Incident> {
     let Outage { fault, from, to, .. } = *outage;
-    let failed = Some(outage.node.clone());
+    let failed = || Some(outage.node.clone());
     match node {
         _ if !fault.takes_out() => None,
         Node::Depot(other) => (other == depot).then_some(Incident { moment: to, fault, node: None }),
-        Node::Hub(hub) => {
-            (watched.depots[depot].hub_at(from) == Some(hub)).then_some(Incident { moment: from, fault, node: failed })
-        }
+        Node::Hub(hub) => (watched.depots[depot].hub_at(from) == Some(hub)).then_some(Incident {
+            moment: from,
+            fault,
+            node: failed(),
+        }),
         Node::Root => {
-            Some(Incident { moment: if faults.roots_work(from, from) { from } else { to }, fault, node: failed })
+            Some(Incident { moment: if faults.roots_work(from, from) { from } else { to }, fault, node: failed() })
         }
     }
 }

@@ -6,6 +6,7 @@
 
 mod pair;
 mod roots;
+mod starve;
 mod tally;
 
 use std::collections::HashMap;
@@ -18,7 +19,7 @@ use futures_util::FutureExt;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use reqwest::Method;
-use serde_json::json;
+use serde_json::{Value, json};
 use tiertrack::clock::now;
 use tiertrack::workload::generate::Shape;
 use tiertrack::workload::sensors::{Profile, Traces};
@@ -63,6 +64,9 @@ pub struct Args {
     /// Afterwards, add a query and time how long it takes until every depot is covered again.
     #[arg(long)]
     add_query: bool,
+    /// Before anything else, give each root half the processor time that it used while warming up, for this many seconds.
+    #[arg(long, value_name = "SECONDS")]
+    starve: Option<u16>,
     /// A query for the screen to show. Repeat it for several, or leave it out for all.
     #[arg(long)]
     screen: Vec<String>,
@@ -107,7 +111,15 @@ async fn measure(args: &Args, dir: &Path) -> Result<bool> {
     let start_cpu: Vec<f64> = roots.usage()?.iter().map(|root| root.seconds).collect();
     let start_ms = now().wall.to_time() - founded;
     eprintln!("every depot covered in {start_ms} ms");
-    sleep(Duration::from_secs(args.warm_up.into())).await;
+    let half = Duration::from_secs(args.warm_up.into()) / 2;
+    sleep(half).await;
+    let calm = roots.usage()?;
+    sleep(half).await;
+    let needs = roots.usage()?.into_iter().zip(calm).map(|(new, old)| (new.seconds - old.seconds) / half.as_secs_f64());
+    let starved = match args.starve {
+        Some(seconds) => Some(starve_roots(&roots, needs.collect(), seconds, fleet.depots.len(), &tally).await?),
+        None => None,
+    };
 
     let own = || usage::read(std::process::id() as i32).context("cannot read /proc");
     let (start, before, own_before) = (now().wall.to_time(), roots.usage()?, own()?);
@@ -135,12 +147,12 @@ async fn measure(args: &Args, dir: &Path) -> Result<bool> {
     let results = json!({
         "hubs": args.shape.hubs, "queries": args.shape.queries, "roots": args.roots, "screen": args.screen,
         "found_ms": founded - began, "start_ms": start_ms, "root_start_cpu_s": most(&mut start_cpu.into_iter()),
-        "add_query_ms": add_query_ms,
+        "add_query_ms": add_query_ms, "starved": starved,
         "root_cores": most(&mut after.iter().zip(&before).map(|(new, old)| (new.seconds - old.seconds) / seconds)),
         "root_mb": most(&mut after.iter().map(|root| root.rss_mb.round())),
         "root_peak_mb": most(&mut after.iter().map(|root| root.peak_mb.round())),
         "ingress_bytes_per_s": status["ingress_bytes_per_s"].as_f64().map(f64::round), "share": status["share"],
-        "lag_p50_ms": lag(50), "lag_p99_ms": lag(99), "lag_worst_ms": lag(100), "recovery_ms": tally.recoveries(),
+        "lag_p50_ms": lag(50), "lag_p99_ms": lag(99), "lag_worst_ms": lag(100), "recovery_ms": tally.recoveries()[usize::from(args.starve.is_some())..],
         "most_hubs_throttled": tally.most_throttled, "most_rows_held": tally.most_rows_behind,
         "counts_checked": tally.counts_checked, "wrong_counts": tally.wrong_counts, "depots_behind": behind,
         "lab_cores": most(&mut [(own_after.seconds - own_before.seconds) / seconds].into_iter()),
@@ -148,6 +160,27 @@ async fn measure(args: &Args, dir: &Path) -> Result<bool> {
     });
     println!("{results}");
     Ok(tally.wrong_counts == 0 && behind == 0)
+}
+
+async fn starve_roots(
+    roots: &Roots,
+    needs: Vec<f64>,
+    seconds: u16,
+    depots: usize,
+    tally: &Mutex<Tally>,
+) -> Result<Value> {
+    let rations: Vec<_> = roots.pids().zip(&needs).map(|(pid, cores)| (pid, cores / 2.0)).collect();
+    let moves = lock(tally).moves;
+    let turned_stale = lock(tally).turned_stale;
+    let length = Duration::from_secs(seconds.into());
+    let stopped = tokio::task::spawn_blocking(move || starve::starve(&rations, length)).await??;
+    lock(tally).await_recovery(now().wall.to_time(), (0..depots).collect());
+    sleep(Duration::from_millis(SETTLED_PATH as u64)).await;
+    let tally = lock(tally);
+    Ok(json!({
+        "calm_cores": needs, "stopped_fraction": stopped, "recovery_ms": tally.recoveries()[0],
+        "moves": tally.moves - moves, "turned_stale": tally.turned_stale - turned_stale,
+    }))
 }
 
 async fn narrate(tally: Arc<Mutex<Tally>>) {
@@ -222,7 +255,7 @@ impl Country {
             reach(at).await;
             if let Order::Crash(hub) = order {
                 let homeless = (0..self.depots.len()).filter(|&depot| self.depots[depot].0 == 2 * pair + hub);
-                lock(tally).hub_lost(now().wall.to_time(), homeless.collect());
+                lock(tally).await_recovery(now().wall.to_time(), homeless.collect());
             }
             // A pair that has panicked shows as depots that fall behind.
             let _ = self.pairs[pair].send(order);

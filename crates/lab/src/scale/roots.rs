@@ -76,6 +76,10 @@ impl Roots {
         self.children.iter().map(read).collect()
     }
 
+    pub fn pids(&self) -> impl Iterator<Item = i32> {
+        self.children.iter().map(|child| child.id() as i32)
+    }
+
     /// A request to the first root.
     pub fn call(&self, method: reqwest::Method, path: &str) -> RequestBuilder {
         self.client.request(method, format!("{}{path}", self.nodes[0].http)).bearer_auth(&self.token)

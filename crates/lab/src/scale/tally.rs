@@ -56,6 +56,7 @@ struct Watched {
     diary: Arc<Diary>,
     covered_to: Time,
     stale: bool,
+    hub: String,
     /// How many of the diary's batches every row has been seen to cover.
     seen: usize,
     /// When it had no path to the root, or had not had one for long. Readings logged then have no lag.
@@ -82,6 +83,9 @@ pub struct Tally {
     pub lags: Vec<Millis>,
     pub counts_checked: u64,
     pub wrong_counts: u64,
+    /// How often a depot has been seen to change its hub, and to turn stale.
+    pub moves: u64,
+    pub turned_stale: u64,
     pub most_throttled: usize,
     pub most_rows_behind: usize,
 }
@@ -91,7 +95,14 @@ impl Tally {
     pub fn add_depot(&mut self, name: &str) -> Arc<Diary> {
         let diary = Arc::<Diary>::default();
         self.numbers.insert(name.into(), self.depots.len());
-        self.depots.push(Watched { diary: diary.clone(), covered_to: -1, stale: true, seen: 0, excused: Vec::new() });
+        self.depots.push(Watched {
+            diary: diary.clone(),
+            covered_to: -1,
+            stale: true,
+            hub: String::new(),
+            seen: 0,
+            excused: Vec::new(),
+        });
         diary
     }
 
@@ -99,7 +110,8 @@ impl Tally {
         self.depots[depot].excused.push(during);
     }
 
-    pub fn hub_lost(&mut self, at: Time, depots: Vec<usize>) {
+    /// Starts timing the recovery of these depots.
+    pub fn await_recovery(&mut self, at: Time, depots: Vec<usize>) {
         self.losses.push(Loss { at, waiting: depots, recovery: None });
     }
 
@@ -125,7 +137,9 @@ impl Tally {
             let depot = &mut self.depots[self.numbers[&source.depot]];
             let covered_to = source.covered_to.unwrap_or(-1);
             let is_right = covered_to >= depot.covered_to && source.readings == depot.diary.readings_by(covered_to);
-            (depot.covered_to, depot.stale) = (covered_to, source.stale);
+            self.moves += u64::from(source.hub != depot.hub);
+            self.turned_stale += u64::from(source.stale && !depot.stale);
+            (depot.covered_to, depot.stale, depot.hub) = (covered_to, source.stale, source.hub);
             self.counts_checked += 1;
             self.wrong_counts += u64::from(!is_right);
         }
@@ -187,7 +201,7 @@ mod tests {
         let mut tally = Tally { measured: 0..Time::MAX, ..Tally::default() };
         let diary = tally.add_depot("d");
         [1000, 2000].into_iter().for_each(|time| diary.note(time, 5));
-        tally.hub_lost(1500, vec![0]);
+        tally.await_recovery(1500, vec![0]);
         tally.observe(frame(2100, 10, Some(1100)), 2200);
         assert_eq!((tally.lags.clone(), tally.recoveries(), tally.short_of(2500)), (vec![1200], vec![None], 1));
         tally.observe(frame(2100, 10, None), 2600);

@@ -148,18 +148,12 @@ impl ControlRoom {
     pub fn takes_changes(&mut self, at: Instant) -> bool {
         let is_busy = self.proposed.iter().any(|proposal| matches!(proposal.command, Command::Admin { .. }));
         let Some(root) = self.leader.map(|leader| &mut self.roots[leader]) else { return false };
-        let now = root.now(at);
-        !is_busy
-            && root.steady.can_answer(root.clock.now(at))
-            && self.sequencer.as_ref().is_some_and(|sequencer| sequencer.takes_changes(now))
+        !is_busy && root.steady.can_answer(root.clock.now(at)) && self.sequencer.is_some()
     }
 
     /// Call only if it [`ControlRoom::takes_changes`].
-    pub fn administer(&mut self, at: Instant, change: Command, mut edit: Option<Edit>) {
-        let (leader, sequencer) = self.leader.zip(self.sequencer.as_mut()).expect("there is a leader");
-        for command in sequencer.administer(self.roots[leader].now(at), change) {
-            self.propose(at, command, edit.take());
-        }
+    pub fn administer(&mut self, at: Instant, change: Command, edit: Option<Edit>) {
+        self.propose(at, change, edit);
     }
 
     pub fn next_commit(&self) -> Instant {

@@ -67,6 +67,8 @@ pub struct World {
     /// The last snapshot that was checked, and what it was held to.
     pub shown: (Answers, Demands),
     pub throttled_snapshots: u64,
+    /// How many reports have been the first of their terms.
+    pub terms_begun: u64,
     election_at: Instant,
     /// When all windows are next checked, and not only those shown by default.
     audit_at: Instant,
@@ -101,6 +103,7 @@ impl World {
             feeding: true,
             shown: Default::default(),
             throttled_snapshots: 0,
+            terms_begun: 0,
             election_at: 0,
             audit_at: 0,
             ingress: Ingress::default(),
@@ -368,6 +371,7 @@ impl World {
         if proposal.command.message().is_some_and(is_move) && self.sprung.is_none() {
             self.sprung = self.ambushes.pop().map(|(within, action)| (self.now + self.rng.i64(0..=within), action));
         }
+        self.terms_begun += u64::from(matches!(proposal.command.message(), Some(HubToRoot::Report(it)) if it.seq == 1));
         let applied = self.control.apply(proposal.command);
         ensure!(!matches!(applied.outcome, Outcome::Refused(_)), "a good change was refused: {:?}", applied.outcome);
         if let Some(edit) = proposal.edit {

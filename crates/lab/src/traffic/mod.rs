@@ -39,7 +39,7 @@ pub struct Args {
     /// Also runs the queries in this file, which is written as `queries.toml` is.
     #[arg(long, value_name = "FILE")]
     also: Option<std::path::PathBuf>,
-    /// Befalls the first hub, half way through.
+    /// Happens half way through.
     #[arg(long)]
     fault: Option<Fault>,
     /// Also lists payload by message and by field. It is several times slower.

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use tiertrack::workload::sensors::DepotTrace;
 use tiertrack_protocol::depot::{Depot, Incoming};
 use tiertrack_protocol::hub::Hub;
-use tiertrack_protocol::root::{Solo, State};
+use tiertrack_protocol::root::{Change, Command, Solo, State};
 use tiertrack_protocol::{Conn, Effect, Effects, Event, Now, Peer, Traffic};
 use tiertrack_query::{Log, MemoryLog, Millis, Time};
 
@@ -90,14 +90,26 @@ impl Node {
         }
     }
 
+    /// For the root.
+    pub fn administer(&mut self, at: Millis, change: Change) {
+        let Machine::Root(root, state, tape) = &mut self.machine else { return };
+        let command = Command::Admin { who: "lab".to_owned(), time: START + at, change };
+        let effects = root.administer(now(at), state, command, |it| tape.iter_mut().for_each(|tape| tape.note(at, it)));
+        self.carry_out(at, effects);
+    }
+
     fn step(&mut self, at: Millis, event: Event) {
-        let Effects { actions, wake_at } = match &mut self.machine {
+        let effects = match &mut self.machine {
             Machine::Depot(depot, ..) => depot.step(now(at), event),
             Machine::Hub(hub) => hub.step(now(at), event),
             Machine::Root(root, state, tape) => {
                 root.step(now(at), state, event, |command| tape.iter_mut().for_each(|tape| tape.note(at, command)))
             }
         };
+        self.carry_out(at, effects);
+    }
+
+    fn carry_out(&mut self, at: Millis, Effects { actions, wake_at }: Effects) {
         if let Some(taps) = &mut self.taps {
             actions.iter().for_each(|effect| taps.overhear(&self.machine, effect));
         }

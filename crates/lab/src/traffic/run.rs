@@ -6,8 +6,9 @@ use anyhow::anyhow;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
+use serde_json::json;
 use tiertrack::workload::sensors::Traces;
-use tiertrack_protocol::root::{Command, Solo, State};
+use tiertrack_protocol::root::{Change, Command, Solo, State};
 use tiertrack_protocol::{Route, Tuning, depot, hub};
 use tiertrack_query::{Catalog, Fleet, MemoryLog, Millis, Queries, Within};
 
@@ -19,16 +20,23 @@ use super::tape::Tape;
 
 const RAW_BYTES: f64 = 16.0;
 const STORM: Millis = 1_200_000;
+const COUNTRY: Millis = 60_000;
 /// A depot's coverage counts once it has had a path for this long, and is current within this.
 const GRACE: Millis = 30_000;
 const CURRENT: Millis = 3000;
 
 #[derive(clap::ValueEnum, Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
-    /// It dies for good.
+    /// The first hub dies for good.
     Kill,
     /// Its depots are cut off for twenty minutes, by which the run is longer.
     Storm,
+    /// Every depot is cut off for a minute, by which the run is longer.
+    Country,
+    /// Every sixth hub is cut off for good.
+    Sixth,
+    /// A query is added.
+    Query,
 }
 
 #[derive(Default)]
@@ -44,7 +52,7 @@ pub struct Outcome {
     /// The most rows held at once, and the oldest coverage of a depot that had a path.
     pub held: usize,
     pub oldest: Millis,
-    /// How long the first hub's depots took to be current again, and the most uplink that one used meanwhile.
+    /// How long the depots that the fault touched took to be current again, and the most uplink that one used meanwhile.
     pub recovery: Option<(Millis, i64)>,
     pub parts: Parts,
 }
@@ -70,9 +78,18 @@ pub fn run(args: &Args, tuning: Tuning) -> anyhow::Result<Outcome> {
     let (fleet, mut rng) = (args.shape.fleet(), ChaCha8Rng::seed_from_u64(args.shape.seed));
     let mut world = World::new(args, &fleet, tuning, &mut rng)?;
     let depots = fleet.depots.len();
-    let victims = fleet.depots.iter().take_while(|depot| depot.hub == fleet.hubs[0].name).count();
+    let lost_hubs = (0..fleet.hubs.len()).step_by(if args.fault == Some(Fault::Sixth) { 6 } else { usize::MAX });
+    let is_victim = |depot: &usize| {
+        matches!(args.fault, Some(Fault::Country | Fault::Query))
+            || lost_hubs.clone().any(|hub| fleet.hubs[hub].name == fleet.depots[*depot].hub)
+    };
+    let victims: Vec<usize> = (0..depots).filter(is_victim).collect();
     let (warm, fault_at) = (args.warm_up * 1000, (args.warm_up + args.seconds / 2) * 1000);
-    let outage = if args.fault == Some(Fault::Storm) { STORM } else { 0 };
+    let outage = match args.fault {
+        Some(Fault::Storm) => STORM,
+        Some(Fault::Country) => COUNTRY,
+        _ => 0,
+    };
     let healed_at = fault_at + outage;
 
     // As in `bench`, about one depot in a hundred is offline, each for one to five minutes.
@@ -86,16 +103,24 @@ pub fn run(args: &Args, tuning: Tuning) -> anyhow::Result<Outcome> {
         }
         match args.fault.filter(|_| at == fault_at) {
             Some(Fault::Kill) => world.network.kill(&mut world.nodes, at, depots),
-            Some(Fault::Storm) => world.network.cut_until[..victims].fill(healed_at),
+            Some(Fault::Storm | Fault::Country) => {
+                victims.iter().for_each(|&it| world.network.cut_until[it] = healed_at)
+            }
+            Some(Fault::Sixth) => lost_hubs.clone().for_each(|hub| world.network.cut_until[depots + hub] = Millis::MAX),
+            Some(Fault::Query) => world.nodes[world.hubs.end].administer(at, new_query()),
             None => {}
         }
         if args.fault.is_some() && at == healed_at {
-            at_healing = world.network.bytes[..victims].to_vec();
+            at_healing = world.network.bytes.clone();
         }
         if !at_healing.is_empty() && outcome.recovery.is_none() {
-            let reachable = (0..victims).filter(|&depot| world.network.cut_until[depot] <= healed_at);
+            let reachable = victims.iter().copied().filter(|&depot| world.network.cut_until[depot] <= healed_at);
             let used = |depot: usize| world.network.bytes[depot].both_ways - at_healing[depot].both_ways;
-            if reachable.clone().all(|depot| world.covered_to(depot) > healed_at.max(at - CURRENT)) {
+            let is_current = |depot: usize| {
+                let has_query = world.state().cursor(depot as u32).version == world.state().catalog().version;
+                has_query && world.covered_to(depot) > healed_at.max(at - CURRENT)
+            };
+            if reachable.clone().all(is_current) {
                 outcome.recovery = Some((at - healed_at, reachable.map(used).max().unwrap_or(0)));
             }
         }
@@ -127,6 +152,11 @@ pub fn run(args: &Args, tuning: Tuning) -> anyhow::Result<Outcome> {
         parts::add(&mut outcome.parts, name, cost);
     }
     Ok(outcome)
+}
+
+fn new_query() -> Change {
+    let text = json!({"sql": "SELECT region, count(*) FROM latest WHERE value > 7.5 GROUP BY region", "within": 2});
+    Change::PutQuery { name: "added".to_owned(), text: serde_json::from_value(text).expect("it is a query") }
 }
 
 impl World {

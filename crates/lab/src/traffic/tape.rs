@@ -16,6 +16,8 @@ use tiertrack_protocol::message::HubToRoot;
 use tiertrack_protocol::root::{Command, State};
 use tiertrack_query::Millis;
 
+use crate::bench::usage;
+
 /// Commands, each with its time since the start, in postcard. Only the release that wrote it can read it.
 pub struct Tape(BufWriter<File>);
 
@@ -39,14 +41,15 @@ pub struct Args {
     warm_up: i64,
 }
 
-/// Prints the results as one JSON object. Times are the thread's own processor time, so other work matters little.
+/// Prints the results as one JSON object. Times are processor time, so other work matters little. A change uses every core,
+/// and is counted as if it had one.
 pub fn replay(args: Args) -> anyhow::Result<()> {
     let tape = std::fs::read(&args.tape).with_context(|| format!("reading {}", args.tape.display()))?;
     let (mut rest, mut state, warm) = (&tape[..], State::default(), args.warm_up * 1000);
     let (mut start_ms, mut costs) = (0.0, BTreeMap::<&str, (u32, f64, f64)>::new());
     let (mut done_at, mut waits, mut end) = (0.0_f64, Vec::new(), warm);
     loop {
-        let began = thread_ms();
+        let began = processor_ms();
         let (at, command): (Millis, Command);
         ((at, command), rest) = match postcard::take_from_bytes(rest) {
             // The tape of a run that is still going ends anywhere.
@@ -55,7 +58,7 @@ pub fn replay(args: Args) -> anyhow::Result<()> {
         };
         let kind = kind(&command);
         state.apply(command);
-        let took = thread_ms() - began;
+        let took = processor_ms() - began;
         if at < warm {
             start_ms += took;
             continue;
@@ -71,13 +74,14 @@ pub fn replay(args: Args) -> anyhow::Result<()> {
     let round = |x: f64| (x * 1000.0).round() / 1000.0;
     let busy = |ms: f64| round(ms / (end - warm) as f64);
     let describe = |(count, total, worst)| json!({"count": count, "busy": busy(total), "worst_ms": round(worst)});
-    let began = thread_ms();
+    let state_mb = usage::read(std::process::id() as i32).map(|own| (own.rss_mb - tape.len() as f64 / 1e6).round());
+    let began = processor_ms();
     let digest = state.digest();
-    let captured = thread_ms();
+    let captured = processor_ms();
     digest();
-    let digest = json!({"capture_ms": round(captured - began), "hash_ms": round(thread_ms() - captured), "bytes": state.snapshot().len()});
+    let digest = json!({"capture_ms": round(captured - began), "hash_ms": round(processor_ms() - captured), "bytes": state.snapshot().len()});
     let results = json!({
-        "digest": digest,
+        "digest": digest, "state_mb": state_mb,
         "seconds": (end - warm) / 1000, "start_s": round(start_ms / 1000.0), "busy": busy(costs.values().map(|cost| cost.1).sum()),
         "wait_p50_ms": wait(50), "wait_p99_ms": wait(99), "wait_worst_ms": wait(100),
         "commands": costs.into_iter().map(|(kind, cost)| (kind, describe(cost))).collect::<BTreeMap<_, _>>(),
@@ -86,8 +90,8 @@ pub fn replay(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn thread_ms() -> f64 {
-    let time = clock_gettime(ClockId::ThreadCPUTime);
+fn processor_ms() -> f64 {
+    let time = clock_gettime(ClockId::ProcessCPUTime);
     time.tv_sec as f64 * 1e3 + time.tv_nsec as f64 / 1e6
 }
 
@@ -97,6 +101,8 @@ fn kind(command: &Command) -> &'static str {
         Some(HubToRoot::Report(report)) if !report.parked.is_empty() => "parking",
         Some(HubToRoot::Report(_)) => "report",
         Some(HubToRoot::Adopt(_)) => "adoption",
+        Some(HubToRoot::Presence(_)) => "presence",
+        None if matches!(command, Command::Admin { .. }) => "change",
         _ => "other",
     }
 }

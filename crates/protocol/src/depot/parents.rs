@@ -282,7 +282,10 @@ impl Parents {
         let working = self.links.values().filter(|link| link.works(mono)).count();
         if mono >= self.turn_at && working < usize::from(self.tuning.standbys).max(1) {
             let (turn, count) = (self.turn.unwrap_or(1), self.hubs.len());
-            if let Some(hub) = (turn..count).chain(1..turn).find(|&hub| self.may_dial(mono, hub)) {
+            // A hub that has just failed to answer on its link is less likely to help than one that has not been tried.
+            let is_silent = |hub: &usize| self.links.values().any(|link| link.hub == *hub && link.stage == Stage::Open);
+            let hubs = (turn..count).chain(1..turn).filter(|&hub| self.may_dial(mono, hub));
+            if let Some(hub) = hubs.clone().find(|hub| !is_silent(hub)).or(hubs.clone().next()) {
                 self.dial(mono, hub, out);
                 (self.turn, self.turn_at) = (Some(hub + 1), mono + DIAL_EVERY);
             }

@@ -10,6 +10,7 @@ mod allowance;
 mod cohort;
 mod depots;
 mod inquiries;
+mod revisions;
 mod uplink;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,7 +27,7 @@ use self::inquiries::PendingInquiry;
 use self::uplink::Uplink;
 use self::uplink::schedule::Schedule;
 use crate::io::Outbox;
-use crate::message::{HubToRoot, Membership, RootHeartbeat, RootToHub, Sync};
+use crate::message::{HubToRoot, Membership, Revision, RootHeartbeat, RootToHub, Sync};
 use crate::time::{ClockOffset, Duration, Mono, Wall};
 use crate::timing::{CLOCK_GRAIN, LEADERLESS};
 use crate::{Conn, Effects, Event, Horizon, Now, Route, Traffic, Tuning};
@@ -72,6 +73,8 @@ pub struct Hub {
     leaders: Option<u64>,
     /// `None` while a sync is awaited.
     stream: Option<ReportStream>,
+    /// Heard, and not yet taken up.
+    revisions: Vec<Revision>,
 
     links: BTreeMap<Conn, DepotLink>,
     members: BTreeMap<DepotId, Member>,
@@ -102,6 +105,7 @@ impl Hub {
             rooted_at: clock,
             leaders: None,
             stream: None,
+            revisions: Vec::new(),
             links: BTreeMap::new(),
             members: BTreeMap::new(),
             announcer: Announcer::default(),
@@ -169,15 +173,12 @@ impl Hub {
         if self.synced_on.take_if(|conn| Some(*conn) != self.uplink.active()).is_some() {
             self.stream = None;
         }
+        let (announce_at, adopt_at) = (self.announce_if_due(), self.adopt_if_due());
+        let (close_at, report_at) = (self.close_inquiries(), self.report_if_due());
+        self.revise_if_due();
         self.fetch_configs();
         self.resume_members();
-        let deadlines = [
-            self.announce_if_due(),
-            self.adopt_if_due(),
-            self.close_inquiries(),
-            self.report_if_due(),
-            self.heartbeat(),
-        ];
+        let deadlines = [announce_at, adopt_at, close_at, report_at, self.heartbeat()];
         let wake_at = deadlines.into_iter().fold(dial_at, Mono::min);
         self.out.finish(wake_at.max(self.clock + Duration::from_millis(1)) - self.offset)
     }
@@ -204,6 +205,7 @@ impl Hub {
             RootToHub::Heartbeat(heartbeat) => self.hear_heartbeat(heartbeat),
             RootToHub::Sync(sync) => self.sync(conn, *sync),
             RootToHub::Places(places) => places.into_iter().for_each(|(name, place)| self.place(&name, place)),
+            RootToHub::Revise(revision) => self.hear_revision(revision),
             RootToHub::Call(names) => self.call(&names),
             RootToHub::CheckLinks(depots, home) => self.check_links(&depots, &home),
             RootToHub::CheckStandby => self.uplink.check_standby(self.clock, &mut self.out),
@@ -240,7 +242,7 @@ impl Hub {
         }
     }
 
-    /// Asks for the configs that have changed, and that the root is not sending unasked.
+    /// Asks for the configs that have changed without this hub having heard how.
     fn fetch_configs(&mut self) {
         if !self.uplink.is_free() {
             return;
@@ -257,6 +259,7 @@ impl Hub {
 
     /// Rolls back to what the root holds.
     fn sync(&mut self, conn: Conn, mut sync: Sync) {
+        self.take_up_revisions();
         let is_first = self.synced_on.replace(conn) != Some(conn);
 
         // The root can hold only cursors that this hub sent it, unless it was restored from a backup. Even if they are all
@@ -281,7 +284,7 @@ impl Hub {
         // A sync that somebody else caused may arrive ahead of the answer to an adoption that is still in flight.
         let answered = is_first || sync.answers;
         let mut gone = Vec::new();
-        // Most syncs follow a change of query or a parking, and leave the hub with nothing new to say.
+        // Most syncs follow a parking or another hub's adoption, and leave the hub with nothing new to say.
         let mut has_news = answered;
         for (&depot, member) in &mut self.members {
             if let Some(membership) = sync.members.remove(&depot) {

@@ -4,8 +4,9 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{Catalog, DepotId, Fleet, FleetDiff, HubId, Problems, QueryId, QueryText, Time};
 
 use super::LeaderClock;
+use super::state::configs::Draft;
 use crate::inquiry::{Question, Responses};
-use crate::message::{HubToRoot, RootToHub};
+use crate::message::HubToRoot;
 use crate::time::{Duration, Wall};
 use crate::{Conn, Token, Tuning};
 
@@ -34,8 +35,6 @@ pub enum Command {
         time: Time,
         change: Change,
     },
-    /// Tells hubs of the operators' changes since the last of these.
-    Resync,
     /// From the leader, which is `root`, every [`crate::timing::TICK`]. It `is_behind` if its earlier ticks are still waiting.
     Tick {
         clock: LeaderClock,
@@ -147,7 +146,7 @@ pub enum Outcome {
 }
 
 /// Every root hands each one to [`super::Sessions::applied`], in order.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Applied {
     /// For [`Command::Admin`].
     pub outcome: Outcome,
@@ -164,9 +163,9 @@ pub struct Applied {
     pub(crate) wall_clock: Option<(HubId, Wall)>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(crate) enum Mail {
-    Send(RootToHub),
+    Send(Draft),
     Acknowledge {
         applied: (u64, u64),
         now: bool,

@@ -9,8 +9,8 @@ use tiertrack_query::{HubId, Time};
 
 use super::command::{Forwarded, RootId};
 use super::{Applied, Command, State};
-use crate::time::{Duration, Mono, Wall};
-use crate::timing::{ANSWER, GATHER_CHANGES, ROOT_SILENCE, ROOT_TO_LEADER_HEARTBEAT, TICK};
+use crate::time::{Mono, Wall};
+use crate::timing::{ANSWER, ROOT_SILENCE, ROOT_TO_LEADER_HEARTBEAT, TICK};
 use crate::{Now, SteadyClock, Voter};
 
 /// The clock that confirmations are judged by. Another root may add its own elapsed time to `mono`, counted from before
@@ -56,10 +56,6 @@ pub struct Sequencer {
     deadlines: BTreeMap<RootId, Mono>,
     tick_at: Mono,
     applied: Mono,
-    /// When hubs last heard of a change, or will next; and whether that is still to come.
-    resync_at: Mono,
-    is_gathering: bool,
-    changes_from: Mono,
     /// While the leader doubts its clock, the hubs' answers that it has yet to be given.
     wall_clocks: Option<BTreeMap<HubId, Wall>>,
 }
@@ -70,18 +66,7 @@ impl Sequencer {
         // The last leader has been silent for a whole election already.
         let patience = |root| if root == state.leader.root { 2 * ROOT_TO_LEADER_HEARTBEAT } else { ROOT_SILENCE };
         let deadlines = state.forwarding_roots().map(|root| (root, now.mono + patience(root))).collect();
-        let (tick_at, applied, resync_at) = (now.mono, now.mono, now.mono);
-        Sequencer {
-            epoch,
-            own,
-            deadlines,
-            tick_at,
-            applied,
-            resync_at,
-            is_gathering: true,
-            changes_from: Mono::LONG_AGO,
-            wall_clocks: None,
-        }
+        Sequencer { epoch, own, deadlines, tick_at: now.mono, applied: now.mono, wall_clocks: None }
     }
 
     pub fn clock(&self, now: Now) -> LeaderClock {
@@ -110,25 +95,8 @@ impl Sequencer {
         self.wall_clocks = clock.is_asking().then(BTreeMap::new);
     }
 
-    /// Whether to take a [`Command::Admin`] now. Without the pauses, a script could keep every report void.
-    pub fn takes_changes(&self, now: Now) -> bool {
-        now.mono >= self.changes_from
-    }
-
-    /// The commands to propose for an operator's change.
-    pub fn administer(&mut self, now: Now, change: Command) -> Vec<Command> {
-        let is_alone = !self.is_gathering && now.mono - self.resync_at >= GATHER_CHANGES;
-        if is_alone {
-            self.resync_at = now.mono;
-        } else if !std::mem::replace(&mut self.is_gathering, true) {
-            self.resync_at += GATHER_CHANGES;
-        }
-        [change].into_iter().chain(is_alone.then_some(Command::Resync)).collect()
-    }
-
     pub fn due_at(&self) -> Mono {
-        let resync_at = self.is_gathering.then_some(self.resync_at);
-        self.deadlines.values().copied().chain(resync_at).fold(self.tick_at, Mono::min)
+        self.deadlines.values().copied().fold(self.tick_at, Mono::min)
     }
 
     /// Call at [`Sequencer::due_at`], once every waiting [`Forward`] has been taken.
@@ -147,13 +115,6 @@ impl Sequencer {
                 time: now.wall.to_time(),
                 is_behind,
             });
-        }
-        if self.is_gathering && now.mono >= self.resync_at {
-            let is_first = self.changes_from == Mono::LONG_AGO;
-            (self.is_gathering, self.changes_from) =
-                (false, now.mono + if is_first { Duration::ZERO } else { GATHER_CHANGES });
-            self.resync_at = if is_first { now.mono - GATHER_CHANGES } else { self.changes_from };
-            commands.push(Command::Resync);
         }
         let silent = self.deadlines.extract_if(.., |_, at| *at <= now.mono);
         commands.extend(silent.map(|(root, _)| Command::RootLost(root)));

@@ -27,8 +27,7 @@ impl Solo {
 
     /// Makes an operator's change.
     pub fn administer(&mut self, now: Now, state: &mut State, change: Command, watch: impl FnMut(&Command)) -> Effects {
-        let commands = self.sequencer.administer(now, change);
-        self.commit(now, state, commands, Effects::default(), watch)
+        self.commit(now, state, vec![change], Effects::default(), watch)
     }
 
     fn commit(

@@ -1,4 +1,4 @@
-//! A config, coded against the last one that this link carried for the same depot, or else for any.
+//! A config, coded against the last one that this link carried.
 //!
 //! A new query leaves nearly every measure as it was, so those are copied. The rest repeat each other: few rules and
 //! few sets of sensors occur, and each query has the same rule at every depot.
@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tiertrack_query::{Cell, DepotId, Feed, Fold, Layout, Measure, Predicate, Recipe, Rule, Scale, Sensor, SensorNo};
+use tiertrack_query::{Cell, Feed, Fold, Layout, Measure, Predicate, Recipe, Rule, Scale, Sensor, SensorNo};
 
 use super::coder::{Coder, Field};
 use super::mixer::{Context, context};
@@ -23,43 +23,11 @@ const MOST_SEEN: usize = 512;
 /// A copy is paid for as one item, and one more for this many of its parts.
 const PARTS_PER_ITEM: usize = 16;
 
-/// Configs that a link to a hub remembers: those of the largest burst that one hub is likely to serve.
-const MOST_CONFIGS: usize = 1024;
-
-/// The last config of each depot on a link to a hub.
-///
-/// A member's is shared with its users at both ends, and costs nothing more. That of a guest who has left is soon out
-/// of date, and then this link alone keeps its 50 KB alive. So it is dropped.
-#[derive(Default)]
-pub(super) struct DepotConfigs {
-    /// With whether it was carried since the last sync, in which case its depot may be about to join.
-    by_depot: BTreeMap<DepotId, (Arc<DepotConfig>, bool)>,
-    latest: Arc<DepotConfig>,
-    common: Common,
-}
-
-/// What one new query brings to many configs alike.
+/// What one hub's configs have alike.
 #[derive(Default)]
 pub(super) struct Common {
     recipes: Vec<Arc<Recipe>>,
     predicates: Vec<Predicate>,
-}
-
-impl DepotConfigs {
-    pub fn code(&mut self, coder: &mut Coder, depot: DepotId, digest: Digest, config: &mut Option<Arc<DepotConfig>>) {
-        if let Some((last, _)) = self.by_depot.remove(&depot) {
-            self.latest = last;
-        } else if self.by_depot.len() >= MOST_CONFIGS {
-            self.by_depot.pop_last();
-        }
-        code(coder, &mut self.common, &mut self.latest, digest, config);
-        self.by_depot.insert(depot, (self.latest.clone(), true));
-    }
-
-    /// Call at each sync.
-    pub fn forget_all_but(&mut self, is_member: impl Fn(DepotId) -> bool) {
-        self.by_depot.retain(|&depot, (_, is_recent)| std::mem::take(is_recent) || is_member(depot));
-    }
 }
 
 /// Afterwards `old` is the newest. `expected` is a guess at its digest.
@@ -248,24 +216,4 @@ fn blank() -> Measure {
     let rule = Rule { fold: Fold::Count, scale: Scale::Flat, every: None };
     let (feeds, sensors, filter) = Default::default();
     Measure { recipe: Arc::new(Recipe { rule, since: None, held_for: None }), tightest: 0, feeds, sensors, filter }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::wire::mixer::Mixer;
-
-    #[test]
-    fn a_link_lets_go_of_the_config_of_a_guest_who_has_left() {
-        let (mut configs, mut mixer) = (DepotConfigs::default(), Mixer::new(64));
-        let [guest, member] = [0, 1].map(|depot| {
-            let config = Arc::new(DepotConfig::default());
-            configs.code(&mut Coder::writer(&mut mixer), depot, 0, &mut Some(config.clone()));
-            Arc::downgrade(&config)
-        });
-        for is_kept in [true, false] {
-            configs.forget_all_but(|depot| depot == 1);
-            assert_eq!((guest.upgrade().is_some(), member.upgrade().is_some()), (is_kept, true));
-        }
-    }
 }

@@ -6,16 +6,16 @@ use std::sync::Arc;
 use tiertrack_query::Allowance;
 
 use super::coder::{Coder, Field};
-use super::depot_config::{Common, DepotConfigs};
+use super::depot_config::Common;
 use super::mixer::context;
 use super::slot::Purpose;
 use super::sync::LastSync;
 use super::table::{Id, Sort, Table};
 use super::trend::Trend;
 use super::{Format, Message, depot_config};
-use crate::DepotConfig;
-use crate::message::{HubHeartbeat, HubToDepot, RootHeartbeat, RootToHub, Welcome};
+use crate::message::{HubHeartbeat, HubToDepot, LayoutChange, Revision, RootHeartbeat, RootToHub, Welcome};
 use crate::time::ClockOffset;
+use crate::{DepotConfig, Digest};
 
 #[derive(Default)]
 pub struct ToDepot {
@@ -88,7 +88,8 @@ pub struct ToHub {
     grant: u64,
     granted: u64,
     leaders: u64,
-    configs: DepotConfigs,
+    config: Arc<DepotConfig>,
+    common: Common,
     sync: LastSync,
 }
 
@@ -106,8 +107,8 @@ impl Format for RootToHub {
 
     fn code(&mut self, coder: &mut Coder, model: &mut ToHub) {
         let grants = RootToHub::Grants { number: 0, grants: Vec::new(), urgent: false };
-        if !coder.variant([Self::blank(), grants, RootToHub::Places(Vec::new()), RootToHub::Sync(Box::default())], self)
-        {
+        let (places, revise) = (RootToHub::Places(Vec::new()), RootToHub::Revise(Revision::default()));
+        if !coder.variant([Self::blank(), grants, places, RootToHub::Sync(Box::default()), revise], self) {
             return;
         }
         match self {
@@ -139,9 +140,15 @@ impl Format for RootToHub {
                 amounts(coder, grants);
                 model.sync.regrant(grants);
             }
-            RootToHub::Sync(sync) => {
-                model.sync.code(coder, sync);
-                model.configs.forget_all_but(|depot| sync.members.contains_key(&depot));
+            RootToHub::Sync(sync) => model.sync.code(coder, sync),
+            RootToHub::Revise(revision) => {
+                let wholes: Vec<_> = whole_configs(revision).map(|(_, config)| config.take()).collect();
+                coder.plain(revision);
+                let mut wholes = wholes.into_iter();
+                for (digest, config) in whole_configs(revision) {
+                    *config = wholes.next().flatten();
+                    depot_config::code(coder, &mut model.common, &mut model.config, digest, config);
+                }
             }
             RootToHub::Places(places) => {
                 let found = places.iter_mut().filter_map(|(_, place)| place.as_mut());
@@ -154,12 +161,19 @@ impl Format for RootToHub {
                     coder.digest(context!(Field::Layout, 10), model.sync.digest(place.depot), &mut place.digest);
                     Table::new(Sort::Direct, place.depot).spans(coder, Purpose::Change, &mut place.per_depot);
                     model.sync.expect(place);
-                    model.configs.code(coder, place.depot, place.digest, &mut place.config);
+                    depot_config::code(coder, &mut model.common, &mut model.config, place.digest, &mut place.config);
                 }
             }
             _ => {}
         }
     }
+}
+
+fn whole_configs(revision: &mut Revision) -> impl Iterator<Item = (Digest, &mut Option<Arc<DepotConfig>>)> {
+    revision.members.iter_mut().filter_map(|member| match &mut member.layout {
+        LayoutChange::Replaced(config) => Some((member.digest, config)),
+        _ => None,
+    })
 }
 
 /// Grants or slices. Few different amounts occur, and neighbours are often alike.

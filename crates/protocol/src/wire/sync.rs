@@ -1,6 +1,6 @@
 //! Syncs, coded against the one before.
 //!
-//! A sync is the root's whole copy of a cohort, 10 to 30 KB, and every move or change of query causes one. The hub's
+//! A sync is the root's whole copy of a cohort, 10 to 30 KB, and every move causes one. The hub's
 //! acknowledgements of them count as ingress. But most intervals are where they were, and the rest are near, so they are
 //! coded as a report would be. Intervals with nothing before them are only deflated: a new leader has every hub's to
 //! send, and nothing is reported until it has.
@@ -74,12 +74,10 @@ impl LastSync {
         let on = |part: u8| [context!(Field::Depot, part)];
         coder.list(on(0)[0], &mut members, |coder, member| {
             let (depot, member) = member.get_or_insert_with(|| (0, blank()));
-            let Membership { reported, config, config_follows, evicted } = member;
+            let Membership { reported, config, evicted } = member;
             let next = self.depots.range(previous..).next().map_or(previous, |(&next, _)| next);
             coder.int(Field::Depot, &on(1), next.into(), depot);
-            for (part, flag) in (2..).zip([&mut *config_follows, evicted]) {
-                *flag = coder.is(Field::Flag, &on(part), *flag);
-            }
+            *evicted = coder.is(Field::Flag, &on(3), *evicted);
             let known = self.depots.remove(depot);
             let mut cursors =
                 known.as_ref().map_or(Cursors::like(&peer), |(old, _)| Cursors::beside(old.cursor, &peer));
@@ -87,7 +85,7 @@ impl LastSync {
             (previous, peer) = (*depot, cursors);
 
             let (old, digest) = known.unwrap_or((ReportedState::at(Cursor::START), 0));
-            coder.digest(context!(on(5)[0], digest == 0, *config_follows), digest, config);
+            coder.digest(context!(on(5)[0], digest == 0), digest, config);
             let mut changes = if coder.is_reading() { Vec::new() } else { old.silent.changes_to(&reported.silent) };
             silences(coder, reported.cursor.time, &mut changes);
             coder.afford(old.silent.0.len());
@@ -126,7 +124,7 @@ impl LastSync {
 
 fn blank() -> Membership {
     let reported = ReportedState::at(Cursor::START);
-    Membership { reported, config: 0, config_follows: false, evicted: false }
+    Membership { reported, config: 0, evicted: false }
 }
 
 /// Codes the intervals that have a new origin, and then how each is moving. A reader starts from `old`, so

@@ -123,6 +123,7 @@ pub struct FromHub {
     reports: u64,
     generation: u64,
     seq: u64,
+    revisions: u64,
     grant: u64,
     stamp: Trend,
     cells: Table<Cell>,
@@ -140,6 +141,7 @@ impl Default for FromHub {
             reports: 0,
             generation: 0,
             seq: 0,
+            revisions: 0,
             grant: 0,
             stamp,
             cells: Table::new(Sort::Main, 0),
@@ -235,12 +237,15 @@ impl FromHub {
     }
 
     fn report(&mut self, coder: &mut Coder, report: &mut HubReport) {
-        let HubReport { generation, seq, stamp, beats, members, changes, entries, parked, grant, ack_now } = report;
+        let HubReport { generation, seq, revisions, stamp, beats, members, changes, entries, parked, grant, ack_now } =
+            report;
         let is_new_generation = coder.int(Field::Serial, &[0], self.generation.into(), generation) != 0;
         if is_new_generation {
             self.start_generation(coder, *generation);
         }
         coder.int(Field::Serial, &[1], if is_new_generation { 1 } else { i128::from(self.seq) + 1 }, seq);
+        coder.int(Field::Serial, &[4], if is_new_generation { 0 } else { self.revisions.into() }, revisions);
+        self.revisions = *revisions;
         coder.int(Field::Serial, &[2], self.grant.into(), grant);
         coder.int(Field::Serial, &[3], 1, beats);
         self.stamp.code(coder, Field::Clock, 0, stamp.millis_mut());

@@ -119,13 +119,14 @@ pub fn depot_to_hub() -> impl Strategy<Value = DepotToHub> {
 pub fn hub_to_root() -> impl Strategy<Value = HubToRoot> {
     let member = (number!(u32), cursor(), number!(u8), changes(number!(u32)), silences())
         .prop_map(|(depot, cursor, age, per_depot, silent)| MemberReport { depot, cursor, age, per_depot, silent });
-    let numbers = (number!(u64), number!(u64), number!(i64), number!(u32), number!(u64), any::<bool>());
+    let numbers = (number!(u64), number!(u64), number!(u64), number!(i64), number!(u32), number!(u64), any::<bool>());
     let parked = vec((number!(u32), spans(number!(u32))), 0..2);
     let report = (numbers, vec(member, 0..4), changes(cell()), spans(cell()), parked).prop_map(
-        |((generation, seq, stamp, beats, grant, ack_now), members, changes, entries, parked)| {
+        |((generation, seq, revisions, stamp, beats, grant, ack_now), members, changes, entries, parked)| {
             HubToRoot::Report(HubReport {
                 generation,
                 seq,
+                revisions,
                 stamp: Mono::from_millis(stamp),
                 beats,
                 members,
@@ -232,6 +233,12 @@ pub fn to_hub() -> impl Strategy<Value = Vec<RootToHub>> {
         );
         let grants = (number!(u64), vec((cell(), number!(u64)), 0..5), any::<bool>())
             .prop_map(|(number, grants, urgent)| RootToHub::Grants { number, grants, urgent });
+        let member = (number!(u32), number!(u64), of(config(measures.clone()))).prop_map(|(depot, digest, whole)| {
+            let layout = whole.map_or(LayoutChange::Amended(Default::default()), LayoutChange::Replaced);
+            MemberRevision { depot, digest, layout, ..MemberRevision::default() }
+        });
+        let revise = (vec(number!(u32), 0..2), vec(member, 0..4))
+            .prop_map(|(deleted, members)| RootToHub::Revise(Revision { deleted, members, ..Revision::default() }));
         let place = (number!(u32), cursor(), config(measures)).prop_map(|(depot, cursor, config)| Place {
             depot,
             cursor,
@@ -239,7 +246,10 @@ pub fn to_hub() -> impl Strategy<Value = Vec<RootToHub>> {
             ..Place::default()
         });
         let places = vec(("d[0-9]{0,40}", of(place)), 0..4).prop_map(RootToHub::Places);
-        vec(prop_oneof![heartbeat, grants, places, sync().prop_map(|sync| RootToHub::Sync(Box::new(sync)))], 1..12)
+        vec(
+            prop_oneof![heartbeat, grants, places, revise, sync().prop_map(|sync| RootToHub::Sync(Box::new(sync)))],
+            1..12,
+        )
     })
 }
 
@@ -254,10 +264,10 @@ pub fn sync() -> impl Strategy<Value = Sync> {
             .prop_map(|intervals| postcard::from_bytes(&postcard::to_stdvec(&intervals).unwrap()).unwrap())
     }
     let member =
-        (0..3_u32, cursor(), intervals(|no| no), any::<[bool; 2]>(), (0..2_u64, btree_map(0..3_u16, silence(), 0..3)));
-    let member = member.prop_map(|(depot, cursor, per_depot, [evicted, config_follows], (config, silent))| {
+        (0..3_u32, cursor(), intervals(|no| no), any::<bool>(), (0..2_u64, btree_map(0..3_u16, silence(), 0..3)));
+    let member = member.prop_map(|(depot, cursor, per_depot, evicted, (config, silent))| {
         let reported = ReportedState { cursor, per_depot, silent: Silent(silent) };
-        (depot, Membership { reported, config, evicted, config_follows })
+        (depot, Membership { reported, config, evicted })
     });
     let grants = vec((0..3_u32, 0..2_u64).prop_map(|(group, grant)| (Cell { query: 0, group }, grant)), 0..4);
     (number!(u64), vec(member, 0..4), intervals(|group| Cell { query: 1, group }), grants).prop_map(

@@ -98,10 +98,15 @@ impl Plan {
 }
 
 impl Layout {
-    /// Whether it can be evaluated without a panic, and in bounded memory.
+    /// Whether it can be evaluated without a panic, and in bounded memory, and is in the order that its digest assumes.
     pub fn is_sound(&self) -> bool {
         let rhythms: BTreeSet<_> = self.measures.iter().map(|measure| (measure.rule.every, measure.since)).collect();
-        rhythms.len() * self.sensors.len() <= MOST_TAP_LISTS && self.measures.iter().all(|it| is_sound(it, self))
+        let first_cell = |measure: &Measure| measure.feeds.first().map(|feed| feed.cell);
+        let is_in_order = self.measures.is_sorted_by(|a, b| first_cell(a) < first_cell(b))
+            && self.measures.iter().all(|it| !it.feeds.is_empty() && it.feeds.is_sorted_by(|a, b| a.cell < b.cell));
+        is_in_order
+            && rhythms.len() * self.sensors.len() <= MOST_TAP_LISTS
+            && self.measures.iter().all(|it| is_sound(it, self))
     }
 }
 

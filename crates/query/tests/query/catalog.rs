@@ -20,7 +20,7 @@ fn a_group_exists_if_some_reading_could_count_in_it() {
     assert_eq!(groups("kind = 'door' OR value > 8 AND value < 8.001"), ["s2"]);
     assert_eq!(groups("region = 'south' OR previous IS NULL AND NOT previous = 1"), ["s3"]);
     assert!(groups("value NOT IN (1, NULL)").is_empty());
-    assert_eq!(catalog(&["SELECT count(*) FROM latest WHERE kind = 'none'"]).queries[&0].groups, [[""; 0]]);
+    assert_eq!(catalog(&["SELECT count(*) FROM latest WHERE kind = 'none'"]).queries[&0].groups[..], [[""; 0]]);
 }
 
 #[test]

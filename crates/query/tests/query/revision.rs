@@ -1,12 +1,21 @@
-//! A revised layout is the one that compiling everything gives.
+//! An amended layout, and a revised outline, are the ones that compiling everything gives.
 
 use std::sync::Arc;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use tiertrack_query::{Catalog, Queries, QueryText, Reviser, Within};
+use tiertrack_query::{Catalog, Layout, Outline, Queries, QueryText, Reviser, Within};
 
 use crate::random;
+
+fn assert_outlines(outline: &Outline, layout: &Layout) {
+    assert_eq!((outline.digest(), outline.version), (layout.digest(), layout.version));
+    assert_eq!(outline.measures().len(), layout.measures.len());
+    for (no, measure) in outline.measures().zip(&layout.measures) {
+        assert!(outline.feeds(no).iter().eq(measure.feeds.iter().map(|feed| &feed.cell)));
+        assert_eq!(outline.sensors(no), &measure.sensors[..]);
+    }
+}
 
 proptest! {
     /// Few texts under few names, so that twins come and go. An edit with no text deletes.
@@ -18,8 +27,9 @@ proptest! {
     ) {
         let mut catalog = Catalog::found(&fleet, &Queries::new()).unwrap();
         let mut layouts = catalog.layouts();
+        let mut outlines: Vec<_> = layouts.iter().map(|layout| Outline::of(layout)).collect();
         for (name, text, bound) in edits {
-            let before: Vec<_> = catalog.queries.keys().copied().collect();
+            let before = catalog.clone();
             match texts.get(text) {
                 Some(asked) => {
                     let text = QueryText { within: Within::Absolute(asked.bound + f64::from(bound)), ..asked.text.clone() };
@@ -27,11 +37,20 @@ proptest! {
                 }
                 None => _ = catalog.delete_query(&name.to_string()),
             }
-            let mut reviser = Reviser::new(&catalog, &before);
-            let revised: Vec<_> = (0..).zip(&layouts).map(|(depot, old)| reviser.layout(depot, old)).collect();
-            prop_assert_eq!(&revised, &catalog.layouts());
-            prop_assert!(layouts.iter().zip(&revised).all(|(old, new)| (old == new) == Arc::ptr_eq(old, new)));
-            layouts = revised;
+            let (mut reviser, deleted) = (Reviser::new(&before, &catalog), catalog.deleted_since(&before));
+            for (depot, compiled) in catalog.layouts().into_iter().enumerate() {
+                let (layout, outline) = (&mut layouts[depot], &mut outlines[depot]);
+                let revised = reviser.revise(depot as u32, outline);
+                prop_assert_eq!(revised.is_none(), *layout == compiled);
+                if let Some(revised) = revised {
+                    let ancestors: Vec<_> = revised.outline.ancestors(outline).map_while(|it| it).collect();
+                    prop_assert_eq!(ancestors, revised.kept);
+                    *layout = Arc::new(layout.amended(&deleted, revised.amendment).unwrap());
+                    *outline = revised.outline;
+                }
+                prop_assert_eq!(&*layout, &compiled);
+                assert_outlines(outline, &compiled);
+            }
         }
     }
 }

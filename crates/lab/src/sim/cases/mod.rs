@@ -2,6 +2,7 @@
 //! does any other.
 
 mod answers;
+mod changes;
 mod clocks;
 mod richer_queries;
 mod storage;

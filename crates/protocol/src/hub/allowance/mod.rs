@@ -11,7 +11,7 @@ pub mod planning;
 use std::collections::BTreeMap;
 
 use foldhash::HashMap;
-use tiertrack_query::{Allowance, Cell, DepotId, Layout, Measure, MeasureNo, Rule};
+use tiertrack_query::{Allowance, Cell, DepotId, Layout, Measure, MeasureNo, QueryId, Rule};
 
 use self::planning::Planner;
 use super::cohort::member::Member;
@@ -124,6 +124,10 @@ impl Allowances {
         self.grants = grants.into_iter().collect();
         self.granted = number;
         self.honoured = 0;
+    }
+
+    pub fn forget(&mut self, deleted: &[QueryId]) {
+        self.grants.retain(|cell, _| !deleted.contains(&cell.query));
     }
 
     /// Depots' messages pay for rebalancing.

@@ -14,11 +14,11 @@ use crate::depot_config::{ancestors, by_cell};
 use crate::hub::allowance::Loan;
 use crate::intervals::{is_sane, merge_into};
 use crate::message::{
-    AGE_UNIT, CohortId, DepotReport, Home, MemberReport, Membership, Place, ProcessId, ReportedState,
+    AGE_UNIT, CohortId, DepotReport, Home, MemberReport, MemberRevision, Membership, Place, ProcessId, ReportedState,
 };
 use crate::time::Mono;
 use crate::validate::{Fault, has_few_windows};
-use crate::{Cursor, DepotConfig, Digest, Horizon, Intervals, Silent, Tuning};
+use crate::{Cursor, DepotConfig, Digest, Horizon, Intervals, Renumbering, Silent, Tuning};
 
 /// The most that one depot's value can honestly be: 2^36 readings of the greatest size.
 const DEPOT_LIMIT: i128 = 1 << 76;
@@ -42,8 +42,8 @@ pub(crate) struct Member {
     config: Arc<DepotConfig>,
     /// The config that the root has for it now.
     wanted: Digest,
-    /// The root is sending it unasked.
-    is_promised: bool,
+    /// That one has been asked for.
+    is_fetching: bool,
     pending_adoption: Option<PendingAdoption>,
 
     cursor: Cursor,
@@ -76,7 +76,7 @@ impl Member {
             process: place.verdict.map(|(process, _)| process),
             home: place.home,
             wanted: config.digest,
-            is_promised: false,
+            is_fetching: false,
             pending_adoption: Some(PendingAdoption {
                 cohort: place.cohort,
                 time: place.cursor.time,
@@ -235,12 +235,19 @@ impl Member {
     }
 
     /// The depot is then welcomed again, but it may be away, so what it last said is carried over.
-    pub fn reconfigure(&mut self, config: Arc<DepotConfig>, home: Home) {
-        self.home = home;
+    pub fn reconfigure(&mut self, config: Arc<DepotConfig>) {
         let ancestors = ancestors(&self.config.layout, &config.layout);
-        self.intervals = self.intervals.renumbered(&ancestors);
+        if let Some(renumbering) = Renumbering::of(ancestors.iter().copied(), self.config.layout.measures.len()) {
+            self.intervals.renumber(&renumbering);
+        }
         self.loan = self.loan.renumbered(&ancestors);
-        (self.wanted, self.config) = (config.digest, config);
+        (self.wanted, self.is_fetching, self.config) = (config.digest, false, config);
+    }
+
+    /// Makes the change that the root has made to its own copy, on giving the depot a new config.
+    pub fn follow(&mut self, revision: &MemberRevision) {
+        revision.renumbering.iter().for_each(|renumbering| self.told.per_depot.renumber(renumbering));
+        self.wanted = revision.digest;
     }
 
     pub fn has_latest_config(&self) -> bool {
@@ -249,8 +256,8 @@ impl Member {
 
     /// Whether the root has a newer config for it, and has to be asked. If so, the caller must ask.
     pub fn take_config_request(&mut self) -> bool {
-        let is_needed = !self.has_latest_config() && !self.is_promised;
-        self.is_promised |= is_needed;
+        let is_needed = !self.has_latest_config() && !self.is_fetching;
+        self.is_fetching |= is_needed;
         is_needed
     }
 
@@ -359,7 +366,7 @@ impl Member {
 
     /// Rolls back to what the root holds. Returns whether there is now something to report.
     pub fn sync(&mut self, membership: Membership, is_new_link: bool) -> bool {
-        let Membership { reported, config, config_follows, evicted } = membership;
+        let Membership { reported, config, evicted } = membership;
         assert!(self.can_carry_on_from(reported.cursor.time), "a sync is checked before any of it is taken");
         self.acknowledge(reported.cursor.time);
         let is_as_told = self.told.cursor == reported.cursor && !is_new_link;
@@ -367,7 +374,7 @@ impl Member {
         self.told_confirmed = self.told_confirmed.filter(|_| is_as_told);
         self.pending_adoption = None;
         self.wanted = config;
-        self.is_promised = config_follows;
+        self.is_fetching = false;
         self.parking = false;
         self.leaving |= evicted;
         !is_as_told || evicted

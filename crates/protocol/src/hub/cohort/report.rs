@@ -5,13 +5,12 @@ use std::collections::{BTreeMap, VecDeque};
 use tiertrack_query::{Allowance, Cell, DepotId, MeasureNo, Span, Spans, Time};
 
 use super::member::Member;
-
 use crate::depot_config::by_cell;
 use crate::hub::Hub;
-use crate::intervals::merge_into;
-use crate::message::HubReport;
 
 use crate::Intervals;
+use crate::intervals::merge_into;
+use crate::message::HubReport;
 use crate::timing::{PARK_AFTER, PARK_AFTER_WHEN_SHORT, PARK_EVERY};
 
 /// The stream of reports since the last sync.
@@ -19,6 +18,8 @@ use crate::timing::{PARK_AFTER, PARK_AFTER_WHEN_SHORT, PARK_EVERY};
 pub(crate) struct ReportStream {
     number: u64,
     seq: u64,
+    /// How many revisions have been taken up.
+    pub revisions: u64,
     /// The root's copy.
     intervals: Intervals<Cell>,
     /// Credit bounds these.
@@ -35,7 +36,7 @@ struct Sent {
 
 impl ReportStream {
     pub fn new(number: u64, intervals: Intervals<Cell>) -> ReportStream {
-        ReportStream { number, seq: 0, intervals, in_flight: VecDeque::new(), honoured: 0 }
+        ReportStream { number, seq: 0, revisions: 0, intervals, in_flight: VecDeque::new(), honoured: 0 }
     }
 
     /// The cursors that are durable at the root, given the last report that it has applied.
@@ -87,6 +88,7 @@ impl Hub {
         has_news.then(|| HubReport {
             generation: stream.number,
             seq: stream.seq + 1,
+            revisions: stream.revisions,
             stamp: root_clock.at(self.clock),
             beats,
             members,

@@ -32,7 +32,7 @@ pub(crate) enum Stage {
     /// No hello yet.
     New,
     Idle,
-    /// Not in the fleet. It is announced again after the next sync, which any change to the fleet causes.
+    /// Not in the fleet. It is announced again after the next sync or revision.
     Unknown,
     Welcomed,
     /// Its opening has come, or it has been hurried, and the report that follows has not.
@@ -363,10 +363,9 @@ impl Hub {
     }
 
     /// Takes a member's new config. The depot is then welcomed again, under it.
-    pub(super) fn reconfigure(&mut self, Place { depot, config, home, .. }: Place) {
-        let member = self.members.get_mut(&depot).filter(|member| member.is_adopted());
-        if let Some((member, config)) = member.zip(config).filter(|(it, new)| it.config().digest != new.digest) {
-            member.reconfigure(config, home);
+    pub(super) fn reconfigure(&mut self, depot: DepotId, config: Arc<DepotConfig>) {
+        if let Some(member) = self.members.get_mut(&depot).filter(|member| member.is_adopted()) {
+            member.reconfigure(config);
             self.links.values_mut().filter(|link| link.depot == Some(depot)).for_each(DepotLink::invite);
         }
     }
@@ -394,7 +393,7 @@ impl Hub {
         }
     }
 
-    /// Acts on what a sync may have changed: revocations and the fleet.
+    /// Acts on what a sync or a revision may have changed: revocations and the fleet.
     pub(super) fn review_links(&mut self) {
         let revoked = std::mem::take(&mut self.revoked);
         self.hang_up_on(|_, link| revoked.contains(&link.peer.serial));

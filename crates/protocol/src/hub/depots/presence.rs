@@ -112,7 +112,10 @@ impl Hub {
             }
             return;
         };
-        let Some((process, verdict)) = place.verdict else { return self.reconfigure(place) };
+        let Some((process, verdict)) = place.verdict else {
+            self.take_up_revisions();
+            return place.config.into_iter().for_each(|config| self.reconfigure(place.depot, config));
+        };
         let is_named = |link: &DepotLink| link.name() == name && link.stage != Stage::New;
         let conn = self.conns(|link| is_named(link) && link.process == process).pop();
         if verdict == Verdict::Copy {

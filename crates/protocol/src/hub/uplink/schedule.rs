@@ -14,6 +14,8 @@ pub(crate) struct Schedule {
     /// The last beat that was reported, and the last in which anything was said.
     reported: i64,
     spoke: i64,
+    /// The last beat in which revisions had their turn.
+    revised: i64,
     /// A report is wanted ahead of the beat.
     is_hurried: bool,
 }
@@ -72,6 +74,18 @@ impl Hub {
     /// Whether there is room for what can wait: parking, drill-down, and the steps of a long catch-up.
     pub(crate) fn has_spare_budget(&self) -> bool {
         !self.uplink.is_blocked() && self.uplink.heartbeat().is_some_and(|heartbeat| heartbeat.has_spare)
+    }
+
+    /// Call after [`Hub::report_if_due`]. Revisions have one turn in a beat, even if the hub could not report.
+    pub(crate) fn revise_if_due(&mut self) {
+        let (beat, period) = (self.beat(), self.tuning.beat);
+        let into_beat = self.clock - self.clock.round_down(period);
+        let is_gathered = self.schedule.has_reported(beat) || into_beat >= GATHER.min(period / 2);
+        let is_lull = is_gathered && into_beat <= 3 * period / 4;
+        if self.schedule.revised < beat && self.has_revisions_for(is_lull) {
+            self.schedule.revised = beat;
+            self.take_up_revisions();
+        }
     }
 
     /// Returns when to call again. Credit and syncs come as events, so nothing is polled for.

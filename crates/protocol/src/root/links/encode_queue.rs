@@ -1,6 +1,6 @@
 //! Turns a root's messages into bytes, and has helpers do it where that is slow.
 //!
-//! A hub's configs take 50 ms to encode, and after a new query every hub wants them at once. So a link's
+//! A hub's configs take 80 ms to compile and encode, and after a storm many hubs want them at once. So a link's
 //! encoder is lent out with its bulky messages, as a [`Job`]. Messages keep their order, except that heartbeats pass those
 //! that are still waiting for a helper. A hub thus hears from its root however long the queue is, and a heartbeat promises
 //! nothing about the messages before it.
@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use crate::io::Outbox;
 use crate::message::{RootHeartbeat, RootToHub};
 use crate::packets::ack_bytes;
+use crate::root::state::configs::Draft;
 use crate::wire::Encoder;
 use crate::{Conn, Traffic};
 
@@ -24,7 +25,7 @@ const MOST_UNSENT: usize = 1000;
 pub struct Job {
     conn: Conn,
     encoder: Encoder<RootToHub>,
-    messages: Vec<RootToHub>,
+    messages: Vec<Draft>,
     bytes: Vec<u8>,
     /// How many of the bytes are grants.
     rebalance: usize,
@@ -32,7 +33,7 @@ pub struct Job {
 
 impl Job {
     pub fn run(mut self) -> Job {
-        for message in std::mem::take(&mut self.messages) {
+        for message in std::mem::take(&mut self.messages).into_iter().map(Draft::finish) {
             let bytes = self.encoder.encode(&message);
             self.rebalance += if matches!(message, RootToHub::Grants { .. }) { bytes.len() } else { 0 };
             self.bytes.extend(bytes);
@@ -54,7 +55,7 @@ struct Priority {
 struct LinkEncoder {
     /// `None` while it is lent.
     encoder: Option<Encoder<RootToHub>>,
-    unsent: Vec<RootToHub>,
+    unsent: Vec<Draft>,
     /// A heartbeat that waits for the encoder to come back.
     heartbeat: Option<RootHeartbeat>,
     priority: Option<Priority>,
@@ -99,13 +100,13 @@ impl EncodeQueue {
         self.links.get(&conn).is_some_and(|link| link.unsent.len() > MOST_UNSENT)
     }
 
-    pub fn send(&mut self, conn: Conn, heartbeat: RootHeartbeat, messages: Vec<RootToHub>) {
+    pub fn send(&mut self, conn: Conn, heartbeat: RootHeartbeat, messages: Vec<Draft>) {
         let Some(link) = self.links.get_mut(&conn) else { return };
         let was_queued = !link.unsent.is_empty();
         link.unsent.extend(messages);
         // Each packet costs an acknowledgement, so the heartbeat shares theirs unless they have to wait for a helper.
         if link.encoder.is_some() && !was_queued && self.busy + self.queue.len() < self.helpers.max(1) {
-            link.unsent.insert(0, RootToHub::Heartbeat(heartbeat));
+            link.unsent.insert(0, RootToHub::Heartbeat(heartbeat).into());
             return self.attend(conn);
         }
         link.heartbeat = Some(heartbeat);
@@ -117,7 +118,7 @@ impl EncodeQueue {
         if let Some(link) = self.links.get_mut(&conn).filter(|link| link.heartbeat.is_some() && link.encoder.is_some())
             && let Some((encoder, heartbeat)) = link.encoder.take().zip(link.heartbeat.take())
         {
-            let messages = vec![RootToHub::Heartbeat(heartbeat)];
+            let messages = vec![RootToHub::Heartbeat(heartbeat).into()];
             self.deliver(Job { conn, encoder, messages, bytes: Vec::new(), rebalance: 0 }.run());
         }
     }
@@ -127,13 +128,9 @@ impl EncodeQueue {
         self.busy += 1;
         let mut job = self.lend(conn)?;
         // The hub can decode one piece while the next is encoded. But not if a piece might wait for long, which would part
-        // the hub's burst of depots, nor after a sync, whose configs the hub would ask for again.
-        if let [earlier @ .., RootToHub::Places(places)] = &mut job.messages[..]
-            && !earlier.iter().any(|message| matches!(message, RootToHub::Sync(_)))
-            && places.len() > PLACES_AT_ONCE
-            && self.queue.is_empty()
-        {
-            self.links.get_mut(&conn)?.unsent.push(RootToHub::Places(places.split_off(PLACES_AT_ONCE)));
+        // the hub's burst of depots.
+        if let Some(last) = job.messages.last_mut().filter(|_| self.queue.is_empty()) {
+            self.links.get_mut(&conn)?.unsent.extend(last.split_places(PLACES_AT_ONCE));
         }
         Some(job)
     }
@@ -151,9 +148,9 @@ impl EncodeQueue {
         let Some(link) = self.links.get(&conn).filter(|link| link.encoder.is_some() && !link.unsent.is_empty()) else {
             return;
         };
-        let is_bulky = |message: &RootToHub| match message {
+        let is_bulky = |draft: &Draft| match &draft.message {
             RootToHub::Grants { grants, .. } => grants.len() > FEW_GRANTS,
-            message => matches!(message, RootToHub::Sync(_) | RootToHub::Places(_)),
+            message => matches!(message, RootToHub::Sync(_) | RootToHub::Places(_) | RootToHub::Revise(_)),
         };
         if self.helpers == 0 || !link.unsent.iter().any(is_bulky) {
             self.lend(conn).into_iter().for_each(|job| self.deliver(job.run()));
@@ -165,8 +162,8 @@ impl EncodeQueue {
 
     fn enqueue(&mut self, conn: Conn, ticket: u64) {
         let Some(link) = self.links.get_mut(&conn) else { return };
-        let has_places = link.unsent.iter().any(|message| matches!(message, RootToHub::Places(_)));
-        let is_move = |message: &RootToHub| matches!(message, RootToHub::Places(places) if places.iter().flat_map(|it| &it.1).any(|it| it.verdict.is_some()));
+        let has_places = link.unsent.iter().any(|draft| matches!(draft.message, RootToHub::Places(_)));
+        let is_move = |draft: &Draft| matches!(&draft.message, RootToHub::Places(places) if places.iter().flat_map(|it| &it.1).any(|it| it.verdict.is_some()));
         self.queue.insert(
             *link.priority.insert(Priority { has_places, can_wait: !link.unsent.iter().any(is_move), ticket }),
             conn,
@@ -212,7 +209,7 @@ mod tests {
         let places = |names: std::ops::Range<usize>| RootToHub::Places(names.map(|n| (n.to_string(), None)).collect());
         let mut encoder = EncodeQueue { helpers: 2, ..EncodeQueue::default() };
         encoder.open(2);
-        encoder.send(2, RootHeartbeat::default(), vec![RootToHub::CheckStandby, places(0..14)]);
+        encoder.send(2, RootHeartbeat::default(), [RootToHub::CheckStandby, places(0..14)].map(Draft::from).into());
         let (mut decoder, mut heard) = (Decoder::<RootToHub>::default(), Vec::new());
         while let Some(job) = encoder.next_job() {
             encoder.finish(job.run());
@@ -229,10 +226,18 @@ mod tests {
         let mut encoder = EncodeQueue { helpers: 1, ..EncodeQueue::default() };
         for conn in [2, 4, 6] {
             encoder.open(conn);
-            encoder.send(conn, RootHeartbeat::default(), vec![RootToHub::Places(vec![("d".into(), None)])]);
+            encoder.send(
+                conn,
+                RootHeartbeat::default(),
+                [RootToHub::Places(vec![("d".into(), None)])].map(Draft::from).into(),
+            );
         }
         let place = Place { verdict: Some((0, Verdict::Admitted)), ..Place::default() };
-        encoder.send(6, RootHeartbeat::default(), vec![RootToHub::Places(vec![("e".into(), Some(place))])]);
+        encoder.send(
+            6,
+            RootHeartbeat::default(),
+            [RootToHub::Places(vec![("e".into(), Some(place))])].map(Draft::from).into(),
+        );
         let served = std::iter::from_fn(|| {
             let job = encoder.next_job()?;
             let conn = job.conn;
@@ -249,15 +254,15 @@ mod tests {
         let places = || RootToHub::Places(vec![("d".into(), None)]);
         let mut encoder = EncodeQueue { helpers: 1, ..EncodeQueue::default() };
         [2, 4].into_iter().for_each(|conn| encoder.open(conn));
-        encoder.send(2, heartbeat(0), vec![places()]);
-        encoder.send(4, heartbeat(1), vec![places()]);
+        encoder.send(2, heartbeat(0), [places()].map(Draft::from).into());
+        encoder.send(4, heartbeat(1), [places()].map(Draft::from).into());
         let other = encoder.next_job().unwrap();
         assert!(encoder.next_job().is_none());
-        encoder.send(4, heartbeat(2), vec![grants(1)]);
+        encoder.send(4, heartbeat(2), [grants(1)].map(Draft::from).into());
         encoder.forget(2);
         encoder.finish(other.run());
         let job = encoder.next_job().unwrap();
-        encoder.send(4, heartbeat(3), vec![grants(2)]);
+        encoder.send(4, heartbeat(3), [grants(2)].map(Draft::from).into());
         encoder.finish(job.run());
 
         let (mut decoder, mut heard) = (Decoder::<RootToHub>::default(), Vec::new());

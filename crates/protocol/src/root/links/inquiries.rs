@@ -73,7 +73,8 @@ impl PendingInquiry {
         match self.question {
             Question::Units { .. } => {
                 let known = samples.into_iter().filter_map(|(depot, sample)| {
-                    let sensor = state.index.layout(depot).sensors.get(usize::from(sample.sensor))?.name.clone();
+                    let sensor =
+                        state.catalog.depots[depot as usize].sensors.get(usize::from(sample.sensor))?.name.clone();
                     Some(Unit { depot: name(depot), sensor, value: units(sample.greatest), time: sample.time })
                 });
                 InquiryResult::Units(Units { units: known.collect(), unreachable, truncated })

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rayon::prelude::*;
-use tiertrack_query::{DepotId, HubId};
+use tiertrack_query::HubId;
 
 use super::encode_queue::{EncodeQueue, Job};
 use super::inquiries::PendingInquiry;
@@ -19,11 +19,14 @@ use crate::inquiry::{Inquiry, InquiryError, InquiryResult};
 use crate::message::{HubToRoot, RootHeartbeat, RootToHub};
 use crate::packets::{ACK_BYTES, HANDSHAKE_BYTES, ip_bytes};
 use crate::root::command::{Forwarded, LinkEvent, Mail, RootId};
+use crate::root::state::configs::Draft;
 use crate::root::{Applied, Forward, LeaderClock, Receipt, State};
 use crate::time::{ClockOffset, Duration, Mono};
-use crate::timing::{ANSWER, GATHER, INQUIRY_TIMEOUT, LEADERLESS, ROOT_TO_HUB_HEARTBEAT, TICK, WIRED_LOSS};
+use crate::timing::{
+    ANSWER, GATHER, INQUIRY_TIMEOUT, LEADERLESS, REVISE_EVERY, ROOT_TO_HUB_HEARTBEAT, TICK, WIRED_LOSS,
+};
 use crate::wire::{Decoder, Encoder, WireError};
-use crate::{Conn, Digest, Effects, Event, Now, Peer, Traffic, validate};
+use crate::{Conn, Effects, Event, Now, Peer, Traffic, validate};
 
 /// Messages from one hub in one tick. An honest hub sends a handful.
 const MOST_MESSAGES: u32 = 200;
@@ -63,9 +66,9 @@ struct Session {
     /// It is catching up, and was last told that there is no budget to spare.
     awaits_spare: bool,
     /// Every packet makes the hub send one back, so what can wait rides with the next heartbeat.
-    waiting: Vec<RootToHub>,
-    /// What the last sync gave as each member's config.
-    configs: BTreeMap<DepotId, Digest>,
+    waiting: Vec<Draft>,
+    /// When a revision last went, or the next will.
+    revised_at: Mono,
     heard_this_tick: u32,
 }
 
@@ -269,13 +272,21 @@ impl Sessions {
                     link.credit.granted = granted;
                     due.insert(conn);
                 }
-                Mail::Send(message @ RootToHub::Grants { urgent: false, .. }) => {
+                Mail::Send(message @ Draft { message: RootToHub::Grants { urgent: false, .. }, .. }) => {
                     link.waiting.push(message);
                     link.heartbeat_due_at =
                         link.heartbeat_due_at.min(link.heartbeat_sent_at + ROOT_TO_HUB_HEARTBEAT / 2);
                 }
+                Mail::Send(message @ Draft { message: RootToHub::Revise(_), .. }) => {
+                    link.waiting.push(message);
+                    if link.revised_at <= now.mono {
+                        link.revised_at = now.mono.max(link.revised_at + REVISE_EVERY);
+                    }
+                    link.heartbeat_due_at = link.heartbeat_due_at.min(link.revised_at);
+                    due.extend((link.heartbeat_due_at <= now.mono).then_some(conn));
+                }
                 Mail::Send(message) => {
-                    if let (RootToHub::Sync(sync), false) = (&message, link.is_active) {
+                    if let (RootToHub::Sync(sync), false) = (&message.message, link.is_active) {
                         // The hub answers its first sync at once.
                         (link.is_active, link.silent_at) = (true, now.mono + ANSWER + WIRED_LOSS);
                         link.credit.open(sync.share);
@@ -348,7 +359,7 @@ impl Sessions {
             told_leader: true,
             awaits_spare: false,
             waiting: Vec::new(),
-            configs: BTreeMap::new(),
+            revised_at: now.mono - REVISE_EVERY,
             heard_this_tick: 0,
         };
         self.links.insert(conn, link);
@@ -417,9 +428,12 @@ impl Sessions {
             } else {
                 return Err("it spoke on a link that is not active".to_owned());
             }
-            // A hub cannot report while it waits for a sync or for configs.
-            let is_timely =
-                now.mono >= link.excused_until && link.awaited < first_unapplied && !self.encoder.is_busy(conn);
+            // A hub cannot report while it waits for a sync or for configs. And a root that is late for its own tick has
+            // probably left this message unread for as long.
+            let is_timely = now.mono >= link.excused_until
+                && now.mono - self.tick_at <= WIRED_LOSS
+                && link.awaited < first_unapplied
+                && !self.encoder.is_busy(conn);
             let (transit, awaits_sync) = match &message {
                 HubToRoot::Report(it) => {
                     (now.mono.saturating_since(it.stamp).max(Duration::ZERO), !it.parked.is_empty())
@@ -499,19 +513,11 @@ impl Sessions {
             (link.applied, link.credit.granted, state.has_spare_budget(), state.leader.count);
         let wall = self.wall_offset.map_or(RootHeartbeat::NO_TIME, |offset| offset.at(now.mono));
         let heartbeat = RootHeartbeat { clock: now.mono, wall, applied, granted, has_spare, has_leader, leaders };
-        let mut messages = Vec::new();
-        for mut message in std::mem::take(&mut link.waiting) {
-            let configs = match &mut message {
-                RootToHub::Sync(sync) => {
-                    link.decoder.note(sync);
-                    state.new_configs(sync, &mut link.configs)
-                }
-                _ => Vec::new(),
-            };
-            if !configs.is_empty() {
-                link.excused_until = now.mono + self.beat;
+        let messages = std::mem::take(&mut link.waiting);
+        for draft in &messages {
+            if let RootToHub::Sync(sync) = &draft.message {
+                link.decoder.note(sync);
             }
-            messages.extend([message].into_iter().chain(configs));
         }
         self.encoder.send(conn, heartbeat, messages);
         (link.heartbeat_sent_at, link.told_time, link.told_leader) = (now.mono, self.wall_offset.is_some(), has_leader);

@@ -135,7 +135,7 @@ impl ReadSnapshot {
     fn silent(&self, id: DepotId) -> impl Iterator<Item = (SensorNo, Option<Time>)> {
         let depot = &self.depots[id as usize];
         let is_outdated = self.index.versions[id as usize] > depot.cursor.version;
-        let sensors = (0..).zip(if is_outdated { &self.index.layout(id).sensors[..] } else { &[] });
+        let sensors = (0..).zip(if is_outdated { &self.catalog.depots[id as usize].sensors[..] } else { &[] });
         let unknown = sensors.filter(|(_, sensor)| sensor.added > depot.cursor.version && sensor.retired.is_none());
         depot.silent.0.iter().map(|(&no, quiet)| (no, quiet.since)).chain(unknown.map(|(no, _)| (no, None)))
     }
@@ -172,10 +172,9 @@ impl<'a> View<'a> {
         for id in (0..snapshot.depots.len() as DepotId).filter(|&id| !snapshot.is_mute(id)) {
             let quiet: BTreeMap<SensorNo, _> = snapshot.silent(id).collect();
             if !quiet.is_empty() {
-                let measures = snapshot.index.layout(id).measures.iter();
-                for measure in measures.filter(|measure| measure.sensors.iter().any(|no| quiet.contains_key(no))) {
-                    let feeds = measure.feeds.iter().filter(|feed| shown.contains(&feed.cell.query));
-                    for Cell { query, group } in feeds.map(|feed| feed.cell) {
+                let outline = snapshot.index.outline(id);
+                for no in outline.measures().filter(|&no| outline.sensors(no).iter().any(|it| quiet.contains_key(it))) {
+                    for &Cell { query, group } in outline.feeds(no).iter().filter(|cell| shown.contains(&cell.query)) {
                         let group = if snapshot.index.rankings.contains_key(&query) { 0 } else { group };
                         let depots = silent.entry(Cell { query, group }).or_default();
                         depots.extend((depots.last() != Some(&id)).then_some(id));
@@ -225,7 +224,7 @@ impl<'a> View<'a> {
         // The rare row that does not simply cover each contributor as far as `sources` says.
         if held.is_some() || summary.version < query.born || summary.any_released {
             (summary.time, summary.stale) = (Time::MAX, 0);
-            for &id in contributors {
+            for &id in contributors.iter() {
                 let (entry, depot) = (&snapshot.catalog.depots[id as usize], &snapshot.depots[id as usize]);
                 let (time, version) = match held {
                     Some(then) => then.get(id as usize).copied().unwrap_or((-1, 0)),

@@ -5,13 +5,13 @@
 
 use tiertrack_query::{Catalog, Cell, HubId, Key, Query, QueryId, Span, Time};
 
+use crate::Shared;
 use crate::root::state::cohort::Depot;
 use crate::root::state::derived::index::Index;
 use crate::root::state::ledger::{KEPT_WINDOWS, Page};
 use crate::root::state::rows::Holds;
 use crate::root::state::timeline::Timeline;
 use crate::root::{LeaderClock, State};
-use crate::shared::Shared;
 use crate::time::Duration;
 use crate::timing::COVERAGE_SKEW;
 use crate::{Cursor, Silent};

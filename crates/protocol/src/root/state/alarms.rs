@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{Millis, Time};
 
 use super::ledger::kept_for;
+use crate::Shared;
 use crate::root::{State, WindowRun};
-use crate::shared::Shared;
 
 /// How long a cleared alarm is remembered, so that its end can still be delivered.
 pub const ALARM_MEMORY: Millis = 7 * 86_400_000;

@@ -15,13 +15,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Allowance, Cell, DepotId, Key, Layout, Query, Rule, Span};
+use tiertrack_query::{Allowance, Cell, DepotId, Key, Query, Rule, Span};
 
+use crate::Shared;
 use crate::message::{CohortId, HubReport, RootToHub};
 use crate::rebalance::{Motion, Party, improve};
 use crate::root::State;
 use crate::root::command::Mail;
-use crate::shared::Shared;
 use crate::timing::{REBALANCE_EVERY, TICK};
 use crate::{Intervals, Split};
 
@@ -137,21 +137,19 @@ impl State {
     }
 
     /// A parked depot takes with it the allowance that its intervals use.
-    pub(super) fn split_allowance(&mut self, from: CohortId, to: CohortId, layout: &Layout) {
-        for measure in &layout.measures {
-            for cell in measure.feeds.iter().map(|feed| feed.cell) {
-                let used = widest(&self.cohorts[&to].intervals, cell);
-                let Some(account) = self.cohort(from).grants.accounts.get_mut(&cell) else { continue };
-                let mut taken = *account;
-                if measure.rule.is_shared() {
-                    let take =
-                        |amount: &mut Allowance| std::mem::replace(amount, amount.saturating_sub(used)) - *amount;
-                    taken.target = take(&mut account.target);
-                    taken.grant = take(&mut account.grant);
-                    taken.reserve = take(&mut account.reserve);
-                }
-                self.cohort(to).grants.accounts.insert(cell, taken);
+    pub(super) fn split_allowance(&mut self, from: CohortId, to: CohortId, depot: DepotId) {
+        for &cell in self.index.outline(depot).clone().cells() {
+            let (used, is_shared) =
+                (widest(&self.cohorts[&to].intervals, cell), self.rule(cell).is_some_and(Rule::is_shared));
+            let Some(account) = self.cohort(from).grants.accounts.get_mut(&cell) else { continue };
+            let mut taken = *account;
+            if is_shared {
+                let take = |amount: &mut Allowance| std::mem::replace(amount, amount.saturating_sub(used)) - *amount;
+                taken.target = take(&mut account.target);
+                taken.grant = take(&mut account.grant);
+                taken.reserve = take(&mut account.reserve);
             }
+            self.cohort(to).grants.accounts.insert(cell, taken);
         }
     }
 
@@ -206,7 +204,7 @@ impl State {
             self.cohort(id).grants.granted += 1;
             let (cohort, urgent) = (&self.cohorts[&id], urgent.contains(&id));
             let message = RootToHub::Grants { number: cohort.grants.granted, grants, urgent };
-            self.applied.mail.extend(self.link_of(cohort).map(|link| (link, Mail::Send(message))));
+            self.applied.mail.extend(self.link_of(cohort).map(|link| (link, Mail::Send(message.into()))));
         }
         last
     }

@@ -12,9 +12,9 @@ use super::allowance::Grants;
 use super::liveness::Liveness;
 use super::loss_history::LossHistory;
 use super::ownership::Ownership;
-use crate::message::{CohortId, Membership, ReportedState, Sync};
+use super::revisions::Revisions;
+use crate::message::{CohortId, Membership, ReportedState, RootToHub, Sync};
 use crate::root::{LinkId, State};
-
 use crate::{Cursor, Intervals};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,6 +56,7 @@ pub(crate) struct Cohort {
     /// Only report `seq + 1` of this generation is accepted.
     generation: u64,
     seq: u64,
+    pub revisions: Revisions,
     pub members: BTreeSet<DepotId>,
     pub intervals: Intervals<Cell>,
     pub grants: Grants,
@@ -107,7 +108,8 @@ impl State {
     pub(super) fn new_generation(&mut self, id: CohortId) -> u64 {
         self.serial += 1;
         let generation = self.serial;
-        (self.cohort(id).generation, self.cohort(id).seq) = (generation, 0);
+        let cohort = self.cohort(id);
+        (cohort.generation, cohort.seq, cohort.revisions) = (generation, 0, Revisions::default());
         generation
     }
 
@@ -122,15 +124,7 @@ impl State {
         let membership = |&depot: &DepotId| {
             let reported = self.depots[depot as usize].reported.clone();
             let evicted = self.depots[depot as usize].evicted;
-            (
-                depot,
-                Membership {
-                    config_follows: false,
-                    reported,
-                    config: self.index.configs[depot as usize].digest,
-                    evicted,
-                },
-            )
+            (depot, Membership { reported, config: self.index.digest(depot), evicted })
         };
         let sync = Sync {
             generation,
@@ -145,6 +139,6 @@ impl State {
             share: self.limit().share(),
             revoked: self.revoked().collect(),
         };
-        self.send_sync(hub, sync);
+        self.tell(hub, RootToHub::Sync(Box::new(sync)));
     }
 }

@@ -7,18 +7,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tiertrack_query::{Cell, DepotId, Fold, HubId, Key, MeasureNo, Span, Spans, Time};
+use tiertrack_query::{Cell, DepotId, Fold, HubId, Key, MeasureNo, Query, Span, Spans, Time};
 
 use super::State;
 use super::cohort::Cohort;
 use super::ledger::clamped;
+use super::revisions::CONFIGS_AT_ONCE;
 use super::rows::merge_parts;
-use crate::depot_config::by_cell;
-use crate::message::{Adoption, CohortId, Home, Place, ProcessId, RootToHub, Sync, Verdict};
-use crate::{Cursor, Digest, Silence, Silent};
-
-/// A hub holds both the old and the new layout of every depot in one message, so a crowded hub is sent several.
-const CONFIGS_AT_ONCE: usize = 48;
+use crate::message::{Adoption, CohortId, Home, Place, ProcessId, RootToHub, Verdict};
+use crate::{Cursor, Silence, Silent};
 
 /// What the root has decided about a depot's link to a hub.
 pub(super) struct Decision {
@@ -45,9 +42,10 @@ impl State {
                 *unplaced.entry(entry.home).or_default() += u32::from(depot.cohort.is_none() && !depot.released);
             }
         }
-        let place = |Decision { depot, verdict, has_config, .. }| {
+        let lacking = depots.iter().filter(|it| it.verdict.1 == Verdict::Admitted && !it.has_config);
+        let lacking = lacking.map(|it| it.depot).collect();
+        let place = |Decision { depot, verdict, .. }| {
             let (entry, cohort) = (&self.catalog.depots[depot as usize], self.depots[depot as usize].cohort);
-            let config = &self.index.configs[depot as usize];
             let place = Place {
                 verdict: Some(verdict),
                 depot,
@@ -58,44 +56,28 @@ impl State {
                 frozen: self.departing.contains(&depot),
                 retired: false,
                 home: self.home(depot),
-                digest: config.digest,
-                config: Some(config.clone()).filter(|_| !has_config),
+                digest: self.index.digest(depot),
+                config: None,
             };
             let refusal = || Place { verdict: Some(verdict), depot, ..Place::default() };
             (entry.name.clone(), Some(if verdict.1 == Verdict::Admitted { place } else { refusal() }))
         };
         let places = depots.into_iter().map(place).collect();
-        self.tell(hub, RootToHub::Places(places));
+        self.tell(hub, self.with_configs(RootToHub::Places(places), lacking));
     }
 
     pub(super) fn send_configs(&mut self, hub: HubId, depots: Vec<DepotId>) {
         let asked: BTreeSet<_> = depots.into_iter().collect();
         let members =
             self.hubs[hub as usize].cohort().into_iter().flat_map(|id| self.cohorts[&id].members.intersection(&asked));
-        let places: Vec<_> = members.map(|&depot| self.config_of(depot)).collect();
-        places.chunks(CONFIGS_AT_ONCE).for_each(|piece| self.tell(hub, RootToHub::Places(piece.to_vec())));
-    }
-
-    fn config_of(&self, depot: DepotId) -> (String, Option<Place>) {
-        let config = self.index.configs[depot as usize].clone();
-        let (home, digest, config) = (self.home(depot), config.digest, Some(config));
-        let place = Place { depot, home, digest, config, ..Place::default() };
-        (self.catalog.depots[depot as usize].name.clone(), Some(place))
-    }
-
-    /// The configs that have changed since the `last` sync on a link, to follow this one. That spares every hub a lookup
-    /// and a round trip after each new query.
-    pub(crate) fn new_configs(&self, sync: &mut Sync, last: &mut BTreeMap<DepotId, Digest>) -> Vec<RootToHub> {
-        let digests = sync.members.iter().map(|(&depot, member)| (depot, member.config)).collect();
-        let (last, mut places) = (std::mem::replace(last, digests), Vec::new());
-        for (&depot, member) in &mut sync.members {
-            let config = &self.index.configs[depot as usize];
-            if member.config == config.digest && last.get(&depot).is_some_and(|&old| old != config.digest) {
-                member.config_follows = true;
-                places.push(self.config_of(depot));
-            }
+        for piece in members.copied().collect::<Vec<_>>().chunks(CONFIGS_AT_ONCE) {
+            let place = |&depot: &DepotId| {
+                let place = Place { depot, digest: self.index.digest(depot), ..Place::default() };
+                (self.catalog.depots[depot as usize].name.clone(), Some(place))
+            };
+            let places = RootToHub::Places(piece.iter().map(place).collect());
+            self.tell(hub, self.with_configs(places, piece.iter().copied().collect()));
         }
-        places.chunks(CONFIGS_AT_ONCE).map(|piece| RootToHub::Places(piece.to_vec())).collect()
     }
 
     pub(super) fn home(&self, depot: DepotId) -> Home {
@@ -147,9 +129,8 @@ impl State {
             depot.liveness.adopted(self.now);
         }
         let Some(from) = adoption.from else {
-            let layouts = adoption.depots.iter().map(|&(depot, _)| self.index.layout(depot));
-            let feeds = layouts.flat_map(|layout| &layout.measures).flat_map(|measure| &measure.feeds);
-            return self.unsettled.extend(feeds.map(|feed| feed.cell).collect::<foldhash::HashSet<_>>());
+            let cells = adoption.depots.iter().flat_map(|&(depot, _)| self.index.outline(depot).cells());
+            return self.unsettled.extend(cells.collect::<foldhash::HashSet<_>>());
         };
 
         let subtracted = adoption.values.is_some();
@@ -183,9 +164,8 @@ impl State {
             !members.iter().any(has_it)
         };
         let residue: Spans<Cell> = intervals.iter().filter(is_residue).collect();
-        let measures = members.iter().flat_map(|&depot| &self.index.layout(depot).measures);
         let cells: foldhash::HashSet<Cell> =
-            measures.flat_map(|measure| &measure.feeds).map(|feed| feed.cell).collect();
+            members.iter().flat_map(|&depot| self.index.outline(depot).cells()).copied().collect();
         self.cohort(id).intervals.retain(|key| !residue.contains_key(&key));
         residue.into_iter().for_each(|(key, span)| self.part_moved(key, Some(span), None));
         cells.into_iter().collect()
@@ -193,12 +173,12 @@ impl State {
 
     /// Gives an absent member a cohort of its own, so that its old hub's fate no longer hangs on it.
     pub(super) fn park(&mut self, from: CohortId, depot: DepotId, spans: Spans<MeasureNo>) {
-        let (to, layout) = (self.new_cohort(None), self.index.layout(depot).clone());
+        let to = self.new_cohort(None);
         self.transfer(depot, Some(to));
-        for (key, _, span) in by_cell(&layout, self.cursor(depot).version, spans) {
+        for (key, span) in self.index.by_cell(depot, self.cursor(depot).version, spans).collect::<BTreeMap<_, _>>() {
             self.set_part(to, key, Some(span));
         }
-        self.split_allowance(from, to, &layout);
+        self.split_allowance(from, to, depot);
         let remaining = self.drop_residue(from);
         self.close_accounts(from, &remaining);
     }
@@ -275,7 +255,8 @@ impl State {
             depot.released = true;
         } else {
             // It stays as fresh as it was, but no sensor has a reading above the floor.
-            let sensors = self.index.layout(id).sensors.iter().zip(0..).filter(|(sensor, _)| sensor.retired.is_none());
+            let sensors =
+                self.catalog.depots[id as usize].sensors.iter().zip(0..).filter(|(sensor, _)| sensor.retired.is_none());
             depot.reported.silent = Silent(sensors.map(|(_, no)| (no, Silence { since: None })).collect());
             depot.losses.disk_lost(old);
             self.hold_forgotten_windows(id, 0);
@@ -285,16 +266,14 @@ impl State {
     /// A query learns of a depot's earlier readings from its log. If that log is lost first, those windows can never be
     /// known, so they stay held at a coverage that leaves the readings out.
     pub(super) fn hold_forgotten_windows(&mut self, depot: DepotId, born_from: tiertrack_query::Version) {
-        let layout = self.index.layout(depot).clone();
         for (version, newest) in self.depots[depot as usize].losses.forgotten().to_vec() {
-            let feeds = layout.measures.iter().flat_map(|measure| &measure.feeds);
-            for feed in feeds.filter(|feed| feed.born > version && feed.born >= born_from) {
-                let query = &self.catalog.queries[&feed.cell.query];
-                if let Some(since) = query.since.filter(|&since| since <= newest) {
+            for cell in self.index.outline(depot).cells().to_vec() {
+                let Query { born, since, over, .. } = self.catalog.queries[&cell.query];
+                if let Some(since) = since.filter(|&since| born > version && born >= born_from && since <= newest) {
                     // A sliding row needs all of its panes at one coverage, so every pane that has anything in it is held.
-                    let others = self.index.contributors(feed.cell).iter().filter(|_| query.over.is_some());
+                    let others = self.index.contributors(cell).iter().filter(|_| over.is_some());
                     let last = others.map(|&other| self.cursor(other).newest).fold(newest, Time::max);
-                    self.hold_for_good(feed.cell, since..=last);
+                    self.hold_for_good(cell, since..=last);
                 }
             }
         }

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::HubId;
 
 use super::budget::Limit;
-use crate::message::{CohortId, HubToRoot, RootToHub, Sync};
+use super::configs::Draft;
+use crate::message::{CohortId, HubToRoot, RootToHub};
 use crate::root::command::{Forwarded, LinkEvent, Mail, RootId};
 use crate::root::{LeaderClock, LinkId, State};
 use crate::time::{Duration, Mono};
@@ -52,8 +53,6 @@ pub(crate) struct HubRecord {
     health: Health,
     /// When a report of its last took long to arrive.
     slow_at: Option<Mono>,
-    /// An operator's change has voided its generation, and it has yet to be told.
-    is_owed_sync: bool,
 }
 
 impl HubRecord {
@@ -68,7 +67,6 @@ impl HubRecord {
             closed_at: None,
             health: Health::Unlinked { since: now, was_closed: false },
             slow_at: None,
-            is_owed_sync: false,
         }
     }
 
@@ -319,8 +317,9 @@ impl State {
         }
     }
 
+    /// Whether there are bytes, and the leader has time, for work that can wait.
     pub(crate) fn has_spare_budget(&self) -> bool {
-        self.budget.has_spare(self.now, self.limit())
+        !self.is_behind && self.budget.has_spare(self.now, self.limit())
     }
 
     /// Whether a hub is waiting for credit, or was until so lately that its report may not have arrived.
@@ -349,26 +348,8 @@ impl State {
         }
     }
 
-    /// A fence that the hub is not told of until the next [`crate::root::Command::Resync`].
-    pub(super) fn void(&mut self, hub: HubId) {
-        if let Some(id) = self.hubs[hub as usize].cohort {
-            self.new_generation(id);
-            self.hubs[hub as usize].is_owed_sync = true;
-        }
-    }
-
-    pub(super) fn resync(&mut self) {
-        let owed = self.hubs.iter().filter(|record| record.is_owed_sync).filter_map(|record| record.cohort);
-        owed.collect::<Vec<_>>().into_iter().for_each(|id| self.fence(id));
-    }
-
-    pub(super) fn send_sync(&mut self, hub: HubId, sync: Sync) {
-        self.hubs[hub as usize].is_owed_sync = false;
-        self.tell(hub, RootToHub::Sync(Box::new(sync)));
-    }
-
     /// Sends a message on a hub's active link, if it has one.
-    pub(super) fn tell(&mut self, hub: HubId, message: RootToHub) {
-        self.applied.mail.extend(self.hubs[hub as usize].link.map(|link| (link, Mail::Send(message))));
+    pub(super) fn tell(&mut self, hub: HubId, message: impl Into<Draft>) {
+        self.applied.mail.extend(self.hubs[hub as usize].link.map(|link| (link, Mail::Send(message.into()))));
     }
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{Cell, Fold, Key, MAX_SLIDING_WINDOWS, Millis, QueryId, Span, Time};
 
 use super::State;
-use crate::shared::Shared;
+use crate::Shared;
 
 pub(crate) const KEPT_WINDOWS: i64 = 10_000;
 const KEPT_TIME: Millis = 400 * 86_400_000;

@@ -59,8 +59,8 @@ impl State {
         let mut count = values.len();
         for member in &report.members {
             for (key, _) in &member.per_depot {
-                let feeds = &self.index.layout(member.depot).measures[key.id as usize].feeds;
-                values.extend(feeds.iter().map(|feed| (feed.cell.query, feeds.len() as u64)));
+                let feeds = self.index.outline(member.depot).feeds(key.id);
+                values.extend(feeds.iter().map(|cell| (cell.query, feeds.len() as u64)));
                 count += 1;
             }
         }

@@ -18,6 +18,7 @@ mod allowance;
 pub(super) mod backlog;
 mod budget;
 pub(super) mod cohort;
+pub(super) mod configs;
 pub(super) mod derived;
 mod digest;
 mod handover;
@@ -32,6 +33,7 @@ mod ownership;
 mod placement;
 mod report;
 mod review_queue;
+pub(super) mod revisions;
 pub(super) mod rows;
 pub(super) mod timeline;
 
@@ -53,19 +55,19 @@ use self::placement::Placement;
 use self::review_queue::ReviewQueue;
 use self::rows::{Coverage, Edit, Holds};
 use self::timeline::Timeline;
+use crate::Shared;
 
 use self::access::Access;
 use self::alarms::AlarmRecord;
 use super::{Applied, Command, LeaderClock, Outcome, RootId};
 use crate::message::CohortId;
 use crate::rebalance::RebalanceBudget;
-use crate::shared::Shared;
 use crate::time::{Duration, Mono};
 use crate::timing::TICK;
 use crate::{Cursor, Horizon, Tuning};
 
 /// A change to [`Command`], or to what applying one does, must raise the versions of the group's log and wire as well.
-const SNAPSHOT_VERSION: u8 = 8;
+const SNAPSHOT_VERSION: u8 = 9;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct State {
@@ -148,7 +150,6 @@ impl State {
             _ if !self.is_founded() => self.applied.outcome = Outcome::NotFound,
             Command::Admin { who, time, change } => self.applied.outcome = self.administer(who, time, change),
             Command::Alarms(verdicts) => self.take_verdicts(verdicts),
-            Command::Resync => self.resync(),
             Command::Tick { clock, root, time, is_behind } => self.tick(clock, root, time, is_behind),
             Command::Link { root, clock, event } => self.hear(root, clock, event),
             Command::RootLost(root) => self.lose_root(root),

@@ -22,6 +22,10 @@ use crate::message::{Place, Presence, Request, RootToHub, Standby, Verdict, tag}
 use crate::time::{Duration, Mono};
 use crate::timing::{ANSWER, GIVE_UP, HOME_FIRST, LEADERLESS, LONGEST_WAIT_FOR_SPARE, STALE_AFTER, STEADY};
 
+/// A root that is behind has no more moves than this under way, so that depots that are current stay so. It is the depots
+/// of about five hubs.
+const MOVES_WHILE_BEHIND: usize = 200;
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct StandbyLink {
     standby: Standby,
@@ -106,13 +110,14 @@ impl Placement {
 
 impl State {
     pub(super) fn hear_presence(&mut self, hub: HubId, changes: Vec<Presence>) {
-        let mut unknown = Vec::new();
+        let (mut unknown, mut changed) = (Vec::new(), Vec::new());
         for Presence { name, link } in changes {
             let is_working = |depot: &DepotId| self.catalog.depots[*depot as usize].retired_at.is_none();
             match self.index.depots.get(&name).copied() {
                 Some(depot) if link.is_none() || is_working(&depot) => {
                     let link = link.map(|standby| StandbyLink { standby, since: self.now, is_tried: false });
                     self.placement.set(depot, hub, link);
+                    changed.push(depot);
                 }
                 known => {
                     let retired = known.map(|depot| Place { depot, retired: true, ..Place::default() });
@@ -123,7 +128,10 @@ impl State {
         if !unknown.is_empty() {
             self.tell(hub, RootToHub::Places(unknown));
         }
-        self.place_depots();
+        // When not all can move, the next tick chooses among them.
+        if !self.is_behind && self.placement.short_at != Some(self.now) {
+            self.place(changed);
+        }
     }
 
     /// A hub is down or has restarted, so depots that were counting on it must find that out and dial another.
@@ -179,34 +187,43 @@ impl State {
         }
     }
 
-    /// Places every depot that should move and can, the one with the oldest coverage first.
+    /// Places every depot that should move and can. After a storm that may mean looking at the whole fleet, so it is not
+    /// done for each hub's news.
     pub(super) fn place_depots(&mut self) {
         self.placement.called.retain(|_, at| self.now - *at < STEADY);
+        let down = self.hubs.iter().filter(|record| record.is_down()).filter_map(|record| record.cohort());
+        let displaced = down.flat_map(|cohort| &self.cohorts[&cohort].members);
+        self.place(displaced.chain(&self.placement.asking).copied().collect());
+    }
+
+    /// Places those of these depots that should move and can, the one with the oldest coverage first.
+    fn place(&mut self, depots: Vec<DepotId>) {
         let is_in_doubt =
             |hub: &HubId| matches!(self.hubs[*hub as usize].health(), Health::Unlinked { was_closed: true, .. });
-        if let Some(hub) = self.placement.asking.iter().filter_map(|&depot| self.hub_of(depot)).find(is_in_doubt) {
+        let asking = depots.iter().filter(|depot| self.placement.asking.contains(depot));
+        if let Some(hub) = asking.filter_map(|&depot| self.hub_of(depot)).find(is_in_doubt) {
             return self.declare_down(hub, "its link was closed, and a depot has lost it too");
         }
-        let down = self.hubs.iter().filter(|record| record.is_down()).filter_map(|record| record.cohort());
-        let displaced = down.flat_map(|cohort| &self.cohorts[&cohort].members).chain(&self.placement.asking);
-        let waiting = displaced.filter(|depot| !self.placement.moves.contains_key(depot));
-        let queue: BTreeSet<_> = waiting.map(|&depot| (self.cursor(depot).time, depot)).collect();
+        let waiting = depots.into_iter().filter(|depot| !self.placement.moves.contains_key(depot));
+        let queue: BTreeSet<_> = waiting.map(|depot| (self.cursor(depot).time, depot)).collect();
         if queue.is_empty() {
             return;
         }
         let mut room = self.budget.room(self.now, self.limit()).saturating_sub(self.placement.reserved());
         let mut placed: BTreeMap<HubId, Vec<_>> = BTreeMap::new();
         for (_, depot) in queue {
+            if self.is_behind && self.placement.moves.len() >= MOVES_WHILE_BEHIND {
+                break;
+            }
             let Some((hub, standby)) = self.destination(depot) else { continue };
-            let config = &self.index.configs[depot as usize];
-            let has_config = standby.config == Some(tag(config.digest));
+            let digest = self.index.digest(depot);
+            let has_config = standby.config == Some(tag(digest));
             // A measure takes about 8 bytes, and 2,800 bytes take one acknowledgement.
-            let reserved = 10 + if has_config { 0 } else { config.layout.measures.len() as u64 / 6 };
+            let reserved = 10 + if has_config { 0 } else { self.index.outline(depot).measures().len() as u64 / 6 };
             if reserved > room {
                 self.placement.short_at = Some(self.now);
                 break;
             }
-            let digest = config.digest;
             let Some((process, verdict)) = self.admit(hub, depot, standby.request.map(|it| it.applicant)) else {
                 continue;
             };

@@ -4,7 +4,7 @@
 //! twice. It is therefore taken only as the very next of its cohort's current generation. Anything that changes a cohort
 //! behind its hub's back starts a new generation.
 
-use tiertrack_query::{Cell, DepotId, Key, Measure, MeasureNo, Span, Time};
+use tiertrack_query::{Cell, DepotId, Key, MeasureNo, Query, QueryId, Span, Time};
 
 use super::cohort::Cohort;
 use crate::intervals::is_sane;
@@ -21,7 +21,7 @@ impl State {
     pub(super) fn take_report(
         &mut self,
         id: CohortId,
-        report: HubReport,
+        mut report: HubReport,
         bytes: u32,
         arrival: (LeaderClock, Duration),
     ) {
@@ -31,7 +31,8 @@ impl State {
         if report.generation != cohort.generation() {
             return; // The sync that voided it is on its way.
         }
-        if report.seq != cohort.next_seq() || !self.is_well_formed(id, &report) {
+        self.bring_up_to_date(id, &mut report);
+        if report.seq != self.cohorts[&id].next_seq() || !self.is_well_formed(id, &report) {
             tracing::error!(hub = self.catalog.hubs[hub as usize].name, "refusing a report that cannot be right");
             return self.unlink(hub, link, false);
         }
@@ -93,7 +94,7 @@ impl State {
         let old = self.cursor(depot);
         assert!(cursor.time >= old.time, "coverage is never taken back");
         self.depots[depot as usize].losses.cursor_moved(old, cursor);
-        let layout = self.index.layout(depot).clone();
+        let outline = self.index.outline(depot).clone();
         let reported = &mut self.depots[depot as usize].reported;
         let was = std::mem::replace(&mut reported.cursor, cursor).version;
         let mut moves = Vec::new();
@@ -102,14 +103,15 @@ impl State {
         let mut joining = Vec::new();
         if cursor.version > was {
             for (key, span) in reported.per_depot.iter() {
-                let feeds = layout.measures[key.id as usize].feeds.iter();
-                let new = feeds.filter(|feed| was < feed.born && feed.born <= cursor.version);
-                joining.extend(new.map(|feed| (Key { id: feed.cell, window: None }, span)));
+                let is_new = |cell: &&Cell| (was + 1..=cursor.version).contains(&self.index.born(**cell));
+                joining.extend(outline.feeds(key.id).iter().filter(is_new).map(|&id| (Key { id, window: None }, span)));
             }
         }
         for (key, old, new) in moves {
-            for feed in layout.measures[key.id as usize].feeds.iter().filter(|feed| feed.born <= was) {
-                self.part_moved(Key { id: feed.cell, window: None }, old, new);
+            for &id in outline.feeds(key.id) {
+                if was >= outline.version || self.index.born(id) <= was {
+                    self.part_moved(Key { id, window: None }, old, new);
+                }
             }
         }
         for (key, span) in joining {
@@ -121,20 +123,21 @@ impl State {
     /// it then lost its disk, the window could never be known. So it has to start again from the cursor that the root
     /// holds, under its new layout. Windows are at least 10 s long, so only a hub that was slow or away meets this.
     fn outruns_a_query(&self, member: &MemberReport) -> bool {
-        let (layout, new) = (self.index.layout(member.depot), member.cursor);
+        let (outline, new) = (self.index.outline(member.depot), member.cursor);
         let passed = self.cursor(member.depot).time + 1..=new.time;
-        let is_outrun = |measure: &Measure| {
-            measure.since.zip(measure.rule.every).is_some_and(|(since, every)| passed.contains(&(since + every)))
-                && measure.feeds.iter().any(|feed| feed.born > new.version)
+        let is_outrun = |(&id, query): (&QueryId, &Query)| {
+            query.since.zip(query.rule.every).is_some_and(|(since, every)| passed.contains(&(since + every)))
+                && outline.cells().iter().any(|cell| cell.query == id)
         };
-        new.version < layout.version && layout.measures.iter().any(is_outrun)
+        let mut unheard = self.catalog.queries.iter().rev().take_while(|(_, query)| query.born > new.version);
+        new.version < outline.version && unheard.any(is_outrun)
     }
 
     /// Hubs are trusted to tell the truth, but a confused one must not be able to break the root's own arithmetic.
     fn is_well_formed(&self, id: CohortId, report: &HubReport) -> bool {
         let members = &self.cohorts[&id].members;
         let measure_is_sane = |depot, per_depot, key: Key<MeasureNo>, span| {
-            let rule = self.index.layout(depot).measures.get(key.id as usize).map(|measure| measure.rule);
+            let rule = self.index.rule_of(depot, key.id);
             rule.is_some_and(|rule| {
                 self.tuning.is_per_depot(rule) == per_depot && is_sane(key, span, rule, Span::LIMIT)
             }) && self.horizon.for_hubs().admits_window(key)
@@ -142,7 +145,7 @@ impl State {
         let member_is_sane = |member: &MemberReport| {
             members.contains(&member.depot) && {
                 let (old, new) = (self.cursor(member.depot), member.cursor);
-                let sensors = self.index.layout(member.depot).sensors.len();
+                let sensors = self.catalog.depots[member.depot as usize].sensors.len();
                 (new == old || (new.can_follow(old) && self.horizon.for_hubs().admits(new)))
                     && new.version <= self.catalog.version
                     && member.silent.iter().all(|(sensor, _)| usize::from(*sensor) < sensors)
@@ -183,12 +186,11 @@ impl State {
     pub(super) fn has_room(&self, id: CohortId, joining: &[(DepotId, Time)], changes: usize) -> bool {
         let Cohort { members, intervals, .. } = &self.cohorts[&id];
         let depots = members.iter().copied().chain(joining.iter().map(|&(depot, _)| depot));
-        let measures = depots.flat_map(|depot| &self.index.layout(depot).measures);
         let (needed, mut room) = (intervals.len() + changes, 0);
-        // The first measure is nearly always enough.
+        // The first depot is nearly always enough.
         needed <= MOST_OPEN_WINDOWS
-            || measures.into_iter().any(|measure| {
-                room += 3 * MOST_OPEN_WINDOWS * measure.feeds.len();
+            || depots.into_iter().any(|depot| {
+                room += 3 * MOST_OPEN_WINDOWS * self.index.outline(depot).cells().len();
                 needed <= room
             })
     }

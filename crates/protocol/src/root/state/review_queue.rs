@@ -39,7 +39,8 @@ impl State {
         let first = after(&held, self.review_queue.held).filter(|cell| self.unsettled.contains(cell)).collect();
         let rest = after(&self.unsettled, self.review_queue.unsettled).filter(|cell| !held.contains(cell));
         let rest = rest.take(EFFORT).collect();
-        let (swept, cells) = (self.review_queue.swept, self.index.groups.values().map(Vec::len).sum::<usize>());
+        let (swept, cells) =
+            (self.review_queue.swept, self.index.groups.values().map(|groups| groups.len()).sum::<usize>());
         let all = self.index.cells_from(swept.query).filter(|&cell| cell > swept).chain(self.index.cells());
         let routine = all.take(cells.div_ceil(SWEEP_TICKS).min(SWEEP_CELLS)).collect();
 

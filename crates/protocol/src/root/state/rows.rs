@@ -15,10 +15,9 @@ use super::cohort::Depot;
 use super::derived::extremes::Extremes;
 use super::derived::index::Terms;
 use super::derived::totals::Totals;
-use crate::depot_config::by_cell;
+use crate::Shared;
 use crate::message::CohortId;
 use crate::root::State;
-use crate::shared::Shared;
 
 /// More rows than a routine report touches.
 const USUAL_EDIT: usize = 3000;
@@ -250,7 +249,8 @@ impl State {
         let Some(time) = self.cursor(depot).covered_to() else { return };
         if before < 0 {
             self.timeline.covered(depot, time);
-            before = self.index.layout(depot).sensors.first().map_or(time, |it| self.timeline.time_of(it.added));
+            before =
+                self.catalog.depots[depot as usize].sensors.first().map_or(time, |it| self.timeline.time_of(it.added));
         }
         self.backlog.cover(before, time, self.version);
     }
@@ -268,9 +268,9 @@ impl State {
             totals.set(key, total.filter(|&total| total != Span::ZERO || fold.is_extreme()));
         };
         self.cohorts.values().flat_map(|cohort| cohort.intervals.iter()).for_each(|(key, span)| add(key, span));
-        for (Depot { reported, .. }, config) in self.depots.iter().zip(&self.index.configs) {
-            let parts = by_cell(&config.layout, reported.cursor.version, reported.per_depot.iter());
-            parts.for_each(|(key, _, span)| add(key, span));
+        for (id, Depot { reported, .. }) in (0..).zip(&self.depots) {
+            let parts = self.index.by_cell(id, reported.cursor.version, reported.per_depot.iter());
+            parts.for_each(|(key, span)| add(key, span));
         }
         (self.totals, self.extremes) = (totals, extremes);
     }

@@ -162,10 +162,8 @@ impl Leadership {
                 queue.extend(sequencer.tick(now).into_iter().map(|command| (command, None)));
             }
             // Operators' changes are slow, so they are taken one at a time.
-            let takes_changes =
-                in_flight.is_terminated() && queue.iter().all(|it| it.1.is_none()) && sequencer.takes_changes(now);
-            if let Some((change, mut asker)) = changes.pop_front_if(|_| takes_changes) {
-                queue.extend(sequencer.administer(now, change).into_iter().map(|command| (command, asker.take())));
+            if in_flight.is_terminated() && queue.iter().all(|it| it.1.is_none()) {
+                queue.extend(changes.pop_front());
             }
             let mut wait = (sequencer.due_at() - now.mono).to_std();
             if in_flight.is_terminated() && !queue.is_empty() {

@@ -4,10 +4,13 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use tiertrack_query::{Allowance, Catalog, Cell, DepotId, HubId, Layout, MeasureNo, Query, QueryId, Rule, Version};
+use tiertrack_query::{
+    Allowance, Catalog, Cell, DepotId, HubId, Key, MeasureNo, Outline, Query, QueryId, Rule, Span, Version,
+};
 
 use crate::root::TokenEntry;
-use crate::{DepotConfig, Role, Tuning};
+use crate::root::state::configs::DepotAccess;
+use crate::{Digest, Renumbering, Shared, Tuning};
 
 /// Raw volume, per sensor and second.
 pub(crate) const RAW_BYTES: u64 = 16;
@@ -23,22 +26,24 @@ const MANY_DEPOTS: usize = 200;
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Index {
     /// By depot id.
-    pub configs: Vec<Arc<DepotConfig>>,
-    /// Their layouts' versions, side by side, since every answer needs them all.
+    pub outlines: Vec<Arc<Outline>>,
+    /// Their versions, side by side, since every answer needs them all.
     pub versions: Vec<Version>,
-    pub depots: HashMap<String, DepotId>,
+    pub access: Shared<DepotAccess>,
+    pub depots: Shared<HashMap<String, DepotId>>,
     pub hubs: HashMap<String, HubId>,
     /// How many are working.
     pub sensors: u64,
     pub working_hubs: u64,
     /// For each query, by cell. A percentile has several cells in a row for each of its groups.
-    pub groups: BTreeMap<QueryId, Vec<Group>>,
+    pub groups: BTreeMap<QueryId, Shared<Vec<Group>>>,
     /// For each ranking, all of its groups as one.
     pub rankings: BTreeMap<QueryId, Group>,
     /// For each query, with its number of groups. Every value in every report looks here.
     terms: foldhash::HashMap<QueryId, (Terms, u32)>,
-    /// The distinct sets of depots that contribute to some cell. Thousands of rows share a few hundred.
-    pub sets: Vec<Vec<DepotId>>,
+    /// The distinct sets of depots that contribute to some cell. Thousands of rows share a few hundred. One that no
+    /// cell has any more is emptied, and its place is used again.
+    pub sets: Vec<Arc<[DepotId]>>,
 }
 
 /// What it takes to merge a query's parts, and to judge the result.
@@ -46,6 +51,7 @@ pub(crate) struct Index {
 pub(crate) struct Terms {
     pub rule: Rule,
     pub allowance: Allowance,
+    pub born: Version,
     /// It is a maximum or minimum whose parts are counted in [`super::extremes`]: one over windows, or over many depots.
     pub has_extremes: bool,
     /// Its cells are held all together, or not at all.
@@ -84,37 +90,59 @@ impl SensorVersions {
 
 impl Index {
     pub fn new(catalog: &Catalog, tokens: &BTreeMap<String, TokenEntry>, revoked: &BTreeSet<u64>) -> Index {
-        Index::of(catalog, catalog.layouts(), tokens, revoked)
+        let depots = (0..catalog.depots.len() as DepotId).into_par_iter().with_min_len(DEPOTS_AT_ONCE);
+        let outlines = depots.map_init(|| catalog.compiler(), |it, depot| Arc::new(Outline::of(&it.layout(depot))));
+        let mut index = Index { outlines: outlines.collect(), ..Index::default() };
+        index.follow_fleet(catalog);
+        index.follow_queries(catalog, 0);
+        index.follow_access(tokens, revoked);
+        index
     }
 
-    /// `layouts` are the catalog's own.
-    pub fn of(
-        catalog: &Catalog,
-        layouts: Vec<Arc<Layout>>,
-        tokens: &BTreeMap<String, TokenEntry>,
-        revoked: &BTreeSet<u64>,
-    ) -> Index {
-        let (mut feeders, mut sensors) = (feeders(&layouts), 0);
-        for (layout, entry) in layouts.iter().zip(&catalog.depots) {
-            if entry.retired_at.is_none() {
-                sensors += layout.sensors.iter().filter(|s| s.retired.is_none()).count() as u64;
-            }
+    pub fn follow_fleet(&mut self, catalog: &Catalog) {
+        let known = self.depots.len();
+        if known < catalog.depots.len() {
+            self.depots.extend(catalog.depots.iter().map(|depot| depot.name.clone()).zip(0..).skip(known));
         }
+        self.hubs = catalog.hubs.iter().map(|hub| hub.name.clone()).zip(0..).collect();
+        let sensors = catalog.depots.iter().filter(|depot| depot.retired_at.is_none()).flat_map(|depot| &depot.sensors);
+        self.sensors = sensors.filter(|sensor| sensor.retired.is_none()).count() as u64;
+        self.working_hubs = catalog.hubs.iter().filter(|hub| !hub.retired).count() as u64;
+    }
 
-        let (mut sets, mut set_numbers) = (Vec::new(), foldhash::HashMap::default());
-        let mut number = |depots: Vec<DepotId>| {
-            *set_numbers.entry(depots).or_insert_with_key(|depots| {
-                sets.push(depots.clone());
-                sets.len() - 1
+    pub fn follow_access(&mut self, tokens: &BTreeMap<String, TokenEntry>, revoked: &BTreeSet<u64>) {
+        self.access = DepotAccess::new(tokens, revoked, &self.depots).into();
+    }
+
+    /// Forgets deleted queries, and works out the groups of `first` and later ones from the outlines.
+    pub fn follow_queries(&mut self, catalog: &Catalog, first: QueryId) {
+        self.versions = self.outlines.iter().map(|outline| outline.version).collect();
+        self.groups.retain(|id, _| *id < first && catalog.queries.contains_key(id));
+        self.rankings.retain(|id, _| self.groups.contains_key(id));
+        self.terms.retain(|id, _| catalog.queries.contains_key(id));
+
+        let mut is_used = vec![false; self.sets.len()];
+        self.groups.values().flatten().chain(self.rankings.values()).for_each(|group| is_used[group.set] = true);
+        let (used, mut free): (Vec<_>, Vec<_>) = (0..self.sets.len()).partition(|&set| is_used[set]);
+        free.iter().for_each(|&set| self.sets[set] = Arc::default());
+        let mut numbers: foldhash::HashMap<_, _> = used.into_iter().map(|set| (self.sets[set].clone(), set)).collect();
+
+        let mut number = |sets: &mut Vec<Arc<[DepotId]>>, depots: Vec<DepotId>| {
+            *numbers.entry(depots.into()).or_insert_with_key(|depots| {
+                let set = free.pop().unwrap_or(sets.len());
+                sets.resize(sets.len().max(set + 1), Arc::default());
+                sets[set] = depots.clone();
+                set
             })
         };
-        let (mut groups, mut rankings) = (BTreeMap::new(), BTreeMap::new());
+
+        let mut feeders = feeders(catalog, &self.outlines, first);
         let (mut known_labels, no_labels) = (foldhash::HashMap::default(), Arc::default());
-        for (&id, query) in &catalog.queries {
+        for (&id, query) in catalog.queries.range(first..) {
             let (mut all_depots, mut all_versions) = (BTreeSet::<DepotId>::new(), SensorVersions::default());
             let of_query = (0..query.groups.len() * query.cells_per_group()).map(|cell| {
                 let group = cell / query.cells_per_group();
-                let (depots, measures, versions) =
+                let (depots, mut measures, versions) =
                     feeders.remove(&Cell { query: id, group: cell as u32 }).unwrap_or_default();
                 let labels = if query.ranking.is_some() {
                     all_depots.extend(&depots);
@@ -124,55 +152,39 @@ impl Index {
                     let known = known_labels.entry((&query.columns, &query.groups[group]));
                     known.or_insert_with(|| labels(query, group))
                 };
-                Group { labels: Arc::clone(labels), set: number(depots), measures, versions }
+                measures.shrink_to_fit();
+                Group { labels: Arc::clone(labels), set: number(&mut self.sets, depots), measures, versions }
             });
-            groups.insert(id, of_query.collect());
+            let groups: Vec<Group> = of_query.collect();
             if query.ranking.is_some() {
-                let (labels, set) = (no_labels.clone(), number(Vec::from_iter(all_depots)));
-                rankings.insert(id, Group { labels, set, measures: Vec::new(), versions: all_versions });
+                let (labels, set) = (no_labels.clone(), number(&mut self.sets, Vec::from_iter(all_depots)));
+                self.rankings.insert(id, Group { labels, set, measures: Vec::new(), versions: all_versions });
             }
-        }
-
-        let terms = |id: QueryId, &Query { rule, allowance, ranking, .. }: &Query| {
-            let groups: &Vec<Group> = &groups[&id];
-            let is_wide = groups.iter().any(|group| sets[group.set].len() > MANY_DEPOTS.min(layouts.len() / 2));
+            let &Query { rule, allowance, born, .. } = query;
+            let is_wide = groups.iter().any(|it| self.sets[it.set].len() > MANY_DEPOTS.min(self.outlines.len() / 2));
+            // A query keeps its way of finding extremes, since changing it would mean counting all its parts again.
             let has_extremes = rule.fold.is_extreme() && (rule.every.is_some() || is_wide);
-            (Terms { rule, allowance, has_extremes, is_ranked: ranking.is_some() }, groups.len() as u32)
-        };
-        let mut index = Index {
-            terms: catalog.queries.iter().map(|(&id, query)| (id, terms(id, query))).collect(),
-            configs: Vec::new(),
-            versions: layouts.iter().map(|layout| layout.version).collect(),
-            depots: catalog.depots.iter().map(|depot| depot.name.clone()).zip(0..).collect(),
-            hubs: catalog.hubs.iter().map(|hub| hub.name.clone()).zip(0..).collect(),
-            sensors,
-            working_hubs: catalog.hubs.iter().filter(|hub| !hub.retired).count() as u64,
-            groups,
-            rankings,
-            sets,
-        };
-        index.issue_configs(catalog, layouts, tokens, revoked);
-        index
+            let has_extremes = self.terms.get(&id).map_or(has_extremes, |(old, _)| old.has_extremes);
+            self.terms.insert(
+                id,
+                (
+                    Terms { rule, allowance, born, has_extremes, is_ranked: query.ranking.is_some() },
+                    groups.len() as u32,
+                ),
+            );
+            self.groups.insert(id, groups.into());
+        }
     }
 
-    pub fn issue_configs(
-        &mut self,
-        catalog: &Catalog,
-        layouts: Vec<Arc<Layout>>,
-        all: &BTreeMap<String, TokenEntry>,
-        revoked: &BTreeSet<u64>,
-    ) {
-        let (mut common, mut own) = (Vec::new(), vec![Vec::new(); catalog.depots.len()]);
-        for token in all.values().map(|entry| entry.token.clone()) {
-            match &token.role {
-                Role::Send(depot) => own[self.depots[depot] as usize].push(token),
-                Role::View | Role::Admin => common.push(token),
+    /// Follows measures that have moved, but not split.
+    pub fn renumber<'a>(&mut self, of: impl Fn(DepotId) -> Option<&'a Renumbering> + Sync) {
+        let with_measures =
+            self.groups.par_iter_mut().filter(|(_, groups)| groups.iter().any(|it| !it.measures.is_empty()));
+        with_measures.flat_map_iter(|(_, groups)| groups.iter_mut()).for_each(|group| {
+            for (&depot, measure) in self.sets[group.set].iter().zip(&mut group.measures) {
+                *measure = of(depot).and_then(|renumbering| renumbering.follow(*measure)).unwrap_or(*measure);
             }
-        }
-        let revoked: Arc<[u64]> = revoked.iter().copied().collect();
-        let config =
-            |(layout, own)| Arc::new(DepotConfig::new(layout, [common.clone(), own].concat(), revoked.clone()));
-        self.configs = layouts.into_par_iter().zip(own).with_min_len(DEPOTS_AT_ONCE).map(config).collect();
+        });
     }
 
     /// Bytes a second for all hubs together.
@@ -180,12 +192,40 @@ impl Index {
         self.sensors.max(LEAST_SENSORS_A_HUB * self.working_hubs.max(1)) * RAW_BYTES * tuning.limit_ppm / 1_000_000
     }
 
-    pub fn layouts(&self) -> Vec<Arc<Layout>> {
-        self.configs.iter().map(|config| config.layout.clone()).collect()
+    pub fn outline(&self, depot: DepotId) -> &Arc<Outline> {
+        &self.outlines[depot as usize]
     }
 
-    pub fn layout(&self, depot: DepotId) -> &Arc<Layout> {
-        &self.configs[depot as usize].layout
+    /// Of a depot's config.
+    pub fn digest(&self, depot: DepotId) -> Digest {
+        self.outline(depot).digest().wrapping_add(self.access.digest(depot))
+    }
+
+    pub fn has_query(&self, query: QueryId) -> bool {
+        self.terms.contains_key(&query)
+    }
+
+    /// The version that added one of the index's own cells.
+    pub fn born(&self, cell: Cell) -> Version {
+        self.terms[&cell.query].0.born
+    }
+
+    /// `None` if the depot has no such measure.
+    pub fn rule_of(&self, depot: DepotId, measure: MeasureNo) -> Option<Rule> {
+        Some(self.terms(*self.outline(depot).feeds(measure).first()?)?.rule)
+    }
+
+    /// Turns a depot's values by measure into its parts of the cells that exist for it at `version`.
+    pub fn by_cell(
+        &self,
+        depot: DepotId,
+        version: Version,
+        spans: impl IntoIterator<Item = (Key<MeasureNo>, Span)>,
+    ) -> impl Iterator<Item = (Key<Cell>, Span)> {
+        spans.into_iter().flat_map(move |(key, span)| {
+            let cells = self.outline(depot).feeds(key.id).iter().filter(move |&&cell| self.born(cell) <= version);
+            cells.map(move |&id| (Key { id, window: key.window }, span))
+        })
     }
 
     /// `None` if there is no such cell.
@@ -220,18 +260,21 @@ pub(crate) fn labels(query: &Query, group: usize) -> Arc<BTreeMap<String, String
 /// For each cell, the depots that feed it in order, and the rest of its [`Group`].
 type Feeders = foldhash::HashMap<Cell, (Vec<DepotId>, Vec<MeasureNo>, SensorVersions)>;
 
-fn feeders(layouts: &[Arc<Layout>]) -> Feeders {
-    let add = |mut feeders: Feeders, (depot, layout): (usize, &Arc<Layout>)| {
-        for (no, measure) in (0..).zip(&layout.measures) {
-            let sensors = measure.sensors.iter().map(|&no| &layout.sensors[usize::from(no)]);
+fn feeders(catalog: &Catalog, outlines: &[Arc<Outline>], first: QueryId) -> Feeders {
+    let is_per_depot = |query: &Query| query.rule.fold.is_extreme() && query.rule.every.is_none();
+    let per_depot: foldhash::HashSet<_> =
+        catalog.queries.range(first..).filter(|it| is_per_depot(it.1)).map(|it| *it.0).collect();
+    let add = |mut feeders: Feeders, (depot, outline): (usize, &Arc<Outline>)| {
+        for no in outline.measures().filter(|&no| outline.feeds(no).last().is_some_and(|cell| cell.query >= first)) {
+            let sensors = outline.sensors(no).iter().map(|&no| &catalog.depots[depot].sensors[usize::from(no)]);
             let each =
                 sensors.map(|it| SensorVersions { added: it.added, retired: it.retired.unwrap_or(Version::MAX) });
             let own = each.fold(SensorVersions::default(), SensorVersions::and);
-            for feed in &measure.feeds {
-                let (depots, measures, versions) = feeders.entry(feed.cell).or_default();
+            for &cell in outline.feeds(no).iter().filter(|cell| cell.query >= first) {
+                let (depots, measures, versions) = feeders.entry(cell).or_default();
                 *versions = versions.and(own);
                 depots.push(depot as DepotId);
-                measures.extend((measure.rule.fold.is_extreme() && measure.rule.every.is_none()).then_some(no));
+                measures.extend(per_depot.contains(&cell.query).then_some(no));
             }
         }
         feeders
@@ -245,6 +288,6 @@ fn feeders(layouts: &[Arc<Layout>]) -> Feeders {
         }
         earlier
     };
-    let shares = layouts.par_iter().enumerate().with_min_len(10 * DEPOTS_AT_ONCE);
+    let shares = outlines.par_iter().enumerate().with_min_len(2 * DEPOTS_AT_ONCE);
     shares.fold(Feeders::default, add).reduce_with(join).unwrap_or_default()
 }
