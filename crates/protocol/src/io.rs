@@ -33,6 +33,8 @@ pub type Conn = u64;
 pub struct Peer {
     pub name: String,
     pub serial: u64,
+    /// A hub admits other hubs as well as depots.
+    pub is_hub: bool,
 }
 
 /// A parent node, and where to dial it.

@@ -182,6 +182,8 @@ pub enum HubToRoot {
     Report(HubReport),
     /// The hub's own wall clock, in answer to a heartbeat with [`RootHeartbeat::NO_TIME`].
     WallClock(Wall),
+    /// This other hub, which the sender watches, has fallen silent.
+    Suspect(String),
     /// A beat has passed with nothing that can be reported. The stamp is as in a report, if the hub knows it yet.
     Idle(Option<Mono>),
     Tell {
@@ -311,6 +313,8 @@ pub enum RootToHub {
     /// The root at the other end of the hub's idle link has fallen silent.
     CheckStandby,
     Revise(Revision),
+    /// Another hub suspects this one. Answered with a ping.
+    Probe,
 }
 
 /// What an operator's change means for one hub. It voids nothing, and the hub takes it up when it likes, but in order.

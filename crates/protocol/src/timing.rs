@@ -62,6 +62,12 @@ pub(crate) const ROOT_SILENCE: Duration = millis(900);
 /// Longer than an election takes. A root or hub that has had no leader for this long sends its children looking.
 pub(crate) const LEADERLESS: Duration = secs(3);
 
+/// A hub that watches another asks it for an echo this often, and tells the root if one takes longer than this. The root
+/// then gives the hub this long to answer a probe. So a silent hub is down within 1.5 s, and a pause of 1.1 s is forgiven.
+pub(crate) const WATCH_EVERY: Duration = millis(300);
+pub(crate) const WATCH_SILENCE: Duration = millis(600);
+pub(crate) const PROBE_SILENCE: Duration = WIRED_LOSS.times(2);
+
 /// How long a depot that asks at a fallback is left to reach its own hub, if that is well: one more dial and a handshake.
 pub(crate) const HOME_FIRST: Duration = DIAL_EVERY.plus(GATHER);
 /// How long a hub must have been well before its depots are sent back to it.

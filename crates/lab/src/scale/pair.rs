@@ -121,7 +121,7 @@ impl Pair {
                 self.sever(Node::Hub(hub));
             }
             Order::Restart(hub) => {
-                let config = hub::Config { roots: self.roots.clone(), run: rand::random() };
+                let config = hub::Config { roots: self.roots.clone(), watched: Vec::new(), run: rand::random() };
                 let links = Links::new(Some((self.hubs[hub].dialer.clone(), Role::Root)), None);
                 self.hubs[hub].running = Some((Hub::new(config, clock::now()), links));
             }
@@ -204,7 +204,7 @@ impl Pair {
         self.last_accepted += 2;
         let (near, far) = ((Node::Depot(depot), conn), (Node::Hub(hub), self.last_accepted));
         self.wires.extend([(near, far), (far, near)]);
-        let peer = Peer { name: self.depots[depot].trace.depot().into(), serial: 0 };
+        let peer = Peer { name: self.depots[depot].trace.depot().into(), serial: 0, is_hub: false };
         self.queue.extend([(far.0, Arrival::Accepted(far.1, peer)), (near.0, Arrival::Connected(conn))]);
     }
 }

@@ -59,7 +59,9 @@ impl Arrival {
     pub fn event(&self) -> Event<'_> {
         match self {
             Arrival::Tick => Event::Tick,
-            Arrival::Accepted(conn, node) => Event::Accepted(*conn, Peer { name: node.name(), serial: 1 }),
+            Arrival::Accepted(conn, node) => {
+                Event::Accepted(*conn, Peer { name: node.name(), serial: 1, is_hub: matches!(node, Node::Hub(_)) })
+            }
             Arrival::Connected(conn) => Event::Connected(*conn),
             Arrival::Received(conn, bytes) => Event::Received(*conn, bytes),
             Arrival::Closed(conn) => Event::Closed(*conn),

@@ -5,11 +5,11 @@ use std::fmt;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use fastrand::Rng;
-use tiertrack_protocol::Effects;
 use tiertrack_protocol::answers::Answers;
 use tiertrack_protocol::hub::{self, Hub};
 use tiertrack_protocol::message::{DepotToHub, HubToRoot};
 use tiertrack_protocol::root::{Command, Outcome};
+use tiertrack_protocol::{Effect, Effects};
 use tiertrack_query::{Catalog, Millis};
 
 use super::action::Action;
@@ -176,10 +176,12 @@ impl World {
                 self.copy(depot).start(&mut rng, now)?;
             }
             Node::Hub(hub) => {
+                let watched = hub::to_watch(hub, self.relays.len()).map(|other| Node::Hub(other).route()).collect();
                 let relay = &mut self.relays[hub];
                 relay.clock.restart(&mut self.rng, now);
                 let roots = (0..self.plan.roots).map(|root| Node::Root(root).route()).collect();
-                relay.process = Some(Hub::new(hub::Config { roots, run: self.rng.u64(..) }, relay.clock.now(now)));
+                relay.process =
+                    Some(Hub::new(hub::Config { roots, watched, run: self.rng.u64(..) }, relay.clock.now(now)));
                 relay.wake_at = now;
             }
             Node::Root(root) => {
@@ -300,7 +302,19 @@ impl World {
             Node::Root(root) => self.control.step(self.now, root, &arrival),
             Node::Hub(hub) => {
                 let process = self.relays[hub].process.as_mut().expect("only a running hub is stepped");
-                let effects = process.step(now, arrival.event());
+                let mut effects = process.step(now, arrival.event());
+                // What hubs say to each other is not ingress, and has no messages to read.
+                let is_watching =
+                    |&mut (Effect::Dial(conn, _) | Effect::Send(conn, _) | Effect::Close(conn)): &mut Effect| {
+                        process.is_watch_link(conn)
+                    };
+                effects.actions.extract_if(.., is_watching).for_each(|effect| self.net.apply(self.now, node, effect));
+                let arrival = match arrival {
+                    Arrival::Connected(conn) | Arrival::Received(conn, _) if process.is_watch_link(conn) => {
+                        Arrival::Tick
+                    }
+                    other => other,
+                };
                 process.assert_invariants();
                 let verdict = self.ingress.count(self.now, hub, &arrival, &effects.actions);
                 self.unless_lied_to(verdict)?;

@@ -93,7 +93,8 @@ impl Network {
             self.count(from, to, HANDSHAKE);
         }
         nodes[end.0].expect(at + 4 * LATENCY, Arrival::Connected(end.1));
-        nodes[to].expect(at + 4 * LATENCY, Arrival::Accepted(peer.1, Peer { name, serial: end.0 as u64 }));
+        nodes[to]
+            .expect(at + 4 * LATENCY, Arrival::Accepted(peer.1, Peer { name, serial: end.0 as u64, is_hub: false }));
     }
 
     fn send(&mut self, nodes: &mut [Node], at: Millis, end: End, bytes: Vec<u8>) {

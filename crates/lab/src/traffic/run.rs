@@ -190,7 +190,10 @@ impl World {
             nodes.push(Node::new(&depot.name, Machine::Depot(machine, trace, rng.random_range(0..1000)), args.parts));
         }
         for hub in &fleet.hubs {
-            let machine = hub::Hub::new(hub::Config { roots: vec![route("root")], run: rng.random() }, now(0));
+            let machine = hub::Hub::new(
+                hub::Config { roots: vec![route("root")], watched: Vec::new(), run: rng.random() },
+                now(0),
+            );
             nodes.push(Node::new(&hub.name, Machine::Hub(Box::new(machine)), args.parts));
         }
         nodes.push(Node::new("root", Machine::Root(Box::new(Solo::new(1, now(0), &state)), state, tape), args.parts));

@@ -12,6 +12,7 @@ mod depots;
 mod inquiries;
 mod revisions;
 mod uplink;
+mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,6 +27,8 @@ use self::depots::presence::Announcer;
 use self::inquiries::PendingInquiry;
 use self::uplink::Uplink;
 use self::uplink::schedule::Schedule;
+use self::watch::Watch;
+pub use self::watch::to_watch;
 use crate::io::Outbox;
 use crate::message::{HubToRoot, Membership, Revision, RootHeartbeat, RootToHub, Sync};
 use crate::time::{ClockOffset, Duration, Mono, Wall};
@@ -36,6 +39,8 @@ use crate::{Conn, Effects, Event, Horizon, Now, Route, Traffic, Tuning};
 pub struct Config {
     /// Every root in the group. Not empty.
     pub roots: Vec<Route>,
+    /// Other hubs to watch.
+    pub watched: Vec<Route>,
     /// Random, and new at every start.
     pub run: u64,
 }
@@ -66,6 +71,7 @@ pub struct Hub {
     revoked: BTreeSet<u64>,
 
     uplink: Uplink,
+    watch: Watch,
     /// The link that the last sync came on, and when the hub last had one.
     synced_on: Option<Conn>,
     rooted_at: Mono,
@@ -101,6 +107,7 @@ impl Hub {
             wall: now.wall,
             revoked: BTreeSet::new(),
             uplink: Uplink::new(config.roots, config.run, clock),
+            watch: Watch::new(config.watched, clock),
             synced_on: None,
             rooted_at: clock,
             leaders: None,
@@ -133,6 +140,11 @@ impl Hub {
         &self.revoked
     }
 
+    /// Whether a link is to or from another hub.
+    pub fn is_watch_link(&self, conn: Conn) -> bool {
+        self.watch.has(conn)
+    }
+
     pub fn traffic(&self) -> Traffic {
         self.traffic
     }
@@ -152,8 +164,9 @@ impl Hub {
         if self.uplink.heartbeat().is_some_and(|heartbeat| heartbeat.has_leader) {
             self.rooted_at = self.clock;
         }
-        // The links that a hub dials have odd numbers, and it dials only roots.
+        // The links that a hub dials have odd numbers.
         match event {
+            _ if self.watch.hear(self.clock, &event, &mut self.out) => {}
             Event::Tick => {}
             Event::Reached(conn) => self.uplink.reached(conn),
             Event::Connected(conn) => self.uplink.connected(self.clock, conn, &mut self.out),
@@ -178,7 +191,13 @@ impl Hub {
         self.revise_if_due();
         self.fetch_configs();
         self.resume_members();
-        let deadlines = [announce_at, adopt_at, close_at, report_at, self.heartbeat()];
+        let (suspects, watch_at) = self.watch.tend(self.clock, &mut self.out);
+        for name in suspects {
+            if self.uplink.is_free() && !self.uplink.is_blocked() {
+                self.uplink.send(&HubToRoot::Suspect(name), &mut self.out);
+            }
+        }
+        let deadlines = [announce_at, adopt_at, close_at, report_at, watch_at, self.heartbeat()];
         let wake_at = deadlines.into_iter().fold(dial_at, Mono::min);
         self.out.finish(wake_at.max(self.clock + Duration::from_millis(1)) - self.offset)
     }
@@ -208,6 +227,7 @@ impl Hub {
             RootToHub::Revise(revision) => self.hear_revision(revision),
             RootToHub::Call(names) => self.call(&names),
             RootToHub::CheckLinks(depots, home) => self.check_links(&depots, &home),
+            RootToHub::Probe => self.uplink.answer_probe(self.clock, &mut self.out),
             RootToHub::CheckStandby => self.uplink.check_standby(self.clock, &mut self.out),
             RootToHub::Ask { id, question, depots } => self.open_inquiry(id, question, depots),
             RootToHub::Grants { number, grants, urgent } => {

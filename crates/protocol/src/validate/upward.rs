@@ -17,6 +17,7 @@ pub(crate) fn from_hub_to_root(message: &HubToRoot) -> Result<(), Fault> {
         HubToRoot::Fetch(depots) => {
             require(depots.len() <= MOST_DEPOTS && most_repeats(depots.iter()) <= 1, "it fetches too many configs")
         }
+        HubToRoot::Suspect(name) => require(name.len() <= LONGEST_NAME, "it suspects a name that is too long"),
         HubToRoot::Want(bytes) => require(*bytes <= MOST_WANTED, "it wants more than any message costs"),
         HubToRoot::WallClock(time) => require(is_time(time.to_time()), "its clock tells no time"),
         HubToRoot::Adopt(adoptions) => check_adoptions(adoptions),

@@ -69,6 +69,8 @@ impl Arrival {
 pub struct Links {
     runtime: Handle,
     parents: Option<(Dialer, Role)>,
+    /// The addresses that are other hubs', and not parents'.
+    watched: Vec<Route>,
     children: Option<Listener>,
     open: BTreeMap<Conn, Connection>,
     revoked: Vec<u64>,
@@ -106,6 +108,7 @@ impl Links {
         Self {
             runtime: Handle::current(),
             parents,
+            watched: Vec::new(),
             children,
             open: BTreeMap::new(),
             revoked: Vec::new(),
@@ -116,6 +119,11 @@ impl Links {
             complain_at: Mono::ZERO,
             meters: Meters::default(),
         }
+    }
+
+    /// Expects hubs at the ends of these routes, whatever its parents are.
+    pub fn watching(self, watched: Vec<Route>) -> Self {
+        Self { watched, ..self }
     }
 
     /// Adds the links' metrics.
@@ -148,7 +156,10 @@ impl Links {
             tokio::select! {
                 // Peers are judged by their silence, so what they have said goes first.
                 biased;
-                (stream, peer) = accept => return self.admit(stream, Peer { name: peer.name, serial: peer.serial }),
+                (stream, peer) = accept => {
+                    let is_hub = peer.role == Role::Hub;
+                    return self.admit(stream, Peer { name: peer.name, serial: peer.serial, is_hub });
+                }
                 Some((conn, news)) = self.news.recv() => {
                     if let Some(arrival) = self.hear(conn, news) {
                         return arrival;
@@ -265,8 +276,9 @@ impl Links {
         Arrival::Accepted(self.last_accepted, peer)
     }
 
-    fn dial(&mut self, conn: Conn, Route { name, address }: Route) {
+    fn dial(&mut self, conn: Conn, route: Route) {
         let (dialer, role) = self.parents.clone().expect("only a node with parents dials");
+        let (role, Route { name, address }) = (if self.watched.contains(&route) { Role::Hub } else { role }, route);
         self.spawn(conn, None, |pump| pump.call_parent(dialer, role, Remote { name, address }));
     }
 

@@ -77,7 +77,7 @@ impl Dialer {
     }
 }
 
-/// A port that admits nodes of one role. Handshakes run in the background, so a slow one delays no other.
+/// A port that admits nodes of certain roles. Handshakes run in the background, so a slow one delays no other.
 pub struct Listener {
     address: SocketAddr,
     admitted: mpsc::Receiver<(Stream, Peer)>,
@@ -87,14 +87,19 @@ pub struct Listener {
 impl Listener {
     /// Listens on `address` for nodes of this role.
     pub fn bind(address: SocketAddr, identity: Identity, role: Role) -> io::Result<Self> {
+        Self::bind_for_any(address, identity, vec![role])
+    }
+
+    /// Listens on `address` for nodes with any of these roles.
+    pub fn bind_for_any(address: SocketAddr, identity: Identity, roles: Vec<Role>) -> io::Result<Self> {
         let listener = CappedListener::bind(address)?;
         listener.delay_acks()?;
         let address = listener.address();
         let (admit, admitted) = mpsc::channel(1);
         let serve = listener.serve(HANDSHAKES, move |tcp, from, authenticated| {
-            let (identity, admit) = (identity.clone(), admit.clone());
+            let (identity, admit, roles) = (identity.clone(), admit.clone(), roles.clone());
             async move {
-                match greet(tcp, &identity, role).await {
+                match greet(tcp, &identity, &roles).await {
                     Ok(link) => {
                         authenticated.set();
                         admit.send(link).await.ok();
@@ -118,9 +123,9 @@ impl Listener {
     }
 }
 
-async fn greet(tcp: TcpStream, identity: &Identity, role: Role) -> io::Result<(Stream, Peer)> {
+async fn greet(tcp: TcpStream, identity: &Identity, roles: &[Role]) -> io::Result<(Stream, Peer)> {
     tcp.set_nodelay(true)?;
-    established(timeout(HANDSHAKE_TIMEOUT, TlsAcceptor::from(identity.server(role)).accept(tcp)).await??.into())
+    established(timeout(HANDSHAKE_TIMEOUT, TlsAcceptor::from(identity.server(roles)).accept(tcp)).await??.into())
 }
 
 fn established(stream: Stream) -> io::Result<(Stream, Peer)> {

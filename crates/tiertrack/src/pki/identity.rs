@@ -69,7 +69,7 @@ impl Identity {
 
     /// Settings for dialling exactly this node.
     pub fn client(&self, role: Role, name: &str) -> Arc<ClientConfig> {
-        let (key, expect) = self.parts(role, Some(name.into()));
+        let (key, expect) = self.parts(&[role], Some(name.into()));
         let mut config = ClientConfig::builder_with_provider(self.0.provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect(ONLY_TLS13)
@@ -81,9 +81,9 @@ impl Identity {
         Arc::new(config)
     }
 
-    /// Settings for a port that admits any node of this role.
-    pub fn server(&self, role: Role) -> Arc<ServerConfig> {
-        let (key, expect) = self.parts(role, None);
+    /// Settings for a port that admits any node with one of these roles.
+    pub fn server(&self, roles: &[Role]) -> Arc<ServerConfig> {
+        let (key, expect) = self.parts(roles, None);
         let mut config = ServerConfig::builder_with_provider(self.0.provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect(ONLY_TLS13)
@@ -94,7 +94,7 @@ impl Identity {
         Arc::new(config)
     }
 
-    fn parts(&self, role: Role, name: Option<String>) -> (Arc<SingleCertAndKey>, Arc<Expect>) {
+    fn parts(&self, roles: &[Role], name: Option<String>) -> (Arc<SingleCertAndKey>, Arc<Expect>) {
         let Loaded { key, authorities, holder, installed } = self.current();
         let own_end = holder.expires.try_into().unwrap_or(0);
         let network_time = self.0.network_time.get().and_then(|source| source());
@@ -102,7 +102,7 @@ impl Identity {
         // A node that knows no time at all must still be able to dial one that does.
         let known_time = known_time.or(name.is_some().then_some(installed));
         let algorithms = self.0.provider.signature_verification_algorithms;
-        (key, Arc::new(Expect { authorities, algorithms, role, name, own_end, known_time }))
+        (key, Arc::new(Expect { authorities, algorithms, roles: roles.to_vec(), name, own_end, known_time }))
     }
 
     /// The files as they are now or, if those are unusable, as they last were when usable.

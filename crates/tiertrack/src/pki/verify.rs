@@ -23,8 +23,8 @@ use super::{Peer, Role};
 pub(super) struct Expect {
     pub authorities: Arc<RootCertStore>,
     pub algorithms: WebPkiSupportedAlgorithms,
-    pub role: Role,
-    /// A dialler knows which node it called. A listener takes any of the role.
+    pub roles: Vec<Role>,
+    /// A dialler knows which node it called. A listener takes any with one of the roles.
     pub name: Option<String>,
     /// When this node's own certificate ends, in Unix seconds.
     pub own_end: u64,
@@ -51,7 +51,7 @@ impl Expect {
         let parsed = ParsedCertificate::try_from(der)?;
         verify_server_cert_signed_by_trust_anchor(&parsed, &self.authorities, &[], now, self.algorithms.all)?;
         let peer = Peer::from_certificate(der).ok_or(CertificateError::BadEncoding)?;
-        if peer.role != self.role || self.name.as_ref().is_some_and(|name| *name != peer.name) {
+        if !self.roles.contains(&peer.role) || self.name.as_ref().is_some_and(|name| *name != peer.name) {
             return Err(CertificateError::Other(OtherError(Arc::new(Unexpected(peer.role, peer.name)))).into());
         }
         Ok(())

@@ -176,6 +176,11 @@ impl Uplink {
         self.close_where(clock, out, |_| true);
     }
 
+    pub fn answer_probe(&mut self, clock: Mono, out: &mut Outbox) {
+        let link = self.links.iter_mut().find(|link| Some(link.conn) == self.active && link.held.0.is_empty());
+        link.into_iter().for_each(|link| link.ping(clock, None, out));
+    }
+
     /// Asks the idle link for a sign of life. It is replaced if it gives none.
     pub fn check_standby(&mut self, clock: Mono, out: &mut Outbox) {
         let seeking = self.seeking();

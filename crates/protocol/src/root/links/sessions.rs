@@ -23,7 +23,7 @@ use crate::root::state::configs::Draft;
 use crate::root::{Applied, Forward, LeaderClock, Receipt, State};
 use crate::time::{ClockOffset, Duration, Mono};
 use crate::timing::{
-    ANSWER, GATHER, INQUIRY_TIMEOUT, LEADERLESS, REVISE_EVERY, ROOT_TO_HUB_HEARTBEAT, TICK, WIRED_LOSS,
+    ANSWER, GATHER, INQUIRY_TIMEOUT, LEADERLESS, PROBE_SILENCE, REVISE_EVERY, ROOT_TO_HUB_HEARTBEAT, TICK, WIRED_LOSS,
 };
 use crate::wire::{Decoder, Encoder, WireError};
 use crate::{Conn, Effects, Event, Now, Peer, Traffic, validate};
@@ -53,6 +53,9 @@ struct Session {
     unreported: (u64, u64),
     /// When the hub will have been silent for too long, unless it is waiting for credit.
     silent_at: Mono,
+    /// When it last sent anything. And while a probe is unanswered, what `silent_at` was before that.
+    heard_at: Mono,
+    before_probe: Option<Mono>,
     /// Until when the hub may be late through this root's fault.
     excused_until: Mono,
     /// The number of its last event that the hub may be waiting for an answer to.
@@ -285,6 +288,15 @@ impl Sessions {
                     link.heartbeat_due_at = link.heartbeat_due_at.min(link.revised_at);
                     due.extend((link.heartbeat_due_at <= now.mono).then_some(conn));
                 }
+                Mail::Send(probe @ Draft { message: RootToHub::Probe, .. }) => {
+                    let is_quiet = now.mono - link.heard_at >= PROBE_SILENCE && now.mono >= link.excused_until;
+                    if is_quiet && link.before_probe.is_none() && !link.credit.is_blocked() {
+                        link.before_probe = Some(link.silent_at);
+                        link.silent_at = link.silent_at.min(now.mono + PROBE_SILENCE);
+                        link.waiting.push(probe);
+                        due.insert(conn);
+                    }
+                }
                 Mail::Send(message) => {
                     if let (RootToHub::Sync(sync), false) = (&message.message, link.is_active) {
                         // The hub answers its first sync at once.
@@ -350,6 +362,8 @@ impl Sessions {
             partial: 0,
             unreported: (0, HANDSHAKE_BYTES),
             silent_at: Mono::NEVER,
+            heard_at: now.mono,
+            before_probe: None,
             excused_until: now.mono,
             awaited: 0,
             applied: (0, 0),
@@ -398,6 +412,9 @@ impl Sessions {
     }
 
     fn take_in(&mut self, now: Now, conn: Conn, decoded: Decoded) -> Result<(), String> {
+        let link = self.links.get_mut(&conn).expect("the caller found it");
+        link.heard_at = now.mono;
+        link.silent_at = link.silent_at.max(link.before_probe.take().unwrap_or(Mono::LONG_AGO));
         for (message, size) in decoded.map_err(|error| error.to_string())? {
             let first_unapplied = self.unapplied.front().map_or(u64::MAX, |oldest| oldest.1.number);
             let link = self.links.get_mut(&conn).expect("the caller found it");

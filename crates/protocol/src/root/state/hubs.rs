@@ -184,6 +184,10 @@ impl State {
             HubToRoot::Fetch(depots) => self.send_configs(hub, depots),
             HubToRoot::Adopt(adoptions) => self.adopt_all(cohort, adoptions),
             HubToRoot::Report(report) => self.take_report(cohort, report, cost, arrival),
+            HubToRoot::Suspect(name) => {
+                let suspect = self.index.hubs.get(&name).copied().filter(|&it| self.hubs[it as usize].is_up());
+                suspect.into_iter().for_each(|suspect| self.tell(suspect, RootToHub::Probe));
+            }
             HubToRoot::WallClock(time) => self.applied.wall_clock = Some((hub, time)),
             HubToRoot::Tell { id, responses } => self.applied.responses = Some((id, hub, responses)),
             HubToRoot::Hello { .. } | HubToRoot::Ping { .. } | HubToRoot::Want(_) | HubToRoot::Idle(_) => {}

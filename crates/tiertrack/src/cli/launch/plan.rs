@@ -133,6 +133,9 @@ impl Plan {
                 Role::Hub => {
                     option("--listen", &SocketAddr::new(site.bind, site.port + 1));
                     roots.iter().for_each(|root| option("--root", &root.remote(1)));
+                    let place = hubs.iter().position(|hub| hub.name == site.name).unwrap_or(0);
+                    tiertrack_protocol::hub::to_watch(place, hubs.len())
+                        .for_each(|it| option("--watch", &hubs[it].remote(1)));
                 }
                 Role::Depot => {
                     // The same order for all depots of one home, so that they move together.

@@ -33,10 +33,13 @@ pub struct Args {
     /// A root. Give each one in the group.
     #[arg(long = "root", value_name = "NAME=HOST:PORT", required = true)]
     roots: Vec<Remote>,
+    /// Another hub to watch, at the address that its depots dial. If it falls silent, its depots then move sooner.
+    #[arg(long = "watch", value_name = "NAME=HOST:PORT")]
+    watched: Vec<Remote>,
 }
 
 /// Runs `tiertrack hub`.
-pub fn run(Args { node, listen, roots }: Args) -> anyhow::Result<()> {
+pub fn run(Args { node, listen, roots, watched }: Args) -> anyhow::Result<()> {
     crate::heap::keep_small();
     node::block_on(async {
         let stop = node::stop_signal()?;
@@ -45,8 +48,9 @@ pub fn run(Args { node, listen, roots }: Args) -> anyhow::Result<()> {
         let root_time = Arc::<Mutex<Option<Time>>>::default();
         let heard = root_time.clone();
         dialer.identity.set_network_time(move || *heard.lock());
-        let depots = Listener::bind(listen, dialer.identity.clone(), Role::Depot)?;
-        let links = Links::new(Some((dialer, Role::Root)), Some(depots));
+        let depots = Listener::bind_for_any(listen, dialer.identity.clone(), vec![Role::Depot, Role::Hub])?;
+        let watched: Vec<_> = watched.into_iter().map(Into::into).collect();
+        let links = Links::new(Some((dialer, Role::Root)), Some(depots)).watching(watched.clone());
         links.register(&mut registry);
         let meters = Meters::register(&mut registry);
 
@@ -54,7 +58,7 @@ pub fn run(Args { node, listen, roots }: Args) -> anyhow::Result<()> {
         tracing::info!("hub {} takes depots on {listen} and serves its API on {}", node.name, server.address());
         tokio::spawn(server.serve(http::operations(registry, readiness::watch(meters.rooted.clone()))));
 
-        let config = Config { roots: roots.into_iter().map(Into::into).collect(), run: rand::random() };
+        let config = Config { roots: roots.into_iter().map(Into::into).collect(), watched, run: rand::random() };
         tokio::select! {
             () = stop => Ok(()),
             () = drive(Hub::new(config, clock::now()), links, meters, &root_time) => Ok(()),
