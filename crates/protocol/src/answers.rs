@@ -127,6 +127,22 @@ pub struct HubStatus {
     pub budget_bytes_per_s: u64,
 }
 
+/// Roughly what saving a query would do to the network's traffic.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct CostEstimate {
+    /// Its likely part of the ingress, judged from its shape and from what similar queries cost now.
+    pub bytes_per_s: f64,
+    /// Its part if every value changed by more than its allowance in every beat.
+    pub most_bytes_per_s: f64,
+    /// Ingress over raw volume: over the last minute, with this query in place of any of the same name, and at most.
+    pub share: f64,
+    pub share_after: f64,
+    pub limit: f64,
+    /// `share_after` would leave little room for recovering from failures. `warnings` then says so.
+    pub near_limit: bool,
+    pub warnings: Vec<String>,
+}
+
 /// Who changed what, and when.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct AuditEntry {

@@ -2,6 +2,7 @@
 
 mod against_sqlite;
 mod catalog;
+mod cost;
 mod excursions;
 mod folder;
 mod purity;

@@ -1,13 +1,16 @@
 // Adding, changing and deleting a query. The root is the only judge of a query, and its words are shown in place.
 
 import { request } from "../api.js";
+import { number, rate } from "../format.js";
 import { loadQueries } from "../live.js";
 import { go, href } from "../route.js";
 import { store } from "../store.js";
-import { html, useState } from "../vendor/htm-preact.js";
+import { html, useEffect, useState } from "../vendor/htm-preact.js";
 import { Card } from "./parts.js";
 
 const EXAMPLE = "SELECT region, count(*) FROM latest WHERE kind = 'temperature' AND value > 8 GROUP BY region";
+const FIELDS = ["sql", "within", "every", "for", "above", "below"];
+const PAUSE_MS = 400;
 
 /** The field that the root's message names. */
 function blame(message) {
@@ -25,6 +28,41 @@ function toText({ sql, within, every, over, for: held, above, below }) {
     for: held || undefined,
     alarm: above || below ? { above: limit(above), below: limit(below) } : undefined,
   };
+}
+
+/** What the draft would cost, asked for once its author pauses. One that the root would refuse shows nothing. */
+function Cost({ draft }) {
+  const [cost, setCost] = useState(null);
+  const typed = (key) => String(draft[key] ?? "").trim();
+  const body = toText(Object.fromEntries(FIELDS.map((key) => [key, typed(key)])));
+  const name = typed("name") || "unnamed";
+  useEffect(() => {
+    setCost(null);
+    if (!typed("sql") || !typed("within")) return;
+    const stop = new AbortController();
+    const ask = () =>
+      request(`queries/${encodeURIComponent(name)}/estimate`, { method: "POST", body, signal: stop.signal })
+        .then((response) => response.json())
+        .then(setCost, () => {});
+    const timer = setTimeout(ask, PAUSE_MS);
+    return () => {
+      clearTimeout(timer);
+      stop.abort();
+    };
+  }, [name, JSON.stringify(body)]);
+
+  const percent = (share) => `${number(100 * share, 2)}%`;
+  return html`
+    <div class="cost" aria-live="polite">
+      ${cost &&
+      html`<p class="note">
+        It will cost about ${rate(cost.bytes_per_s)}, or up to ${rate(cost.most_bytes_per_s)} if its sensors are
+        volatile. Traffic will go from ${percent(cost.share)} of raw volume to about ${percent(cost.share_after)}. The
+        limit is ${percent(cost.limit)}.
+      </p>`}
+      ${cost?.warnings.map((warning) => html`<p class="warning">Warning: ${warning}.</p>`)}
+    </div>
+  `;
 }
 
 export function Editor({ text }) {
@@ -78,6 +116,7 @@ export function Editor({ text }) {
           ${field("below", "Alarm below", "Optional.", limit)}
         </div>
         ${problemOf("alarm")}${problemOf("form")}
+        <${Cost} draft=${draft} />
         ${text && html`<p class="note">Changing anything but the alarm starts a new answer, with no past.</p>`}
         <div class="controls">
           <button class="primary" disabled=${isBusy}>Save</button>

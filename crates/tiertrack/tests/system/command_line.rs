@@ -84,6 +84,24 @@ fn queries_are_put_listed_and_deleted() {
 }
 
 #[test]
+fn a_query_is_costed_before_it_is_saved() {
+    let network = Network::start();
+    let put = |sql, last| ["queries", "put", "dear", "--sql", sql, "--within", "0", last];
+    let (sql, typo) =
+        ("SELECT depot, avg(value) FROM latest GROUP BY depot", "SELECT count(*) FROM latest WHERE kind = 'x'");
+    let estimate = json(&network, &put(sql, "--dry-run"));
+    let number = |field: &str| estimate[field].as_f64().unwrap();
+    assert!(0.0 < number("bytes_per_s") && number("bytes_per_s") <= number("most_bytes_per_s"), "{estimate}");
+    assert!(number("share") < number("share_after") && estimate["near_limit"] == false, "{estimate}");
+    assert!(run(&network, &put(typo, "--dry-run")).contains("warning: it matches no sensor"));
+    assert!(!run(&network, &["queries"]).contains("dear"));
+
+    let saved = bare(&network, &put(sql, "--yes")).output().unwrap();
+    assert!(String::from_utf8_lossy(&saved.stderr).contains("It will cost about"));
+    assert_eq!(succeeded(saved), "Saved dear.\n");
+}
+
+#[test]
 fn a_watch_says_when_the_root_is_gone_and_carries_on_when_it_is_back() {
     let mut network = Network::start();
     let sensors = Sensors::start(&network);

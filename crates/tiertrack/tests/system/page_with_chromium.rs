@@ -103,6 +103,7 @@ fn a_query_is_added_with_errors_in_place_then_found_and_edited() {
     page.click("button", "Save");
     page.see("[data-field=within] .problem", "not a bound");
     page.fill("[name=within]", "0");
+    page.see(".cost", "It will cost about");
     page.click("button", "Save");
     page.see(".focus .figure", "9.5 exact current");
 

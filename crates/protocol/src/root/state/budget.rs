@@ -25,7 +25,7 @@ const SHORT_WINDOW: Duration = Duration::from_secs(10);
 /// Of the limit: the margin for resent packets, the most that is kept for dials, and how far spare work may fill it.
 const MARGIN_PERCENT: u64 = 3;
 const DIAL_PERCENT: u64 = 12;
-const SPARE_PERCENT: u64 = 65;
+pub(super) const SPARE_PERCENT: u64 = 65;
 /// The contract lets hubs be throttled from 75%. The rest is for estimates that are too high.
 const IN_USE_PERCENT: u64 = 80;
 /// A hub holds at most this part of its even share of a minute, unless its reports are larger. More would save heartbeats,

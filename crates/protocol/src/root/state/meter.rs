@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{HubId, QueryId};
+use tiertrack_query::{HubId, QueryId, Version};
 
 use super::derived::index::RAW_BYTES;
 use crate::answers::{HubStatus, Status};
 use crate::message::HubReport;
+use crate::packets::ip_bytes;
 use crate::root::State;
 use crate::timing::TICK;
 
@@ -20,17 +21,24 @@ pub(super) struct Meter(VecDeque<Bucket>);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Bucket {
+    /// The catalog's, when it began.
+    version: Version,
     hubs: BTreeMap<HubId, u64>,
     /// Thousandths of a byte.
     queries: BTreeMap<QueryId, u64>,
 }
 
 impl Meter {
-    pub fn tick(&mut self, ticks: u64) {
+    pub fn tick(&mut self, ticks: u64, version: Version) {
         if ticks.is_multiple_of(BUCKET_TICKS) {
-            self.0.push_front(Bucket::default());
+            self.0.push_front(Bucket { version, ..Bucket::default() });
             self.0.truncate(BUCKETS + 1);
         }
+    }
+
+    /// Whether a query that was added in this version of the catalog has been running for the whole minute.
+    pub fn has_a_minute_of(&self, born: Version) -> bool {
+        self.0.get(BUCKETS).is_some_and(|oldest| oldest.version >= born)
     }
 
     pub fn charge(&mut self, hub: HubId, bytes: u64) {
@@ -52,7 +60,8 @@ impl Meter {
 }
 
 impl State {
-    /// Divides a report's bytes among the queries that caused it, by the number of values that each had in it.
+    /// Divides a report's bytes among the queries that caused it, by the number of values that each had in it. Its
+    /// headers would have been sent anyway.
     pub(super) fn charge_queries(&mut self, report: &HubReport, bytes: u32) {
         let cells = report.changes.iter().map(|change| &change.0).chain(report.entries.keys());
         let mut values: Vec<(QueryId, u64)> = cells.map(|key| (key.id.query, 1)).collect();
@@ -64,9 +73,9 @@ impl State {
                 count += 1;
             }
         }
-        let bucket = self.meter.filling();
+        let (bucket, payload) = (self.meter.filling(), u64::from(bytes).saturating_sub(ip_bytes(1)));
         for (query, sharers) in values {
-            *bucket.queries.entry(query).or_default() += u64::from(bytes) * 1000 / (count as u64 * sharers);
+            *bucket.queries.entry(query).or_default() += payload * 1000 / (count as u64 * sharers);
         }
     }
 

@@ -21,6 +21,7 @@ pub(super) mod cohort;
 pub(super) mod configs;
 pub(super) mod derived;
 mod digest;
+pub(super) mod estimate;
 mod handover;
 mod hubs;
 mod import;
@@ -250,7 +251,7 @@ impl State {
         self.applied.ticked = Some(clock);
         self.ticked_at = Some(time);
         self.horizon.advance(elapsed.max(TICK), time);
-        self.meter.tick(self.ticks);
+        self.meter.tick(self.ticks, self.catalog.version);
         self.tend_hubs(elapsed);
         self.release_departing();
         self.review_allowances();

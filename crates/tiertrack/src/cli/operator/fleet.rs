@@ -1,6 +1,5 @@
 //! `tiertrack fleet`.
 
-use std::io::{self, IsTerminal, Write};
 use std::path::PathBuf;
 
 use anyhow::ensure;
@@ -9,7 +8,7 @@ use serde_json::{from_value, to_value};
 use tiertrack_query::FleetDiff;
 
 use super::ClientArgs;
-use super::text::up_to;
+use super::text::{confirmed, up_to};
 
 /// Names listed for each kind of change. The rest are counted.
 const NAMES_SHOWN: usize = 20;
@@ -42,7 +41,10 @@ pub fn run(Command::Apply { dir, yes, dry_run, client }: Command) -> anyhow::Res
     if dry_run {
         return Ok(());
     }
-    ensure!(yes || confirmed()?, "nothing was changed; to apply it, answer `y` or give --yes");
+    ensure!(
+        yes || confirmed("Retiring cannot be undone. Apply?")?,
+        "nothing was changed; to apply it, answer `y` or give --yes"
+    );
     let made: FleetDiff = from_value(client.put("/api/v1/fleet", &fleet)?)?;
     if made != planned {
         print!("someone else changed the fleet meanwhile, so the change was:\n{}", describe(&made));
@@ -52,16 +54,6 @@ pub fn run(Command::Apply { dir, yes, dry_run, client }: Command) -> anyhow::Res
         println!("windows that lack a retired depot's data name it under `lacks` in the answers");
     }
     Ok(())
-}
-
-fn confirmed() -> io::Result<bool> {
-    if io::stdin().is_terminal() {
-        print!("Retiring cannot be undone. Apply? [y/N] ");
-        io::stdout().flush()?;
-    }
-    let mut reply = String::new();
-    io::stdin().read_line(&mut reply)?;
-    Ok(matches!(reply.trim(), "y" | "Y" | "yes"))
 }
 
 fn describe(diff: &FleetDiff) -> String {

@@ -1,10 +1,14 @@
 //! `tiertrack queries`.
 
+use std::io::{self, IsTerminal};
+
+use anyhow::ensure;
 use serde::Deserialize;
-use serde_json::{Value, json, to_value};
+use serde_json::{Value, from_value, json, to_value};
+use tiertrack_protocol::answers::CostEstimate;
 use tiertrack_query::{AlarmText, QueryText, Within};
 
-use super::text::table;
+use super::text::{confirmed, table};
 use super::{Output, escape};
 use crate::utc::rfc3339;
 
@@ -18,7 +22,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Change {
-    /// Add or replace a query. Changing anything but its alarm starts a new answer.
+    /// Add or replace a query, after showing what it will cost. Changing anything but its alarm starts a new answer.
     Put {
         name: String,
         /// One aggregate over `latest` or `readings`.
@@ -42,6 +46,12 @@ enum Change {
         /// Raise an alarm for each row that is below this.
         #[arg(long, value_name = "LIMIT", allow_negative_numbers = true)]
         below: Option<f64>,
+        /// Only show what it would cost.
+        #[arg(long)]
+        dry_run: bool,
+        /// Do not ask, even if it would take the network near its traffic limit. Only a terminal is ever asked.
+        #[arg(long, conflicts_with = "dry_run")]
+        yes: bool,
     },
     /// Delete a query, and its windows.
     Delete { name: String },
@@ -77,14 +87,20 @@ pub fn run(Args { change, output }: Args) -> anyhow::Result<()> {
             }
             output.print(list, describe)
         }
-        Some(Change::Put { name, sql, within, every, over, held_for, above, below }) => {
+        Some(Change::Put { name, sql, within, every, over, held_for, above, below, dry_run, yes }) => {
             let within = within.parse().map_or(Within::Text(within), Within::Absolute);
             let alarm = above.or(below).map(|_| AlarmText { above, below });
-            let saved =
-                client.put(&path(&name), &to_value(QueryText { sql, within, every, over, held_for, alarm })?)?;
-            for warning in saved["warnings"].as_array().into_iter().flatten().filter_map(Value::as_str) {
-                eprintln!("warning: {warning}");
+            let text = to_value(QueryText { sql, within, every, over, held_for, alarm })?;
+            let reply = client.post(&format!("{}/estimate", path(&name)), &text)?;
+            let estimate: CostEstimate = from_value(reply.clone())?;
+            if dry_run {
+                return output.print(reply, |estimate: CostEstimate| describe_cost(&estimate));
             }
+            eprint!("{}", describe_cost(&estimate));
+            if estimate.near_limit && !yes && io::stdin().is_terminal() {
+                ensure!(confirmed("Save it?")?, "nothing was saved; to save it, answer `y` or give --yes");
+            }
+            let saved = client.put(&path(&name), &text)?;
             output.print(saved, |saved: Value| match saved["since"].as_i64() {
                 Some(since) => format!("Saved {name}. Its first window starts at {}.\n", rfc3339(since)),
                 None => format!("Saved {name}.\n"),
@@ -95,6 +111,16 @@ pub fn run(Args { change, output }: Args) -> anyhow::Result<()> {
             output.print(json!({ "deleted": name }), |_: Value| format!("Deleted {name}.\n"))
         }
     }
+}
+
+fn describe_cost(estimate: &CostEstimate) -> String {
+    let CostEstimate { bytes_per_s, most_bytes_per_s, share, share_after, limit, warnings, .. } = estimate;
+    let [share, share_after, limit] = [share, share_after, limit].map(|fraction| 100.0 * fraction);
+    let cost = format!(
+        "It will cost about {bytes_per_s:.1} bytes/s, or up to {most_bytes_per_s:.0} if its sensors are volatile.\n\
+         Traffic will go from {share:.2}% of raw volume to about {share_after:.2}%. The limit is {limit:.2}%.\n"
+    );
+    warnings.iter().fold(cost, |text, warning| format!("{text}warning: {warning}\n"))
 }
 
 /// The dearest first.

@@ -1,5 +1,7 @@
 //! Tables, figures and progress, for people.
 
+use std::io::{self, IsTerminal};
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -60,4 +62,14 @@ pub fn spinner(message: &'static str) -> ProgressBar {
     let spinner = ProgressBar::new_spinner().with_message(message).with_finish(ProgressFinish::AndClear);
     spinner.enable_steady_tick(Duration::from_millis(100));
     spinner
+}
+
+/// Reads a yes or a no, after asking if there is somebody to ask.
+pub fn confirmed(question: &str) -> io::Result<bool> {
+    if io::stdin().is_terminal() {
+        eprint!("{question} [y/N] ");
+    }
+    let mut reply = String::new();
+    io::stdin().read_line(&mut reply)?;
+    Ok(matches!(reply.trim(), "y" | "Y" | "yes"))
 }

@@ -56,6 +56,7 @@ pub(super) fn router(root: Root, registry: Registry) -> Router {
         .routes(routes!(alarms::list))
         .routes(routes!(queries::list))
         .routes(routes!(queries::get, queries::put, queries::delete))
+        .routes(routes!(queries::estimate))
         .routes(routes!(sensors::list))
         .routes(routes!(inquiries::trend))
         .routes(routes!(inquiries::units))

@@ -5,6 +5,7 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use bytes::Bytes;
 use serde::Serialize;
+use tiertrack_protocol::answers::CostEstimate;
 use tiertrack_protocol::root::{Change, Outcome};
 use tiertrack_query::{Query, QueryId, QueryText};
 use utoipa::ToSchema;
@@ -91,6 +92,23 @@ pub(super) async fn put(
         }
         other => Err(ApiError::internal(format!("the leader answered {other:?}"))),
     }
+}
+
+/// Estimate what a query would cost.
+///
+/// It takes the body that saving the query would, and changes nothing.
+#[utoipa::path(post, path = "/api/v1/queries/{name}/estimate", operation_id = "estimate_query",
+    params(("name" = String, Path)), request_body = QueryText,
+    responses((status = 200, body = CostEstimate), (status = "default", body = Refusal)))]
+pub(super) async fn estimate(
+    State(root): State<Root>,
+    _: Admin,
+    Path(name): Path<String>,
+    body: Bytes,
+) -> Result<Json<CostEstimate>, ApiError> {
+    let text: QueryText = parse(&body)?;
+    let estimate = root.read(move |state| state.estimate_cost(&name, &text)).await;
+    estimate.map(Json).map_err(ApiError::bad_request)
 }
 
 /// Delete a query, and its windows.
