@@ -30,6 +30,8 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 
 **Traffic**
 - [The wire encoding](wire-encoding.md)
+- [Ceilings: maxima by their distance from the top](ceilings.md)
+- [What a query will cost](cost-of-a-query.md)
 - [What a new link knows already](cold-links.md)
 - [What a connection costs](handshake-bytes.md)
 - [What a start costs](first-minute.md)
@@ -133,6 +135,7 @@ These are records and not decisions. They include the runs that failed, and "now
 | Opening | A depot's first message after a welcome, with its values at that cursor. |
 | Parking | Splitting an absent depot's values off from its hub's cohort. |
 | Sync | The root's copy of a cohort, sent to its hub. (Said of a disk, it has its usual meaning.) |
+| Ceiling | All that the root is told of a depot's maximum that is far from the top: a value that it is not above. |
 | Held row | A row that stays at its last value and coverage, because a newer one cannot be proved to be within its bound. |
 | Model, mixer | The compression state of a link, and the part of it that combines several predictions of the next bit. |
 | Ingress, share, uplink | Ingress is the bytes that hubs send to roots. Share is that as a part of the raw readings' volume, and its limit is 2%. Uplink is a depot's cellular traffic. |

@@ -11,6 +11,8 @@ use utoipa::ToSchema;
 pub const MOST_SAMPLES: u16 = 500;
 /// The longest stretch of history in one question. A depot reads it in a few seconds.
 pub const LONGEST_HISTORY: Millis = 31 * 86_400_000;
+/// For a maximum or minimum, only the depots that lead it are asked.
+pub(crate) const LEADING_DEPOTS: usize = 20;
 
 /// What an operator asks the leader.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

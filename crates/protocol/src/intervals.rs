@@ -184,7 +184,12 @@ impl<I: Ord + Copy> Intervals<I> {
                 let widest = widen(truth, rule.scale.room(allowance, truth), shown);
                 let span = widen(truth, rule.scale.room(allowance, widest), shown);
                 let is_roundable = rule.fold.is_extreme() && rule.scale == Scale::Flat && truth.width() == 0;
-                changes.push((key, Some(if is_roundable { rounded(span, shown) } else { span })));
+                let span = match rule.scale {
+                    Scale::PerReading => rounded_mean(truth, rule.scale.room(allowance, truth)).unwrap_or(span),
+                    _ if is_roundable => rounded(span, shown),
+                    _ => span,
+                };
+                changes.push((key, Some(span)));
             }
         }
         changes.extend(intervals.map(|&(gone, _)| (gone, None)));
@@ -319,6 +324,18 @@ fn rounded(span: Span, before: Option<Span>) -> Span {
     span.plus(Span::exact((middle + grid / 2 - i128::from(rose)).div_euclid(grid) * grid - middle))
 }
 
+/// The step between the middles that a mean's interval of this `width` is given. Its sum has far more digits than matter.
+pub(crate) fn mean_grid(width: i128) -> Option<i128> {
+    Some(width / 3).filter(|&grid| grid > 1)
+}
+
+/// The interval of this `width` whose middle is on its [`mean_grid`] and nearest to the truth, if that contains it.
+fn rounded_mean(truth: Span, width: i128) -> Option<Span> {
+    let grid = mean_grid(width)?;
+    let low = (truth.middle() + grid / 2).div_euclid(grid) * grid - width / 2;
+    Some(Span { low, high: low + width, count: truth.count }).filter(|span| span.contains(truth))
+}
+
 #[cfg(test)]
 mod tests {
     use tiertrack_query::Fold;
@@ -350,6 +367,22 @@ mod tests {
                 let shown = intervals.get(key).unwrap();
                 assert!(shown.contains(truth) && shown.width() <= width.into());
                 assert!(width < 120 || shown.middle() % 100 == 0);
+            }
+        }
+
+        #[test]
+        fn a_mean_is_sent_round_and_still_contains_the_truth(rate in 0..500_u64, parts: Vec<(i16, u8)>) {
+            let rule = Rule { fold: Fold::Mean, scale: Scale::PerReading, every: None };
+            let (key, mut intervals) = (Key { id: 0, window: None }, Intervals::default());
+            for (sum, lent) in parts {
+                let truth = Span { low: sum.into(), high: i128::from(sum) + i128::from(lent), count: 7 };
+                let changes = intervals.drifted(Split::Even, 1, &[(key, truth)].into(), |_| (rule, rate));
+                intervals.advance(1, &changes, |_| false, |_, _, _| {});
+                let (shown, room) = (intervals.get(key).unwrap(), 7 * i128::from(rate));
+                assert!(shown.contains(truth) && shown.width() <= room.max(truth.width()));
+                if !changes.is_empty() && shown.width() == room && 2 * truth.width() <= room {
+                    assert!(mean_grid(room).is_none_or(|grid| shown.middle() % grid == 0));
+                }
             }
         }
 

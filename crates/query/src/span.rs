@@ -17,6 +17,17 @@ pub struct Span {
 impl Span {
     pub const ZERO: Span = Span::exact(0);
     pub const LIMIT: i128 = 1 << 100;
+    /// Below every reading.
+    const FLOOR: i128 = -(1 << 41);
+
+    /// All that is known of a maximum is that it is no greater than `ceiling`.
+    pub const fn at_most(ceiling: i128) -> Span {
+        Span { low: Span::FLOOR, high: ceiling, count: 0 }
+    }
+
+    pub fn is_ceiling(self) -> bool {
+        self == Span::at_most(self.high)
+    }
 
     pub const fn exact(value: i128) -> Span {
         Span { low: value, high: value, count: 0 }

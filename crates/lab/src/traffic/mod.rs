@@ -4,6 +4,8 @@
 //! the kernel and TLS add is modelled. It checks no answers: it is for comparing designs in seconds, and `bench` has
 //! the last word.
 
+mod estimates;
+mod lags;
 mod network;
 mod node;
 mod parts;
@@ -11,7 +13,7 @@ mod run;
 pub mod tape;
 
 use rayon::prelude::*;
-use tiertrack::workload::generate::Shape;
+use tiertrack::workload::generate::{Shape, Workload};
 use tiertrack::workload::sensors::Profile;
 use tiertrack_protocol::{Tuning, TuningError};
 
@@ -39,12 +41,18 @@ pub struct Args {
     /// Also runs the queries in this file, which is written as `queries.toml` is.
     #[arg(long, value_name = "FILE")]
     also: Option<std::path::PathBuf>,
+    /// The hard workload with this many queries, which may be more than `--queries` allows.
+    #[arg(long, conflicts_with_all = ["queries", "workload"], value_parser = clap::value_parser!(u16).range(10..=3300))]
+    hard_queries: Option<u16>,
     /// Happens half way through.
     #[arg(long)]
     fault: Option<Fault>,
     /// Also lists payload by message and by field. It is several times slower.
     #[arg(long)]
     parts: bool,
+    /// Also says how well each query's cost could have been estimated from the others'.
+    #[arg(long)]
+    estimates: bool,
     /// Writes the root's commands to this file, for `replay`.
     #[arg(long, value_name = "FILE", conflicts_with = "tune")]
     record: Option<std::path::PathBuf>,
@@ -57,26 +65,31 @@ fn tuning(settings: &str) -> Result<Tuning, TuningError> {
 }
 
 /// Prints a Markdown table with a row for each tuning.
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub fn run(mut args: Args) -> anyhow::Result<()> {
+    if let Some(count) = args.hard_queries {
+        args.shape = Shape { workload: Workload::Hard, queries: count.into(), ..args.shape };
+    }
     let run = |settings: &String| run::run(&args, tuning(settings)?);
     let outcomes: Vec<Outcome> = args.tune.par_iter().map(run).collect::<anyhow::Result<_>>()?;
 
     println!(
-        "| tuning | share | worst 60 s | uplink B/s | rebalancing | throttled | most held | oldest s | recovery |"
+        "| tuning | share | worst 60 s | uplink B/s | rebalancing | throttled | held row-s | lag p99 s | oldest s | recovery |"
     );
-    println!("|---|---|---|---|---|---|---|---|---|");
+    println!("|---|---|---|---|---|---|---|---|---|---|");
     for (settings, outcome) in args.tune.iter().zip(&outcomes) {
         let Outcome { share, worst_share, uplink, rebalancing, throttled, held, oldest, recovery, .. } = outcome;
         let [share, worst_share, rebalancing, throttled] =
             [share, worst_share, rebalancing, throttled].map(|x| x * 100.0);
         let recovery = recovery.map_or("-".into(), |(ms, bytes)| format!("{ms} ms, {bytes} B a depot"));
         println!(
-            "| {} | {share:.3}% | {worst_share:.3}% | {uplink:.1} | {rebalancing:.1}% | {throttled:.0}% | {held} | {:.1} \
-             | {recovery} |",
+            "| {} | {share:.3}% | {worst_share:.3}% | {uplink:.1} | {rebalancing:.1}% | {throttled:.0}% | {held} | {:.2} \
+             | {:.1} | {recovery} |",
             if settings.is_empty() { "default" } else { settings },
+            outcome.lag_p99 as f64 / 1000.0,
             *oldest as f64 / 1000.0,
         );
     }
+    outcomes.iter().filter_map(|outcome| outcome.estimates.as_ref()).for_each(|table| print!("\n{table}"));
     for outcome in outcomes.iter().filter(|_| args.parts) {
         println!("\n| part | messages | bytes each |\n|---|---|---|");
         for (part, (messages, bytes)) in &outcome.parts {
@@ -90,29 +103,32 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 mod tests {
     use super::*;
 
-    fn outcome(settings: &str) -> Outcome {
-        let shape = Shape { queries: 40, ..Shape::new(1, 1) };
-        let (profile, tune) = (Profile::Thrash, Vec::new());
-        let args = Args {
-            shape,
-            profile,
-            seconds: 30,
-            warm_up: 30,
-            tune,
-            bounds: 1.0,
-            also: None,
-            fault: None,
-            parts: true,
-            record: None,
-        };
-        run::run(&args, tuning(settings).unwrap()).unwrap()
+    fn outcome(options: &str) -> Outcome {
+        #[derive(clap::Parser)]
+        struct Line {
+            #[command(flatten)]
+            args: Args,
+        }
+        let words = "traffic --queries 40 --warm-up 30".split(' ').chain(options.split(' '));
+        let Line { args } = clap::Parser::parse_from(words);
+        run::run(&args, tuning(&args.tune[0]).unwrap()).unwrap()
     }
 
     #[test]
     fn allowances_save_bytes_and_cost_no_coverage() {
-        let (filtered, exact) = (outcome(""), outcome("split=exact"));
+        let run = |split| outcome(&format!("--hubs 1 --seconds 30 --profile thrash --parts --tune split={split}"));
+        let (filtered, exact) = (run("adaptive"), run("exact"));
         assert!(filtered.share < 0.8 * exact.share, "{} against {}", filtered.share, exact.share);
         assert!(filtered.held == 0 && filtered.oldest < 3000);
-        assert_eq!(filtered.share, outcome("").share, "a run repeats exactly");
+        assert_eq!(filtered.share, run("adaptive").share, "a run repeats exactly");
+    }
+
+    /// Every sensor is random, so the top of every row falls all the time.
+    #[test]
+    fn ceilings_hold_a_row_only_if_a_depot_is_lost_with_its_hub() {
+        let held = |fault| outcome(&format!("--hubs 2 --seconds 60 --profile flood --tune limit=100{fault}")).held;
+        assert_eq!(held(""), 0);
+        assert_eq!(held(" --fault strand-parked"), 0);
+        assert!(held(" --fault strand") > 0);
     }
 }

@@ -10,13 +10,14 @@ use serde_json::json;
 use tiertrack::workload::sensors::Traces;
 use tiertrack_protocol::root::{Change, Command, Solo, State};
 use tiertrack_protocol::{Route, Tuning, depot, hub};
-use tiertrack_query::{Catalog, Fleet, MemoryLog, Millis, Queries, Within};
+use tiertrack_query::{Catalog, Fleet, FleetHub, MemoryLog, Millis, Queries, Within};
 
-use super::Args;
+use super::lags::Lags;
 use super::network::{LATENCY, Network};
 use super::node::{Machine, Node, START, now};
 use super::parts::{self, Parts};
 use super::tape::Tape;
+use super::{Args, estimates};
 
 const RAW_BYTES: f64 = 16.0;
 const STORM: Millis = 1_200_000;
@@ -29,6 +30,10 @@ const CURRENT: Millis = 3000;
 pub enum Fault {
     /// The first hub dies for good.
     Kill,
+    /// It and every fourth hub after it die for good, and one depot of each stays away.
+    Strand,
+    /// The same, but those depots left long enough before to be parked.
+    StrandParked,
     /// Its depots are cut off for twenty minutes, by which the run is longer.
     Storm,
     /// Every depot is cut off for a minute, by which the run is longer.
@@ -49,12 +54,15 @@ pub struct Outcome {
     pub rebalancing: f64,
     /// The fraction of the time that a hub is throttled.
     pub throttled: f64,
-    /// The most rows held at once, and the oldest coverage of a depot that had a path.
+    /// The seconds for which rows were held, added up, and the oldest coverage of a depot that had a path.
     pub held: usize,
     pub oldest: Millis,
+    /// Of readings at such depots, until the root's cursor covers them.
+    pub lag_p99: Millis,
     /// How long the depots that the fault touched took to be current again, and the most uplink that one used meanwhile.
     pub recovery: Option<(Millis, i64)>,
     pub parts: Parts,
+    pub estimates: Option<String>,
 }
 
 /// Running totals.
@@ -91,15 +99,27 @@ pub fn run(args: &Args, tuning: Tuning) -> anyhow::Result<Outcome> {
         _ => 0,
     };
     let healed_at = fault_at + outage;
+    let stranded_at = match args.fault {
+        Some(Fault::Strand) => Some(fault_at),
+        Some(Fault::StrandParked) => Some(fault_at - GRACE),
+        _ => None,
+    };
 
     // As in `bench`, about one depot in a hundred is offline, each for one to five minutes.
     let mut drops: Vec<Millis> = (0..((depots + 50) / 100).max(1)).map(|_| rng.random_range(5000..15_000)).collect();
     let (mut outcome, mut samples, mut at_healing) = (Outcome::default(), Vec::new(), Vec::new());
+    let mut lags = Lags::new(depots);
     for at in (0..warm + args.seconds * 1000 + outage).step_by(LATENCY as usize) {
         for next in drops.iter_mut().filter(|next| **next <= at) {
             *next += rng.random_range(60_000..=300_000);
             let until = &mut world.network.cut_until[rng.random_range(0..depots)];
             *until = (*until).max(*next);
+        }
+        if Some(at) == stranded_at {
+            let first_of = |hub: &FleetHub| fleet.depots.iter().position(|depot| depot.hub == hub.name);
+            for depot in fleet.hubs.iter().step_by(4).filter_map(first_of) {
+                world.network.cut_until[depot] = Millis::MAX - GRACE;
+            }
         }
         match args.fault.filter(|_| at == fault_at) {
             Some(Fault::Kill) => world.network.kill(&mut world.nodes, at, depots),
@@ -108,6 +128,9 @@ pub fn run(args: &Args, tuning: Tuning) -> anyhow::Result<Outcome> {
             }
             Some(Fault::Sixth) => lost_hubs.clone().for_each(|hub| world.network.cut_until[depots + hub] = Millis::MAX),
             Some(Fault::Query) => world.nodes[world.hubs.end].administer(at, new_query()),
+            Some(Fault::Strand | Fault::StrandParked) => {
+                world.hubs.clone().step_by(4).for_each(|hub| world.network.kill(&mut world.nodes, at, hub));
+            }
             None => {}
         }
         if args.fault.is_some() && at == healed_at {
@@ -130,7 +153,11 @@ pub fn run(args: &Args, tuning: Tuning) -> anyhow::Result<Outcome> {
         if at % 1000 == 0 && at >= warm {
             let connected = (0..depots).filter(|&depot| world.network.cut_until[depot] + GRACE <= at);
             outcome.oldest = connected.map(|depot| at - world.covered_to(depot)).fold(outcome.oldest, Millis::max);
-            outcome.held = outcome.held.max(world.state().status().held_rows);
+            outcome.held += world.state().status().held_rows;
+        }
+        for depot in 0..depots {
+            let counts = at >= warm && world.network.cut_until[depot] + GRACE <= at;
+            lags.note(depot, world.covered_to(depot), counts.then_some(at));
         }
         if at == warm {
             world.nodes.iter_mut().flat_map(|node| &mut node.taps).for_each(|taps| taps.parts.clear());
@@ -144,10 +171,12 @@ pub fn run(args: &Args, tuning: Tuning) -> anyhow::Result<Outcome> {
     let (first, last, seconds) = (steady[0], steady[steady.len() - 1], (steady.len() - 1) as f64);
     let worst_minute = samples.windows(61).map(|minute| minute[60].ingress - minute[0].ingress).max().unwrap_or(0);
     outcome.share = (last.ingress - first.ingress) as f64 / seconds / raw;
+    outcome.lag_p99 = lags.p99();
     outcome.worst_share = worst_minute as f64 / 60.0 / raw;
     outcome.uplink = (last.uplink - first.uplink) as f64 / seconds / depots as f64;
     outcome.rebalancing = last.rebalance as f64 / last.report as f64;
     outcome.throttled = (last.throttled - first.throttled) as f64 / seconds / fleet.hubs.len() as f64;
+    outcome.estimates = args.estimates.then(|| estimates::table(world.state(), tuning.beat.as_millis()));
     for (name, cost) in world.nodes.into_iter().flat_map(|node| node.taps).flat_map(|taps| taps.parts) {
         parts::add(&mut outcome.parts, name, cost);
     }

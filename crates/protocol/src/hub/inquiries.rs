@@ -1,15 +1,16 @@
 //! A hub's side of drill-down: ask the depots that might know, and send up one merged answer when there is room.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use tiertrack_query::{DepotId, Fold, Key, Predicate, Span};
+use tiertrack_query::{DepotId, Feed, Fold, Key, Predicate, Span};
 
 use super::Hub;
 use super::cohort::member::Member;
-use crate::inquiry::{Question, Responses, Sample};
+use crate::inquiry::{LEADING_DEPOTS, Question, Responses, Sample};
 use crate::message::{HubToDepot, HubToRoot};
 use crate::time::Mono;
-use crate::timing::{INQUIRY_TIMEOUT, UNITS_TIMEOUT, WIRED_LOSS};
+use crate::timing::{INQUIRY_TIMEOUT, LEAST_FRESHNESS, UNITS_TIMEOUT, WIRED_LOSS};
 
 /// The root limits how many there are.
 pub(super) struct PendingInquiry {
@@ -29,15 +30,28 @@ impl Hub {
             awaited: BTreeSet::new(),
             responses: Responses::default(),
         };
+        let (mut asked, mut extremes) = (Vec::new(), Vec::new());
         for depot in depots {
-            match self.reporting_link(depot).zip(self.members.get(&depot)) {
-                Some((_, member)) if has_nothing(member, question) => {}
-                Some((conn, _)) => {
-                    inquiry.awaited.insert(depot);
-                    self.send(conn, &HubToDepot::Ask { id, question });
+            let Some((conn, member)) = self.reporting_link(depot).zip(self.members.get(&depot)) else {
+                inquiry.responses.missing.push(depot);
+                continue;
+            };
+            // What is known of a depot that has fallen behind proves nothing.
+            let is_current = self.clock - member.reported_at() <= LEAST_FRESHNESS && !member.is_behind();
+            match part_in(member, question) {
+                // A count that is exactly zero needs no question, which spares most cellular links.
+                Some((Fold::Count, None | Some(Span::ZERO))) => {}
+                Some((Fold::Max | Fold::Min, span)) if is_current => {
+                    extremes.push((Reverse(span.map(|span| span.high)), (depot, conn)));
                 }
-                None => inquiry.responses.missing.push(depot),
+                _ => asked.push((depot, conn)),
             }
+        }
+        extremes.sort_unstable();
+        inquiry.responses.truncated = extremes.len() > LEADING_DEPOTS;
+        for (depot, conn) in asked.into_iter().chain(extremes.into_iter().take(LEADING_DEPOTS).map(|it| it.1)) {
+            inquiry.awaited.insert(depot);
+            self.send(conn, &HubToDepot::Ask { id, question });
         }
         self.inquiries.push(inquiry);
     }
@@ -71,15 +85,14 @@ impl Hub {
     }
 }
 
-/// A count that is exactly zero needs no question, which spares most cellular links. A percentile's bucket is a count too,
-/// but its row's units are also in the other buckets.
-fn has_nothing(member: &Member, question: Question) -> bool {
-    let Question::Units { cell, .. } = question else { return false };
-    let layout = &member.config().layout;
-    (0..).zip(&layout.measures).any(|(id, measure)| {
-        measure.rule.fold == Fold::Count
-            && measure.feeds.iter().any(|feed| feed.cell == cell && feed.born <= member.cursor().version)
-            && member.interval(Key { id, window: None }).unwrap_or_default() == Span::ZERO
-            && !measure.filter.iter().filter_map(|&no| layout.predicates.get(no as usize)).any(Predicate::has_nulls)
-    })
+/// How the row in question is folded, and the member's interval in it. A percentile's bucket is a count, but says nothing
+/// of the row's units in other buckets.
+fn part_in(member: &Member, question: Question) -> Option<(Fold, Option<Span>)> {
+    let (Question::Units { cell, .. }, layout) = (question, &member.config().layout) else { return None };
+    let is_fed = |feed: &Feed| feed.cell == cell && feed.born <= member.cursor().version;
+    let (id, measure) = (0..).zip(&layout.measures).find(|(_, it)| it.feeds.iter().any(is_fed))?;
+    let has_nulls =
+        measure.filter.iter().filter_map(|&no| layout.predicates.get(no as usize)).any(Predicate::has_nulls);
+    let is_bucket = measure.rule.fold == Fold::Count && has_nulls;
+    (!is_bucket).then(|| (measure.rule.fold, member.interval(Key { id, window: None })))
 }

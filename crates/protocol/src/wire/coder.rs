@@ -52,6 +52,7 @@ pub(super) enum Field {
     Value,
     Amount,
     Layout,
+    Ceiling,
 }
 
 /// The parts of an integer, which differ in how well they can be guessed.

@@ -4,11 +4,13 @@
 //! number, just outside the last interval, and it often moves as some other value in the same report did, because one
 //! sensor is behind both.
 
+use std::mem::take;
+
 use tiertrack_query::{Span, Time};
 
 use super::coder::{Coder, Field};
 use super::mixer::{Context, context};
-use crate::intervals::grid;
+use crate::intervals::{grid, mean_grid};
 
 /// Values are in thousandths, and a relative bound on a large sum is coarser still.
 const MOST_ZEROS: u8 = 6;
@@ -66,6 +68,7 @@ impl Sketch {
 pub(super) struct Move {
     pub middle: i64,
     pub rise: i64,
+    is_ceiling: bool,
 }
 
 /// What the values in one list have had in common so far.
@@ -85,6 +88,8 @@ pub(super) struct Run {
     resized: (i128, i128),
     /// The last few different widths. Depots list the same queries in the same order, so this hints at the query.
     widths: u32,
+    /// Whether each of the last few values was a ceiling.
+    ceilings: u8,
 }
 
 impl Run {
@@ -110,14 +115,17 @@ pub(super) struct Slot {
     /// When `open` was sent, and its growth in sixteen beats, which is used if it would have helped last time.
     pub sent_at: u32,
     slope: i64,
+    count_slope: i32,
     is_linear: bool,
-    /// The first middle of its last window, and its last entry.
-    first: i64,
+    /// The first middle and count of its last window, and its last entry's.
+    first: (i64, i64),
     entry: (i64, i64),
     zeros: u8,
     rounder: u8,
     /// It has had a middle that was not on the grid of its width, so its sender does not round it.
     is_off_grid: bool,
+    /// Its last value was a ceiling, which is kept as the middle of `open`.
+    is_ceiling: bool,
     /// Its last two misses, roughly.
     misses: [i8; 2],
     /// Whether it last moved against its partner.
@@ -131,7 +139,11 @@ impl Slot {
 
     /// Takes `span` as its last value, as if the link had carried it.
     pub fn recall(&mut self, run: &Run, window: Option<Time>, span: Span) {
+        if span.is_ceiling() {
+            return self.take_ceiling(run, window, span.high);
+        }
         let shape = Shape::of(span);
+        self.is_ceiling = false;
         (self.open, self.window, self.has_ended) = (Sketch::of(shape), window, false);
         if !self.is_known {
             let grid = grid(shape.width).filter(|_| shape.count == 0);
@@ -141,6 +153,56 @@ impl Slot {
             (self.sent_at, self.is_off_grid) = (run.clock, grid.is_some_and(|grid| shape.middle % grid != 0));
             self.classify(grid.filter(|_| !self.is_off_grid), window);
         }
+    }
+
+    fn take_ceiling(&mut self, run: &Run, window: Option<Time>, ceiling: i128) {
+        self.open = Sketch::of(Shape { middle: ceiling, ..self.open.shape() });
+        (self.window, self.has_ended, self.sent_at) = (window, false, run.clock);
+        (self.kind, self.is_known, self.is_ceiling) = (zeros_of(ceiling).min(WHOLE_ZEROS).into(), true, true);
+    }
+
+    /// Codes whether a depot's maximum is sent as a ceiling, and if so its value.
+    pub fn code_ceiling(
+        &mut self,
+        coder: &mut Coder,
+        run: &mut Run,
+        window: Option<Time>,
+        partner: Option<Move>,
+        span: &mut Span,
+    ) -> Option<Move> {
+        let state = context!(self.is_known, self.is_ceiling);
+        let led = partner.map_or(0, |partner| 1 + u8::from(partner.is_ceiling));
+        let contexts = [
+            context!(state, self.kind, self.misses[0].signum()),
+            context!(state, led, run.ceilings & 3),
+            context!(state, self.family),
+            context!(state, self.name),
+        ];
+        let is_ceiling = coder.is(Field::Ceiling, &contexts, span.is_ceiling());
+        run.ceilings = run.ceilings << 1 | u8::from(is_ceiling);
+        if !is_ceiling {
+            return None;
+        }
+        let mut zeros = zeros_of(span.high).min(WHOLE_ZEROS);
+        let contexts = [state, context!(state, self.kind), context!(state, self.name)];
+        coder.int(Field::Ceiling, &contexts, WHOLE_ZEROS.into(), &mut zeros);
+        let (unit, state) = (10_i128.pow(zeros.min(WHOLE_ZEROS).into()), context!(state, zeros));
+        let (mut units, guessed) = (span.high / unit, self.open.shape().middle.div_euclid(unit));
+        let near = partner.map_or(run.previous.middle, |partner| partner.middle.into()).div_euclid(unit);
+        let contexts = [
+            state,
+            context!(state, self.kind, self.misses[0].signum()),
+            context!(state, led, near.wrapping_sub(guessed).clamp(-40, 40)),
+            context!(state, led, partner.map_or(0, |partner| i128::from(partner.rise) / unit)),
+            context!(state, self.family, guessed),
+            context!(state, run.name, guessed),
+        ];
+        let miss = coder.int(Field::Value, &contexts, guessed, &mut units);
+        *span = Span::at_most(units.wrapping_mul(unit));
+        self.misses = [if self.is_known { miss.clamp(-9, 9) as i8 } else { 0 }, self.misses[0]];
+        self.take_ceiling(run, window, span.high);
+        run.previous.middle = span.high;
+        Some(Move { middle: span.high as i64, rise: miss.wrapping_mul(unit) as i64, is_ceiling })
     }
 
     fn classify(&mut self, grid: Option<i128>, window: Option<Time>) {
@@ -202,11 +264,14 @@ impl Slot {
         let age = run.clock.wrapping_sub(self.sent_at);
         let grown = open.middle.wrapping_add(i128::from(self.slope) * i128::from(age) / 16);
         let (guess, count) = match purpose {
-            _ if continues => (if self.is_linear { grown } else { open.middle }, open.count),
+            _ if continues => {
+                let count = open.count.wrapping_add(i64::from(self.count_slope).wrapping_mul(age.into()) / 16);
+                (if self.is_linear { grown } else { open.middle }, count)
+            }
             Purpose::Entry => (self.entry.0.into(), self.entry.1),
-            _ => (self.first.into(), 0),
+            _ => (self.first.0.into(), self.first.1),
         };
-        let state = context!(purpose, self.is_known, continues, window.is_some());
+        let state = context!(purpose, self.is_known, continues, window.is_some(), take(&mut self.is_ceiling));
 
         let counted = run.previous.count != 0;
         let contexts =
@@ -217,9 +282,14 @@ impl Slot {
         let unit = grid.unwrap_or_else(|| self.code_unit(coder, run, state, shape));
         let zeros = if grid.is_some() { u8::MAX } else { self.zeros };
 
-        let (mut units, guessed) = (shape.middle / unit, guess / unit);
+        // A window's sum grows with its count, which has just been given.
+        let guess = match (window, open.count) {
+            (Some(_), 1..) if shape.count > 0 => open.middle.wrapping_mul(shape.count.into()) / i128::from(open.count),
+            _ => guess,
+        };
+        let (mut units, guessed) = (shape.middle / unit, guess.wrapping_add(unit / 2).div_euclid(unit));
         let miss = if self.is_known {
-            let room = context!(state, zeros, open.width / unit, open.count);
+            let room = context!(state, zeros, open.width / unit, if window.is_some() { 0 } else { open.count });
             let sign = if self.is_contrary { -1 } else { 1 };
             let echo = partner.map_or(i128::MAX, |partner| i128::from(partner.rise) * sign / unit);
             let twin = partner.map(|partner| i128::from(partner.middle) * sign / unit);
@@ -245,7 +315,7 @@ impl Slot {
         }
         (*span, run.previous) = (shape.span(), shape);
 
-        let moved = Move { middle: shape.middle as i64, rise: miss.wrapping_mul(unit) as i64 };
+        let moved = Move { middle: shape.middle as i64, rise: miss.wrapping_mul(unit) as i64, is_ceiling: false };
         if let Some(partner) = partner.filter(|partner| partner.rise != 0 && moved.rise != 0) {
             self.is_contrary = (partner.rise < 0) != (moved.rise < 0);
         }
@@ -254,10 +324,11 @@ impl Slot {
             (self.has_ended, self.window) = (self.has_ended || window >= self.window, self.window.or(window));
         } else {
             if !continues {
-                self.first = moved.middle;
+                self.first = (moved.middle, shape.count);
             } else if window.is_some() && age > 0 {
                 self.is_linear = shape.middle.abs_diff(grown) < shape.middle.abs_diff(open.middle);
                 self.slope = (shape.middle.wrapping_sub(open.middle).wrapping_mul(16) / i128::from(age)) as i64;
+                self.count_slope = (shape.count.wrapping_sub(open.count).wrapping_mul(16) / i64::from(age)) as i32;
             }
             self.misses = [if self.is_known { miss.clamp(-9, 9) as i8 } else { 0 }, self.misses[0]];
             (self.open, self.window, self.has_ended, self.sent_at) = (Sketch::of(shape), window, false, run.clock);
@@ -295,7 +366,12 @@ impl Slot {
 
     /// The grid of its width, if the middle is on that.
     fn code_grid(&mut self, coder: &mut Coder, state: Context, shape: Shape) -> Option<i128> {
-        let grid = grid(shape.width).filter(|_| shape.count == 0 && !self.is_off_grid)?;
+        if shape.count != 0 {
+            let grid = mean_grid(shape.width)?;
+            let contexts = [context!(state, u16::MAX), context!(state, u16::MAX, self.name)];
+            return coder.is(Field::Zeros, &contexts, shape.middle % grid == 0).then_some(grid);
+        }
+        let grid = grid(shape.width).filter(|_| !self.is_off_grid)?;
         let contexts = [context!(state, u8::MAX), context!(state, u8::MAX, shape.width)];
         self.is_off_grid = coder.is(Field::Zeros, &contexts, shape.middle % grid != 0);
         (!self.is_off_grid).then_some(grid)

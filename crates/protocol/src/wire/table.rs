@@ -202,7 +202,10 @@ impl<I: Id> Table<I> {
                 let state = context!(purpose, window.is_some(), slot.is_over(window), earlier.is_some());
                 if coder.is(Field::Present, &[state, context!(state, slot.name)], span.is_some()) {
                     let span: &mut Span = span.get_or_insert_default();
-                    moved = Some(slot.code_span(coder, &mut self.run, (purpose, window), first.or(second), span));
+                    let (run, partner) = (&mut self.run, first.or(second));
+                    let is_per_depot = self.sort == Sort::Direct as Context;
+                    moved = is_per_depot.then(|| slot.code_ceiling(coder, run, window, partner, span)).flatten();
+                    moved = moved.or_else(|| Some(slot.code_span(coder, run, (purpose, window), partner, span)));
                 }
                 changes.push((Key { id: row.id, window }, span));
                 earlier = Some(window);

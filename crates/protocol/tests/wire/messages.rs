@@ -31,6 +31,8 @@ macro_rules! number {
 fn span() -> impl Strategy<Value = Span> {
     prop_oneof![
         (number!(i128), number!(i128), number!(i64)).prop_map(|(low, high, count)| Span { low, high, count }),
+        number!(i128).prop_map(Span::at_most),
+        (-30..30_i128).prop_map(|ceiling| Span::at_most(ceiling * 500)),
         (-30..30_i128, 0..3_i128, 0..3_i64).prop_map(|(middle, half, count)| Span {
             low: (middle - half) * 100,
             high: (middle + half) * 100,

@@ -6,6 +6,7 @@
 //! Slices move as grants do at the root: shrink, confirm, grow. A depot that runs out sends a report, never a request.
 //! What each slice should be comes from [`self::planning`], or else from an even split.
 
+pub mod ceilings;
 pub mod planning;
 
 use std::collections::BTreeMap;

@@ -18,7 +18,7 @@ use crate::message::{
 };
 use crate::time::Mono;
 use crate::validate::{Fault, has_few_windows};
-use crate::{Cursor, DepotConfig, Digest, Horizon, Intervals, Renumbering, Silent, Tuning};
+use crate::{Changes, Cursor, DepotConfig, Digest, Horizon, Intervals, Renumbering, Silent, Tuning};
 
 /// The most that one depot's value can honestly be: 2^36 readings of the greatest size.
 const DEPOT_LIMIT: i128 = 1 << 76;
@@ -354,6 +354,11 @@ impl Member {
         self.acknowledged
     }
 
+    /// Its maxima and minima, as the root was last told them.
+    pub fn told_per_depot(&self) -> &Intervals<MeasureNo> {
+        &self.told.per_depot
+    }
+
     /// The confirmation that the root was last told of.
     pub fn told_confirmed(&self) -> Option<Mono> {
         self.told_confirmed
@@ -381,10 +386,7 @@ impl Member {
     }
 
     /// What the root does not yet know about it.
-    pub fn news(&self, depot: DepotId, tuning: Tuning, clock: Mono) -> Option<MemberReport> {
-        let measures = &self.config.layout.measures;
-        let terms = |no: MeasureNo| (measures[no as usize].rule, measures[no as usize].tightest);
-        let per_depot = self.told.per_depot.drifted(tuning.split, 0, &self.spans(tuning, true).collect(), terms);
+    pub fn news(&self, depot: DepotId, per_depot: Changes<MeasureNo>, clock: Mono) -> Option<MemberReport> {
         let silent = self.told.silent.changes_to(&self.silent);
         let is_same = self.told.cursor == self.cursor && self.told_confirmed == self.confirmed;
         if is_same && per_depot.is_empty() && silent.is_empty() {

@@ -7,6 +7,7 @@ use tiertrack_query::{Allowance, Cell, DepotId, MeasureNo, Span, Spans, Time};
 use super::member::Member;
 use crate::depot_config::by_cell;
 use crate::hub::Hub;
+use crate::hub::allowance::ceilings::Leaders;
 
 use crate::Intervals;
 use crate::intervals::merge_into;
@@ -56,6 +57,8 @@ impl Hub {
         let (mut members, mut parked, mut merged, mut entries) = (Vec::new(), Vec::new(), Spans::new(), Spans::new());
         // A parked depot takes with it the allowance that its intervals use. The root does the same sum.
         let mut set_aside: BTreeMap<Cell, Allowance> = BTreeMap::new();
+        let staying = self.members.iter().filter(|(depot, member)| member.is_adopted() && !leavers.contains(depot));
+        let (leaders, nobody) = (Leaders::among(staying.map(|(_, member)| member), tuning), Leaders::default());
         for (&depot, member) in self.members.iter().filter(|(_, member)| member.is_adopted()) {
             // A query that has been deleted is in nobody's layout.
             for (&key, &span) in member.untold_entries() {
@@ -74,7 +77,9 @@ impl Hub {
             } else {
                 parts.for_each(|(key, rule, span)| merge_into(&mut merged, key, rule, span));
             }
-            members.extend(member.news(depot, tuning, self.clock));
+            // Nobody could lower a parked depot's ceilings, so it is given none.
+            let per_depot = if leavers.contains(&depot) { &nobody } else { &leaders }.changes(member, tuning);
+            members.extend(member.news(depot, per_depot, self.clock));
         }
 
         let beats = if members.is_empty() { 0 } else { beats };

@@ -7,8 +7,8 @@ use tiertrack_query::{Cell, DepotId, Fold, HubId, Key};
 use crate::root::State;
 
 use crate::inquiry::{
-    History, Inquiry, InquiryError, InquiryResult, LONGEST_HISTORY, MOST_SAMPLES, Point, Question, Responses, Unit,
-    Units,
+    History, Inquiry, InquiryError, InquiryResult, LEADING_DEPOTS, LONGEST_HISTORY, MOST_SAMPLES, Point, Question,
+    Responses, Unit, Units,
 };
 use crate::time::Mono;
 use crate::timing::LEAST_FRESHNESS;
@@ -16,8 +16,6 @@ use crate::timing::LEAST_FRESHNESS;
 /// A row's units, and the fewest that one hub is asked for.
 const MOST_UNITS: u16 = 300;
 const LEAST_UNITS_A_HUB: u16 = 20;
-/// For a maximum or minimum, only the depots that lead it are asked.
-const LEADING_DEPOTS: usize = 20;
 
 pub(crate) struct PendingInquiry {
     pub question: Question,
@@ -128,7 +126,8 @@ impl State {
         }
     }
 
-    /// Where the root knows each depot's own extreme, leaves only the leading depots. Returns whether any were dropped.
+    /// Where the root knows each depot's own extreme, leaves only the depots that may lead. Of many it has only a ceiling,
+    /// so their hubs choose among those. Returns whether any were dropped.
     fn keep_leaders(&self, cell: Cell, depots: &mut Vec<DepotId>) -> bool {
         let Some(group) =
             self.index.group(cell).filter(|_| self.rule(cell).is_some_and(|r| self.tuning.is_per_depot(r)))
@@ -136,16 +135,18 @@ impl State {
             return false;
         };
         let measures: BTreeMap<_, _> = self.index.sets[group.set].iter().zip(&group.measures).collect();
-        depots.sort_by_cached_key(|depot| {
-            let span = self.depots[*depot as usize].reported.per_depot.get(Key { id: *measures[depot], window: None });
-            std::cmp::Reverse(span.map(|span| span.high))
-        });
+        let span = |depot: &DepotId| {
+            self.depots[*depot as usize].reported.per_depot.get(Key { id: *measures[depot], window: None })
+        };
+        let mut lows: Vec<i128> = depots.iter().filter_map(span).map(|span| span.low).collect();
+        lows.sort_unstable_by(|a, b| b.cmp(a));
+        let last_leader = lows.get(LEADING_DEPOTS - 1).copied();
         // What is known of a depot that has fallen behind proves nothing, so it is asked, and named if it cannot be.
         let newest = depots.iter().map(|&depot| self.cursor(depot).time).max().unwrap_or(0);
-        let rest = depots.split_off(LEADING_DEPOTS.min(depots.len()));
-        let (behind, dropped): (Vec<_>, Vec<_>) =
-            rest.into_iter().partition(|&depot| newest > self.cursor(depot).time + LEAST_FRESHNESS);
-        depots.extend(behind);
-        !dropped.is_empty()
+        let asked = depots.len();
+        depots.retain(|depot| {
+            span(depot).map(|span| span.high) >= last_leader || newest > self.cursor(*depot).time + LEAST_FRESHNESS
+        });
+        depots.len() < asked
     }
 }

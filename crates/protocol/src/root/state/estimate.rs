@@ -14,7 +14,7 @@ impl State {
         for query in self.catalog.queries.values().filter(|query| !self.meter.has_a_minute_of(query.born)) {
             measured.remove(&query.name);
         }
-        let cost = self.catalog.cost(name, text, self.tuning.beat, &measured)?;
+        let cost = self.catalog.cost(name, text, self.tuning.beat.as_millis(), &measured)?;
         let share_after = (share + (cost.likely - replaced) / raw_bytes_per_s.max(1.0)).max(0.0);
         let near_limit = 100.0 * share_after >= SPARE_PERCENT as f64 * limit;
         let mut warnings = self.catalog.warnings(text);

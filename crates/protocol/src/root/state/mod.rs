@@ -21,7 +21,7 @@ pub(super) mod cohort;
 pub(super) mod configs;
 pub(super) mod derived;
 mod digest;
-pub(super) mod estimate;
+mod estimate;
 mod handover;
 mod hubs;
 mod import;
@@ -68,7 +68,7 @@ use crate::timing::TICK;
 use crate::{Cursor, Horizon, Tuning};
 
 /// A change to [`Command`], or to what applying one does, must raise the versions of the group's log and wire as well.
-const SNAPSHOT_VERSION: u8 = 9;
+const SNAPSHOT_VERSION: u8 = 10;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct State {
