@@ -38,6 +38,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 
 **Queries**
 - [The root compiles queries](who-compiles.md)
+- [Relabelling and moving sensors](correcting-a-fleet.md)
 - [Compiling layouts quickly](compiling-layouts.md)
 - [A `WHERE` goes to depots as a step function](where-as-step-functions.md)
 - [`for` and `previous` are rebuilt from the log](held-for.md)
@@ -49,6 +50,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [A log with damaged or trimmed readings](damaged-logs.md)
 - [Compressing the log](log-compression.md)
 - [Clients cannot hold up reports](depot-daemon.md)
+- [Reading gateways' messages, and showing what was refused](mappings-and-rejections.md)
 - [Readings that arrive out of order](back-fill.md): a design that is not built
 - [A depot's memory is mostly code](footprint.md)
 

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::rejections::Reason;
+
 /// One consistent snapshot. Times are Unix milliseconds.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Answers {
@@ -29,6 +31,9 @@ pub struct Source {
     pub hub: String,
     pub home: String,
     pub covered_to: Option<i64>,
+    /// The version of the fleet that was in force there at `covered_to`.
+    #[serde(default)]
+    pub fleet: u32,
     pub readings: u64,
     pub stale: bool,
     /// Quiet sensors, each with the log time of its last covered reading.
@@ -43,6 +48,9 @@ pub struct Source {
     /// How many damaged files it has set aside. They count until someone removes them from its folder.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub damaged_files: u16,
+    /// Why it has been rejecting readings lately. `GET /api/v1/rejections` has the details.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rejecting: Vec<Reason>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{Floor, Mark, SensorNo, Time, Version};
 
 use crate::Losses;
+
+use crate::rejections::Reasons;
 use crate::time::Duration;
 use crate::timing::{FRESHNESS_STEP, LEAST_FRESHNESS, SENSOR_QUIET};
 
@@ -21,6 +23,8 @@ pub struct Cursor {
     pub time: Time,
     /// Covers the queries and sensors of this catalog version.
     pub version: Version,
+    /// The version of the fleet that was in force at the depot at `time`. Sensors that it had retired are out of `latest`.
+    pub fleet: Version,
     /// How many readings count. It carries on across a lost disk.
     pub readings: u64,
     /// The newest reading time among them.
@@ -30,6 +34,8 @@ pub struct Cursor {
     pub floor: Floor,
     pub freshness: FreshnessLimit,
     pub losses: Losses,
+    /// Why the depot has been rejecting readings lately.
+    pub rejecting: Reasons,
 }
 
 impl Default for Cursor {
@@ -42,12 +48,14 @@ impl Cursor {
     pub const START: Cursor = Cursor {
         time: -1,
         version: 0,
+        fleet: 0,
         readings: 0,
         newest: -1,
         mark: None,
         floor: Floor::NONE,
         freshness: FreshnessLimit(0),
         losses: Losses::NONE,
+        rejecting: Reasons(0),
     };
 
     pub fn covered_to(self) -> Option<Time> {
@@ -64,6 +72,7 @@ impl Cursor {
         (earlier.time + 1..END_OF_TIME).contains(&self.time)
             && (earlier.newest..END_OF_TIME).contains(&self.newest)
             && self.version >= earlier.version
+            && self.fleet >= earlier.fleet
             // Only a liar gets a count near the top. It then wraps, so that the true depot can carry on.
             && (self.readings >= earlier.readings || earlier.readings > u64::MAX / 2)
             && self.floor == earlier.floor
@@ -84,7 +93,7 @@ impl FreshnessLimit {
     /// At about 9.3 s, a screen that is a little behind still hears in time of a depot that is gone.
     const MOST_STEPS: u8 = 10;
 
-    /// Given how long before the cursor each sensor last logged.
+    /// Given how long before the cursor each sensor last logged, less twice its period.
     pub(crate) fn of(quiet_for: impl Iterator<Item = Duration>) -> FreshnessLimit {
         let longest = quiet_for.filter(|&quiet| quiet <= SENSOR_QUIET).fold(Duration::ZERO, Duration::max);
         FreshnessLimit((((SENSOR_QUIET - longest) / FRESHNESS_STEP) as u8).min(Self::MOST_STEPS))

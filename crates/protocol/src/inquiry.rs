@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{Cell, DepotId, Millis, SensorNo, Time};
 use utoipa::ToSchema;
 
+use crate::rejections::Rejections;
+
 /// The most samples in any answer.
 pub const MOST_SAMPLES: u16 = 500;
 /// The longest stretch of history in one question. A depot reads it in a few seconds.
@@ -27,6 +29,9 @@ pub enum Inquiry {
         from: Time,
         to: Time,
         points: u16,
+    },
+    Rejections {
+        depot: String,
     },
 }
 
@@ -55,6 +60,7 @@ pub enum Question {
         to: Time,
         points: u16,
     },
+    Rejections,
 }
 
 /// A sensor's last reading, or the range of its readings over a stretch that starts at `time`. In thousandths.
@@ -73,6 +79,7 @@ pub struct Responses {
     /// The depots that were asked and did not answer.
     pub missing: Vec<DepotId>,
     pub truncated: bool,
+    pub rejections: Option<Box<Rejections>>,
 }
 
 impl Question {
@@ -84,6 +91,7 @@ impl Question {
                 most
             }
             Question::History { points, .. } => points,
+            Question::Rejections => 0,
         };
         let (most, found) = (most.min(MOST_SAMPLES).into(), samples.len());
         samples.truncate(most);
@@ -95,6 +103,8 @@ impl Question {
 pub enum InquiryResult {
     Units(Units),
     History(History),
+    /// `None` if the depot could not be reached within the traffic limit.
+    Rejections(Option<Box<Rejections>>),
 }
 
 /// The sensors in a row, as their depots see them now. The row itself may be up to a beat older, and approximate.

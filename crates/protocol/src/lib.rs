@@ -23,6 +23,7 @@ mod losses;
 pub mod message;
 mod packets;
 mod rebalance;
+pub mod rejections;
 mod renumbering;
 pub mod root;
 pub mod time;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{Allowance, Amendment, Cell, DepotId, MeasureNo, QueryId, SensorNo, Spans, Time};
 
 use crate::inquiry::{Question, Responses, Sample};
+use crate::rejections::Rejections;
 use crate::time::{ClockOffset, Duration, Mono, Wall};
 use crate::{Changes, Cursor, DepotConfig, Digest, Horizon, Intervals, Renumbering, Silence, Silent, Token, Tuning};
 
@@ -20,7 +21,6 @@ pub type ProcessId = u32;
 pub const AGE_UNIT: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "nearly every message is a report")]
 pub enum DepotToHub {
     /// The first message on a link. `rank` is the hub's place in the depot's list, with its home at zero. Of two links
     /// from one process, the one with the greater `serial` is the newer. Answered with a heartbeat.
@@ -53,6 +53,11 @@ pub enum DepotToHub {
         id: u64,
         samples: Vec<Sample>,
         truncated: bool,
+    },
+    /// Answers [`Question::Rejections`].
+    Rejections {
+        id: u64,
+        rejections: Rejections,
     },
 }
 

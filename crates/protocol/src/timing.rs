@@ -121,6 +121,12 @@ pub(crate) const CLOCK_GRAIN: Duration = millis(25);
 pub(crate) const STALE_AFTER: Duration = secs(10);
 /// A sensor is listed as silent after this long.
 pub(crate) const SENSOR_QUIET: Duration = secs(3);
+/// How far a true log clock may be ahead of the root's. A sensor with a period is listed as silent this long after twice
+/// that, so that it is not early by either. With the most that a depot stays fresh, that is within [`STALE_AFTER`].
+pub(crate) const LOG_TIME_ERROR: Duration = millis(250);
+/// A reason for rejecting readings is reported for this long after it was last seen, and twice the sensor's period. So a
+/// fault that recurs raises one alarm.
+pub(crate) const REJECTION_CURRENT: Duration = secs(300);
 /// A cursor may trail the clock by this much in order to be exactly one beat after the last, which costs no bytes.
 pub(crate) const CURSOR_ROUNDING: Duration = millis(80);
 /// The least that a depot stays fresh after a cursor, about 6.8 s. It is what is left of [`STALE_AFTER`] after both of

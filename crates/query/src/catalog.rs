@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tiertrack_mapping::Definition;
 
 use crate::condition::Label;
 use crate::matcher::Matcher;
 use crate::query::Flaw;
+use crate::retirements::Retirements;
 use crate::sql::Schema;
 use crate::{
     Compiler, Fleet, Layout, Problems, Queries, Query, QueryId, QueryText, RuleSet, Sensor, SensorNo, Shared, Time,
@@ -32,6 +34,8 @@ pub const MAX_QUERIES: usize = 10_000;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Catalog {
     pub version: Version,
+    /// The version that last changed the fleet.
+    pub fleet_version: Version,
     pub hubs: Vec<HubEntry>,
     pub depots: Shared<Vec<DepotEntry>>,
     pub queries: BTreeMap<QueryId, Query>,
@@ -40,6 +44,7 @@ pub struct Catalog {
     pub(crate) schema: Schema,
     /// The different rows of sensor labels, of which a fleet has far fewer than it has sensors.
     pub(crate) label_sets: Vec<Vec<String>>,
+    pub(crate) mappings: Vec<Definition>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,7 +54,7 @@ pub struct HubEntry {
     pub retired: bool,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct DepotEntry {
     pub name: String,
     pub home: HubId,
@@ -57,8 +62,18 @@ pub struct DepotEntry {
     /// By sensor number, retired sensors included.
     pub sensors: Vec<Sensor>,
     pub(crate) labels: Vec<String>,
+    /// The labels that it had before, oldest first, each with how many sensors it had ever had when they were changed.
+    pub(crate) former_labels: Vec<(usize, Vec<String>)>,
     /// By sensor number, an index into [`Catalog::label_sets`].
     pub(crate) label_sets: Vec<usize>,
+    pub(crate) retirements: Retirements,
+}
+
+impl DepotEntry {
+    /// Its own labels, as they are for the readings of one of its sensors.
+    pub(crate) fn labels_of(&self, sensor: usize) -> &[String] {
+        self.former_labels.iter().find(|(until, _)| sensor < *until).map_or(&self.labels, |(_, labels)| labels)
+    }
 }
 
 impl Catalog {
@@ -71,8 +86,7 @@ impl Catalog {
 
     /// The catalog of a sound fleet, which is of no use if any query has a flaw.
     pub(crate) fn build<'a>(fleet: &Fleet, queries: &'a Queries) -> (Catalog, Vec<(&'a str, Flaw)>) {
-        let schema = Schema { depot_labels: fleet.depot_labels.clone(), sensor_labels: fleet.sensor_labels.clone() };
-        let mut catalog = Catalog { schema, ..Catalog::default() };
+        let mut catalog = Catalog::default();
         catalog.merge(fleet, 0).expect("an empty catalog contradicts no fleet");
         let (mut names, mut flaws) = (Vec::new(), Vec::new());
         for (name, text) in queries {
@@ -134,11 +148,11 @@ impl Catalog {
 
     /// Whether a depot has the sensors that it had in an earlier catalog, so that a [`crate::Reviser`] can follow it.
     pub fn has_same_sensors(&self, before: &Catalog, depot: DepotId) -> bool {
-        let sensors = &self.depots[depot as usize].sensors;
-        before
-            .depots
-            .get(depot as usize)
-            .is_some_and(|old| std::ptr::eq(&old.sensors, sensors) || old.sensors == *sensors)
+        let new = &self.depots[depot as usize];
+        before.depots.get(depot as usize).is_some_and(|old| {
+            // Queries take in the old sensors of a depot that is brought back.
+            std::ptr::eq(old, new) || (old.sensors == new.sensors && old.retired_at == new.retired_at)
+        })
     }
 
     /// Every depot's layout, by depot id, retired depots included.
@@ -156,6 +170,7 @@ impl Catalog {
     pub fn labels(&self, depot: DepotId, sensor: SensorNo) -> impl Iterator<Item = (&str, &str)> {
         let own = (0..self.schema.sensor_labels.len()).map(Label::OfSensor);
         let all = own.chain((0..self.schema.depot_labels.len()).map(Label::OfDepot));
+        let all = all.filter(|&label| !self.schema.name(label).is_empty());
         all.map(move |label| (self.schema.name(label), self.label(&self.depots[depot as usize], sensor.into(), label)))
     }
 
@@ -165,8 +180,14 @@ impl Catalog {
             Label::Sensor => &depot.sensors[sensor].name,
             Label::Depot => &depot.name,
             Label::OfSensor(column) => &self.label_sets[depot.label_sets[sensor]][column],
-            Label::OfDepot(column) => &depot.labels[column],
+            Label::OfDepot(column) => &depot.labels_of(sensor)[column],
         }
+    }
+
+    pub(crate) fn mappings_of(&self, depot: &DepotEntry) -> Vec<Arc<str>> {
+        let used =
+            self.mappings.iter().filter(|it| it.depots.as_ref().is_none_or(|depots| depots.contains(&depot.name)));
+        used.map(|definition| definition.text.clone()).collect()
     }
 
     fn has_room(&self) -> Result<(), Flaw> {

@@ -78,6 +78,7 @@ impl<'a> Compiler<'a> {
         });
         measures.shrink_to_fit();
         let predicates = used.iter().map(|&number| self.matcher.predicates[number as usize].clone()).collect();
-        Layout::new(depot.sensors.clone(), measures, predicates)
+        let (fleet, mappings) = (self.catalog.fleet_version, self.catalog.mappings_of(depot));
+        Layout { fleet, mappings, ..Layout::new(depot.sensors.clone(), measures, predicates) }
     }
 }

@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 use tiertrack_mapping::{Definition, Problem};
 
-use crate::SensorNo;
+use crate::{Profile, SensorNo};
 
 /// The most sensors that a depot can ever have had.
 pub(crate) const MAX_SENSORS: usize = SensorNo::MAX as usize;
@@ -20,6 +20,7 @@ pub struct Fleet {
     pub hubs: Vec<FleetHub>,
     pub depot_labels: Vec<String>,
     pub depots: Vec<FleetDepot>,
+    /// The columns after `sensor` and `depot`. `period`, `valid_min` and `valid_max` are among them, but are not labels.
     pub sensor_labels: Vec<String>,
     pub sensors: Vec<FleetSensor>,
     /// The text of `mappings.toml`.
@@ -130,6 +131,7 @@ impl Fleet {
                 }),
                 require(size != Some(MAX_SENSORS + 1), || too_many_sensors(depot)),
                 has_labels(name, labels, &self.sensor_labels),
+                Profile::read(&self.sensor_labels, labels).map(drop).map_err(|why| format!("sensor `{name}`: {why}")),
             ];
             note(Place::Sensor(row), checks.into_iter().collect());
         }
@@ -140,7 +142,7 @@ impl Fleet {
 }
 
 pub(crate) fn too_many_sensors(depot: &str) -> String {
-    format!("depot `{depot}` has over {MAX_SENSORS} sensors, counting retired ones; split it in two")
+    format!("depot `{depot}` has over {MAX_SENSORS} sensors, counting retired ones and each relabel; split it in two")
 }
 
 fn require(holds: bool, flaw: impl FnOnce() -> String) -> Result<(), String> {

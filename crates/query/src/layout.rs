@@ -1,7 +1,8 @@
 //! What one depot computes: the queries compiled against its own sensors.
 //!
 //! A depot's current layout serves for every earlier version of the catalog too, because sensors keep their numbers
-//! and labels for ever, and each part says from which version it applies.
+//! and labels for ever, and each part says from which version it applies. A sensor that is relabelled, moved or brought
+//! back is therefore a new sensor with the old name.
 
 use std::collections::BTreeMap;
 use std::ops::Deref;
@@ -10,7 +11,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Allowance, Fold, Millis, Predicate, Scale, Span, Time, Version};
+use crate::{Allowance, Fold, Millis, Predicate, Profile, Scale, Span, Time, Version};
 
 /// A sensor's index in its depot. Never reused.
 pub type SensorNo = u16;
@@ -59,7 +60,11 @@ impl Rule {
 pub struct Layout {
     /// The greatest version that any of its sensors or feeds mentions.
     pub version: Version,
-    /// By sensor number, retired sensors included.
+    /// The version of the last change to the fleet, whether or not it touched this depot.
+    pub fleet: Version,
+    /// For [`tiertrack_mapping::Mappings::load`].
+    pub mappings: Vec<Arc<str>>,
+    /// By sensor number, retired sensors included. Of those with one name, all but the last are retired.
     pub sensors: Vec<Sensor>,
     /// In order of their first feeds, so a new query only appends.
     pub measures: Vec<Measure>,
@@ -71,19 +76,35 @@ impl Layout {
     pub(crate) fn new(sensors: Vec<Sensor>, measures: Vec<Measure>, predicates: Vec<Predicate>) -> Layout {
         let of_sensors = sensors.iter().map(|sensor| sensor.retired.unwrap_or(sensor.added));
         let of_feeds = measures.iter().flat_map(|measure| &measure.feeds).map(|feed| feed.born);
-        Layout { version: of_sensors.chain(of_feeds).max().unwrap_or(0), sensors, measures, predicates }
+        Layout {
+            version: of_sensors.chain(of_feeds).max().unwrap_or(0),
+            sensors,
+            measures,
+            predicates,
+            ..Layout::default()
+        }
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sensor {
     pub name: String,
     pub added: Version,
     /// From this version it is no part of `latest` and takes no readings. What it logged stays in its windows.
     pub retired: Option<Version>,
+    /// Boxed, since a root holds every sensor and many fleets have none.
+    pub profile: Option<Box<Profile>>,
 }
 
 impl Sensor {
+    pub fn profile(&self) -> Profile {
+        self.profile.as_deref().copied().unwrap_or_default()
+    }
+
+    pub fn is_working_in(&self, version: Version) -> bool {
+        self.added <= version && !self.is_retired_by(version)
+    }
+
     pub fn is_retired_by(&self, version: Version) -> bool {
         self.retired.is_some_and(|retired| retired <= version)
     }

@@ -5,6 +5,7 @@
 
 mod aggregate;
 mod catalog;
+mod columns;
 mod compiler;
 mod condition;
 mod cost;
@@ -19,9 +20,11 @@ mod matcher;
 mod memory;
 mod outline;
 mod predicate;
+mod profile;
 mod query;
 mod ranking;
 mod refleet;
+mod retirements;
 mod revision;
 mod rules;
 mod shared;
@@ -41,6 +44,7 @@ pub use layout::*;
 pub use memory::*;
 pub use outline::*;
 pub use predicate::*;
+pub use profile::*;
 pub use query::*;
 pub use ranking::*;
 pub use refleet::*;

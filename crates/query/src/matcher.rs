@@ -105,7 +105,7 @@ impl<'a> Matcher<'a> {
                 let predicate = *slot(predicates, row).get_or_insert_with(|| {
                     self.predicates.insert_full(query.predicate(&|label| text(number, label))).0 as u32
                 });
-                if predicate == NEVER || depot.sensors[number].is_retired_by(query.born) {
+                if predicate == NEVER || depot.retirements.leave_out(&depot.sensors[number], query.born, query.since) {
                     continue;
                 }
                 let group = *slot(groups, group_rows[number]).get_or_insert_with(|| {

@@ -1,7 +1,8 @@
 //! Changes a catalog's fleet.
 //!
-//! What was counted under a name must keep its meaning, so the only changes are to add, to retire and to rehome. A
-//! change is made to a copy, which replaces the catalog only if nothing was refused.
+//! What was counted for a sensor must keep its meaning, so a sensor's number keeps its labels and its depot for ever. To
+//! relabel or move one is to retire that number and add another with the same name. A change is made to a copy, which
+//! replaces the catalog only if nothing was refused.
 
 use std::collections::{HashMap, HashSet};
 
@@ -9,12 +10,15 @@ use indexmap::IndexSet;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::too_many_groups;
+use crate::columns::Columns;
 use crate::fleet::{MAX_SENSORS, too_many_sensors};
-use crate::{Catalog, DepotEntry, Fleet, HubEntry, HubId, Problems, Sensor, Time};
+use crate::{Catalog, DepotEntry, Fleet, HubEntry, HubId, Problems, Profile, Sensor, Time, Version};
 
 /// What applying a fleet would do, by name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct FleetDiff {
+    /// The fleet's version afterwards. Versions rise, but not by one.
+    pub version: u32,
     pub hubs_added: Vec<String>,
     pub hubs_retired: Vec<String>,
     pub hubs_readdressed: Vec<String>,
@@ -24,6 +28,27 @@ pub struct FleetDiff {
     pub depots_rehomed: Vec<(String, String, String)>,
     pub sensors_added: Vec<String>,
     pub sensors_retired: Vec<String>,
+    /// Retired hubs, depots and sensors that are in the fleet again.
+    pub hubs_brought_back: Vec<String>,
+    pub depots_brought_back: Vec<String>,
+    pub sensors_brought_back: Vec<String>,
+    /// All their sensors start afresh.
+    pub depots_relabelled: Vec<String>,
+    pub sensors_relabelled: Vec<String>,
+    /// Sensor, old depot, new depot.
+    pub sensors_moved: Vec<(String, String, String)>,
+    /// Those with another period or valid range.
+    pub sensors_reconfigured: Vec<String>,
+    pub columns_added: Vec<String>,
+    pub columns_dropped: Vec<String>,
+    /// The mappings that are added, changed, dropped or put in another order.
+    pub mappings_changed: Vec<String>,
+}
+
+impl FleetDiff {
+    pub fn is_empty(&self) -> bool {
+        *self == FleetDiff { version: self.version, ..FleetDiff::default() }
+    }
 }
 
 impl Catalog {
@@ -31,11 +56,10 @@ impl Catalog {
         self.changed(fleet, 0).map(|(_, diff)| diff)
     }
 
-    /// Makes `fleet` the fleet. Refuses to relabel or move a sensor, to relabel a depot, or to reuse a retired name.
-    /// A fleet that changes nothing leaves the version as it is.
+    /// Makes `fleet` the fleet. A fleet that changes nothing leaves the version as it is.
     pub fn apply(&mut self, fleet: &Fleet, now: Time) -> Result<FleetDiff, Problems> {
         let (changed, diff) = self.changed(fleet, now)?;
-        if diff != FleetDiff::default() {
+        if !diff.is_empty() {
             *self = changed;
         }
         Ok(diff)
@@ -45,7 +69,9 @@ impl Catalog {
         Problems::check(fleet.flaws().into_iter().map(|(_, flaw)| flaw))?;
         let mut changed = self.clone();
         changed.version += 1;
-        let diff = changed.merge(fleet, now)?;
+        let mut diff = changed.merge(fleet, now)?;
+        diff.version = if diff.is_empty() { self.fleet_version } else { changed.version };
+        changed.fleet_version = diff.version;
         let overfull = changed.find_groups(self);
         Problems::check(overfull.iter().map(|id| too_many_groups().describe(&self.queries[id].name)))?;
         Ok((changed, diff))
@@ -53,27 +79,17 @@ impl Catalog {
 
     /// Brings in a sound fleet under the present version. After an error the catalog must be dropped.
     pub(crate) fn merge(&mut self, fleet: &Fleet, now: Time) -> Result<FleetDiff, Problems> {
-        let depot_order = column_order("depots.csv", &self.schema.depot_labels, &fleet.depot_labels)?;
-        let sensor_order = column_order("sensors.csv", &self.schema.sensor_labels, &fleet.sensor_labels)?;
-        let mut merge = Merge { catalog: self, fleet, diff: FleetDiff::default(), refusals: Vec::new() };
+        let mut diff = FleetDiff::default();
+        let [of_depots, of_sensors] = self.merge_columns(fleet, &mut diff)?;
+        let mut merge = Merge { catalog: self, fleet, diff, refusals: Vec::new() };
         let hubs = merge.hubs();
-        let depots = merge.depots(&hubs, &depot_order, now);
-        merge.sensors(&depots, &sensor_order);
+        let depots = merge.depots(&hubs, &of_depots, now);
+        merge.sensors(&depots, &of_sensors);
+        merge.mappings()?;
         merge.names_keep_their_roles();
         Problems::check(merge.refusals)?;
         Ok(merge.diff)
     }
-}
-
-/// Where each of the catalog's labels stands in a file.
-fn column_order(file: &str, ours: &[String], theirs: &[String]) -> Result<Vec<usize>, Problems> {
-    let order: Option<Vec<_>> = ours.iter().map(|label| theirs.iter().position(|other| other == label)).collect();
-    let refusal = || format!("{file}: labels cannot be added, dropped or renamed; keep them as `{}`", ours.join(","));
-    order.filter(|_| ours.len() == theirs.len()).ok_or_else(|| Problems(vec![refusal()]))
-}
-
-fn reordered(labels: &[String], order: &[usize]) -> Vec<String> {
-    order.iter().map(|&column| labels[column].clone()).collect()
 }
 
 /// Splits numbered names into those that `wanted` has, by its own strings, and the numbers of the rest.
@@ -92,12 +108,11 @@ fn split<'a, 'b, N>(
     (kept, gone)
 }
 
-fn reused(what: &str, name: &str) -> String {
-    format!("{what} `{name}` was retired, and its name cannot be used again; give it a new one")
-}
-
-fn altered(what: &str, name: &str, change: &str) -> String {
-    format!("{what} `{name}` cannot {change}; drop it, and add it again under a new name")
+/// Returns whether it was working.
+fn retire(sensor: &mut Sensor, version: Version) -> bool {
+    let was_working = sensor.retired.is_none();
+    sensor.retired.get_or_insert(version);
+    was_working
 }
 
 struct Merge<'a> {
@@ -124,7 +139,10 @@ impl<'a> Merge<'a> {
                     hubs.push(HubEntry { name: hub.name.clone(), address: hub.address.clone(), retired: false });
                     self.diff.hubs_added.push(hub.name.clone());
                 }
-                Some(old) if old.retired => self.refusals.push(reused("hub", &hub.name)),
+                Some(old) if old.retired => {
+                    (old.retired, old.address) = (false, hub.address.clone());
+                    self.diff.hubs_brought_back.push(hub.name.clone());
+                }
                 Some(old) if old.address != hub.address => {
                     old.address.clone_from(&hub.address);
                     self.diff.hubs_readdressed.push(hub.name.clone());
@@ -135,85 +153,117 @@ impl<'a> Merge<'a> {
         ids
     }
 
-    fn depots(&mut self, hub_ids: &HashMap<&String, usize>, order: &[usize], now: Time) -> HashMap<&'a String, usize> {
-        let Catalog { hubs, depots, .. } = &mut *self.catalog;
+    fn depots(
+        &mut self,
+        hub_ids: &HashMap<&String, usize>,
+        columns: &Columns,
+        now: Time,
+    ) -> HashMap<&'a String, usize> {
+        let Catalog { version, hubs, depots, .. } = &mut *self.catalog;
         let known = depots.iter().map(|depot| &depot.name).enumerate();
         let (mut ids, gone) = split(known, self.fleet.depots.iter().map(|depot| &depot.name));
         for id in gone {
             if depots[id].retired_at.is_none() {
                 depots[id].retired_at = Some(now);
+                depots[id].retirements.retire_depot(*version);
                 self.diff.depots_retired.push(depots[id].name.clone());
             }
         }
         for depot in &self.fleet.depots {
-            let (name, home, labels) =
-                (depot.name.clone(), hub_ids[&depot.hub] as HubId, reordered(&depot.labels, order));
-            match ids.get(&name).map(|&id| &mut depots[id]) {
-                None => {
-                    ids.insert(&depot.name, depots.len());
-                    self.diff.depots_added.push(name.clone());
-                    depots.push(DepotEntry {
-                        name,
-                        home,
-                        retired_at: None,
-                        sensors: vec![],
-                        labels,
-                        label_sets: vec![],
-                    });
-                }
-                Some(old) if old.retired_at.is_some() => self.refusals.push(reused("depot", &name)),
-                Some(old) if old.labels != labels => self.refusals.push(altered("depot", &name, "change its labels")),
-                Some(old) if old.home != home => {
-                    self.diff.depots_rehomed.push((name, hubs[old.home as usize].name.clone(), depot.hub.clone()));
-                    old.home = home;
-                }
-                Some(_) => {}
+            let (name, home, labels) = (&depot.name, hub_ids[&depot.hub] as HubId, columns.labels(&depot.labels));
+            let Some(old) = ids.get(name).map(|&id| &mut depots[id]) else {
+                ids.insert(name, depots.len());
+                self.diff.depots_added.push(name.clone());
+                depots.push(DepotEntry { name: name.clone(), home, labels, ..DepotEntry::default() });
+                continue;
+            };
+            if old.retired_at.take().is_some() {
+                old.retirements.bring_back_depot();
+                self.diff.depots_brought_back.push(name.clone());
+            }
+            if old.labels != labels {
+                old.former_labels.push((old.sensors.len(), std::mem::replace(&mut old.labels, labels)));
+                self.diff.depots_relabelled.push(name.clone());
+            }
+            if old.home != home {
+                self.diff.depots_rehomed.push((name.clone(), hubs[old.home as usize].name.clone(), depot.hub.clone()));
+                old.home = home;
             }
         }
         ids
     }
 
-    fn sensors(&mut self, depot_ids: &HashMap<&String, usize>, order: &[usize]) {
-        let Catalog { version, depots, label_sets, .. } = &mut *self.catalog;
-        let known = depots.iter().enumerate().flat_map(|(id, depot)| {
-            depot.sensors.iter().enumerate().map(move |(number, sensor)| ((id, number), &sensor.name))
-        });
-        let (places, gone) = split(known, self.fleet.sensors.iter().map(|sensor| &sensor.name));
+    fn sensors(&mut self, depot_ids: &HashMap<&String, usize>, columns: &Columns) {
+        let (Catalog { version, depots, label_sets, .. }, diff) = (&mut *self.catalog, &mut self.diff);
+        let known = |retired: bool| {
+            depots.iter().enumerate().flat_map(move |(id, depot)| {
+                let sensors = depot.sensors.iter().enumerate().filter(move |(_, it)| it.retired.is_some() == retired);
+                sensors.map(move |(number, sensor)| ((id, number), &sensor.name))
+            })
+        };
+        // A name's working sensor, if it has one, comes last and so is the one that is kept.
+        let (places, gone) = split(known(true).chain(known(false)), self.fleet.sensors.iter().map(|it| &it.name));
         for (id, number) in gone {
             let sensor = &mut depots[id].sensors[number];
-            if sensor.retired.is_none() {
-                sensor.retired = Some(*version);
-                self.diff.sensors_retired.push(sensor.name.clone());
+            if retire(sensor, *version) {
+                diff.sensors_retired.push(sensor.name.clone());
             }
         }
         let mut sets: IndexSet<_> = label_sets.drain(..).collect();
         for sensor in &self.fleet.sensors {
             let (name, id) = (&sensor.name, depot_ids[&sensor.depot]);
-            let (set, _) = sets.insert_full(reordered(&sensor.labels, order));
-            let refusal = match places.get(name) {
-                None if depots[id].sensors.len() == MAX_SENSORS => too_many_sensors(&sensor.depot),
-                None => {
-                    depots[id].sensors.push(Sensor { name: name.clone(), added: *version, retired: None });
-                    depots[id].label_sets.push(set);
-                    self.diff.sensors_added.push(name.clone());
+            let (set, _) = sets.insert_full(columns.labels(&sensor.labels));
+            let profile = Profile::read(&self.fleet.sensor_labels, &sensor.labels).expect("the fleet is sound");
+            let profile = (profile != Profile::default()).then(|| Box::new(profile));
+            let place = places.get(name).copied();
+            match place {
+                None => diff.sensors_added.push(name.clone()),
+                Some((old, number)) if depots[old].sensors[number].retired.is_some() => {
+                    diff.sensors_brought_back.push(name.clone());
+                }
+                Some((old, _)) if old != id => {
+                    diff.sensors_moved.push((name.clone(), depots[old].name.clone(), sensor.depot.clone()));
+                }
+                Some((_, number)) if depots[id].label_sets[number] != set => diff.sensors_relabelled.push(name.clone()),
+                Some((_, number)) if depots[id].labels_of(number) != depots[id].labels => {}
+                Some((_, number)) => {
+                    if depots[id].sensors[number].profile != profile {
+                        depots[id].sensors[number].profile = profile;
+                        diff.sensors_reconfigured.push(name.clone());
+                    }
                     continue;
                 }
-                Some(&(old, number)) if depots[old].sensors[number].retired.is_some() => reused("sensor", name),
-                Some(&(old, _)) if old != id => altered("sensor", name, "move to another depot"),
-                Some(&(_, number)) if depots[id].label_sets[number] != set => {
-                    altered("sensor", name, "change its labels")
-                }
-                Some(_) => continue,
-            };
-            self.refusals.push(refusal);
+            }
+            if let Some((old, number)) = place {
+                retire(&mut depots[old].sensors[number], *version);
+            }
+            if depots[id].sensors.len() == MAX_SENSORS {
+                self.refusals.push(too_many_sensors(&sensor.depot));
+                continue;
+            }
+            depots[id].sensors.push(Sensor { name: name.clone(), added: *version, retired: None, profile });
+            depots[id].label_sets.push(set);
         }
         label_sets.extend(sets);
+    }
+
+    fn mappings(&mut self) -> Result<(), Problems> {
+        let old = std::mem::replace(&mut self.catalog.mappings, self.fleet.mapping_definitions()?);
+        let new = &self.catalog.mappings;
+        let changed = new.iter().filter(|it| !old.contains(it));
+        let dropped = old.iter().filter(|it| new.iter().all(|other| other.name != it.name));
+        let mut changed: Vec<_> = changed.chain(dropped).collect();
+        if changed.is_empty() {
+            changed.extend(new.iter().zip(&old).filter(|(new, old)| new != old).map(|(new, _)| new));
+        }
+        self.diff.mappings_changed.extend(changed.into_iter().map(|definition| definition.name.clone()));
+        Ok(())
     }
 
     /// A retired hub's name must not come back as a depot's, nor the other way round.
     fn names_keep_their_roles(&mut self) {
         let hubs: HashSet<_> = self.catalog.hubs.iter().map(|hub| &hub.name).collect();
-        let both = self.catalog.depots.iter().filter(|depot| hubs.contains(&depot.name));
-        self.refusals.extend(both.map(|depot| reused("node", &depot.name)));
+        let both = self.catalog.depots.iter().filter(|depot| hubs.contains(&depot.name)).map(|depot| &depot.name);
+        self.refusals.extend(both.map(|name| format!("node `{name}` was retired in another role; give it a new name")));
     }
 }

@@ -181,8 +181,8 @@ impl Catalog {
             let mut groups = IndexMap::<_, Vec<_>>::new();
             for (sensor, predicate) in self.residues(depot, &rule.condition) {
                 let entry = &depot.sensors[usize::from(sensor)];
-                if !entry.is_retired_by(rule.terms.born) {
-                    groups.entry((predicate, false)).or_default().push(sensor);
+                if !depot.retirements.leave_out(entry, rule.terms.born, None) {
+                    groups.entry((predicate, entry.profile().period.is_some())).or_default().push(sensor);
                 }
             }
             monitors.extend(groups.into_iter().map(|((predicate, is_periodic), sensors)| Monitor {
@@ -204,7 +204,7 @@ impl Catalog {
     ) -> impl Iterator<Item = (SensorNo, Predicate)> {
         let (reads_name, mut known) = (condition.labels().contains(&Label::Sensor), BTreeMap::new());
         let residue = move |number: usize| {
-            let alike = if reads_name { number } else { depot.label_sets[number] };
+            let alike = (if reads_name { number } else { depot.label_sets[number] }, depot.labels_of(number));
             let work_out = || condition.residue(&|label| self.label(depot, number, label));
             (number as SensorNo, Predicate::clone(known.entry(alike).or_insert_with(work_out)))
         };

@@ -18,13 +18,14 @@ use tiertrack_query::{Fleet, FleetSensor};
 use tokio::task::block_in_place;
 
 use super::clock::now;
+use super::corrections;
 use super::plan::{Dice, Plan, Scenario, Variant};
 use super::schedule::WARM_UP;
 use super::watcher::Watcher;
-use crate::check::Ms;
 use crate::check::api::Frame;
 use crate::check::observer::Event;
 use crate::check::questions::{Definition, Within};
+use crate::check::{self, Ms};
 
 /// A query is left alone for this many edits after its last, by when no copy of that request can still be on its way.
 const LEFT_ALONE: usize = 4;
@@ -63,23 +64,28 @@ pub struct Editor {
     pub plan: Plan,
     /// Loaded only if it is to be changed.
     fleet: Option<Fleet>,
+    /// As the checker has it.
+    checked: Arc<check::fleet::Fleet>,
 }
 
 impl Editor {
-    pub fn new(plan: &Plan, fleet_dir: &Path) -> Result<Editor> {
-        let loaded = (plan.scenario == Scenario::Edits).then(|| tiertrack_query::load(fleet_dir)).transpose()?;
-        Ok(Editor { plan: plan.clone(), fleet: loaded.map(|(fleet, _)| fleet) })
+    pub fn new(plan: &Plan, fleet_dir: &Path, checked: Arc<check::fleet::Fleet>) -> Result<Editor> {
+        let is_changed = plan.scenario == Scenario::Edits || !checked.corrections.is_empty();
+        let loaded = is_changed.then(|| tiertrack_query::load(fleet_dir)).transpose()?;
+        Ok(Editor { plan: plan.clone(), fleet: loaded.map(|(fleet, _)| fleet), checked })
     }
 
     /// `originals` are the names of the queries that the run began with.
     pub async fn run(self, watcher: Arc<Watcher>, originals: Vec<String>, made: mpsc::Sender<Edit>) {
         let (plan, admin) = (self.plan, Admin { watcher, made });
-        if let Some(fleet) = self.fleet {
-            in_turn(&admin, &plan, originals, fleet).await;
-        } else if plan.scenario == Scenario::Nation {
-            two_and_back(&admin, &plan).await;
-        } else if plan.scenario == Scenario::Chaos || plan.variant == Some(Variant::Barrage) {
-            at_random(&admin, &plan, originals).await;
+        match self.fleet {
+            Some(fleet) if plan.scenario == Scenario::Edits => in_turn(&admin, &plan, originals, fleet).await,
+            Some(fleet) => _ = tokio::join!(at_random(&admin, &plan, originals), correct(&admin, &self.checked, fleet)),
+            None if plan.scenario == Scenario::Nation => two_and_back(&admin, &plan).await,
+            None if plan.scenario == Scenario::Chaos || plan.variant == Some(Variant::Barrage) => {
+                at_random(&admin, &plan, originals).await;
+            }
+            None => {}
         }
     }
 }
@@ -133,6 +139,26 @@ async fn at_random(admin: &Admin, plan: &Plan, mut originals: Vec<String>) {
         let definition = (change != Change::DeleteQuery).then(|| invent(name.clone(), &mut rng));
         edited.extend(definition.as_ref().map(|_| name.clone()));
         admin.edit_query(change, name, definition, serial).await;
+    }
+}
+
+async fn correct(admin: &Admin, checked: &check::fleet::Fleet, mut fleet: Fleet) {
+    for (serial, correction) in checked.corrections.iter().enumerate() {
+        admin.watcher.clock.reach(correction.at).await;
+        corrections::make(&mut fleet, correction);
+        let body = block_in_place(|| json!(fleet));
+        // If the reply is cut short, asking again changes nothing and gives the version.
+        let version = loop {
+            let Some((_, reply)) =
+                admin.request(Change::ApplyFleet, Method::PUT, "/api/v1/fleet", Some(&body), serial).await
+            else {
+                return;
+            };
+            if let Some(version) = reply.json::<Value>().await.ok().and_then(|reply| reply["version"].as_u64()) {
+                break version;
+            }
+        };
+        checked.note_version(version);
     }
 }
 
@@ -207,15 +233,19 @@ impl Admin {
         watcher.queries_changed.send_replace(());
     }
 
+    async fn send(&self, change: Change, method: Method, path: &str, body: Option<&Value>, root: usize) -> Option<Ms> {
+        self.request(change, method, path, body, root).await.map(|(answered, _)| answered)
+    }
+
     /// Tries one root after another, and returns when one confirmed. A refusal is a violation.
-    async fn send(
+    async fn request(
         &self,
         change: Change,
         method: Method,
         path: &str,
         body: Option<&Value>,
         first_root: usize,
-    ) -> Option<Ms> {
+    ) -> Option<(Ms, reqwest::Response)> {
         let body = block_in_place(|| body.map(Value::to_string));
         let sent = now();
         for (root, attempts) in self.watcher.roots.iter().cycle().skip(first_root).zip(1..) {
@@ -231,7 +261,7 @@ impl Admin {
                 );
                 if status.is_success() || was_done && attempts > 1 {
                     self.made.send(Edit { change, sent, answered, attempts }).ok();
-                    return Some(answered);
+                    return Some((answered, reply));
                 }
                 if status.is_client_error() {
                     let error = format!("{method} {path} is refused: {:?}; {body:?}", reply.text().await);

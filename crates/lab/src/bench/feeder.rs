@@ -18,6 +18,7 @@ use super::clock::{Stopwatch, now};
 use super::plan::{Dice, Scenario};
 use super::workload::Workload;
 use crate::check::api::{Posted, Receipt};
+use crate::check::corrections::Step;
 use crate::check::history::{Batch, Loss, Reading, Sent};
 use crate::check::losses::Destroyed;
 use crate::check::record::Timeline;
@@ -37,6 +38,8 @@ const RETRY: Duration = Duration::from_millis(300);
 pub struct Feed {
     posts: Vec<Post>,
     next_second: u32,
+    /// The fleet of the depot's last receipt. Readings are sent under the names that they have in it.
+    step: Step,
     /// The number of posts and the next second when the disk was copied.
     copied: Option<(usize, u32)>,
     loss: Option<Loss>,
@@ -54,6 +57,8 @@ struct Post {
     /// `logged_at`, counted from the time of `second` so that it packs small.
     logged_after: Option<Ms>,
     rejected: Vec<usize>,
+    /// The fleet that its readings were named by, and the one that they were logged under.
+    steps: (Step, Step),
 }
 
 impl Feed {
@@ -73,17 +78,25 @@ impl Feed {
 
     /// The record with its readings filled in again.
     pub fn replay(&self, workload: &Workload, depot: usize) -> Sent {
-        let mut trace = workload.trace(depot);
+        let (mut trace, fleet, mut violations) = (workload.trace(depot), &workload.fleet, self.violations.clone());
         let fill = |post: &Post| {
             let logged_at = post.logged_after.map(|after| workload.time_of(depot, post.second) + after);
-            let mut batch = Batch { logged_at, ..Batch::default() };
+            let mut batch = Batch { logged_at, step: post.steps.1, ..Batch::default() };
             for (index, reading) in trace.readings(post.second..post.second + post.seconds).into_iter().enumerate() {
                 let rejected = post.rejected.binary_search(&index).is_ok();
-                if rejected { &mut batch.rejected } else { &mut batch.logged }.push(reading);
+                let [named, sensor] = [post.steps.0, post.steps.1].map(|step| fleet.fed_by(reading.sensor, step));
+                let (name, reading) = (fleet.sensors[named].name(), Reading { sensor, ..reading });
+                if name == fleet.sensors[sensor].name() {
+                    if rejected { &mut batch.rejected } else { &mut batch.logged }.push(reading);
+                } else if !rejected {
+                    violations.add(Kind::Receipt, reading.time, || {
+                        format!("{name} was logged at a depot that it was not in")
+                    });
+                }
             }
             batch
         };
-        let (batches, violations) = (self.posts.iter().map(fill).collect(), self.violations.clone());
+        let batches = self.posts.iter().map(fill).collect();
         Sent {
             batches,
             loss: self.loss,
@@ -109,7 +122,7 @@ pub fn infer(workload: &Workload, depot: usize, shown: &Timeline) -> Sent {
         if logged_at < Some(workload.time_of(depot, second) - LOG_TIME_SLACK) {
             break;
         }
-        batches.push(Batch { logged_at, logged, rejected: Vec::new() });
+        batches.push(Batch { logged_at, logged, ..Batch::default() });
     }
     Sent { batches, inferred: true, ..Sent::default() }
 }
@@ -146,7 +159,9 @@ impl Feeder {
             let until = (((self.clock.elapsed() - phase) / 1000 + 1) as u32).min(last);
             let seconds = if upload.is_some() { 1 } else { until.saturating_sub(second).clamp(1, MOST_SECONDS) };
             let mut draw = || trace.readings(second..second + seconds);
-            let readings = if upload.is_some() { block_in_place(draw) } else { draw() };
+            let mut readings = if upload.is_some() { block_in_place(draw) } else { draw() };
+            let named_by = feed.step;
+            readings.iter_mut().for_each(|it| it.sensor = self.workload.fleet.fed_by(it.sensor, named_by));
             let sent = self.clock.elapsed();
             let (logged_at, rejected) = match self.deliver(&readings, &mut feed).await {
                 Ok(outcome) => outcome,
@@ -159,7 +174,8 @@ impl Feeder {
                 self.resend(&readings, &mut feed.violations).await;
             }
             let logged_after = logged_at.map(|at| at - self.workload.time_of(self.depot, second));
-            feed.posts.push(Post { second, seconds, logged_after, rejected });
+            let steps = (named_by, feed.step);
+            feed.posts.push(Post { second, seconds, logged_after, rejected, steps });
             feed.next_second = second + seconds;
         }
     }
@@ -199,6 +215,10 @@ impl Feeder {
         if !as_new && !as_before {
             feed.violations
                 .add(Kind::Receipt, now(), || format!("{} took {} as {receipt:?}", self.name(), readings.len()));
+        }
+        // A batch that was logged before its reply was lost, by a kill or a pause, was so before the depot heard anything new.
+        if !(as_before && rejected.is_empty()) {
+            feed.step = self.workload.fleet.step_of(receipt.fleet);
         }
         let last_taken = (0..readings.len()).rfind(|index| rejected.binary_search(index).is_err());
         let logged_at = match (logged_at, last_taken) {

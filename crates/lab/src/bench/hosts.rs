@@ -125,8 +125,10 @@ pub fn watch(WatchArgs { run, screens, sample_queries }: WatchArgs) -> Result<()
         only = definitions.iter().map(|query| query.name.clone()).collect();
         println!("following {}", only.join(" "));
     }
-    let observer = Observer::new(Arc::new(Fleet::load(&run.fleet)?), definitions)?;
-    let editor = Editor::new(&run.plan, &run.fleet)?;
+    ensure!(run.plan.variant != Some(super::plan::Variant::Corrections), "that variant runs only on one machine");
+    let fleet = Arc::new(Fleet::load(&run.fleet)?);
+    let observer = Observer::new(fleet.clone(), definitions)?;
+    let editor = Editor::new(&run.plan, &run.fleet, fleet)?;
     let (nodes, clock) = (Nodes::load(&run.nodes)?, Stopwatch::new(run.start));
     until_signalled(async {
         clock.reach(0).await;

@@ -7,6 +7,7 @@ mod cascade;
 mod cellular;
 pub(crate) mod client;
 pub(crate) mod clock;
+mod corrections;
 mod edits;
 mod evidence;
 mod feeder;
@@ -122,6 +123,9 @@ fn write_fleet(args: &Args, dir: &Path) -> Result<()> {
     ensure!(args.hubs > 0 && (0.0..=4.0).contains(&skew), "use at least one hub, and a skew from 0 to 4");
     let shape = Shape { skew, workload: args.workload, ..Shape::new(args.hubs, args.plan.seed) };
     if args.plan.scenario == Scenario::Chaos { shape.write_with_richer_queries(dir) } else { shape.write(dir) }?;
+    if args.plan.variant == Some(Variant::Corrections) {
+        corrections::write(dir, &args.plan)?;
+    }
 
     if let Some(scale) = args.bound_scale.or((args.plan.scenario == Scenario::Flood).then_some(0.0)) {
         let rescale =
@@ -150,7 +154,7 @@ pub(crate) fn until_signalled<T>(work: impl Future<Output = Result<T>>) -> Resul
 async fn measure(args: &Args, dir: &Path, fleet_dir: &Path) -> Result<Evidence> {
     let (plan, fleet) = (&args.plan, Arc::new(Fleet::load(fleet_dir)?));
     let observer = Observer::new(fleet.clone(), Definition::load_all(fleet_dir)?)?;
-    let editor = Editor::new(plan, fleet_dir)?;
+    let editor = Editor::new(plan, fleet_dir, fleet.clone())?;
     let program = args.program.clone().map_or_else(network::own_program, Ok)?;
     let launched = now();
     let mut network = Network::up(&program, dir, args.roots.unwrap_or(plan.roots()), &args.tune).await?;

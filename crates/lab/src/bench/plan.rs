@@ -59,6 +59,8 @@ pub enum Variant {
     History,
     /// failover: a root that does not lead is paused.
     Follower,
+    /// chaos: sensors have a mix of periods, and some are relabelled and moved every 12 s. On one machine.
+    Corrections,
 }
 
 #[derive(Args, Clone, Debug, Serialize, Deserialize)]
@@ -97,6 +99,7 @@ pub enum Dice {
     Sample,
     Harsh,
     Steps,
+    Corrections,
 }
 
 impl Plan {
@@ -110,7 +113,7 @@ impl Plan {
                 | (Blackhole, Some(Paused | FromRoots | Barrage))
                 | (Failover, Some(Paused | Follower))
                 | (Thrash, Some(Hop | Flip))
-                | (Chaos, Some(Harsh))
+                | (Chaos, Some(Harsh | Corrections))
         );
         ensure!(fits, "that variant belongs to another scenario; see --help");
         Ok(())

@@ -172,7 +172,7 @@ pub fn conclude(fleet_dir: &Path, evidence: Evidence, gated: bool, allow_lost: b
     let (drops, recoveries): (Vec<_>, Vec<_>) = recoveries.partition(|it| it.fault == Fault::Drop);
     let (steady, last) = (traffic.after(start + START_UP.min(workload.plan.length() / 2)), traffic.after(watched.end));
     let (seconds, steady_seconds) = ((last.at - start) as f64 / 1000.0, (last.at - steady.at) as f64 / 1000.0);
-    let (raw, depots) = (fleet.sensors.len() as f64 * READING_BYTES, feeds.len() as f64);
+    let (raw, depots) = (fleet.size() as f64 * READING_BYTES, feeds.len() as f64);
     let (worst_minute, worst_at) = traffic.worst_minute(Ms::MIN);
     let spent = |kind: &str| link_bytes.get(kind).copied().unwrap_or(0.0);
     let throttled = watched.answers.iter().filter(|answer| !answer.throttled.is_empty()).count();
@@ -195,7 +195,7 @@ pub fn conclude(fleet_dir: &Path, evidence: Evidence, gated: bool, allow_lost: b
         variant: workload.plan.variant,
         workload: workload.kind,
         hubs: fleet.hubs.len(),
-        sensors: fleet.sensors.len(),
+        sensors: fleet.size(),
         seed: workload.plan.seed,
         seconds: workload.plan.restore_at() / 1000,
         readings: verdict.readings,
@@ -326,12 +326,12 @@ fn depots_moved(watched: &Watched, faults: &Faults) -> usize {
 
 /// The limit on ingress, in bytes a second.
 fn limit(fleet: &Fleet) -> f64 {
-    gates::share_limit(fleet.hubs.len(), fleet.sensors.len()) * READING_BYTES * fleet.sensors.len() as f64
+    gates::share_limit(fleet.hubs.len(), fleet.size()) * READING_BYTES * fleet.size() as f64
 }
 
 /// The least fraction of its part that a hub sent, over a long spell in which it was said to have used its part up.
 fn throttled_least_use(fleet: &Fleet, watched: &Watched, traffic: &Traffic) -> Option<f64> {
-    let (hubs, sensors) = (fleet.hubs.len(), fleet.sensors.len());
+    let (hubs, sensors) = (fleet.hubs.len(), fleet.size());
     let limit = limit(fleet);
     let uses = (0..hubs).flat_map(|hub| {
         // The contract does not say how the limit is divided: evenly or by sensors, whichever gives this hub less.

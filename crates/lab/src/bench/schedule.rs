@@ -75,7 +75,7 @@ pub fn draw(fleet: &Fleet, plan: &Plan) -> Vec<Planned> {
         (Scenario::Failover, None) => planner.leader_failures(Fault::Wipe),
         (Scenario::Failover, Some(Variant::Follower)) => planner.follower_pauses(),
         (Scenario::Failover, Some(_)) => planner.leader_failures(Fault::Pause),
-        (Scenario::Chaos, None) => planner.chaos(),
+        (Scenario::Chaos, None | Some(Variant::Corrections)) => planner.chaos(),
         (Scenario::Chaos, Some(_)) => {
             planner.chaos();
             planner.rng = plan.dice(Dice::Harsh, 0);

@@ -141,7 +141,8 @@ impl Trace<'_> {
             for ((sample, &sensor), &until) in
                 samples.iter().zip(&fleet.depots[self.depot].sensors).zip(&self.silent_until)
             {
-                if self.second >= until {
+                let seconds = fleet.period(sensor).map_or(1, |period| period as usize / 1000);
+                if self.second >= until && (self.second as usize + sensor).is_multiple_of(seconds) {
                     readings.push(Reading { sensor, time: sample.time, value: sample.value });
                 }
             }

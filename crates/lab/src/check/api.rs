@@ -24,6 +24,8 @@ pub struct Source {
     pub depot: String,
     pub hub: Option<String>,
     pub covered_to: Option<Ms>,
+    #[serde(default)]
+    pub fleet: u64,
     pub readings: u64,
     pub stale: bool,
     pub silent: BTreeMap<String, Option<Ms>>,
@@ -66,6 +68,8 @@ pub struct Posted<'a> {
 #[derive(Debug, Deserialize)]
 pub struct Receipt {
     pub logged_at: Option<Ms>,
+    #[serde(default)]
+    pub fleet: u64,
     pub accepted: usize,
     pub duplicate: usize,
     pub rejected: Vec<Rejected>,

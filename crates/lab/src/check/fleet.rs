@@ -1,14 +1,23 @@
 //! A fleet's two CSV files, with depots, hubs and sensors numbered in file order.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::path::Path;
+use std::sync::Mutex;
 
 use anyhow::{Context, Result};
+
+use super::Ms;
+use super::corrections::{Correction, Step};
 
 pub struct Fleet {
     pub hubs: Vec<String>,
     pub depots: Vec<Depot>,
+    /// Those of the file, and then those that the corrections make.
     pub sensors: Vec<Sensor>,
+    pub corrections: Vec<Correction>,
+    /// Of the corrections that have been made so far.
+    pub(super) versions: Mutex<Vec<u64>>,
     /// The text columns that queries see: `sensor`, `depot`, the sensor's labels and then its depot's.
     pub columns: Vec<String>,
     depot_ids: HashMap<String, usize>,
@@ -21,10 +30,15 @@ pub struct Depot {
     pub sensors: Vec<usize>,
 }
 
+#[derive(Clone)]
 pub struct Sensor {
     pub depot: usize,
     /// One value for each of [`Fleet::columns`].
     pub labels: Vec<String>,
+    /// When it is in the fleet.
+    pub steps: Range<Step>,
+    /// The sensor that its device feeds after a correction.
+    pub successor: Option<usize>,
 }
 
 impl Sensor {
@@ -38,7 +52,7 @@ impl Fleet {
         let read = |file: &str| {
             std::fs::read_to_string(dir.join(file)).with_context(|| format!("reading {file} in {}", dir.display()))
         };
-        Fleet::parse(&read("depots.csv")?, &read("sensors.csv")?)
+        Fleet::parse(&read("depots.csv")?, &read("sensors.csv")?)?.with_corrections(dir)
     }
 
     pub fn parse(depots_csv: &str, sensors_csv: &str) -> Result<Fleet> {
@@ -64,10 +78,11 @@ impl Fleet {
             let depot: usize = *depot_ids.get(&row[1]).with_context(|| format!("no depot {}", &row[1]))?;
             depots[depot].sensors.push(sensors.len());
             let labels = row.iter().chain(depot_rows[depot].iter().skip(2)).map(String::from).collect();
-            sensors.push(Sensor { depot, labels });
+            sensors.push(Sensor { depot, labels, steps: 0..Step::MAX, successor: None });
         }
         let sensor_ids = sensors.iter().map(|sensor| sensor.name().to_owned()).zip(0..).collect();
-        Ok(Fleet { hubs, depots, sensors, columns, depot_ids, sensor_ids })
+        let (corrections, versions) = Default::default();
+        Ok(Fleet { hubs, depots, sensors, corrections, versions, columns, depot_ids, sensor_ids })
     }
 
     pub fn depot(&self, name: &str) -> Option<usize> {
@@ -85,6 +100,15 @@ impl Fleet {
     /// A sensor's label, if the fleet has that column.
     pub fn label(&self, sensor: usize, column: &str) -> Option<&str> {
         Some(&self.sensors[sensor].labels[self.columns.iter().position(|name| name == column)?])
+    }
+
+    pub fn period(&self, sensor: usize) -> Option<Ms> {
+        super::questions::duration(self.label(sensor, "period").filter(|text| !text.is_empty())?).ok()
+    }
+
+    /// How many sensors it has at any one time.
+    pub fn size(&self) -> usize {
+        self.sensor_ids.len()
     }
 
     /// The depots whose home is `hub`.

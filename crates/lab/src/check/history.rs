@@ -10,6 +10,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::corrections::Step;
 use super::faults::{Fault, Faults, Node, may_be_mistimed};
 use super::fleet::Fleet;
 use super::losses::{self, Cause, Destroyed, LostRange};
@@ -28,6 +29,8 @@ pub struct Reading {
 pub struct Batch {
     /// None if it added nothing.
     pub logged_at: Option<Ms>,
+    /// The fleet that it was logged under.
+    pub step: Step,
     pub logged: Vec<Reading>,
     pub rejected: Vec<Reading>,
 }
@@ -70,6 +73,8 @@ pub struct History {
     /// The `logged_at` of every batch that was sent, and of those that are left out as lost.
     log_times: Vec<Option<Ms>>,
     left_out: Vec<Ms>,
+    /// The `logged_at` and step of each batch that counts. An old copy of a disk may log under an old fleet, so it has none.
+    steps: Vec<(Ms, Step)>,
     /// As in [`Sent`].
     pub mistimed: Vec<(Ms, Ms)>,
 }
@@ -179,6 +184,8 @@ impl History {
             found.add(Kind::Receipt, good.time, || format!("{name} rejected {} such as {good:?}", refused.len()));
         }
 
+        let trusted = before.iter().chain(after.iter().filter(|_| was_empty));
+        let steps = trusted.filter_map(|batch| Some((batch.logged_at?, batch.step))).collect();
         let logged = |batch: Batch| Some((batch.logged_at?, batch.logged));
         let mut batches: Vec<_> = before.into_iter().chain(after).filter_map(logged).collect();
         if let Some([earlier, later]) = batches.array_windows().find(|[earlier, later]| later.0 < earlier.0) {
@@ -197,12 +204,19 @@ impl History {
             destroyed,
             log_times,
             left_out,
+            steps,
             mistimed,
         }
     }
 
     pub fn check_lost(&self, name: &str, seen: &Sighting, found: &mut Violations) {
         losses::check(name, seen, self.destroyed, &self.log_times, &self.left_out, found);
+    }
+
+    /// The least and the greatest step that can be in force at `time`, going by the batches on either side of it.
+    pub fn steps_at(&self, time: Option<Ms>) -> (Step, Step) {
+        let (earlier, later) = self.steps.split_at(self.steps.partition_point(|batch| Some(batch.0) <= time));
+        (earlier.last().map_or(0, |batch| batch.1), later.first().map_or(Step::MAX, |batch| batch.1))
     }
 
     /// How many batches "covered to `time`" means.

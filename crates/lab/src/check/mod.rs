@@ -10,6 +10,7 @@
 
 mod answering;
 pub mod api;
+pub mod corrections;
 pub mod excursions;
 pub mod faults;
 pub mod fleet;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::Ms;
+use super::corrections::Step;
 use super::excursions::Excursions;
 use super::losses::LostRange;
 use super::questions::Definition;
@@ -89,6 +90,8 @@ pub struct Sighting {
 pub struct Source {
     pub hub: Option<u32>,
     pub covered_to: Option<Ms>,
+    /// What its `fleet` stands for.
+    pub step: Step,
     pub readings: u64,
     pub stale: bool,
     pub silent: Vec<(u32, Option<Ms>)>,
@@ -169,6 +172,15 @@ impl Timeline {
     pub fn source_at(&self, moment: Ms) -> Option<&Source> {
         let seen = &self.sightings[..self.sightings.partition_point(|seen| seen.from <= moment)];
         Some(&seen.last()?.source)
+    }
+
+    /// Each step after the first, with the least coverage that it was shown with.
+    pub fn step_changes(&self) -> Vec<(Option<Ms>, Step)> {
+        let sources = self.sightings.iter().map(|seen| &seen.source).filter(|source| source.step > 0);
+        let mut changes = Vec::from_iter(sources.map(|source| (source.covered_to, source.step)));
+        changes.sort_unstable();
+        changes.dedup_by_key(|change| change.1);
+        changes
     }
 
     pub fn hub_at(&self, moment: Ms) -> Option<usize> {

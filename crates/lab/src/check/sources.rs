@@ -108,6 +108,13 @@ impl Case<'_> {
         check_count(self.name, self.history, seen, found);
         self.history.check_lost(self.name, seen, found);
         self.check_reset(seen, found);
+        let (least, greatest) = self.history.steps_at(seen.source.covered_to);
+        if !(least..=greatest).contains(&seen.source.step) {
+            let (name, source) = (self.name, &seen.source);
+            found.add(Kind::Coverage, seen.from, || {
+                format!("{name} logged under steps {least} and {greatest}: {source:?}")
+            });
+        }
         if seen.source.covered_to > Some(seen.until + WORST_TIME_ERROR) {
             found.add(Kind::Clock, seen.from, || format!("{} is far in the future: {:?}", self.name, seen.source));
         }
@@ -179,26 +186,31 @@ impl Case<'_> {
         }
     }
 
-    fn check_fresh(&self, Sighting { source, last, from, until, .. }: &Sighting, found: &mut Violations) {
+    fn check_fresh(&self, Sighting { source, first, last, from, until, .. }: &Sighting, found: &mut Violations) {
         let name = self.name;
         let long_gone = |gap: &&Range<Ms>| overdue(gap).contains(from) || overdue(gap).contains(until);
         if let Some(gap) = self.silences.iter().find(long_gone) {
             found.add(Kind::HiddenStale, *until, || format!("{name} is gone since {}, but {source:?}", gap.start));
         }
         for (&sensor, times) in &self.logged {
+            let (is_working, grace) =
+                (self.fleet.sensors[sensor].steps.contains(&source.step), 2 * self.fleet.period(sensor).unwrap_or(0));
             let last_logged = times[..times.partition_point(|&time| Some(time) <= source.covered_to)].last().copied();
             let forgotten = self.history.is_afresh(source.covered_to) && !self.history.is_afresh(last_logged);
             let evidence =
                 || format!("{} last logged at {last_logged:?}: {name} {source:?}", self.fleet.sensors[sensor].name());
             match source.silent.iter().find(|entry| entry.0 as usize == sensor) {
-                None if last - last_logged.unwrap_or(self.watched.start) > STALE_AFTER => {
+                None if is_working
+                    && last - last_logged.map_or(self.watched.start, |time| time + grace) > STALE_AFTER =>
+                {
                     found.add(Kind::HiddenStale, *until, evidence);
                 }
                 None => {}
                 Some((_, None)) if forgotten => {}
                 Some((_, shown)) => {
                     let recent = last_logged.is_some_and(|time| Some(time + NOT_SILENT_WITHIN) >= source.covered_to);
-                    if recent || *shown != last_logged {
+                    let is_early = grace > 0 && last_logged.is_some_and(|time| first - time < grace);
+                    if recent || is_early || *shown != last_logged {
                         found.add(Kind::WronglyStale, *until, evidence);
                     }
                 }
@@ -259,6 +271,9 @@ impl Case<'_> {
     fn check_closing(&self, found: &mut Violations) {
         let Some(closing) = self.watched.snapshots.last().filter(|_| self.watched.closed) else { return };
         let (source, all) = (&closing.sources[self.depot], self.history.readings());
+        if source.step != self.fleet.corrections.len() {
+            found.add(Kind::Progress, closing.moment, || format!("{} lacks the last fleet: {source:?}", self.name));
+        }
         if source.readings != all {
             found.add(Kind::Count, closing.moment, || {
                 format!("{} acknowledged {all} in all, but {source:?}", self.name)

@@ -14,10 +14,11 @@ use anyhow::{Context, Result};
 use rusqlite::{Connection, Statement};
 
 use super::Ms;
+use super::corrections::Step;
 use super::fleet::Fleet;
 use super::history::{History, Reading};
 use super::questions::{Aggregate, Question, also_select, sensor_table};
-use super::record::{Key, Snapshot, Watched};
+use super::record::{Key, Snapshot, Timeline, Watched};
 
 /// An aggregate over some of a row's readings.
 #[derive(Clone, Default)]
@@ -79,6 +80,8 @@ pub struct Truth<'a> {
     fleet: &'a Fleet,
     questions: &'a [Question],
     snapshots: &'a [Snapshot],
+    /// By depot, the least coverage that was shown with each step after the first.
+    step_changes: Vec<Vec<(Option<Ms>, Step)>>,
     /// Whether the last snapshot is the closing one.
     closed: bool,
     /// One for each snapshot.
@@ -105,13 +108,18 @@ struct Want {
 type Paired = (Reading, Option<Reading>);
 
 impl<'a> Truth<'a> {
-    pub fn new(fleet: &'a Fleet, questions: &'a [Question], Watched { snapshots, closed, .. }: &'a Watched) -> Self {
+    pub fn new(
+        fleet: &'a Fleet,
+        questions: &'a [Question],
+        Watched { snapshots, closed, depots, .. }: &'a Watched,
+    ) -> Self {
         let empty = |it: &Snapshot| Truths { rows: vec![Piece::default(); it.rows.len()], ranked: HashMap::new() };
         Truth {
             fleet,
             questions,
             snapshots,
             closed: *closed,
+            step_changes: depots.iter().map(Timeline::step_changes).collect(),
             totals: Mutex::new(snapshots.iter().map(empty).collect()),
         }
     }
@@ -131,7 +139,7 @@ impl<'a> Truth<'a> {
         let mut pieces = Vec::new();
         let wants = self.wants(depot as u32, history, restores);
         let oldest_window = wants.values().flatten().filter_map(|want| want.key.window).min().unwrap_or(Ms::MAX);
-        for ((batches, afresh), wants) in wants {
+        for ((batches, afresh, step), wants) in wants {
             let mut stretch = Vec::new();
             let mut start_afresh = |now: bool, latest: &mut HashMap<_, _>| {
                 if now && !std::mem::replace(&mut was_afresh, true) {
@@ -154,7 +162,8 @@ impl<'a> Truth<'a> {
                 wants.iter().filter(|it| it.key.window.is_none()).map(|it| it.key.query).collect();
             asked.sort_unstable();
             asked.dedup();
-            let now = tables.ask_latest(latest.values(), &asked)?;
+            let working = latest.values().filter(|paired| self.fleet.sensors[paired.0.sensor].steps.contains(&step));
+            let now = tables.ask_latest(working, &asked)?;
             for want in wants {
                 let mut piece = Piece::default();
                 for key in self.parts(&want) {
@@ -184,8 +193,15 @@ impl<'a> Truth<'a> {
         windows.map(|window| Key { window, ..key }).collect()
     }
 
-    /// The rows that the depot can contribute to, by how many of its batches they cover and whether that is past a reset.
-    fn wants(&self, depot: u32, history: &History, restores: &[usize]) -> BTreeMap<(usize, bool), Vec<Want>> {
+    /// A row that is behind its source was once level with it, so some answer has nearly always shown the step there.
+    fn step_at(&self, depot: u32, time: Option<Ms>, history: &History) -> Step {
+        let shown = self.step_changes[depot as usize].iter().filter(|change| change.0 <= time).map(|change| change.1);
+        shown.fold(history.steps_at(time).0, Step::max)
+    }
+
+    /// The rows that the depot can contribute to, by how many of its batches they cover, whether that is past a reset, and
+    /// the fleet that was then in force.
+    fn wants(&self, depot: u32, history: &History, restores: &[usize]) -> BTreeMap<(usize, bool, Step), Vec<Want>> {
         let mut wants: BTreeMap<_, Vec<Want>> = BTreeMap::new();
         let groups = self.questions.iter().zip(0..).flat_map(|(question, query)| {
             let own = question.groups.iter().zip(0..).filter(|(group, _)| group.depots.binary_search(&depot).is_ok());
@@ -195,7 +211,7 @@ impl<'a> Truth<'a> {
             let taken_then = self.snapshots.iter().enumerate().filter(|(_, it)| restores.contains(&it.restores));
             for (snapshot, taken @ Snapshot { rows, sources, since, .. }) in taken_then {
                 let mut want = |to, key, row| {
-                    let cut = (history.batches_to(to), history.is_afresh(to));
+                    let cut = (history.batches_to(to), history.is_afresh(to), self.step_at(depot, to, history));
                     wants.entry(cut).or_default().push(Want { key, snapshot, row });
                 };
                 if self.questions[id.0 as usize].ranking.is_some() {

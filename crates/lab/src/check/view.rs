@@ -124,7 +124,7 @@ impl View {
             backward(&|| format!("version {} after {}", self.version, earlier.version));
         }
         for (depot, (now, was)) in self.sources.iter().zip(&earlier.sources).enumerate() {
-            if now.covered_to < was.covered_to || now.readings < was.readings {
+            if now.covered_to < was.covered_to || now.readings < was.readings || now.step < was.step {
                 backward(&|| format!("{}: {now:?} after {was:?}", cx.fleet.depots[depot].name));
             }
         }
@@ -231,15 +231,14 @@ impl Context<'_> {
 }
 
 fn number_source(source: &api::Source, fleet: &Fleet) -> Option<(usize, Source)> {
-    let depot = fleet.depot(&source.depot)?;
-    let number_sensor = |(name, last): (&String, &Option<Ms>)| {
-        fleet.sensor(name).filter(|&sensor| fleet.sensors[sensor].depot == depot).map(|sensor| (sensor as u32, *last))
-    };
+    let (depot, step) = (fleet.depot(&source.depot)?, fleet.step_of(source.fleet));
+    let number_sensor =
+        |(name, last): (&String, &Option<Ms>)| fleet.sensor_at(depot, name, step).map(|sensor| (sensor as u32, *last));
     let silent = source.silent.iter().map(number_sensor).collect::<Option<_>>()?;
     let hub = match &source.hub {
         None if source.covered_to.is_none() => None,
         name => Some(fleet.hub(name.as_ref()?)? as u32),
     };
     let api::Source { covered_to, readings, stale, reset_at, .. } = *source;
-    Some((depot, Source { hub, covered_to, readings, stale, silent, reset_at, lost: source.lost.clone() }))
+    Some((depot, Source { hub, covered_to, step, readings, stale, silent, reset_at, lost: source.lost.clone() }))
 }

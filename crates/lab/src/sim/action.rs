@@ -151,6 +151,37 @@ pub enum Action {
         depot: usize,
         sensor: usize,
     },
+    /// Give a sensor the next kind.
+    Relabel {
+        depot: usize,
+        sensor: usize,
+    },
+    /// Give a depot the next region.
+    RelabelDepot {
+        depot: usize,
+    },
+    /// Its old depot is still sent its readings too.
+    MoveSensor {
+        depot: usize,
+        sensor: usize,
+        to: usize,
+    },
+    BringBackSensor {
+        depot: usize,
+        sensor: usize,
+    },
+    /// Put a retired depot or hub back in the fleet.
+    BringBack {
+        node: Node,
+    },
+    /// Give a sensor the period and range that this seed stands for.
+    SetProfile {
+        depot: usize,
+        sensor: usize,
+        seed: usize,
+    },
+    /// Add a label column that no query uses, or drop it.
+    ToggleColumn,
     AddDepot {
         hub: usize,
     },
@@ -343,7 +374,7 @@ fn refleet(mut roster: Roster, action: Action) -> Option<Roster> {
             roster.depots.iter_mut().filter(|depot| depot.home == hub).for_each(|depot| depot.home = 0);
         }
         Action::Rehome { depot, hub } if has_hub(hub) => roster.depots[depot].home = hub,
-        _ => return None,
+        _ => roster.correct(action)?,
     }
     Some(roster)
 }

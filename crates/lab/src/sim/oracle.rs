@@ -12,7 +12,7 @@ use super::gap::{Gap, Gaps};
 use super::question::{Bound, Question};
 use super::roster::Roster;
 use super::rows::{Scene, Watch};
-use super::truth::DepotTruth;
+use super::truth::{DepotTruth, Logged};
 
 /// A change that an operator has made.
 #[derive(Clone, Debug)]
@@ -44,21 +44,35 @@ pub struct Oracle {
     pub truths: Vec<DepotTruth>,
     watches: BTreeMap<String, Watch>,
     retirements: BTreeMap<(usize, usize), (Version, Time)>,
+    /// By depot, each version of the fleet that it was covered under when a query was added, and its newest reading then.
+    heard: BTreeMap<usize, Vec<(Version, Time)>>,
     version: u64,
+    /// The version that last changed the fleet.
+    pub fleet: Version,
+    /// Bits by depot: those that were last listed as retired.
+    released: u64,
+    /// How often a sensor that had been quiet for over 10 s was rightly left unlisted.
+    pub slow_sensors_not_silent: u64,
     pub rows_checked: u64,
     pub rows_held: u64,
     pub gaps: Gaps,
 }
 
 impl Oracle {
-    pub fn new(roster: Roster, questions: &BTreeMap<String, Question>) -> Oracle {
-        let watch =
-            |(name, question): (&String, &Question)| (name.clone(), Watch::new(question.clone(), None, &roster));
+    pub fn new(mut roster: Roster, questions: &BTreeMap<String, Question>) -> Oracle {
+        roster.commit(0);
+        let watch = |(name, question): (&String, &Question)| {
+            (name.clone(), Watch::new(question.clone(), None, &roster, Vec::new()))
+        };
         Oracle {
             truths: roster.depots.iter().map(|_| DepotTruth::new()).collect(),
             watches: questions.iter().map(watch).collect(),
             retirements: BTreeMap::new(),
+            heard: BTreeMap::new(),
             version: 0,
+            fleet: 0,
+            released: 0,
+            slow_sensors_not_silent: 0,
             rows_checked: 0,
             rows_held: 0,
             gaps: Gaps::new(),
@@ -66,15 +80,23 @@ impl Oracle {
         }
     }
 
-    /// `time` is the root's when it was asked, and `version` the catalog's once it was made.
-    pub fn edited(&mut self, edit: Edit, time: Time, version: Version) {
+    /// `time` is the root's when it was asked, and `state` the root's once it was made.
+    pub fn edited(&mut self, edit: Edit, time: Time, state: &State) {
+        let version = state.catalog().version;
         match edit {
             Edit::Put(name, question) if self.watches.get(&name).is_some_and(|old| *old.question() == question) => {}
             Edit::Put(name, question) => {
-                drop(self.watches.insert(name, Watch::new(question, Some(time), &self.roster)))
+                let since = question.every.map(|every| (time / every + 1) * every);
+                let forgotten = (0..self.truths.len()).map(|depot| self.forgotten(depot, since, state)).collect();
+                self.watches.insert(name, Watch::new(question, Some(time), &self.roster, forgotten));
             }
             Edit::Delete(name) => drop(self.watches.remove(&name)),
-            Edit::Fleet(roster) => {
+            Edit::Fleet(mut roster) => {
+                roster.commit(version);
+                self.fleet = if roster.fleet() == self.roster.fleet() { self.fleet } else { version };
+                for depot in roster.working_depots().filter(|&depot| self.released >> depot & 1 == 1) {
+                    self.truths[depot].returns += 1;
+                }
                 for (depot, entry) in roster.depots.iter().enumerate() {
                     for (sensor, _) in entry.sensors.iter().enumerate().filter(|(_, s)| s.retired || entry.retired) {
                         self.retirements.entry((depot, sensor)).or_insert((version, time));
@@ -85,6 +107,18 @@ impl Oracle {
                 self.roster = roster;
             }
         }
+    }
+
+    /// The version of the fleet up to which a new query leaves a depot's retired sensors out. The rows check that none of
+    /// those has a reading for it.
+    fn forgotten(&mut self, depot: usize, since: Option<Time>, state: &State) -> Version {
+        let (cursor, heard) = (state.cursor(depot as DepotId), self.heard.entry(depot).or_default());
+        let known = heard.last().map_or(0, |it| it.0);
+        let mut retirements = self.roster.depots[depot].sensors.iter().filter_map(|it| it.retired_in);
+        if retirements.any(|version| known < version && version <= cursor.fleet) {
+            heard.push((cursor.fleet, cursor.newest));
+        }
+        heard.iter().rfind(|it| since.is_none_or(|since| since > it.1)).map_or(0, |it| it.0)
     }
 
     /// The roots have forgotten all that happened since `backup`, though the depots have not.
@@ -102,6 +136,7 @@ impl Oracle {
             listed.push((source.depot[1..].parse()?, source));
         }
         let released = listed[answers.sources.len()..].iter().fold(0, |bits, (depot, _)| bits | 1 << depot);
+        self.released = released;
         listed.sort_unstable_by_key(|source| source.0);
         ensure!(
             listed.iter().map(|source| source.0).eq(0..self.truths.len()),
@@ -157,7 +192,7 @@ impl Oracle {
     }
 
     /// Promise 4, both by the times that are shown and by the time that has really passed.
-    fn check_staleness(&self, depot: usize, source: &Source, now: Instant, time: Time) -> Result<()> {
+    fn check_staleness(&mut self, depot: usize, source: &Source, now: Instant, time: Time) -> Result<()> {
         let truth = &self.truths[depot];
         if source.stale {
             return Ok(());
@@ -165,21 +200,31 @@ impl Oracle {
         ensure!(time - truth.covered_to <= 10_000, "an old coverage is not stale: at {time}");
         let (confirmed_at, is_retired) = (truth.confirmed_at, self.roster.depots[depot].retired);
         ensure!(confirmed_at >= Some(now - 10_000), "a depot is not stale: it last confirmed in at {confirmed_at:?}");
-        for (number, sensor) in
-            self.roster.depots[depot].sensors.iter().enumerate().filter(|(_, s)| !s.retired && !is_retired)
-        {
+        let entry = &self.roster.depots[depot];
+        let shown = || entry.sensors.iter().enumerate().filter(|&(no, _)| entry.shows(no, source.fleet));
+        for (number, sensor) in shown().filter(|_| !is_retired) {
             let (name, last) = (&sensor.name, truth.chain(number, truth.covered_to).next().map(|fact| fact.logged));
+            // The depot may have heard of a later profile than its cursor's.
+            let later = sensor.profiles.iter().filter(|it| it.0 > Some(source.fleet)).map(|it| it.1);
+            let graces = later.chain([sensor.profile_in(source.fleet)]).map(|it| 2 * it.period.unwrap_or(0));
+            let (least, most) = graces.fold((Time::MAX, 0), |(least, most), it| (least.min(it), most.max(it)));
             match source.silent.get(name) {
                 Some(&since) => {
                     ensure!(since == last.map(|last| last.logged_at), "a silence is misdated: {name} sent {last:?}");
-                    ensure!(since < Some(truth.covered_to - 3000), "a lively sensor is silent: {name}");
+                    ensure!(since < Some(truth.covered_to - least.max(3000)), "a lively sensor is silent: {name}");
                 }
                 None => {
-                    let is_recent = last.is_some_and(|last| time - last.logged_at <= 10_000 && now - last.at <= 10_000);
-                    ensure!(is_recent, "a quiet sensor is not silent: {name} last sent {last:?}");
+                    // Log time is slowed by up to a twentieth while it is ahead.
+                    let is_recent = |last: Logged| {
+                        time - last.logged_at <= most + 10_000 && now - last.at <= most * 20 / 19 + 10_000
+                    };
+                    ensure!(last.is_some_and(is_recent), "a quiet sensor is not silent: {name} last sent {last:?}");
+                    self.slow_sensors_not_silent += u64::from(last.is_some_and(|last| time - last.logged_at > 10_000));
                 }
             }
         }
+        let stranger = source.silent.keys().find(|&name| shown().all(|(_, sensor)| sensor.name != *name));
+        ensure!(stranger.is_none(), "a sensor that is not there is silent: {stranger:?}");
         Ok(())
     }
 }

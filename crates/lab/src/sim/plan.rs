@@ -64,7 +64,7 @@ enum Theme {
 impl Plan {
     /// One root, default tuning and no faults. Each hub is home to so many `depots`, which have so many `sensors` each.
     pub fn quiet(depots: &[usize], sensors: usize, questions: BTreeMap<String, Question>) -> Plan {
-        let mut roster = Roster { hubs: vec![true; depots.len()], depots: Vec::new() };
+        let mut roster = Roster { hubs: vec![true; depots.len()], ..Roster::default() };
         for (hub, &count) in depots.iter().enumerate() {
             (0..count).for_each(|_| roster.add_depot(hub, sensors));
         }
@@ -87,7 +87,7 @@ impl Plan {
 
     pub fn random(seed: u64) -> Plan {
         let rng = &mut Rng::with_seed(seed.wrapping_mul(0x9e37_79b9_7f4a_7c15));
-        let mut roster = Roster { hubs: vec![true; pick(rng, &[1, 2, 2, 3, 3, 4])], depots: Vec::new() };
+        let mut roster = Roster { hubs: vec![true; pick(rng, &[1, 2, 2, 3, 3, 4])], ..Roster::default() };
         for _ in 0..rng.usize(2..=10).min(rng.usize(2..=14)) {
             let home = rng.usize(0..roster.hubs.len()).min(rng.usize(0..roster.hubs.len() + 2));
             roster.add_depot(home, pick(rng, &[0, 1, 1, 2, 2, 2, 3, 3, 4, 7]));

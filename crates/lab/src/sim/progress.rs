@@ -58,7 +58,8 @@ impl World {
             *until = if is_lost { NEVER } else { self.now.min(*until) };
         }
         for (depot, site) in self.sites.iter_mut().enumerate() {
-            let can_log = !site.disk().full;
+            // A depot that is not in the fleet is refused by every hub.
+            let can_log = !site.disk().full && !self.oracle.roster.depots[depot].retired;
             for hub in 0..self.relays.len() {
                 let (here, there) = (Node::Depot(depot), Node::Hub(hub));
                 let is_rooted =

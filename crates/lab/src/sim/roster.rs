@@ -1,10 +1,13 @@
 //! The simulated fleet. Nodes and sensors are numbered in order of joining, and a number is never reused.
+//!
+//! A sensor that is relabelled or moved is retired, and joins again under its old name. Its *device* is what sends readings
+//! under that name, and has the first number that the name had at that depot.
 
 use std::fmt;
 use std::str::FromStr;
 
 use tiertrack_protocol::Route;
-use tiertrack_query::{Fleet, FleetDepot, FleetHub, FleetSensor};
+use tiertrack_query::{Fleet, FleetDepot, FleetHub, FleetSensor, Profile, Version};
 
 pub const REGIONS: [&str; 3] = ["north", "south", ""];
 /// Each sensor's own limit. One is no number.
@@ -69,6 +72,20 @@ pub struct Sensor {
     pub name: String,
     pub labels: Labels,
     pub retired: bool,
+    /// The versions of the fleet that added and retired it, and that gave it each profile. `None` until the root has made them.
+    pub added: Option<Version>,
+    pub retired_in: Option<Version>,
+    pub profiles: Vec<(Option<Version>, Profile)>,
+}
+
+impl Sensor {
+    pub fn is_working_in(&self, fleet: Version) -> bool {
+        self.added <= Some(fleet) && self.retired_in.is_none_or(|retired| fleet < retired)
+    }
+
+    pub fn profile_in(&self, fleet: Version) -> Profile {
+        self.profiles.iter().rfind(|it| it.0 <= Some(fleet)).map_or(Profile::default(), |it| it.1)
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -79,11 +96,29 @@ pub struct Depot {
     pub retired: bool,
 }
 
+impl Depot {
+    /// The sensor that has this name in a version of the fleet.
+    pub fn named(&self, name: &str, fleet: Version) -> Option<usize> {
+        self.sensors.iter().position(|it| it.name == name && it.is_working_in(fleet))
+    }
+
+    pub fn device(&self, name: &str) -> Option<usize> {
+        self.sensors.iter().position(|it| it.name == name)
+    }
+
+    /// Whether a source under this version of the fleet means this sensor by its name.
+    pub fn shows(&self, sensor: usize, fleet: Version) -> bool {
+        let own = &self.sensors[sensor];
+        self.named(&own.name, fleet).map_or(own.retired_in.is_none(), |named| named == sensor)
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Roster {
     /// By hub, whether it is still in the fleet.
     pub hubs: Vec<bool>,
     pub depots: Vec<Depot>,
+    pub has_spare_column: bool,
 }
 
 impl Roster {
@@ -106,7 +141,18 @@ impl Roster {
         let kind = KINDS[(depot + sensors.len()) % KINDS.len()];
         let (name, limit) = (format!("s{depot}-{}", sensors.len()), LIMITS[(depot + sensors.len()) % LIMITS.len()]);
         let labels = Labels { region, kind, limit, depot: Node::Depot(depot).to_string(), sensor: name.clone() };
-        sensors.push(Sensor { name, labels, retired: false });
+        sensors.push(Sensor { name, labels, retired: false, added: None, retired_in: None, profiles: Vec::new() });
+    }
+
+    /// Notes that the root has made this the fleet.
+    pub fn commit(&mut self, version: Version) {
+        for depot in &mut self.depots {
+            for sensor in &mut depot.sensors {
+                sensor.added.get_or_insert(version);
+                sensor.retired_in = sensor.retired_in.or((sensor.retired || depot.retired).then_some(version));
+                sensor.profiles.iter_mut().for_each(|profile| profile.0 = profile.0.or(Some(version)));
+            }
+        }
     }
 
     pub fn fleet(&self) -> Fleet {
@@ -117,16 +163,29 @@ impl Roster {
             labels: vec![self.depots[number].region.to_owned()],
         };
         let sensors = self.working_depots().flat_map(|depot| &self.depots[depot].sensors).filter(|s| !s.retired);
-        let sensor = |Sensor { name, labels, .. }: &Sensor| FleetSensor {
-            name: name.clone(),
-            depot: labels.depot.clone(),
-            labels: vec![labels.kind.to_owned(), labels.limit.to_owned()],
+        let columns = ["spare", "kind", "max_c", "period", "valid_min", "valid_max"]
+            .into_iter()
+            .skip((!self.has_spare_column).into());
+        let sensor = |sensor: &Sensor| {
+            let Profile { period, valid_min, valid_max } = sensor.profile_in(Version::MAX);
+            let [min, max] = [valid_min, valid_max].map(|limit| limit.map(|it| (it as f64 / 1000.0).to_string()));
+            let fields = [
+                Some(sensor.name.clone()),
+                Some(sensor.labels.kind.to_owned()),
+                Some(sensor.labels.limit.to_owned()),
+                period.map(|it| format!("{it}ms")),
+                min,
+                max,
+            ];
+            let labels =
+                fields.into_iter().skip((!self.has_spare_column).into()).map(Option::unwrap_or_default).collect();
+            FleetSensor { name: sensor.name.clone(), depot: sensor.labels.depot.clone(), labels }
         };
         Fleet {
             hubs: self.working_hubs().map(hub).collect(),
             depot_labels: vec!["region".to_owned()],
             depots: self.working_depots().map(depot).collect(),
-            sensor_labels: vec!["kind".to_owned(), "max_c".to_owned()],
+            sensor_labels: columns.map(String::from).collect(),
             sensors: sensors.map(sensor).collect(),
             mappings: String::new(),
         }

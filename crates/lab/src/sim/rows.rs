@@ -65,6 +65,8 @@ pub struct Watch {
     groups: Vec<Group>,
     /// All of them as one, which is what a ranking's rows cover.
     whole: Group,
+    /// By depot, the version of the fleet up to which its retired sensors are left out.
+    forgotten: Vec<Version>,
     /// By depot and sensor.
     group_of: Vec<Vec<Option<usize>>>,
     /// By depot, how many of its facts are in `running`.
@@ -77,10 +79,10 @@ pub struct Watch {
 
 impl Watch {
     /// `added_at` is `None` for a query that the network was founded with.
-    pub fn new(question: Question, added_at: Option<Time>, roster: &Roster) -> Watch {
+    pub fn new(question: Question, added_at: Option<Time>, roster: &Roster, forgotten: Vec<Version>) -> Watch {
         let since = added_at.zip(question.every).map(|(time, every)| (0, (time / every + 1) * every));
         let (groups, whole, group_of, folded, running, seen) = Default::default();
-        let mut watch = Watch { question, since, groups, whole, group_of, folded, running, seen };
+        let mut watch = Watch { question, since, groups, forgotten, whole, group_of, folded, running, seen };
         watch.enrol(roster);
         watch
     }
@@ -94,10 +96,13 @@ impl Watch {
         self.group_of.resize(roster.depots.len(), Vec::new());
         self.folded.resize(roster.depots.len(), 0);
         for (depot, entry) in roster.depots.iter().enumerate() {
-            for (number, sensor) in entry.sensors.iter().enumerate().skip(self.group_of[depot].len()) {
-                let group = self.question.group_of(&sensor.labels).filter(|_| !sensor.retired && !entry.retired);
-                let group = group.map(|values| self.join(values, depot, number));
-                self.group_of[depot].push(group);
+            self.group_of[depot].resize(entry.sensors.len(), None);
+            for (number, sensor) in entry.sensors.iter().enumerate() {
+                let is_forgotten = sensor.retired_in.is_some_and(|version| Some(&version) <= self.forgotten.get(depot));
+                let is_due = !is_forgotten && !entry.retired && self.group_of[depot][number].is_none();
+                if let Some(values) = self.question.group_of(&sensor.labels).filter(|_| is_due) {
+                    self.group_of[depot][number] = Some(self.join(values, depot, number));
+                }
             }
         }
     }
@@ -118,7 +123,7 @@ impl Watch {
         let is_right = answer.since.zip(self.since).map_or(answer.since.is_none() == self.since.is_none(), is_allowed);
         ensure!(is_right, "`since` is wrong, or has moved: {:?}", answer.since);
         self.since = answer.since.map(|since| (since, since));
-        self.fold_in(scene);
+        self.fold_in(scene)?;
         ensure!(answer.ranked == self.question.ranking.is_some(), "`ranked` is wrong: {}", answer.ranked);
         if let Some(ranking) = self.question.ranking {
             return self.check_ranking(ranking, &answer.rows, scene);
@@ -160,12 +165,17 @@ impl Watch {
         }
     }
 
-    fn fold_in(&mut self, scene: &Scene) {
-        let Some(every) = self.question.every else { return };
+    fn fold_in(&mut self, scene: &Scene) -> Result<()> {
+        let Some(every) = self.question.every else { return Ok(()) };
         for (depot, truth) in scene.truths.iter().enumerate().take(self.folded.len()) {
             for fact in &truth.facts[std::mem::replace(&mut self.folded[depot], truth.facts.len())..] {
                 let (reading, sensor) = (fact.logged.reading, usize::from(fact.logged.reading.sensor));
                 let labels = &scene.roster.depots[depot].sensors[sensor].labels;
+                let is_left_out = self.group_of[depot][sensor].is_none() && self.question.group_of(labels).is_some();
+                // A copy of a disk logs under the fleet of its day, until it connects.
+                let may_be_left_out = scene.roster.depots[depot].retired || truth.has_copied_disk();
+                let is_due = self.since.is_none_or(|(since, _)| reading.time >= since) && !may_be_left_out;
+                ensure!(!(is_left_out && is_due), "a retired sensor's reading is in no row: {fact:?}");
                 if let Some(group) = self.group_of[depot][sensor]
                     && self.question.accepts(labels, fact)
                     && let Some(term) = self.question.term(labels, fact)
@@ -176,6 +186,7 @@ impl Watch {
                 }
             }
         }
+        Ok(())
     }
 
     fn check_row(&mut self, group: usize, row: &Row, scene: &Scene) -> Result<()> {
@@ -187,6 +198,8 @@ impl Watch {
     /// Checks all that a row says of what it covers, as one of a group or else of the whole.
     fn check_coverage(&mut self, number: Option<usize>, row: &Row, scene: &Scene) -> Result<Seen> {
         let mut seen = self.seen.remove(&(number, row.window)).unwrap_or_default();
+        // A depot that is brought back is like one that is added.
+        seen.settled &= seen.released & !scene.released == 0;
         if !row.held || seen.coverage.is_empty() {
             seen.released = scene.released;
         }
@@ -206,7 +219,9 @@ impl Watch {
                 None => seen.coverage.push((*depot, time)),
             }
             if scene.released >> depot & 1 == 0 {
-                let is_silent = |&no: &usize| source.silent.contains_key(&scene.roster.depots[*depot].sensors[no].name);
+                let entry = &scene.roster.depots[*depot];
+                let is_silent =
+                    |&no: &usize| source.silent.contains_key(&entry.sensors[no].name) && entry.shows(no, source.fleet);
                 stale += u32::from(source.stale || scene.time - time > 10_000 || sensors.iter().any(is_silent));
                 least = Some(time.min(least.unwrap_or(Time::MAX)));
             }

@@ -1,9 +1,9 @@
 //! One depot's machine: the process if it is running, its disk, its clock and its sensors.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use tiertrack_protocol::depot::{Config, Depot, Incoming};
-use tiertrack_query::{Log, Millis, Reading};
+use tiertrack_query::{Log, Millis, Reading, Time, Version};
 
 use super::clock::{Clock, DAY, EPOCH, Instant, NEVER};
 use super::disk::Disk;
@@ -28,6 +28,10 @@ pub struct Site {
     warm_at: Instant,
     pub wake_at: Instant,
     pub feed_at: Instant,
+    /// The log time at which this process last rejected a reading.
+    pub rejected_at: Option<Time>,
+    /// Readings that it logged for a sensor which the root had already retired.
+    pub logged_under_old_labels: u64,
 }
 
 impl Site {
@@ -49,6 +53,8 @@ impl Site {
             warm_at: 0,
             wake_at: NEVER,
             feed_at: rng.i64(0..1000),
+            rejected_at: None,
+            logged_under_old_labels: 0,
         }
     }
 
@@ -63,7 +69,7 @@ impl Site {
         let config = Config { hubs, boot: self.boot, retention: self.retention, longest_for: LONGEST_FOR };
         let depot = Depot::new(config, std::mem::take(&mut self.idle_disk), self.clock.now(at))?;
         (self.warm_at, self.wake_at) = (at + depot.warm_up(self.clock.now(at)), at);
-        self.process = Some(depot);
+        (self.process, self.rejected_at) = (Some(depot), None);
         Ok(())
     }
 
@@ -80,7 +86,24 @@ impl Site {
         truth: &mut DepotTruth,
         true_clocks: bool,
     ) -> Result<()> {
-        let batch = self.sensors.batch(entry.sensors.len(), EPOCH + at);
+        let mut batch = self.sensors.batch(entry.sensors.len(), EPOCH + at);
+        batch.retain(|&Reading { sensor, time, .. }| {
+            let (device, name) = (usize::from(sensor), &entry.sensors[usize::from(sensor)].name);
+            let newest = entry.sensors.iter().rfind(|it| it.name == *name).expect("it has that name");
+            let seconds = newest.profile_in(Version::MAX).period.map_or(1, |period| period / 1000);
+            entry.device(name) == Some(device) && (time / 1000 + device as i64) % seconds == 0
+        });
+        self.send(at, &batch, entry, truth, true_clocks)
+    }
+
+    pub fn send(
+        &mut self,
+        at: Instant,
+        batch: &[Reading],
+        entry: &roster::Depot,
+        truth: &mut DepotTruth,
+        true_clocks: bool,
+    ) -> Result<()> {
         let Some(depot) = self.process.as_mut().filter(|_| at >= self.warm_at) else { return Ok(()) };
         let (now, boot) = (self.clock.now(at), self.boot);
         let named = |&Reading { sensor, time, value }| {
@@ -88,7 +111,16 @@ impl Site {
         };
         let Ok(receipt) = depot.ingest(now, batch.iter().map(named)) else {
             if let Some((logged_at, readings)) = depot.log_mut().unacknowledged.take() {
-                readings.into_iter().for_each(|reading| truth.log(Logged { reading, logged_at, boot, at }));
+                let layout = depot.layout().context("a depot with no layout has logged")?;
+                for reading in readings {
+                    let name = &layout.sensors[usize::from(reading.sensor)].name;
+                    let (device, sensor) = entry
+                        .device(name)
+                        .zip(entry.named(name, layout.fleet))
+                        .context("an unknown sensor was logged")?;
+                    let reading = Reading { sensor: sensor as u16, ..reading };
+                    truth.log(Logged { reading, device, fleet: layout.fleet, logged_at, boot, at });
+                }
             }
             return Ok(());
         };
@@ -97,8 +129,19 @@ impl Site {
         let log_time = depot.status(now).log_time;
         ensure!(!is_years_out(log_time, at), "log time has followed a wrong clock: to {log_time}");
         let clock = if (now.wall.to_time() - log_time).abs() > 7 * DAY { log_time } else { now.wall.to_time() };
-        let known = depot.config().map_or(0, |config| config.layout.sensors.len());
-        let sensors = &|sensor: usize| sensor >= known || entry.retired || entry.sensors[sensor].retired;
-        truth.receipt(&batch, &receipt, boot, at, Excuses { sensors, clock, has_gaps: !depot.log().gaps().is_empty() })
+        self.rejected_at = self.rejected_at.max((!receipt.rejected.is_empty()).then_some(log_time));
+        let sensor_for = &|reading: Reading| {
+            let no = entry.named(&entry.sensors[usize::from(reading.sensor)].name, receipt.fleet)?;
+            entry.sensors[no].profile_in(receipt.fleet).admits(reading.value).then_some(no)
+        };
+        let is_outdated = |&reading: &Reading| sensor_for(reading).is_some_and(|no| entry.sensors[no].retired);
+        self.logged_under_old_labels += u64::from(receipt.rejected.is_empty() && batch.iter().any(is_outdated));
+        truth.receipt(
+            batch,
+            &receipt,
+            boot,
+            at,
+            Excuses { sensor_for, clock, has_gaps: !depot.log().gaps().is_empty() },
+        )
     }
 }

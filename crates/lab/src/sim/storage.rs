@@ -129,5 +129,8 @@ impl World {
 
 /// An outcome that these faults are there to cause, and that a long run never met.
 pub fn never_met(seeds: u64, exercised: &Counts) -> Option<&'static str> {
-    OUTCOMES.into_iter().find(|&name| seeds >= ENOUGH_SEEDS && exercised.get(name).is_none_or(|&count| count == 0))
+    OUTCOMES
+        .into_iter()
+        .chain(super::corrections::OUTCOMES)
+        .find(|&name| seeds >= ENOUGH_SEEDS && exercised.get(name).is_none_or(|&count| count == 0))
 }

@@ -102,6 +102,7 @@ fn check_rest(world: &World) -> Result<()> {
         world.oracle.truths[depot].check_all_counted().with_context(|| format!("d{depot}"))?;
     }
     world.check_damage_is_shown()?;
+    world.check_corrections_are_shown()?;
     world.control.state.audit_allowances(true).map_err(|why| anyhow!("allowance has leaked: {why}"))
 }
 
@@ -118,8 +119,12 @@ fn count(world: &mut World) -> Counts {
         ("copies_refused", world.refused_copies()),
         ("logs_trimmed", trimmed),
     ];
-    let mut counts: Counts =
-        totals.into_iter().chain(world.storage_outcomes()).map(|(name, count)| (name.to_owned(), count)).collect();
+    let mut counts: Counts = totals
+        .into_iter()
+        .chain(world.storage_outcomes())
+        .chain(world.correction_outcomes())
+        .map(|(name, count)| (name.to_owned(), count))
+        .collect();
     for kind in world.plan.steps.iter().map(|step| step.1.kind()).chain([format!("{:?}", world.plan.ending)]) {
         *counts.entry(kind).or_default() += 1;
     }

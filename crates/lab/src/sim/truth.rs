@@ -20,6 +20,9 @@ const YEAR_2000: Time = 946_684_800_000;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Logged {
     pub reading: Reading,
+    pub device: usize,
+    /// The version of the fleet that it was logged under.
+    pub fleet: Version,
     pub logged_at: Time,
     pub boot: u64,
     /// When that really was.
@@ -30,7 +33,7 @@ pub struct Logged {
 #[derive(Clone, Debug, Default)]
 pub struct History {
     logged: Vec<Logged>,
-    /// By sensor.
+    /// By device.
     last_times: Vec<Option<Time>>,
     /// It was restored from a backup, so the depot may not know what has been covered.
     is_copy: bool,
@@ -48,8 +51,9 @@ pub struct Fact {
 
 /// What a depot was entitled to refuse, beyond readings that are out of order.
 pub struct Excuses<'a> {
-    /// By sensor: it may not know of it yet, or it has been retired.
-    pub sensors: &'a dyn Fn(usize) -> bool,
+    /// The sensor that a device's reading is of, in the receipt's version of the fleet. `None` if there is none, or the
+    /// value is outside its range.
+    pub sensor_for: &'a dyn Fn(Reading) -> Option<usize>,
     pub clock: Time,
     pub has_gaps: bool,
 }
@@ -65,7 +69,7 @@ pub struct DepotTruth {
     pub covered_to: Time,
     /// Each `reset_at`, with the newest reading time covered by then.
     pub resets: Vec<(Time, Time)>,
-    /// The covered times at which the depot was first heard under each catalog version.
+    /// The covered times at which the depot was first heard under each version of the fleet.
     versions: Vec<(Time, Version)>,
     /// The disk that was last counted from, and how far.
     counted: (usize, usize),
@@ -79,6 +83,9 @@ pub struct DepotTruth {
     is_at_backup: bool,
     /// How many of `resets` were not for a lost disk.
     resets_for_gaps: usize,
+    /// How many times it has been brought back after being let go, and how many of `resets` were for that.
+    pub returns: usize,
+    resets_for_returns: usize,
     /// The newest reading time that was ever covered, even by roots that have since gone back.
     newest_covered: Time,
 }
@@ -101,6 +108,8 @@ impl DepotTruth {
             has_gone_back: false,
             is_at_backup: false,
             resets_for_gaps: 0,
+            returns: 0,
+            resets_for_returns: 0,
             newest_covered: -1,
         }
     }
@@ -188,7 +197,7 @@ impl DepotTruth {
 
     pub fn log(&mut self, logged: Logged) {
         let disk = self.disks.last_mut().expect("a depot has a disk");
-        let sensor = usize::from(logged.reading.sensor);
+        let sensor = logged.device;
         disk.last_times.resize(disk.last_times.len().max(sensor + 1), None);
         disk.last_times[sensor] = Some(logged.reading.time);
         disk.logged.push(logged);
@@ -214,18 +223,25 @@ impl DepotTruth {
         for (index, &reading) in batch.iter().enumerate() {
             let (disk, sensor) = (self.disk(), usize::from(reading.sensor));
             let is_old = Some(reading.time) <= disk.last_times.get(sensor).copied().flatten();
-            let is_logged = is_old && disk.logged.iter().rev().any(|logged| logged.reading == reading);
+            let is_same =
+                |it: &Logged| (it.device, it.reading.time, it.reading.value) == (sensor, reading.time, reading.value);
+            let (is_logged, counts_as) = (is_old && disk.logged.iter().rev().any(is_same), (may.sensor_for)(reading));
             if let Some((_, why)) = receipt.rejected.iter().find(|rejected| rejected.0 == index) {
                 let predates_loss =
                     || self.disks[..self.disks.len() - 1].iter().any(|disk| disk.newest() >= reading.time);
                 let predates_reset = may.has_gaps
                     && reading.time <= self.newest_covered
                     && (self.resets_for_gaps > 0 || self.has_gone_back || self.may_reset_for_a_gap());
+                let predates_return = self.returns > 0 && reading.time <= self.newest_covered;
                 let is_excused = match is_old {
                     _ if reading.time < YEAR_2000 => true,
                     true => !is_logged || may.has_gaps,
                     false => {
-                        (may.sensors)(sensor) || reading.time > may.clock + 60_000 || predates_loss() || predates_reset
+                        counts_as.is_none()
+                            || predates_return
+                            || reading.time > may.clock + 60_000
+                            || predates_loss()
+                            || predates_reset
                     }
                 };
                 ensure!(is_excused, "a good reading was rejected: {reading:?}: {why}");
@@ -235,7 +251,10 @@ impl DepotTruth {
             } else {
                 ensure!(reading.time >= YEAR_2000, "a reading from before 2000 was not rejected: {reading:?}");
                 let logged_at = receipt.logged_at.context("a new reading was not logged")?;
-                self.log(Logged { reading, logged_at, boot, at });
+                let no =
+                    counts_as.with_context(|| format!("a reading that its fleet refuses was logged: {reading:?}"))?;
+                let reading = Reading { sensor: no as u16, ..reading };
+                self.log(Logged { reading, device: sensor, fleet: receipt.fleet, logged_at, boot, at });
                 accepted += 1;
             }
         }
@@ -249,7 +268,10 @@ impl DepotTruth {
         ensure!(covered_to >= self.covered_to, "coverage moved backward: from {} to {source:?}", self.covered_to);
         self.follow_losses(source)?;
         if source.reset_at != self.resets.last().map(|reset| reset.0) {
-            if self.resets.len() - self.resets_for_gaps + 1 >= self.disks.len() {
+            if self.resets_for_returns < self.returns {
+                self.resets_for_returns = self.returns;
+                self.resets_for_gaps += 1;
+            } else if self.resets.len() - self.resets_for_gaps + 1 >= self.disks.len() {
                 ensure!(self.may_reset_for_a_gap(), "a reset without a lost disk: {source:?}");
                 self.resets_for_gaps += 1;
             }
@@ -259,14 +281,15 @@ impl DepotTruth {
             self.counted.1 = 0;
         } else if covered_to > self.covered_to {
             self.count(covered_to, cursor)?;
+            self.check_fleet(source)?;
             self.is_at_backup = false;
             self.reports.retain(|report| report.0 >= covered_to);
         }
         if let Some(report) = self.reports.iter().rfind(|report| report.0 == covered_to) {
             self.confirmed_at = self.confirmed_at.max(Some(report.1));
         }
-        if self.versions.last().is_none_or(|last| last.1 != cursor.version) {
-            self.versions.push((covered_to, cursor.version));
+        if self.versions.last().is_none_or(|last| last.1 != source.fleet) {
+            self.versions.push((covered_to, source.fleet));
         }
         self.covered_to = covered_to;
         let expected = self.facts.len() as u64;
@@ -274,7 +297,25 @@ impl DepotTruth {
         Ok(())
     }
 
-    /// The catalog version under which it was covered to `time`.
+    /// A source's `fleet` never falls, and is the version that the batches on either side of `covered_to` allow.
+    fn check_fleet(&self, source: &Source) -> Result<()> {
+        let (disk, before) = (&self.disks[self.counted.0], self.version_at(self.covered_to));
+        let least = self.facts.last().map_or(0, |fact| fact.logged.fleet).max(before);
+        // A copy logs under the fleet of its day, until it connects.
+        let most = disk
+            .logged
+            .get(self.counted.1)
+            .filter(|_| !disk.is_copy)
+            .map_or(Version::MAX, |next| next.fleet.max(before));
+        ensure!((least..=most).contains(&source.fleet), "a source's fleet is wrong: not {least} to {most}: {source:?}");
+        Ok(())
+    }
+
+    pub fn has_copied_disk(&self) -> bool {
+        self.disks.iter().any(|disk| disk.is_copy)
+    }
+
+    /// The version of the fleet under which it was covered to `time`.
     pub fn version_at(&self, time: Time) -> Version {
         self.versions.iter().rfind(|version| version.0 <= time).map_or(0, |version| version.1)
     }

@@ -390,7 +390,7 @@ impl World {
         ensure!(!matches!(applied.outcome, Outcome::Refused(_)), "a good change was refused: {:?}", applied.outcome);
         if let Some(edit) = proposal.edit {
             let is_fleet = matches!(edit, Edit::Fleet(_));
-            self.oracle.edited(edit, asked_at, self.control.state.catalog().version);
+            self.oracle.edited(edit, asked_at, &self.control.state);
             self.progress.disturb(self.now);
             if is_fleet {
                 self.follow_fleet()?;

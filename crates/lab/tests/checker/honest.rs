@@ -84,7 +84,7 @@ fn sent(fleet: &Fleet, depot: usize) -> Sent {
         let speaks = |sensor: &&usize| fleet.sensors[**sensor].name() != "t3" || !(70..90).contains(&second);
         let late = depot == 0 && (15..25).contains(&second);
         let logged = fleet.depots[depot].sensors.iter().filter(speaks).map(reading).collect();
-        Batch { logged_at: Some(at(if late { 25 } else { second }) + 10), logged, rejected: Vec::new() }
+        Batch { logged_at: Some(at(if late { 25 } else { second }) + 10), logged, ..Batch::default() }
     };
     let seconds = (0..SECONDS).filter(|second| depot != 3 || !(95..98).contains(second));
     let loss = (depot == 3).then_some(Loss { at: at(95), batches: 95, copied: None });
@@ -145,6 +145,7 @@ fn source(fleet: &Fleet, sent: &Sent, depot: usize, second: Ms) -> Source {
         (!stale && at(second) - last.unwrap_or(START) > 10_000).then(|| (fleet.sensors[sensor].name().to_owned(), last))
     };
     Source {
+        fleet: 0,
         depot: fleet.depots[depot].name.clone(),
         hub: Some(fleet.hubs[fleet.depots[depot].home].clone()),
         covered_to: Some(to),

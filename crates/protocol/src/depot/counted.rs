@@ -76,7 +76,7 @@ impl<'a> Counted<'a> {
     }
 
     fn is_retired(&self, sensor: SensorNo) -> bool {
-        self.layout.sensors.get(usize::from(sensor)).is_none_or(|it| it.is_retired_by(self.cursor.version))
+        self.layout.sensors.get(usize::from(sensor)).is_none_or(|it| it.is_retired_by(self.cursor.fleet))
     }
 
     /// The log's own tip, which need not be read where nothing is above the floor.

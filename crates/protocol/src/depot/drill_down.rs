@@ -9,6 +9,7 @@ use tiertrack_query::{Evaluator, Log, Time};
 use super::numbering::Numbering;
 use crate::inquiry::{MOST_SAMPLES, Question, Sample};
 use crate::message::DepotToHub;
+use crate::rejections::Rejections;
 
 /// Some tens of milliseconds of work.
 const PIECE: usize = 200_000;
@@ -43,6 +44,7 @@ impl DrillDown {
         log: &dyn Log,
         numbering: &Numbering,
         evaluator: &Evaluator,
+        rejections: impl FnOnce() -> Rejections,
     ) -> io::Result<Option<DepotToHub>> {
         let Some(mut task) = self.0.pop_front() else { return Ok(None) };
         let (question, layout) = (task.question, &numbering.layout);
@@ -55,6 +57,7 @@ impl DrillDown {
                     .map(|(sensor, last)| Sample { sensor, time: last.time, least: last.value, greatest: last.value })
                     .collect()
             }
+            Question::Rejections => return Ok(Some(DepotToHub::Rejections { id: task.id, rejections: rejections() })),
             Question::History { .. } if task.read_piece(log, numbering)? => task.samples.values().copied().collect(),
             Question::History { .. } => {
                 self.0.push_back(task);
@@ -71,7 +74,9 @@ impl Task {
     fn read_piece(&mut self, log: &dyn Log, numbering: &Numbering) -> io::Result<bool> {
         let Question::History { sensor, from, to, points } = self.question else { return Ok(true) };
         let Some(no) = numbering.in_log(sensor) else { return Ok(true) };
-        let Some(last) = log.tip().last.get(usize::from(no)).copied().flatten() else { return Ok(true) };
+        let numbers = numbering.all_of_name(&numbering.layout.sensors[usize::from(no)].name);
+        let lasts = numbers.iter().filter_map(|&no| *log.tip().last.get(usize::from(no))?);
+        let Some(last) = lasts.max_by_key(|last| last.logged_at) else { return Ok(true) };
         let stretch = to.saturating_sub(from).max(0) / Time::from(points.clamp(1, MOST_SAMPLES)) + 1;
         let (mut read, mut is_done) = (0, true);
         log.replay(self.read_to.unwrap_or_else(|| log.before(from)), last.logged_at, &mut |logged_at, batch| {
@@ -80,7 +85,9 @@ impl Task {
                 return ControlFlow::Break(());
             }
             (read, self.read_to) = (read + batch.len(), Some(logged_at));
-            for reading in batch.iter().map(|item| item.reading).filter(|r| r.sensor == no && r.time >= from) {
+            for reading in
+                batch.iter().map(|item| item.reading).filter(|r| numbers.contains(&r.sensor) && r.time >= from)
+            {
                 if reading.time > to {
                     return ControlFlow::Break(());
                 }

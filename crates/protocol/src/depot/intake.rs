@@ -1,13 +1,15 @@
 //! Readings on their way into the log.
 //!
-//! Each sensor's times must rise, so a reading that is sent again is recognised and never logged twice.
+//! Each sensor's times must rise, so a reading that is sent again is recognised and never logged twice. That goes by name,
+//! so it holds across a relabel too.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
 
-use tiertrack_query::{Layout, Log, MAX_VALUE, Millis, Reading, Time};
+use tiertrack_query::{Layout, Log, MAX_VALUE, Millis, Reading, Time, Version};
 
 use super::Depot;
+use crate::rejections::{Reason, Rejections};
 use crate::timing::READING_AHEAD;
 use crate::{Now, YEAR_2000};
 
@@ -22,10 +24,20 @@ pub struct Incoming<'a> {
     pub value: i64,
 }
 
+/// An item that the caller could not parse.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Malformed<'a> {
+    pub why: String,
+    /// The start of what was sent.
+    pub excerpt: &'a str,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Receipt {
     /// `None` if the batch added nothing.
     pub logged_at: Option<Time>,
+    /// The version of the fleet that the batch was judged and logged under.
+    pub fleet: Version,
     pub accepted: usize,
     pub duplicate: usize,
     /// Indexes into the batch, with reasons.
@@ -93,60 +105,74 @@ impl<L: Log> Depot<L> {
         !self.clock.is_confirmed() && time > self.clock.latest(now) + READING_AHEAD
     }
 
-    /// Logs what is new in `batch`, atomically and durably. An item that the caller could not parse is passed as its
-    /// reason, so that it keeps its index.
+    /// The time of the last reading that was logged under this name.
+    pub fn last_time_of(&self, name: &str) -> Option<Time> {
+        let numbers = self.numbering.all_of_name(name).iter();
+        numbers.filter_map(|&no| Some(self.log.tip().last.get(usize::from(no))?.as_ref()?.time)).max()
+    }
+
+    /// What the log would have to hold for this to be a duplicate: any one of these.
+    pub fn twins_of(&self, Incoming { sensor, time, value }: Incoming) -> impl Iterator<Item = Reading> + use<'_, L> {
+        let readings = self.numbering.all_of_name(sensor).iter().map(move |&sensor| Reading { sensor, time, value });
+        let last = |reading: &Reading| self.log.tip().last.get(usize::from(reading.sensor)).copied().flatten();
+        readings.filter(move |reading| last(reading).is_some_and(|last| reading.time <= last.time))
+    }
+
+    /// What it has refused since it started.
+    pub fn rejections(&self) -> Rejections {
+        self.rejections.summary(|name| self.numbering.working(name).is_some())
+    }
+
+    /// Records a message that could not be split into items.
+    pub fn note_malformed(&mut self, now: Now, Malformed { why, excerpt }: Malformed) {
+        self.rejections.note(self.clock.at(now), Reason::Malformed, None, &why, || excerpt.to_owned());
+    }
+
+    /// Records a field that came beside the readings, and names no sensor.
+    pub fn note_unused_field(&mut self, now: Now, name: &str) {
+        self.rejections.note_unused_field(self.clock.at(now), name);
+    }
+
+    /// Logs what is new in `batch`, atomically and durably. An item that the caller could not parse keeps its index.
     pub fn ingest<'a>(
         &mut self,
         now: Now,
-        batch: impl IntoIterator<Item = Result<Incoming<'a>, String>>,
+        batch: impl IntoIterator<Item = Result<Incoming<'a>, Malformed<'a>>>,
     ) -> Result<Receipt, IntakeError> {
         self.check_ready()?;
-        let note = self.note.as_ref().ok_or(IntakeError::NotAdmitted)?;
-        let clock = self.clock.at(now);
-        let (mut receipt, mut fresh) = (Receipt::default(), Vec::new());
-        let (mut last_in_batch, mut in_batch) = (HashMap::new(), HashSet::new());
-        let mut spread = Spread::new(&note.config.layout);
+        let (clock, layout) = (self.clock.at(now), self.numbering.layout.clone());
+        let mut receipt = Receipt { fleet: layout.fleet, ..Receipt::default() };
+        let (mut fresh, mut earlier) = (Vec::new(), Earlier::default());
+        let mut spread = Spread::new(&layout);
 
         for (index, item) in batch.into_iter().enumerate() {
-            let named = item.and_then(|Incoming { sensor, time, value }| match self.sensor(sensor) {
-                None => Err("this depot has no such sensor".to_owned()),
-                Some(_) if value.unsigned_abs() > MAX_VALUE as u64 => Err("the value is outside ±1e9".to_owned()),
-                Some(_) if time < YEAR_2000 => Err("the time is before 2000; set the sensor's clock".to_owned()),
-                Some(sensor) => Ok(Reading { sensor, time, value }),
-            });
-            let reading = match named {
-                Ok(reading) => reading,
-                Err(reason) => {
-                    receipt.rejected.push((index, reason));
+            let incoming = match item {
+                Ok(incoming) => incoming,
+                Err(malformed) => {
+                    receipt.rejected.push((index, malformed.why.clone()));
+                    self.note_malformed(now, malformed);
                     continue;
                 }
             };
-            let Reading { sensor, time, value } = reading;
-            let logged = self.log.tip().last.get(usize::from(sensor)).copied().flatten().map(|last| last.time);
-            let reason = if let Some(last) = last_in_batch.get(&sensor).copied().or(logged).filter(|&last| time <= last)
-            {
-                if in_batch.contains(&(sensor, time, value)) || self.log.contains(reading)? {
-                    receipt.duplicate += 1;
-                    continue;
+            match self.judge(now, incoming, &earlier, &mut spread)? {
+                Verdict::New(reading) => {
+                    earlier.last.insert(incoming.sensor, reading.time);
+                    earlier.all.insert((incoming.sensor, reading.time, reading.value));
+                    fresh.push(reading);
                 }
-                format!("not newer than this sensor's last reading, at {last}")
-            } else if self.numbering.layout.sensors[usize::from(sensor)].retired.is_some() {
-                "this sensor is retired".to_owned()
-            } else if time <= note.floor.time {
-                format!("not newer than the newest reading covered before this disk was lost, at {}", note.floor.time)
-            } else if time > self.clock.latest(now) + READING_AHEAD {
-                "more than a minute ahead of the depot's clock".to_owned()
-            } else if self.doubted.is_some_and(|newest| time <= newest) {
-                return Err(IntakeError::Unsettled);
-            } else if !spread.admits(time) {
-                "the batch spans too many windows; send the rest of it again".to_owned()
-            } else {
-                last_in_batch.insert(sensor, time);
-                in_batch.insert((sensor, time, value));
-                fresh.push(reading);
-                continue;
-            };
-            receipt.rejected.push((index, reason));
+                Verdict::Duplicate => receipt.duplicate += 1,
+                Verdict::Rejected(reason, why) => {
+                    let Incoming { sensor: name, time, value } = incoming;
+                    if matches!(reason, Reason::UnknownSensor | Reason::RetiredSensor) {
+                        self.rejections.note_unknown_sensor(clock, name);
+                    }
+                    let period =
+                        self.numbering.working(name).and_then(|no| layout.sensors[usize::from(no)].profile().period);
+                    self.rejections
+                        .note(clock, reason, period, &why, || format!("{name:.100} read {} at {time}", decimal(value)));
+                    receipt.rejected.push((index, why));
+                }
+            }
         }
 
         if !fresh.is_empty() {
@@ -157,4 +183,72 @@ impl<L: Log> Depot<L> {
         }
         Ok(receipt)
     }
+
+    fn judge(
+        &self,
+        now: Now,
+        incoming: Incoming,
+        earlier: &Earlier,
+        spread: &mut Spread,
+    ) -> Result<Verdict, IntakeError> {
+        let reject = |reason, why: &str| Ok(Verdict::Rejected(reason, why.to_owned()));
+        let Incoming { sensor: name, time, value } = incoming;
+        if self.numbering.all_of_name(name).is_empty() {
+            return reject(Reason::UnknownSensor, "this depot has no such sensor");
+        } else if value.unsigned_abs() > MAX_VALUE as u64 {
+            return reject(Reason::InvalidValue, "the value is outside ±1e9");
+        } else if time < YEAR_2000 {
+            return reject(Reason::WrongClock, "the time is before 2000; set the sensor's clock");
+        }
+        if let Some(last) =
+            earlier.last.get(name).copied().or_else(|| self.last_time_of(name)).filter(|&last| time <= last)
+        {
+            let mut is_logged = earlier.all.contains(&(name, time, value));
+            for twin in self.twins_of(incoming) {
+                is_logged = is_logged || self.log.contains(twin)?;
+            }
+            return match is_logged {
+                true => Ok(Verdict::Duplicate),
+                false => reject(Reason::OutOfOrder, &format!("not newer than this sensor's last reading, at {last}")),
+            };
+        }
+        let Some(sensor) = self.numbering.working(name) else {
+            return reject(Reason::RetiredSensor, "this sensor is retired, or has moved to another depot");
+        };
+        let profile = self.numbering.layout.sensors[usize::from(sensor)].profile();
+        let floor = self.note.as_ref().ok_or(IntakeError::NotAdmitted)?.floor.time;
+        if !profile.admits(value) {
+            let [min, max] =
+                [profile.valid_min.unwrap_or(-MAX_VALUE), profile.valid_max.unwrap_or(MAX_VALUE)].map(decimal);
+            reject(Reason::InvalidValue, &format!("the value is outside this sensor's valid range, {min} to {max}"))
+        } else if time <= floor {
+            let why = format!("not newer than the newest reading covered before this disk was lost, at {floor}");
+            reject(Reason::OutOfOrder, &why)
+        } else if time > self.clock.latest(now) + READING_AHEAD {
+            reject(Reason::WrongClock, "more than a minute ahead of the depot's clock")
+        } else if self.doubted.is_some_and(|newest| time <= newest) {
+            Err(IntakeError::Unsettled)
+        } else if !spread.admits(time) {
+            reject(Reason::BatchTooWide, "the batch spans too many windows; send the rest of it again")
+        } else {
+            Ok(Verdict::New(Reading { sensor, time, value }))
+        }
+    }
+}
+
+enum Verdict {
+    New(Reading),
+    Duplicate,
+    Rejected(Reason, String),
+}
+
+/// What a batch has added so far.
+#[derive(Default)]
+struct Earlier<'a> {
+    last: HashMap<&'a str, Time>,
+    all: HashSet<(&'a str, Time, i64)>,
+}
+
+fn decimal(thousandths: i64) -> f64 {
+    thousandths as f64 / 1000.0
 }

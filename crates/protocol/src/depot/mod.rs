@@ -5,11 +5,15 @@
 
 mod counted;
 mod drill_down;
+mod fleet_history;
 mod intake;
 mod numbering;
+mod older_notes;
 mod parents;
+mod rejection_log;
 mod retirement;
 mod session;
+mod silence;
 mod snapshots;
 mod suspicion;
 
@@ -17,12 +21,14 @@ use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Floor, Layout, Log, Millis, SensorNo, Time, is_gone};
+use tiertrack_query::{Floor, Layout, Log, Millis, Time, is_gone};
 
 use self::counted::Counted;
-pub use self::intake::{Incoming, IntakeError, Receipt};
+use self::fleet_history::FleetHistory;
+pub use self::intake::{Incoming, IntakeError, Malformed, Receipt};
 use self::numbering::Numbering;
 use self::parents::Parents;
+use self::rejection_log::RejectionLog;
 use self::session::Session;
 use self::snapshots::Snapshots;
 use self::suspicion::Suspicion;
@@ -36,9 +42,7 @@ use crate::timing::{
 };
 use crate::{Conn, Cursor, DepotConfig, Effects, Event, Horizon, Now, Route, validate};
 
-const NOTE_VERSION: u8 = 5;
-/// This one ended before `names`.
-const OLDER_NOTE_VERSION: u8 = 4;
+const NOTE_VERSION: u8 = 6;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -60,6 +64,7 @@ struct SavedConfig {
     restore_id: u64,
     /// The log's sensors in order, or none if they are just the config's.
     names: Vec<String>,
+    fleets: FleetHistory,
 }
 
 impl SavedConfig {
@@ -108,6 +113,7 @@ pub struct Depot<L> {
     parents: Parents,
     session: Option<Session>,
     snapshots: Snapshots,
+    rejections: RejectionLog,
     /// A cursor from which it cannot report, because that would need readings that are gone.
     dead_end: Option<Cursor>,
     fault: Option<String>,
@@ -119,13 +125,14 @@ impl<L: Log> Depot<L> {
         // A note without a log is what is left of a lost disk.
         let note = log.note().filter(|_| log.last_time().is_some()).map(read_note).transpose()?;
         let numbering = note.as_ref().map(SavedConfig::numbering).transpose()?.unwrap_or_default();
+        let fleet_changed_at = note.as_ref().map_or(-1, |note| note.fleets.last_change());
         Ok(Depot {
             boot: config.boot,
             retention: config.retention,
             longest_for: config.longest_for,
             numbering: numbering.into(),
             clock: LogClock::new(now, log.last_time()),
-            sealed: log.last_time().map_or(-1, |last| last + SEAL_LEASE),
+            sealed: log.last_time().map_or(-1, |last| last + SEAL_LEASE).max(fleet_changed_at),
             inherited: log.last_time().unwrap_or(-1),
             doubted: None,
             is_copy: false,
@@ -141,6 +148,7 @@ impl<L: Log> Depot<L> {
             ),
             session: None,
             snapshots: Snapshots::load(&log),
+            rejections: RejectionLog::default(),
             dead_end: None,
             fault: None,
             out: Outbox::default(),
@@ -175,11 +183,6 @@ impl<L: Log> Depot<L> {
     /// The config's layout, with sensors numbered as they are in the log.
     pub fn layout(&self) -> Option<&Arc<Layout>> {
         self.is_admitted().then_some(&self.numbering.layout)
-    }
-
-    /// A sensor's number in the log.
-    pub fn sensor(&self, name: &str) -> Option<SensorNo> {
-        self.numbering.of_name(name)
     }
 
     pub fn log(&self) -> &L {
@@ -455,7 +458,9 @@ impl<L: Log> Depot<L> {
             session.await_beat(now.mono);
             return Ok(());
         }
-        let report = session.report(now.mono, &self.log, to, limit);
+        let fleets = &self.note.as_ref().expect("a session follows a note").fleets;
+        let rejecting = self.rejections.report(to, self.confirmed);
+        let report = session.report(now.mono, &self.log, (to, limit), fleets, rejecting);
         self.dead_end = report.as_ref().is_err_and(is_gone).then_some(from);
         let mut report = report?;
         assert!(report.cursor.time <= self.sealed, "a report covers only log time that has been sealed");
@@ -484,7 +489,9 @@ impl<L: Log> Depot<L> {
 
     fn answer_inquiry(&mut self, mono: Mono) {
         let Some(session) = &mut self.session else { return };
-        match session.answer_inquiry(&self.log) {
+        match session
+            .answer_inquiry(&self.log, || self.rejections.summary(|name| self.numbering.working(name).is_some()))
+        {
             Ok(Some(answer)) => self.parents.send(mono, session.conn, answer, &mut self.out),
             Ok(None) => {}
             Err(error) => self.note_failure(&error, "cannot answer a question"),
@@ -510,8 +517,14 @@ impl<L: Log> Depot<L> {
     fn save_note(&mut self, config: Arc<DepotConfig>, floor: Floor, restore_id: u64) -> io::Result<()> {
         let numbering = self.renumber(&config.layout)?;
         let differs = numbering.layout.sensors != config.layout.sensors;
-        let note =
-            SavedConfig { config, floor, restore_id, names: numbering.names().filter(|_| differs).cloned().collect() };
+        let mut fleets = self.note.as_ref().map(|old| old.fleets.clone()).unwrap_or_default();
+        if self.note.is_some() && self.numbering.layout.fleet != config.layout.fleet {
+            // No log time is shared by batches of two versions.
+            self.sealed = self.sealed.max(self.log.last_time().unwrap_or(-1));
+            fleets.end(self.numbering.layout.fleet, self.sealed, self.confirmed);
+        }
+        let names = numbering.names().filter(|_| differs).cloned().collect();
+        let note = SavedConfig { config, floor, restore_id, names, fleets };
         if self.note.as_ref() != Some(&note) {
             self.log.save_note(&postcard::to_stdvec(&(NOTE_VERSION, &note)).expect("a note can be serialised"))?;
             (self.note, self.numbering) = (Some(note), numbering.into());
@@ -532,7 +545,7 @@ impl<L: Log> Depot<L> {
             // A query that is yet to be added may start with a window that a reading from the future is already in.
             let log = Counted::new(&self.log, &self.numbering.layout, *cursor);
             let expired = expired.min(log.before(expired));
-            let time = evaluator.trimmable(&log, cursor.version, expired, self.longest_for);
+            let time = evaluator.trimmable(&log, cursor.version, cursor.fleet, expired, self.longest_for);
             let time = time.and_then(|time| time.map(|time| log.trimmable(time)).transpose());
             if let Err(error) = time.and_then(|time| time.map_or(Ok(()), |time| self.log.trim(time))) {
                 self.note_failure(&error, "cannot trim the log");
@@ -548,26 +561,11 @@ pub fn layout_in_note(bytes: &[u8]) -> io::Result<Arc<Layout>> {
 
 fn read_note(bytes: &[u8]) -> io::Result<SavedConfig> {
     let invalid = |message: String| io::Error::new(io::ErrorKind::InvalidData, message);
-    let parse = |note: &[u8]| postcard::from_bytes(note).map_err(|e| invalid(format!("the log's note: {e}")));
-    match bytes.split_first() {
-        Some((&NOTE_VERSION, note)) => parse(note),
-        // An empty list is one zero.
-        Some((&OLDER_NOTE_VERSION, note)) => parse(&[note, &[0]].concat()),
-        other => Err(invalid(format!(
-            "the log's note has format {:?} and this release reads {NOTE_VERSION}; run the release that wrote it",
-            other.map(|(version, _)| version)
+    let (&format, note) = bytes.split_first().unwrap_or((&0, &[]));
+    match if format == NOTE_VERSION { Some(postcard::from_bytes(note)) } else { older_notes::read(format, note) } {
+        Some(outcome) => outcome.map_err(|error| invalid(format!("the log's note: {error}"))),
+        None => Err(invalid(format!(
+            "the log's note has format {format} and this release reads {NOTE_VERSION}; run the release that wrote it"
         ))),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_note_of_the_older_format_is_read() {
-        let (config, floor) = (Arc::<DepotConfig>::default(), Floor { logged_at: 5, time: 6 });
-        let bytes = postcard::to_stdvec(&(OLDER_NOTE_VERSION, &config, floor, 7_u64)).unwrap();
-        assert_eq!(read_note(&bytes).unwrap(), SavedConfig { config, floor, restore_id: 7, names: vec![] });
     }
 }

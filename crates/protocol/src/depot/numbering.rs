@@ -3,6 +3,8 @@
 //! They are the root's, until the roots are restored from a backup or start anew. Those have forgotten some sensors, and
 //! will give their numbers to others. The log cannot be rewritten, so a name keeps its number there for good, and each
 //! layout is translated by name. No sensor can then inherit another's readings.
+//!
+//! A name has one number for each time that it was added or relabelled here. The root's nth is the log's nth.
 
 use std::collections::HashMap;
 use std::io;
@@ -14,23 +16,31 @@ use tiertrack_query::{Layout, Sensor, SensorNo};
 pub(super) struct Numbering {
     /// The root's layout in the log's numbers. A sensor that the root has forgotten is in it as long retired.
     pub layout: Arc<Layout>,
-    by_name: HashMap<String, SensorNo>,
+    by_name: HashMap<String, Vec<SensorNo>>,
     /// The root's number for each of the log's.
     at_root: Vec<Option<SensorNo>>,
 }
 
 impl Numbering {
     /// `logged` names the sensors that have numbers already, in order. The rest of the root's come after them.
-    pub fn new<'a>(of_root: &'a Arc<Layout>, logged: impl Iterator<Item = &'a String>) -> io::Result<Numbering> {
-        let (mut by_name, mut sensors) = (HashMap::new(), Vec::new());
-        for name in logged.chain(of_root.sensors.iter().map(|sensor| &sensor.name)) {
-            if !by_name.contains_key(name) {
-                let no = SensorNo::try_from(sensors.len()).ok().filter(|&no| no < SensorNo::MAX);
-                by_name.insert(name.clone(), no.ok_or_else(|| malformed("more sensors than the log can number"))?);
-                sensors.push(Sensor { name: name.clone(), added: 0, retired: Some(0) });
+    pub fn new<'a>(of_root: &'a Arc<Layout>, mut logged: impl Iterator<Item = &'a String>) -> io::Result<Numbering> {
+        let (mut by_name, mut sensors) = (HashMap::<String, Vec<SensorNo>>::new(), Vec::new());
+        let mut number_all = |names: &mut dyn Iterator<Item = &'a String>| {
+            let (mut seen, mut in_log) = (HashMap::<_, usize>::new(), Vec::new());
+            for name in names {
+                let (numbers, nth) = (by_name.entry(name.clone()).or_default(), seen.entry(name).or_default());
+                if numbers.len() == *nth {
+                    let no = SensorNo::try_from(sensors.len()).ok().filter(|&no| no < SensorNo::MAX);
+                    numbers.push(no.ok_or_else(|| malformed("more sensors than the log can number"))?);
+                    sensors.push(Sensor { name: name.clone(), retired: Some(0), ..Sensor::default() });
+                }
+                in_log.push(numbers[*nth]);
+                *nth += 1;
             }
-        }
-        let in_log: Vec<SensorNo> = of_root.sensors.iter().map(|sensor| by_name[&sensor.name]).collect();
+            io::Result::Ok(in_log)
+        };
+        number_all(&mut logged)?;
+        let in_log = number_all(&mut of_root.sensors.iter().map(|sensor| &sensor.name))?;
         let mut at_root = vec![None; sensors.len()];
         for ((sensor, &no), theirs) in of_root.sensors.iter().zip(&in_log).zip(0..=SensorNo::MAX) {
             (sensors[usize::from(no)], at_root[usize::from(no)]) = (sensor.clone(), Some(theirs));
@@ -51,8 +61,14 @@ impl Numbering {
         self.layout.sensors.iter().map(|sensor| &sensor.name)
     }
 
-    pub fn of_name(&self, name: &str) -> Option<SensorNo> {
-        self.by_name.get(name).copied()
+    /// Every number that the name has had here.
+    pub fn all_of_name(&self, name: &str) -> &[SensorNo] {
+        self.by_name.get(name).map_or(&[], Vec::as_slice)
+    }
+
+    /// The number that its readings are logged under, unless it is retired.
+    pub fn working(&self, name: &str) -> Option<SensorNo> {
+        self.all_of_name(name).iter().copied().rfind(|&no| self.layout.sensors[usize::from(no)].retired.is_none())
     }
 
     pub fn at_root(&self, in_log: SensorNo) -> Option<SensorNo> {

@@ -119,7 +119,7 @@ impl Parents {
                 true
             }
             DepotToHub::Alive | DepotToHub::Opening { .. } | DepotToHub::Lost { .. } => true,
-            DepotToHub::Tell { .. } => false,
+            DepotToHub::Tell { .. } | DepotToHub::Rejections { .. } => false,
         };
         link.asked_at = link.asked_at.or(is_question.then_some(mono));
         out.send(conn, link.encoder.encode(&message));

@@ -6,17 +6,20 @@
 use std::io;
 use std::sync::Arc;
 
-use tiertrack_query::{Allowance, Evaluator, Floor, Log, MeasureNo, SensorNo, Time};
+use tiertrack_query::{Allowance, Evaluator, Floor, Log, MeasureNo, Time};
 
 use super::counted::Counted;
 use super::drill_down::DrillDown;
+use super::fleet_history::FleetHistory;
 use super::numbering::Numbering;
+use super::silence::{freshness, silent};
 use crate::clock::PeerClock;
 use crate::intervals::merge_into;
 use crate::message::{DepotReport, DepotToHub, HubHeartbeat, Welcome};
+use crate::rejections::{Reasons, Rejections};
 use crate::time::{Duration, Mono};
-use crate::timing::{CLOCK_GRAIN, CURSOR_ROUNDING, LONG_BACKLOG, POSTPONE_REPORT, SENSOR_QUIET};
-use crate::{Conn, Cursor, FreshnessLimit, Intervals, Silence, Silent, Tuning};
+use crate::timing::{CLOCK_GRAIN, CURSOR_ROUNDING, LONG_BACKLOG, POSTPONE_REPORT};
+use crate::{Conn, Cursor, Intervals, Silent, Tuning};
 
 /// One step of a catch-up: about 45 minutes of Coldway's windows, which a hub can forward without pausing.
 const STEP_ENTRIES: usize = 1200;
@@ -57,12 +60,13 @@ impl Session {
     ) -> io::Result<(Session, DepotToHub)> {
         let layout = &numbering.layout;
         // The root may subtract these from another hub's part, so they must be just what went into that.
-        let (cursor, mut values) = (welcome.cursor, evaluator.opened_under(log, welcome.cursor.version)?);
+        let (cursor, mut values) =
+            (welcome.cursor, evaluator.opened_under(log, welcome.cursor.version, welcome.cursor.fleet)?);
         let is_per_depot =
             |no: MeasureNo| layout.measures.get(no as usize).is_some_and(|m| welcome.tuning.is_per_depot(m.rule));
         values.retain(|key, _| !is_per_depot(key.id));
         let per_depot = welcome.per_depot.iter().filter(|(key, _)| is_per_depot(key.id));
-        let silent = silent(&numbering, &evaluator);
+        let silent = silent(&numbering, &evaluator, cursor.fleet);
         let session = Session {
             conn,
             tuning: welcome.tuning,
@@ -102,8 +106,12 @@ impl Session {
         }
     }
 
-    pub fn answer_inquiry(&mut self, log: &dyn Log) -> io::Result<Option<DepotToHub>> {
-        self.drill_down.work(log, &self.numbering, &self.evaluator)
+    pub fn answer_inquiry(
+        &mut self,
+        log: &dyn Log,
+        rejections: impl FnOnce() -> Rejections,
+    ) -> io::Result<Option<DepotToHub>> {
+        self.drill_down.work(log, &self.numbering, &self.evaluator, rejections)
     }
 
     /// Tries again shortly.
@@ -147,7 +155,14 @@ impl Session {
     }
 
     /// Moves towards `to`, but not past `limit`.
-    pub fn report(&mut self, mono: Mono, disk: &dyn Log, to: Time, limit: Time) -> io::Result<DepotReport> {
+    pub fn report(
+        &mut self,
+        mono: Mono,
+        disk: &dyn Log,
+        (to, limit): (Time, Time),
+        fleets: &FleetHistory,
+        rejecting: Reasons,
+    ) -> io::Result<DepotReport> {
         let log = &Counted::new(disk, &self.numbering.layout, self.cursor);
         let (old, measures) = (self.cursor, &self.numbering.layout.measures);
         let mut entries = Default::default();
@@ -169,27 +184,26 @@ impl Session {
             merge_into(&mut entries, key, measures[key.id as usize].rule, span);
         }
         let time = self.evaluator.time();
+        let fleet = old.fleet.max(fleets.at(time, self.numbering.layout.fleet));
         self.cursor = Cursor {
             time,
+            fleet,
+            rejecting,
             version: old.version.max(self.numbering.layout.version),
             readings: old.readings.wrapping_add(step.counted),
             newest: old.newest.max(step.newest.unwrap_or(-1)),
             mark: Some(disk.tip_at(time)?.mark),
             floor: old.floor,
             losses: log.losses_at(time),
-            freshness: FreshnessLimit::of(
-                lasts(&self.numbering, &self.evaluator)
-                    .filter_map(|(_, last)| Some(Duration::between(last.since?, time))),
-            ),
+            freshness: freshness(&self.numbering, &self.evaluator, fleet),
         };
 
         let beat = self.tuning.beat;
         let beats = u32::try_from((Duration::between(old.time, time) + beat / 2) / beat).unwrap_or(u32::MAX);
         let terms = |no: MeasureNo| (measures[no as usize].rule, self.slices[no as usize]);
-        let changes =
-            self.intervals.drifted(self.tuning.split, beats, &self.evaluator.open(self.cursor.version), terms);
+        let changes = self.intervals.drifted(self.tuning.split, beats, &self.evaluator.open(fleet), terms);
         self.intervals.advance(beats, &changes, |no| self.tuning.predicts(measures[no as usize].rule), |_, _, _| {});
-        let silent = self.silent.changes_to(&silent(&self.numbering, &self.evaluator));
+        let silent = self.silent.changes_to(&silent(&self.numbering, &self.evaluator, fleet));
         self.silent.apply(&silent);
 
         let (behind, hub_time) = (time < to, self.hub.at(mono));
@@ -211,16 +225,4 @@ impl Session {
             wants_heartbeat: false,
         })
     }
-}
-
-/// When each working sensor last logged, by the root's number for it.
-fn lasts(numbering: &Numbering, evaluator: &Evaluator) -> impl Iterator<Item = (SensorNo, Silence)> {
-    let working = numbering.layout.sensors.iter().zip(0..).filter(|(sensor, _)| sensor.retired.is_none());
-    let since = |no| evaluator.last(no).map(|last| last.logged_at);
-    working.filter_map(move |(_, no)| Some((numbering.at_root(no)?, Silence { since: since(no) })))
-}
-
-fn silent(numbering: &Numbering, evaluator: &Evaluator) -> Silent {
-    let is_quiet = |last: Silence| last.since.is_none_or(|since| evaluator.time() > since + SENSOR_QUIET);
-    Silent(lasts(numbering, evaluator).filter(|&(_, last)| is_quiet(last)).collect())
 }

@@ -9,6 +9,7 @@ use super::Hub;
 use super::cohort::member::Member;
 use crate::inquiry::{LEADING_DEPOTS, Question, Responses, Sample};
 use crate::message::{HubToDepot, HubToRoot};
+use crate::rejections::Rejections;
 use crate::time::Mono;
 use crate::timing::{INQUIRY_TIMEOUT, LEAST_FRESHNESS, UNITS_TIMEOUT, WIRED_LOSS};
 
@@ -63,6 +64,15 @@ impl Hub {
             let responses = &mut inquiry.responses;
             responses.samples.extend(samples.into_iter().map(|sample| (depot, sample)));
             responses.truncated |= inquiry.question.select(&mut responses.samples, |item| item.1) || truncated;
+        }
+    }
+
+    pub(super) fn hear_rejections(&mut self, depot: DepotId, id: u64, rejections: &Rejections) {
+        if let Some(inquiry) = self.inquiries.iter_mut().find(|it| it.id == id && it.question == Question::Rejections)
+            && rejections.is_bounded()
+            && inquiry.awaited.remove(&depot)
+        {
+            inquiry.responses.rejections = Some(rejections.clone().into());
         }
     }
 

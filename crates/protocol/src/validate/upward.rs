@@ -22,6 +22,9 @@ pub(crate) fn from_hub_to_root(message: &HubToRoot) -> Result<(), Fault> {
         HubToRoot::WallClock(time) => require(is_time(time.to_time()), "its clock tells no time"),
         HubToRoot::Adopt(adoptions) => check_adoptions(adoptions),
         HubToRoot::Report(report) => check_report(report),
+        HubToRoot::Tell { responses, .. } => {
+            require(responses.rejections.as_ref().is_none_or(|it| it.is_bounded()), "its rejections are too long")
+        }
         // The others have a fixed size or are never committed.
         _ => Ok(()),
     }

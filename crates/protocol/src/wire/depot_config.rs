@@ -42,9 +42,12 @@ pub(super) fn code(
         return;
     }
     let DepotConfig { mut digest, layout, mut tokens, mut revoked } = config.as_deref().cloned().unwrap_or_default();
-    let Layout { mut version, mut sensors, mut measures, mut predicates } = Layout::clone(&layout);
+    let Layout { mut version, mut fleet, mut mappings, mut sensors, mut measures, mut predicates } =
+        Layout::clone(&layout);
     coder.digest(context!(Field::Layout, 9), expected, &mut digest);
     coder.int(Field::Layout, &[1], old.layout.version.into(), &mut version);
+    coder.int(Field::Layout, &[context!(Field::Layout, 10)], old.layout.fleet.into(), &mut fleet);
+    edited(coder, 3, &old.layout.mappings, &mut mappings, plainly);
     edited(coder, 0, &old.tokens, &mut tokens, plainly);
     edited(coder, 1, &old.layout.sensors, &mut sensors, numbered);
     edited(coder, 2, &old.layout.predicates, &mut predicates, |coder, fresh| {
@@ -60,7 +63,7 @@ pub(super) fn code(
     speller.code(coder, &old.layout.measures, &mut measures);
     common.recipes = speller.recipes;
 
-    let layout = Arc::new(Layout { version, sensors, measures, predicates });
+    let layout = Arc::new(Layout { version, fleet, mappings, sensors, measures, predicates });
     *old = config.get_or_insert_with(|| Arc::new(DepotConfig { digest, layout, tokens, revoked })).clone();
 }
 
@@ -118,7 +121,7 @@ fn numbered(coder: &mut Coder, sensors: &mut Vec<Sensor>) {
 
 /// The like of a sensor, with the next number at the end of its name.
 fn successor(sensor: &Sensor) -> Option<Sensor> {
-    Some(Sensor { name: name::stepped(&sensor.name, 1)?, ..*sensor })
+    Some(Sensor { name: name::stepped(&sensor.name, 1)?, ..sensor.clone() })
 }
 
 #[derive(Default)]

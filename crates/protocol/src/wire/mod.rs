@@ -22,7 +22,7 @@ use self::mixer::Mixer;
 use self::sealed::Format;
 use crate::message::{HubToRoot, Sync};
 
-const VERSION: u8 = 14;
+const VERSION: u8 = 15;
 
 /// A byte that says nothing. It may follow any frame.
 pub(crate) const FILLER: u8 = 0;

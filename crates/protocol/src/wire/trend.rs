@@ -126,7 +126,7 @@ impl Cursors {
     }
 
     fn spell(&self, coder: &mut Coder, depot: u32, peer: &Cursors, cursor: &mut Cursor) {
-        let Cursor { time, version, readings, newest, mark, floor, freshness, losses } = cursor;
+        let Cursor { time, version, fleet, readings, newest, mark, floor, freshness, losses, rejecting } = cursor;
         let (last, seen, usual) = (self.last, self.seen, self.readings.usual);
         let on = |part: u8, hint: i64| [context!(part, seen), context!(part, seen, hint), context!(part, depot, hint)];
 
@@ -163,6 +163,12 @@ impl Cursors {
             *mark = None;
         }
         coder.int(Field::Cursor, &on(7, 0), last.version.into(), version);
+        if coder.is(Field::Cursor, &on(8, 0)[..1], (*fleet, *rejecting) != (last.fleet, last.rejecting)) {
+            coder.int(Field::Cursor, &on(9, 0), last.fleet.max(peer.last.fleet).into(), fleet);
+            coder.int(Field::Cursor, &on(10, 0), last.rejecting.0.into(), &mut rejecting.0);
+        } else {
+            (*fleet, *rejecting) = (last.fleet, last.rejecting);
+        }
         let mut rare = (*floor, *losses);
         coder.usually(context!(Field::Cursor), &(last.floor, last.losses), &mut rare);
         (*floor, *losses) = rare;

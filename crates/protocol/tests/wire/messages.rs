@@ -70,7 +70,9 @@ fn cursor() -> BoxedStrategy<Cursor> {
     let mark = of((number!(u64), number!(u64)).prop_map(|(count, boot)| Mark { count, boot }));
     let floor = (number!(i64), number!(i64)).prop_map(|(logged_at, time)| Floor { logged_at, time });
     let wild = (number!(i64), number!(u32), number!(u64), number!(i64), mark, floor);
-    let wild = wild.prop_map(|(time, version, readings, newest, mark, floor)| Cursor {
+    let wild = wild.prop_map(|(time, version, readings, newest, mark, floor): (_, u32, u64, _, _, _)| Cursor {
+        fleet: version / 2,
+        rejecting: tiertrack_protocol::rejections::Reasons(readings as u8),
         time,
         version,
         readings,
@@ -182,13 +184,20 @@ fn measure() -> impl Strategy<Value = Measure> {
 
 /// Configs that share some of `measures`, as one depot's do.
 fn config(measures: Vec<Measure>) -> impl Strategy<Value = Option<Arc<DepotConfig>>> {
-    let sensor = ("[ab]", number!(u32)).prop_map(|(name, added)| Sensor { name, added, retired: None });
+    let sensor = ("[ab]", number!(u32)).prop_map(|(name, added)| Sensor { name, added, ..Sensor::default() });
     let token = (0..2_u8).prop_map(|byte| Token { hash: [byte; 32], role: Role::View });
     let measures = prop::sample::subsequence(measures.clone(), 0..=measures.len());
     of((number!(u32), vec(sensor, 0..3), measures, vec(token, 0..3), vec(0..2_u64, 0..3)).prop_map(
         |(version, sensors, measures, tokens, revoked)| {
             Arc::new(DepotConfig::new(
-                Arc::new(Layout { version, sensors, measures, predicates: vec![] }),
+                Arc::new(Layout {
+                    version,
+                    fleet: version / 2,
+                    mappings: vec!["m".into(); version as usize % 3],
+                    sensors,
+                    measures,
+                    predicates: vec![],
+                }),
                 tokens,
                 revoked.into(),
             ))

@@ -147,12 +147,12 @@ impl Evaluator {
         over_latest.chain(self.windows.open(&self.plan)).collect()
     }
 
-    /// What [`Evaluator::open`] gave here under the layout of `version`, which lacked the sensors that were added since.
+    /// What [`Evaluator::open`] gave here for `fleet` under the layout of `version`, which lacked the sensors that were added since.
     /// Such a sensor has readings already only if a restored root had forgotten it.
-    pub fn opened_under(&self, log: &dyn Log, version: Version) -> io::Result<Spans<MeasureNo>> {
+    pub fn opened_under(&self, log: &dyn Log, version: Version, fleet: Version) -> io::Result<Spans<MeasureNo>> {
         let sensors = &self.plan.layout.sensors;
         if !sensors.iter().zip(0..=SensorNo::MAX).any(|(it, no)| it.added > version && self.last(no).is_some()) {
-            return Ok(self.open(version));
+            return Ok(self.open(fleet));
         }
         let mut layout = Layout::clone(&self.plan.layout);
         for measure in &mut layout.measures {
@@ -160,7 +160,7 @@ impl Evaluator {
             let (members, filter): (Vec<_>, _) = known.unzip();
             (measure.sensors, measure.filter) = (members.into(), filter);
         }
-        Ok(self.under(log, &layout.into())?.open(version))
+        Ok(self.under(log, &layout.into())?.open(fleet))
     }
 
     /// A sensor's last reading above the floor.

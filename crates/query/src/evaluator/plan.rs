@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
-use crate::{Fold, Layout, Measure, MeasureNo, Millis, Predicate, PredicateNo, SensorNo, Time};
+use crate::{Fold, LONGEST_PERIOD, Layout, Measure, MeasureNo, Millis, Predicate, PredicateNo, SensorNo, Time};
 
 /// A plan has a list for each rhythm and sensor. This is 256 rhythms over as many sensors as a depot can have.
 const MOST_TAP_LISTS: usize = 1 << 24;
@@ -101,10 +101,12 @@ impl Layout {
     /// Whether it can be evaluated without a panic, and in bounded memory, and is in the order that its digest assumes.
     pub fn is_sound(&self) -> bool {
         let rhythms: BTreeSet<_> = self.measures.iter().map(|measure| (measure.rule.every, measure.since)).collect();
+        let mut periods = self.sensors.iter().filter_map(|sensor| sensor.profile().period);
         let first_cell = |measure: &Measure| measure.feeds.first().map(|feed| feed.cell);
         let is_in_order = self.measures.is_sorted_by(|a, b| first_cell(a) < first_cell(b))
             && self.measures.iter().all(|it| !it.feeds.is_empty() && it.feeds.is_sorted_by(|a, b| a.cell < b.cell));
         is_in_order
+            && periods.all(|period| (1..=LONGEST_PERIOD).contains(&period))
             && rhythms.len() * self.sensors.len() <= MOST_TAP_LISTS
             && self.measures.iter().all(|it| is_sound(it, self))
     }

@@ -14,18 +14,20 @@ use crate::{Log, Millis, SensorNo, Time, Version, is_gone};
 impl Evaluator {
     /// A log time, no later than `wish`, before which the log may be trimmed. [`Evaluator::at`] can then still rebuild
     /// this state or a later one, for `version` or a later one, even with a new `for` of up to `longest_for`, and
-    /// [`Evaluator::backfill`] can bring it up from `version`. `None` if the log does not go back that far anyway.
+    /// [`Evaluator::backfill`] can bring it up from `version`. It keeps nothing for the sensors that were retired by `fleet`.
+    /// `None` if the log does not go back that far anyway.
     pub fn trimmable(
         &self,
         log: &dyn Log,
         version: Version,
+        fleet: Version,
         wish: Time,
         longest_for: Millis,
     ) -> io::Result<Option<Time>> {
         let firsts = first_open(&self.plan, self.time).into_iter().chain(self.first_unsent(version));
         let mut time = firsts.min().map_or(self.time, |first| log.before(first)).min(self.time).min(wish);
         let is_working = |sensor: SensorNo| {
-            self.plan.layout.sensors.get(usize::from(sensor)).is_none_or(|it| !it.is_retired_by(version))
+            self.plan.layout.sensors.get(usize::from(sensor)).is_none_or(|it| !it.is_retired_by(fleet))
         };
         // Going back skips a sensor's silence at once. And each step is at least twice the last, so there are few however
         // slowly its clock runs.

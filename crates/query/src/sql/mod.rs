@@ -30,7 +30,7 @@ const MAX_WORDS: usize = 1_000;
 const SHAPE: &str = "write SELECT [columns,] aggregate FROM latest|readings [WHERE ...] [GROUP BY columns] \
                      [ORDER BY aggregate [DESC] LIMIT k]";
 
-/// The names of a fleet's labels.
+/// The names of a fleet's labels. An empty one is the place of a column that was dropped.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Schema {
     pub depot_labels: Vec<String>,

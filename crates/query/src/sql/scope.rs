@@ -24,7 +24,8 @@ impl Schema {
         ];
         let labels = (0..self.sensor_labels.len()).map(Label::OfSensor);
         let labels = labels.chain((0..self.depot_labels.len()).map(Label::OfDepot));
-        fixed.into_iter().chain(labels.map(|label| (self.name(label), Column::Text(label))))
+        let labels = labels.map(|label| (self.name(label), Column::Text(label)));
+        fixed.into_iter().chain(labels.filter(|(name, _)| !name.is_empty()))
     }
 
     /// A column's name as the fleet spells it.

@@ -4,7 +4,7 @@ use tiertrack_query::{AlarmText, Catalog, Fleet, FleetDiff, MAX_GROUPS, Queries,
 
 use crate::{DEPOTS, SENSORS, exact, fleet};
 
-fn catalog(sqls: &[&str]) -> Catalog {
+pub fn catalog(sqls: &[&str]) -> Catalog {
     let queries = sqls.iter().enumerate().map(|(n, sql)| (n.to_string(), exact(sql))).collect();
     Catalog::found(&fleet(&DEPOTS, &SENSORS), &queries).unwrap()
 }
@@ -85,13 +85,19 @@ fn a_changed_fleet_keeps_every_number() {
         depots_rehomed: vec![("d1".into(), "h1".into(), "h2".into())],
         sensors_added: names(&["s4"]),
         sensors_retired: names(&["s1", "s3"]),
+        version: 1,
+        ..FleetDiff::default()
     };
     assert_eq!(catalog.diff(&changed), Ok(diff.clone()));
     assert_eq!(catalog.apply(&changed, 7), Ok(diff));
-    assert_eq!((catalog.apply(&changed, 8), catalog.version), (Ok(FleetDiff::default()), 1));
+    assert_eq!(
+        (catalog.apply(&changed, 8), catalog.version),
+        (Ok(FleetDiff { version: 1, ..FleetDiff::default() }), 1)
+    );
     assert_eq!(catalog.depots[1].retired_at, Some(7));
     assert_eq!(catalog.queries[&0].groups.concat(), ["dairy", "meat", "bread"]);
 
+    catalog.note_coverage(0, 1, 5);
     let later = catalog.put_query("later", &exact("SELECT count(*) FROM latest GROUP BY sensor"), 0).unwrap();
     assert_eq!(catalog.queries[&later].groups.concat(), ["s2", "s4"]);
     let layout = catalog.compiler().layout(0);
@@ -101,21 +107,15 @@ fn a_changed_fleet_keeps_every_number() {
 }
 
 #[test]
-fn a_fleet_that_would_change_the_past_is_refused_whole() {
-    let mut catalog = catalog(&[]);
+fn a_fleet_that_cannot_be_applied_is_refused_whole() {
+    let mut catalog = catalog(&["SELECT count(*) FROM latest WHERE kind = 'door'"]);
     catalog.apply(&fleet(&DEPOTS[..1], &SENSORS[..2]), 0).unwrap();
     let mut renamed = fleet(&DEPOTS[..1], &[]);
     renamed.sensor_labels[0] = "type".into();
     let refused = [
-        (fleet(&DEPOTS[..1], &["s1 d1 door dairy"]), "sensor `s1` cannot change its labels"),
-        (fleet(&[DEPOTS[0], "d3 h1 north"], &["s2 d3 door dairy"]), "sensor `s2` cannot move"),
-        (fleet(&["d1 h1 west"], &[]), "depot `d1` cannot change its labels"),
-        (fleet(&DEPOTS[..1], &["s3 d1 temperature meat"]), "sensor `s3` was retired"),
-        (fleet(&["d2 h1 south"], &[]), "depot `d2` was retired"),
-        (fleet(&["d1 h2 north"], &[]), "hub `h2` was retired"),
         (fleet(&["h2 h1 north"], &[]), "node `h2` was retired"),
         (fleet(&DEPOTS[..1], &["s9 d1 door"]), "`s9` has 1 labels"),
-        (renamed, "labels cannot be added, dropped or renamed"),
+        (renamed, "column `kind` cannot be dropped or renamed, because query `0` uses it"),
         (Fleet::default(), "there are no depots"),
     ];
     let before = postcard::to_stdvec(&catalog).unwrap();

@@ -2,6 +2,7 @@
 
 mod against_sqlite;
 mod catalog;
+mod corrections;
 mod cost;
 mod excursions;
 mod folder;

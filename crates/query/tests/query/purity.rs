@@ -36,7 +36,7 @@ fn join(whole: &mut Step, step: Step, layout: &Layout) {
 
 /// Trims as far as `evaluator` allows.
 fn trim(log: &mut MemoryLog, evaluator: &Evaluator, version: Version, longest_for: Millis) {
-    if let Some(time) = evaluator.trimmable(log, version, Time::MAX, longest_for).unwrap() {
+    if let Some(time) = evaluator.trimmable(log, version, version, Time::MAX, longest_for).unwrap() {
         log.trim(time).unwrap();
     }
 }
@@ -144,7 +144,7 @@ fn a_long_run_keeps_only_a_short_log() {
     let mut evaluator = Evaluator::at(&log, layout, Floor::NONE, 0).unwrap();
     evaluator.advance(&log, 3_600_000, usize::MAX, u64::MAX).unwrap();
     assert_eq!(evaluator.contributors(0, 1), [0]);
-    assert!(evaluator.trimmable(&log, 1, Time::MAX, 60_000).unwrap() >= Some(3_600_000 - 2 * 61_000));
+    assert!(evaluator.trimmable(&log, 1, 1, Time::MAX, 60_000).unwrap() >= Some(3_600_000 - 2 * 61_000));
 }
 
 #[test]
@@ -155,7 +155,7 @@ fn a_silent_sensor_counts_and_keeps_its_proof_until_it_is_retired() {
     let mut catalog = Catalog::found(&fleet(&DEPOTS, &SENSORS), &[("q".into(), warm_for_a_minute())].into()).unwrap();
     catalog.apply(&fleet(&DEPOTS, &SENSORS[1..]), 0).unwrap();
     let evaluator = Evaluator::at(&log, Arc::new(catalog.compiler().layout(0)), Floor::NONE, 3_600_000).unwrap();
-    let trimmable = |version| evaluator.trimmable(&log, version, Time::MAX, 60_000).unwrap();
+    let trimmable = |version| evaluator.trimmable(&log, version, version, Time::MAX, 60_000).unwrap();
     assert_eq!((evaluator.contributors(0, 0), evaluator.contributors(0, 1)), (vec![0, 1], vec![1]));
     assert!(trimmable(0) <= Some(39_000) && trimmable(1) >= Some(3_400_000));
 }
@@ -170,8 +170,9 @@ fn an_opening_leaves_out_a_sensor_that_was_added_after_its_version() {
         |catalog: &Catalog| Evaluator::at(&log, Arc::new(catalog.compiler().layout(0)), Floor::NONE, 5000).unwrap();
     let told = at(&catalog).open(0);
     catalog.apply(&fleet(&DEPOTS, &SENSORS), 0).unwrap();
-    let counts = |version| at(&catalog).opened_under(&log, version).unwrap().into_values().map(|span| span.count);
-    assert_eq!(at(&catalog).opened_under(&log, 0).unwrap(), told);
+    let counts =
+        |version| at(&catalog).opened_under(&log, version, version).unwrap().into_values().map(|span| span.count);
+    assert_eq!(at(&catalog).opened_under(&log, 0, 0).unwrap(), told);
     assert!(counts(0).eq([1, 5]) && counts(1).eq([2, 10]));
 }
 

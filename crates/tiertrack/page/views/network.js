@@ -7,6 +7,7 @@ import { html, useState } from "../vendor/htm-preact.js";
 import { HubState, Legend, NetworkMap, STATES, stateOf } from "./map.js";
 import { Vitals } from "./overview.js";
 import { Badge, Card, More, Table } from "./parts.js";
+import { Rejections } from "./rejections.js";
 import { sensorHref } from "./sensors.js";
 
 const MOST_DEPOTS_LISTED = 100;
@@ -20,7 +21,10 @@ export function Network({ at }) {
         <${Card} title="Depots by home hub" aside=${html`<${Legend} />`}><${NetworkMap} chosen=${at.depot} /><//>
         ${store.status && html`<${Hubs} status=${store.status} />`}
       </div>
-      <div class="stack">${source && html`<${Depot} source=${source} />`}<${Depots} /></div>
+      <div class="stack">
+        ${source && html`<${Depot} source=${source} /><${Rejections} key=${source.depot} source=${source} />`}
+        <${Depots} />
+      </div>
     </div>
   `;
 }

@@ -1,6 +1,6 @@
 //! `tiertrack mapping`: runs a depot's own parser on one message, without starting anything.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::io::{self};
 use std::path::PathBuf;
 
@@ -8,6 +8,7 @@ use anyhow::{Context, bail, ensure};
 use clap::builder::PossibleValuesParser;
 use tiertrack_mapping::{Mappings, PRESETS, Route};
 use tiertrack_protocol::YEAR_2000;
+use tiertrack_query::{FleetSensor, Profile};
 
 use super::operator::text::table;
 use crate::daemon::depot::parse::{self, Thousandths};
@@ -58,7 +59,9 @@ fn try_message(Trial { dir, message, topic, webhook, depot }: Trial) -> anyhow::
     let definitions = fleet.mapping_definitions()?;
     let used = definitions.iter().filter(|it| it.depots.as_ref().is_none_or(|depots| depots.iter().any(is_chosen)));
     let (mappings, _) = Mappings::load(used.map(|definition| &*definition.text));
-    let sensors: HashSet<_> = fleet.sensors.iter().filter(|it| is_chosen(&it.depot)).map(|it| &*it.name).collect();
+    let profile = |sensor: &FleetSensor| Profile::read(&fleet.sensor_labels, &sensor.labels).unwrap_or_default();
+    let sensors = fleet.sensors.iter().filter(|it| is_chosen(&it.depot));
+    let sensors: HashMap<_, _> = sensors.map(|it| (&*it.name, profile(it))).collect();
 
     let (mapping, captures) = match (topic.as_deref().map(|topic| mappings.route(topic)), webhook) {
         (Some(Route::Mapped(mapping, captures)), _) => (mapping, captures),
@@ -76,21 +79,23 @@ fn try_message(Trial { dir, message, topic, webhook, depot }: Trial) -> anyhow::
         Some(text) => text.into_bytes(),
         None => io::read_to_string(io::stdin())?.into_bytes(),
     };
-    let batch = parse::mapped(mapping, &captures, &message, &|name| sensors.contains(name))?;
+    let batch = parse::mapped(mapping, &captures, &message, &|name| sensors.contains_key(name))?;
 
     let (mut rows, mut rejected) = (Vec::new(), 0);
     for (index, item) in batch.iter().enumerate() {
         let (fields, refusal) = match item {
             Ok(reading) => {
                 let time = if batch.is_undated(index) { "on arrival".to_owned() } else { utc::rfc3339(reading.time) };
-                let refusal = if !sensors.contains(reading.sensor) {
-                    Some("there is no such sensor".to_owned())
-                } else {
-                    let is_dated_well = (YEAR_2000..=clock::now().wall.to_time() + 60_000).contains(&reading.time);
-                    (!is_dated_well && !batch.is_undated(index))
-                        .then(|| "it is before 2000, or in the future".to_owned())
+                let is_dated_well = batch.is_undated(index)
+                    || (YEAR_2000..=clock::now().wall.to_time() + 60_000).contains(&reading.time);
+                let refusal = match sensors.get(reading.sensor) {
+                    None => Some("there is no such sensor"),
+                    Some(_) if !is_dated_well => Some("it is before 2000, or in the future"),
+                    Some(profile) => {
+                        (!profile.admits(reading.value)).then_some("it is outside the sensor's valid range")
+                    }
                 };
-                ([reading.sensor.to_owned(), time, Thousandths(reading.value).to_string()], refusal)
+                ([reading.sensor.to_owned(), time, Thousandths(reading.value).to_string()], refusal.map(String::from))
             }
             Err(flaw) => (["-"; 3].map(String::from), Some(flaw.to_string())),
         };

@@ -92,7 +92,8 @@ fn a_screen_that_accepts_gzip_gets_each_change_as_it_happens() {
 /// Goes through the API's own description, so that a new route cannot be left out.
 #[test]
 fn every_route_demands_its_role() {
-    const FOR_VIEWERS: &[&str] = &["answers", "queries", "status", "alarms", "units", "history", "sensors", "trend"];
+    const FOR_VIEWERS: &[&str] =
+        &["answers", "queries", "status", "alarms", "units", "history", "sensors", "trend", "rejections"];
     let network = Network::start();
     let create = |args: &[&str]| succeeded(network.cli("r1", &[&["token", "create"], args].concat()));
     let viewer = with_token(&network, "r1", &create(&["screen", "--role", "view"]));
@@ -107,6 +108,7 @@ fn every_route_demands_its_role() {
             .replace("{name}", "total")
             .replace("units", "units?query=total")
             .replace("trend", "trend?query=total")
+            .replace("rejections", "rejections?depot=d1")
             .replace("history", "history?sensor=t1");
         for method in methods.as_object().unwrap().keys() {
             let call = |client: &Client| match method.as_str() {

@@ -7,13 +7,13 @@ use tiertrack::client::Error;
 
 use crate::common::{DEPOTS, Network, SENSORS, eventually, now, refusal, succeeded, until};
 
-fn apply(network: &Network, depots: &str, sensors: &str, options: &[&str]) -> std::process::Output {
+pub fn apply(network: &Network, depots: &str, sensors: &str, options: &[&str]) -> std::process::Output {
     fs::write(network.path("fleet/depots.csv"), depots).unwrap();
     fs::write(network.path("fleet/sensors.csv"), sensors).unwrap();
     network.cli("r1", &[&["fleet", "apply", "fleet"], options].concat())
 }
 
-fn without(text: &str, word: &str) -> String {
+pub fn without(text: &str, word: &str) -> String {
     text.lines().filter(|line| !line.contains(word)).map(|line| format!("{line}\n")).collect()
 }
 
@@ -44,9 +44,9 @@ fn sensors_come_and_go_and_a_depot_that_was_away_picks_it_up() {
     let unconfirmed = apply(&network, &depots, &sensors, &[]);
     let diff = "~ rehome depots: d1 (h1 -> h2)\n+ add sensors: t4\n- retire sensors: t2\n";
     assert_eq!((unconfirmed.status.success(), String::from_utf8(unconfirmed.stdout).unwrap().as_str()), (false, diff));
-    assert_eq!(succeeded(apply(&network, &depots, &sensors, &["--yes"])), format!("{diff}applied\n"));
-    assert_eq!(succeeded(apply(&network, &depots, &sensors, &[])), "nothing to change\n");
-    assert!(!apply(&network, &depots.replace("south", "east"), &sensors, &["--yes"]).status.success());
+    assert_eq!(succeeded(apply(&network, &depots, &sensors, &["--yes"])), format!("{diff}applied as version 1\n"));
+    assert_eq!(succeeded(apply(&network, &depots, &sensors, &[])), "nothing to change; the fleet is at version 1\n");
+    assert!(!apply(&network, &depots.replace("region", "area"), &sensors, &["--yes"]).status.success());
 
     network.restart("d3");
     let logged_at = eventually("d3 knows its new sensor", || {

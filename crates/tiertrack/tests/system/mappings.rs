@@ -3,11 +3,18 @@
 use std::fs;
 use std::path::Path;
 
-use crate::common::{succeeded, tiertrack, write_fleet};
+use serde_json::{Value, json};
 
-const MAPPINGS: &str = "[zigbee]\npreset = 'zigbee2mqtt'\ndepots = ['d1']\n[lora]\npreset = 'chirpstack'\n";
+use crate::common::{Network, refusal, succeeded, tiertrack, write_fleet};
 
-fn write_mapped_fleet(folder: &Path) {
+pub const MAPPINGS: &str = "[zigbee]\npreset = 'zigbee2mqtt'\ndepots = ['d1']\n[lora]\npreset = 'chirpstack'\n";
+
+/// An event that ChirpStack's own package made.
+pub fn chirpstack(event: &str) -> Value {
+    serde_json::from_str::<Value>(include_str!("../../../mapping/tests/samples/chirpstack.json")).unwrap()[event].take()
+}
+
+pub fn write_mapped_fleet(folder: &Path) {
     write_fleet(folder);
     let sensors = "sensor,depot,kind\nfridge/temperature,d1,temperature\nfreezer7/temperature,d1,temperature\n";
     fs::write(folder.join("sensors.csv"), sensors).unwrap();
@@ -33,4 +40,22 @@ fn a_mapping_can_be_tried_on_a_sample() {
     fs::write(folder.path().join("mappings.toml"), MAPPINGS.replace("chirpstack", "chirp")).unwrap();
     let complaint = String::from_utf8(tiertrack(["check", dir]).stderr).unwrap();
     assert!(complaint.contains("mappings.toml:4: mapping `lora`: there is no preset"), "{complaint}");
+}
+
+#[test]
+fn a_webhook_logs_an_uplink_once_and_ignores_other_events() {
+    let network = Network::start_with(write_mapped_fleet, &["--no-sensors"]);
+    let post =
+        |event: &str| network.api("d1").post(&format!("/api/v1/webhooks/lora?event={event}"), &chirpstack(event));
+    let (first, again, join) = (post("up").unwrap(), post("up").unwrap(), post("join").unwrap());
+    assert_eq!([&first["accepted"], &again["duplicate"], &join["accepted"]], [1, 1, 0]);
+    assert_eq!(network.await_value("total", first["logged_at"].as_i64().unwrap()), Some(-18.7));
+    let seen = network.api("d1").get("/api/v1/rejections").unwrap();
+    assert_eq!((&seen["reasons"], &seen["unused_fields"][0]["name"]), (&json!([]), &json!("freezer7/BatV")));
+
+    assert_eq!(refusal(post("up_without_codec")), 400);
+    assert_eq!(refusal(network.api("d1").post("/api/v1/webhooks/zigbee", &json!({}))), 404);
+    let unsigned = crate::common::bare_client().post(format!("{}/api/v1/webhooks/lora", network.node("d1").http));
+    assert_eq!(unsigned.json(&chirpstack("up")).send().unwrap().status(), 401);
+    network.await_source("d1", "shows the refusals", |source| source["rejecting"] == json!(["malformed"]));
 }

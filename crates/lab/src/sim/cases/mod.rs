@@ -4,9 +4,11 @@
 mod answers;
 mod changes;
 mod clocks;
+mod corrections;
 mod richer_queries;
 mod storage;
 mod thrift;
+mod traces;
 
 use std::collections::BTreeMap;
 

@@ -130,12 +130,12 @@ fn a_false_config_under_the_true_digest_is_refused() {
 fn made_up_sensors_do_not_keep_a_depot_from_honest_hubs() {
     let honest = config_of_first_depot();
     let lie = move |welcome: &mut Welcome| {
-        let made_up = (3..u16::MAX).map(|no| Sensor { name: no.to_string(), added: 0, retired: Some(0) });
+        let made_up = (3..u16::MAX).map(|no| Sensor { name: no.to_string(), retired: Some(0), ..Sensor::default() });
         rewrite_layout(welcome, &honest, |layout| layout.sensors.extend(made_up));
     };
     let mut world = under_attack(THIEF_HUB, Welcomes(lie));
     assert_eq!(world.sites[0].process.as_ref().unwrap().layout().unwrap().sensors.len(), usize::from(u16::MAX));
     world.act(Action::AddSensor { depot: 0 }).unwrap();
     recover(&mut world).unwrap();
-    assert!(world.sites[0].process.as_ref().unwrap().sensor("s0-3").is_some());
+    assert!(world.sites[0].process.as_ref().unwrap().layout().unwrap().sensors.iter().any(|it| it.name == "s0-3"));
 }

@@ -191,6 +191,9 @@ impl Member {
         if !report.cursor.can_follow(self.cursor) || report.cursor.version != self.cursor.version.max(layout.version) {
             return Err("its cursor does not follow its last");
         }
+        if report.cursor.fleet > self.cursor.fleet.max(layout.fleet) {
+            return Err("its fleet is newer than its layout");
+        }
         if !horizon.admits(report.cursor) {
             return Err("its readings or its log are too far ahead of the root's clock");
         }

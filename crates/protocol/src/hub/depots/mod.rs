@@ -271,6 +271,9 @@ impl Hub {
                     self.hear_response(depot, id, samples, truncated);
                 }
             }
+            (DepotToHub::Rejections { id, rejections }, _) => {
+                link.depot.into_iter().for_each(|depot| self.hear_rejections(depot, id, &rejections));
+            }
             _ => {} // From before the latest welcome.
         }
         Ok(())

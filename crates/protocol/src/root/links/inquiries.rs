@@ -22,7 +22,7 @@ pub(crate) struct PendingInquiry {
     pub deadline: Mono,
     /// The depots asked through each hub that has yet to answer.
     pub awaited: BTreeMap<HubId, Vec<DepotId>>,
-    /// A history's depot.
+    /// The depot, where only one is asked.
     subject: Option<DepotId>,
     responses: Responses,
 }
@@ -56,6 +56,7 @@ impl PendingInquiry {
 
     pub fn hear(&mut self, hub: HubId, responses: Responses) {
         let Some(asked) = self.awaited.remove(&hub) else { return };
+        self.responses.rejections = responses.rejections;
         self.responses.samples.extend(responses.samples.into_iter().filter(|(depot, _)| asked.contains(depot)));
         self.responses.missing.extend(responses.missing.into_iter().filter(|depot| asked.contains(depot)));
         self.responses.truncated |=
@@ -63,7 +64,7 @@ impl PendingInquiry {
     }
 
     pub fn close(self, state: &State) -> InquiryResult {
-        let Responses { samples, mut missing, truncated } = self.responses;
+        let Responses { samples, mut missing, truncated, rejections } = self.responses;
         missing.extend(self.awaited.into_values().flatten());
         missing.sort_unstable();
         let name = |depot: DepotId| state.catalog.depots[depot as usize].name.clone();
@@ -77,6 +78,7 @@ impl PendingInquiry {
                 });
                 InquiryResult::Units(Units { units: known.collect(), unreachable, truncated })
             }
+            Question::Rejections => InquiryResult::Rejections(rejections),
             Question::History { .. } => {
                 let points =
                     samples.iter().map(|(_, s)| Point { time: s.time, min: units(s.least), max: units(s.greatest) });
@@ -109,6 +111,10 @@ impl State {
                 let lowest = query.rule.fold == Fold::Min;
                 Ok((Question::Units { cell, most: MOST_UNITS, lowest }, depots.copied().collect()))
             }
+            Inquiry::Rejections { depot } => match self.index.depots.get(depot) {
+                Some(&id) => Ok((Question::Rejections, vec![id])),
+                None => Err(InquiryError::NotFound(format!("depot named {depot}"))),
+            },
             &Inquiry::History { ref sensor, from, to, points } => {
                 if from < 0
                     || !(0..=LONGEST_HISTORY).contains(&to.saturating_sub(from))
@@ -117,9 +123,12 @@ impl State {
                     let mend = format!("ask for 1 to {MOST_SAMPLES} points, with `to` at most 31 days after `from`");
                     return Err(InquiryError::Invalid(mend));
                 }
-                let found = (0..).zip(&self.catalog.depots).find_map(|(depot, entry)| {
-                    Some((depot, entry.sensors.iter().position(|known| known.name == *sensor)? as u16))
+                // A sensor that has moved is asked for where it was last.
+                let named = (0..).zip(self.catalog.depots.iter()).filter_map(|(depot, entry)| {
+                    let no = entry.sensors.iter().rposition(|known| known.name == *sensor)?;
+                    Some((entry.sensors[no].added, (depot, no as u16)))
                 });
+                let found = named.max().map(|(_, place)| place);
                 let (depot, sensor) = found.ok_or_else(|| InquiryError::NotFound(format!("sensor named {sensor}")))?;
                 Ok((Question::History { sensor, from, to, points }, vec![depot]))
             }

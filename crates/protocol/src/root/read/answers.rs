@@ -35,9 +35,10 @@ pub struct Lifetime {
 /// What the rows that share one set of contributors have in common.
 #[derive(Clone, Copy)]
 struct CoverageSummary {
-    /// The least cursor time and version. Both are at their greatest if the set is empty.
+    /// The least cursor time, version and fleet. All are at their greatest if the set is empty.
     time: Time,
     version: Version,
+    fleet: Version,
     stale: u32,
     any_released: bool,
 }
@@ -54,12 +55,13 @@ struct View<'a> {
 
 impl CoverageSummary {
     const NOBODY: CoverageSummary =
-        CoverageSummary { time: Time::MAX, version: Version::MAX, stale: 0, any_released: false };
+        CoverageSummary { time: Time::MAX, version: Version::MAX, fleet: Version::MAX, stale: 0, any_released: false };
 
     fn and(self, other: CoverageSummary) -> CoverageSummary {
         CoverageSummary {
             time: self.time.min(other.time),
             version: self.version.min(other.version),
+            fleet: self.fleet.min(other.fleet),
             stale: self.stale + other.stale,
             any_released: self.any_released | other.any_released,
         }
@@ -131,12 +133,17 @@ impl ReadSnapshot {
         }
     }
 
-    /// A depot's quiet sensors. One that it has not yet been heard to know of has no covered reading.
+    /// A depot's quiet sensors. One that it has not yet been heard to know of has no covered reading, unless it has only
+    /// been relabelled, and is still being logged under its old labels.
     fn silent(&self, id: DepotId) -> impl Iterator<Item = (SensorNo, Option<Time>)> {
-        let depot = &self.depots[id as usize];
-        let is_outdated = self.index.versions[id as usize] > depot.cursor.version;
-        let sensors = (0..).zip(if is_outdated { &self.catalog.depots[id as usize].sensors[..] } else { &[] });
-        let unknown = sensors.filter(|(_, sensor)| sensor.added > depot.cursor.version && sensor.retired.is_none());
+        let (depot, all) = (&self.depots[id as usize], &self.catalog.depots[id as usize].sensors);
+        let fleet = depot.cursor.fleet;
+        let known =
+            if fleet < self.catalog.fleet_version { all.partition_point(|it| it.added <= fleet) } else { all.len() };
+        let outgoing = all.iter().take(if known < all.len() { known } else { 0 }).filter(|it| it.retired > Some(fleet));
+        let outgoing: HashSet<_> = outgoing.map(|sensor| &sensor.name).collect();
+        let unknown = (known as SensorNo..).zip(&all[known..]);
+        let unknown = unknown.filter(move |(_, sensor)| sensor.retired.is_none() && !outgoing.contains(&sensor.name));
         depot.silent.0.iter().map(|(&no, quiet)| (no, quiet.since)).chain(unknown.map(|(no, _)| (no, None)))
     }
 
@@ -155,12 +162,14 @@ impl ReadSnapshot {
             hub: hub(depot.via.unwrap_or(entry.home)),
             home: hub(entry.home),
             covered_to: depot.cursor.covered_to(),
+            fleet: depot.cursor.fleet,
             readings: depot.cursor.readings,
             stale: depot.stale,
             silent: silent.collect(),
             reset_at: depot.reset_at,
             lost: depot.lost.clone(),
             damaged_files: depot.cursor.losses.damaged_files,
+            rejecting: depot.cursor.rejecting.iter().collect(),
         }
     }
 }
@@ -187,6 +196,7 @@ impl<'a> View<'a> {
             false => CoverageSummary {
                 time: depot.cursor.time,
                 version: depot.cursor.version,
+                fleet: depot.cursor.fleet,
                 stale: snapshot.is_mute(id).into(),
                 any_released: false,
             },
@@ -201,7 +211,7 @@ impl<'a> View<'a> {
 
     /// Whether all of a group's sensors are retired, and their depots know it.
     fn has_retired(&self, group: &Group) -> bool {
-        group.versions.retired != Version::MAX && self.summary(group).version >= group.versions.retired
+        group.versions.retired != Version::MAX && self.summary(group).fleet >= group.versions.retired
     }
 
     /// `key` is that of the first of the row's `cells`. If they are `held`, they are as they were at that coverage.

@@ -135,7 +135,7 @@ impl State {
         let view_of = |depot: &Depot| DepotView {
             cursor: depot.reported.cursor,
             silent: depot.reported.silent.clone(),
-            stale: !is_fresh(depot),
+            stale: depot.released || !is_fresh(depot),
             via: depot.via,
             reset_at: depot.losses.reset_at(),
             lost: depot.losses.ranges().to_vec(),
@@ -171,7 +171,7 @@ impl State {
     /// `leaders`, so that it cannot be called fresh either. Its next report ends that, and so does its turning stale at
     /// every other root. Answering sooner would take away the time that it has to move in.
     pub fn can_judge(&self, time: Time, leaders: &[LeaderClock]) -> bool {
-        !self.depots.iter().any(|depot| {
+        !self.depots.iter().filter(|depot| !depot.released).any(|depot| {
             let cursor = depot.reported.cursor;
             cursor.covered_to().is_some_and(|covered| {
                 (-COVERAGE_SKEW..=cursor.freshness.fresh_for()).contains(&Duration::between(covered, time))

@@ -45,6 +45,7 @@ impl State {
         }
         if is_new_fleet {
             self.timeline.fleet_changed(self.catalog.version, time);
+            self.readmit_depots();
             for hub in (0..before.hubs.len() as HubId).filter(|&hub| !before.hubs[hub as usize].retired) {
                 if self.catalog.hubs[hub as usize].retired {
                     self.dismiss(hub);
@@ -64,6 +65,7 @@ impl State {
                 if text.every.is_some() && time < self.ledger.today() - LONGEST_FOR / 2 {
                     return refuse("the root's clock has gone back by over 12 hours; correct it first".to_owned());
                 }
+                self.note_retirements_heard();
                 let id = self.catalog.put_query(&name, &text, time).map_err(Outcome::Refused)?;
                 let text = serde_json::to_string(&text).expect("a query can be serialised");
                 let since = self.catalog.queries[&id].since;
@@ -105,5 +107,12 @@ impl State {
             }
         };
         Ok((what, Outcome::Done))
+    }
+
+    /// Lets what is added next leave out the sensors that can have no more readings.
+    fn note_retirements_heard(&mut self) {
+        for (id, depot) in (0..).zip(&self.depots).filter(|(_, depot)| depot.reported.cursor.fleet > 0) {
+            self.catalog.note_coverage(id, depot.reported.cursor.fleet, depot.reported.cursor.newest);
+        }
     }
 }

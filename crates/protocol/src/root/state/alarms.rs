@@ -44,6 +44,8 @@ pub enum Trouble {
     RootFault(String),
     /// The named depot has set damaged files aside.
     Damaged(String),
+    /// The named depot has been rejecting readings.
+    Rejecting(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -90,6 +92,9 @@ impl Trouble {
                 ("undelivered", "TiertrackUndelivered", "critical", "cannot deliver alarms", Root(root))
             }
             Self::RootFault(root) => ("root_fault", "TiertrackRootFault", "warning", "has a fault", Root(root)),
+            Self::Rejecting(depot) => {
+                ("rejecting", "TiertrackReadingsRejected", "warning", "is rejecting readings", Depot(depot))
+            }
             Self::Damaged(depot) => ("damaged", "TiertrackDepotDamaged", "warning", "has a damaged log", Depot(depot)),
         };
         Description { kind, alert_name, severity, summary, subject }

@@ -241,6 +241,18 @@ impl State {
         }
     }
 
+    /// A depot that is back in the fleet was let go with its open windows, so it starts afresh as if it had lost its disk.
+    pub(super) fn readmit_depots(&mut self) {
+        for id in 0..self.depots.len() {
+            if self.depots[id].released && self.catalog.depots[id].retired_at.is_none() {
+                self.depots[id].released = false;
+                if self.cursor(id as DepotId).covered_to().is_some() {
+                    self.release(id as DepotId);
+                }
+            }
+        }
+    }
+
     fn release(&mut self, id: DepotId) {
         self.departing.remove(&id);
         assert!(self.hub_of(id).is_none(), "a depot is released only once no report can move its cursor");
@@ -250,13 +262,14 @@ impl State {
         self.move_depot(id, if retired { old } else { old.after_loss() }, &per_depot);
         let depot = &mut self.depots[id as usize];
         if retired {
-            depot.reported.silent = Silent::default();
-            depot.liveness.retired();
-            depot.released = true;
+            (depot.reported.silent, depot.released) = (Silent::default(), true);
         } else {
             // It stays as fresh as it was, but no sensor has a reading above the floor.
-            let sensors =
-                self.catalog.depots[id as usize].sensors.iter().zip(0..).filter(|(sensor, _)| sensor.retired.is_none());
+            let sensors = self.catalog.depots[id as usize]
+                .sensors
+                .iter()
+                .zip(0..)
+                .filter(|(sensor, _)| sensor.is_working_in(old.fleet));
             depot.reported.silent = Silent(sensors.map(|(_, no)| (no, Silence { since: None })).collect());
             depot.losses.disk_lost(old);
             self.hold_forgotten_windows(id, 0);

@@ -48,8 +48,4 @@ impl Liveness {
         self.heard_at = now;
         self.is_overdue = false;
     }
-
-    pub(super) fn retired(&mut self) {
-        self.confirmed = None;
-    }
 }

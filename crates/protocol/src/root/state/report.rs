@@ -148,6 +148,7 @@ impl State {
                 let sensors = self.catalog.depots[member.depot as usize].sensors.len();
                 (new == old || (new.can_follow(old) && self.horizon.for_hubs().admits(new)))
                     && new.version <= self.catalog.version
+                    && new.fleet <= self.catalog.fleet_version
                     && member.silent.iter().all(|(sensor, _)| usize::from(*sensor) < sensors)
                     && member
                         .per_depot

@@ -33,40 +33,49 @@ pub fn run(Command::Apply { dir, yes, dry_run, client }: Command) -> anyhow::Res
     let fleet = to_value(tiertrack_query::load(&dir)?.0)?;
     let client = client.connect()?;
     let planned: FleetDiff = from_value(client.post("/api/v1/fleet/diff", &fleet)?)?;
-    if planned == FleetDiff::default() {
-        println!("nothing to change");
+    if planned.is_empty() {
+        println!("nothing to change; the fleet is at version {}", planned.version);
         return Ok(());
     }
     print!("{}", describe(&planned));
     if dry_run {
         return Ok(());
     }
-    ensure!(
-        yes || confirmed("Retiring cannot be undone. Apply?")?,
-        "nothing was changed; to apply it, answer `y` or give --yes"
-    );
+    ensure!(yes || confirmed("Apply?")?, "nothing was changed; to apply it, answer `y` or give --yes");
     let made: FleetDiff = from_value(client.put("/api/v1/fleet", &fleet)?)?;
-    if made != planned {
+    if made != (FleetDiff { version: made.version, ..planned }) {
         print!("someone else changed the fleet meanwhile, so the change was:\n{}", describe(&made));
     }
-    println!("applied");
     if !made.depots_retired.is_empty() {
         println!("windows that lack a retired depot's data name it under `lacks` in the answers");
     }
+    println!("applied as version {}", made.version);
     Ok(())
 }
 
 fn describe(diff: &FleetDiff) -> String {
-    let rehomed: Vec<_> =
-        diff.depots_rehomed.iter().map(|(depot, old, new)| format!("{depot} ({old} -> {new})")).collect();
+    let arrows = |moves: &[(String, String, String)]| {
+        Vec::from_iter(moves.iter().map(|(name, old, new)| format!("{name} ({old} -> {new})")))
+    };
+    let (rehomed, moved) = (arrows(&diff.depots_rehomed), arrows(&diff.sensors_moved));
     let kinds = [
+        ("+ add columns", &diff.columns_added),
+        ("- drop columns", &diff.columns_dropped),
+        ("~ change mappings", &diff.mappings_changed),
         ("+ add hubs", &diff.hubs_added),
+        ("+ bring back hubs", &diff.hubs_brought_back),
         ("~ readdress hubs", &diff.hubs_readdressed),
         ("- retire hubs", &diff.hubs_retired),
         ("+ add depots", &diff.depots_added),
+        ("+ bring back depots", &diff.depots_brought_back),
+        ("~ relabel depots", &diff.depots_relabelled),
         ("~ rehome depots", &rehomed),
         ("- retire depots", &diff.depots_retired),
         ("+ add sensors", &diff.sensors_added),
+        ("+ bring back sensors", &diff.sensors_brought_back),
+        ("~ relabel sensors", &diff.sensors_relabelled),
+        ("~ move sensors", &moved),
+        ("~ change the periods or ranges of", &diff.sensors_reconfigured),
         ("- retire sensors", &diff.sensors_retired),
     ];
     let line = |(what, names): (&str, &Vec<String>)| format!("{what}: {}\n", up_to(NAMES_SHOWN, names));

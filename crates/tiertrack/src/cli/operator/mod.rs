@@ -11,6 +11,7 @@ mod connection;
 mod export;
 pub mod fleet;
 mod queries;
+mod rejections;
 mod status;
 pub(super) mod text;
 pub mod token;
@@ -36,6 +37,8 @@ pub enum Command {
     Queries(queries::Args),
     /// Ask the depots which sensors are in a row of a query over `latest`.
     Units(units::Args),
+    /// List the depots that are rejecting readings, or show what one has rejected.
+    Rejections(rejections::Args),
     /// Write settled windows, or a sensor's record, as CSV.
     #[command(subcommand)]
     Export(export::Command),
@@ -55,6 +58,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Alarms(output) => alarms::run(&output),
         Command::Queries(args) => queries::run(args),
         Command::Units(args) => units::run(args),
+        Command::Rejections(args) => rejections::run(args),
         Command::Export(command) => export::run(command),
         Command::Record(args) => archive::record::run(args),
         Command::Report(args) => archive::report::run(args),

@@ -12,9 +12,10 @@ use std::time::{Duration, Instant};
 use arc_swap::{ArcSwap, ArcSwapOption};
 use tiertrack_log::{DiskLog, Lookup, Reader, Scrub};
 use tiertrack_protocol::DepotConfig;
-use tiertrack_protocol::depot::{Depot, IntakeError, Receipt};
+use tiertrack_protocol::depot::{Depot, IntakeError, Malformed, Receipt};
+use tiertrack_protocol::rejections::Rejections;
 use tiertrack_protocol::time::ClockOffset;
-use tiertrack_query::{Layout, Log, Reading, Time};
+use tiertrack_query::{Layout, Log, Time};
 use tokio::sync::{mpsc, oneshot};
 
 use super::background::Background;
@@ -148,14 +149,15 @@ impl DepotTask {
 
     /// The search through history that logging this batch would need, if any.
     fn lookup(&self, batch: &Batch) -> Option<Lookup> {
-        self.depot.log().lookup(batch.iter().flatten().filter_map(|incoming| {
-            Some(Reading { sensor: self.depot.sensor(incoming.sensor)?, time: incoming.time, value: incoming.value })
-        }))
+        let dated = batch.iter().enumerate().filter(|&(index, _)| !batch.is_undated(index));
+        self.depot.log().lookup(dated.flat_map(|(_, item)| item).flat_map(|incoming| self.depot.twins_of(incoming)))
     }
 
-    fn ingest(&mut self, batch: &Batch) -> Result<Receipt, IntakeError> {
-        let started = Instant::now();
-        let outcome = self.depot.ingest(clock::now(), batch.iter().map(|item| item.map_err(|flaw| flaw.to_string())));
+    fn ingest(&mut self, mut batch: Batch) -> Result<Receipt, IntakeError> {
+        let (started, now) = (Instant::now(), clock::now());
+        batch.date(self.depot.status(now).log_time, |name| self.depot.last_time_of(name));
+        batch.extras.iter().for_each(|name| self.depot.note_unused_field(now, name));
+        let outcome = self.depot.ingest(now, batch.for_intake());
         self.metrics.ingest.observe(started.elapsed().as_secs_f64());
         match &outcome {
             Ok(receipt) => {
@@ -227,7 +229,7 @@ impl Handle {
     /// Logs a batch. `held` travels with it, so that whatever accounts for its memory lasts as long as it does.
     pub async fn ingest<H: Send + 'static>(&self, batch: Batch, held: H) -> Result<(Receipt, H), IntakeError> {
         let attempt = self.call(move |task| match task.lookup(&batch) {
-            None => (Ok(task.ingest(&batch)), held),
+            None => (Ok(task.ingest(batch)), held),
             Some(lookup) => (Err((batch, lookup)), held),
         });
         let ((batch, mut lookup), held) = match attempt.await {
@@ -242,9 +244,18 @@ impl Handle {
         }
         self.call(move |task| {
             task.depot.log_mut().prime(lookup);
-            Ok((task.ingest(&batch)?, held))
+            Ok((task.ingest(batch)?, held))
         })
         .await
+    }
+
+    /// Records a message that could not be split into items.
+    pub async fn note_malformed(&self, why: String, excerpt: String) {
+        self.call(move |task| task.depot.note_malformed(clock::now(), Malformed { why, excerpt: &excerpt })).await;
+    }
+
+    pub async fn rejections(&self) -> Rejections {
+        self.call(|task| task.depot.rejections()).await
     }
 
     /// The log as it is now, with a layout that names every sensor in it.

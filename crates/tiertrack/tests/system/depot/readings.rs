@@ -36,7 +36,7 @@ fn a_batch_is_judged_item_by_item_and_comes_back_as_csv() {
 
     let again = api.post(READINGS, &batch).unwrap();
     assert_eq!((&again["logged_at"], &again["accepted"], &again["duplicate"]), (&Value::Null, &json!(0), &json!(4)));
-    let nothing = json!({ "logged_at": null, "accepted": 0, "duplicate": 0, "rejected": [] });
+    let nothing = json!({ "logged_at": null, "fleet": 0, "accepted": 0, "duplicate": 0, "rejected": [] });
     assert_eq!(api.post(READINGS, &json!([])).unwrap(), nothing);
 
     network.await_source("d1", "has three readings covered", |source| source["readings"] == 3);

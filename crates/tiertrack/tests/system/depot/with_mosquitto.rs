@@ -13,7 +13,8 @@ use tokio_util::bytes::BytesMut;
 
 use super::{logged, reading};
 use crate::common::wrong_clock::unset;
-use crate::common::{Network, eventually, now, until};
+use crate::common::{Network, eventually, now, succeeded, until};
+use crate::mappings::{chirpstack, write_mapped_fleet};
 
 /// Some time in the past.
 const T: i64 = 1_700_000_000_000;
@@ -169,4 +170,70 @@ fn a_reading_from_the_future_stays_with_the_broker_until_the_root_confirms_the_t
     network.restart("h1");
     until("the false one is set aside", || network.metrics("d1").contains("mqtt_unusable_total 1"));
     assert_eq!(logged(&network), [format!("t1,{time},1")]);
+}
+
+#[test]
+fn mappings_that_are_applied_while_it_runs_bring_their_topics_and_take_them_away() {
+    let mut network = Network::start();
+    let mut broker = Mosquitto::start(&mut network, false);
+    let state = |value: i64| json!({"temperature": value, "linkquality": 99}).to_string();
+    broker.send(Packet::Publish(Publish {
+        retain: true,
+        ..Publish::new("zigbee2mqtt/fridge", QoS::AtMostOnce, state(-1))
+    }));
+    write_mapped_fleet(&network.path("fleet"));
+    succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
+    until("the depot has subscribed, and has logged an uplink once", || {
+        broker.publish("application/17c8/device/0101010101010101/event/up", chirpstack("up"));
+        logged(&network) == ["freezer7/temperature,1767582000123,-18.7"]
+    });
+
+    // A burst with no times, at QoS 0, as Zigbee2MQTT sends by default.
+    broker.publish("zigbee2mqtt/bridge/state", "online");
+    (0..200).for_each(|n| broker.send(Packet::Publish(Publish::new("zigbee2mqtt/fridge", QoS::AtMostOnce, state(n)))));
+    network.await_source("d1", "has every reading covered", |source| source["readings"] == 201);
+    let values =
+        logged(&network).into_iter().skip(1).map(|row| row.rsplit(',').next().unwrap().parse::<i64>().unwrap());
+    assert!(values.eq(0..200));
+
+    fs::write(
+        network.path("fleet/mappings.toml"),
+        "own = { topic = 'own', values = [{ path = '', sensor = 'fridge/temperature' }] }",
+    )
+    .unwrap();
+    succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
+    let mut await_own = |value: &str| {
+        until("the new mapping is in use", || {
+            broker.publish("zigbee2mqtt/other", if value == "8" { "not for the depot" } else { "{\"a\": 1}" });
+            broker.publish("own", value);
+            logged(&network).last().unwrap().ends_with(&format!(",{value}"))
+        });
+        network.api("d1").get("/api/v1/mqtt/unusable").unwrap().to_string()
+    };
+    await_own("7");
+    assert!(!await_own("8").contains("not for the depot"));
+}
+
+#[test]
+fn killing_the_depot_loses_no_mapped_uplink_and_counts_none_twice() {
+    const COUNT: i64 = 3000;
+    let mut network = Network::start_with(write_mapped_fleet, &["--no-sensors"]);
+    let mut broker = Mosquitto::start(&mut network, false);
+    let (start, mut uplink) = (now() - 100_000, chirpstack("up"));
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            for n in 0..COUNT {
+                (uplink["time"], uplink["object"]["temperature"]) =
+                    (tiertrack::utc::rfc3339(start + n).into(), n.into());
+                broker.publish("application/17c8/device/0101010101010101/event/up", &uplink);
+                thread::sleep(Duration::from_millis(2));
+            }
+        });
+        for _ in 0..3 {
+            network.restart("d1");
+            await_subscription(&network);
+        }
+    });
+    network.await_source("d1", "has every reading covered", |source| source["readings"] == COUNT);
+    assert!(logged(&network).into_iter().eq((0..COUNT).map(|n| format!("freezer7/temperature,{},{n}", start + n))));
 }

@@ -27,8 +27,6 @@ const MANY_DEPOTS: usize = 200;
 pub(crate) struct Index {
     /// By depot id.
     pub outlines: Vec<Arc<Outline>>,
-    /// Their versions, side by side, since every answer needs them all.
-    pub versions: Vec<Version>,
     pub access: Shared<DepotAccess>,
     pub depots: Shared<HashMap<String, DepotId>>,
     pub hubs: HashMap<String, HubId>,
@@ -116,7 +114,6 @@ impl Index {
 
     /// Forgets deleted queries, and works out the groups of `first` and later ones from the outlines.
     pub fn follow_queries(&mut self, catalog: &Catalog, first: QueryId) {
-        self.versions = self.outlines.iter().map(|outline| outline.version).collect();
         self.groups.retain(|id, _| *id < first && catalog.queries.contains_key(id));
         self.rankings.retain(|id, _| self.groups.contains_key(id));
         self.terms.retain(|id, _| catalog.queries.contains_key(id));

@@ -12,7 +12,7 @@ use futures_util::StreamExt;
 
 use super::Api;
 use super::budget::{Account, FREE};
-use crate::daemon::depot::parse::{BadBody, Batch};
+use crate::daemon::depot::parse::{BadBody, Batch, excerpt};
 use crate::http::ApiError;
 
 /// Before and after unzipping. It has room for 100,000 readings of 335 bytes each.
@@ -38,16 +38,19 @@ pub async fn read_batch(
     let quick = !zipped && bytes.len() <= FREE;
     let work = move || {
         let bytes = if zipped { unzip(&bytes)? } else { bytes };
-        let batch = parse(&bytes).map_err(|bad| match bad {
-            BadBody::TooMany => ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, bad),
-            BadBody::Json(_) | BadBody::Text(_) | BadBody::Unmappable(_) => {
-                ApiError::bad_request(format!("{:.300}", bad.to_string()))
-            }
-        })?;
-        account.hold(batch.bytes())?;
-        Ok((batch, account))
+        let parsed = parse(&bytes).map_err(|bad| (bad, excerpt(&bytes)));
+        account.hold(parsed.as_ref().map_or(0, Batch::bytes))?;
+        Ok::<_, ApiError>((parsed, account))
     };
-    if quick { work() } else { api.task.background.run(work).await }
+    match if quick { work() } else { api.task.background.run(work).await }? {
+        (Ok(batch), account) => Ok((batch, account)),
+        (Err((BadBody::TooMany, _)), _) => Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, BadBody::TooMany)),
+        (Err((bad, excerpt)), _) => {
+            let why = format!("{:.300}", bad.to_string());
+            api.task.note_malformed(why.clone(), excerpt).await;
+            Err(ApiError::bad_request(why))
+        }
+    }
 }
 
 /// A body that is refused is still read to its end, and dropped: most clients look for the reply only after they have

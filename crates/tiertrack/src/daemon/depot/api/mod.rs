@@ -5,6 +5,7 @@ mod body;
 mod budget;
 mod influx;
 mod readings;
+mod webhooks;
 
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use axum::middleware::map_request;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use tiertrack_protocol::depot::IntakeError;
+use tiertrack_protocol::rejections::Rejections;
 use tokio::sync::Semaphore;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -39,12 +41,20 @@ pub fn router(task: Handle, dead_letters: DeadLetters) -> Router {
     let write = post(influx::write).layer(map_request(influx::as_bearer));
     Router::new()
         .route("/api/v1/readings", post(readings::post).get(readings::get))
+        .route("/api/v1/webhooks/{name}", post(webhooks::receive).layer(map_request(influx::as_bearer)))
+        .route("/api/v1/rejections", get(rejections))
         .route("/api/v1/mqtt/unusable", get(unusable))
         .route("/api/v1/openapi.json", get(openapi))
         .route("/api/v2/write", write.clone())
         .route("/write", write)
         .route("/ping", get(influx::ping))
         .with_state(api)
+}
+
+/// Show what this depot has refused since it started
+#[utoipa::path(get, path = "/api/v1/rejections", responses((status = 200, body = Rejections)))]
+async fn rejections(State(api): State<Api>, _: MayRead) -> Json<Rejections> {
+    Json(api.task.rejections().await)
 }
 
 /// List the latest MQTT messages that could not be logged in full
@@ -56,7 +66,7 @@ async fn unusable(State(api): State<Api>, _: MayRead) -> Result<Json<Vec<Unusabl
 #[derive(OpenApi)]
 #[openapi(
     info(title = "tiertrack depot", description = "Times are Unix milliseconds. A refusal is `{\"error\": \"…\"}`."),
-    paths(readings::post, readings::get, influx::write, influx::ping, unusable),
+    paths(readings::post, readings::get, influx::write, influx::ping, webhooks::receive, rejections, unusable),
     security(("token" = [])),
 )]
 struct Description;

@@ -13,9 +13,10 @@ use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::access::{MayRead, MaySend};
+use super::budget::Account;
 use super::{Api, body};
 use crate::daemon::depot::csv::{Csv, Selection};
-use crate::daemon::depot::parse;
+use crate::daemon::depot::parse::{self, Batch};
 use crate::http::ApiError;
 
 /// Each export holds one segment and one batch: under 1 MB as a rule.
@@ -37,9 +38,11 @@ struct Reading {
 }
 
 #[derive(Serialize, ToSchema)]
-struct Receipt {
+pub struct Receipt {
     /// The log time of what was added, or null if nothing was.
     logged_at: Option<i64>,
+    /// The version of the fleet that the batch was logged under.
+    fleet: u32,
     accepted: usize,
     duplicate: usize,
     rejected: Vec<Rejection>,
@@ -64,9 +67,15 @@ struct Rejection {
 ))]
 pub async fn post(State(api): State<Api>, _: MaySend, request: Request) -> Result<impl IntoResponse, ApiError> {
     let (batch, account) = body::read_batch(&api, request, |bytes| parse::json(bytes, None)).await?;
+    log_batch(&api, batch, account).await
+}
+
+/// Logs a batch, and makes the reply.
+pub async fn log_batch(api: &Api, batch: Batch, account: Account) -> Result<impl IntoResponse + use<>, ApiError> {
     let (receipt, account) = api.task.ingest(batch, account).await?;
     let receipt = Receipt {
         logged_at: receipt.logged_at,
+        fleet: receipt.fleet,
         accepted: receipt.accepted,
         duplicate: receipt.duplicate,
         rejected: receipt.rejected.into_iter().map(|(index, reason)| Rejection { index, reason }).collect(),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use futures_util::{SinkExt, StreamExt};
-use rumqttc::{Connect, ConnectAuth, ConnectReturnCode, Packet, QoS, Subscribe, SubscribeFilter};
+use rumqttc::{Connect, ConnectAuth, ConnectReturnCode, Packet};
 use rustls::pki_types::{ServerName, UnixTime};
 use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore};
@@ -28,7 +28,7 @@ pub struct Args {
     /// Take readings from this MQTT broker.
     #[arg(long = "mqtt", value_name = "HOST:PORT")]
     broker: Option<String>,
-    /// A topic filter to subscribe to. May be repeated.
+    /// A topic filter to subscribe to, beside those of the fleet's mappings. May be repeated.
     #[arg(long = "mqtt-topic", value_name = "FILTER", default_value = "readings/#", requires = "broker")]
     topics: Vec<String>,
     /// The user to log in as.
@@ -48,7 +48,8 @@ pub struct Broker {
     pub address: String,
     tls: Option<(ClientConfig, ServerName<'static>)>,
     connect: Connect,
-    subscribe: Subscribe,
+    /// The depot's own filters. The fleet's mappings bring more.
+    pub topics: Vec<String>,
 }
 
 #[derive(Debug)]
@@ -66,10 +67,8 @@ impl Broker {
         let Some(address) = args.broker else { return Ok(None) };
         let host = address.rsplit_once(':').filter(|(_, port)| port.parse::<u16>().is_ok());
         let host = host.context("--mqtt takes HOST:PORT")?.0.trim_matches(['[', ']']).to_owned();
-        let mut filters = Vec::new();
-        for topic in args.topics {
-            ensure!(rumqttc::valid_filter(&topic), "--mqtt-topic {topic} is not a valid topic filter");
-            filters.push(SubscribeFilter::new(topic, QoS::AtLeastOnce));
+        for topic in &args.topics {
+            ensure!(rumqttc::valid_filter(topic), "--mqtt-topic {topic} is not a valid topic filter");
         }
         let auth = match (args.user, args.password_file) {
             (Some(username), Some(file)) => {
@@ -93,10 +92,10 @@ impl Broker {
         };
         let (client_id, keep_alive) = (format!("tiertrack-{depot}"), KEEP_ALIVE.as_secs() as u16);
         let connect = Connect { keep_alive, client_id, clean_session: false, last_will: None, auth };
-        Ok(Some(Broker { address, tls, connect, subscribe: Subscribe { pkid: 1, filters } }))
+        Ok(Some(Broker { address, tls, connect, topics: args.topics }))
     }
 
-    /// Connects and asks to subscribe. Also says whether the broker still had our session.
+    /// Connects, and says whether the broker still had our session.
     ///
     /// Its certificate is judged at `log_time`, which is right even when the machine's clock is not.
     pub async fn connect(&self, log_time: Time) -> anyhow::Result<(Connection, bool)> {
@@ -116,7 +115,6 @@ impl Broker {
             bail!("the broker did not answer as MQTT 3.1.1 does");
         };
         ensure!(reply.code == ConnectReturnCode::Success, "the broker refused us: {:?}", reply.code);
-        connection.send(Packet::Subscribe(self.subscribe.clone())).await?;
         Ok((connection, reply.session_present))
     }
 }

@@ -1,9 +1,9 @@
-//! Takes readings from the site's MQTT broker, each exactly once.
+//! Takes readings from the site's MQTT broker.
 //!
 //! The session is persistent and at QoS 1, so the broker keeps every message until it is acknowledged, and sends it
 //! again, in order, on the next connection. A message is acknowledged only once its readings are synced or it is on the
-//! dead-letter file, and any failure simply drops the connection. So nothing is lost. A reading must carry its own time, so one
-//! that comes again is a duplicate to the log, and nothing counts twice.
+//! dead-letter file, and any failure simply drops the connection. So nothing is lost. A reading that carries its own time
+//! is a duplicate to the log if it comes again, so it never counts twice. Only a mapping takes one without a time.
 //!
 //! A publisher cannot be told that its reading was rejected. So one that seems to come from the future stays with the
 //! broker until the root has confirmed that the depot's own clock is not slow.
@@ -11,13 +11,16 @@
 mod broker;
 mod dead_letters;
 mod framing;
+mod subscriptions;
 
 use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use futures_util::{FutureExt, SinkExt, StreamExt};
-use rumqttc::{Packet, PubAck, Publish, QoS, SubscribeReasonCode};
+use rumqttc::{Packet, PubAck, Publish, QoS};
+use tiertrack_log::MAX_BATCH;
+use tiertrack_mapping::Route;
 use tiertrack_query::Time;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -25,8 +28,10 @@ use self::broker::Connection;
 pub use self::broker::{Args, Broker};
 pub use self::dead_letters::{DeadLetters, Unusable};
 use self::framing::{Frame, MAX_PACKET};
-use super::parse::{self, Batch};
+use self::subscriptions::Subscriptions;
+use super::parse::{self, BadBody, Batch};
 use super::task::Handle;
+use super::vocabulary::Vocabulary;
 
 const KEEP_ALIVE: Duration = Duration::from_secs(30);
 const RETRY: Duration = Duration::from_secs(1);
@@ -38,9 +43,10 @@ type Message = (Publish, Option<String>);
 
 pub async fn subscribe(broker: Broker, task: Handle, dead_letters: DeadLetters) {
     let mut last_complaint = String::new();
+    let mut subscriptions = Subscriptions::new(broker.topics.clone());
     loop {
         if task.is_ready() {
-            let Err(error) = session(&broker, &task, &dead_letters).await;
+            let Err(error) = session(&broker, &mut subscriptions, &task, &dead_letters).await;
             let complaint = format!("{error:#}");
             if task.metrics.mqtt_connected.set(0) == 1 || complaint != last_complaint {
                 tracing::warn!(broker = broker.address, "MQTT: {complaint}; trying again");
@@ -51,13 +57,25 @@ pub async fn subscribe(broker: Broker, task: Handle, dead_letters: DeadLetters) 
     }
 }
 
-async fn session(broker: &Broker, task: &Handle, dead_letters: &DeadLetters) -> anyhow::Result<Infallible> {
+async fn session(
+    broker: &Broker,
+    subscriptions: &mut Subscriptions,
+    task: &Handle,
+    dead_letters: &DeadLetters,
+) -> anyhow::Result<Infallible> {
     let (mut connection, resumed) =
         timeout(KEEP_ALIVE, broker.connect(task.log_time())).await.context("no answer")??;
     let (mut ping_at, mut heard) = (Instant::now() + KEEP_ALIVE / 2, true);
+    subscriptions.reconnected();
+    let mut replies = Vec::new();
     loop {
-        let mut replies = Vec::new();
-        if let Ok(messages) = timeout_at(ping_at, receive(&mut connection, task)).await {
+        replies.extend(subscriptions.update(task.vocabulary()));
+        let mut packets = futures_util::stream::iter(std::mem::take(&mut replies)).map(Ok);
+        timeout(KEEP_ALIVE, connection.send_all(&mut packets)).await.context("the broker stopped reading")??;
+
+        // It wakes now and then, to see whether the mappings have changed.
+        let wake_at = ping_at.min(Instant::now() + RETRY / 2);
+        if let Ok(messages) = timeout_at(wake_at, receive(&mut connection, subscriptions, task)).await {
             heard = true;
             let mut messages = messages?;
             let owed = messages.iter().filter(|(message, _)| message.qos != QoS::AtMostOnce);
@@ -72,13 +90,15 @@ async fn session(broker: &Broker, task: &Handle, dead_letters: &DeadLetters) -> 
             (ping_at, heard) = (Instant::now() + KEEP_ALIVE / 2, false);
             replies.push(Packet::PingReq);
         }
-        let mut replies = futures_util::stream::iter(replies).map(Ok);
-        timeout(KEEP_ALIVE, connection.send_all(&mut replies)).await.context("the broker stopped reading")??;
     }
 }
 
 /// Waits for one packet, and takes any more that are at hand. It waits only before the first, so it is safe to cancel.
-async fn receive(connection: &mut Connection, task: &Handle) -> anyhow::Result<Vec<Message>> {
+async fn receive(
+    connection: &mut Connection,
+    subscriptions: &mut Subscriptions,
+    task: &Handle,
+) -> anyhow::Result<Vec<Message>> {
     let (mut messages, mut bytes) = (Vec::<Message>::new(), 0);
     let mut next = Some(connection.next().await.context("the broker hung up")?);
     while let Some(frame) = next {
@@ -92,10 +112,13 @@ async fn receive(connection: &mut Connection, task: &Handle) -> anyhow::Result<V
                 messages.push((message, Some(format!("the message is over {} KiB", MAX_PACKET >> 10))));
             }
             Frame::Whole(Packet::SubAck(reply)) => {
-                let granted = reply.return_codes.iter().all(|c| *c == SubscribeReasonCode::Success(QoS::AtLeastOnce));
-                ensure!(granted, "the broker does not grant every topic at QoS 1");
+                for filter in subscriptions.granted(&reply)? {
+                    let why = "the broker refuses to let the depot subscribe to this filter".to_owned();
+                    messages.push((Publish::new(filter, QoS::AtMostOnce, ""), Some(why)));
+                }
                 task.metrics.mqtt_connected.set(1);
             }
+            Frame::Whole(Packet::UnsubAck(reply)) => subscriptions.unsubscribed(reply.pkid),
             Frame::Whole(Packet::PingResp) => {}
             Frame::Whole(_) => bail!("the broker sent a packet that it should not"),
         }
@@ -118,18 +141,44 @@ async fn await_clock(time: Time, task: &Handle) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Reads a message with the mapping for its topic, or else as a depot's own JSON.
+fn read(message: &Publish, vocabulary: &Vocabulary) -> Result<Batch, BadBody> {
+    let topic = String::from_utf8_lossy(&message.topic);
+    match vocabulary.mappings.route(&topic) {
+        Route::Mapped(mapping, captures) => {
+            let batch = parse::mapped(mapping, &captures, &message.payload, &|name| vocabulary.is_sensor(name))?;
+            // A retained message may be years old, so it must not be dated now.
+            let is_of_unknown_age = message.retain && (0..batch.iter().len()).any(|index| batch.is_undated(index));
+            Ok(if is_of_unknown_age { Batch::default() } else { batch })
+        }
+        Route::Ignored => Ok(Batch::default()),
+        Route::Unmapped => parse::json(&message.payload, topic.rsplit('/').next()),
+    }
+}
+
 /// Logs the messages as one batch, and keeps as dead letters those that were not logged in full.
 async fn store(mut messages: Vec<Message>, task: &Handle, dead_letters: &DeadLetters) -> anyhow::Result<()> {
     // For each item of the batch, the message that it came in.
     let (mut batch, mut sources) = (Batch::default(), Vec::new());
-    for (source, (message, trouble)) in messages.iter_mut().enumerate().filter(|(_, (_, trouble))| trouble.is_none()) {
-        let topic = String::from_utf8_lossy(&message.topic);
-        match parse::json(&message.payload, topic.rsplit('/').next()) {
-            Ok(items) => items.iter().try_for_each(|item| batch.push(item).map(|()| sources.push(source)))?,
-            Err(bad) => *trouble = Some(bad.to_string()),
+    let (vocabulary, mut malformed) = (task.vocabulary(), Vec::new());
+    for (source, (message, trouble)) in messages.iter_mut().enumerate() {
+        let excerpt = || format!("{}: {}", parse::excerpt(&message.topic), parse::excerpt(&message.payload));
+        match trouble.take().map_or_else(|| read(message, &vocabulary).map_err(|bad| bad.to_string()), Err) {
+            Ok(items) if sources.len() + items.iter().len() > MAX_BATCH => {
+                malformed.push((trouble.insert(BadBody::TooMany.to_string()).clone(), excerpt()));
+            }
+            Ok(items) => {
+                batch.append(&items)?;
+                batch.attribute(excerpt);
+                sources.resize(batch.iter().len(), source);
+            }
+            Err(why) => malformed.push((trouble.insert(why).clone(), excerpt())),
         }
     }
-    if !sources.is_empty() {
+    for (why, excerpt) in malformed {
+        task.note_malformed(why, excerpt).await;
+    }
+    if !sources.is_empty() || !batch.extras.is_empty() {
         let newest = batch.iter().flatten().map(|reading| reading.time).max();
         await_clock(newest.unwrap_or(0), task).await?;
         for (index, reason) in task.ingest(batch, ()).await?.0.rejected {

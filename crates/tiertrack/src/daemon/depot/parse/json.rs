@@ -8,7 +8,7 @@ use serde::de::{Deserializer, IgnoredAny, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 use tiertrack_protocol::depot::Incoming;
 
-use super::{BadBody, Batch, Flaw, decimal};
+use super::{BadBody, Batch, Flaw, decimal, excerpt};
 
 /// Parses an array of readings. A message that names its own sensor by other means, as an MQTT topic does, may leave
 /// `sensor` out, and may be one reading with no array around it.
@@ -44,6 +44,10 @@ struct Items<'a> {
 
 impl Items<'_> {
     fn push(&mut self, item: &RawValue) -> Result<(), BadBody> {
+        self.parse(item).map(|()| self.batch.attribute(|| excerpt(item.get().as_bytes())))
+    }
+
+    fn parse(&mut self, item: &RawValue) -> Result<(), BadBody> {
         // Serde would take `["s17", 1, 2]` for a struct as well.
         let object = Some(item.get()).filter(|text| text.starts_with('{'));
         let Some(Fields { sensor, time, value }) = object.and_then(|text| serde_json::from_str(text).ok()) else {

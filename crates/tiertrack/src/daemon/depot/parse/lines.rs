@@ -13,7 +13,7 @@ use serde::Deserialize;
 use tiertrack_protocol::depot::Incoming;
 use tiertrack_query::Time;
 
-use super::{BadBody, Batch, Flaw, decimal};
+use super::{BadBody, Batch, Flaw, decimal, excerpt};
 
 /// The library holds all of a line's tags and fields at once, so the length of a line bounds its memory.
 const MAX_LINE: usize = 64 << 10;
@@ -55,18 +55,16 @@ pub fn line_protocol(
 ) -> Result<Batch, BadBody> {
     let mut batch = Batch::default();
     for line in influxdb_line_protocol::split_lines(str::from_utf8(body)?) {
-        if line.len() > MAX_LINE {
-            batch.push(Err(Flaw::Line))?;
-            continue;
-        }
-        match parse_lines(line.trim_end_matches('\r')).next() {
+        let parsed = || parse_lines(line.trim_end_matches('\r')).next().map(|parsed| parsed.map_err(drop));
+        match if line.len() > MAX_LINE { Some(Err(())) } else { parsed() } {
             Some(Ok(line)) => {
                 let time = line.timestamp.map_or(now, |stamp| precision.to_millis(stamp));
                 push(&mut batch, &line, time, is_sensor)?;
             }
-            Some(Err(_)) => batch.push(Err(Flaw::Line))?,
+            Some(Err(())) => batch.push(Err(Flaw::Line))?,
             None => {}
         }
+        batch.attribute(|| excerpt(line.as_bytes()));
     }
     Ok(batch)
 }

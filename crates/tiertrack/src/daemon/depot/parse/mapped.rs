@@ -3,7 +3,7 @@
 use tiertrack_mapping::{Captures, Extracted, Mapping};
 use tiertrack_protocol::depot::Incoming;
 
-use super::{BadBody, Batch, Flaw, decimal};
+use super::{BadBody, Batch, Flaw, decimal, excerpt};
 
 pub fn mapped(
     mapping: &Mapping,
@@ -19,9 +19,8 @@ pub fn mapped(
                 Ok(Incoming { sensor, time: time.unwrap_or(0), value: decimal::value(value)? })
             },
         ))?;
-        if let (Ok(Extracted { time: None, .. }), Some(Ok(item))) = (reading, batch.items.last_mut()) {
-            item.is_undated = true;
-        }
+        batch.mark_last(reading.as_ref().is_ok_and(|reading| reading.time.is_none()));
     }
+    batch.attribute(|| excerpt(message));
     Ok(batch)
 }

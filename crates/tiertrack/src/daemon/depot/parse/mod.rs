@@ -17,11 +17,13 @@ pub use lines::{Precision, line_protocol};
 pub use mapped::mapped;
 use tiertrack_log::MAX_BATCH;
 use tiertrack_mapping::{BadReading, Unusable};
-use tiertrack_protocol::depot::Incoming;
+use tiertrack_protocol::depot::{Incoming, Malformed};
 use tiertrack_query::Time;
 
 /// A batch remembers the names of this many fields that are not sensors.
 const MOST_EXTRAS: usize = 64;
+/// And the text of this many flawed items, for the control room to show.
+const MOST_EXCERPTS: usize = 8;
 
 /// Why one item is not a reading.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -57,6 +59,11 @@ pub enum BadBody {
     Unmappable(#[from] Unusable),
 }
 
+/// The start of a message, as text.
+pub fn excerpt(message: &[u8]) -> String {
+    String::from_utf8_lossy(&message[..message.len().min(200)]).into_owned()
+}
+
 struct Item {
     sensor: Range<usize>,
     time: Time,
@@ -72,6 +79,9 @@ pub struct Batch {
     items: Vec<Result<Item, Flaw>>,
     /// Fields that came beside the readings, such as `battery`, and that name no sensor.
     pub extras: BTreeSet<String>,
+    flaws: usize,
+    /// Of the first flawed items, in order.
+    excerpts: Vec<String>,
 }
 
 impl Batch {
@@ -84,6 +94,32 @@ impl Batch {
         })
     }
 
+    /// As the depot takes them.
+    pub fn for_intake(&self) -> impl Iterator<Item = Result<Incoming<'_>, Malformed<'_>>> {
+        let mut excerpts = self.excerpts.iter().map(String::as_str);
+        self.iter().map(move |item| {
+            item.map_err(|flaw| Malformed { why: flaw.to_string(), excerpt: excerpts.next().unwrap_or("") })
+        })
+    }
+
+    /// Adds the items of a message that was parsed by itself.
+    pub fn append(&mut self, other: &Batch) -> Result<(), BadBody> {
+        other.extras.iter().for_each(|name| self.note_extra(name));
+        other
+            .iter()
+            .enumerate()
+            .try_for_each(|(index, item)| self.push(item).map(|()| self.mark_last(other.is_undated(index))))
+    }
+
+    /// Says what the items since the last call were parsed from.
+    pub fn attribute(&mut self, source: impl Fn() -> String) {
+        self.excerpts.resize_with(self.flaws.min(MOST_EXCERPTS), source);
+    }
+
+    fn mark_last(&mut self, is_undated: bool) {
+        self.items.last_mut().into_iter().flatten().for_each(|item| item.is_undated = is_undated);
+    }
+
     /// The memory that it holds.
     pub fn bytes(&self) -> usize {
         self.names.len() + size_of_val(self.items.as_slice())
@@ -93,6 +129,7 @@ impl Batch {
         if self.items.len() == MAX_BATCH {
             return Err(BadBody::TooMany);
         }
+        self.flaws += usize::from(item.is_err());
         self.items.push(item.map(|Incoming { sensor, time, value }| {
             let start = self.names.len();
             self.names.push_str(sensor);

@@ -49,6 +49,7 @@ impl Signs {
             signs.of.insert(Trouble::Stale(source.depot.clone()), staleness(source, answers.time));
             signs.of.insert(Trouble::Silent(source.depot.clone()), silence(source, answers.time));
             signs.of.insert(Trouble::Damaged(source.depot.clone()), damage(source));
+            signs.of.insert(Trouble::Rejecting(source.depot.clone()), rejection(source));
         }
         let is_starting = answers.sources.iter().all(|source| source.covered_to.is_none());
         // For each hub that has a current depot of its own, whether any such depot reports through it.
@@ -102,6 +103,14 @@ fn damage(source: &Source) -> Sign {
     let lost = source.lost.last().map(|(from, to)| format!(", and last lost the readings logged from {from} to {to}"));
     let reason = format!("it has set aside {} of its files{}", source.damaged_files, lost.unwrap_or_default());
     Sign::Present { reason, patience: 0 }
+}
+
+fn rejection(source: &Source) -> Sign {
+    if source.rejecting.is_empty() {
+        return source.covered_to.filter(|_| !source.stale).map_or(Sign::Unknown, Sign::Absent);
+    }
+    let reasons = Vec::from_iter(source.rejecting.iter().map(|reason| reason.describe())).join("; ");
+    Sign::Present { reason: format!("it refused {reasons}"), patience: 0 }
 }
 
 fn silence(source: &Source, now: Time) -> Sign {

@@ -30,7 +30,7 @@ async fn diff(State(root): State<Root>, _: Admin, body: Bytes) -> Result<Json<Fl
 
 /// Make this the fleet.
 ///
-/// Whatever it leaves out is retired, for good.
+/// Whatever it leaves out is retired. The reply has the fleet's new version.
 #[utoipa::path(put, path = "/api/v1/fleet", operation_id = "apply_fleet", request_body = Fleet,
     responses((status = 200, body = FleetDiff), (status = "default", body = Refusal)))]
 async fn apply(State(root): State<Root>, Admin(who): Admin, body: Bytes) -> Result<Json<FleetDiff>, ApiError> {

@@ -2,9 +2,11 @@
 
 use axum::Json;
 use axum::extract::{Query, State};
+use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use tiertrack_protocol::inquiry::{History, Inquiry, InquiryResult, Units};
+use tiertrack_protocol::rejections::Rejections;
 use utoipa::IntoParams;
 
 use super::{Refusal, Viewer, parse};
@@ -31,6 +33,12 @@ pub(super) struct Stretch {
     to: Option<i64>,
     /// At most 500. By default, 200.
     points: Option<u16>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Site {
+    depot: String,
 }
 
 /// A row's last 24 hours, every ten minutes, as far as this root has been running.
@@ -67,9 +75,25 @@ pub(super) async fn history(
     root.inquire(Inquiry::History { sensor, from, to, points: points.unwrap_or(200) }).await.map(respond)
 }
 
+/// What a depot has refused since it started, and the names that it has heard and does not know.
+#[utoipa::path(get, path = "/api/v1/rejections", operation_id = "get_rejections", params(Site),
+    responses((status = 200, body = Rejections), (status = "default", body = Refusal)))]
+pub(super) async fn rejections(
+    State(root): State<Root>,
+    _: Viewer,
+    Query(Site { depot }): Query<Site>,
+) -> Result<Response, ApiError> {
+    root.inquire(Inquiry::Rejections { depot }).await.map(respond)
+}
+
 fn respond(findings: InquiryResult) -> Response {
     match findings {
         InquiryResult::Units(units) => Json(units).into_response(),
         InquiryResult::History(history) => Json(history).into_response(),
+        InquiryResult::Rejections(Some(rejections)) => Json(rejections).into_response(),
+        InquiryResult::Rejections(None) => {
+            let why = "the depot could not be reached within the traffic limit";
+            ApiError::new(StatusCode::GATEWAY_TIMEOUT, why).into_response()
+        }
     }
 }

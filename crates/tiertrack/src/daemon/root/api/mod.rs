@@ -61,6 +61,7 @@ pub(super) fn router(root: Root, registry: Registry) -> Router {
         .routes(routes!(inquiries::trend))
         .routes(routes!(inquiries::units))
         .routes(routes!(inquiries::history))
+        .routes(routes!(inquiries::rejections))
         .merge(fleet::routes())
         .routes(routes!(access::list_tokens, access::create_token))
         .routes(routes!(access::revoke_token))

@@ -1,0 +1,72 @@
+//! A fleet that is corrected during a run, in steps that are known before it starts.
+//!
+//! Each relabelled or moved sensor is one more [`Sensor`], with the old name. The checker assumes that every step leaves
+//! each depot with the same rows of labels, as it does if sensors swap them. Who can contribute to a row then never changes.
+
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+use super::Ms;
+use super::fleet::{Fleet, Sensor};
+
+pub const FILE: &str = "corrections.json";
+
+/// Counts the corrections that have been made. The fleet starts at zero.
+pub type Step = usize;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Correction {
+    /// When it is made, from the start of the load.
+    pub at: Ms,
+    /// Each pair of sensors exchanges its labels, and so its depots too. No sensor is in two pairs of a run.
+    pub swaps: Vec<[String; 2]>,
+}
+
+impl Fleet {
+    /// Adds the sensors that the folder's corrections will make, if it has any.
+    pub(super) fn with_corrections(mut self, dir: &Path) -> Result<Fleet> {
+        let Ok(text) = std::fs::read_to_string(dir.join(FILE)) else { return Ok(self) };
+        self.corrections = serde_json::from_str(&text)?;
+        for (correction, step) in self.corrections.clone().iter().zip(1..) {
+            for [a, b] in &correction.swaps {
+                let (a, b) = self.sensor(a).zip(self.sensor(b)).context("a correction names no sensor")?;
+                for (own, other) in [(a, b), (b, a)] {
+                    let Sensor { depot, mut labels, .. } = self.sensors[other].clone();
+                    labels[0] = self.sensors[own].name().to_owned();
+                    // A device stays where it is, so a sensor that moves takes over the other's readings.
+                    let device = if depot == self.sensors[own].depot { own } else { other };
+                    (self.sensors[own].steps.end, self.sensors[device].successor) = (step, Some(self.sensors.len()));
+                    self.depots[depot].sensors.push(self.sensors.len());
+                    self.sensors.push(Sensor { depot, labels, steps: step..Step::MAX, successor: None });
+                }
+            }
+        }
+        Ok(self)
+    }
+
+    /// Call with each correction's version, before the next is sent.
+    pub fn note_version(&self, version: u64) {
+        self.versions.lock().expect("no thread panicked").push(version);
+    }
+
+    /// A version may be seen before the reply that names it. It can then only be that of the next step.
+    pub fn step_of(&self, version: u64) -> Step {
+        let earlier = self.versions.lock().expect("no thread panicked").partition_point(|&known| known < version);
+        (usize::from(version > 0) + earlier).min(self.corrections.len())
+    }
+
+    /// The sensor whose readings a founding sensor's device gives in a step.
+    pub fn fed_by(&self, device: usize, step: Step) -> usize {
+        self.sensors[device].successor.filter(|&next| self.sensors[next].steps.contains(&step)).unwrap_or(device)
+    }
+
+    /// What a depot means by a name in a step: the sensor that has it then, or else one that is yet to arrive.
+    pub fn sensor_at(&self, depot: usize, name: &str, step: Step) -> Option<usize> {
+        let fits = |&id: &usize| self.sensors[id].depot == depot && step < self.sensors[id].steps.end;
+        let later =
+            || self.depots[depot].sensors.iter().copied().filter(|&id| self.sensors[id].name() == name).find(fits);
+        self.sensor(name).filter(fits).or_else(later)
+    }
+}

@@ -1,0 +1,59 @@
+//! How often a sensor reads, and which of its values can be believed: the columns of `sensors.csv` that are not labels.
+
+use serde::{Deserialize, Serialize};
+
+use crate::query::duration;
+use crate::{MAX_VALUE, Millis};
+
+pub const LONGEST_PERIOD: Millis = 366 * 86_400_000;
+const COLUMNS: [&str; 3] = ["period", "valid_min", "valid_max"];
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    /// The longest that it normally waits between readings.
+    pub period: Option<Millis>,
+    /// In thousandths. The limits themselves are valid.
+    pub valid_min: Option<i64>,
+    pub valid_max: Option<i64>,
+}
+
+impl Profile {
+    pub fn admits(self, value: i64) -> bool {
+        self.valid_min.is_none_or(|min| min <= value) && self.valid_max.is_none_or(|max| value <= max)
+    }
+
+    /// From a row of `sensors.csv`. `header` names its `fields`, and has neither `sensor` nor `depot`.
+    pub fn read(header: &[String], fields: &[String]) -> Result<Profile, String> {
+        let [period, min, max] = COLUMNS.map(|column| {
+            let found = header.iter().zip(fields).find(|(name, _)| name.eq_ignore_ascii_case(column));
+            found.map(|(_, text)| text.trim()).filter(|text| !text.is_empty())
+        });
+        let period = period.map(|text| {
+            let length = duration(text).filter(|length| (1..=LONGEST_PERIOD).contains(length));
+            length.ok_or_else(|| format!("`period` is {text:?}; use a length of up to a year, such as 15m"))
+        });
+        let profile = Profile {
+            period: period.transpose()?,
+            valid_min: min.map(|text| limit("valid_min", text, 1.0)).transpose()?,
+            valid_max: max.map(|text| limit("valid_max", text, -1.0)).transpose()?,
+        };
+        match profile.valid_min.zip(profile.valid_max) {
+            Some((min, max)) if min > max => Err("no value lies between `valid_min` and `valid_max`; swap them".into()),
+            _ => Ok(profile),
+        }
+    }
+
+    /// Whether a column of `sensors.csv` belongs to the profile, and so is not a label.
+    pub(crate) fn has_column(name: &str) -> bool {
+        COLUMNS.iter().any(|column| column.eq_ignore_ascii_case(name))
+    }
+}
+
+/// The outermost count of thousandths that is valid. `inward` is the sign of the direction in which the valid values lie.
+fn limit(column: &str, text: &str, inward: f64) -> Result<i64, String> {
+    let number = text.parse::<f64>().ok().filter(|number| number.abs() * 1000.0 <= MAX_VALUE as f64);
+    let number = number.ok_or_else(|| format!("`{column}` is {text:?}; use a number within ±1e9"))?;
+    let nearest = (number * 1000.0).round();
+    let is_outside = (nearest / 1000.0 - number) * inward < 0.0;
+    Ok(if is_outside { nearest + inward } else { nearest } as i64)
+}

@@ -1,0 +1,52 @@
+//! Which retired sensors a query may leave out.
+//!
+//! A new query should have no group for a label that was corrected long ago. But a depot that is offline goes on logging
+//! for a sensor until it hears of the retirement, and those readings belong in the query's windows. So a sensor is left out
+//! only once its depot has been covered past the change.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Catalog, DepotId, Sensor, Time, Version};
+
+/// What one depot is known to have heard, oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Retirements(Vec<Heard>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Heard {
+    /// It applies to what is born in this catalog version or later, so nothing that exists already is changed.
+    from: Version,
+    /// The sensors that were retired by this version log nothing more.
+    fleet: Version,
+    /// The newest time that any of their readings has. `None` if the depot itself was retired, and reports no more.
+    newest: Option<Time>,
+}
+
+impl Retirements {
+    /// Whether a sensor can add nothing to a query that was `born` in some version, and has windows from `since` if any.
+    pub fn leave_out(&self, sensor: &Sensor, born: Version, since: Option<Time>) -> bool {
+        let is_over = |it: &Heard| sensor.is_retired_by(it.fleet) && since.is_none_or(|since| Some(since) > it.newest);
+        sensor.retired.is_some() && self.0.iter().any(|it| it.from <= born && is_over(it))
+    }
+
+    pub fn retire_depot(&mut self, version: Version) {
+        self.0.push(Heard { from: version, fleet: version, newest: None });
+    }
+
+    /// It will report after all, and may have been offline throughout.
+    pub fn bring_back_depot(&mut self) {
+        self.0.retain(|heard| heard.newest.is_some());
+    }
+}
+
+impl Catalog {
+    /// Tells the catalog that a depot is covered under this `fleet` version, and has no covered reading after `newest`.
+    /// Only queries that are added afterwards are affected.
+    pub fn note_coverage(&mut self, depot: DepotId, fleet: Version, newest: Time) {
+        let (from, entry) = (self.version + 1, &self.depots[depot as usize]);
+        let known = entry.retirements.0.iter().rfind(|heard| heard.newest.is_some()).map_or(0, |heard| heard.fleet);
+        if known < fleet && entry.sensors.iter().any(|it| it.is_retired_by(fleet) && !it.is_retired_by(known)) {
+            self.depots[depot as usize].retirements.0.push(Heard { from, fleet, newest: Some(newest) });
+        }
+    }
+}

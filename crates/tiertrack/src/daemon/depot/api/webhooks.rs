@@ -1,0 +1,39 @@
+//! `/api/v1/webhooks/NAME`: a gateway posts its own messages, and one of the fleet's mappings reads them.
+
+use axum::extract::{Path, Request, State};
+use axum::http::StatusCode;
+use axum::response::IntoResponse;
+
+use super::access::MaySend;
+use super::readings::{Receipt, log_batch};
+use super::{Api, body};
+use crate::daemon::depot::parse;
+use crate::http::ApiError;
+
+/// Log the readings that a mapping finds in a message
+///
+/// Returns once they are on disk. Sending a message again is safe only if it carries its own time.
+#[utoipa::path(post, path = "/api/v1/webhooks/{name}", params(("name" = String, Path, description = "A table of mappings.toml")),
+    request_body(content = String, content_type = "application/json"),
+    responses(
+        (status = 200, body = Receipt),
+        (status = 400, description = "The mapping can read nothing in the message"),
+        (status = 404, description = "This depot has no such mapping with `webhook = true`"),
+        (status = 507, description = "The disk is full. Nothing was logged"),
+))]
+pub async fn receive(
+    State(api): State<Api>,
+    _: MaySend,
+    Path(name): Path<String>,
+    request: Request,
+) -> Result<impl IntoResponse, ApiError> {
+    let vocabulary = api.task.vocabulary();
+    let Some(mapping) = vocabulary.mappings.webhook(&name).cloned() else {
+        let why = "this depot has no mapping of that name with `webhook = true`";
+        api.task.note_malformed(why.to_owned(), format!("a post to the webhook {name:.100}")).await;
+        return Err(ApiError::new(StatusCode::NOT_FOUND, why));
+    };
+    let parse = move |body: &[u8]| parse::mapped(&mapping, &Vec::new(), body, &|name| vocabulary.is_sensor(name));
+    let (batch, account) = body::read_batch(&api, request, parse).await?;
+    log_batch(&api, batch, account).await
+}
