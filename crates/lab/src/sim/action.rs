@@ -71,6 +71,7 @@ pub enum Action {
     /// Set how wrong a node's wall clock is.
     SetClock {
         node: Node,
+        #[arg(allow_negative_numbers = true)]
         error: Millis,
     },
     /// Restart a depot at once, with its wall clock this wrong.

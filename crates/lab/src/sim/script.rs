@@ -33,7 +33,12 @@ enum Line {
     /// Declare a query over all sensors. Without `every` it is over `latest`.
     Query { name: String, aggregate: Aggregate, within: f64, every: Option<Millis> },
     /// Start a network, with this many depots at each hub.
-    Found { depots: Vec<usize> },
+    Found {
+        depots: Vec<usize>,
+        /// Clocks drift, and may be set back, so log times need not be true.
+        #[arg(long)]
+        wrong_clocks: bool,
+    },
     /// Cut off a hub and all of its depots.
     CutRegion { hub: usize },
     /// Let seconds pass, and tell what changes at the root.
@@ -71,7 +76,8 @@ impl TryFrom<&Command> for Line {
         let words = command.args.iter().map(|argument| match argument {
             Argument::KeyValue(key, value) if value == "true" => format!("--{key}"),
             Argument::KeyValue(key, value) => format!("--{key}={value}"),
-            word => word.to_string(),
+            // A negative number has to be quoted.
+            word => word.to_string().replace('"', ""),
         });
         Ok(Line::try_parse_from([command.name.clone()].into_iter().chain(words))?)
     }
@@ -102,8 +108,9 @@ impl Script {
                 };
                 self.questions.insert(name, question);
             }
-            Line::Found { depots } => {
-                self.world = Some(World::new(Plan::quiet(&depots, 40, self.questions.clone()), false)?)
+            Line::Found { depots, wrong_clocks } => {
+                let plan = Plan::quiet(&depots, 40, self.questions.clone());
+                self.world = Some(World::new(Plan { true_clocks: !wrong_clocks, ..plan }, false)?)
             }
             Line::CutRegion { hub } => {
                 let world = self.world()?;
