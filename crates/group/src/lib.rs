@@ -54,6 +54,7 @@ pub use data_dir::restore;
 pub use error::{Error, Unavailable};
 pub use group::{Group, MemberStatus, Status};
 pub use shared::{Barrier, Leader, Question};
+pub use wire::VERSION as WIRE_VERSION;
 
 /// The replicated state. It lives in memory, and is rebuilt from a snapshot and the log.
 pub trait Machine: Default + Send + Sync + 'static {

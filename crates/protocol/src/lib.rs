@@ -15,6 +15,7 @@ mod credit;
 mod cursor;
 pub mod depot;
 mod depot_config;
+pub mod enrolment;
 pub mod hub;
 pub mod inquiry;
 mod intervals;

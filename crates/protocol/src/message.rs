@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Allowance, Amendment, Cell, DepotId, MeasureNo, QueryId, SensorNo, Spans, Time};
 
+use crate::enrolment::{self, NodeFacts, RequestId};
 use crate::inquiry::{Question, Responses, Sample};
 use crate::rejections::Rejections;
 use crate::time::{ClockOffset, Duration, Mono, Wall};
@@ -195,6 +196,10 @@ pub enum HubToRoot {
         id: u64,
         responses: Responses,
     },
+    /// Joins and renewals. The root at this link answers them itself.
+    Enrol(Vec<(RequestId, enrolment::Request)>),
+    /// What this hub and the depots that dialled it run, by name.
+    Facts(Vec<(String, NodeFacts)>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -320,6 +325,9 @@ pub enum RootToHub {
     Revise(Revision),
     /// Another hub suspects this one. Answered with a ping.
     Probe,
+    Enrolled(Vec<(RequestId, enrolment::Reply)>),
+    /// The hub's last facts are in the state.
+    FactsTaken,
 }
 
 /// What an operator's change means for one hub. It voids nothing, and the hub takes it up when it likes, but in order.

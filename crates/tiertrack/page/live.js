@@ -13,6 +13,7 @@ const LOST_MS = 2500;
 const ABANDON_MS = 15_000;
 const RETRY_MS = 1000;
 const POLL_MS = 1000;
+const NODES_POLL_MS = 15000;
 
 export const link = {
   /** On this machine's monotonic clock, when the store was last current. */
@@ -34,6 +35,7 @@ export function connect() {
   repeat(follow, RETRY_MS);
   repeat(pollAlarms, POLL_MS);
   repeat(pollTraffic, POLL_MS);
+  repeat(pollNodes, NODES_POLL_MS);
 }
 
 async function repeat(work, gap) {
@@ -70,6 +72,11 @@ async function follow() {
 async function pollAlarms() {
   store.alarms = await get("alarms", null, AbortSignal.timeout(ABANDON_MS));
   link.alarmsAt = performance.now();
+}
+
+async function pollNodes() {
+  const { nodes } = await get("nodes", null, AbortSignal.timeout(ABANDON_MS));
+  store.nodes = new Map(nodes.map((node) => [node.name, node]));
 }
 
 async function pollTraffic() {

@@ -52,6 +52,7 @@ class Store {
   /** Each query as its author wrote it, by name. */
   texts = new Map();
   status = null;
+  nodes = new Map();
   alarms = null;
   share = new Trace();
   lag = new Trace();

@@ -11,6 +11,7 @@ pub mod client;
 pub mod clock;
 pub mod config_file;
 pub mod daemon;
+pub mod enrolment;
 pub mod files;
 mod heap;
 pub mod http;

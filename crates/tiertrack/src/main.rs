@@ -31,6 +31,8 @@ enum Command {
     Deploy(tiertrack::cli::launch::deploy::Args),
     #[command(flatten)]
     Operator(tiertrack::cli::operator::Command),
+    /// Make this machine a depot, with an invitation from the control room.
+    Join(tiertrack::cli::join::Args),
     /// Run one hub.
     Hub(tiertrack::daemon::hub::Args),
     /// Run one depot.
@@ -66,6 +68,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Up(args) => tiertrack::cli::launch::up::run(args),
         Command::Deploy(args) => tiertrack::cli::launch::deploy::run(args),
         Command::Operator(command) => tiertrack::cli::operator::run(command),
+        Command::Join(args) => tiertrack::cli::join::run(args),
         Command::Hub(args) => tiertrack::daemon::hub::run(args),
         Command::Depot(args) => tiertrack::daemon::depot::run(*args),
         Command::Log(command) => tiertrack::daemon::depot::offline::run(command),

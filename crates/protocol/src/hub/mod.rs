@@ -9,6 +9,7 @@
 mod allowance;
 mod cohort;
 mod depots;
+mod enrolment;
 mod inquiries;
 mod revisions;
 mod uplink;
@@ -24,6 +25,7 @@ use self::cohort::member::Member;
 use self::cohort::report::ReportStream;
 use self::depots::DepotLink;
 use self::depots::presence::Announcer;
+use self::enrolment::Enrolment;
 use self::inquiries::PendingInquiry;
 use self::uplink::Uplink;
 use self::uplink::schedule::Schedule;
@@ -90,6 +92,7 @@ pub struct Hub {
     allowances: Allowances,
     schedule: Schedule,
     inquiries: Vec<PendingInquiry>,
+    enrolment: Enrolment,
     traffic: Traffic,
     out: Outbox,
 }
@@ -121,6 +124,7 @@ impl Hub {
             allowances: Allowances::default(),
             schedule: Schedule::default(),
             inquiries: Vec::new(),
+            enrolment: Enrolment::default(),
             traffic: Traffic::default(),
             out: Outbox::default(),
         }
@@ -186,11 +190,16 @@ impl Hub {
         if self.synced_on.take_if(|conn| Some(*conn) != self.uplink.active()).is_some() {
             self.stream = None;
         }
+        // Without spare budget the link is free only just before a report. With it, reports go first.
+        if !self.has_spare_budget() {
+            self.send_enrolment();
+        }
         let (announce_at, adopt_at) = (self.announce_if_due(), self.adopt_if_due());
         let (close_at, report_at) = (self.close_inquiries(), self.report_if_due());
         self.revise_if_due();
         self.fetch_configs();
         self.resume_members();
+        self.send_enrolment();
         let (suspects, watch_at) = self.watch.tend(self.clock, &mut self.out);
         for name in suspects {
             if self.uplink.is_free() && !self.uplink.is_blocked() {
@@ -221,6 +230,8 @@ impl Hub {
     fn hear_root(&mut self, conn: Conn, message: RootToHub) {
         match message {
             RootToHub::Refused => {}
+            RootToHub::Enrolled(replies) => self.enrolment.hear_replies(replies),
+            RootToHub::FactsTaken => self.enrolment.facts_taken(),
             RootToHub::Heartbeat(heartbeat) => self.hear_heartbeat(heartbeat),
             RootToHub::Sync(sync) => self.sync(conn, *sync),
             RootToHub::Places(places) => places.into_iter().for_each(|(name, place)| self.place(&name, place)),
@@ -281,6 +292,9 @@ impl Hub {
     fn sync(&mut self, conn: Conn, mut sync: Sync) {
         self.take_up_revisions();
         let is_first = self.synced_on.replace(conn) != Some(conn);
+        if is_first {
+            self.enrolment.relinked(sync.restore_id != self.restore_id);
+        }
 
         // The root can hold only cursors that this hub sent it, unless it was restored from a backup. Even if they are all
         // the same then, they may rest on layouts that it has never had.

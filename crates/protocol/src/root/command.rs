@@ -51,6 +51,7 @@ pub enum Command {
     /// The leader has stopped hearing from a root.
     RootLost(RootId),
     Alarms(super::Verdicts),
+    Registry(super::RegistryChange),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -41,4 +41,5 @@ pub use self::state::alarms::{
 };
 pub use self::state::backlog::WindowRun;
 pub use self::state::ledger::kept_for;
+pub use self::state::registry::RegistryChange;
 pub use self::state::{SnapshotError, State};

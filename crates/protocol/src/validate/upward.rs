@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::{Fault, LONGEST_NAME, is_time, require};
 use crate::Changes;
+use crate::enrolment::MOST_REQUESTS;
 use crate::message::{Adoption, HubReport, HubToRoot, Presence};
 
 /// Depots named in one message. It is four times as many links as a hub takes.
@@ -25,6 +26,15 @@ pub(crate) fn from_hub_to_root(message: &HubToRoot) -> Result<(), Fault> {
         HubToRoot::Tell { responses, .. } => {
             require(responses.rejections.as_ref().is_none_or(|it| it.is_bounded()), "its rejections are too long")
         }
+        HubToRoot::Enrol(requests) => require(
+            requests.len() <= MOST_REQUESTS && requests.iter().all(|(_, request)| request.is_bounded()),
+            "its requests for certificates are too large",
+        ),
+        HubToRoot::Facts(nodes) => require(
+            nodes.len() <= MOST_DEPOTS
+                && nodes.iter().all(|(name, facts)| name.len() <= LONGEST_NAME && facts.is_bounded()),
+            "what it says of nodes is too large or malformed",
+        ),
         // The others have a fixed size or are never committed.
         _ => Ok(()),
     }

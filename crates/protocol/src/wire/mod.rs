@@ -22,7 +22,8 @@ use self::mixer::Mixer;
 use self::sealed::Format;
 use crate::message::{HubToRoot, Sync};
 
-const VERSION: u8 = 15;
+/// Links agree on it in their TLS handshake, and each direction starts with it.
+pub const VERSION: u8 = 15;
 
 /// A byte that says nothing. It may follow any frame.
 pub(crate) const FILLER: u8 = 0;

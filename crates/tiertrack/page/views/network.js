@@ -11,6 +11,7 @@ import { Rejections } from "./rejections.js";
 import { sensorHref } from "./sensors.js";
 
 const MOST_DEPOTS_LISTED = 100;
+const MOST_NODES_NAMED = 5;
 
 export function Network({ at }) {
   const source = store.sources.get(at.depot);
@@ -24,6 +25,7 @@ export function Network({ at }) {
       <div class="stack">
         ${source && html`<${Depot} source=${source} /><${Rejections} key=${source.depot} source=${source} />`}
         <${Depots} />
+        <${Releases} />
       </div>
     </div>
   `;
@@ -34,7 +36,27 @@ function DepotState({ source }) {
   return html`<${Badge} tone=${tone}>${name}<//>`;
 }
 
+const releaseOf = (name) => store.nodes.get(name)?.release ?? "not seen";
+
+function Releases() {
+  const groups = Map.groupBy(store.nodes.keys(), releaseOf);
+  const count = (names, role) => names.filter((name) => store.nodes.get(name).role === role).length;
+  const line = ([release, names]) => html`
+    <tr key=${release}>
+      <td>${release}</td>
+      ${["root", "hub", "depot"].map((role) => html`<td class="num">${number(count(names, role))}</td>`)}
+      <td class="dim">${names.length <= MOST_NODES_NAMED && names.join(", ")}</td>
+    </tr>
+  `;
+  return html`
+    <${Card} title="Releases">
+      <${Table} headings=${["Release", ">Roots", ">Hubs", ">Depots", ""]}>${[...groups].map(line)}<//>
+    <//>
+  `;
+}
+
 function Depot({ source }) {
+  const expires = store.nodes.get(source.depot)?.certificate_expires_at;
   const silent = ([sensor, since]) => html`
     <dt><a href=${sensorHref(sensor)}>${sensor}</a></dt>
     <dd>${since === null ? "has never been heard" : `silent for ${duration(store.time - since)}`}</dd>
@@ -45,6 +67,8 @@ function Depot({ source }) {
         <dt>Hub</dt><dd>${source.hub}${source.hub !== source.home && `, away from ${source.home}`}</dd>
         <dt>Covered to</dt><dd>${source.covered_to === null ? "nothing yet" : `${moment(source.covered_to)} UTC`}</dd>
         <dt>Readings</dt><dd>${number(source.readings)}</dd>
+        <dt>Release</dt><dd>${releaseOf(source.depot)}</dd>
+        ${expires && html`<dt>Certificate until</dt><dd>${new Date(expires).toISOString().slice(0, 10)}</dd>`}
         ${source.reset_at !== null && html`<dt>Disk lost after</dt><dd>${moment(source.reset_at)} UTC</dd>`}
         ${source.lost.map(([from, to]) => html`<dt>Readings lost</dt><dd>${moment(from)} to ${moment(to)} UTC</dd>`)}
         ${source.damaged_files > 0 && html`<dt>Damaged files</dt><dd>${number(source.damaged_files)}</dd>`}
@@ -85,6 +109,7 @@ function Hubs({ status }) {
   const line = (hub) => html`
     <tr key=${hub.hub}>
       <td>${hub.hub} <${HubState} hub=${hub} /></td>
+      <td>${releaseOf(hub.hub)}</td>
       <td class="num">${hub.depots}</td>
       <td class="num">${rate(hub.bytes_per_s)}</td>
       <td class="num">${rate(hub.budget_bytes_per_s)}</td>
@@ -92,10 +117,10 @@ function Hubs({ status }) {
     </tr>
   `;
   const { leader, members } = status.group;
-  const roots = members.map(({ name }) => (name === leader ? `${name} (leads)` : name)).join(", ");
+  const roots = members.map(({ name }) => `${name} (${name === leader ? "leads, " : ""}${releaseOf(name)})`).join(", ");
   return html`
     <${Card} title="Hubs, over the last minute" aside=${html`<span class="dim">Roots: ${roots}</span>`}>
-      <${Table} headings=${["Hub", ">Depots", ">Sends", ">Own budget", "Used (a shared pool pays for more)"]}>${status.hubs.map(line)}<//>
+      <${Table} headings=${["Hub", "Release", ">Depots", ">Sends", ">Own budget", "Used (a shared pool pays for more)"]}>${status.hubs.map(line)}<//>
     <//>
   `;
 }

@@ -24,9 +24,10 @@ pub fn registry() -> Registry {
 }
 
 /// A registry with the metrics that every node has.
-pub fn node_registry() -> Registry {
+pub fn node_registry(identity: &crate::pki::Identity) -> Registry {
     let mut registry = registry();
     registry.register_collector(Box::new(crate::clock::WallClockMetric));
+    registry.register_collector(Box::new(identity.clone()));
     registry
 }
 

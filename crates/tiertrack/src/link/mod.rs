@@ -10,6 +10,7 @@
 //! Each connection is a task of its own, so [`Links::apply`] never waits for a peer. Each may have one chunk waiting
 //! for the machine, so a peer that floods gets one turn in each round like any other, and TCP holds back the rest.
 
+pub mod protocols;
 mod pump;
 mod remote;
 mod tls;
@@ -28,7 +29,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::pump::{News, Outgoing, Pump};
 pub use self::remote::Remote;
-pub use self::tls::{Dialer, Listener, Stream};
+pub use self::tls::{Dialer, Listener, Stream, connect};
 use crate::clock::now;
 use crate::pki::Role;
 

@@ -2,18 +2,22 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 use std::time::Duration;
 
+use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
+use rustls::server::Acceptor;
 use socket2::SockRef;
 use tokio::net::{TcpStream, lookup_host};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::Remote;
+use super::{Remote, protocols};
 use crate::capped_listener::{CappedListener, socket_for};
+use crate::enrolment::Desk;
 use crate::pki::{Identity, Peer, Role};
 
 /// An open, authenticated stream.
@@ -48,33 +52,49 @@ impl Dialer {
         remote: &Remote,
         reached: impl FnOnce(),
     ) -> io::Result<(Stream, Peer)> {
-        let handshake = async {
-            let tcp = self.connect(&remote.address).await?;
-            reached();
-            // The verifier checks the node's name. This one is neither checked nor sent.
-            let unused = ServerName::from(tcp.peer_addr()?.ip());
-            TlsConnector::from(self.identity.client(role, &remote.name)).connect(unused, tcp).await
-        };
-        established(timeout(HANDSHAKE_TIMEOUT, handshake).await??.into())
+        established(connect(&remote.address, self.from, self.identity.client(role, &remote.name), reached).await?)
     }
 
-    async fn connect(&self, address: &str) -> io::Result<TcpStream> {
-        let mut failure = io::Error::other("the name has no address");
-        for address in lookup_host(address).await? {
-            let socket = socket_for(address)?;
-            socket.set_nodelay(true)?;
-            // Each acknowledgement of the handshake can ride on the next flight. Connecting undoes this.
-            SockRef::from(&socket).set_tcp_quickack(false)?;
-            if let Some(from) = self.from.filter(|from| from.is_ipv4() == address.is_ipv4()) {
-                socket.bind(SocketAddr::new(from, 0))?;
-            }
-            match socket.connect(address).await {
-                Ok(stream) => return SockRef::from(&stream).set_tcp_quickack(false).map(|()| stream),
-                Err(error) => failure = error,
-            }
-        }
-        Err(failure)
+    /// Connects for a short exchange about this node's certificate, which the other end accepts even if it has ended.
+    pub async fn dial_to_enrol(&self, role: Role, remote: &Remote) -> io::Result<Stream> {
+        let config = self.identity.client_speaking(role, &remote.name, vec![protocols::ENROLMENT.into()]);
+        connect(&remote.address, self.from, config, || ()).await
     }
+}
+
+/// Makes a TLS connection with these settings.
+pub async fn connect(
+    address: &str,
+    from: Option<IpAddr>,
+    config: Arc<ClientConfig>,
+    reached: impl FnOnce(),
+) -> io::Result<Stream> {
+    let handshake = async {
+        let tcp = connect_tcp(address, from).await?;
+        reached();
+        // The verifier checks the node's name. This one is neither checked nor sent.
+        let unused = ServerName::from(tcp.peer_addr()?.ip());
+        TlsConnector::from(config).connect(unused, tcp).await.map_err(protocols::explain)
+    };
+    Ok(timeout(HANDSHAKE_TIMEOUT, handshake).await??.into())
+}
+
+async fn connect_tcp(address: &str, from: Option<IpAddr>) -> io::Result<TcpStream> {
+    let mut failure = io::Error::other("the name has no address");
+    for address in lookup_host(address).await? {
+        let socket = socket_for(address)?;
+        socket.set_nodelay(true)?;
+        // Each acknowledgement of the handshake can ride on the next flight. Connecting undoes this.
+        SockRef::from(&socket).set_tcp_quickack(false)?;
+        if let Some(from) = from.filter(|from| from.is_ipv4() == address.is_ipv4()) {
+            socket.bind(SocketAddr::new(from, 0))?;
+        }
+        match socket.connect(address).await {
+            Ok(stream) => return SockRef::from(&stream).set_tcp_quickack(false).map(|()| stream),
+            Err(error) => failure = error,
+        }
+    }
+    Err(failure)
 }
 
 /// A port that admits nodes of certain roles. Handshakes run in the background, so a slow one delays no other.
@@ -87,20 +107,26 @@ pub struct Listener {
 impl Listener {
     /// Listens on `address` for nodes of this role.
     pub fn bind(address: SocketAddr, identity: Identity, role: Role) -> io::Result<Self> {
-        Self::bind_for_any(address, identity, vec![role])
+        Self::bind_for_any(address, identity, vec![role], None)
     }
 
-    /// Listens on `address` for nodes with any of these roles.
-    pub fn bind_for_any(address: SocketAddr, identity: Identity, roles: Vec<Role>) -> io::Result<Self> {
+    /// Listens on `address` for nodes with any of these roles. With a desk, it also takes joins and renewals.
+    pub fn bind_for_any(
+        address: SocketAddr,
+        identity: Identity,
+        roles: Vec<Role>,
+        desk: Option<Desk>,
+    ) -> io::Result<Self> {
         let listener = CappedListener::bind(address)?;
         listener.delay_acks()?;
         let address = listener.address();
         let (admit, admitted) = mpsc::channel(1);
         let serve = listener.serve(HANDSHAKES, move |tcp, from, authenticated| {
-            let (identity, admit, roles) = (identity.clone(), admit.clone(), roles.clone());
+            let (identity, admit, roles, desk) = (identity.clone(), admit.clone(), roles.clone(), desk.clone());
             async move {
-                match greet(tcp, &identity, &roles).await {
-                    Ok(link) => {
+                match greet(tcp, &identity, &roles, desk.as_ref()).await {
+                    Ok(None) => {}
+                    Ok(Some(link)) => {
                         authenticated.set();
                         admit.send(link).await.ok();
                     }
@@ -123,14 +149,37 @@ impl Listener {
     }
 }
 
-async fn greet(tcp: TcpStream, identity: &Identity, roles: &[Role]) -> io::Result<(Stream, Peer)> {
+/// Returns a link, or nothing if the connection was for enrolment and has been served.
+async fn greet(
+    tcp: TcpStream,
+    identity: &Identity,
+    roles: &[Role],
+    desk: Option<&Desk>,
+) -> io::Result<Option<(Stream, Peer)>> {
     tcp.set_nodelay(true)?;
-    established(timeout(HANDSHAKE_TIMEOUT, TlsAcceptor::from(identity.server(roles)).accept(tcp)).await??.into())
+    let handshake = async {
+        let start = LazyConfigAcceptor::new(Acceptor::default(), tcp).await?;
+        let offered: Vec<_> = start.client_hello().alpn().into_iter().flatten().map(<[u8]>::to_vec).collect();
+        let is_enrolment = desk.is_some() && offered.iter().any(|name| name == protocols::ENROLMENT);
+        let stream = Stream::from(start.into_stream(identity.server(roles, is_enrolment)).await?);
+        io::Result::Ok((stream, is_enrolment, protocols::release_in(&offered)))
+    };
+    let (stream, is_enrolment, release) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+    if let Some(((desk, peer), release)) = desk.zip(peer_of(&stream)).zip(release) {
+        desk.seen(peer, release);
+    }
+    match desk.filter(|_| is_enrolment) {
+        Some(desk) => desk.serve(stream).await.map(|()| None),
+        None => established(stream).map(Some),
+    }
+}
+
+fn peer_of(stream: &Stream) -> Option<Peer> {
+    Peer::from_certificate(stream.get_ref().1.peer_certificates()?.first()?)
 }
 
 fn established(stream: Stream) -> io::Result<(Stream, Peer)> {
-    let (tcp, session) = stream.get_ref();
-    SockRef::from(tcp).set_tcp_user_timeout(Some(SILENCE))?;
-    let peer = session.peer_certificates().and_then(|chain| Peer::from_certificate(chain.first()?));
+    SockRef::from(stream.get_ref().0).set_tcp_user_timeout(Some(SILENCE))?;
+    let peer = peer_of(&stream);
     Ok((stream, peer.ok_or_else(|| io::Error::other("the peer has no certificate"))?))
 }

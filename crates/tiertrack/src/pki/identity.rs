@@ -3,21 +3,31 @@
 //! The settings offer one of everything (TLS 1.3, X25519, Ed25519, one cipher) and no server name or tickets, because
 //! every byte of a handshake is metered. The files are looked at before each handshake, so a renewal needs no restart.
 
-use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::{fmt, fs};
 
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::gauge::ConstGauge;
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, ring};
+use rustls::pki_types::CertificateDer;
 use rustls::server::NoServerSessionStorage;
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tiertrack_query::Time;
 
-use super::verify::Expect;
-use super::{CA_FILE, CERT_FILE, Error, KEY_FILE, Peer, Role, read_authorities, read_pem};
+use super::authority::{read_text, write};
+use super::verify::{Expect, Leniency};
+use super::{
+    CA_FILE, CERT_FILE, Error, ISSUER_FILE, Issuer, KEY_FILE, Peer, Role, parse_certificates, public_key,
+    read_authorities, read_certificates, read_pem,
+};
+use crate::files::Readers;
+use crate::link::protocols;
 
 const ONLY_TLS13: &str = "the provider has a TLS 1.3 cipher";
 
@@ -32,26 +42,24 @@ struct Shared {
     network_time: OnceLock<Box<dyn Fn() -> Option<Time> + Send + Sync>>,
 }
 
-/// Tells whether any of the three files has been replaced or rewritten.
-type Stamps = [Option<(u64, SystemTime)>; 3];
+/// Tells whether any of the files has been replaced or rewritten.
+type Stamps = [Option<(u64, SystemTime)>; 4];
 
 #[derive(Clone)]
 struct Loaded {
     holder: Peer,
     /// When the certificate's file was written, in Unix seconds.
     installed: u64,
-    key: Arc<SingleCertAndKey>,
+    key: CertifiedKey,
     authorities: Arc<RootCertStore>,
+    /// Only a root has any.
+    issuers: Arc<[CertificateDer<'static>]>,
 }
 
 impl Identity {
     /// Loads `folder`, whose certificate must be for this role and name.
     pub fn load(folder: &Path, role: Role, name: &str) -> Result<Self, Error> {
-        let provider = Arc::new(CryptoProvider {
-            cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
-            kx_groups: vec![ring::kx_group::X25519],
-            ..super::provider()
-        });
+        let provider = link_provider();
         let current = Mutex::new((stamps(folder), read(folder, role, name, &provider)?));
         Ok(Self(Arc::new(Shared { folder: folder.into(), provider, current, network_time: OnceLock::new() })))
     }
@@ -67,42 +75,98 @@ impl Identity {
         self.current().holder
     }
 
-    /// Settings for dialling exactly this node.
-    pub fn client(&self, role: Role, name: &str) -> Arc<ClientConfig> {
-        let (key, expect) = self.parts(&[role], Some(name.into()));
-        let mut config = ClientConfig::builder_with_provider(self.0.provider.clone())
-            .with_protocol_versions(&[&rustls::version::TLS13])
-            .expect(ONLY_TLS13)
-            .dangerous()
-            .with_custom_certificate_verifier(expect)
-            .with_client_cert_resolver(key);
-        config.resumption = Resumption::disabled();
-        config.enable_sni = false;
-        Arc::new(config)
+    /// Its current certificate, in DER.
+    pub fn certificate(&self) -> Vec<u8> {
+        self.current().key.cert[0].to_vec()
     }
 
-    /// Settings for a port that admits any node with one of these roles.
-    pub fn server(&self, roles: &[Role]) -> Arc<ServerConfig> {
-        let (key, expect) = self.parts(roles, None);
+    /// When it got that certificate.
+    pub fn installed(&self) -> Time {
+        Time::try_from(self.current().installed).unwrap_or(0).saturating_mul(1000)
+    }
+
+    /// See [`Self::set_network_time`].
+    pub fn network_time(&self) -> Option<Time> {
+        self.0.network_time.get().and_then(|source| source())
+    }
+
+    /// Saves a renewal that a root signed at `time`. It came through a hub, so it must prove to be for the same node, key
+    /// and serial number, and to end no sooner.
+    pub fn install(&self, pem: &str, time: Time) -> Result<(), Error> {
+        let (Loaded { holder, key, authorities, .. }, chain) = (self.current(), parse_certificates(pem)?);
+        Expect::node(authorities, holder.role, &holder.name).check_chain(&chain, time)?;
+        let extends = |new: Peer| new.serial == holder.serial && new.expires >= holder.expires;
+        if !Peer::from_certificate(&chain[0]).is_some_and(extends) || public_key(&chain[0]) != public_key(&key.cert[0])
+        {
+            return Err(Error::Unfit);
+        }
+        write_chain(&self.0.folder, pem, time)
+    }
+
+    /// Whose certificate this is, if it was issued in this network. It may have ended.
+    pub fn recognise(&self, certificate: &CertificateDer<'_>) -> Result<Peer, Error> {
+        let expect = self.expect(&self.current(), &[Role::Root, Role::Hub, Role::Depot], None, Leniency::Expired);
+        expect.check_chain(std::slice::from_ref(certificate), 0)?;
+        Peer::from_certificate(certificate).ok_or(Error::Unfit)
+    }
+
+    /// A root's issuer.
+    pub fn issuer(&self) -> Result<Issuer, Error> {
+        Issuer::open(&self.0.folder)
+    }
+
+    /// The authorities that this node trusts, in PEM.
+    pub fn authorities(&self) -> Result<String, Error> {
+        read_text(&self.0.folder.join(CA_FILE))
+    }
+
+    /// Settings for dialling exactly this node.
+    pub fn client(&self, role: Role, name: &str) -> Arc<ClientConfig> {
+        self.client_speaking(role, name, protocols::spoken(self.holder().role, role))
+    }
+
+    /// The same, offering these protocols.
+    pub fn client_speaking(&self, role: Role, name: &str, protocols: Vec<Vec<u8>>) -> Arc<ClientConfig> {
+        let mut loaded = self.current();
+        let expect = self.expect(&loaded, &[role], Some(name.into()), Leniency::None);
+        // What hubs send to roots is metered, and roots have the issuer's certificate already.
+        if (loaded.holder.role, role) == (Role::Hub, Role::Root) {
+            loaded.key.cert.truncate(1);
+        }
+        client_config(
+            self.0.provider.clone(),
+            expect,
+            Some(loaded.key),
+            protocols::offer(loaded.holder.role, protocols),
+        )
+    }
+
+    /// Settings for a port that admits any node with one of these roles. For `enrolment` it also admits those that have expired,
+    /// and strangers.
+    pub fn server(&self, roles: &[Role], enrolment: bool) -> Arc<ServerConfig> {
+        let loaded = self.current();
+        let (leniency, protocols) = match enrolment {
+            true => (Leniency::Expired, vec![protocols::ENROLMENT.into()]),
+            false => (Leniency::None, protocols::spoken(loaded.holder.role, roles[0])),
+        };
         let mut config = ServerConfig::builder_with_provider(self.0.provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect(ONLY_TLS13)
-            .with_client_cert_verifier(expect)
-            .with_cert_resolver(key);
+            .with_client_cert_verifier(Arc::new(self.expect(&loaded, roles, None, leniency)))
+            .with_cert_resolver(Arc::new(SingleCertAndKey::from(loaded.key)));
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
+        config.alpn_protocols = protocols;
         Arc::new(config)
     }
 
-    fn parts(&self, roles: &[Role], name: Option<String>) -> (Arc<SingleCertAndKey>, Arc<Expect>) {
-        let Loaded { key, authorities, holder, installed } = self.current();
+    fn expect(&self, loaded: &Loaded, roles: &[Role], name: Option<String>, leniency: Leniency) -> Expect {
+        let Loaded { authorities, issuers, holder, installed, .. } = loaded.clone();
         let own_end = holder.expires.try_into().unwrap_or(0);
-        let network_time = self.0.network_time.get().and_then(|source| source());
-        let known_time = network_time.map(|time| installed.max((time / 1000).try_into().unwrap_or(0)));
+        let known_time = self.network_time().map(|time| installed.max((time / 1000).try_into().unwrap_or(0)));
         // A node that knows no time at all must still be able to dial one that does.
         let known_time = known_time.or(name.is_some().then_some(installed));
-        let algorithms = self.0.provider.signature_verification_algorithms;
-        (key, Arc::new(Expect { authorities, algorithms, roles: roles.to_vec(), name, own_end, known_time }))
+        Expect { authorities, issuers, leniency, roles: roles.to_vec(), name, own_end, known_time }
     }
 
     /// The files as they are now or, if those are unusable, as they last were when usable.
@@ -124,8 +188,44 @@ impl Identity {
     }
 }
 
+pub(super) fn link_provider() -> Arc<CryptoProvider> {
+    Arc::new(CryptoProvider {
+        cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
+        kx_groups: vec![ring::kx_group::X25519],
+        ..super::provider()
+    })
+}
+
+pub(super) fn client_config(
+    provider: Arc<CryptoProvider>,
+    expect: Expect,
+    key: Option<CertifiedKey>,
+    protocols: Vec<Vec<u8>>,
+) -> Arc<ClientConfig> {
+    let builder = ClientConfig::builder_with_provider(provider)
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .expect(ONLY_TLS13)
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(expect));
+    let mut config = match key {
+        Some(key) => builder.with_client_cert_resolver(Arc::new(SingleCertAndKey::from(key))),
+        None => builder.with_no_client_auth(),
+    };
+    config.resumption = Resumption::disabled();
+    config.enable_sni = false;
+    config.alpn_protocols = protocols;
+    Arc::new(config)
+}
+
+/// The file's time is taken as one that has certainly come, so it is set from the root's clock and not from this machine's.
+pub(super) fn write_chain(folder: &Path, pem: &str, time: Time) -> Result<(), Error> {
+    let (path, time) = (folder.join(CERT_FILE), UNIX_EPOCH + Duration::from_millis(time.try_into().unwrap_or(0)));
+    write(&path, pem, Readers::Everyone)?;
+    fs::File::open(&path).and_then(|file| file.set_modified(time)).map_err(|error| Error::Write(path, error))
+}
+
 fn stamps(folder: &Path) -> Stamps {
-    [CA_FILE, CERT_FILE, KEY_FILE].map(|file| {
+    [CA_FILE, CERT_FILE, KEY_FILE, ISSUER_FILE].map(|file| {
         let metadata = fs::metadata(folder.join(file)).ok()?;
         Some((metadata.ino(), metadata.modified().ok()?))
     })
@@ -136,9 +236,25 @@ fn read(folder: &Path, role: Role, name: &str, provider: &CryptoProvider) -> Res
     if holder.role != role || holder.name != name {
         return Err(Error::WrongNode { folder: folder.into(), found: holder, role, name: name.into() });
     }
-    let chain = vec![read_pem(&folder.join(CERT_FILE))?];
+    let chain = read_certificates(&folder.join(CERT_FILE))?;
     let key = CertifiedKey::from_der(chain, read_pem(&folder.join(KEY_FILE))?, provider)?;
     let authorities = read_authorities(&folder.join(CA_FILE))?;
     let installed = fs::metadata(folder.join(CERT_FILE)).map_or(u64::MAX, |file| file.mtime().try_into().unwrap_or(0));
-    Ok(Loaded { holder, installed, key: Arc::new(key.into()), authorities: Arc::new(authorities) })
+    let issuers = read_certificates(&folder.join(ISSUER_FILE)).unwrap_or_default().into();
+    Ok(Loaded { holder, installed, key, authorities: Arc::new(authorities), issuers })
+}
+
+/// The metric that shows when a node's own certificate ends.
+impl Collector for Identity {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let gauge = ConstGauge::new(self.holder().expires);
+        let help = "When this node's certificate ends, in Unix seconds.";
+        gauge.encode(encoder.encode_descriptor("certificate_expiry_seconds", help, None, gauge.metric_type())?)
+    }
+}
+
+impl fmt::Debug for Identity {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Identity").field(&self.0.folder).finish()
+    }
 }

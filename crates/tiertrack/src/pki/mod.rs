@@ -4,29 +4,36 @@
 //! nodes may move or sit behind a proxy. Both ends of every link check the other's certificate against the authority
 //! and against the role that they expect there. Nothing above this module believes a name that a peer merely claims.
 
+mod applicant;
 mod authority;
 mod identity;
+mod issuer;
 mod verify;
 
 use std::fmt;
 use std::io;
 use std::path::{Path, PathBuf};
 
+pub use applicant::Applicant;
 pub use authority::Authority;
 use clap::ValueEnum;
 pub use identity::Identity;
+pub use issuer::{DEFAULT_LIFE, Issuer, parse_life};
 use rustls::RootCertStore;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::{self, PemObject};
 use serde::{Deserialize, Serialize};
 
-/// Two years and a margin, so that a yearly renewal can be missed once.
+/// [`DEFAULT_LIFE`] in days.
 pub const DEFAULT_DAYS: i32 = 825;
 
 /// The files in a node's `--tls` folder.
 const CA_FILE: &str = "ca.pem";
 const CERT_FILE: &str = "cert.pem";
 const KEY_FILE: &str = "key.pem";
+/// Roots have these too, and so does the authority's folder.
+const ISSUER_FILE: &str = "issuer.pem";
+const ISSUER_KEY_FILE: &str = "issuer-key.pem";
 
 /// A node's level in the tree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, ValueEnum, Serialize, Deserialize)]
@@ -91,6 +98,8 @@ pub enum Error {
     NotANode(PathBuf),
     #[error("the certificate in {folder} is for {} {}, not {role} {name}", found.role, found.name)]
     WrongNode { folder: PathBuf, found: Peer, role: Role, name: String },
+    #[error("the certificate that was sent is not one for this node's key")]
+    Unfit,
     #[error("cannot make a certificate")]
     Sign(#[from] rcgen::Error),
     #[error("the key and certificates do not fit together")]
@@ -103,6 +112,16 @@ pub(crate) fn read_pem<T: PemObject>(path: &Path) -> Result<T, Error> {
 
 pub(crate) fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
     CertificateDer::pem_file_iter(path).and_then(Iterator::collect).map_err(|error| Error::Read(path.into(), error))
+}
+
+fn parse_certificates(pem: &str) -> Result<Vec<CertificateDer<'static>>, Error> {
+    CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>().map_err(|_| Error::Unfit)
+}
+
+/// The Ed25519 key that a certificate is for.
+pub(crate) fn public_key(der: &CertificateDer<'_>) -> Option<[u8; 32]> {
+    let (_, certificate) = x509_parser::parse_x509_certificate(der).ok()?;
+    certificate.public_key().subject_public_key.as_ref().try_into().ok()
 }
 
 pub(crate) fn read_authorities(path: &Path) -> Result<RootCertStore, Error> {

@@ -93,7 +93,7 @@ fn a_screen_that_accepts_gzip_gets_each_change_as_it_happens() {
 #[test]
 fn every_route_demands_its_role() {
     const FOR_VIEWERS: &[&str] =
-        &["answers", "queries", "status", "alarms", "units", "history", "sensors", "trend", "rejections"];
+        &["answers", "queries", "status", "nodes", "alarms", "units", "history", "sensors", "trend", "rejections"];
     let network = Network::start();
     let create = |args: &[&str]| succeeded(network.cli("r1", &[&["token", "create"], args].concat()));
     let viewer = with_token(&network, "r1", &create(&["screen", "--role", "view"]));

@@ -149,12 +149,31 @@ fn a_root_whose_certificate_has_expired_admits_no_hub_whose_certificate_has_too(
     let mut network = Network::start();
     let authority = Authority::open(&network.folder().authority()).unwrap();
     let folders = ["r1", "h1"].map(|name| network.node(name).tls.clone());
+    // With the issuer's key, both would renew by themselves. `age` hands it out, so the root is paused meanwhile.
+    network.pause("r1");
     folders.iter().for_each(|folder| age(&authority, folder));
+    fs::remove_file(folders[0].join("issuer-key.pem")).unwrap();
+    network.resume("r1");
     network.restart("h1");
     network.await_ready("h1");
     until("the hub gives up hope of a root", || !network.is_ready("h1"));
     folders.iter().for_each(|folder| drop(authority.renew(1, folder).unwrap()));
     network.await_ready("h1");
+}
+
+#[tokio::test]
+async fn a_later_release_that_also_speaks_this_version_is_answered_in_it() {
+    let keys = Keys::default();
+    let ((_listener, hub), depot) = (keys.hub("h1"), keys.dialer(Role::Depot, "d1").identity);
+    let ours = format!("tt{}", tiertrack_protocol::wire::VERSION);
+    let dial = async |offered: &[&str]| {
+        let config =
+            depot.client_speaking(Role::Hub, "h1", offered.iter().map(|name| name.as_bytes().into()).collect());
+        let stream = tiertrack::link::connect(&hub.address, None, config, || ()).await?;
+        std::io::Result::Ok(stream.get_ref().1.alpn_protocol().map(<[u8]>::to_vec))
+    };
+    assert_eq!(dial(&["tt200", &ours]).await.unwrap(), Some(ours.clone().into()));
+    assert!(dial(&["tt200"]).await.unwrap_err().to_string().contains("upgrade the older node"));
 }
 
 #[tokio::test]

@@ -15,6 +15,7 @@ use super::encode_queue::{EncodeQueue, Job};
 use super::inquiries::PendingInquiry;
 use crate::clock::PeerClock;
 use crate::credit::Credit;
+use crate::enrolment::{Reply, Request, RequestId};
 use crate::inquiry::{Inquiry, InquiryError, InquiryResult};
 use crate::message::{HubToRoot, RootHeartbeat, RootToHub};
 use crate::packets::{ACK_BYTES, HANDSHAKE_BYTES, ip_bytes};
@@ -36,6 +37,8 @@ const OVERDRAFT: u64 = 1000;
 const MOST_UNAPPLIED: usize = 50_000;
 /// Inquiries that may wait for depots at once.
 const MOST_INQUIRIES: usize = 32;
+/// Batches of joins and renewals that may wait for the driver. Beyond that they are dropped, and asked for again.
+const MOST_ENROLMENTS: usize = 256;
 
 /// Messages and their sizes.
 type Decoded = Result<Vec<(HubToRoot, usize)>, WireError>;
@@ -95,6 +98,7 @@ pub struct Sessions {
     beat: Duration,
     overdue: Duration,
     inquiries: BTreeMap<u64, PendingInquiry>,
+    enrolments: VecDeque<(Conn, Vec<(RequestId, Request)>)>,
     encoder: EncodeQueue,
 }
 
@@ -116,6 +120,7 @@ impl Sessions {
             beat: Duration::ZERO,
             overdue: Duration::ZERO,
             inquiries: BTreeMap::new(),
+            enrolments: VecDeque::new(),
             encoder: EncodeQueue::default(),
         }
     }
@@ -333,6 +338,18 @@ impl Sessions {
         over.map(|(id, pending)| (id, pending.close(state))).collect()
     }
 
+    /// The next batch of joins and renewals that a hub has relayed. Give the replies to [`Sessions::enrolled`].
+    pub fn next_enrolment(&mut self) -> Option<(Conn, Vec<(RequestId, Request)>)> {
+        self.enrolments.pop_front()
+    }
+
+    pub fn enrolled(&mut self, now: Now, state: &State, conn: Conn, replies: Vec<(RequestId, Reply)>) {
+        if let Some(link) = self.links.get_mut(&conn) {
+            link.waiting.push(RootToHub::Enrolled(replies).into());
+            self.flush(now, state, conn);
+        }
+    }
+
     fn has_leader(&self, now: Now) -> bool {
         now.mono - self.led_at < LEADERLESS
     }
@@ -444,6 +461,13 @@ impl Sessions {
                 link.silent_at = if is_beat { now.mono + self.overdue } else { link.silent_at.max(now.mono + GATHER) };
             } else {
                 return Err("it spoke on a link that is not active".to_owned());
+            }
+            // Strangers can cause these, so only their cost goes into the replicated log.
+            if let HubToRoot::Enrol(requests) = message {
+                self.enrolments.push_back((conn, requests));
+                self.enrolments.truncate(MOST_ENROLMENTS);
+                self.report(now, conn, LinkEvent::Metered);
+                continue;
             }
             // A hub cannot report while it waits for a sync or for configs. And a root that is late for its own tick has
             // probably left this message unread for as long.

@@ -46,6 +46,10 @@ pub enum Trouble {
     Damaged(String),
     /// The named depot has been rejecting readings.
     Rejecting(String),
+    /// The named node's certificate should have been renewed by now.
+    DepotExpiring(String),
+    HubExpiring(String),
+    RootExpiring(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -77,6 +81,8 @@ pub enum Subject<'a> {
 impl Trouble {
     pub fn describe(&self) -> Description<'_> {
         use Subject::*;
+        let expiring =
+            |node| ("expiring", "TiertrackCertificateExpiring", "warning", "has not renewed its certificate", node);
         let (kind, alert_name, severity, summary, subject) = match self {
             Self::Breached(row) => ("breached", "TiertrackBreached", "critical", "is past its limit", Row(row)),
             Self::PossiblyBreached(row) => {
@@ -96,6 +102,9 @@ impl Trouble {
                 ("rejecting", "TiertrackReadingsRejected", "warning", "is rejecting readings", Depot(depot))
             }
             Self::Damaged(depot) => ("damaged", "TiertrackDepotDamaged", "warning", "has a damaged log", Depot(depot)),
+            Self::DepotExpiring(depot) => expiring(Depot(depot)),
+            Self::HubExpiring(hub) => expiring(Hub(hub)),
+            Self::RootExpiring(root) => expiring(Root(root)),
         };
         Description { kind, alert_name, severity, summary, subject }
     }

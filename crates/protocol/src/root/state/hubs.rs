@@ -190,6 +190,11 @@ impl State {
             }
             HubToRoot::WallClock(time) => self.applied.wall_clock = Some((hub, time)),
             HubToRoot::Tell { id, responses } => self.applied.responses = Some((id, hub, responses)),
+            HubToRoot::Facts(nodes) => {
+                self.hear_facts(hub, nodes);
+                self.tell(hub, RootToHub::FactsTaken);
+            }
+            HubToRoot::Enrol(_) => {}
             HubToRoot::Hello { .. } | HubToRoot::Ping { .. } | HubToRoot::Want(_) | HubToRoot::Idle(_) => {}
         }
         if is_beat && is_timely {

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | Whether answers are right | `admin`, `cohort`, `report`, `handover`, `ownership`, `loss_history`, `ledger`, `rows` |
 //! | Whether they are on time | `hubs`, `liveness`, `placement`, `allowance`, `review_queue`, `budget`, `meter` |
-//! | Tokens, revocations and the audit log | `access` |
+//! | Tokens, revocations and the audit log; invitations and releases | `access`, `registry` |
 //! | Alarms, and which windows they have judged | `alarms`, `backlog`, `timeline` |
 //! | What is worked out from the rest, and not saved | `derived`, `digest` |
 //! | What holds between any two commands | `invariants` |
@@ -32,6 +32,7 @@ mod loss_history;
 mod meter;
 mod ownership;
 mod placement;
+pub(super) mod registry;
 mod report;
 mod review_queue;
 pub(super) mod revisions;
@@ -53,6 +54,7 @@ use self::hubs::{HubRecord, Roots};
 use self::ledger::Ledger;
 use self::meter::Meter;
 use self::placement::Placement;
+use self::registry::Registry;
 use self::review_queue::ReviewQueue;
 use self::rows::{Coverage, Edit, Holds};
 use self::timeline::Timeline;
@@ -87,6 +89,7 @@ pub struct State {
     pub(super) tuning: Tuning,
     pub(super) catalog: Shared<Catalog>,
     access: Access,
+    registry: Shared<Registry>,
 
     /// By depot id, and by hub id.
     pub(super) depots: Vec<Depot>,
@@ -150,6 +153,7 @@ impl State {
             Command::Found { catalog, tuning, admin, time } => self.found(*catalog, tuning, admin, time),
             _ if !self.is_founded() => self.applied.outcome = Outcome::NotFound,
             Command::Admin { who, time, change } => self.applied.outcome = self.administer(who, time, change),
+            Command::Registry(change) => self.applied.outcome = self.change_registry(change),
             Command::Alarms(verdicts) => self.take_verdicts(verdicts),
             Command::Tick { clock, root, time, is_behind } => self.tick(clock, root, time, is_behind),
             Command::Link { root, clock, event } => self.hear(root, clock, event),
@@ -176,6 +180,7 @@ impl State {
         State {
             catalog: self.catalog.clone(),
             access: self.access.clone(),
+            registry: self.registry.clone(),
             depots: self.depots.clone(),
             hubs: self.hubs.clone(),
             cohorts: self.cohorts.clone(),

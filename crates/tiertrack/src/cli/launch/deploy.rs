@@ -34,6 +34,12 @@ pub struct Args {
     /// The first port used on each machine.
     #[arg(long, value_name = "PORT", default_value_t = 8470)]
     base_port: u16,
+    /// How long certificates last. Nodes renew them by themselves. The default is 825 days.
+    #[arg(long, value_name = "DURATION", value_parser = crate::pki::parse_life)]
+    certificate_life: Option<std::time::Duration>,
+    /// Leave out the depots that the hosts file has no place for. They will join with `tiertrack invite`.
+    #[arg(long)]
+    invite_depots: bool,
     /// Let the APIs listen on every address, not only on loopback.
     #[arg(long)]
     open_http: bool,
@@ -134,6 +140,9 @@ fn place(args: &Args, lines: &[Line], earlier: Vec<Site>) -> anyhow::Result<Plan
         let before = earlier.get(&(role, name.clone()));
         let stays = |line: &Line| before.is_some_and(|site| site.host == line.host);
         let fits = |line: &Line| line.role == role && line.node.as_ref().is_none_or(|node| *node == name);
+        if role == Role::Depot && args.invite_depots && !lines.iter().any(fits) {
+            continue;
+        }
         // A line that names the node wins, then the machine that it is already on, then the emptiest.
         let (index, line) = (lines.iter().enumerate())
             .filter(|&(index, line)| fits(line) && (role != Role::Root || load[index] == 0))
@@ -157,15 +166,20 @@ fn place(args: &Args, lines: &[Line], earlier: Vec<Site>) -> anyhow::Result<Plan
         let http_bind = if args.open_http { bind } else { private };
         sites.push(Site { name, role, home, host: line.host.clone(), bind, http_bind, port });
     }
-    Ok(Plan { sites, tune: args.tune.clone(), alertmanagers: args.alertmanager.clone() })
+    Ok(Plan {
+        sites,
+        tune: args.tune.clone(),
+        alertmanagers: args.alertmanager.clone(),
+        certificate_life: args.certificate_life,
+    })
 }
 
 fn unit(node: &Node, settings: &Path, state: &Folder) -> String {
     let quote = |word: &str| format!("{word:?}").replace('%', "%%");
     let settings = ["--optional-config".into(), settings.display().to_string()];
     let command: Vec<_> = node.command.iter().chain(&settings).map(|word| quote(word).replace('$', "$$")).collect();
-    // A root notes beside its certificate how far its data had got.
-    let writable = [state.path()].into_iter().chain((node.role == Role::Root).then_some(&*node.tls));
+    // A node renews its own certificate, and a root notes beside it how far its data had got.
+    let writable = [state.path(), &node.tls].into_iter();
     let writable: Vec<_> = writable.map(|path| quote(&path.display().to_string())).collect();
     format!(
         include_str!("unit.service"),

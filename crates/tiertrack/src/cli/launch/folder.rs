@@ -11,6 +11,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use serde::Serialize;
@@ -18,7 +19,7 @@ use serde::de::DeserializeOwned;
 
 use super::{Network, Plan, Site};
 use crate::files::{self, Readers};
-use crate::pki::{self, Authority, DEFAULT_DAYS, Peer};
+use crate::pki::{self, Authority, DEFAULT_DAYS, Peer, Role};
 
 const FLEET_FILES: [&str; 5] = ["depots.csv", "sensors.csv", "queries.toml", "hubs.csv", "mappings.toml"];
 /// Issuing a certificate is mostly waiting for the disk, which can sync many files at once.
@@ -113,10 +114,17 @@ impl Folder {
             let token = crate::http::new_token() + "\n";
             files::replace(&self.token_file(), token, Readers::Owner)?;
         }
-        let authority = Authority::open_or_create(&self.authority())?;
+        // A second authority would issue certificates that no node of the network accepts.
+        let authority = match self.plan_file().exists() {
+            true => Authority::open(&self.authority()).context("the authority is needed; put its folder back")?,
+            false => Authority::open_or_create(&self.authority())?,
+        };
+        let life = plan.certificate_life.unwrap_or(Duration::from_secs(DEFAULT_DAYS as u64 * 86_400));
         let issue = |site: &Site| -> Result<(), pki::Error> {
-            let tls = self.tls(site);
-            Peer::from_folder(&tls).or_else(|_| authority.issue(site.role, &site.name, DEFAULT_DAYS, &tls)).map(drop)
+            let (tls, end) = (self.tls(site), time::OffsetDateTime::now_utc() + life);
+            Peer::from_folder(&tls).or_else(|_| authority.issue_until(site.role, &site.name, end, &tls))?;
+            // A root that an earlier release planned has no issuer yet.
+            if site.role == Role::Root { authority.equip_root(&tls) } else { Ok(()) }
         };
         thread::scope(|scope| {
             let shares = plan.sites.chunks(plan.sites.len().div_ceil(ISSUERS));

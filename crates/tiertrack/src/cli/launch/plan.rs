@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::Fleet;
@@ -23,6 +24,9 @@ pub struct Plan {
     /// The URLs that the roots deliver alarms to.
     #[serde(default)]
     pub alertmanagers: Vec<String>,
+    /// How long certificates last, if not for the usual time.
+    #[serde(default)]
+    pub certificate_life: Option<Duration>,
 }
 
 /// One node's place.
@@ -129,9 +133,15 @@ impl Plan {
                     option("--token-file", &folder.token_file().display());
                     self.tune.iter().for_each(|setting| option("--tune", setting));
                     self.alertmanagers.iter().for_each(|url| option("--alertmanager", url));
+                    if let Some(life) = self.certificate_life {
+                        option("--certificate-life", &format!("{}s", life.as_secs()));
+                    }
                 }
                 Role::Hub => {
                     option("--listen", &SocketAddr::new(site.bind, site.port + 1));
+                    if site.bind.is_unspecified() {
+                        option("--advertise", &site.address(1));
+                    }
                     roots.iter().for_each(|root| option("--root", &root.remote(1)));
                     let place = hubs.iter().position(|hub| hub.name == site.name).unwrap_or(0);
                     tiertrack_protocol::hub::to_watch(place, hubs.len())

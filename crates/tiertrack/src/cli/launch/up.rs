@@ -46,6 +46,9 @@ pub struct Args {
     /// An Alertmanager for the roots to deliver alarms to. May be repeated.
     #[arg(long, value_name = "URL")]
     pub alertmanager: Vec<String>,
+    /// How long certificates last. Nodes renew them by themselves. The default is 825 days.
+    #[arg(long, value_name = "DURATION", value_parser = crate::pki::parse_life)]
+    pub certificate_life: Option<std::time::Duration>,
     /// Give each node a loopback address of its own, so that a firewall can count or cut its traffic.
     #[arg(long)]
     pub spread: bool,
@@ -183,7 +186,12 @@ fn plan_here(args: &Args, fleet: &Path, earlier: Option<Plan>, ports: &mut Ports
         };
         sites.push(Site { name, role, home, host: ip.to_string(), bind: ip, http_bind: ip, port });
     }
-    Ok(Plan { sites, tune: args.tune.clone(), alertmanagers: args.alertmanager.clone() })
+    Ok(Plan {
+        sites,
+        tune: args.tune.clone(),
+        alertmanagers: args.alertmanager.clone(),
+        certificate_life: args.certificate_life,
+    })
 }
 
 /// When spread out, roots are in 127.1/16, hubs in 127.2/16 and depots in 127.3/16, told apart by their port.

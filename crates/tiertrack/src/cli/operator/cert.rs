@@ -6,6 +6,8 @@ use serde_json::json;
 use time::OffsetDateTime;
 
 use super::ClientArgs;
+use crate::client::Client;
+use crate::daemon::root::api::nodes::NodeList;
 use crate::pki::{Authority, DEFAULT_DAYS, Peer, Role};
 
 /// Things to do with certificates.
@@ -28,7 +30,7 @@ pub enum Command {
         #[arg(long)]
         name: String,
     },
-    /// Extend a node's certificate. A running node picks it up by itself.
+    /// Extend a node's certificate by hand, and give a root the issuer. A running node picks it up by itself.
     Renew(Signing),
     /// Print a node's role, name, serial and last day.
     Show {
@@ -39,8 +41,11 @@ pub enum Command {
     /// Cut off a certificate's holder, everywhere and for good.
     Revoke {
         /// The serial, as `cert issue` and `cert show` print it.
-        #[arg(long, required_unless_present = "tls", conflicts_with = "tls")]
+        #[arg(long, required_unless_present_any = ["tls", "joined"], conflicts_with_all = ["tls", "joined"])]
         serial: Option<u64>,
+        /// A depot that joined by invitation. Every machine that has joined under this name is revoked.
+        #[arg(long, value_name = "NAME", conflicts_with = "tls")]
+        joined: Option<String>,
         /// A copy of the node's --tls folder, to read the serial from.
         #[arg(long, value_name = "DIR")]
         tls: Option<PathBuf>,
@@ -75,16 +80,28 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         }
         Command::Renew(Signing { ca, tls, days }) => show(&Authority::open(&ca)?.renew(days, &tls)?)?,
         Command::Show { tls } => show(&Peer::from_folder(&tls)?)?,
-        Command::Revoke { serial, tls, root } => {
-            let serial = match serial {
-                Some(serial) => serial,
-                None => Peer::from_folder(&tls.expect("clap requires one of the two"))?.serial,
+        Command::Revoke { serial, joined, tls, root } => {
+            let root = root.connect()?;
+            let serials = match (joined, tls) {
+                (Some(name), _) => joined_as(&root, &name)?,
+                (_, Some(tls)) => vec![Peer::from_folder(&tls)?.serial],
+                _ => Vec::from_iter(serial),
             };
-            root.connect()?.post("/api/v1/revocations", &json!({ "serial": serial }))?;
-            println!("revoked serial {serial}");
+            for serial in serials {
+                root.post("/api/v1/revocations", &json!({ "serial": serial }))?;
+                println!("revoked serial {serial}");
+            }
         }
     }
     Ok(())
+}
+
+fn joined_as(root: &Client, name: &str) -> anyhow::Result<Vec<u64>> {
+    let NodeList { nodes } = serde_json::from_value(root.get("/api/v1/nodes")?)?;
+    let serials = nodes.iter().filter(|node| node.name == name).flat_map(|node| &node.joined_serials);
+    let serials = serials.map(|serial| serial.parse()).collect::<Result<Vec<_>, _>>()?;
+    anyhow::ensure!(!serials.is_empty(), "no machine has joined as {name}; give --serial or --tls");
+    Ok(serials)
 }
 
 fn show(Peer { name, role, serial, expires }: &Peer) -> anyhow::Result<()> {

@@ -10,6 +10,7 @@ pub mod cert;
 mod connection;
 mod export;
 pub mod fleet;
+mod nodes;
 mod queries;
 mod rejections;
 mod status;
@@ -29,6 +30,10 @@ pub use self::connection::ClientArgs;
 pub enum Command {
     /// Show how the network stands: roots, hubs, depots and traffic.
     Status(Output),
+    /// List every node's release, and when its certificate ends.
+    Nodes(Output),
+    /// Print an invitation, with which one machine can join as a depot.
+    Invite(nodes::InviteArgs),
     /// Show the answers, each with its bound and how current it is.
     Answers(answers::Args),
     /// Show the alarms that stand.
@@ -54,6 +59,8 @@ pub enum Command {
 pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Status(output) => status::run(&output),
+        Command::Nodes(output) => nodes::list(&output),
+        Command::Invite(args) => nodes::invite(args),
         Command::Answers(args) => answers::run(args),
         Command::Alarms(output) => alarms::run(&output),
         Command::Queries(args) => queries::run(args),

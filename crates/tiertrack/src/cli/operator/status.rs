@@ -9,15 +9,17 @@ use tiertrack_query::Time;
 
 use super::Output;
 use super::text::{behind, some_of, table};
+use crate::daemon::root::api::nodes::ListedNode;
 use crate::utc::rfc3339;
 
-/// The API's status, with the sources of a snapshot.
+/// The API's status, with the sources of a snapshot and the list of nodes.
 #[derive(Deserialize)]
 struct Report {
     root: String,
     time: Time,
     group: Group,
     sources: Vec<Source>,
+    nodes: Vec<ListedNode>,
     #[serde(flatten)]
     traffic: Status,
 }
@@ -42,10 +44,11 @@ pub fn run(output: &Output) -> anyhow::Result<()> {
     let only = queries.keys().next().map(|name| format!("?query={}", super::escape(name)));
     let mut snapshot = client.get(&format!("/api/v1/answers{}", only.unwrap_or_default()))?;
     (report["time"], report["sources"]) = (snapshot["time"].take(), snapshot["sources"].take());
+    report["nodes"] = client.get("/api/v1/nodes")?["nodes"].take();
     output.print(report, describe)
 }
 
-fn describe(Report { root, time, group, sources, traffic }: Report) -> String {
+fn describe(Report { root, time, group, sources, nodes, traffic }: Report) -> String {
     let member = |Member { name, voter }: &Member| match (group.leader.as_ref() == Some(name), voter) {
         (true, _) => format!("{name} (leads)"),
         (false, true) => name.clone(),
@@ -63,6 +66,7 @@ fn describe(Report { root, time, group, sources, traffic }: Report) -> String {
         ("Stale", those(|source| source.stale)),
         ("Moved", those(|source| source.hub != source.home)),
         ("Silent at", those(|source| !source.silent.is_empty())),
+        ("Releases", super::nodes::releases(&nodes)),
         ("Readings", sources.iter().map(|source| source.readings).sum::<u64>().to_string()),
         ("Held rows", traffic.held_rows.to_string()),
         (

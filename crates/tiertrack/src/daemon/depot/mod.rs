@@ -19,6 +19,8 @@ pub mod parse;
 mod task;
 mod vocabulary;
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 use std::time::Duration;
 
@@ -26,14 +28,16 @@ use anyhow::{Context, bail};
 use tiertrack_log::DiskLog;
 use tiertrack_protocol::Route;
 use tiertrack_protocol::depot::{Config, Depot};
+use tiertrack_protocol::enrolment::Reply;
 use tiertrack_query::Millis;
 
 use self::metrics::Metrics;
 use self::mqtt::{Broker, DeadLetters};
 use self::task::DepotTask;
 use crate::clock;
+use crate::enrolment::{self, Ask, renewal};
 use crate::http::{self, Server};
-use crate::link::{Links, Remote};
+use crate::link::{Dialer, Links, Remote};
 use crate::node::{self, NodeArgs};
 use crate::pki::Role;
 
@@ -56,7 +60,7 @@ pub fn run(Args { node, hubs, retention, mqtt }: Args) -> anyhow::Result<()> {
     let dialer = node.dialer(Role::Depot)?;
     let broker = Broker::new(mqtt, &node.name)?;
     let config = Config {
-        hubs: hubs.into_iter().map(Route::from).collect(),
+        hubs: hubs.iter().cloned().map(Route::from).collect(),
         boot: rand::random_range(1..=u64::MAX),
         retention: retention.as_millis().try_into().unwrap_or(Millis::MAX),
         longest_for: tiertrack_query::LONGEST_FOR,
@@ -68,7 +72,7 @@ pub fn run(Args { node, hubs, retention, mqtt }: Args) -> anyhow::Result<()> {
     node::block_on(async {
         let stop = node::stop_signal()?;
         let links = Links::new(Some((dialer.clone(), Role::Hub)), None);
-        let mut registry = http::node_registry();
+        let mut registry = http::node_registry(&dialer.identity);
         links.register(&mut registry);
         let (task, handle) = DepotTask::new(depot, Metrics::register(&mut registry));
         let log_time = handle.log_clock();
@@ -78,6 +82,7 @@ pub fn run(Args { node, hubs, retention, mqtt }: Args) -> anyhow::Result<()> {
             node::block_on(async {
                 let server = Server::bind(&node.http)?;
                 tracing::info!("depot {} serves its API on {}", node.name, server.address());
+                tokio::spawn(renew_own(dialer, hubs));
                 let dead_letters = DeadLetters::new(&node.data);
                 let routes = api::router(handle.clone(), dead_letters.clone());
                 if let Some(broker) = broker {
@@ -97,4 +102,21 @@ pub fn run(Args { node, hubs, retention, mqtt }: Args) -> anyhow::Result<()> {
             },
         }
     })
+}
+
+/// Asks its home hub first, and the next one after each failure.
+async fn renew_own(dialer: Dialer, hubs: Vec<Remote>) {
+    let shared = Arc::new((dialer.clone(), hubs, AtomicUsize::new(0)));
+    let ask = |ask: Ask, _| {
+        let shared = shared.clone();
+        async move {
+            let (dialer, hubs, failures) = &*shared;
+            let reply =
+                enrolment::ask(dialer, Role::Hub, &hubs[failures.load(Ordering::Relaxed) % hubs.len()], &ask).await;
+            failures
+                .fetch_add(matches!(reply, Some(Reply::Refused(_) | Reply::Unavailable(_))).into(), Ordering::Relaxed);
+            reply
+        }
+    };
+    renewal::keep_current(dialer.identity, true, ask).await;
 }

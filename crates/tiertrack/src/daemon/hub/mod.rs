@@ -3,6 +3,7 @@
 //! It writes nothing to disk and holds no tokens of its own, so losing it, or its machine, loses nothing.
 
 mod readiness;
+mod relay;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -15,8 +16,11 @@ use prometheus_client::registry::Registry;
 use tiertrack_protocol::Traffic;
 use tiertrack_protocol::hub::{Config, Hub, Status};
 use tiertrack_query::Time;
+use tokio::sync::mpsc;
 
+use self::relay::Relay;
 use crate::clock;
+use crate::enrolment::{Desk, Visit};
 use crate::http::{self, Server};
 use crate::link::{Links, Listener, Remote};
 use crate::node::{self, NodeArgs};
@@ -30,6 +34,9 @@ pub struct Args {
     /// The address that depots dial.
     #[arg(long, value_name = "IP:PORT")]
     listen: SocketAddr,
+    /// Where depots can reach --listen, for those that join by invitation. By default it is --listen, if that names an IP.
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<String>,
     /// A root. Give each one in the group.
     #[arg(long = "root", value_name = "NAME=HOST:PORT", required = true)]
     roots: Vec<Remote>,
@@ -39,16 +46,20 @@ pub struct Args {
 }
 
 /// Runs `tiertrack hub`.
-pub fn run(Args { node, listen, roots, watched }: Args) -> anyhow::Result<()> {
+pub fn run(Args { node, listen, advertise, roots, watched }: Args) -> anyhow::Result<()> {
     crate::heap::keep_small();
     node::block_on(async {
         let stop = node::stop_signal()?;
         let dialer = node.dialer(Role::Hub)?;
-        let mut registry = http::node_registry();
+        let mut registry = http::node_registry(&dialer.identity);
         let root_time = Arc::<Mutex<Option<Time>>>::default();
         let heard = root_time.clone();
         dialer.identity.set_network_time(move || *heard.lock());
-        let depots = Listener::bind_for_any(listen, dialer.identity.clone(), vec![Role::Depot, Role::Hub])?;
+        let (desk, visits) = Desk::new();
+        let relay =
+            Relay::new(node.name.clone(), advertise.or((!listen.ip().is_unspecified()).then(|| listen.to_string())));
+        let renewing = relay::renew_own(dialer.clone(), desk.clone(), roots.clone());
+        let depots = Listener::bind_for_any(listen, dialer.identity.clone(), vec![Role::Depot, Role::Hub], Some(desk))?;
         let watched: Vec<_> = watched.into_iter().map(Into::into).collect();
         let links = Links::new(Some((dialer, Role::Root)), Some(depots)).watching(watched.clone());
         links.register(&mut registry);
@@ -61,17 +72,31 @@ pub fn run(Args { node, listen, roots, watched }: Args) -> anyhow::Result<()> {
         let config = Config { roots: roots.into_iter().map(Into::into).collect(), watched, run: rand::random() };
         tokio::select! {
             () = stop => Ok(()),
-            () = drive(Hub::new(config, clock::now()), links, meters, &root_time) => Ok(()),
+            () = drive(Hub::new(config, clock::now()), links, (relay, visits), meters, &root_time) => Ok(()),
+            () = renewing => Ok(()),
         }
     })
 }
 
-async fn drive(mut hub: Hub, mut links: Links, meters: Meters, root_time: &Mutex<Option<Time>>) {
+async fn drive(
+    mut hub: Hub,
+    mut links: Links,
+    (mut relay, mut visits): (Relay, mpsc::Receiver<Visit>),
+    meters: Meters,
+    root_time: &Mutex<Option<Time>>,
+) {
     let mut root = None;
     loop {
-        let arrival = links.next().await;
+        let arrival = tokio::select! {
+            arrival = links.next() => arrival,
+            Some(visit) = visits.recv() => {
+                relay.receive(&mut hub, visit);
+                continue;
+            }
+        };
         links.apply(hub.step(clock::now(), arrival.event()));
         links.shun(hub.revoked());
+        relay.deliver(&mut hub);
         *root_time.lock() = hub.root_time();
         let status = hub.status();
         meters.show(&status, hub.traffic());

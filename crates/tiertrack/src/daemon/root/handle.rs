@@ -20,6 +20,7 @@ use super::alarms::Health;
 use super::feed::Feed;
 use super::hubs::Inquirer;
 use super::leaders::Leaders;
+use super::registrar::Registrar;
 use super::trends::Trends;
 use crate::clock;
 use crate::http::ApiError;
@@ -73,6 +74,7 @@ pub struct Root {
     pub(super) trends: Arc<Trends>,
     pub(super) alarm_health: Arc<Health>,
     pub(super) clock: Arc<Mutex<SteadyClock>>,
+    pub(super) registrar: Arc<Registrar>,
     leaders: Arc<Mutex<Leaders>>,
     inquirers: mpsc::Sender<Inquirer>,
 }
@@ -83,6 +85,7 @@ impl Root {
         group: Group<Replicated>,
         clock: Arc<Mutex<SteadyClock>>,
         inquirers: mpsc::Sender<Inquirer>,
+        registrar: Registrar,
     ) -> Self {
         Self {
             name: name.into(),
@@ -93,6 +96,7 @@ impl Root {
             clock,
             leaders: Arc::default(),
             inquirers,
+            registrar: registrar.into(),
         }
     }
 

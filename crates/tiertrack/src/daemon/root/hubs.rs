@@ -15,6 +15,7 @@ use tiertrack_protocol::inquiry::{Inquiry, InquiryError, InquiryResult};
 use tiertrack_protocol::root::{Applied, Forward, Receipt, Sessions, State};
 use tiertrack_protocol::timing::ROOT_TO_LEADER_HEARTBEAT;
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::Root;
@@ -27,6 +28,8 @@ use crate::link::{Arrival, Links};
 const CHUNKS_AT_ONCE: usize = 16;
 /// Threads that encode configs and syncs. Two cores are left for reports.
 const MOST_HELPERS: usize = 6;
+/// Batches of joins and renewals being decided. Each mostly waits for a read barrier.
+const ENROLMENTS_AT_ONCE: usize = 8;
 /// The leader answers as soon as it has queued what was forwarded, so this is time for the largest batch to get there.
 const FORWARD_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -51,7 +54,13 @@ impl Hubs {
             Sessions::new(self.shared_status.id.load(Ordering::Relaxed), clock::now()).with_helpers(helpers);
         let (mut in_flight, mut jobs) = (pin!(Fuse::terminated()), FuturesUnordered::new());
         let mut waiting: BTreeMap<u64, oneshot::Sender<_>> = BTreeMap::new();
+        let mut enrolments = JoinSet::new();
         loop {
+            while enrolments.len() < ENROLMENTS_AT_ONCE
+                && let Some((conn, requests)) = sessions.next_enrolment()
+            {
+                enrolments.spawn(self.root.clone().enrol_all(requests).map(move |replies| (conn, replies)));
+            }
             self.links.apply(sessions.effects());
             self.shared_status.id.store(sessions.id(), Ordering::Relaxed);
             *self.shared_status.traffic.lock() = sessions.traffic();
@@ -79,6 +88,9 @@ impl Hubs {
                 receipt = &mut in_flight => sessions.forwarded(clock::now(), receipt),
                 Ok(()) = self.receipts.changed() => sessions.forwarded(clock::now(), *self.receipts.borrow_and_update()),
                 Some(job) = jobs.next() => self.links.apply(sessions.finish(job)),
+                Some(Ok((conn, replies))) = enrolments.join_next() => {
+                    self.read(|state| sessions.enrolled(clock::now(), state, conn, replies));
+                }
                 Some((inquiry, asker)) = self.inquirers.recv() => {
                     let id = rand::random();
                     match self.read(|state| sessions.inquire(clock::now(), state, id, &inquiry)) {

@@ -211,7 +211,9 @@ impl Leadership {
             Ok(LeaderRequest::Commit(command @ Command::Admin { .. })) if changes.len() < MOST_CHANGES => {
                 changes.push_back((command, Some(question.reply)));
             }
-            Ok(LeaderRequest::Commit(command @ Command::Alarms(_))) => queue.push_back((command, Some(question.reply))),
+            Ok(LeaderRequest::Commit(command @ (Command::Alarms(_) | Command::Registry(_)))) => {
+                queue.push_back((command, Some(question.reply)))
+            }
             _ => {}
         }
     }

@@ -10,6 +10,7 @@ use prometheus_client::registry::Registry;
 use tiertrack_protocol::answers::{Answers, Row, Source, Status};
 
 use super::Root;
+use super::api::nodes::ListedNode;
 use super::leader::SharedStatus;
 
 type Labels = Vec<(String, String)>;
@@ -56,6 +57,18 @@ pub(super) fn register_answers(registry: &mut Registry, answers: Arc<Answers>, s
             hubs(|hub| hub.throttled.into()),
         )?;
         gauge(out, "ingress_share", "Estimated ingress over raw volume", [(Labels::new(), status.share)])
+    })));
+}
+
+/// Adds what the roots know of each node. Depots may be out of a scraper's reach.
+pub(super) fn register_nodes(registry: &mut Registry, nodes: Vec<ListedNode>) {
+    registry.register_collector(Box::new(Figures(move |out: &mut DescriptorEncoder| {
+        let ends = nodes.iter().filter_map(|node| {
+            let (role, release) = (node.role.to_string(), node.release.as_ref()?);
+            let labels = vec![label("node", &node.name), label("role", &role), label("release", release)];
+            Some((labels, (node.certificate_expires_at? / 1000) as f64))
+        });
+        gauge(out, "node_certificate_expiry_seconds", "When the node's certificate ends, in Unix seconds", ends)
     })));
 }
 

@@ -24,6 +24,7 @@ mod memory;
 mod metrics;
 mod page;
 mod peers;
+mod registrar;
 mod trends;
 
 use std::net::SocketAddr;
@@ -43,10 +44,12 @@ pub use self::handle::{Root, Sure};
 use self::hubs::Hubs;
 use self::leader::{Founding, Leadership, SharedStatus};
 use self::peers::Peers;
+use self::registrar::Registrar;
+use crate::enrolment::Desk;
 use crate::http::{self, Server};
 use crate::link::{Links, Listener, Remote};
 use crate::node::{self, NodeArgs};
-use crate::pki::Role;
+use crate::pki::{self, Role};
 
 /// Two or three minutes at Coldway. A snapshot comes sooner if they would be slow to replay.
 const SNAPSHOT_EVERY: u64 = 4000;
@@ -86,6 +89,9 @@ pub struct Args {
     /// An Alertmanager to deliver alarms to. Repeat it for each of a cluster, and give the same to every root.
     #[arg(long, value_name = "URL")]
     alertmanager: Vec<alarms::Alertmanager>,
+    /// How long the certificates that this root signs last. Give the same to every root.
+    #[arg(long, value_name = "DURATION", default_value = pki::DEFAULT_LIFE, value_parser = pki::parse_life)]
+    certificate_life: Duration,
     /// Carry on from --data even if it is empty, old or unproven. For one start only: it can lose data.
     #[arg(long)]
     trust_disk: bool,
@@ -139,8 +145,10 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
     );
 
     let dialer = args.node.dialer(Role::Root)?;
+    let (desk, visits) = Desk::new();
     let listen = |address, role| {
-        Listener::bind(address, dialer.identity.clone(), role).with_context(|| format!("cannot listen on {address}"))
+        Listener::bind_for_any(address, dialer.identity.clone(), vec![role], Some(desk.clone()))
+            .with_context(|| format!("cannot listen on {address}"))
     };
     let links = Links::new(None, Some(listen(args.listen, Role::Hub)?));
     let peer_port = {
@@ -165,13 +173,14 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
         stamp: Arc::new(move || stamper.stamp(&wall)),
     });
     let ((inquire, inquirers), (receive, receipts)) = (mpsc::channel(1), watch::channel(None));
-    let (root, outputs) = (Root::new(args.node.name, group.clone(), clock, inquire), group.outputs());
+    let registrar = Registrar { identity: dialer.identity.clone(), life: args.certificate_life };
+    let (root, outputs) = (Root::new(args.node.name, group.clone(), clock, inquire, registrar), group.outputs());
     // A root that has opened its data and found no time there has nothing to protect yet, and must let its leader in.
     let state = group.clone();
     let recorded = move || state.is_open().then(|| state.try_read(|state| state.0.recorded_time().unwrap_or(0)))?;
     dialer.identity.set_network_time(recorded);
 
-    let mut registry = http::node_registry();
+    let mut registry = http::node_registry(&dialer.identity);
     links.register(&mut registry);
     peers.register(&mut registry);
     metrics::register(&mut registry, root.clone(), shared_status.clone());
@@ -184,6 +193,8 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
         .spawn(Leadership { root: root.clone(), questions, shared_status: shared_status.clone(), founding }.run());
     duties.spawn(server.serve(api::router(root.clone(), registry).merge(page::router())));
     duties.spawn(root.clone().log_trouble());
+    duties.spawn(root.clone().serve_visits(visits));
+    duties.spawn(root.clone().renew_own(dialer, args.peers));
     duties.spawn(trends::sample(root.clone()));
     duties.spawn(alarms::watch(root.clone()));
     for alertmanager in args.alertmanager {

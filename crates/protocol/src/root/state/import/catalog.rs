@@ -25,8 +25,7 @@ pub fn rebuild(old: &old::Catalog) -> Result<(Catalog, Renumbering), Problems> {
     let founding = kept.iter().filter(|(_, query)| query.born == 0).map(|(_, query)| (query.name.clone(), text(query)));
     let mut catalog = Catalog::found(&fleet_at(old, 0), &founding.collect())?;
 
-    let sensors = old.depots.iter().flat_map(|depot| &depot.sensors);
-    let fleets: BTreeSet<Version> = sensors.flat_map(|sensor| [Some(sensor.added), sensor.retired]).flatten().collect();
+    let fleets = fleet_versions(old);
     let added: BTreeMap<Version, _> = kept.iter().map(|(_, query)| (query.born, query)).collect();
     for &version in fleets.iter().chain(added.keys()).filter(|&&version| version > 0).collect::<BTreeSet<_>>() {
         catalog.version = version - 1;
@@ -50,6 +49,12 @@ pub fn rebuild(old: &old::Catalog) -> Result<(Catalog, Renumbering), Problems> {
     };
     let renumbering = Renumbering(kept.into_iter().map(renumber).collect());
     Ok((catalog, renumbering))
+}
+
+/// The versions that added or retired a sensor.
+pub fn fleet_versions(old: &old::Catalog) -> BTreeSet<Version> {
+    let sensors = old.depots.iter().flat_map(|depot| &depot.sensors);
+    sensors.flat_map(|sensor| [Some(sensor.added), sensor.retired]).flatten().collect()
 }
 
 /// A maximum or minimum over `latest` was kept for each depot, under numbers that only the old release could work out. It

@@ -50,13 +50,15 @@ impl State {
         old.revoked.into_iter().for_each(|serial| state.access.revoke_certificate(serial));
         old.audit.into_iter().for_each(|(time, who, what)| state.access.record(AuditEntry { time, who, what }));
 
+        let fleets = catalog::fleet_versions(&old.catalog);
         for (id, depot) in (0..).zip(old.depots) {
             state.touch_cursor(id);
             if depot.cursor.time >= 0 {
                 state.timeline.covered(id, founded_at);
             }
             let new = &mut state.depots[id as usize];
-            new.reported.cursor = cursor(depot.cursor);
+            let fleet = fleets.range(..=depot.cursor.version).next_back().copied().unwrap_or(0);
+            new.reported.cursor = Cursor { fleet, ..cursor(depot.cursor) };
             new.reported.silent = Silent(depot.silent.into_iter().map(|(no, since)| (no, Silence { since })).collect());
             new.losses = LossHistory::imported(depot.reset_at, depot.forgotten);
             (new.via, new.released) = (depot.via, depot.released);

@@ -34,6 +34,7 @@ pub fn judge(root: &Root, judge: &mut Judge) -> Result<Verdicts, SelectionError>
     });
     let mut signs =
         Signs::read(&nodes?.snapshot.sources(), &status.hubs).with_copies(copied).with_roots(root.group.troubles());
+    signs.add_certificates(crate::daemon::root::api::nodes::listed(root), root.registrar.warning());
     signs.of.insert(Trouble::Undelivered(root.name.to_string()), root.alarm_health.delivery_sign(signs.time));
     let mut breaches = read_current(root, &record, &queries, &mut signs)?;
 

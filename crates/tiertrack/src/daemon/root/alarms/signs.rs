@@ -3,10 +3,15 @@
 //! A trouble is absent only on current data. The signs of nodes are read here, and those of rows in [`super::rows`].
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tiertrack_protocol::answers::{Answers, HubStatus, Source};
 use tiertrack_protocol::root::Trouble;
 use tiertrack_query::{Millis, Time};
+
+use crate::daemon::root::api::nodes::ListedNode;
+use crate::pki::Role;
+use crate::utc::rfc3339;
 
 /// Every depot is stale for a moment after an election, and that should page nobody.
 const STALE_FOR: Millis = 5000;
@@ -72,6 +77,23 @@ impl Signs {
         let sign = Sign::Present { reason: reason.into(), patience: 0 };
         self.of.extend(depots.into_iter().map(|depot| (Trouble::Copied(depot), sign.clone())));
         self
+    }
+
+    /// Adds each node whose certificate is known. One that ends within `warning` should have been renewed long ago.
+    pub fn add_certificates(&mut self, nodes: Vec<ListedNode>, warning: Duration) {
+        for ListedNode { name, role, certificate_expires_at, .. } in nodes {
+            let Some(end) = certificate_expires_at else { continue };
+            let trouble = match role {
+                Role::Root => Trouble::RootExpiring(name),
+                Role::Hub => Trouble::HubExpiring(name),
+                Role::Depot => Trouble::DepotExpiring(name),
+            };
+            let sign = match end - self.time < warning.as_millis() as Millis {
+                true => Sign::Present { reason: format!("it is valid until {}", rfc3339(end)), patience: STALE_FOR },
+                false => Sign::Absent(self.time),
+            };
+            self.of.insert(trouble, sign);
+        }
     }
 
     /// Adds each root, with what is wrong with it if anything is.

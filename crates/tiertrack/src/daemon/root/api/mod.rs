@@ -7,6 +7,7 @@ mod answers;
 mod auth;
 mod fleet;
 mod inquiries;
+pub(crate) mod nodes;
 mod operations;
 mod queries;
 mod sensors;
@@ -67,6 +68,8 @@ pub(super) fn router(root: Root, registry: Registry) -> Router {
         .routes(routes!(access::revoke_token))
         .routes(routes!(access::list_revocations, access::revoke_certificate))
         .routes(routes!(access::audit))
+        .routes(routes!(nodes::list))
+        .routes(routes!(nodes::invite))
         .routes(routes!(operations::status))
         .routes(routes!(operations::backup))
         .split_for_parts();

@@ -43,6 +43,7 @@ pub(super) async fn metrics(
         let (mut registry, mut text) = (http::registry(), String::new());
         if let Some(answers) = answers {
             metrics::register_answers(&mut registry, answers.get()?, root.group.read(|state| state.0.status()));
+            metrics::register_nodes(&mut registry, super::nodes::listed(&root));
         }
         encode_registry(&mut text, &registry).and_then(|()| encode(&mut text, &node)).map_err(ApiError::internal)?;
         Ok::<_, ApiError>(text)

@@ -1,0 +1,87 @@
+//! What nodes say about certificates and releases, on their way to the roots and back.
+//!
+//! The state machines only carry these, within the traffic limit. Keys and signatures are the daemons' business. A hub
+//! that relays a request can drop it but cannot change it: a join is signed with the invitation's key, and a renewal
+//! only extends a certificate that the authority has already signed.
+
+use serde::{Deserialize, Serialize};
+use tiertrack_query::Time;
+
+use crate::Route;
+
+/// An Ed25519 public key.
+pub type PublicKey = [u8; 32];
+
+/// Names a request among those that one hub has in flight.
+pub type RequestId = u16;
+
+/// The most requests in one message.
+pub(crate) const MOST_REQUESTS: usize = 16;
+/// The longest certificate, name, release or address in a request.
+pub(crate) const LONGEST_FIELD: usize = 1024;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    Join(Join),
+    /// Extend this certificate, which is in DER.
+    Renew(Vec<u8>),
+}
+
+/// A new machine asks for a depot's name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Join {
+    pub depot: String,
+    /// The key to certify.
+    pub key: PublicKey,
+    /// The public half of the invitation's secret, and its signature of the name and the key.
+    pub invitation: PublicKey,
+    pub signature: [[u8; 32]; 2],
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    Issued(Box<Issued>),
+    /// Asking again will not help, until a person has done something.
+    Refused(String),
+    /// Ask again later.
+    Unavailable(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Issued {
+    /// The node's certificate and its issuer's, in PEM.
+    pub chain: String,
+    /// The root's time.
+    pub time: Time,
+    /// For a join only: the authorities in PEM, and the depot's hubs with its home first.
+    pub authorities: String,
+    pub hubs: Vec<Route>,
+}
+
+/// What a node runs, and when its certificate ends.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeFacts {
+    pub release: String,
+    /// The end of the certificate's serial number. It is enough to tell a renewal from a new key.
+    pub serial_tag: u16,
+    /// In Unix seconds.
+    pub expires: i64,
+    /// Where a hub says that depots can dial it.
+    pub address: Option<String>,
+}
+
+impl Request {
+    pub(crate) fn is_bounded(&self) -> bool {
+        match self {
+            Request::Join(join) => join.depot.len() <= LONGEST_FIELD,
+            Request::Renew(certificate) => certificate.len() <= LONGEST_FIELD,
+        }
+    }
+}
+
+impl NodeFacts {
+    pub(crate) fn is_bounded(&self) -> bool {
+        let is_plain = |text: &String| text.len() <= LONGEST_FIELD && text.bytes().all(|byte| byte.is_ascii_graphic());
+        [&self.release].into_iter().chain(&self.address).all(is_plain) && (0..1 << 40).contains(&self.expires)
+    }
+}

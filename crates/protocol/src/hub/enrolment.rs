@@ -1,0 +1,129 @@
+//! A hub's part in joins and renewals, and in telling the root what each node runs.
+//!
+//! All of it goes up in batches, on credit like any other message, and only when the network has budget to spare. The one
+//! exception is a trickle of renewals, since a hub that stayed throttled would otherwise let its depots expire.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use super::Hub;
+use crate::enrolment::{MOST_REQUESTS, NodeFacts, Reply, Request, RequestId};
+use crate::message::HubToRoot;
+use crate::time::Mono;
+use crate::timing::{
+    ENROLMENT_GATHER, ENROLMENT_TIMEOUT, FACTS_GAP, FACTS_GATHER, FACTS_REFRESH, JOIN_GAP, RENEWAL_WITHOUT_SPARE,
+};
+
+/// Requests that may wait at one hub.
+const MOST_WAITING: usize = 256;
+/// Anyone can ask to join, and only the root can tell a stranger. After this many at once, one goes up each [`JOIN_GAP`].
+const JOIN_BURST: i64 = 20;
+/// Renewals in a message for which there is no spare budget: about 500 bytes.
+const TRICKLE: usize = 3;
+/// Nodes in one message of facts: about 1 KB.
+const FACTS_AT_ONCE: usize = 200;
+
+#[derive(Default)]
+pub(super) struct Enrolment {
+    /// Each with when it came.
+    waiting: VecDeque<(Mono, RequestId, Request)>,
+    sent_at: Mono,
+    /// The joins so far have used up their allowance until this time.
+    joins_paid_until: Mono,
+    replies: Vec<(RequestId, Reply)>,
+
+    /// By name, each with when it was last queued for the root.
+    facts: BTreeMap<String, (NodeFacts, Mono)>,
+    unsent: BTreeSet<String>,
+    /// Sent on the present link, and not acknowledged yet.
+    in_flight: Vec<String>,
+    facts_due_at: Mono,
+}
+
+impl Enrolment {
+    pub fn hear_replies(&mut self, replies: Vec<(RequestId, Reply)>) {
+        self.replies = replies.into_iter().chain(self.replies.drain(..)).take(MOST_WAITING).collect();
+    }
+
+    pub fn facts_taken(&mut self) {
+        self.in_flight.clear();
+    }
+
+    /// Call at the first sync of a link. Roots that were restored have forgotten what they were told since their backup.
+    pub fn relinked(&mut self, is_restored: bool) {
+        self.unsent.extend(self.in_flight.drain(..));
+        if is_restored {
+            self.unsent.extend(self.facts.keys().cloned());
+        }
+    }
+}
+
+impl Hub {
+    /// Queues a request for the root, unless there are too many. Its reply may never come.
+    pub fn relay(&mut self, id: RequestId, request: Request) -> bool {
+        let enrolment = &mut self.enrolment;
+        if enrolment.waiting.len() >= MOST_WAITING || !request.is_bounded() {
+            return false;
+        }
+        if let Request::Join(_) = request {
+            let paid_until = enrolment.joins_paid_until.max(self.clock) + JOIN_GAP;
+            if paid_until > self.clock + JOIN_BURST * JOIN_GAP {
+                return false;
+            }
+            enrolment.joins_paid_until = paid_until;
+        }
+        enrolment.waiting.push_back((self.clock, id, request));
+        true
+    }
+
+    /// The root's replies since the last call.
+    pub fn take_replies(&mut self) -> Vec<(RequestId, Reply)> {
+        std::mem::take(&mut self.enrolment.replies)
+    }
+
+    /// Notes what a handshake showed of a depot, or what this hub itself runs. The root is told if it is news.
+    pub fn note_facts(&mut self, name: &str, facts: NodeFacts) {
+        let enrolment = &mut self.enrolment;
+        // Another hub may have said something else meanwhile, so old news counts as news.
+        let is_known = |(known, at): &(NodeFacts, Mono)| *known == facts && self.clock - *at < FACTS_REFRESH;
+        if enrolment.facts.get(name).is_some_and(is_known) || !facts.is_bounded() {
+            return;
+        }
+        if enrolment.unsent.is_empty() {
+            enrolment.facts_due_at = enrolment.facts_due_at.max(self.clock + FACTS_GATHER);
+        }
+        enrolment.facts.insert(name.to_owned(), (facts, self.clock));
+        enrolment.unsent.insert(name.to_owned());
+    }
+
+    /// None of it is urgent, so it waits for the hub's next step, which is at most a beat away.
+    pub(super) fn send_enrolment(&mut self) {
+        let (clock, has_spare) = (self.clock, self.has_spare_budget());
+        let enrolment = &mut self.enrolment;
+        enrolment.waiting.retain(|(since, ..)| clock - *since < ENROLMENT_TIMEOUT);
+        if self.stream.is_none() || !self.uplink.is_free() {
+            return;
+        }
+        let (gap, most) = if has_spare { (ENROLMENT_GATHER, MOST_REQUESTS) } else { (RENEWAL_WITHOUT_SPARE, TRICKLE) };
+        let mut requests = Vec::new();
+        if clock - enrolment.sent_at >= gap {
+            enrolment.waiting.retain(|(_, id, request)| {
+                let goes = requests.len() < most && (has_spare || matches!(request, Request::Renew(_)));
+                requests.extend(goes.then(|| (*id, request.clone())));
+                !goes
+            });
+        }
+        if !requests.is_empty() {
+            enrolment.sent_at = clock;
+            self.uplink.send(&HubToRoot::Enrol(requests), &mut self.out);
+        } else if has_spare
+            && clock >= enrolment.facts_due_at
+            && enrolment.in_flight.is_empty()
+            && !enrolment.unsent.is_empty()
+        {
+            enrolment.in_flight = std::iter::from_fn(|| enrolment.unsent.pop_first()).take(FACTS_AT_ONCE).collect();
+            enrolment.facts_due_at = clock + FACTS_GAP;
+            let facts = enrolment.in_flight.iter().map(|name| (name.clone(), enrolment.facts[name].0.clone()));
+            self.uplink.send(&HubToRoot::Facts(facts.collect()), &mut self.out);
+        }
+    }
+}

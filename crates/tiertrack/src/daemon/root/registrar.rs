@@ -1,0 +1,180 @@
+//! A root's part in joins and renewals: it decides, and signs with the issuer.
+//!
+//! Any root does this, after a read barrier, so none renews a certificate whose revocation has been confirmed. A renewal
+//! changes nothing in the state. A join uses up its invitation there before anything is signed.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tiertrack_protocol::Route;
+use tiertrack_protocol::enrolment::{Issued, Join, PublicKey, Reply, Request, RequestId};
+use tiertrack_protocol::root::{Command, RegistryChange, State};
+use tiertrack_query::{DepotId, HubId, Time};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use super::Root;
+use super::handle::blocking;
+use crate::enrolment::{self, Ask, Visit, is_signed, renewal, serial_for};
+use crate::http::ApiError;
+use crate::link::protocols::RELEASE;
+use crate::link::{Dialer, Remote};
+use crate::pki::{Identity, Peer, Role, public_key};
+
+/// Hubs and roots whose certificates have ended, being served at once.
+const MOST_VISITORS: usize = 64;
+/// As many as `deploy` gives a depot.
+const MOST_HUBS: usize = 48;
+/// A certificate raises an alarm with a sixth of its life left, which is long after it was due, or with this much.
+const LONGEST_WARNING: Duration = Duration::from_secs(30 * 86_400);
+
+/// What a root needs in order to sign.
+pub(super) struct Registrar {
+    pub identity: Identity,
+    /// How long the certificates that it signs last.
+    pub life: Duration,
+}
+
+impl Registrar {
+    /// How long before a certificate's end an alarm is raised.
+    pub fn warning(&self) -> Duration {
+        (self.life / 6).min(LONGEST_WARNING)
+    }
+
+    fn sign(&self, node: &Peer, key: PublicKey, time: Time) -> Result<Issued, ApiError> {
+        // A root whose clock is behind must not shorten a certificate.
+        let expires = node.expires.max(time / 1000 + self.life.as_secs() as i64);
+        let chain = self.identity.issuer().and_then(|issuer| issuer.sign(&Peer { expires, ..node.clone() }, key));
+        Ok(Issued { chain: chain.map_err(cannot_sign)?, time, authorities: String::new(), hubs: Vec::new() })
+    }
+
+    /// The authorities in PEM, if this root is able to sign for them.
+    pub fn authorities(&self) -> Result<String, ApiError> {
+        self.identity.issuer().and_then(|_| self.identity.authorities()).map_err(cannot_sign)
+    }
+}
+
+fn cannot_sign(error: crate::pki::Error) -> ApiError {
+    ApiError::unavailable(format!("this root has no issuer ({error}); give it one with `tiertrack cert renew`"))
+}
+
+/// The hubs that a depot may dial and whose addresses are known: its home, and then those after it in the fleet's order.
+pub(super) fn hubs_for(state: &State, depot: DepotId) -> Result<Vec<Route>, ApiError> {
+    let (hubs, home) = (&state.catalog().hubs, state.catalog().depots[depot as usize].home as usize);
+    let route = |id: usize| {
+        let hub = Some(&hubs[id]).filter(|hub| !hub.retired)?;
+        let address = hub.address.clone().or_else(|| state.hub_facts(id as HubId)?.address.clone())?;
+        Some(Route { name: hub.name.clone(), address })
+    };
+    route(home).ok_or_else(|| {
+        let name = &hubs[home].name;
+        ApiError::unavailable(format!("the address of {name} is not known yet; start it, or give one in hubs.csv"))
+    })?;
+    Ok((home..hubs.len()).chain(0..home).filter_map(route).take(MOST_HUBS).collect())
+}
+
+impl Root {
+    /// Answers a batch that a hub has relayed.
+    pub(super) async fn enrol_all(self, requests: Vec<(RequestId, Request)>) -> Vec<(RequestId, Reply)> {
+        join_all(requests.into_iter().map(async |(id, request)| (id, self.enrol(request).await))).await
+    }
+
+    async fn enrol(&self, request: Request) -> Reply {
+        let issued = async {
+            self.be_sure().await?;
+            match request {
+                Request::Join(join) => self.join(join).await,
+                Request::Renew(certificate) => self.renew(certificate).await,
+            }
+        };
+        match issued.await {
+            Ok(issued) => Reply::Issued(Box::new(issued)),
+            Err(error) if error.status.is_client_error() => Reply::Refused(error.message),
+            Err(error) => Reply::Unavailable(error.message),
+        }
+    }
+
+    async fn join(&self, join: Join) -> Result<Issued, ApiError> {
+        let (registrar, time, serial) = (self.registrar.clone(), self.time(), serial_for(&join));
+        let authorities = registrar.authorities()?;
+        if !is_signed(&join, &authorities) {
+            return Err(ApiError::forbidden("the invitation is for another network, or the request was altered"));
+        }
+        let Join { depot, key, invitation, .. } = join;
+        let name = depot.clone();
+        let hubs = self.read(move |state| {
+            hubs_for(state, state.check_invitation(time, &name, invitation, serial).map_err(ApiError::forbidden)?)
+        });
+        let hubs = hubs.await?;
+        let redeem = RegistryChange::Redeem { time, depot: depot.clone(), key: invitation, serial };
+        self.commit(Command::Registry(redeem)).await?;
+        let node = Peer { name: depot, role: Role::Depot, serial, expires: 0 };
+        Ok(Issued { authorities, hubs, ..blocking(move || registrar.sign(&node, key, time)).await? })
+    }
+
+    async fn renew(&self, certificate: Vec<u8>) -> Result<Issued, ApiError> {
+        let (registrar, time, certificate) = (self.registrar.clone(), self.time(), certificate.into());
+        let known = registrar.identity.recognise(&certificate).ok().zip(public_key(&certificate));
+        let (node, key) = known.ok_or_else(|| ApiError::forbidden("this network did not issue that certificate"))?;
+        let is_root = self.group.status().members.iter().any(|member| member.name == node.name);
+        let Peer { name, role, serial, .. } = node.clone();
+        let (is_revoked, is_member) = self
+            .read(move |state| {
+                let is_member = match role {
+                    Role::Depot => state.working_depot(&name).is_some(),
+                    Role::Hub => state.catalog().hubs.iter().any(|hub| hub.name == name && !hub.retired),
+                    Role::Root => is_root,
+                };
+                (state.is_revoked(serial), is_member)
+            })
+            .await;
+        match (is_revoked, is_member) {
+            (true, _) => Err(ApiError::forbidden("it has been revoked")),
+            (_, false) => Err(ApiError::forbidden(format!("{role} {} is not in the fleet", node.name))),
+            _ => blocking(move || registrar.sign(&node, key, time)).await,
+        }
+    }
+
+    /// Serves the hubs and roots that come to this root's ports because their certificates have ended.
+    pub(super) async fn serve_visits(self, mut visits: mpsc::Receiver<Visit>) {
+        let mut serving = JoinSet::new();
+        while let Some(visit) = visits.recv().await {
+            while serving.try_join_next().is_some() {}
+            if let Visit::Request(request, asker) = visit
+                && serving.len() < MOST_VISITORS
+            {
+                let root = self.clone();
+                serving.spawn(async move { asker.send(root.enrol(request).await).ok() });
+            }
+        }
+    }
+
+    /// A root signs its own renewals. If it has expired, and so is shut out of the group, it asks another root.
+    pub(super) async fn renew_own(self, dialer: Dialer, peers: Vec<Remote>) {
+        let (shared, turn) = (Arc::new((self, dialer.clone(), peers)), AtomicUsize::new(0));
+        let ask = |ask: Ask, has_expired: bool| {
+            let (shared, turn) = (shared.clone(), turn.fetch_add(1, Ordering::Relaxed));
+            async move {
+                let (root, dialer, peers) = &*shared;
+                if let Ask::Present = ask {
+                    return root.present().await.err().map(|error| Reply::Unavailable(error.message));
+                }
+                match root.enrol(Request::Renew(dialer.identity.certificate())).await {
+                    Reply::Unavailable(_) if has_expired && !peers.is_empty() => {
+                        enrolment::ask(dialer, Role::Root, &peers[turn % peers.len()], &ask).await
+                    }
+                    reply => Some(reply),
+                }
+            }
+        };
+        renewal::keep_current(dialer.identity, false, ask).await;
+    }
+
+    async fn present(&self) -> Result<(), ApiError> {
+        self.be_sure().await?;
+        let facts = enrolment::facts(&self.registrar.identity.holder(), RELEASE.into(), None);
+        self.commit(Command::Registry(RegistryChange::RootFacts { root: self.name.to_string(), facts })).await.map(drop)
+    }
+}

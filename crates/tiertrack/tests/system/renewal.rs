@@ -1,0 +1,106 @@
+//! Nodes keep their own certificates current. Here those last a minute or less.
+
+use std::fs;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use tiertrack::pki::Peer;
+
+use crate::common::{Network, Sensors, now, succeeded, until, write_fleet};
+use crate::joining::listed;
+
+fn start(life: &str, roots: &str) -> Network {
+    let network = Network::start_with(write_fleet, &["--no-sensors", "--roots", roots, "--certificate-life", life]);
+    fs::remove_dir_all(network.folder().authority()).unwrap();
+    network
+}
+
+fn certificate(network: &Network, name: &str) -> Peer {
+    Peer::from_folder(&network.node(name).tls).unwrap()
+}
+
+fn is_valid(network: &Network, name: &str) -> bool {
+    certificate(network, name).expires * 1000 > now()
+}
+
+fn is_alarm_raised(network: &Network, name: &str) -> bool {
+    let alarms = network.api("r1").get("/api/v1/alarms").unwrap_or_default();
+    let mut alarms = alarms["active"].as_array().into_iter().flatten();
+    alarms.any(|it| it["kind"] == "expiring" && ["depot", "hub", "root"].iter().any(|role| it[role] == name))
+}
+
+#[test]
+fn no_certificate_ends_while_roots_hubs_and_depots_keep_failing() {
+    let mut network = start("1m", "3");
+    let names: Vec<_> = network.nodes.iter().map(|node| node.name.clone()).collect();
+    let first: Vec<_> = names.iter().map(|name| certificate(&network, name)).collect();
+    let _sensors = Sensors::start(&network);
+
+    // Each in turn is down for four seconds, and then has to make its links afresh. That lasts for two renewals.
+    let started = Instant::now();
+    for victim in ["r1", "h1", "d1", "r2", "h2", "d3", "r3"].iter().cycle() {
+        if started.elapsed() > Duration::from_secs(95) {
+            break;
+        }
+        network.kill(victim);
+        sleep(Duration::from_secs(4));
+        network.restart(victim);
+        sleep(Duration::from_secs(3));
+        names.iter().for_each(|name| assert!(is_valid(&network, name), "{name} has expired"));
+    }
+    for (name, first) in names.iter().zip(first) {
+        let last = certificate(&network, name);
+        assert!(last.serial == first.serial && last.expires >= first.expires + 55, "{name}: {first:?}, then {last:?}");
+    }
+    let time = now();
+    assert_eq!(network.await_value("total", time), Some(12.0));
+    until("both metrics show the renewal", || {
+        let own = format!("tiertrack_certificate_expiry_seconds {}", certificate(&network, "h1").expires);
+        network.metrics("h1").contains(&own)
+            && listed(&network, "r1", "d2").is_some_and(|it| it["certificate_expires_at"].as_i64() > Some(time))
+            && network.metrics("r1").contains("tiertrack_node_certificate_expiry_seconds{node=\"d2\"")
+    });
+}
+
+#[test]
+fn a_node_that_was_off_past_its_end_renews_unless_it_was_revoked() {
+    let mut network = start("30s", "3");
+    let away = ["d1", "d2", "h2", "r3"];
+    until("the roots know of them", || {
+        away.iter().all(|name| listed(&network, "r1", name).is_some_and(|node| node["release"].is_string()))
+    });
+    network.log("d1", "t1", 5.0);
+    away.into_iter().for_each(|name| network.kill(name));
+    succeeded(network.cli("r1", &["cert", "revoke", "--tls", network.node("d2").tls.to_str().unwrap()]));
+    until("each has expired, and raised an alarm", || {
+        away.iter().all(|name| !is_valid(&network, name) && is_alarm_raised(&network, name))
+    });
+
+    let revoked = certificate(&network, "d2");
+    away.into_iter().for_each(|name| network.restart(name));
+    for name in ["d1", "h2", "r3"] {
+        until(&format!("{name} has renewed"), || is_valid(&network, name));
+        network.await_ready(name);
+    }
+    let logged_at = network.log("d1", "t1", 6.0);
+    network.await_source("d1", "is covered", |it| it["covered_to"].as_i64() >= Some(logged_at) && it["readings"] == 2);
+    until("their alarms have cleared", || ["d1", "h2", "r3"].iter().all(|name| !is_alarm_raised(&network, name)));
+    until("d2 is told why it cannot renew", || {
+        fs::read_to_string(&network.node("d2").log).unwrap().contains("will keep trying: it has been revoked")
+    });
+    assert_eq!(certificate(&network, "d2"), revoked);
+    assert!(is_alarm_raised(&network, "d2"));
+}
+
+#[test]
+fn a_whole_network_that_was_off_past_its_end_comes_back() {
+    let mut network = start("20s", "3");
+    network.log("d1", "t1", 5.0);
+    let names: Vec<_> = network.nodes.iter().map(|node| node.name.clone()).collect();
+    names.iter().for_each(|name| network.kill(name));
+    until("all have expired", || names.iter().all(|name| !is_valid(&network, name)));
+    sleep(Duration::from_secs(2));
+    names.iter().for_each(|name| network.restart(name));
+    until("all have renewed", || names.iter().all(|name| is_valid(&network, name)));
+    assert_eq!(network.await_value("total", network.log("d3", "t3", 1.0)), Some(6.0));
+}
