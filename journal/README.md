@@ -66,6 +66,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Serving answers to many screens](serving-answers.md)
 - [What readers can make a root hold](reply-memory.md)
 - [A page that cannot look current when it is not](control-room-page.md)
+- [Excursions travel as events between cursors](excursions.md)
 - [Missing data must not clear an alarm](alarms.md)
 - [Judging every window, however late](late-windows.md)
 

@@ -89,6 +89,9 @@ pub struct Row {
     pub held: bool,
     pub covered_to: Option<i64>,
     pub stale_sources: u32,
+    /// How many depots can contribute, for comparing with `stale_sources`. It is given only while that is not zero.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sources: Option<u32>,
     /// Depots that this row covers less far than `sources` says.
     pub coverage: BTreeMap<String, Option<i64>>,
     /// Retired depots whose data for this window is incomplete.

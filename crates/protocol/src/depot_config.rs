@@ -18,6 +18,8 @@ pub enum Role {
     Send(String),
     View,
     Admin,
+    /// May view, and acknowledge excursions.
+    Acknowledge,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -33,6 +33,10 @@ pub enum Inquiry {
     Rejections {
         depot: String,
     },
+    /// What did each of this depot's sensors last read?
+    Latest {
+        depot: String,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -61,6 +65,7 @@ pub enum Question {
         points: u16,
     },
     Rejections,
+    Latest,
 }
 
 /// A sensor's last reading, or the range of its readings over a stretch that starts at `time`. In thousandths.
@@ -92,6 +97,7 @@ impl Question {
             }
             Question::History { points, .. } => points,
             Question::Rejections => 0,
+            Question::Latest => MOST_SAMPLES,
         };
         let (most, found) = (most.min(MOST_SAMPLES).into(), samples.len());
         samples.truncate(most);

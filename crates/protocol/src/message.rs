@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Allowance, Amendment, Cell, DepotId, MeasureNo, QueryId, SensorNo, Spans, Time};
+use tiertrack_query::{Allowance, Amendment, Cell, DepotId, ExcursionEvent, MeasureNo, QueryId, SensorNo, Spans, Time};
 
 use crate::enrolment::{self, NodeFacts, RequestId};
 use crate::inquiry::{Question, Responses, Sample};
@@ -22,6 +22,7 @@ pub type ProcessId = u32;
 pub const AGE_UNIT: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly every message is a report")]
 pub enum DepotToHub {
     /// The first message on a link. `rank` is the hub's place in the depot's list, with its home at zero. Of two links
     /// from one process, the one with the greater `serial` is the newer. Answered with a heartbeat.
@@ -84,6 +85,8 @@ pub struct DepotReport {
     pub changes: Changes<MeasureNo>,
     /// Exact additions to ended windows since the last cursor.
     pub entries: Spans<MeasureNo>,
+    /// What has happened since the last cursor.
+    pub excursions: Vec<ExcursionEvent>,
     pub silent: Vec<(SensorNo, Option<Silence>)>,
     /// The number of the loan that these intervals honour.
     pub loan: u32,
@@ -294,6 +297,8 @@ pub struct MemberReport {
     pub age: u8,
     /// Its maxima and minima over `latest`, where those are kept per depot.
     pub per_depot: Changes<MeasureNo>,
+    /// What has happened between the cursor that the root holds and this one.
+    pub excursions: Vec<ExcursionEvent>,
     pub silent: Vec<(SensorNo, Option<Silence>)>,
 }
 

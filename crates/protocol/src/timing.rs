@@ -226,3 +226,10 @@ pub(crate) const FACTS_GATHER: Duration = secs(3);
 pub(crate) const FACTS_GAP: Duration = secs(15);
 /// After this long, a depot's next handshake is reported even if it shows nothing new.
 pub(crate) const FACTS_REFRESH: Duration = hours(1);
+
+// ---- Alerts for excursions ----
+
+/// An alert's end is repeated for this long, in case a deposed leader's last delivery lands after it.
+pub(crate) const REPEAT_RESOLVED: Duration = secs(300);
+/// An excursion that has ended waits this long for an Alertmanager to take its alert.
+pub(crate) const ALERT_WAITS: Duration = hours(24);

@@ -10,6 +10,7 @@ use foldhash::{HashMap, HashMapExt, HashSet};
 use indexmap::IndexSet;
 
 use crate::matcher::Matcher;
+use crate::rules::MonitorCompiler;
 use crate::{Catalog, Cell, DepotId, Feed, Layout, Measure, PredicateNo, QueryId, Recipe, SensorNo, Version};
 
 /// Makes layouts, remembering what it worked out for one depot's labels in order to be quicker with the next.
@@ -17,6 +18,7 @@ pub struct Compiler<'a> {
     catalog: &'a Catalog,
     first: QueryId,
     matcher: Matcher<'a>,
+    rules: MonitorCompiler<'a>,
     recipes: HashMap<Recipe, Arc<Recipe>>,
 }
 
@@ -36,13 +38,14 @@ impl<'a> Compiler<'a> {
             catalog,
             first,
             matcher: Matcher::new(catalog, catalog.queries.range(first..).map(|(_, query)| query)),
+            rules: MonitorCompiler::new(catalog),
             recipes: HashMap::new(),
         }
     }
 
     /// The layout of one of the catalog's depots.
     pub fn layout(&mut self, depot: DepotId) -> Layout {
-        let depot = &self.catalog.depots[depot as usize];
+        let (monitors, depot) = (self.rules.monitors(depot), &self.catalog.depots[depot as usize]);
         let mut measures = Vec::<Measure>::new();
         let mut twins = HashMap::with_capacity(self.matcher.queries());
         let mut sets = HashSet::<Arc<[SensorNo]>>::default();
@@ -79,6 +82,6 @@ impl<'a> Compiler<'a> {
         measures.shrink_to_fit();
         let predicates = used.iter().map(|&number| self.matcher.predicates[number as usize].clone()).collect();
         let (fleet, mappings) = (self.catalog.fleet_version, self.catalog.mappings_of(depot));
-        Layout { fleet, mappings, ..Layout::new(depot.sensors.clone(), measures, predicates) }
+        Layout { fleet, mappings, ..Layout::new(depot.sensors.clone(), measures, predicates, monitors) }
     }
 }

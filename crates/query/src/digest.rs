@@ -16,8 +16,8 @@ impl Layout {
 
     /// Of everything but the measures.
     pub(crate) fn head_digest(&self) -> u64 {
-        let Layout { version, fleet, mappings, sensors, measures: _, predicates: _ } = self;
-        hash(&mut Vec::new(), &(version, fleet, mappings, sensors))
+        let Layout { version, fleet, mappings, sensors, monitors, measures: _, predicates: _ } = self;
+        hash(&mut Vec::new(), &(version, fleet, mappings, sensors, monitors))
     }
 
     pub(crate) fn measures_digest(&self, identities: &[u64]) -> u64 {

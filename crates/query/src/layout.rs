@@ -11,7 +11,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Allowance, Fold, Millis, Predicate, Profile, Scale, Span, Time, Version};
+use crate::{Allowance, Fold, Millis, Monitor, Predicate, Profile, Scale, Span, Time, Version};
 
 /// A sensor's index in its depot. Never reused.
 pub type SensorNo = u16;
@@ -58,7 +58,7 @@ impl Rule {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
-    /// The greatest version that any of its sensors or feeds mentions.
+    /// The greatest version that any of its sensors, feeds or monitors mentions.
     pub version: Version,
     /// The version of the last change to the fleet, whether or not it touched this depot.
     pub fleet: Version,
@@ -70,19 +70,21 @@ pub struct Layout {
     pub measures: Vec<Measure>,
     /// What is left of each `WHERE` once labels are known. All different, in order of first use.
     pub predicates: Vec<Predicate>,
+    /// The excursion rules, in order of id.
+    pub monitors: Vec<Monitor>,
 }
 
 impl Layout {
-    pub(crate) fn new(sensors: Vec<Sensor>, measures: Vec<Measure>, predicates: Vec<Predicate>) -> Layout {
+    pub(crate) fn new(
+        sensors: Vec<Sensor>,
+        measures: Vec<Measure>,
+        predicates: Vec<Predicate>,
+        monitors: Vec<Monitor>,
+    ) -> Layout {
         let of_sensors = sensors.iter().map(|sensor| sensor.retired.unwrap_or(sensor.added));
         let of_feeds = measures.iter().flat_map(|measure| &measure.feeds).map(|feed| feed.born);
-        Layout {
-            version: of_sensors.chain(of_feeds).max().unwrap_or(0),
-            sensors,
-            measures,
-            predicates,
-            ..Layout::default()
-        }
+        let version = of_sensors.chain(of_feeds).chain(monitors.iter().map(|it| it.terms.born)).max().unwrap_or(0);
+        Layout { version, sensors, measures, predicates, monitors, ..Layout::default() }
     }
 }
 

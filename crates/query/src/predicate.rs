@@ -47,6 +47,13 @@ impl Term {
     }
 }
 
+/// A value that readings should stay below if it `is_upper`, and otherwise above. In thousandths.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Limit {
+    pub is_upper: bool,
+    pub value: i64,
+}
+
 /// The pairs of `value` and `previous`, in thousandths, for which a `WHERE` is true, and what each contributes.
 ///
 /// Every depot's layout has much the same ones, so copies share their steps.
@@ -106,6 +113,23 @@ impl Predicate {
     /// Whether some readings satisfy it and yet contribute nothing.
     pub fn has_nulls(&self) -> bool {
         self.0.levels().flat_map(Steps::levels).any(|&term| term == Term::Null)
+    }
+
+    /// The limit that `value` is past, if this can hold for `value` and for everything beyond it, but not for all values.
+    pub fn limit_passed_by(&self, value: i64) -> Option<Limit> {
+        let (Steps { first, cuts }, never) = (&*self.0, Steps::flat(Term::Rejected));
+        // `> 8` and `>= 8` both have the limit 8, though their cuts differ by a thousandth.
+        let limit = |is_upper, cut: i64| Limit { is_upper, value: if (cut - 1) % 10 == 0 { cut - 1 } else { cut } };
+        let is_never = |place: usize| *place.checked_sub(1).map_or(first, |place| &cuts[place].1) == never;
+        let (lowest, highest) =
+            ((0..=cuts.len()).find(|&it| is_never(it))?, (0..=cuts.len()).rfind(|&it| is_never(it))?);
+        let above = cuts.get(highest).filter(|cut| value >= cut.0).map(|cut| limit(true, cut.0));
+        let below = lowest.checked_sub(1).map(|place| cuts[place].0).filter(|&cut| value < cut);
+        above.or(below.map(|cut| limit(false, cut)))
+    }
+
+    pub fn can_hold(&self) -> bool {
+        !self.is_constant(false)
     }
 
     pub(crate) fn is_constant(&self, holds: bool) -> bool {
@@ -184,6 +208,15 @@ impl<T: PartialEq> Steps<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_limit_is_found_only_where_everything_beyond_it_holds() {
+        let value = |from, to| Predicate::range(Number::Value, from, to);
+        let outside = value(i64::MIN, 2000).or(&value(8001, i64::MAX));
+        assert_eq!(outside.limit_passed_by(9000), Some(Limit { is_upper: true, value: 8000 }));
+        assert_eq!(outside.limit_passed_by(0), Some(Limit { is_upper: false, value: 2000 }));
+        assert_eq!(outside.limit_passed_by(5000).or(value(1000, 1001).limit_passed_by(1000)), None);
+    }
 
     #[test]
     fn conditions_that_hold_for_the_same_readings_are_equal() {

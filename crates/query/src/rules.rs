@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use indexmap::IndexMap;
+use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::condition::{Condition, Label};
@@ -176,38 +176,82 @@ impl Catalog {
 
     /// The rules as they apply to one depot, in order of id.
     pub fn monitors(&self, depot: DepotId) -> Vec<Monitor> {
-        let (depot, mut monitors) = (&self.depots[depot as usize], Vec::new());
-        for (&id, rule) in &self.rules.by_id {
-            let mut groups = IndexMap::<_, Vec<_>>::new();
-            for (sensor, predicate) in self.residues(depot, &rule.condition) {
+        MonitorCompiler::new(self).monitors(depot)
+    }
+
+    /// What a rule's condition comes to for one sensor.
+    pub fn predicate_of(&self, rule: &ExcursionRule, depot: DepotId, sensor: SensorNo) -> Predicate {
+        rule.condition.residue(&|label| self.label(&self.depots[depot as usize], sensor.into(), label))
+    }
+}
+
+/// Compiles the rules for one depot after another.
+pub(crate) struct MonitorCompiler<'a> {
+    catalog: &'a Catalog,
+    rules: Vec<(RuleId, RuleTerms, Residues<'a>)>,
+}
+
+impl<'a> MonitorCompiler<'a> {
+    pub fn new(catalog: &'a Catalog) -> MonitorCompiler<'a> {
+        let rules = catalog.rules.by_id.iter().map(|(&id, it)| (id, it.terms, Residues::new(catalog, &it.condition)));
+        MonitorCompiler { catalog, rules: rules.collect() }
+    }
+
+    pub fn monitors(&mut self, depot: DepotId) -> Vec<Monitor> {
+        let (depot, mut monitors) = (&self.catalog.depots[depot as usize], Vec::<Monitor>::new());
+        for &mut (rule, terms, ref mut residues) in &mut self.rules {
+            let first = monitors.len();
+            for (sensor, predicate) in residues.at(depot) {
                 let entry = &depot.sensors[usize::from(sensor)];
-                if !depot.retirements.leave_out(entry, rule.terms.born, None) {
-                    groups.entry((predicate, entry.profile().period.is_some())).or_default().push(sensor);
+                if depot.retirements.leave_out(entry, terms.born, None) {
+                    continue;
+                }
+                let is_periodic = entry.profile().period.is_some();
+                match monitors[first..]
+                    .iter_mut()
+                    .find(|it| (&it.predicate, it.is_periodic) == (&predicate, is_periodic))
+                {
+                    Some(monitor) => monitor.sensors.push(sensor),
+                    None => monitors.push(Monitor { rule, terms, predicate, is_periodic, sensors: vec![sensor] }),
                 }
             }
-            monitors.extend(groups.into_iter().map(|((predicate, is_periodic), sensors)| Monitor {
-                rule: id,
-                terms: rule.terms,
-                predicate,
-                is_periodic,
-                sensors,
-            }));
         }
         monitors
     }
+}
 
-    /// What is left of `condition` for each of a depot's sensors that could satisfy it.
-    pub(crate) fn residues(
-        &self,
-        depot: &DepotEntry,
-        condition: &Condition,
-    ) -> impl Iterator<Item = (SensorNo, Predicate)> {
-        let (reads_name, mut known) = (condition.labels().contains(&Label::Sensor), BTreeMap::new());
-        let residue = move |number: usize| {
-            let alike = (if reads_name { number } else { depot.label_sets[number] }, depot.labels_of(number));
-            let work_out = || condition.residue(&|label| self.label(depot, number, label));
-            (number as SensorNo, Predicate::clone(known.entry(alike).or_insert_with(work_out)))
-        };
-        (0..depot.sensors.len()).map(residue).filter(|(_, predicate)| !predicate.is_constant(false))
+/// What is left of a condition once a sensor's labels are known. It is worked out once for each different row of them.
+pub(crate) struct Residues<'a> {
+    catalog: &'a Catalog,
+    condition: &'a Condition,
+    labels: Vec<Label>,
+    by_texts: HashMap<Vec<&'a str>, Predicate>,
+    /// A quicker way, for a condition that reads only sensors' own labels.
+    by_label_set: Option<Vec<Option<Predicate>>>,
+}
+
+impl<'a> Residues<'a> {
+    pub fn new(catalog: &'a Catalog, condition: &'a Condition) -> Residues<'a> {
+        let labels = condition.labels();
+        let by_label_set = labels.iter().all(|label| matches!(label, Label::OfSensor(_))).then(Vec::new);
+        Residues { catalog, condition, labels, by_texts: HashMap::default(), by_label_set }
+    }
+
+    /// Each of a depot's sensors that could satisfy the condition.
+    pub fn at(&mut self, depot: &'a DepotEntry) -> impl Iterator<Item = (SensorNo, Predicate)> {
+        let Residues { catalog, condition, labels, by_texts, by_label_set } = self;
+        (0..depot.sensors.len()).filter_map(move |number| {
+            let text = |label| catalog.label(depot, number, label);
+            let predicate = match by_label_set {
+                Some(known) => {
+                    known.resize(known.len().max(depot.label_sets[number] + 1), None);
+                    known[depot.label_sets[number]].get_or_insert_with(|| condition.residue(&text))
+                }
+                None => by_texts
+                    .entry(labels.iter().copied().map(text).collect())
+                    .or_insert_with(|| condition.residue(&text)),
+            };
+            predicate.can_hold().then(|| (number as SensorNo, predicate.clone()))
+        })
     }
 }

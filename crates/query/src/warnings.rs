@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use crate::condition::{Condition, Label};
-use crate::{Catalog, DepotEntry, QueryText, RuleText, sql};
+use crate::rules::Residues;
+use crate::{Catalog, QueryText, RuleText, sql};
 
 /// One wrong column can have a different text for every sensor.
 const MAX_WARNINGS: usize = 20;
@@ -22,11 +23,13 @@ impl Catalog {
     }
 
     fn warn_of(&self, filter: &Condition, inner: &[&Condition]) -> Vec<String> {
-        let has_match = |depot: &DepotEntry| {
-            self.residues(depot, filter).any(|(sensor, _)| depot.sensors[usize::from(sensor)].retired.is_none())
-        };
+        let mut residues = Residues::new(self, filter);
+        let has_match = self
+            .depots
+            .iter()
+            .any(|depot| residues.at(depot).any(|(sensor, _)| depot.sensors[usize::from(sensor)].retired.is_none()));
         let mut warnings = self.warn_of_labels(filter, inner);
-        if !self.depots.iter().any(has_match) {
+        if !has_match {
             warnings.push("it matches no sensor; check the spelling of the labels in its condition".to_owned());
         }
         warnings

@@ -9,25 +9,35 @@ import { store } from "./store.js";
 import { html, render } from "./vendor/htm-preact.js";
 import { Alarms } from "./views/alarms.js";
 import { Answers } from "./views/answers.js";
+import { Excursions } from "./views/excursions.js";
 import { Network } from "./views/network.js";
 import { Overview } from "./views/overview.js";
 import { Sensors } from "./views/sensors.js";
 
 const REDRAW_MS = 500;
-const VIEWS = new Map(
-  Object.entries({ overview: Overview, sensors: Sensors, answers: Answers, network: Network, alarms: Alarms }),
-);
+const VIEWS = new Map([
+  ["excursions", Excursions],
+  ["sensors", Sensors],
+  ["alarms", Alarms],
+  ["overview", Overview],
+  ["answers", Answers],
+  ["network", Network],
+]);
 
 function App() {
   if (!token.get()) return html`<${SignIn} />`;
   const at = route();
-  const View = VIEWS.get(at.view) ?? Overview;
+  const View = VIEWS.get(at.view) ?? Excursions;
   const isLost = store.time !== null && !link.isLive();
-  const alarms = store.alarms?.active.length ?? 0;
-  document.title = `${isLost ? "NOT LIVE · " : alarms ? `(${alarms}) ` : ""}tiertrack`;
+  const waiting = {
+    excursions: store.counts ? store.counts.open_unacknowledged + store.counts.ended_unacknowledged : 0,
+    alarms: store.alarms?.active.length ?? 0,
+  };
+  const total = waiting.excursions + waiting.alarms;
+  document.title = `${isLost ? "NOT LIVE · " : total ? `(${total}) ` : ""}tiertrack`;
   const tab = ([view, shown]) => html`
     <a href=${href({ view })} aria-current=${shown === View ? "page" : null}>
-      ${view}${view === "alarms" && alarms > 0 && html`<span class="count">${alarms}</span>`}
+      ${view}${waiting[view] > 0 && html`<span class="count">${waiting[view]}</span>`}
     </a>
   `;
   return html`

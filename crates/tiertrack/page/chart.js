@@ -1,6 +1,6 @@
 // A number over time, in the band that holds its truth. What was not current is dashed, not only recoloured.
 
-import { clock, moment, number } from "./format.js";
+import { clock, moment, withUnit } from "./format.js";
 import { html, useLayoutEffect, useRef } from "./vendor/htm-preact.js";
 
 const NEAR = 4;
@@ -8,13 +8,16 @@ const NEAR = 4;
 const colour = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
 const utc = (seconds) => uPlot.tzDate(new Date(seconds * 1000), "Etc/UTC");
 
-/** `points` are `{time, value, low, high, isCurrent}`, in order. `marks` are levels to rule across the chart. */
-export function Chart({ points, marks = [], height, bare = false, label }) {
+/**
+ * `points` are `{time, value, low, high, isCurrent}`, in order. `marks` are levels to rule across the chart.
+ * A sensor's chart has a `unit`, which may be null. Its marks are its limits, and are always in view.
+ */
+export function Chart({ points, marks = [], height, bare = false, label, unit }) {
   const [box, plot, ruled] = [useRef(), useRef(), useRef()];
   ruled.current = marks.filter((mark) => mark != null);
 
   useLayoutEffect(() => {
-    plot.current = new uPlot(options(box.current.clientWidth, height, bare, ruled), columns([]), box.current);
+    plot.current = new uPlot(options(box.current.clientWidth, height, bare, ruled, unit), columns([]), box.current);
     const resizes = new ResizeObserver(([{ contentRect }]) =>
       plot.current.setSize({ width: contentRect.width, height }),
     );
@@ -23,7 +26,7 @@ export function Chart({ points, marks = [], height, bare = false, label }) {
       resizes.disconnect();
       plot.current.destroy();
     };
-  }, [height, bare]);
+  }, [height, bare, unit]);
   useLayoutEffect(() => plot.current.setData(columns(points)));
 
   return html`<div class="chart" role="img" aria-label=${label} ref=${box}></div>`;
@@ -41,15 +44,16 @@ function columns(points) {
   ];
 }
 
-function options(width, height, bare, ruled) {
-  const value = (_, shown) => number(shown);
+function options(width, height, bare, ruled, unit) {
+  const value = (_, shown) => withUnit(shown, unit);
   const line = (label, stroke, rest) => ({ label, stroke, value, points: { show: false }, ...rest });
   const grid = { stroke: colour("line"), width: 1 };
   const axis = { show: !bare, stroke: colour("dim"), font: "11px Inter", grid, ticks: { show: false } };
   const stamp = (time, step) => (step >= 43_200 ? moment(time).slice(5, 16) : clock(time).slice(0, step >= 60 ? 5 : 8));
   const range = (_, least, most) => {
     // A sparkline runs from zero to its mark. On a full chart, a distant mark would flatten the band to nothing.
-    const isNear = (mark) => bare || Math.abs(mark - (least + most) / 2) <= NEAR * (most - least || 1);
+    const isNear = (mark) =>
+      bare || unit !== undefined || Math.abs(mark - (least + most) / 2) <= NEAR * (most - least || 1);
     const levels = [least, most, bare ? 0 : null, ...ruled.current.filter(isNear)].filter((level) => level != null);
     const [low, high] = levels.length ? [Math.min(...levels), Math.max(...levels)] : [0, 1];
     const margin = (high - low) * 0.15 || 1;
@@ -70,7 +74,7 @@ function options(width, height, bare, ruled) {
         space: 90,
         values: (_, times, _axis, _space, step) => times.map((s) => stamp(s * 1000, step)),
       },
-      { ...axis, size: 62, values: (_, levels) => levels.map((level) => number(level)) },
+      { ...axis, size: 62, values: (_, levels) => levels.map((level) => withUnit(level, unit)) },
     ],
     series: [
       { label: "UTC", value: (_, seconds) => (seconds == null ? "—" : moment(seconds * 1000)) },
@@ -80,16 +84,20 @@ function options(width, height, bare, ruled) {
       line("not current", colour("warn"), { width: 1.75, dash: [4, 4] }),
     ],
     bands: [{ series: [1, 2], fill: colour("band") }],
-    hooks: { draw: [(plot) => ruled.current.forEach((level) => rule(plot, level))] },
+    hooks: { draw: [(plot) => ruled.current.forEach((level) => rule(plot, level, unit))] },
   };
 }
 
-function rule(plot, level) {
+function rule(plot, level, unit) {
   const { ctx, bbox, scales } = plot;
   if (level < scales.y.min || level > scales.y.max) return;
   ctx.save();
   Object.assign(ctx, { strokeStyle: colour("bad"), lineWidth: devicePixelRatio });
   ctx.setLineDash([2 * devicePixelRatio, 3 * devicePixelRatio]);
-  ctx.stroke(new Path2D(`M${bbox.left} ${Math.round(plot.valToPos(level, "y", true)) + 0.5}h${bbox.width}`));
+  const y = Math.round(plot.valToPos(level, "y", true)) + 0.5;
+  ctx.stroke(new Path2D(`M${bbox.left} ${y}h${bbox.width}`));
+  Object.assign(ctx, { fillStyle: colour("bad"), font: `${11 * devicePixelRatio}px Inter`, textAlign: "left" });
+  ctx.textBaseline = "bottom";
+  if (unit !== undefined) ctx.fillText(`limit ${withUnit(level, unit)}`, bbox.left + 4, y - 2);
   ctx.restore();
 }

@@ -5,6 +5,7 @@ const natural = new Intl.Collator("en", { numeric: true });
 
 export const byName = natural.compare;
 export const number = (value, digits = 3) => (value == null ? "—" : formats[digits].format(value).replace("-", "−"));
+export const withUnit = (value, unit) => (unit && value != null ? `${number(value)} ${unit}` : number(value));
 export const plural = (count, noun, nouns = `${noun}s`) => `${number(count)} ${count === 1 ? noun : nouns}`;
 export const clock = (time) => new Date(time).toISOString().slice(11, 19);
 export const moment = (time) => `${new Date(time).toISOString().slice(0, 10)} ${clock(time)}`;

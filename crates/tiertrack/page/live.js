@@ -5,6 +5,7 @@
 // behind both show as a growing age, whatever this machine's clock says.
 
 import { events, get, token } from "./api.js";
+import { route } from "./route.js";
 import { store } from "./store.js";
 
 /** A depot is stale at the root within 7 s. This and a redraw are the rest of the 10 s that are promised. */
@@ -14,11 +15,14 @@ const ABANDON_MS = 15_000;
 const RETRY_MS = 1000;
 const POLL_MS = 1000;
 const NODES_POLL_MS = 15000;
+/** Of each sort. The counts say how many more there are. */
+const MOST_EXCURSIONS = 100;
 
 export const link = {
   /** On this machine's monotonic clock, when the store was last current. */
   currentAt: -Infinity,
   alarmsAt: -Infinity,
+  excursionsAt: -Infinity,
   /** Why the last attempt ended. */
   trouble: null,
   /** Whether the root turned the token down. */
@@ -27,12 +31,14 @@ export const link = {
   isLive: () => link.age() < LOST_MS,
   /** The alarms come by requests of their own, which can fail while the stream lives. */
   hasAlarms: () => performance.now() - link.alarmsAt < POLL_MS + 2 * LOST_MS,
+  hasExcursions: () => performance.now() - link.excursionsAt < POLL_MS + 2 * LOST_MS,
 };
 
 const pause = (ms) => new Promise((wake) => setTimeout(wake, ms));
 
 export function connect() {
   repeat(follow, RETRY_MS);
+  repeat(pollExcursions, POLL_MS);
   repeat(pollAlarms, POLL_MS);
   repeat(pollTraffic, POLL_MS);
   repeat(pollNodes, NODES_POLL_MS);
@@ -77,6 +83,17 @@ async function pollAlarms() {
 async function pollNodes() {
   const { nodes } = await get("nodes", null, AbortSignal.timeout(ABANDON_MS));
   store.nodes = new Map(nodes.map((node) => [node.name, node]));
+}
+
+export async function pollExcursions(isSaved = false) {
+  const [{ view, rule }, signal] = [route(), AbortSignal.timeout(ABANDON_MS)];
+  const list = (open, acknowledged) =>
+    get("excursions", { open, acknowledged, limit: MOST_EXCURSIONS, ...(rule && { rule }) }, signal);
+  const lists = view === "excursions" ? [list(true, false), list(false, false), list(true, true)] : [];
+  const [counts, open, over, answered] = await Promise.all([get("excursions/counts", null, signal), ...lists]);
+  store.counts = counts;
+  if (isSaved || store.drafts === 0) store.excursions = { open, over, answered };
+  link.excursionsAt = performance.now();
 }
 
 async function pollTraffic() {

@@ -12,7 +12,7 @@ export function takeToken() {
 
 export function route() {
   const [path, search] = location.hash.slice("#/".length).split("?");
-  return { ...Object.fromEntries(new URLSearchParams(search)), view: path || "overview" };
+  return { ...Object.fromEntries(new URLSearchParams(search)), view: path || "excursions" };
 }
 
 export function href({ view, ...parameters }) {

@@ -54,6 +54,11 @@ class Store {
   status = null;
   nodes = new Map();
   alarms = null;
+  /** How many excursions need attention, and the newest of each sort while they are on show. */
+  counts = null;
+  excursions = null;
+  /** How many notes are being written. The lists hold still meanwhile, though the counts do not. */
+  drafts = 0;
   share = new Trace();
   lag = new Trace();
   #textsAt = -Infinity;

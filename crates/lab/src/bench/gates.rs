@@ -15,6 +15,8 @@ const SMALL_HUB_LIMIT: f64 = 480.0;
 /// Fewer hubs have more allowance each and fewer rows, so the targets for bytes mean something only from this size.
 const COLDWAY_HUBS: usize = 40;
 const LAG_P99: f64 = 3000.0;
+/// From the reading that confirms an excursion to its alert.
+const ALERT_P99: f64 = 4000.0;
 /// A shorter run of chaos has too few faults for a percentile. The test suite's is shorter, and has no target for speed.
 const TIMED_CHAOS_SECONDS: Ms = 600;
 
@@ -53,6 +55,9 @@ pub fn missed(report: &Report) -> Vec<String> {
     let (lag, recovery) = (ms(report.lag_p99_ms), ms(report.recovery_ms));
     // The targets are set for Coldway's size on a quiet machine. Smaller runs are made anywhere, and get more time.
     let by_size = |at_coldway: f64, smaller: f64| if coldway { at_coldway } else { smaller };
+    if coldway && matches!(report.scenario, Scenario::Calm | Scenario::Thrash) && report.alert_p99_ms.is_some() {
+        at_most("alert_p99_ms", ms(report.alert_p99_ms), ALERT_P99);
+    }
     match (report.scenario, report.variant) {
         (Scenario::Calm, _) => {
             at_most("lag_p99_ms", lag, LAG_P99);
@@ -61,6 +66,7 @@ pub fn missed(report: &Report) -> Vec<String> {
                 at_most("uplink_bytes_per_s", Some(report.uplink_bytes_per_s), 120.0);
             }
         }
+        (Scenario::Thrash, Some(Variant::Thaw | Variant::Chatter)) => at_most("lag_p99_ms", lag, LAG_P99),
         (Scenario::Thrash, _) => {
             at_most("lag_p99_ms", lag, LAG_P99);
             at_most("rebalance_fraction", Some(report.rebalance_fraction), 0.05);

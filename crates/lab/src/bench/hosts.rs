@@ -13,6 +13,7 @@ use super::client::{Nodes, Role};
 use super::clock::{Stopwatch, now};
 use super::edits::Editor;
 use super::evidence::Evidence;
+use super::excursions::Lister;
 use super::firewall::machine::Machine;
 use super::load::Load;
 use super::network::Network;
@@ -133,7 +134,9 @@ pub fn watch(WatchArgs { run, screens, sample_queries }: WatchArgs) -> Result<()
     until_signalled(async {
         clock.reach(0).await;
         let load_done = clock.reach(run.plan.length() + LAST_BATCH);
-        watcher::watch(observer, &only, &nodes, editor, screens, run.start, load_done).await?.save(&run.record)
+        watcher::watch((observer, Lister::new(&run.fleet)?), &only, &nodes, editor, screens, run.start, load_done)
+            .await?
+            .save(&run.record)
     })
 }
 

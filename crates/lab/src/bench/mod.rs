@@ -10,6 +10,7 @@ pub(crate) mod clock;
 mod corrections;
 mod edits;
 mod evidence;
+mod excursions;
 mod feeder;
 pub(crate) mod firewall;
 mod gates;
@@ -41,6 +42,7 @@ use self::client::Role;
 use self::clock::now;
 use self::edits::Editor;
 use self::evidence::Evidence;
+use self::excursions::{AlertSink, Lister, RESTLESS_RULES};
 use self::firewall::namespace::{self, Namespace};
 use self::load::Load;
 use self::network::Network;
@@ -81,6 +83,9 @@ pub struct Args {
     /// Run without an archive. No run has one yet.
     #[arg(long)]
     no_archive: bool,
+    /// Run without excursion rules, to see what they cost. A run of another build has none.
+    #[arg(long)]
+    no_rules: bool,
     /// A protocol option for the roots. May be repeated.
     #[arg(long, value_name = "KEY=VALUE")]
     tune: Vec<String>,
@@ -127,6 +132,12 @@ fn write_fleet(args: &Args, dir: &Path) -> Result<()> {
         corrections::write(dir, &args.plan)?;
     }
 
+    let rules = dir.join("rules.toml");
+    if args.no_rules || args.program.is_some() {
+        std::fs::remove_file(rules)?;
+    } else if matches!(args.plan.scenario, Scenario::Chaos | Scenario::Thrash) {
+        std::fs::write(&rules, std::fs::read_to_string(&rules)? + RESTLESS_RULES)?;
+    }
     if let Some(scale) = args.bound_scale.or((args.plan.scenario == Scenario::Flood).then_some(0.0)) {
         let rescale =
             |query: Definition| (query.name.clone(), Definition { within: query.within.scaled(scale), ..query }.body());
@@ -156,8 +167,10 @@ async fn measure(args: &Args, dir: &Path, fleet_dir: &Path) -> Result<Evidence> 
     let observer = Observer::new(fleet.clone(), Definition::load_all(fleet_dir)?)?;
     let editor = Editor::new(plan, fleet_dir, fleet.clone())?;
     let program = args.program.clone().map_or_else(network::own_program, Ok)?;
+    let (lister, sink) = (Lister::new(fleet_dir)?, AlertSink::start().await?);
     let launched = now();
-    let mut network = Network::up(&program, dir, args.roots.unwrap_or(plan.roots()), &args.tune).await?;
+    let mut network =
+        Network::up(&program, dir, args.roots.unwrap_or(plan.roots()), &args.tune, Some(&sink.url)).await?;
     // Until it knows the depots, it counts each pair of addresses. Rigging stops every hub, so every depot dials them all.
     let firewall = Arc::new(Namespace::new(&network.nodes)?);
     if plan.variant == Some(Variant::Harsh) {
@@ -177,7 +190,10 @@ async fn measure(args: &Args, dir: &Path, fleet_dir: &Path) -> Result<Evidence> 
     };
     let (loading, mut loaded) = (tokio::spawn(load.run()), None);
     let load_done = async { loaded = Some(loading.await) };
-    let mut evidence = watcher::watch(observer, &[], &network.nodes, editor, args.screens, start, load_done).await?;
+    let mut evidence =
+        watcher::watch((observer, lister), &[], &network.nodes, editor, args.screens, start, load_done).await?;
+    let alerts = sink.finish().await;
+    evidence.watched.as_mut().context("nothing was watched")?.excursions.alerts = Some(alerts);
     evidence.merge(loaded.context("the load did not end")???)?;
     Ok(evidence)
 }

@@ -41,11 +41,18 @@ struct Children(Mutex<Vec<Child>>);
 
 impl Network {
     /// Returns once every node is ready.
-    pub async fn up(program: &Path, dir: &Path, roots: usize, tune: &[String]) -> Result<Network> {
+    pub async fn up(
+        program: &Path,
+        dir: &Path,
+        roots: usize,
+        tune: &[String],
+        alerts_to: Option<&str>,
+    ) -> Result<Network> {
         let mut up = Command::new(program);
         up.arg("up").arg("--fleet").arg(dir.join("fleet")).arg("--data").arg(dir.join("data"));
         up.args(["--no-sensors", "--spread", "--roots", &roots.to_string()]);
         up.args(tune.iter().flat_map(|setting| ["--tune", setting]));
+        up.args(alerts_to.into_iter().flat_map(|url| ["--alertmanager", url]));
         let children = Children(Mutex::new(vec![spawn(up, &dir.join(LOG))?]));
 
         let (listing, began) = (dir.join("data/nodes.json"), Instant::now());

@@ -61,6 +61,10 @@ pub enum Variant {
     Follower,
     /// chaos: sensors have a mix of periods, and some are relabelled and moved every 12 s. On one machine.
     Corrections,
+    /// thrash: a quarter of the units, over 10,000 at Coldway, fail within one minute.
+    Thaw,
+    /// thrash: one sensor in 200 has an excursion every ten seconds.
+    Chatter,
 }
 
 #[derive(Args, Clone, Debug, Serialize, Deserialize)]
@@ -112,7 +116,7 @@ impl Plan {
                 | (Reparent, Some(WithDepots))
                 | (Blackhole, Some(Paused | FromRoots | Barrage))
                 | (Failover, Some(Paused | Follower))
-                | (Thrash, Some(Hop | Flip))
+                | (Thrash, Some(Hop | Flip | Thaw | Chatter))
                 | (Chaos, Some(Harsh | Corrections))
         );
         ensure!(fits, "that variant belongs to another scenario; see --help");

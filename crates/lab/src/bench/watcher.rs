@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed, Ordering::SeqCst};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -18,6 +18,7 @@ use super::clock::{Stopwatch, now};
 use super::edits::Additions;
 use super::edits::{self, Editor};
 use super::evidence::Evidence;
+use super::excursions::Lister;
 use crate::check::api::Frame;
 use crate::check::observer::{Client, Event};
 use crate::check::record::{Form, Watched};
@@ -54,6 +55,8 @@ pub struct Watcher {
     pub(super) turn: Arc<Mutex<Additions>>,
     /// The queries to ask for. None means all of them.
     pub(super) only: Option<watch::Sender<BTreeSet<String>>>,
+    /// How many times the roots have been restored.
+    pub(super) restores: AtomicUsize,
     events: mpsc::Sender<Event>,
     clients: AtomicU64,
     stream_bytes: AtomicU64,
@@ -61,7 +64,7 @@ pub struct Watcher {
 
 /// Watches until the closing snapshot, which is taken after `load_done`. Asks for the queries in `only`, if any.
 pub async fn watch(
-    mut observer: Observer,
+    (mut observer, mut lister): (Observer, Lister),
     only: &[String],
     nodes: &Nodes,
     editor: Editor,
@@ -87,6 +90,7 @@ pub async fn watch(
         queries_changed,
         turn: Arc::default(),
         only,
+        restores: 0.into(),
         events,
         clients: 0.into(),
         stream_bytes: 0.into(),
@@ -103,18 +107,23 @@ pub async fn watch(
     tasks.spawn(watcher.clone().poll());
     let (made, edits) = std::sync::mpsc::channel();
     tasks.spawn(editor.run(watcher.clone(), queries, made));
-    load_done.await;
+    tokio::select! {
+        () = load_done => {}
+        () = lister.follow(&watcher) => {}
+    }
     let stream_rate =
         watcher.stream_bytes.load(Relaxed) as f64 * 1000.0 / plan.length() as f64 / watcher.roots.len() as f64;
     watcher.close().await;
+    let excursions = lister.close(&watcher).await;
     tasks.shutdown().await;
     drop(watcher);
-    let (watched, edits) = (Some(observing.await??), edits.try_iter().collect());
+    let (watched, edits) = (Some(Watched { excursions, ..observing.await?? }), edits.try_iter().collect());
     Ok(Evidence { roots: names, watched, stream_rate, edits, ..Evidence::new(plan, start) })
 }
 
 impl Watcher {
     pub(super) async fn tell(&self, event: Event) {
+        self.restores.fetch_add(matches!(event, Event::Restored).into(), SeqCst);
         // If the observer has failed, its error is returned when it is joined.
         let _ = self.events.send(event).await;
     }

@@ -1,7 +1,7 @@
 //! Every reading of a run, as a function of the plan. The feeders draw from it, and the checker draws the same again.
 //!
-//! Values come from the product's own trace model. The lab adds sensors that fall silent, a storm's faster feed, and
-//! an upload of history.
+//! Values come from the product's own trace model. The lab adds sensors that fall silent, units that fail, a storm's faster
+//! feed, and an upload of history.
 
 use std::ops::Range;
 use std::path::Path;
@@ -13,6 +13,7 @@ use rand_chacha::ChaCha8Rng;
 use tiertrack::workload::generate;
 use tiertrack::workload::sensors::{DepotTrace, Profile, Traces};
 
+use super::excursions::failure;
 use super::harsh::{self, HISTORY_AGE, HISTORY_READINGS_PER_SECOND, HISTORY_SECONDS};
 use super::plan::{Dice, Plan, Scenario, Variant};
 use super::schedule::{self, Planned, Target};
@@ -143,7 +144,8 @@ impl Trace<'_> {
             {
                 let seconds = fleet.period(sensor).map_or(1, |period| period as usize / 1000);
                 if self.second >= until && (self.second as usize + sensor).is_multiple_of(seconds) {
-                    readings.push(Reading { sensor, time: sample.time, value: sample.value });
+                    let value = failure(plan, fleet, sensor, self.second).unwrap_or(sample.value);
+                    readings.push(Reading { sensor, time: sample.time, value });
                 }
             }
         }

@@ -10,6 +10,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
+use super::corrections::Step;
 use super::faults::{Faults, clear_of};
 use super::fleet::Fleet;
 use super::history::{Histories, History};
@@ -165,12 +166,12 @@ impl Excursions {
         let mut shown = BTreeMap::<&str, &Listed>::new();
         let mut truths = Vec::new();
         for (history, restores) in histories.iter().filter(|_| !self.rules.is_empty()) {
-            truths.push((restores, history.reset_at, runs(fleet, depot, history, &self.rules)?));
+            truths.push((restores, history, runs(fleet, depot, history, &self.rules)?));
         }
         for (place, listing) in self.listings.iter().enumerate() {
             shown.retain(|&id, _| !listing.gone.contains(id));
             shown.extend(listing.changed.iter().filter(|it| it.depot == *name).map(|it| (it.id.as_str(), it)));
-            let Some((_, reset_at, runs)) = truths.iter().find(|it| it.0.contains(&listing.restores)) else { continue };
+            let Some((_, history, runs)) = truths.iter().find(|it| it.0.contains(&listing.restores)) else { continue };
             let (before, after) = listing.covered[depot];
             let mut complain = |why: String| found.add(Kind::Excursion, listing.at, || why);
             let mut matched = HashSet::new();
@@ -179,14 +180,15 @@ impl Excursions {
                 match runs.get(&key).filter(|run| Some(run.confirmed_at) <= after) {
                     None => complain(format!("{listed:?} is no excursion of the readings up to {after:?}")),
                     Some(_) if !matched.insert(key) => complain(format!("{listed:?} is listed under two ids")),
-                    Some(run) if !run.fits(listed, (before, after), *reset_at, listing.at) => {
+                    Some(run) if !run.fits(listed, (before, after), history, listing.at) => {
                         complain(format!("{listed:?}, from {before:?} to {after:?}, should be {:?}", run.summary()));
                     }
                     Some(_) => {}
                 }
             }
-            for (key, run) in
-                runs.iter().filter(|(key, run)| Some(run.confirmed_at) <= before && !matched.contains(*key))
+            for (key, run) in runs
+                .iter()
+                .filter(|(key, run)| Some(run.confirmed_at) <= before && !run.is_optional && !matched.contains(*key))
             {
                 complain(format!(
                     "{key:?} at {name} was confirmed at {}, and is not listed by {before:?}",
@@ -243,6 +245,10 @@ struct Run {
     confirmed_at: Ms,
     /// The first reading that fails.
     end: Option<Point>,
+    /// The step that retires its sensor.
+    retired_in: Step,
+    /// A period confirms it at just about the time that its depot heard of that.
+    is_optional: bool,
 }
 
 impl Run {
@@ -253,7 +259,15 @@ impl Run {
             points.iter().chain(end.iter().filter(|_| has_period)).find(|it| it.time - first.time >= held_for);
         let has_stood = has_period && deadline <= covered_to && end.is_none_or(|end| end.logged_at > deadline);
         let confirmed_at = by_reading.map(|it| it.logged_at).into_iter().chain(has_stood.then_some(deadline)).min()?;
-        Some(Run { points: points.to_vec(), confirmed_at, end })
+        Some(Run { points: points.to_vec(), confirmed_at, end, retired_in: Step::MAX, is_optional: false })
+    }
+
+    /// `None` if its sensor had certainly been retired by the time that would confirm it.
+    fn until_retired(self, retired_in: Step, history: &History) -> Option<Run> {
+        let (least, greatest) = history.steps_at(Some(self.confirmed_at));
+        let is_by_reading = self.points.iter().chain(&self.end).any(|it| it.logged_at >= self.confirmed_at);
+        let is_optional = !is_by_reading && retired_in != Step::MAX && greatest >= retired_in;
+        (is_by_reading || least < retired_in).then_some(Run { retired_in, is_optional, ..self })
     }
 
     fn extremes(&self) -> (f64, f64) {
@@ -264,11 +278,13 @@ impl Run {
         (self.end, self.extremes())
     }
 
-    fn fits(&self, listed: &Listed, (before, after): (Option<Ms>, Option<Ms>), reset_at: Option<Ms>, now: Ms) -> bool {
+    fn fits(&self, listed: &Listed, (before, after): (Option<Ms>, Option<Ms>), history: &History, now: Ms) -> bool {
         let is_same = |a: f64, b: f64| (a - b).abs() < 1e-6;
         let has_had = |value| self.points.iter().any(|it| Some(it.logged_at) <= after && is_same(it.value, value));
-        let cut_at = reset_at.filter(|&reset_at| self.end.is_none() && self.points[0].logged_at <= reset_at);
+        let cut_at = history.reset_at.filter(|&reset_at| self.end.is_none() && self.points[0].logged_at <= reset_at);
+        let is_retired_by = |step: Step| self.end.is_none() && self.retired_in != Step::MAX && step >= self.retired_in;
         let ends_well = match (listed.end, listed.cut) {
+            (None, false) if is_retired_by(history.steps_at(before).0) => false,
             (None, false) => {
                 self.end.map(|it| it.logged_at).or(cut_at.map(|at| at + 1)).is_none_or(|at| Some(at) > before)
             }
@@ -279,6 +295,7 @@ impl Run {
                     && is_same(listed.min, min)
                     && is_same(listed.max, max)
             }
+            (Some(end), true) if is_retired_by(history.steps_at(Some(end)).1) && Some(end) <= after => true,
             (Some(end), true) => cut_at.is_some_and(|at| (at..=now.max(at).max(listed.start)).contains(&end)),
         };
         ends_well && has_had(listed.min) && has_had(listed.max) && listed.min <= listed.max
@@ -321,7 +338,7 @@ fn runs<'a>(
             }
             previous = Some(point.value);
         }
-        let has_period = fleet.label(sensor, "period").is_some_and(|period| !period.is_empty());
+        let has_period = fleet.period(sensor).is_some();
         let covered_to = history.reset_at.filter(|_| !is_afresh).unwrap_or(Ms::MAX);
         for (rule, select) in rules.iter().zip(&mut selects) {
             let mut holds = vec![false; numbers.len()];
@@ -334,7 +351,8 @@ fn runs<'a>(
                 place += stretch.len();
                 let end = points.get(place).copied();
                 let run = holds[stretch[0]].then(|| Run::confirmed(own, end, rule.held_for, has_period, covered_to));
-                found.extend(run.flatten().map(|run| ((&*rule.name, fleet.sensors[sensor].name(), own[0].time), run)));
+                let run = run.flatten().and_then(|run| run.until_retired(fleet.sensors[sensor].steps.end, history));
+                found.extend(run.map(|run| ((&*rule.name, fleet.sensors[sensor].name(), own[0].time), run)));
             }
         }
     }

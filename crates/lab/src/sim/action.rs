@@ -8,6 +8,7 @@ use tiertrack_query::Millis;
 
 use super::clock::EPOCH;
 use super::disk::Disk;
+use super::excursions::Rule;
 use super::net::{Host, Trouble};
 use super::oracle::Edit;
 use super::question::Question;
@@ -143,6 +144,14 @@ pub enum Action {
         seed: u64,
     },
     DeleteQuery {
+        number: usize,
+    },
+    /// Add or replace a rule, with one drawn from this seed.
+    PutRule {
+        number: usize,
+        seed: u64,
+    },
+    DeleteRule {
         number: usize,
     },
     AddSensor {
@@ -341,6 +350,13 @@ impl World {
             }
             Action::DeleteQuery { number } => {
                 (Change::DeleteQuery { name: format!("q{number}") }, Some(Edit::Delete(format!("q{number}"))))
+            }
+            Action::PutRule { number, seed } => {
+                let (name, rule) = (format!("x{number}"), Rule::random(&mut Rng::with_seed(seed)));
+                (Change::PutRule { name: name.clone(), text: rule.text() }, Some(Edit::Rule(name, Some(rule))))
+            }
+            Action::DeleteRule { number } => {
+                (Change::DeleteRule { name: format!("x{number}") }, Some(Edit::Rule(format!("x{number}"), None)))
             }
             Action::ToggleToken { depot } => {
                 let name = Node::Depot(depot).to_string();

@@ -13,6 +13,7 @@ mod control;
 mod copies;
 mod corrections;
 mod disk;
+mod excursions;
 mod gap;
 pub mod hostile;
 mod ingress;
@@ -126,7 +127,7 @@ impl Outcome {
 }
 
 fn run_seed(args: &Args, seed: u64) -> Outcome {
-    let mut plan = Plan { forbidden: args.forbid.clone(), ..Plan::random(seed).with_copy() };
+    let mut plan = Plan { forbidden: args.forbid.clone(), ..Plan::random(seed).with_copy().with_rules() };
     args.tune.iter().for_each(|setting| plan.tuning.set(setting).expect("the settings were tried first"));
     let others =
         plan.with_wrong_boots().into_iter().chain(plan.with_storage_faults()).chain(plan.with_richer_queries());

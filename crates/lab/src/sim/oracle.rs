@@ -8,6 +8,7 @@ use tiertrack_protocol::root::State;
 use tiertrack_query::{DepotId, Time, Version};
 
 use super::clock::Instant;
+use super::excursions::{self, Excursions, Rule};
 use super::gap::{Gap, Gaps};
 use super::question::{Bound, Question};
 use super::roster::Roster;
@@ -20,6 +21,8 @@ pub enum Edit {
     Put(String, Question),
     Delete(String),
     Fleet(Roster),
+    /// `None` deletes it.
+    Rule(String, Option<Rule>),
 }
 
 /// What is demanded of a snapshot beyond being true.
@@ -43,6 +46,7 @@ pub struct Oracle {
     /// By depot.
     pub truths: Vec<DepotTruth>,
     watches: BTreeMap<String, Watch>,
+    pub excursions: Excursions,
     retirements: BTreeMap<(usize, usize), (Version, Time)>,
     /// By depot, each version of the fleet that it was covered under when a query was added, and its newest reading then.
     heard: BTreeMap<usize, Vec<(Version, Time)>>,
@@ -59,7 +63,7 @@ pub struct Oracle {
 }
 
 impl Oracle {
-    pub fn new(mut roster: Roster, questions: &BTreeMap<String, Question>) -> Oracle {
+    pub fn new(mut roster: Roster, questions: &BTreeMap<String, Question>, rules: &BTreeMap<String, Rule>) -> Oracle {
         roster.commit(0);
         let watch = |(name, question): (&String, &Question)| {
             (name.clone(), Watch::new(question.clone(), None, &roster, Vec::new()))
@@ -67,6 +71,7 @@ impl Oracle {
         Oracle {
             truths: roster.depots.iter().map(|_| DepotTruth::new()).collect(),
             watches: questions.iter().map(watch).collect(),
+            excursions: Excursions::new(rules),
             retirements: BTreeMap::new(),
             heard: BTreeMap::new(),
             version: 0,
@@ -91,6 +96,7 @@ impl Oracle {
                 self.watches.insert(name, Watch::new(question, Some(time), &self.roster, forgotten));
             }
             Edit::Delete(name) => drop(self.watches.remove(&name)),
+            Edit::Rule(name, rule) => self.excursions.put(&name, rule, Some(time), version),
             Edit::Fleet(mut roster) => {
                 roster.commit(version);
                 self.fleet = if roster.fleet() == self.roster.fleet() { self.fleet } else { version };
@@ -124,7 +130,7 @@ impl Oracle {
     /// The roots have forgotten all that happened since `backup`, though the depots have not.
     pub fn go_back_to(&mut self, backup: Oracle) {
         self.truths.iter_mut().zip(backup.truths).for_each(|(truth, then)| truth.go_back_to(then));
-        (self.watches, self.version) = (backup.watches, backup.version);
+        (self.watches, self.excursions, self.version) = (backup.watches, backup.excursions, backup.version);
     }
 
     pub fn check(&mut self, now: Instant, state: &State, answers: &Answers, all: bool, demands: Demands) -> Result<()> {
@@ -188,7 +194,13 @@ impl Oracle {
             self.rows_checked += answer.rows.len() as u64;
             self.rows_held += held as u64;
         }
-        Ok(())
+        self.check_excursions(state, false)
+    }
+
+    /// Call after [`Oracle::check`].
+    pub fn check_excursions(&mut self, state: &State, is_at_rest: bool) -> Result<()> {
+        let Oracle { roster, truths, released, .. } = self;
+        self.excursions.check(state, &excursions::Scene { roster, truths, released: *released, is_at_rest })
     }
 
     /// Promise 4, both by the times that are shown and by the time that has really passed.

@@ -13,6 +13,7 @@ use tiertrack_query::Millis;
 
 use super::action::Action;
 use super::clock::{DAY, HOUR};
+use super::excursions::Rule;
 use super::gap::Gap;
 use super::net::Weather;
 use super::pick;
@@ -36,6 +37,7 @@ pub struct Plan {
     pub roots: usize,
     pub roster: Roster,
     pub questions: BTreeMap<String, Question>,
+    pub rules: BTreeMap<String, Rule>,
     pub tuning: Tuning,
     pub weather: Weather,
     pub commit_delay: Millis,
@@ -82,6 +84,7 @@ impl Plan {
             steps: Vec::new(),
             ending: Ending::Healed,
             forbidden: Vec::new(),
+            rules: BTreeMap::new(),
         }
     }
 
@@ -127,6 +130,7 @@ impl Plan {
             steps: Vec::new(),
             ending,
             forbidden: Vec::new(),
+            rules: BTreeMap::new(),
         };
         if rng.u32(0..80) == 0 {
             plan.flood(rng);

@@ -126,7 +126,7 @@ impl Condition {
     }
 
     /// SQL's three-valued logic, over thousandths. `None` is NULL.
-    fn holds(&self, labels: &Labels, value: i64, previous: Option<i64>) -> Option<bool> {
+    pub fn holds(&self, labels: &Labels, value: i64, previous: Option<i64>) -> Option<bool> {
         let both = |parts: &[Condition; 2], decisive| {
             let [a, b] = parts.each_ref().map(|part| part.holds(labels, value, previous));
             if a == Some(decisive) || b == Some(decisive) { Some(decisive) } else { a.and(b) }

@@ -85,7 +85,7 @@ pub fn come_to_rest(world: &mut World) -> Result<()> {
         world.run_for(4000)?;
         match check_rest(world) {
             Err(_) if world.now < give_up_at => {}
-            outcome => return outcome,
+            outcome => return outcome.and_then(|()| world.oracle.check_excursions(&world.control.state, true)),
         }
     }
 }
@@ -123,6 +123,7 @@ fn count(world: &mut World) -> Counts {
         .into_iter()
         .chain(world.storage_outcomes())
         .chain(world.correction_outcomes())
+        .chain(oracle.excursions.outcomes())
         .map(|(name, count)| (name.to_owned(), count))
         .collect();
     for kind in world.plan.steps.iter().map(|step| step.1.kind()).chain([format!("{:?}", world.plan.ending)]) {

@@ -169,6 +169,22 @@ impl DepotTruth {
         self.lost.len() > 4 || self.disks.iter().any(is_gone)
     }
 
+    /// Whether readings that were covered are gone from its log, with nothing to stand in for them. Its saved totals stand
+    /// in for nothing that a rule added later needs.
+    pub fn may_lack_covered_readings(&self, is_rule_later: bool) -> bool {
+        let is_needed = |&(gap, is_harmless): &(Gap, bool)| {
+            gap.after < self.covered_to
+                && (!is_harmless || is_rule_later || self.has_gone_back)
+                && !self.is_lost(gap.after + 1)
+        };
+        self.disks.iter().any(|disk| disk.damaged.iter().any(is_needed) || self.has_gone_back && disk.trimmed.is_some())
+    }
+
+    /// The last log time that any of its disks has dropped.
+    pub fn trimmed_to(&self) -> Option<Time> {
+        self.disks.iter().filter_map(|disk| Some(disk.trimmed?.to)).max()
+    }
+
     fn is_lost(&self, logged_at: Time) -> bool {
         self.lost.iter().any(|range| (range.0..=range.1).contains(&logged_at))
     }

@@ -83,7 +83,8 @@ impl World {
         let trace = trace || (cfg!(test) && std::env::var_os("TRACE").is_some());
         let mut rng = Rng::with_seed(plan.seed);
         let queries = plan.questions.iter().map(|(name, question)| (name.clone(), question.text())).collect();
-        let catalog = Box::new(Catalog::found(&plan.roster.fleet(), &queries)?);
+        let rules = plan.rules.iter().map(|(name, rule)| (name.clone(), rule.text())).collect();
+        let catalog = Box::new(Catalog::found(&plan.roster.fleet(), &queries)?.with_rules(&rules)?);
         let founding = Command::Found { catalog, tuning: plan.tuning, admin: [255; 32], time: EPOCH };
         let roots = (0..plan.roots).map(|_| Root::off(Clock::new(&mut rng, plan.true_clocks))).collect();
         let mut world = World {
@@ -95,7 +96,7 @@ impl World {
             copies: BTreeMap::new(),
             forger: None,
             faulted_at: None,
-            oracle: Oracle::new(plan.roster.clone(), &plan.questions),
+            oracle: Oracle::new(plan.roster.clone(), &plan.questions, &plan.rules),
             progress: Progress::default(),
             root_backup: None,
             ambushes: Vec::new(),

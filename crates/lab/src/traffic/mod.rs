@@ -44,6 +44,9 @@ pub struct Args {
     /// The hard workload with this many queries, which may be more than `--queries` allows.
     #[arg(long, conflicts_with_all = ["queries", "workload"], value_parser = clap::value_parser!(u16).range(10..=3300))]
     hard_queries: Option<u16>,
+    /// Runs the excursion rules in this file, which is written as `rules.toml` is. By default there are none.
+    #[arg(long, value_name = "FILE")]
+    rules: Option<std::path::PathBuf>,
     /// Happens half way through.
     #[arg(long)]
     fault: Option<Fault>,

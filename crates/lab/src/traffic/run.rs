@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use anyhow::anyhow;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -202,7 +201,8 @@ impl World {
         if let Some(file) = &args.also {
             queries.extend(toml::from_str::<Queries>(&std::fs::read_to_string(file)?)?);
         }
-        let catalog = Box::new(Catalog::found(fleet, &queries).map_err(|problems| anyhow!("{problems}"))?);
+        let rules = toml::from_str(&args.rules.as_ref().map(std::fs::read_to_string).transpose()?.unwrap_or_default())?;
+        let catalog = Box::new(Catalog::found(fleet, &queries)?.with_rules(&rules)?);
         let mut state = Box::<State>::default();
         let found = Command::Found { catalog, tuning, admin: [0; 32], time: START };
         let mut tape = args.record.as_deref().map(Tape::create).transpose()?;

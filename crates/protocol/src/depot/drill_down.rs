@@ -48,14 +48,19 @@ impl DrillDown {
     ) -> io::Result<Option<DepotToHub>> {
         let Some(mut task) = self.0.pop_front() else { return Ok(None) };
         let (question, layout) = (task.question, &numbering.layout);
+        let last_of = |no| {
+            let (sensor, last) = numbering.at_root(no).zip(evaluator.last(no))?;
+            Some(Sample { sensor, time: last.time, least: last.value, greatest: last.value })
+        };
         let mut samples: Vec<Sample> = match question {
             Question::Units { cell, .. } => {
                 let measure = (0..).zip(&layout.measures).find(|(_, m)| m.feeds.iter().any(|feed| feed.cell == cell));
                 let sensors = measure.map(|(no, _)| evaluator.contributors(no, layout.version)).unwrap_or_default();
-                let lasts = sensors.into_iter().filter_map(|no| numbering.at_root(no).zip(evaluator.last(no)));
-                lasts
-                    .map(|(sensor, last)| Sample { sensor, time: last.time, least: last.value, greatest: last.value })
-                    .collect()
+                sensors.into_iter().filter_map(last_of).collect()
+            }
+            Question::Latest => {
+                let working = (0..).zip(&layout.sensors).filter(|(_, sensor)| sensor.retired.is_none());
+                working.filter_map(|(no, _)| last_of(no)).collect()
             }
             Question::Rejections => return Ok(Some(DepotToHub::Rejections { id: task.id, rejections: rejections() })),
             Question::History { .. } if task.read_piece(log, numbering)? => task.samples.values().copied().collect(),

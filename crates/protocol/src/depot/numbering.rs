@@ -49,9 +49,15 @@ impl Numbering {
             return Ok(Numbering { layout: of_root.clone(), by_name, at_root });
         }
         let mut layout = Layout { sensors, ..Layout::clone(of_root) };
+        let translate = |sensors: &[SensorNo]| {
+            let numbers: Option<Vec<_>> = sensors.iter().map(|&no| in_log.get(usize::from(no)).copied()).collect();
+            numbers.ok_or_else(|| malformed("a measure or a rule of a sensor that it lacks"))
+        };
         for measure in &mut layout.measures {
-            let members: Option<_> = measure.sensors.iter().map(|&no| in_log.get(usize::from(no)).copied()).collect();
-            measure.sensors = members.ok_or_else(|| malformed("a measure of a sensor that it lacks"))?;
+            measure.sensors = translate(&measure.sensors)?.into();
+        }
+        for monitor in &mut layout.monitors {
+            monitor.sensors = translate(&monitor.sensors)?;
         }
         Ok(Numbering { layout: layout.into(), by_name, at_root })
     }

@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::Arc;
 
-use tiertrack_query::{Allowance, Evaluator, Floor, Log, MeasureNo, Time};
+use tiertrack_query::{Allowance, Evaluator, ExcursionEvent, Floor, Log, MeasureNo, Time};
 
 use super::counted::Counted;
 use super::drill_down::DrillDown;
@@ -165,6 +165,7 @@ impl Session {
     ) -> io::Result<DepotReport> {
         let log = &Counted::new(disk, &self.numbering.layout, self.cursor);
         let (old, measures) = (self.cursor, &self.numbering.layout.measures);
+        let events = self.evaluator.backfill_excursions(log, old.version, old.fleet)?;
         let mut entries = Default::default();
         if self.numbering.layout.version > old.version {
             entries = self.evaluator.backfill(log, old.version)?;
@@ -179,6 +180,7 @@ impl Session {
                 .into_iter()
                 .for_each(|(key, span)| merge_into(&mut step.entries, key, measures[key.id as usize].rule, span));
             (step.counted, step.newest) = (step.counted + rest.counted, step.newest.max(rest.newest));
+            step.excursions.extend(rest.excursions);
         }
         for (key, span) in step.entries {
             merge_into(&mut entries, key, measures[key.id as usize].rule, span);
@@ -197,6 +199,14 @@ impl Session {
             losses: log.losses_at(time),
             freshness: freshness(&self.numbering, &self.evaluator, fleet),
         };
+
+        // A period can confirm a run with no new reading, and so even after its sensor has been retired.
+        let layout = &self.numbering.layout;
+        let excursions = events.into_iter().chain(step.excursions).filter_map(|event| {
+            let is_retired = layout.sensors[usize::from(event.sensor)].is_retired_by(fleets.at(event.at, layout.fleet));
+            Some(ExcursionEvent { sensor: self.numbering.at_root(event.sensor).filter(|_| !is_retired)?, ..event })
+        });
+        let excursions = excursions.collect();
 
         let beat = self.tuning.beat;
         let beats = u32::try_from((Duration::between(old.time, time) + beat / 2) / beat).unwrap_or(u32::MAX);
@@ -219,6 +229,7 @@ impl Session {
             beats,
             changes,
             entries,
+            excursions,
             silent,
             loan: self.loan,
             behind,

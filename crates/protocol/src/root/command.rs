@@ -1,10 +1,12 @@
 //! The entries of the root's replicated log, and what applying one yields.
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Catalog, DepotId, Fleet, FleetDiff, HubId, Problems, QueryId, QueryText, Time};
+use tiertrack_query::{
+    Catalog, DepotId, Fleet, FleetDiff, HubId, Problems, QueryId, QueryText, RuleId, RuleText, Time,
+};
 
-use super::LeaderClock;
 use super::state::configs::Draft;
+use super::{Acknowledgement, ExcursionId, LeaderClock};
 use crate::inquiry::{Question, Responses};
 use crate::message::HubToRoot;
 use crate::time::{Duration, Wall};
@@ -52,6 +54,7 @@ pub enum Command {
     RootLost(RootId),
     Alarms(super::Verdicts),
     Registry(super::RegistryChange),
+    Delivered(super::Delivered),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -104,7 +107,7 @@ impl Command {
         match self.message() {
             Some(HubToRoot::Report(report)) => report.seq > 1 && !report.ack_now,
             Some(message) => matches!(message, HubToRoot::Idle(_)),
-            None => matches!(self, Command::Tick { .. }),
+            None => matches!(self, Command::Tick { .. } | Command::Delivered(_)),
         }
     }
 }
@@ -130,6 +133,17 @@ pub enum Change {
     RevokeCertificate {
         serial: u64,
     },
+    PutRule {
+        name: String,
+        text: RuleText,
+    },
+    DeleteRule {
+        name: String,
+    },
+    Acknowledge {
+        ids: Vec<ExcursionId>,
+        note: String,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -144,6 +158,13 @@ pub enum Outcome {
         id: QueryId,
         since: Option<Time>,
     },
+    /// The same for a rule.
+    Rule {
+        id: RuleId,
+        since: Option<Time>,
+    },
+    /// That of the first excursion that was named.
+    Acknowledged(Acknowledgement),
 }
 
 /// Every root hands each one to [`super::Sessions::applied`], in order.

@@ -40,6 +40,8 @@ pub use self::state::alarms::{
     ALARM_MEMORY, AlarmRecord, Alarms, Breach, Description, Episode, RowName, Subject, Trouble, Verdicts,
 };
 pub use self::state::backlog::WindowRun;
+pub use self::state::excursions::{Acknowledgement, Excursion, ExcursionId, ExcursionRecord, RuleCaption};
 pub use self::state::ledger::kept_for;
+pub use self::state::paging::{Delivered, Notice};
 pub use self::state::registry::RegistryChange;
 pub use self::state::{SnapshotError, State};

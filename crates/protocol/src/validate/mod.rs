@@ -11,7 +11,7 @@ mod upward;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Key, Millis, Time};
+use tiertrack_query::{ExcursionEvent, Extremes, Key, MAX_VALUE, Millis, Stage, Time};
 
 pub(crate) use self::downward::from_hub_to_depot;
 pub(crate) use self::upward::from_hub_to_root;
@@ -39,6 +39,21 @@ fn is_time(time: Time) -> bool {
 
 fn has_sane_losses(cursor: Cursor) -> bool {
     cursor.losses.ranges().all(|(from, to)| is_time(from) && is_time(to))
+}
+
+/// Whether a depot with this many `sensors` could have had these events by `cursor`.
+pub(crate) fn are_sane_events(events: &[ExcursionEvent], cursor: Cursor, sensors: usize) -> bool {
+    events.iter().all(|event| {
+        let is_range = |Extremes { min, max }| -MAX_VALUE <= min && min <= max && max <= MAX_VALUE;
+        let is_reading = match event.stage {
+            Stage::Confirmed(time) | Stage::Ended(time) => (0..=cursor.newest).contains(&time),
+            Stage::Continuing => true,
+        };
+        is_reading
+            && (-1..=cursor.time).contains(&event.at)
+            && usize::from(event.sensor) < sensors
+            && event.extremes.is_none_or(is_range)
+    })
 }
 
 /// Whether no measure has more than its share of open windows among these keys.

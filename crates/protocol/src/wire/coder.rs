@@ -53,6 +53,7 @@ pub(super) enum Field {
     Amount,
     Layout,
     Ceiling,
+    Excursion,
 }
 
 /// The parts of an integer, which differ in how well they can be guessed.

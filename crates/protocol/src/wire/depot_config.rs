@@ -42,7 +42,7 @@ pub(super) fn code(
         return;
     }
     let DepotConfig { mut digest, layout, mut tokens, mut revoked } = config.as_deref().cloned().unwrap_or_default();
-    let Layout { mut version, mut fleet, mut mappings, mut sensors, mut measures, mut predicates } =
+    let Layout { mut version, mut fleet, mut mappings, mut sensors, mut measures, mut predicates, mut monitors } =
         Layout::clone(&layout);
     coder.digest(context!(Field::Layout, 9), expected, &mut digest);
     coder.int(Field::Layout, &[1], old.layout.version.into(), &mut version);
@@ -56,6 +56,7 @@ pub(super) fn code(
             common.predicates.clone_from(fresh);
         }
     });
+    edited(coder, 4, &old.layout.monitors, &mut monitors, plainly);
     coder.usually(context!(Field::Layout, 7), &old.revoked, &mut revoked);
     let recipes =
         Some(std::mem::take(&mut common.recipes)).filter(|recipes| recipes.len() < MOST_SEEN).unwrap_or_default();
@@ -63,7 +64,7 @@ pub(super) fn code(
     speller.code(coder, &old.layout.measures, &mut measures);
     common.recipes = speller.recipes;
 
-    let layout = Arc::new(Layout { version, fleet, mappings, sensors, measures, predicates });
+    let layout = Arc::new(Layout { version, fleet, mappings, sensors, measures, predicates, monitors });
     *old = config.get_or_insert_with(|| Arc::new(DepotConfig { digest, layout, tokens, revoked })).clone();
 }
 

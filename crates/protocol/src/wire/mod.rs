@@ -9,6 +9,7 @@
 mod coder;
 mod depot_config;
 mod down;
+mod excursions;
 mod mixer;
 mod name;
 mod slot;
@@ -23,7 +24,7 @@ use self::sealed::Format;
 use crate::message::{HubToRoot, Sync};
 
 /// Links agree on it in their TLS handshake, and each direction starts with it.
-pub const VERSION: u8 = 15;
+pub const VERSION: u8 = 16;
 
 /// A byte that says nothing. It may follow any frame.
 pub(crate) const FILLER: u8 = 0;

@@ -9,7 +9,7 @@ use super::mixer::context;
 use super::slot::Purpose;
 use super::table::{Sort, Table};
 use super::trend::{Cursors, Trend};
-use super::{Format, Message, name};
+use super::{Format, Message, excursions, name};
 use crate::message::{
     Adoption, Applicant, DepotReport, DepotToHub, HubReport, HubToRoot, MemberReport, Membership, Presence, Request,
     Standby, Sync,
@@ -85,7 +85,18 @@ impl Format for DepotToHub {
 
 impl FromDepot {
     fn report(&mut self, coder: &mut Coder, report: &mut DepotReport) {
-        let DepotReport { cursor, confirmed, beats, changes, entries, silent, loan, behind, wants_heartbeat } = report;
+        let DepotReport {
+            cursor,
+            confirmed,
+            beats,
+            changes,
+            entries,
+            excursions: events,
+            silent,
+            loan,
+            behind,
+            wants_heartbeat,
+        } = report;
         self.cursors.code(coder, 0, &Cursors::default(), cursor);
         self.confirmed.code(coder, Field::Clock, 0, confirmed.millis_mut());
         coder.int(Field::Serial, &[1, context!(1, self.beats)], 1, beats);
@@ -99,6 +110,7 @@ impl FromDepot {
         self.values.spans(coder, Purpose::Entry, entries);
         self.values.code(coder, Purpose::Change, changes);
         silences(coder, cursor.time, silent);
+        excursions::code(coder, cursor.time, events);
     }
 }
 
@@ -278,7 +290,7 @@ impl FromHub {
         previous: &mut (DepotId, Cursors, u8),
         report: &mut MemberReport,
     ) {
-        let MemberReport { depot, cursor, age, per_depot, silent } = report;
+        let MemberReport { depot, cursor, age, per_depot, excursions: events, silent } = report;
         let next = self.members.range(previous.0..).map(|(&id, member)| (id, member.seen_in));
         let next = next.take(8).find(|&(_, seen_in)| seen_in != self.reports && seen_in + 4 > self.reports);
         let guess = next.map_or(i128::from(previous.0) + 1, |(id, _)| id.into());
@@ -294,6 +306,7 @@ impl FromHub {
         member.per_depot.advance(beats, DEPOT_SLOTS);
         member.per_depot.code(coder, Purpose::Change, per_depot);
         silences(coder, cursor.time, silent);
+        excursions::code(coder, cursor.time, events);
         (member.age, member.seen_in, *previous) = (*age, self.reports, (*depot, member.cursors, *age));
     }
 }

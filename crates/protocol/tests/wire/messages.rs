@@ -13,7 +13,10 @@ use tiertrack_protocol::time::{ClockOffset, Mono};
 use tiertrack_protocol::{
     Changes, Cursor, DepotConfig, FreshnessLimit, Intervals, Losses, Role, Silence, Silent, Token,
 };
-use tiertrack_query::{Cell, Feed, Floor, Fold, Key, Layout, Mark, Measure, Recipe, Rule, Scale, Sensor, Span, Spans};
+use tiertrack_query::{
+    Cell, ExcursionEvent, Extremes, Feed, Floor, Fold, Key, Layout, Mark, Measure, Recipe, Rule, Scale, Sensor, Span,
+    Spans, Stage,
+};
 
 macro_rules! number {
     ($type:ty) => {
@@ -97,17 +100,33 @@ fn silences() -> BoxedStrategy<Vec<(u16, Option<Silence>)>> {
     vec((number!(u16), of(silence())), 0..3).boxed()
 }
 
+fn events() -> BoxedStrategy<Vec<ExcursionEvent>> {
+    let stage = prop_oneof![
+        Just(Stage::Continuing),
+        number!(i64).prop_map(Stage::Confirmed),
+        number!(i64).prop_map(Stage::Ended)
+    ];
+    let extremes = of((number!(i64), number!(i64)).prop_map(|(min, max)| Extremes { min, max }));
+    let event = (number!(u32), number!(u16), number!(i64), stage, extremes);
+    vec(
+        event.prop_map(|(rule, sensor, at, stage, extremes)| ExcursionEvent { rule, sensor, at, stage, extremes }),
+        0..3,
+    )
+    .boxed()
+}
+
 pub fn depot_to_hub() -> impl Strategy<Value = DepotToHub> {
     let measure = || number!(u32);
     let numbers = (number!(i64), number!(u32), number!(u32), any::<[bool; 2]>());
-    let report = (cursor(), numbers, changes(measure()), spans(measure()), silences()).prop_map(
-        |(cursor, (confirmed, beats, loan, [behind, wants_heartbeat]), changes, entries, silent)| {
+    let report = (cursor(), numbers, changes(measure()), spans(measure()), silences(), events()).prop_map(
+        |(cursor, (confirmed, beats, loan, [behind, wants_heartbeat]), changes, entries, silent, excursions)| {
             DepotToHub::Report(DepotReport {
                 cursor,
                 confirmed: Mono::from_millis(confirmed),
                 beats,
                 changes,
                 entries,
+                excursions,
                 silent,
                 loan,
                 behind,
@@ -121,8 +140,16 @@ pub fn depot_to_hub() -> impl Strategy<Value = DepotToHub> {
 }
 
 pub fn hub_to_root() -> impl Strategy<Value = HubToRoot> {
-    let member = (number!(u32), cursor(), number!(u8), changes(number!(u32)), silences())
-        .prop_map(|(depot, cursor, age, per_depot, silent)| MemberReport { depot, cursor, age, per_depot, silent });
+    let member = (number!(u32), cursor(), number!(u8), changes(number!(u32)), silences(), events()).prop_map(
+        |(depot, cursor, age, per_depot, silent, excursions)| MemberReport {
+            depot,
+            cursor,
+            age,
+            per_depot,
+            excursions,
+            silent,
+        },
+    );
     let numbers = (number!(u64), number!(u64), number!(u64), number!(i64), number!(u32), number!(u64), any::<bool>());
     let parked = vec((number!(u32), spans(number!(u32))), 0..2);
     let report = (numbers, vec(member, 0..4), changes(cell()), spans(cell()), parked).prop_map(
@@ -196,7 +223,7 @@ fn config(measures: Vec<Measure>) -> impl Strategy<Value = Option<Arc<DepotConfi
                     mappings: vec!["m".into(); version as usize % 3],
                     sensors,
                     measures,
-                    predicates: vec![],
+                    ..Layout::default()
                 }),
                 tokens,
                 revoked.into(),
@@ -293,8 +320,16 @@ pub fn sync() -> impl Strategy<Value = Sync> {
 pub fn report_after_sync() -> impl Strategy<Value = HubReport> {
     let measure = || (0..4_u32).boxed();
     let cell = || (0..4_u32).prop_map(|group| Cell { query: 1, group }).boxed();
-    let member = (0..3_u32, cursor(), number!(u8), changes(measure()), silences())
-        .prop_map(|(depot, cursor, age, per_depot, silent)| MemberReport { depot, cursor, age, per_depot, silent });
+    let member = (0..3_u32, cursor(), number!(u8), changes(measure()), silences(), events()).prop_map(
+        |(depot, cursor, age, per_depot, silent, excursions)| MemberReport {
+            depot,
+            cursor,
+            age,
+            per_depot,
+            excursions,
+            silent,
+        },
+    );
     (number!(u32), vec(member, 0..4), changes(cell()), spans(cell())).prop_map(|(beats, members, changes, entries)| {
         HubReport { beats, members, changes, entries, ..HubReport::default() }
     })

@@ -175,6 +175,20 @@ impl ExcursionFinder {
         Ok(())
     }
 
+    /// Confirms once more each open excursion that a change of fleet may have made one: those of sensors that have a period,
+    /// and of those that are `new`. The root ignores any that it has.
+    pub(super) fn repeat_open(&self, is_new: impl Fn(SensorNo) -> bool) -> Vec<ExcursionEvent> {
+        let mut events = Events::default();
+        for track in &self.tracks {
+            let monitor = &self.monitors[track.monitor];
+            if let Some(run) = track.run.filter(|run| run.is_confirmed && (monitor.is_periodic || is_new(track.sensor)))
+            {
+                track.emit(monitor, self.time, Stage::Confirmed(run.first.time), &mut events);
+            }
+        }
+        events.list
+    }
+
     /// Call before the readings of each batch, with the log time just before it.
     #[inline]
     pub(super) fn reach(&mut self, time: Time, events: &mut Events) {
@@ -306,7 +320,10 @@ impl Track {
         if monitor.is_periodic && self.run.as_ref().is_some_and(|run| !run.is_confirmed && has_lasted(run)) {
             self.confirm(monitor, reading.logged_at, events);
         }
-        if self.is_in_doubt || self.run.is_some_and(|run| run.is_confirmed) {
+        // A period that the sensor no longer has may have confirmed a run that has stood for so long.
+        let has_stood =
+            |run: Run| !monitor.is_periodic && reading.logged_at > run.first.logged_at + monitor.terms.held_for;
+        if self.is_in_doubt || self.run.is_some_and(|run| run.is_confirmed || has_stood(run)) {
             self.emit(monitor, reading.logged_at, Stage::Ended(reading.time), events);
         }
         (self.run, self.is_in_doubt) = (None, false);

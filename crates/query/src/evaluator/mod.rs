@@ -37,6 +37,7 @@ pub struct Evaluator {
     time: Time,
     latest: Latest,
     windows: Windows,
+    finder: ExcursionFinder,
 }
 
 /// What lies between two log times.
@@ -49,6 +50,7 @@ pub struct Step {
     /// Exact additions to ended windows: the windows that ended, and late readings. A window has ended once the log
     /// time is at or past its end.
     pub entries: Spans<MeasureNo>,
+    pub excursions: Vec<ExcursionEvent>,
 }
 
 impl Evaluator {
@@ -58,7 +60,8 @@ impl Evaluator {
         let firsts = first_open(&plan, time);
         let windows = gather(log, &plan, floor, &firsts, time)?;
         let latest = Latest::at(log, &plan, floor, time, |_| None)?;
-        Ok(Evaluator { plan: Arc::new(plan), floor, time, latest, windows })
+        let finder = ExcursionFinder::at(log, &plan.layout.monitors, floor, time, None)?;
+        Ok(Evaluator { plan: Arc::new(plan), floor, time, latest, windows, finder })
     }
 
     /// What [`Evaluator::at`] would give here under `layout`. It reads the log only for what this layout did not compute,
@@ -73,7 +76,8 @@ impl Evaluator {
         let firsts: Vec<_> = firsts.map(|(first, carried)| if carried.is_some() { NEVER } else { first }).collect();
         let windows = gather(log, &plan, floor, &firsts, time)?.with(carried);
         let latest = Latest::at(log, &plan, floor, time, |watch| self.latest.run(&self.plan, &plan, watch))?;
-        Ok(Evaluator { plan: Arc::new(plan), floor, time, latest, windows })
+        let finder = ExcursionFinder::at(log, &layout.monitors, floor, time, Some(&self.finder))?;
+        Ok(Evaluator { plan: Arc::new(plan), floor, time, latest, windows, finder })
     }
 
     pub fn is_of(&self, layout: &Arc<Layout>) -> bool {
@@ -97,30 +101,48 @@ impl Evaluator {
         Ok(entries)
     }
 
+    /// The events up to [`Evaluator::time`] that no step under `version` and `fleet` could have had.
+    pub fn backfill_excursions(
+        &self,
+        log: &dyn Log,
+        version: Version,
+        fleet: Version,
+    ) -> io::Result<Vec<ExcursionEvent>> {
+        let layout = &self.plan.layout;
+        let new = layout.monitors.iter().filter(|monitor| monitor.terms.born > version);
+        let mut events = ExcursionFinder::backfill(log, &Vec::from_iter(new.cloned()), self.floor, self.time)?;
+        if layout.fleet > fleet {
+            events.extend(self.finder.repeat_open(|sensor| layout.sensors[usize::from(sensor)].added > fleet));
+        }
+        Ok(events)
+    }
+
     /// Moves on to `to`, which is later than [`Evaluator::time`]. It stops short, though always later than it was and
-    /// never between batches of one log time, once it has about `max_entries` entries or has read `max_readings`.
+    /// never between batches of one log time, once it has about `max_entries` entries and events or has read `max_readings`.
     /// After an error the evaluator must be dropped.
     pub fn advance(&mut self, log: &dyn Log, to: Time, max_entries: usize, max_readings: u64) -> io::Result<Step> {
-        let Evaluator { plan, floor, time, latest, windows } = self;
+        let Evaluator { plan, floor, time, latest, windows, finder } = self;
         if let Some(gap) = log.gaps().iter().find(|gap| gap.to > floor.logged_at.max(*time) && gap.after < to) {
             return Err(gone(gap.to));
         }
         let firsts: Vec<_> = plan.rhythms.iter().map(|rhythm| rhythm.since).collect();
         let (mut step, mut read, mut reached) = (Step::default(), 0, to.max(*time));
+        let mut events = Events::default();
         log.replay(*time, to, &mut |logged_at, batch| {
-            if read > 0 && logged_at > *time && (step.entries.len() >= max_entries || read >= max_readings) {
+            if read > 0
+                && logged_at > *time
+                && (step.entries.len() + events.len() >= max_entries || read >= max_readings)
+            {
                 reached = *time;
                 return ControlFlow::Break(());
             }
+            finder.reach(logged_at - 1, &mut events);
             for (reading, previous) in above(*floor, logged_at, batch) {
                 step.counted += 1;
                 step.newest = step.newest.max(Some(reading.time));
-                latest.add(
-                    plan,
-                    reading.sensor,
-                    Logged { logged_at, time: reading.time, value: reading.value },
-                    previous,
-                );
+                let logged = Logged { logged_at, time: reading.time, value: reading.value };
+                latest.add(plan, reading.sensor, logged, previous);
+                finder.add(reading.sensor, logged, previous, &mut events);
                 windows.add(plan, &firsts, reading, previous);
             }
             windows.end(plan, logged_at, &mut step.entries);
@@ -129,8 +151,9 @@ impl Evaluator {
             ControlFlow::Continue(())
         })?;
         windows.end(plan, reached, &mut step.entries);
+        finder.finish(reached, &mut events);
         *time = reached;
-        Ok(step)
+        Ok(Step { excursions: events.into_list(), ..step })
     }
 
     /// Exact values over `latest` and over windows that have not ended, leaving out of `latest` the sensors retired by

@@ -4,10 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
-use crate::{Fold, LONGEST_PERIOD, Layout, Measure, MeasureNo, Millis, Predicate, PredicateNo, SensorNo, Time};
+use crate::{
+    Fold, LONGEST_PERIOD, Layout, Measure, MeasureNo, Millis, Monitor, Predicate, PredicateNo, SensorNo, Time,
+};
 
 /// A plan has a list for each rhythm and sensor. This is 256 rhythms over as many sensors as a depot can have.
 const MOST_TAP_LISTS: usize = 1 << 24;
+/// Sensors times the rules that apply to them. Each takes about 100 bytes.
+const MOST_TRACKS: usize = 1 << 22;
 /// Over thirty years, and far from overflowing when it is added to a time.
 const LONGEST: Millis = 1 << 40;
 
@@ -56,6 +60,9 @@ impl Plan {
                 io::ErrorKind::InvalidData,
                 format!("the layout's measure {number} is malformed"),
             ));
+        }
+        if !layout.has_sound_monitors() {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "one of the layout's rules is malformed"));
         }
         let mut rhythms = BTreeMap::new();
         let mut watches = Vec::new();
@@ -109,6 +116,17 @@ impl Layout {
             && periods.all(|period| (1..=LONGEST_PERIOD).contains(&period))
             && rhythms.len() * self.sensors.len() <= MOST_TAP_LISTS
             && self.measures.iter().all(|it| is_sound(it, self))
+            && self.has_sound_monitors()
+    }
+
+    fn has_sound_monitors(&self) -> bool {
+        let is_sound = |Monitor { terms, sensors, .. }: &Monitor| {
+            (0..=LONGEST).contains(&terms.held_for)
+                && terms.since.into_iter().chain(terms.until).all(|time| (-LONGEST..LONGEST << 8).contains(&time))
+                && sensors.iter().all(|&sensor| usize::from(sensor) < self.sensors.len())
+        };
+        let tracks: usize = self.monitors.iter().map(|monitor| monitor.sensors.len()).sum();
+        tracks <= MOST_TRACKS && self.monitors.iter().all(is_sound)
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Evaluator, Latest, Plan, Windows};
+use super::{Evaluator, ExcursionFinder, Latest, Plan, Windows};
 use crate::{Floor, Layout, Time};
 
 /// All of an [`Evaluator`] but what it derives from its layout.
@@ -16,15 +16,18 @@ pub struct SavedEvaluator {
     time: Time,
     latest: Latest,
     windows: Windows,
+    finder: ExcursionFinder,
 }
 
 impl Evaluator {
     pub fn save(&self) -> SavedEvaluator {
-        let Evaluator { plan, floor, time, latest, windows } = self.clone();
-        SavedEvaluator { layout: plan.layout.clone(), floor, time, latest, windows }
+        let Evaluator { plan, floor, time, latest, windows, finder } = self.clone();
+        SavedEvaluator { layout: plan.layout.clone(), floor, time, latest, windows, finder }
     }
 
-    pub fn load(SavedEvaluator { layout, floor, time, latest, windows }: SavedEvaluator) -> io::Result<Evaluator> {
-        Ok(Evaluator { plan: Arc::new(Plan::new(layout)?), floor, time, latest, windows })
+    pub fn load(
+        SavedEvaluator { layout, floor, time, latest, windows, finder }: SavedEvaluator,
+    ) -> io::Result<Evaluator> {
+        Ok(Evaluator { plan: Arc::new(Plan::new(layout)?), floor, time, latest, windows, finder })
     }
 }

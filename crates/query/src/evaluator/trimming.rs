@@ -7,6 +7,7 @@
 
 use std::io;
 
+use super::excursions::last_checkpoint;
 use super::latest::admitted;
 use super::{Evaluator, first_open};
 use crate::{Log, Millis, SensorNo, Time, Version, is_gone};
@@ -26,6 +27,10 @@ impl Evaluator {
     ) -> io::Result<Option<Time>> {
         let firsts = first_open(&self.plan, self.time).into_iter().chain(self.first_unsent(version));
         let mut time = firsts.min().map_or(self.time, |first| log.before(first)).min(self.time).min(wish);
+        if !self.plan.layout.monitors.is_empty() {
+            // The root has an open excursion's extremes only up to here.
+            time = time.min(last_checkpoint(self.time));
+        }
         let is_working = |sensor: SensorNo| {
             self.plan.layout.sensors.get(usize::from(sensor)).is_none_or(|it| !it.is_retired_by(fleet))
         };

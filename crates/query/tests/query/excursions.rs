@@ -73,6 +73,8 @@ fn record(found: &mut Found, events: Vec<ExcursionEvent>) {
             }
             (Stage::Continuing, Some(open)) => open.1 = open.1.merge(extremes.unwrap()),
             (Stage::Ended(end), Some(open)) => *open = (Some(end), open.1.merge(extremes.unwrap())),
+            // It is sent in case the sensor has had a period.
+            (Stage::Ended(_), None) => {}
             other => panic!("out of turn: {other:?}"),
         }
     }

@@ -6,7 +6,7 @@ import { groupKey, isCurrent, store } from "../store.js";
 import { html, useState } from "../vendor/htm-preact.js";
 import { History, Units } from "./drill.js";
 import { Editor } from "./editor.js";
-import { Badge, Card, RowState, Value, useFetch } from "./parts.js";
+import { Badge, Card, Reach, RowState, Value, staleShare, useFetch } from "./parts.js";
 import { pins } from "./pins.js";
 import { Ranking } from "./ranking.js";
 import { RowChart, RowTable, sorted } from "./rows.js";
@@ -26,6 +26,13 @@ export function Answers({ at }) {
   `;
 }
 
+/** The row that lacks the greatest share of its depots speaks for its query. */
+function doubt(rows) {
+  const worst = rows.reduce((a, b) => (staleShare(b) > staleShare(a) ? b : a), rows[0]);
+  if (worst?.stale_sources) return html`<${Reach} row=${worst} />`;
+  return rows.some((row) => row.held) && html`<${Badge} tone="warn">held<//>`;
+}
+
 function Finder({ chosen, search }) {
   const words = search.toLowerCase().split(/\s+/);
   const matches = ({ name }) => {
@@ -39,7 +46,7 @@ function Finder({ chosen, search }) {
       title=${answer.name} aria-current=${answer.name === chosen ? "true" : null}>
       <span>${answer.name}</span>
       ${alarmed.has(answer.name) && html`<${Badge} tone="bad">alarm<//>`}
-      ${answer.rows().some((row) => row.held || row.stale_sources) && html`<${Badge} tone="warn">stale<//>`}
+      ${doubt(answer.rows())}
     </a>
   `;
   const type = ({ target }) => location.replace(amended({ search: target.value || null }));

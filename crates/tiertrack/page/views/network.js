@@ -4,6 +4,7 @@ import { duration, moment, number, rate } from "../format.js";
 import { href } from "../route.js";
 import { store } from "../store.js";
 import { html, useState } from "../vendor/htm-preact.js";
+import { Latest } from "./drill.js";
 import { HubState, Legend, NetworkMap, STATES, stateOf } from "./map.js";
 import { Vitals } from "./overview.js";
 import { Badge, Card, More, Table } from "./parts.js";
@@ -24,6 +25,7 @@ export function Network({ at }) {
       </div>
       <div class="stack">
         ${source && html`<${Depot} source=${source} /><${Rejections} key=${source.depot} source=${source} />`}
+        ${source && html`<${Latest} key=${source.depot} depot=${source.depot} />`}
         <${Depots} />
         <${Releases} />
       </div>

@@ -1,7 +1,7 @@
 // Small pieces that several views share.
 
 import { get } from "../api.js";
-import { estimate, moment, plural } from "../format.js";
+import { estimate, moment, number, plural } from "../format.js";
 import { isCurrent, store } from "../store.js";
 import { html, useEffect, useState } from "../vendor/htm-preact.js";
 
@@ -38,6 +38,18 @@ export function Value({ row }) {
   return html`<span class="value ${isCurrent(row) ? "" : "doubtful"} ${isOpen ? "open" : ""}">${estimate(row)}</span>`;
 }
 
+/** Up to this share of a row's depots may be stale before it is shown as loudly as a region gone dark. */
+const FEW = 0.05;
+
+export const staleShare = (row) => row.stale_sources / (row.sources || 1);
+
+/** How many of a row's depots are current, for a row that has some stale. */
+export function Reach({ row, noun = "" }) {
+  const title = `${plural(row.stale_sources, "depot is", "depots are")} behind, or with a silent sensor`;
+  const text = `${number(row.sources - row.stale_sources)} of ${number(row.sources)} ${noun}`;
+  return html`<${Badge} tone=${staleShare(row) > FEW ? "warn" : "warn faint"} title=${title}>${text}<//>`;
+}
+
 /** Whether the whole of a row's interval is past its query's alarm limit, or only some of it. */
 function breach(answer, { low, high }) {
   const { above = Infinity, below = -Infinity } = store.texts.get(answer.name)?.alarm ?? {};
@@ -57,8 +69,7 @@ export function RowState({ answer, row }) {
   return [
     limit,
     row.held && badge("warn", "held", "Newer data cannot yet be proved within bound, so this is an older value"),
-    row.stale_sources > 0 &&
-      badge("warn", `${row.stale_sources} stale`, "Depots that are behind, or have a silent sensor"),
+    row.stale_sources > 0 && html`<${Reach} row=${row} noun="depots" />`,
     row.window !== null && badge("open", "unsettled", "The window is still being counted"),
     row.window === null && isCurrent(row) && !past && badge("good", "current"),
     row.slidesFrom && badge("open", "sliding", `It covers readings from ${moment(row.slidesFrom)} UTC`),

@@ -1,10 +1,14 @@
 // Finding a sensor, and looking at one.
 
-import { plural } from "../format.js";
+import { limits, plural } from "../format.js";
 import { amended, href } from "../route.js";
+import { store } from "../store.js";
 import { html } from "../vendor/htm-preact.js";
-import { History } from "./drill.js";
+import { History, unitOf } from "./drill.js";
+import { List } from "./excursions.js";
 import { Card, More, useFetch } from "./parts.js";
+
+const REFETCH_MS = 10_000;
 
 export const sensorHref = (sensor) => href({ view: "sensors", sensor });
 
@@ -40,18 +44,27 @@ function Finder({ chosen, search }) {
   `;
 }
 
-function Sensor({ at: { sensor } }) {
+function Sensor({ at: { sensor, excursion: chosen } }) {
   const found = useFetch("sensors", { sensor }).data?.sensors[0];
+  const turn = JSON.stringify([store.counts, Math.floor(store.time / REFETCH_MS)]);
+  const { data: list, error } = useFetch("excursions", { sensor, limit: 50 }, turn);
+  if (list === undefined) return error && html`<p class="problem" role="alert">${error.message}</p>`;
+  const [rules, [newest]] = [found?.rules ?? [], list.excursions];
+  const excursion = list.excursions.find(({ id }) => id === chosen);
+  const levels = [...rules, excursion ?? {}].flatMap(({ above, below }) => [above, below]);
   const fact = ([name, text]) => text && html`<span>${name} <b>${text}</b></span>`;
+  const limit = (it) => fact([it.rule, limits(it) && `${limits(it)} ${it.unit ?? ""}`]);
   return html`
-    <${History} sensor=${sensor}>
+    <${History} key=${chosen} sensor=${sensor} excursion=${excursion} limits=${[...new Set(levels)]}
+      unit=${excursion?.unit ?? unitOf(rules)} turn=${newest && [newest.id, newest.end, newest.min, newest.max].join()}>
       ${
         found &&
         html`<p class="facts">
         <span>depot <a href=${href({ view: "network", depot: found.depot })}>${found.depot}</a></span>
-        ${Object.entries(found.labels).map(fact)}
+        ${Object.entries(found.labels).map(fact)}${rules.map(limit)}
       </p>`
       }
     <//>
+    <${List} title="Its excursions" list=${list} chosen=${chosen} />
   `;
 }

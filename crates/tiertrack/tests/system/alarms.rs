@@ -94,7 +94,7 @@ fn neither_a_silent_sensor_nor_a_stale_depot_nor_a_restart_clears_an_alarm() {
     await_alarms(&root, &[]);
 }
 
-fn start_alertmanager(folder: &Path, port: u16) -> Group {
+pub fn start_alertmanager(folder: &Path, port: u16) -> Group {
     let config = folder.join("alertmanager.yml");
     fs::write(&config, "route: {receiver: nobody}\nreceivers: [{name: nobody}]\n").unwrap();
     let mut command = outside(&["prometheus-alertmanager", "alertmanager"]);

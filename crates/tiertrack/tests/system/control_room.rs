@@ -92,11 +92,26 @@ fn a_screen_that_accepts_gzip_gets_each_change_as_it_happens() {
 /// Goes through the API's own description, so that a new route cannot be left out.
 #[test]
 fn every_route_demands_its_role() {
-    const FOR_VIEWERS: &[&str] =
-        &["answers", "queries", "status", "nodes", "alarms", "units", "history", "sensors", "trend", "rejections"];
+    const FOR_VIEWERS: &[&str] = &[
+        "answers",
+        "queries",
+        "status",
+        "nodes",
+        "alarms",
+        "units",
+        "history",
+        "sensors",
+        "trend",
+        "rejections",
+        "latest",
+        "rules",
+        "excursions",
+    ];
     let network = Network::start();
+    network.api("r1").put("/api/v1/rules/total", &json!({"when": "value > 8", "for": "5s"})).unwrap();
     let create = |args: &[&str]| succeeded(network.cli("r1", &[&["token", "create"], args].concat()));
     let viewer = with_token(&network, "r1", &create(&["screen", "--role", "view"]));
+    let responder = with_token(&network, "r1", &create(&["ann", "--role", "acknowledge"]));
     let sender = with_token(&network, "r1", &create(&["gateway", "--role", "send", "--depot", "d1"]));
     let stranger = with_token(&network, "r1", "a guess");
 
@@ -109,6 +124,7 @@ fn every_route_demands_its_role() {
             .replace("units", "units?query=total")
             .replace("trend", "trend?query=total")
             .replace("rejections", "rejections?depot=d1")
+            .replace("latest", "latest?depot=d1")
             .replace("history", "history?sensor=t1");
         for method in methods.as_object().unwrap().keys() {
             let call = |client: &Client| match method.as_str() {
@@ -119,9 +135,12 @@ fn every_route_demands_its_role() {
             };
             assert_eq!((refusal(call(&stranger)), refusal(call(&sender))), (401, 403), "{method} {path}");
             if method == "get" && FOR_VIEWERS.contains(&path.split('/').nth(3).unwrap()) {
-                call(&viewer).unwrap();
+                call(&viewer).and(call(&responder)).unwrap();
             } else {
                 assert_eq!(refusal(call(&viewer)), 403, "{method} {path}");
+                // The body that is sent has no note.
+                let expected = if path.ends_with("/acknowledge") { 400 } else { 403 };
+                assert_eq!(refusal(call(&responder)), expected, "{method} {path}");
             }
         }
     }

@@ -1,4 +1,4 @@
-//! The demo starts by itself, and its three scenes do what they say.
+//! The demo starts by itself, and its scenes do what they say.
 
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
@@ -33,6 +33,11 @@ fn the_demo_shows_where_to_look_and_recovers_from_each_scene() {
         assert!(story.ends_with("Every depot is current.\n"), "{story}");
         story
     };
+    let thaw = |scene| succeeded(demo(&[scene, "--seconds", "20"]).output().unwrap());
+    let (freezer, outage) = (thaw("freezer"), thaw("outage"));
+    assert!(freezer.contains("was out of range for"), "{freezer}");
+    let (during, after) = outage.split_once("the uplinks are back").unwrap();
+    assert!(!during.contains("out of range") && after.contains("was out of range for"), "{outage}");
     let storm = play("storm", "14");
     assert!(stale_counts(&storm).iter().any(|&stale| stale > 20), "{storm}");
     play("thrash", "2");

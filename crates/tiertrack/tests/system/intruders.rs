@@ -240,6 +240,7 @@ fn absurd_values_crash_nothing() {
             beats: 1,
             changes: Default::default(),
             entries: spans(true),
+            excursions: Vec::new(),
             silent: Vec::new(),
             loan: u32::MAX,
             behind: false,

@@ -16,6 +16,7 @@ mod deploy;
 mod depot;
 mod documents;
 mod drill_down;
+mod excursions;
 mod fleet_changes;
 mod http;
 mod intruders;

@@ -1,6 +1,6 @@
 //! The control-room page in a real browser, against a real network.
 
-use crate::common::{Browser, Network, Sensors, until};
+use crate::common::{Browser, Network, Sensors, succeeded, until};
 
 const NORTH: &str = r#"#/answers?query=warm_units&group={"region":"north"}"#;
 
@@ -11,6 +11,7 @@ fn open() -> (Network, Sensors, Browser) {
     sensors.set("t1", 9.5);
     page.open(&format!("{}/#token={}", network.node("r1").http, network.token));
     page.see(".live", "Live");
+    page.click("nav a", "Overview");
     page.see(".vital", "3 of 3");
     (network, sensors, page)
 }
@@ -32,9 +33,9 @@ fn it_follows_the_death_of_hubs_and_their_recovery() {
     page.see("tbody tr", "north 1 exact");
     network.kill("h2");
     sensors.set("t2", 12.0);
-    page.see("tbody tr .badge", "2 stale");
+    page.see("tbody tr .badge", "0 of 2 depots");
     page.see(".focus .value.doubtful", "1");
-    go(&mut page, "#/");
+    go(&mut page, "#/overview");
     page.see(".vital", "0 of 3");
     page.see(".mark.stale[data-depot=d3]", "");
     page.see(".alarm", "depot d1 stale");
@@ -75,7 +76,7 @@ fn it_goes_grey_when_its_stream_stalls_or_ends_and_comes_back_by_itself() {
 #[test]
 fn the_token_leaves_the_address_and_a_shared_link_asks_for_one() {
     let (network, _sensors, mut page) = open();
-    assert_eq!(page.evaluate("location.hash"), "#/");
+    assert_eq!(page.evaluate("location.hash"), "#/overview");
     page.click("button", "Sign out");
     page.see(".sign-in", "Token");
     page.open(&format!("{}/{NORTH}", network.node("r1").http));
@@ -179,6 +180,52 @@ fn a_sensor_is_found_by_its_labels_and_every_view_fits_a_phone() {
             page.check_layout(&format!("{screen}-{}", view.split('?').next().unwrap()));
         }
     }
+    go(&mut page, "#/network?depot=d1");
+    page.see(".units tbody tr", "t1 temperature 9.5");
+    assert_eq!(page.errors, [""; 0]);
+}
+
+#[test]
+fn a_freezer_is_followed_from_failing_to_acknowledged() {
+    let network = Network::start_with(crate::excursions::fleet_with_rule, &["--no-sensors"]);
+    let (sensors, mut page) = (Sensors::start(&network), Browser::start());
+    let token = succeeded(network.cli("r1", &["token", "create", "ann", "--role", "acknowledge"]));
+    page.open(&format!("{}/#token={}", network.node("r1").http, token.trim()));
+    page.see(".headline", "No open excursions 3 of 3 depots reporting");
+    assert_eq!(page.evaluate("location.hash"), "#/");
+    let look = |page: &mut Browser, name: &str| {
+        for (screen, width, height) in [("phone", 360, 740), ("desktop", 1440, 900)] {
+            page.resize(width, height);
+            page.check_layout(&format!("{screen}-{name}"));
+        }
+    };
+
+    sensors.set("t1", 11.4);
+    sensors.set("t3", 9.0);
+    page.see(".headline.bad", "2 open excursions 2 to acknowledge");
+    page.see(".excursion.open", "t1 at d1 warm · temperature · north 11.4 °C at worst, 3.4 above its limit of 8 for");
+    sensors.set("t3", 4.0);
+    page.see(".excursion:not(.open)", "t3 at d3");
+    look(&mut page, "failing");
+
+    page.click(".excursion a", "t1");
+    page.see(".history .facts", "warm above 8 °C");
+    page.see(".history canvas", "");
+    ["day", "week", "month", "10 min"].into_iter().for_each(|span| page.click(".history button", span));
+    page.click("button", "Acknowledge");
+    page.fill("[name=note]", "Compressor tripped. Stock moved to <b>t2</b>.");
+    page.see(".history canvas", "");
+    look(&mut page, "answering");
+    page.click("button", "Save");
+    page.see(".excursion.answered", "Stock moved to <b>t2</b>.");
+
+    page.click("nav a", "Excursions");
+    page.see(".excursion.open .owner", "ann");
+    look(&mut page, "in-hand");
+    sensors.set("t1", 4.0);
+    page.see(".headline", "No open excursions 1 to acknowledge");
+    page.click("a", "History");
+    page.see(".excursion.answered:not(.open)", "t1 at d1");
     assert_eq!(page.errors, [""; 0]);
 }
 

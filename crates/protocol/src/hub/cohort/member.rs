@@ -1,13 +1,14 @@
 //! What a hub holds for one depot.
 //!
-//! Intervals, cursor and silent sensors are cumulative: only the latest matters. Entries are not, so they are kept, by
-//! cursor, until the root has acknowledged them. Whichever of its cursors the root turns out to hold, the hub can send
+//! Intervals, cursor and silent sensors are cumulative: only the latest matters. Entries and the events of excursions are
+//! not, so they are kept, by cursor, until the root has acknowledged them.
+//! Whichever of its cursors the root turns out to hold, the hub can send
 //! exactly what came after it.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tiertrack_query::{Cell, DepotId, Key, MeasureNo, Span, Spans, Time};
+use tiertrack_query::{Cell, DepotId, ExcursionEvent, Key, MeasureNo, Span, Spans, Time};
 
 use crate::clock::DRIFT;
 use crate::depot_config::{ancestors, by_cell};
@@ -17,7 +18,7 @@ use crate::message::{
     AGE_UNIT, CohortId, DepotReport, Home, MemberReport, MemberRevision, Membership, Place, ProcessId, ReportedState,
 };
 use crate::time::Mono;
-use crate::validate::{Fault, has_few_windows};
+use crate::validate::{Fault, are_sane_events, has_few_windows};
 use crate::{Changes, Cursor, DepotConfig, Digest, Horizon, Intervals, Renumbering, Silent, Tuning};
 
 /// The most that one depot's value can honestly be: 2^36 readings of the greatest size.
@@ -51,7 +52,7 @@ pub(crate) struct Member {
     confirmed: Option<Mono>,
     intervals: Intervals<MeasureNo>,
     silent: Silent,
-    batches: VecDeque<(Time, Spans<Cell>)>,
+    batches: VecDeque<(Time, Spans<Cell>, Vec<ExcursionEvent>)>,
     pub loan: Loan,
 
     /// What the root will hold once it has applied everything sent in this generation.
@@ -205,6 +206,7 @@ impl Member {
         };
         if !report.changes.iter().all(|&(key, span)| self.is_sane(key, span.unwrap_or_default()))
             || !report.entries.iter().all(is_entry)
+            || !are_sane_events(&report.excursions, report.cursor, layout.sensors.len())
             || !self.knows_sensors(report.silent.iter().map(|change| &change.0))
         {
             return Err("its report does not fit its layout");
@@ -226,8 +228,8 @@ impl Member {
         for (key, rule, span) in by_cell(&layout, report.cursor.version, report.entries) {
             merge_into(&mut entries, key, rule, span);
         }
-        if !entries.is_empty() {
-            self.batches.push_back((report.cursor.time, entries));
+        if !entries.is_empty() || !report.excursions.is_empty() {
+            self.batches.push_back((report.cursor.time, entries, report.excursions));
         }
         self.silent.apply(&report.silent);
         self.intervals.jumps(report.beats, &report.changes).for_each(|(measure, jump)| self.loan.note(measure, jump));
@@ -269,6 +271,10 @@ impl Member {
         self.batches.iter().filter(|batch| batch.0 > self.told.cursor.time).flat_map(|batch| &batch.1)
     }
 
+    fn untold_excursions(&self) -> impl Iterator<Item = &ExcursionEvent> {
+        self.batches.iter().filter(|batch| batch.0 > self.told.cursor.time).flat_map(|batch| &batch.2)
+    }
+
     pub fn acknowledge(&mut self, time: Time) {
         self.acknowledged = self.acknowledged.max(time);
         self.batches.retain(|batch| batch.0 > time);
@@ -285,7 +291,7 @@ impl Member {
     }
 
     fn backlog(&self) -> usize {
-        self.batches.iter().map(|batch| batch.1.len()).sum()
+        self.batches.iter().map(|batch| batch.1.len() + batch.2.len()).sum()
     }
 
     fn is_sane(&self, key: Key<MeasureNo>, span: Span) -> bool {
@@ -398,7 +404,15 @@ impl Member {
         // The greatest age that fits is long stale, so it can stand for any greater.
         let age =
             self.confirmed.map(|at| (clock - at) + (clock - at) / DRIFT).map_or(i64::MAX, |age| age / AGE_UNIT + 1);
-        Some(MemberReport { depot, cursor: self.cursor, age: age.try_into().unwrap_or(u8::MAX), per_depot, silent })
+        let excursions = self.untold_excursions().copied().collect();
+        Some(MemberReport {
+            depot,
+            cursor: self.cursor,
+            age: age.try_into().unwrap_or(u8::MAX),
+            per_depot,
+            excursions,
+            silent,
+        })
     }
 
     /// Makes the changes that the root will make on hearing this news.

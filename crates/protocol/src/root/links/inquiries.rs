@@ -70,7 +70,7 @@ impl PendingInquiry {
         let name = |depot: DepotId| state.catalog.depots[depot as usize].name.clone();
         let (unreachable, units) = (missing.into_iter().map(name).collect(), |value: i64| value as f64 / 1000.0);
         match self.question {
-            Question::Units { .. } => {
+            Question::Units { .. } | Question::Latest => {
                 let known = samples.into_iter().filter_map(|(depot, sample)| {
                     let sensor =
                         state.catalog.depots[depot as usize].sensors.get(usize::from(sample.sensor))?.name.clone();
@@ -113,6 +113,10 @@ impl State {
             }
             Inquiry::Rejections { depot } => match self.index.depots.get(depot) {
                 Some(&id) => Ok((Question::Rejections, vec![id])),
+                None => Err(InquiryError::NotFound(format!("depot named {depot}"))),
+            },
+            Inquiry::Latest { depot } => match self.index.depots.get(depot) {
+                Some(&id) => Ok((Question::Latest, vec![id])),
                 None => Err(InquiryError::NotFound(format!("depot named {depot}"))),
             },
             &Inquiry::History { ref sensor, from, to, points } => {

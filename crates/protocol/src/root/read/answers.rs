@@ -39,6 +39,7 @@ struct CoverageSummary {
     time: Time,
     version: Version,
     fleet: Version,
+    depots: u32,
     stale: u32,
     any_released: bool,
 }
@@ -54,14 +55,21 @@ struct View<'a> {
 }
 
 impl CoverageSummary {
-    const NOBODY: CoverageSummary =
-        CoverageSummary { time: Time::MAX, version: Version::MAX, fleet: Version::MAX, stale: 0, any_released: false };
+    const NOBODY: CoverageSummary = CoverageSummary {
+        time: Time::MAX,
+        version: Version::MAX,
+        fleet: Version::MAX,
+        depots: 0,
+        stale: 0,
+        any_released: false,
+    };
 
     fn and(self, other: CoverageSummary) -> CoverageSummary {
         CoverageSummary {
             time: self.time.min(other.time),
             version: self.version.min(other.version),
             fleet: self.fleet.min(other.fleet),
+            depots: self.depots + other.depots,
             stale: self.stale + other.stale,
             any_released: self.any_released | other.any_released,
         }
@@ -197,6 +205,7 @@ impl<'a> View<'a> {
                 time: depot.cursor.time,
                 version: depot.cursor.version,
                 fleet: depot.cursor.fleet,
+                depots: 1,
                 stale: snapshot.is_mute(id).into(),
                 any_released: false,
             },
@@ -279,6 +288,7 @@ impl<'a> View<'a> {
             held: held.is_some(),
             covered_to: (0..Time::MAX).contains(&summary.time).then_some(summary.time),
             stale_sources: summary.stale,
+            sources: (summary.stale > 0).then_some(summary.depots.max(summary.stale)),
             coverage,
             lacks,
         }

@@ -1,4 +1,4 @@
-//! Changes that people make: queries, the fleet, tokens and revocations.
+//! Changes that people make: queries, rules, the fleet, tokens and revocations.
 //!
 //! None of them voids a report: [`super::revisions`] takes each to the hubs that it touches. A depot that is away picks it
 //! up with its next welcome.
@@ -6,7 +6,7 @@
 use tiertrack_query::{Catalog, DepotId, HubId, LONGEST_FOR, Problems, Time};
 
 use crate::answers::AuditEntry;
-use crate::root::{Change, Outcome, State};
+use crate::root::{Acknowledgement, Change, Outcome, State};
 use crate::time::Duration;
 use crate::{Role, Token, TokenHash, Tuning};
 
@@ -25,6 +25,9 @@ impl State {
     }
 
     pub(super) fn administer(&mut self, who: String, time: Time, change: Change) -> Outcome {
+        if let Change::Acknowledge { ids, note } = change {
+            return self.acknowledge(&ids, Acknowledgement { by: who, at: time, note });
+        }
         let before = self.catalog.clone();
         let (version, access) = (before.version, self.access.counts());
         let (what, outcome) = match self.make(change, time) {
@@ -75,6 +78,23 @@ impl State {
                 self.catalog.delete_query(&name).ok_or(Outcome::NotFound)?;
                 format!("deleted query {name}")
             }
+            Change::PutRule { name, text } => {
+                let version = self.catalog.version;
+                self.note_retirements_heard();
+                let id = self.catalog.put_rule(&name, &text, time).map_err(Outcome::Refused)?;
+                if self.catalog.version != version {
+                    self.follow_rules();
+                }
+                let since = self.catalog.rules.get(id).and_then(|rule| rule.terms.since);
+                let text = serde_json::to_string(&text).expect("a rule can be serialised");
+                return Ok((format!("put rule {name}: {text}"), Outcome::Rule { id, since }));
+            }
+            Change::DeleteRule { name } => {
+                self.catalog.delete_rule(&name, time).ok_or(Outcome::NotFound)?;
+                self.follow_rules();
+                format!("deleted rule {name}")
+            }
+            Change::Acknowledge { .. } => unreachable!("it changes nothing that depots hear of, and is made apart"),
             Change::ApplyFleet(fleet) => {
                 let diff = self.catalog.apply(&fleet, time).map_err(Outcome::Refused)?;
                 let what =

@@ -33,7 +33,7 @@ impl DepotAccess {
         for token in tokens.values().map(|entry| entry.token.clone()) {
             match &token.role {
                 Role::Send(depot) => access.own.entry(ids[depot]).or_default().push(token),
-                Role::View | Role::Admin => access.common.push(token),
+                Role::View | Role::Acknowledge | Role::Admin => access.common.push(token),
             }
         }
         access.digest = digest_of_tokens(&access.common).wrapping_add(digest_of_revoked(&access.revoked));

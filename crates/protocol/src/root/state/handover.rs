@@ -260,6 +260,7 @@ impl State {
         let (old, retired) = (self.cursor(id), self.catalog.depots[id as usize].retired_at.is_some());
         let per_depot = self.depots[id as usize].reported.per_depot.iter().map(|(key, _)| (key, None)).collect();
         self.move_depot(id, if retired { old } else { old.after_loss() }, &per_depot);
+        self.cut_excursions(id, old.time);
         let depot = &mut self.depots[id as usize];
         if retired {
             (depot.reported.silent, depot.released) = (Silent::default(), true);

@@ -22,6 +22,7 @@ pub(super) mod configs;
 pub(super) mod derived;
 mod digest;
 mod estimate;
+pub(super) mod excursions;
 mod handover;
 mod hubs;
 mod import;
@@ -31,6 +32,7 @@ mod liveness;
 mod loss_history;
 mod meter;
 mod ownership;
+pub(super) mod paging;
 mod placement;
 pub(super) mod registry;
 mod report;
@@ -50,6 +52,7 @@ use self::cohort::{Cohort, Depot};
 use self::derived::extremes::Extremes;
 use self::derived::index::Index;
 use self::derived::totals::Totals;
+use self::excursions::ExcursionRecord;
 use self::hubs::{HubRecord, Roots};
 use self::ledger::Ledger;
 use self::meter::Meter;
@@ -70,7 +73,7 @@ use crate::timing::TICK;
 use crate::{Cursor, Horizon, Tuning};
 
 /// A change to [`Command`], or to what applying one does, must raise the versions of the group's log and wire as well.
-const SNAPSHOT_VERSION: u8 = 10;
+const SNAPSHOT_VERSION: u8 = 11;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct State {
@@ -110,6 +113,7 @@ pub struct State {
     budget: Budget,
     placement: Placement,
     alarms: Shared<AlarmRecord>,
+    excursions: Shared<ExcursionRecord>,
     backlog: Backlog,
     pub(super) timeline: Shared<Timeline>,
 
@@ -155,6 +159,7 @@ impl State {
             Command::Admin { who, time, change } => self.applied.outcome = self.administer(who, time, change),
             Command::Registry(change) => self.applied.outcome = self.change_registry(change),
             Command::Alarms(verdicts) => self.take_verdicts(verdicts),
+            Command::Delivered(delivered) => self.take_delivered(delivered),
             Command::Tick { clock, root, time, is_behind } => self.tick(clock, root, time, is_behind),
             Command::Link { root, clock, event } => self.hear(root, clock, event),
             Command::RootLost(root) => self.lose_root(root),
@@ -194,6 +199,7 @@ impl State {
             budget: self.budget.clone(),
             placement: self.placement.clone(),
             alarms: self.alarms.clone(),
+            excursions: self.excursions.clone(),
             backlog: self.backlog.clone(),
             timeline: self.timeline.clone(),
             index: Shared::default(),
@@ -240,6 +246,11 @@ impl State {
         &self.catalog
     }
 
+    /// Cheap to take, so that it can be read at length while commands are applied.
+    pub fn shared_catalog(&self) -> impl std::ops::Deref<Target = Catalog> + Send + Sync + use<> {
+        self.catalog.clone()
+    }
+
     pub fn tuning(&self) -> Tuning {
         self.tuning
     }
@@ -264,6 +275,7 @@ impl State {
         if self.ticks.is_multiple_of(120) {
             self.tidy_ledger(time);
             self.tidy_alarms();
+            self.tidy_excursions(time);
         }
     }
 

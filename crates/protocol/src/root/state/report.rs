@@ -13,7 +13,7 @@ use crate::root::command::Mail;
 use crate::root::{LeaderClock, State};
 use crate::time::Duration;
 use crate::timing::TICK;
-use crate::validate::{MOST_OPEN_WINDOWS, has_few_windows};
+use crate::validate::{MOST_OPEN_WINDOWS, are_sane_events, has_few_windows};
 use crate::{Changes, Cursor};
 
 impl State {
@@ -59,7 +59,9 @@ impl State {
         }
         for member in &report.members {
             let has_moved = member.cursor != self.cursor(member.depot);
+            let fleet_before = self.cursor(member.depot).fleet;
             self.move_depot(member.depot, member.cursor, &member.per_depot);
+            self.take_excursions(member.depot, fleet_before, &member.excursions);
             let depot = &mut self.depots[member.depot as usize];
             depot.reported.silent.apply(&member.silent);
             let age = transit.min(Duration::from_millis(u32::MAX.into())) + i64::from(member.age) * AGE_UNIT;
@@ -149,6 +151,8 @@ impl State {
                 (new == old || (new.can_follow(old) && self.horizon.for_hubs().admits(new)))
                     && new.version <= self.catalog.version
                     && new.fleet <= self.catalog.fleet_version
+                    && (new != old || member.excursions.is_empty())
+                    && are_sane_events(&member.excursions, new, sensors)
                     && member.silent.iter().all(|(sensor, _)| usize::from(*sensor) < sensors)
                     && member
                         .per_depot

@@ -1,4 +1,4 @@
-//! `tiertrack demo`: a small live network, and the three failures that matter most, staged against it on request.
+//! `tiertrack demo`: a small live network, and the failures that matter most, staged against it on request.
 //!
 //! It is `up` on a generated fleet, with a relay in every link so that a region can be cut off without privileges.
 //! The running demo stages each scene itself and narrates it over a socket, so it undoes the fault even if whoever
@@ -28,6 +28,9 @@ use crate::workload::sensors::Profile;
 /// Where the demo is unless told otherwise, and so where other commands look for it.
 pub const FOLDER: &str = "demo";
 const SEED: u64 = 1;
+/// One of the generated rules, and how long a repaired freezer takes to satisfy it no longer.
+const THAW_RULE: &str = "freezer_thaw";
+const REFREEZES_IN: Duration = Duration::from_secs(8);
 const SOCKET: &str = "scenes.sock";
 const MAX_REQUEST: u64 = 256;
 const LINE_EVERY: Duration = Duration::from_secs(2);
@@ -49,6 +52,10 @@ pub struct Args {
 
 #[derive(Clone, Copy, clap::Subcommand, Serialize, Deserialize)]
 enum Scene {
+    /// Let a freezer fail, so that it raises an excursion, then repair it.
+    Freezer(Length),
+    /// Let a freezer thaw and freeze again while its depot is cut off. The excursion is listed when the uplink returns.
+    Outage(Length),
     /// Cut a region off from every hub, then let all its depots reconnect at once.
     Storm(Length),
     /// Make some sensors swing across their limits every second.
@@ -133,7 +140,7 @@ impl<'a> Stage<'a> {
         println!("  Every node:        {}\n", self.launch.state.network_file().display());
         let program = std::env::args().next().unwrap_or_default();
         println!("Break it from another terminal, in this folder:\n");
-        for scene in ["storm", "thrash", "reparent"] {
+        for scene in ["freezer", "outage", "storm", "thrash", "reparent"] {
             println!("  {program} demo {scene}");
         }
         println!("\nCtrl-C stops it.");
@@ -143,8 +150,11 @@ impl<'a> Stage<'a> {
         let mut request = String::new();
         timeout(LINE_EVERY, BufReader::new((&mut audience).take(MAX_REQUEST)).read_line(&mut request)).await.ok();
         let Ok(scene) = serde_json::from_str(&request) else { return Ok(()) };
-        let (Scene::Storm(length) | Scene::Thrash(length) | Scene::Reparent(length)) = scene;
-
+        let length = match scene {
+            Scene::Freezer(length) => return Ok(self.thaw(&mut audience, length, false).await?),
+            Scene::Outage(length) => return Ok(self.thaw(&mut audience, length, true).await?),
+            Scene::Storm(length) | Scene::Thrash(length) | Scene::Reparent(length) => length,
+        };
         let news = self.set(scene, true).await?;
         self.narrate(&mut audience, &news, Duration::from_secs(length.seconds.into()), false).await.ok();
         let news = self.set(scene, false).await?;
@@ -152,10 +162,53 @@ impl<'a> Stage<'a> {
         Ok(())
     }
 
+    /// Fails one of the first depot's freezers for a while, and tells what the root lists of it. It carries on to the
+    /// repair even if nobody is listening.
+    async fn thaw(&mut self, audience: &mut UnixStream, length: Length, is_cut_off: bool) -> io::Result<()> {
+        let (url, token) = (self.launch.supervisor.nodes[0].http.clone(), self.launch.token.clone());
+        let (root, from) =
+            (spawn_blocking(move || Client::new(&url, &token)).await?, crate::clock::now().wall.to_time());
+        let mut say = async |line: &str| _ = audience.write_all(format!("{line}\n").as_bytes()).await;
+        let (start, mut is_over) = (Instant::now(), false);
+        let follow = async || {
+            sleep(LINE_EVERY).await;
+            let root = root.clone();
+            let list = spawn_blocking(move || root.get(&format!("/api/v1/excursions?rule={THAW_RULE}&from={from}")));
+            let newest = list.await.ok().and_then(Result::ok).unwrap_or_default()["excursions"][0].clone();
+            (format!("{:>3} s  {}", start.elapsed().as_secs(), describe_excursion(&newest)), newest["end"].is_i64())
+        };
+
+        if is_cut_off {
+            self.region.iter().for_each(|relay| relay.set(Flow::Cut));
+            say("A region has lost its uplinks.").await;
+        }
+        self.launch.profile.send_replace(Profile::Thaw { nth: is_cut_off.into() });
+        say(&format!("A freezer's cooling has failed. The rule {THAW_RULE} allows it 10 s above -5 °C.")).await;
+        while start.elapsed() < Duration::from_secs(length.seconds.into()) {
+            say(&follow().await.0).await;
+        }
+        self.launch.profile.send_replace(Profile::Calm);
+        say("The freezer is cooling again.").await;
+        if is_cut_off {
+            sleep(REFREEZES_IN).await;
+            self.region.iter().for_each(|relay| relay.set(Flow::Open));
+            say("It is frozen as if nothing had happened, and now the uplinks are back.").await;
+        }
+        let repaired = Instant::now();
+        while !is_over && repaired.elapsed() < PATIENCE {
+            let line;
+            (line, is_over) = follow().await;
+            say(&line).await;
+        }
+        say("It stays on the control room's first screen until someone acknowledges it.").await;
+        Ok(())
+    }
+
     /// Starts or ends a scene's fault, and says what it did.
     async fn set(&mut self, scene: Scene, broken: bool) -> anyhow::Result<String> {
         let hub = self.launch.supervisor.nodes[self.victim].name.clone();
         Ok(match (scene, broken) {
+            (Scene::Freezer(_) | Scene::Outage(_), _) => unreachable!("a freezer has a story of its own"),
             (Scene::Storm(_), true) => {
                 self.region.iter().for_each(|relay| relay.set(Flow::Cut));
                 format!("The depots of {hub} have lost their uplinks. They go on logging.")
@@ -214,6 +267,20 @@ impl<'a> Stage<'a> {
             }
         }
         Ok(())
+    }
+}
+
+fn describe_excursion(it: &Value) -> String {
+    let Some((sensor, depot)) = it["sensor"].as_str().zip(it["depot"].as_str()) else {
+        return "The root knows of no excursion.".into();
+    };
+    match it["end"].as_i64().zip(it["start"].as_i64()) {
+        None => format!("{sensor} at {depot} is out of range, and has reached {} °C.", it["max"]),
+        Some((end, start)) => format!(
+            "{sensor} at {depot} was out of range for {} s, and reached {} °C.",
+            (end - start) / 1000,
+            it["max"]
+        ),
     }
 }
 

@@ -21,7 +21,7 @@ use super::{Network, Plan, Site};
 use crate::files::{self, Readers};
 use crate::pki::{self, Authority, DEFAULT_DAYS, Peer, Role};
 
-const FLEET_FILES: [&str; 5] = ["depots.csv", "sensors.csv", "queries.toml", "hubs.csv", "mappings.toml"];
+const FLEET_FILES: [&str; 6] = ["depots.csv", "sensors.csv", "queries.toml", "rules.toml", "hubs.csv", "mappings.toml"];
 /// Issuing a certificate is mostly waiting for the disk, which can sync many files at once.
 const ISSUERS: usize = 32;
 

@@ -8,11 +8,13 @@ mod archive;
 pub mod backup;
 pub mod cert;
 mod connection;
+mod excursions;
 mod export;
 pub mod fleet;
 mod nodes;
 mod queries;
 mod rejections;
+mod rules;
 mod status;
 pub(super) mod text;
 pub mod token;
@@ -36,6 +38,10 @@ pub enum Command {
     Invite(nodes::InviteArgs),
     /// Show the answers, each with its bound and how current it is.
     Answers(answers::Args),
+    /// List the sensors that have been out of range, export that list, or acknowledge some.
+    Excursions(excursions::Args),
+    /// List the rules that raise excursions, or change them.
+    Rules(rules::Args),
     /// Show the alarms that stand.
     Alarms(Output),
     /// List the standing queries and what each costs, or change them.
@@ -62,6 +68,8 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Nodes(output) => nodes::list(&output),
         Command::Invite(args) => nodes::invite(args),
         Command::Answers(args) => answers::run(args),
+        Command::Excursions(args) => excursions::run(args),
+        Command::Rules(args) => rules::run(args),
         Command::Alarms(output) => alarms::run(&output),
         Command::Queries(args) => queries::run(args),
         Command::Units(args) => units::run(args),

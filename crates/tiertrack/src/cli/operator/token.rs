@@ -43,6 +43,8 @@ pub enum RoleName {
     Send,
     /// Read answers, queries and status.
     View,
+    /// Read, and acknowledge excursions.
+    Acknowledge,
     /// Do anything.
     Admin,
 }
@@ -53,6 +55,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             let role = match (role, depot) {
                 (RoleName::Send, Some(depot)) => Role::Send(depot),
                 (RoleName::View, None) => Role::View,
+                (RoleName::Acknowledge, None) => Role::Acknowledge,
                 (RoleName::Admin, None) => Role::Admin,
                 _ => bail!("--depot goes with --role send, and with no other"),
             };
@@ -67,6 +70,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
                 let role = match token.role {
                     Role::Send(depot) => format!("send to {depot}"),
                     Role::View => "view".into(),
+                    Role::Acknowledge => "acknowledge".into(),
                     Role::Admin => "admin".into(),
                 };
                 println!("{:width$}  {role}", token.name);

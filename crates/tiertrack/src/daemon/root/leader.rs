@@ -19,7 +19,7 @@ use serde::Serialize;
 use tiertrack_group::{Leader, Question, Unavailable};
 use tiertrack_protocol::root::{Command, LeaderClock, Sequencer};
 use tiertrack_protocol::{SteadyClock, Traffic, Tuning};
-use tiertrack_query::{Catalog, Time};
+use tiertrack_query::Time;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -71,11 +71,10 @@ pub(super) struct Founding {
 
 impl Founding {
     fn command(&self, time: Time) -> anyhow::Result<Command> {
-        let (fleet, queries) = tiertrack_query::load(&self.fleet)?;
         let path = self.token_file.display();
         let token = std::fs::read_to_string(&self.token_file).with_context(|| format!("cannot read {path}"))?;
         ensure!(token.trim().len() >= SHORTEST_TOKEN, "the token in {path} needs {SHORTEST_TOKEN} characters or more");
-        let catalog = Box::new(Catalog::found(&fleet, &queries)?);
+        let catalog = Box::new(tiertrack_query::load_catalog(&self.fleet)?);
         Ok(Command::Found { catalog, tuning: self.tuning, admin: hash_token(token.trim()), time })
     }
 }

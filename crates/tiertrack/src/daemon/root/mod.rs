@@ -92,6 +92,9 @@ pub struct Args {
     /// How long the certificates that this root signs last. Give the same to every root.
     #[arg(long, value_name = "DURATION", default_value = pki::DEFAULT_LIFE, value_parser = pki::parse_life)]
     certificate_life: Duration,
+    /// Where operators reach the page, for the links in alerts. [default: this root's --http address]
+    #[arg(long, value_name = "URL")]
+    page_url: Option<String>,
     /// Carry on from --data even if it is empty, old or unproven. For one start only: it can lose data.
     #[arg(long)]
     trust_disk: bool,
@@ -197,7 +200,10 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
     duties.spawn(root.clone().renew_own(dialer, args.peers));
     duties.spawn(trends::sample(root.clone()));
     duties.spawn(alarms::watch(root.clone()));
+    let scheme = if args.node.http.cert.is_some() { "https" } else { "http" };
+    let page = args.page_url.unwrap_or_else(|| format!("{scheme}://{}", args.node.http.address));
     for alertmanager in args.alertmanager {
+        duties.spawn(alarms::Pager::new(alertmanager.clone(), &page).run(root.clone()));
         duties.spawn(alertmanager.deliver(root.clone()));
     }
 

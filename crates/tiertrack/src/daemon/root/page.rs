@@ -20,7 +20,7 @@ pub(super) fn router() -> Router {
         "api.js" "app.js" "chart.js" "format.js" "live.js" "route.js" "store.js" "trace.js"
         "views/alarms.js" "views/rejections.js" "views/answers.js" "views/drill.js" "views/editor.js" "views/map.js"
         "views/network.js" "views/overview.js" "views/parts.js" "views/pins.js" "views/rows.js"
-        "views/ranking.js" "views/sensors.js"
+        "views/ranking.js" "views/excursions.js" "views/sensors.js" "style/excursions.css"
         "vendor/htm-preact.js" "vendor/inter.woff2" "vendor/uplot.css" "vendor/uplot.js"
     };
     files.into_iter().fold(Router::new(), |router, (name, bytes)| {

@@ -172,6 +172,7 @@ impl Shape {
             ("depots.csv", line("depot", "hub", &depot_labels) + &depots),
             ("sensors.csv", line("sensor", "depot", &sensor_labels) + &sensors),
             ("queries.toml", toml::to_string(queries)?),
+            ("rules.toml", include_str!("rules.toml").into()),
         ];
         fs::create_dir_all(dir)
             .and_then(|()| files.iter().try_for_each(|(name, text)| fs::write(dir.join(name), text)))

@@ -40,6 +40,8 @@ pub enum Profile {
     Flipping { period_s: u32 },
     /// Every sensor is random.
     Flood,
+    /// Calm, but the cooling of one freezer has failed: the first of the fleet, or with `nth`, a later one.
+    Thaw { nth: usize },
 }
 
 impl FromStr for Profile {
@@ -93,6 +95,8 @@ struct Simulated {
     model: Model,
     /// Set for a sensor that can be volatile.
     ranks: Option<Ranks>,
+    /// Its place among the fleet's freezers, if it is in one.
+    freezer: Option<usize>,
 }
 
 /// How many sensors can be volatile, and how many are at once.
@@ -132,12 +136,14 @@ impl Traces {
             fleet.depots.iter().enumerate().map(|(place, depot)| (&depot.name, place)).collect();
         let columns = ["kind", "product_line", hard::PROBE]
             .map(|name| fleet.sensor_labels.iter().position(|label| label == name));
+        let mut freezers = 0..;
         for sensor in &fleet.sensors {
             let [kind, line, make] = columns.map(|column| column.map_or("", |column| &sensor.labels[column]));
             let depot = &mut depots[places[&sensor.depot]];
             let probe = if is_hard { Probe::named(make) } else { Probe::STANDARD };
             let model = Model::new(kind, line, probe, &mut depot.rng);
-            depot.sensors.push(Simulated { name: sensor.name.as_str().into(), model, ranks: None });
+            let freezer = model.is_freezer().then(|| freezers.next()).flatten();
+            depot.sensors.push(Simulated { name: sensor.name.as_str().into(), model, ranks: None, freezer });
         }
 
         let cast =
@@ -185,7 +191,7 @@ impl DepotTrace {
         *steps += 1;
         let period = |period_s: u32| (second / u64::from(period_s.max(1))) as usize;
         let is_volatile = |ranks: Ranks| match *profile {
-            Profile::Calm | Profile::Flood => false,
+            Profile::Calm | Profile::Flood | Profile::Thaw { .. } => false,
             Profile::Thrash => ranks.scattered < cast.volatile,
             Profile::Hopping { period_s } => {
                 (ranks.by_depot + period(period_s) * cast.volatile) % cast.able < cast.volatile
@@ -194,9 +200,13 @@ impl DepotTrace {
                 ranks.in_half.0 == period(period_s) % 2 && ranks.in_half.1 < cast.volatile
             }
         };
-        let sample = |Simulated { name, model, ranks }: &mut Simulated| {
-            let mood =
-                if *profile == Profile::Flood || ranks.is_some_and(is_volatile) { Mood::Random } else { Mood::Calm };
+        let sample = |Simulated { name, model, ranks, freezer }: &mut Simulated| {
+            let mood = match *profile {
+                Profile::Flood => Mood::Random,
+                Profile::Thaw { nth } if *freezer == Some(nth) => Mood::Failed,
+                _ if ranks.is_some_and(is_volatile) => Mood::Random,
+                _ => Mood::Calm,
+            };
             Sample { sensor: name.clone(), time, value: model.step(second, mood, activity, rng) }
         };
         sensors.iter_mut().map(sample).collect()

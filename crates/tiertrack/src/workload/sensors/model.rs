@@ -19,6 +19,9 @@ const DOOR_STAYS_OPEN_S: f64 = 30.0;
 const DOOR_STAYS_SHUT_S: f64 = 1_200.0;
 const WARMING_PER_OPEN_S: f64 = 0.03;
 const COOLING_S: f64 = 120.0;
+/// A freezer that fails reaches this temperature in seconds, and not in hours, so that a demonstration is short.
+const THAWS_TO: f64 = 6.0;
+const THAWING_S: f64 = 5.0;
 /// A depot is loading for about a sixth of the time.
 const LOADING_LASTS_S: f64 = 300.0;
 const BETWEEN_LOADINGS_S: f64 = 1_500.0;
@@ -74,6 +77,8 @@ impl Dock {
 pub(super) enum Mood {
     Calm,
     Random,
+    /// A unit's cooling has stopped.
+    Failed,
 }
 
 #[derive(Clone, Debug)]
@@ -95,6 +100,8 @@ pub(super) struct Unit {
     door: Door,
     /// What the door has let in.
     warmth: f64,
+    /// How far it has warmed since its cooling failed.
+    thaw: f64,
 }
 
 #[derive(Clone, Debug)]
@@ -123,6 +130,7 @@ impl Model {
                 probe,
                 door,
                 warmth: 0.0,
+                thaw: 0.0,
             }),
         }
     }
@@ -131,14 +139,22 @@ impl Model {
         matches!(self, Model::Thermometer(_))
     }
 
+    pub fn is_freezer(&self) -> bool {
+        matches!(self, Model::Thermometer(unit) if unit.middle < -10.0)
+    }
+
     pub fn step(&mut self, second: u64, mood: Mood, activity: f64, rng: &mut impl Rng) -> f64 {
         match (self, mood) {
-            (Model::Thermometer(unit), Mood::Calm) => unit.step(second as f64, activity, rng),
+            (Model::Thermometer(unit), Mood::Calm | Mood::Failed) => {
+                let target = if mood == Mood::Failed { THAWS_TO - unit.middle } else { 0.0 };
+                unit.thaw += (target - unit.thaw) / THAWING_S;
+                unit.step(second as f64, activity, rng)
+            }
             // Alarm limits lie 2 to 5 °C above the set point.
             (Model::Thermometer(unit), Mood::Random) => unit.probe.quantise(unit.middle + 3.0 + 3.0 * normal(rng)),
-            (Model::Door(door), Mood::Calm) => door.step(activity, rng).into(),
+            (Model::Door(door), Mood::Calm | Mood::Failed) => door.step(activity, rng).into(),
             (Model::Door(_), Mood::Random) => rng.random_range(0..2).into(),
-            (Model::Pallets { count, move_rate }, Mood::Calm) => {
+            (Model::Pallets { count, move_rate }, Mood::Calm | Mood::Failed) => {
                 if rng.random::<f64>() < *move_rate * activity {
                     *count = (*count + [-3, -2, -1, 1, 2, 3][rng.random_range(0..6)]).max(0);
                 }
@@ -156,7 +172,8 @@ impl Unit {
         let compressor = self.swing * (4.0 * (cycle - 0.5).abs() - 1.0);
         let defrosted = (second + self.defrost_phase_s) % DEFROST_EVERY_S / DEFROST_LASTS_S;
         let defrost = DEFROST_RISE * (1.0 - (2.0 * defrosted - 1.0).abs()).max(0.0);
-        self.probe.quantise(self.middle + compressor + defrost + self.warmth + self.probe.noise * normal(rng))
+        self.probe
+            .quantise(self.middle + compressor + defrost + self.warmth + self.probe.noise * normal(rng) + self.thaw)
     }
 }
 

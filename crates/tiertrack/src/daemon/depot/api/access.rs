@@ -20,7 +20,7 @@ impl FromRequestParts<Api> for MaySend {
 
     async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self, ApiError> {
         match role(parts, api).await? {
-            Role::View => Err(ApiError::forbidden("this token may only view")),
+            Role::View | Role::Acknowledge => Err(ApiError::forbidden("this token may not send readings")),
             Role::Send(_) | Role::Admin => Ok(MaySend),
         }
     }

@@ -49,7 +49,7 @@ impl std::str::FromStr for Alertmanager {
 impl Alertmanager {
     /// Keeps it up to date while this root leads, and tells it when this root cannot know the alarms.
     pub async fn deliver(self, root: Root) {
-        let host = format!("{}:{}", self.url.host_str().unwrap_or(""), self.url.port_or_known_default().unwrap_or(0));
+        let host = self.host();
         let (mut delivered, mut sure_at, mut repeated_at) = (Alarms::new(), Instant::now(), Instant::now());
         loop {
             sleep(ROUND).await;
@@ -75,8 +75,12 @@ impl Alertmanager {
         }
     }
 
+    pub(super) fn host(&self) -> String {
+        format!("{}:{}", self.url.host_str().unwrap_or(""), self.url.port_or_known_default().unwrap_or(0))
+    }
+
     /// An alert that Alertmanager refuses does not keep the later batches from it.
-    async fn post(&self, alerts: &[Value]) -> anyhow::Result<()> {
+    pub(super) async fn post(&self, alerts: &[Value]) -> anyhow::Result<()> {
         let mut outcome = Ok(());
         for batch in alerts.chunks(ALERTS_A_REQUEST).chain(alerts.is_empty().then_some(alerts)) {
             // The URL may hold a password.

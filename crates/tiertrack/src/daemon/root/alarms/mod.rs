@@ -10,6 +10,7 @@
 mod alertmanager;
 mod health;
 mod judge;
+mod pager;
 mod round;
 mod rows;
 mod signs;
@@ -22,6 +23,7 @@ use tokio::time::sleep;
 pub(super) use self::alertmanager::Alertmanager;
 pub(super) use self::health::Health;
 use self::judge::Judge;
+pub(super) use self::pager::Pager;
 use super::Root;
 use crate::http::ApiError;
 

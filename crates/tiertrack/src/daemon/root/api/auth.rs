@@ -16,7 +16,7 @@ pub struct Viewer {
     pub sure: Sure,
     /// When it asked. What any root had served by then, this root now holds.
     pub(super) since: Instant,
-    is_admin: bool,
+    role: Role,
     hash: TokenHash,
 }
 
@@ -26,7 +26,7 @@ impl Viewer {
         let found = root.glance(move |state| state.authorize(&hash).map(|(who, role)| (who.to_owned(), role.clone())));
         match found.await.ok_or_else(ApiError::unauthorized)? {
             (_, Role::Send(_)) => Err(ApiError::forbidden("this token can only send readings to its depot")),
-            (who, role) => Ok(Self { who, sure, since, is_admin: role == Role::Admin, hash }),
+            (who, role) => Ok(Self { who, sure, since, role, hash }),
         }
     }
 
@@ -54,6 +54,25 @@ impl FromRequestParts<Root> for Admin {
 
     async fn from_request_parts(parts: &mut Parts, root: &Root) -> Result<Self, ApiError> {
         let viewer = Viewer::from_request_parts(parts, root).await?;
-        if viewer.is_admin { Ok(Self(viewer.who)) } else { Err(ApiError::forbidden("this token can only view")) }
+        match viewer.role {
+            Role::Admin => Ok(Self(viewer.who)),
+            Role::Acknowledge => Err(ApiError::forbidden("this token can only view and acknowledge")),
+            _ => Err(ApiError::forbidden("this token can only view")),
+        }
+    }
+}
+
+/// A request that may acknowledge excursions, with its token's name.
+pub struct Responder(pub String);
+
+impl FromRequestParts<Root> for Responder {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, root: &Root) -> Result<Self, ApiError> {
+        let viewer = Viewer::from_request_parts(parts, root).await?;
+        match viewer.role {
+            Role::Admin | Role::Acknowledge => Ok(Self(viewer.who)),
+            _ => Err(ApiError::forbidden("this token can only view; sign in with one that may acknowledge")),
+        }
     }
 }

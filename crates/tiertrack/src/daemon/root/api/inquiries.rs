@@ -62,6 +62,23 @@ pub(super) async fn units(State(root): State<Root>, _: Viewer, Query(row): Query
     root.inquire(Inquiry::Units { query: row.query, group }).await.map(respond)
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct OfDepot {
+    depot: String,
+}
+
+/// The last reading of each of a depot's sensors, for up to 500 of them.
+#[utoipa::path(get, path = "/api/v1/latest", operation_id = "get_latest", params(OfDepot),
+    responses((status = 200, body = Units), (status = "default", body = Refusal)))]
+pub(super) async fn latest(
+    State(root): State<Root>,
+    _: Viewer,
+    Query(OfDepot { depot }): Query<OfDepot>,
+) -> Result<Response, ApiError> {
+    root.inquire(Inquiry::Latest { depot }).await.map(respond)
+}
+
 /// One sensor's readings, folded into equal stretches.
 #[utoipa::path(get, path = "/api/v1/history", operation_id = "get_history", params(Stretch),
     responses((status = 200, body = History), (status = "default", body = Refusal)))]

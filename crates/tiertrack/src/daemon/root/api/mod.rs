@@ -1,15 +1,17 @@
-//! The root's HTTP API. Every handler under `/api/v1` takes a [`Viewer`] or an [`Admin`], and getting
-//! one passes a read barrier first. So no handler can forget the token, or serve an older state.
+//! The root's HTTP API. Every handler under `/api/v1` takes a [`Viewer`], a [`Responder`] or an [`Admin`], and
+//! getting one passes a read barrier first. So no handler can forget the token, or serve an older state.
 
 pub(crate) mod access;
 pub(crate) mod alarms;
 mod answers;
 mod auth;
+pub(crate) mod excursions;
 mod fleet;
 mod inquiries;
 pub(crate) mod nodes;
 mod operations;
 mod queries;
+pub(crate) mod rules;
 mod sensors;
 
 use axum::body::{Body, HttpBody, to_bytes};
@@ -26,7 +28,7 @@ use utoipa::{OpenApi, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-pub use self::auth::{Admin, Viewer};
+pub use self::auth::{Admin, Responder, Viewer};
 use super::Root;
 use super::memory::Lease;
 use crate::http::ApiError;
@@ -58,6 +60,13 @@ pub(super) fn router(root: Root, registry: Registry) -> Router {
         .routes(routes!(queries::list))
         .routes(routes!(queries::get, queries::put, queries::delete))
         .routes(routes!(queries::estimate))
+        .routes(routes!(rules::list))
+        .routes(routes!(rules::get, rules::put, rules::delete))
+        .routes(routes!(excursions::list))
+        .routes(routes!(excursions::counts))
+        .routes(routes!(excursions::acknowledge))
+        .routes(routes!(excursions::acknowledge_many))
+        .routes(routes!(inquiries::latest))
         .routes(routes!(sensors::list))
         .routes(routes!(inquiries::trend))
         .routes(routes!(inquiries::units))

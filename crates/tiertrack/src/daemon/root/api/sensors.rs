@@ -5,11 +5,13 @@ use std::collections::BTreeMap;
 use axum::Json;
 use axum::extract::{Query, State};
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Catalog, DepotId, SensorNo};
+use tiertrack_query::{Catalog, DepotId, MAX_VALUE, Predicate, SensorNo};
 use utoipa::{IntoParams, ToSchema};
 
+use super::excursions::units;
 use super::{Refusal, Viewer};
 use crate::daemon::root::Root;
+use crate::daemon::root::handle::blocking;
 
 const MOST_LISTED: usize = 500;
 
@@ -38,6 +40,27 @@ pub(super) struct ListedSensor {
     depot: String,
     /// Its own and its depot's.
     labels: BTreeMap<String, String>,
+    /// The rules that apply to it.
+    rules: Vec<AppliedRule>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct AppliedRule {
+    rule: String,
+    /// The rule holds above this value, or below that one, if it is of that form.
+    above: Option<f64>,
+    below: Option<f64>,
+    unit: Option<String>,
+}
+
+fn rules_of(catalog: &Catalog, depot: DepotId, sensor: SensorNo) -> Vec<AppliedRule> {
+    let applied = catalog.rules.in_force().filter_map(|(_, rule)| {
+        let predicate = Some(catalog.predicate_of(rule, depot, sensor)).filter(Predicate::can_hold)?;
+        let [above, below] =
+            [MAX_VALUE, -MAX_VALUE].map(|far| predicate.limit_passed_by(far).map(|it| units(it.value)));
+        Some(AppliedRule { rule: rule.name.clone(), above, below, unit: rule.text.unit.clone() })
+    });
+    applied.collect()
 }
 
 fn find(catalog: &Catalog, Search { search, depot: of_depot, sensor: named }: &Search) -> SensorList {
@@ -54,7 +77,12 @@ fn find(catalog: &Catalog, Search { search, depot: of_depot, sensor: named }: &S
             list.total += usize::from(is_wanted);
             if is_wanted && list.total <= MOST_LISTED {
                 let labels = catalog.labels(id, no).map(|(name, text)| (name.into(), text.into())).collect();
-                list.sensors.push(ListedSensor { sensor: sensor.name.clone(), depot: depot.name.clone(), labels });
+                list.sensors.push(ListedSensor {
+                    sensor: sensor.name.clone(),
+                    depot: depot.name.clone(),
+                    labels,
+                    rules: rules_of(catalog, id, no),
+                });
             }
         }
     }
@@ -65,5 +93,6 @@ fn find(catalog: &Catalog, Search { search, depot: of_depot, sensor: named }: &S
 #[utoipa::path(get, path = "/api/v1/sensors", operation_id = "list_sensors", params(Search),
     responses((status = 200, body = SensorList), (status = "default", body = Refusal)))]
 pub(super) async fn list(State(root): State<Root>, _: Viewer, Query(search): Query<Search>) -> Json<SensorList> {
-    Json(root.read(move |state| find(state.catalog(), &search)).await)
+    let catalog = root.glance(|state| state.shared_catalog()).await;
+    Json(blocking(move || find(&catalog, &search)).await)
 }

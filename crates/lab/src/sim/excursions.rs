@@ -1,0 +1,309 @@
+//! Promise 7, checked after every command: the root lists exactly the excursions of the readings that it covers.
+//!
+//! The runs are followed forward over every covered reading, from the first. So this shares nothing with a depot, which
+//! looks back from a cursor and keeps only the end of each run.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, ensure};
+use fastrand::Rng;
+use tiertrack_protocol::Cursor;
+use tiertrack_protocol::root::{Excursion, State};
+use tiertrack_query::{DepotId, Millis, Profile, RuleText, Time, Version};
+
+use super::action::Action;
+use super::pick;
+use super::plan::{Ending, Plan};
+use super::question::{Condition, LONGEST_FOR};
+use super::roster::{Depot, Roster, Sensor};
+use super::truth::{DepotTruth, Logged};
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Rule {
+    condition: Condition,
+    held_for: Millis,
+}
+
+impl Rule {
+    pub fn random(rng: &mut Rng) -> Rule {
+        Rule { condition: Condition::random(rng, 1), held_for: pick(rng, &[5000, 5000, 8000, LONGEST_FOR]) }
+    }
+
+    pub fn text(&self) -> RuleText {
+        RuleText { when: self.condition.to_string(), held_for: format!("{}ms", self.held_for), unit: None }
+    }
+}
+
+impl Plan {
+    /// Three seeds in four have rules, and half of those change them just when something else is happening.
+    pub fn with_rules(mut self) -> Plan {
+        let rng = &mut Rng::with_seed(self.seed ^ 0xe7c0_5510);
+        self.rules = (0..rng.u32(0..4)).map(|number| (format!("x{number}"), Rule::random(rng))).collect();
+        let changes = if self.rules.is_empty() || self.ending == Ending::Calm { 0 } else { pick(rng, &[0, 0, 2, 6]) };
+        for _ in 0..changes {
+            let near = rng.choice(&self.steps).map_or(0, |step| step.0);
+            let (at, number) = (near + pick(rng, &[0, 300, 4000, 15_000]), rng.usize(0..4));
+            let put = Action::PutRule { number, seed: rng.u64(..) };
+            self.steps.push((at, pick(rng, &[put, put, Action::DeleteRule { number }])));
+        }
+        self.steps.sort_by_key(|step| step.0);
+        self
+    }
+}
+
+/// Consecutive readings of one sensor that satisfy a rule.
+#[derive(Clone, Debug)]
+struct Run {
+    readings: Vec<Logged>,
+    /// With whether it was cut.
+    end: Option<(Time, bool)>,
+    /// Whether its value has stood for long enough, for a sensor that has a period. `None` if that turns on just when the
+    /// depot heard of a retirement.
+    has_stood: Option<bool>,
+}
+
+/// One rule at one depot.
+#[derive(Clone, Default)]
+struct Trail {
+    /// How many of the depot's covered readings and resets have been followed.
+    facts: usize,
+    resets: usize,
+    /// How far it was covered when it first reported under the rule.
+    heard_at: Option<Time>,
+    running: BTreeMap<usize, Run>,
+    /// The excursions that have ended.
+    ended: Vec<Run>,
+    retired: BTreeSet<usize>,
+    /// The depot was out of the fleet after the rule had ended, so the root may have dropped the rule without it.
+    was_left_out: bool,
+}
+
+#[derive(Clone)]
+struct Ruling {
+    name: String,
+    rule: Rule,
+    born: Version,
+    since: Option<Time>,
+    until: Option<Time>,
+    /// By depot.
+    trails: Vec<Trail>,
+}
+
+/// What the rest of the oracle knows, once it has followed a snapshot.
+pub struct Scene<'a> {
+    pub roster: &'a Roster,
+    pub truths: &'a [DepotTruth],
+    /// Bits by depot: those that have left the fleet, and are no longer waited for.
+    pub released: u64,
+    /// Every depot must have heard of every rule by now.
+    pub is_at_rest: bool,
+}
+
+#[derive(Clone, Default)]
+pub struct Excursions {
+    /// In the order that they were made, which is that of their ids.
+    rulings: Vec<Ruling>,
+    /// By depot, what it was last checked at.
+    checked_at: Vec<Option<(Time, Version, bool)>>,
+    changes: u64,
+    /// By depot: how many were checked in full, how many of those were cut, and how many readings that are gone excuse.
+    tallies: Vec<[u64; 3]>,
+}
+
+impl Excursions {
+    pub fn new(rules: &BTreeMap<String, Rule>) -> Excursions {
+        let mut excursions = Excursions::default();
+        rules.iter().for_each(|(name, rule)| excursions.put(name, Some(rule.clone()), None, 0));
+        excursions
+    }
+
+    /// Adds, changes or deletes a rule.
+    pub fn put(&mut self, name: &str, rule: Option<Rule>, time: Option<Time>, born: Version) {
+        if let Some(old) = self.rulings.iter_mut().find(|it| it.name == name && it.until.is_none()) {
+            if Some(&old.rule) == rule.as_ref() {
+                return;
+            }
+            old.until = time;
+        }
+        let ruling = |rule| Ruling { name: name.into(), rule, born, since: time, until: None, trails: Vec::new() };
+        self.rulings.extend(rule.map(ruling));
+        self.checked_at.clear();
+    }
+
+    pub fn outcomes(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        let total = |at: usize| self.tallies.iter().map(|tally| tally[at]).sum();
+        ["excursions_checked", "excursions_cut", "excursions_excused"].into_iter().zip((0..).map(total))
+    }
+
+    pub fn check(&mut self, state: &State, scene: &Scene) -> Result<()> {
+        let (record, depots) = (state.excursions(), scene.truths.len());
+        let has_changed = std::mem::replace(&mut self.changes, record.changes()) != record.changes();
+        self.checked_at.resize(depots, None);
+        self.tallies.resize(depots, [0; 3]);
+        for depot in 0..depots {
+            let cursor = state.cursor(depot as DepotId);
+            let at = Some((cursor.time, cursor.version, scene.released >> depot & 1 == 1));
+            if std::mem::replace(&mut self.checked_at[depot], at) == at && !has_changed && !scene.is_at_rest {
+                continue;
+            }
+            self.tallies[depot] = [0; 3];
+            let mut listed = vec![Listed::new(); self.rulings.len()];
+            for (id, excursion) in record.newest_first(None, false).filter(|(id, _)| id.depot as usize == depot) {
+                let of_rule = listed.get_mut(id.rule as usize).context("an excursion is of no rule")?;
+                of_rule.insert((id.sensor.into(), id.start), excursion);
+                ensure!(record.rule(id.rule).name == self.rulings[id.rule as usize].name, "a rule is misnamed: {id}");
+            }
+            for (ruling, listed) in self.rulings.iter_mut().zip(listed) {
+                ruling.trails.resize_with(depots, Trail::default);
+                ruling.follow(depot, cursor, scene);
+                let outcome = ruling.compare(depot, listed, scene, &mut self.tallies[depot]);
+                outcome.with_context(|| {
+                    format!("d{depot}, {:?} from {:?} to {:?}", ruling.rule.text(), ruling.since, ruling.until)
+                })?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// By sensor and start.
+type Listed<'a> = BTreeMap<(usize, Time), &'a Excursion>;
+
+impl Ruling {
+    /// `None` if either answer is right: for a sensor that has had a period for only part of the time.
+    fn is_excursion(&self, run: &Run, sensor: &Sensor) -> Option<bool> {
+        let (first, last) = (run.readings[0], run.readings[run.readings.len() - 1]);
+        let has_period = |profile: &(Option<Version>, Profile)| profile.1.period.is_some();
+        let always = sensor.profiles.iter().all(has_period) && sensor.profile_in(first.fleet).period.is_some();
+        match run.has_stood {
+            _ if Some(last.logged_at) <= self.since => Some(false),
+            _ if last.reading.time - first.reading.time >= self.rule.held_for => Some(true),
+            _ if !sensor.profiles.iter().any(has_period) => Some(false),
+            Some(true) if !always => None,
+            has_stood => has_stood,
+        }
+    }
+
+    /// Notes that nothing which was logged by `time` has ended the runs.
+    fn wait_until<'a>(&self, runs: impl IntoIterator<Item = &'a mut Run>, time: Time, is_sure: bool) {
+        let time = self.until.map_or(time, |until| until.min(time));
+        let due = runs.into_iter().filter(|run| run.readings[0].logged_at + self.rule.held_for <= time);
+        due.filter(|run| run.has_stood == Some(false)).for_each(|run| run.has_stood = is_sure.then_some(true));
+    }
+
+    /// Takes in what has been covered since the last call.
+    fn follow(&mut self, depot: usize, cursor: Cursor, scene: &Scene) {
+        let (mut trail, truth) = (std::mem::take(&mut self.trails[depot]), &scene.truths[depot]);
+        let Depot { sensors, retired, .. } = &scene.roster.depots[depot];
+        let end = |trail: &mut Trail, sensor: usize, time: Time, is_cut: bool| {
+            let run =
+                trail.running.remove(&sensor).filter(|run| self.is_excursion(run, &sensors[sensor]) != Some(false));
+            trail.ended.extend(run.map(|run| Run { end: Some((time, is_cut)), ..run }));
+        };
+        let cut_all = |trail: &mut Trail, time| {
+            Vec::from_iter(trail.running.keys().copied()).into_iter().for_each(|sensor| end(trail, sensor, time, true));
+        };
+        // A reset is a step by itself. What a rule had yet to look at has gone with the disk.
+        if std::mem::replace(&mut trail.resets, truth.resets.len()) < truth.resets.len() {
+            let (reset_at, _) = truth.resets[truth.resets.len() - 1];
+            cut_all(&mut trail, reset_at);
+            trail.facts = truth.facts.partition_point(|fact| fact.logged.logged_at <= reset_at);
+        }
+        if cursor.version >= self.born || (scene.is_at_rest && !retired) {
+            trail.heard_at.get_or_insert(truth.covered_to);
+        }
+        if trail.heard_at.is_some() {
+            for fact in &truth.facts[std::mem::replace(&mut trail.facts, truth.facts.len())..] {
+                let (logged, sensor) = (fact.logged, usize::from(fact.logged.reading.sensor));
+                if self.until.is_some_and(|until| logged.logged_at > until) || trail.retired.contains(&sensor) {
+                    continue;
+                }
+                self.wait_until(trail.running.get_mut(&sensor), logged.logged_at - 1, true);
+                if self.rule.condition.holds(
+                    &sensors[sensor].labels,
+                    logged.reading.value,
+                    fact.previous.map(|it| it.value),
+                ) == Some(true)
+                {
+                    let run = Run { readings: Vec::new(), end: None, has_stood: Some(false) };
+                    trail.running.entry(sensor).or_insert(run).readings.push(logged);
+                } else if let Some(run) = trail.running.get_mut(&sensor) {
+                    if logged.reading.time - run.readings[0].reading.time >= self.rule.held_for {
+                        run.has_stood = Some(true);
+                    }
+                    end(&mut trail, sensor, logged.reading.time, false);
+                }
+            }
+        }
+        trail.was_left_out |= scene.released >> depot & 1 == 1 && self.until > Some(truth.covered_to);
+        let is_gone = |sensor: usize| {
+            sensors[sensor].retired_in.is_some_and(|version| version <= cursor.fleet)
+                || scene.released >> depot & 1 == 1
+        };
+        for (&sensor, run) in &mut trail.running {
+            self.wait_until([run], truth.covered_to, !is_gone(sensor));
+        }
+        self.until.filter(|&until| until <= truth.covered_to).into_iter().for_each(|until| cut_all(&mut trail, until));
+        for sensor in (0..sensors.len()).filter(|&sensor| is_gone(sensor)) {
+            end(&mut trail, sensor, truth.covered_to, true);
+            trail.retired.extend(sensors[sensor].retired_in.filter(|&version| version <= cursor.fleet).map(|_| sensor));
+        }
+        self.trails[depot] = trail;
+    }
+
+    fn compare(&self, depot: usize, mut listed: Listed, scene: &Scene, tally: &mut [u64; 3]) -> Result<()> {
+        let (trail, truth) = (&self.trails[depot], &scene.truths[depot]);
+        for (&(sensor, _), excursion) in listed.iter().filter(|(_, excursion)| excursion.end.is_none()) {
+            ensure!(trail.running.contains_key(&sensor), "an excursion is left open: sensor {sensor}, {excursion:?}");
+        }
+        if truth.may_lack_covered_readings(self.since.is_some()) {
+            tally[2] += listed.len() as u64;
+            return Ok(());
+        }
+        for run in trail.ended.iter().chain(trail.running.values()) {
+            let (first, sensor) = (run.readings[0], usize::from(run.readings[0].reading.sensor));
+            let verdict = self.is_excursion(run, &scene.roster.depots[depot].sensors[sensor]);
+            if verdict == Some(false) {
+                continue;
+            }
+            // A new rule looks back only as far as a log must be kept, which here is seconds.
+            let is_trimmed = self.since.is_some() && Some(first.logged_at) <= trail.heard_at.min(truth.trimmed_to());
+            let starts = run.readings.iter().take(if is_trimmed { usize::MAX } else { 1 }).enumerate();
+            let found = starts.into_iter().find_map(|(at, it)| Some((at, listed.remove(&(sensor, it.reading.time))?)));
+            let Some((skipped, excursion)) = found else {
+                let last_trimmed = run.readings.iter().rfind(|it| Some(it.logged_at) <= truth.trimmed_to());
+                let kept =
+                    run.readings.iter().find(|it| it.reading.time > last_trimmed.map_or(0, |it| it.reading.time));
+                let length = kept.map_or(0, |it| run.readings[run.readings.len() - 1].reading.time - it.reading.time);
+                ensure!(
+                    verdict.is_none() || trail.was_left_out || is_trimmed && length < self.rule.held_for,
+                    "an excursion is missing: from {first:?} to {:?}",
+                    run.end
+                );
+                tally[2] += 1;
+                continue;
+            };
+            let describe = || format!("from {first:?} to {:?} is {excursion:?}", run.end);
+            let end = run.end.map(|(end, is_cut)| (end.max(run.readings[skipped].reading.time), is_cut));
+            ensure!(
+                excursion.end.map(|end| (end, excursion.is_cut)) == end,
+                "an excursion ends wrongly: {}",
+                describe()
+            );
+            let values = || run.readings[skipped..].iter().map(|it| it.reading.value);
+            let (min, max) = (excursion.extremes.min, excursion.extremes.max);
+            let is_exact = (values().min(), values().max()) == (Some(min), Some(max));
+            let has_had = is_exact || values().any(|value| value == min) && values().any(|value| value == max);
+            let must_be_exact = run.end.is_some_and(|(_, is_cut)| !is_cut);
+            ensure!(
+                if must_be_exact { is_exact } else { has_had },
+                "an excursion's extremes are wrong: {}",
+                describe()
+            );
+            tally[0] += 1;
+            tally[1] += u64::from(excursion.is_cut);
+        }
+        ensure!(listed.is_empty(), "an excursion is listed that did not happen: {:?}", listed.first_key_value());
+        Ok(())
+    }
+}

@@ -1,0 +1,331 @@
+//! The record of excursions.
+//!
+//! A depot's events come in the report that moves its cursor past them, so each is applied exactly once, and an excursion
+//! is listed by the very command that covers what confirms it. Whatever ends a run from outside is decided here, since the
+//! depot may have no log left to tell of it: a change of rule, a retirement, or a lost disk.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::{Bound, Deref};
+use std::str::FromStr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tiertrack_query::{
+    DepotId, ExcursionEvent, Extremes, Limit, Millis, RuleId, SensorNo, Shared, Stage, Time, Version,
+};
+
+use super::paging::Outbox;
+use crate::answers::AuditEntry;
+use crate::root::{Outcome, State};
+
+/// Beyond this many, the oldest that have ended are dropped. They take about 150 MB.
+const MOST_KEPT: usize = 1_000_000;
+/// Excursions are kept in pages by their starts, so that a report copies only one while a snapshot holds the record.
+const PAGE: Millis = 600_000;
+
+/// It follows from the depot's log alone, so it is the same at every root, and again after a restore.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ExcursionId {
+    pub start: Time,
+    pub depot: DepotId,
+    pub sensor: SensorNo,
+    pub rule: RuleId,
+}
+
+impl fmt::Display for ExcursionId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}-{}-{}-{}", self.start, self.depot, self.sensor, self.rule)
+    }
+}
+
+impl FromStr for ExcursionId {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<ExcursionId, String> {
+        let parse = || {
+            let [start, depot, sensor, rule] = <[&str; 4]>::try_from(Vec::from_iter(text.splitn(4, '-'))).ok()?;
+            let (start, depot) = (start.parse().ok()?, depot.parse().ok()?);
+            Some(ExcursionId { start, depot, sensor: sensor.parse().ok()?, rule: rule.parse().ok()? })
+        };
+        parse().ok_or_else(|| format!("{text:.60} is not the id of an excursion"))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Excursion {
+    pub end: Option<Time>,
+    pub is_cut: bool,
+    pub extremes: Extremes,
+    /// The limit that it is past, if its rule is of that form.
+    pub limit: Option<Limit>,
+    /// When the roots learned of it.
+    pub listed_at: Time,
+    pub acknowledged: Option<Arc<Acknowledgement>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct Acknowledgement {
+    /// The name of the token that was used.
+    pub by: String,
+    pub at: i64,
+    pub note: String,
+}
+
+/// What is shown of a rule, for as long as its excursions are.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RuleCaption {
+    pub name: String,
+    pub unit: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Page {
+    excursions: BTreeMap<ExcursionId, Excursion>,
+    unacknowledged: usize,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ExcursionRecord {
+    pages: BTreeMap<i64, Shared<Page>>,
+    /// The start of each that is open.
+    open: Shared<BTreeMap<(DepotId, SensorNo, RuleId), Time>>,
+    rules: Shared<BTreeMap<RuleId, RuleCaption>>,
+    pub(super) outbox: Shared<Outbox>,
+    count: usize,
+    /// Counts every change, so that a reader can tell that there has been none.
+    changes: u64,
+}
+
+impl ExcursionRecord {
+    pub fn get(&self, id: ExcursionId) -> Option<&Excursion> {
+        self.pages.get(&id.start.div_euclid(PAGE))?.excursions.get(&id)
+    }
+
+    pub fn rule(&self, id: RuleId) -> &RuleCaption {
+        &self.rules[&id]
+    }
+
+    /// Those before `before`, newest first. With `only_unacknowledged`, pages that have none are not read.
+    pub fn newest_first(
+        &self,
+        before: Option<ExcursionId>,
+        only_unacknowledged: bool,
+    ) -> impl Iterator<Item = (ExcursionId, &Excursion)> {
+        let pages = self.pages.range(..=before.map_or(i64::MAX, |id| id.start.div_euclid(PAGE))).rev();
+        let pages = pages.filter(move |(_, page)| !only_unacknowledged || page.unacknowledged > 0);
+        let wanted = (Bound::Unbounded, before.map_or(Bound::Unbounded, Bound::Excluded));
+        let all = pages.flat_map(move |(_, page)| page.excursions.range(wanted).rev()).map(|(&id, it)| (id, it));
+        all.filter(move |(_, it)| !only_unacknowledged || it.acknowledged.is_none())
+    }
+
+    /// In order of depot.
+    pub fn open(&self) -> impl Iterator<Item = ExcursionId> {
+        self.open.iter().map(|(&(depot, sensor, rule), &start)| ExcursionId { start, depot, sensor, rule })
+    }
+
+    pub fn unacknowledged(&self) -> usize {
+        self.pages.values().map(|page| page.unacknowledged).sum()
+    }
+
+    pub fn changes(&self) -> u64 {
+        self.changes
+    }
+
+    fn open_at(&self, depot: DepotId) -> impl Iterator<Item = ExcursionId> {
+        let own = self.open.range((depot, 0, 0)..=(depot, SensorNo::MAX, RuleId::MAX));
+        own.map(|(&(depot, sensor, rule), &start)| ExcursionId { start, depot, sensor, rule })
+    }
+
+    fn page(&mut self, id: ExcursionId) -> &mut Page {
+        self.changes += 1;
+        self.pages.entry(id.start.div_euclid(PAGE)).or_default()
+    }
+
+    fn amend(&mut self, id: ExcursionId) -> &mut Excursion {
+        self.page(id).excursions.get_mut(&id).expect("only a listed excursion is amended")
+    }
+
+    fn begin(&mut self, id: ExcursionId, excursion: Excursion) {
+        let page = self.page(id);
+        page.excursions.insert(id, excursion);
+        page.unacknowledged += 1;
+        self.open.insert((id.depot, id.sensor, id.rule), id.start);
+        self.count += 1;
+    }
+
+    fn end(&mut self, id: ExcursionId, end: Time, is_cut: bool, now: Time) {
+        let excursion = self.amend(id);
+        // A reading may be dated a minute ahead of whatever cuts its run.
+        (excursion.end, excursion.is_cut) = (Some(end.max(id.start)), is_cut);
+        self.open.remove(&(id.depot, id.sensor, id.rule));
+        self.outbox.ended(id, now);
+    }
+
+    /// Returns those of `ids` that this changes.
+    fn acknowledge(&mut self, ids: &[ExcursionId], given: Acknowledgement) -> Vec<ExcursionId> {
+        let (given, mut changed) = (Arc::new(given), Vec::new());
+        for &id in ids {
+            let Some(earlier) = self.get(id).map(|it| it.acknowledged.clone()) else { continue };
+            if earlier.as_ref().is_none_or(|earlier| (&earlier.by, &earlier.note) != (&given.by, &given.note)) {
+                self.page(id).unacknowledged -= usize::from(earlier.is_none());
+                self.amend(id).acknowledged = Some(given.clone());
+                changed.push(id);
+            }
+        }
+        changed
+    }
+
+    fn keep_newest(&mut self, most: usize) {
+        let all = self.pages.values().flat_map(|page| &page.excursions).take(self.count.saturating_sub(most));
+        for id in Vec::from_iter(all.filter(|(_, it)| it.end.is_some()).map(|(&id, _)| id)) {
+            let page = self.page(id);
+            page.unacknowledged -= usize::from(page.excursions.remove(&id).is_some_and(|it| it.acknowledged.is_none()));
+            self.outbox.forget(id);
+            self.count -= 1;
+        }
+        self.pages.retain(|_, page| !page.excursions.is_empty());
+    }
+}
+
+impl State {
+    /// Cheap to take, so that it can be read at length while commands are applied.
+    pub fn excursions(&self) -> impl Deref<Target = ExcursionRecord> + Send + Sync + use<> {
+        self.excursions.clone()
+    }
+
+    /// Applies the events of a report that has just moved a depot's cursor on from the fleet version `fleet_before`.
+    pub(super) fn take_excursions(&mut self, depot: DepotId, fleet_before: Version, events: &[ExcursionEvent]) {
+        events.iter().for_each(|&event| self.take_event(depot, fleet_before, event));
+        self.cut_overtaken(depot);
+    }
+
+    /// Ends the excursions at a depot that is covered past the end of their rule or of their sensor.
+    fn cut_overtaken(&mut self, depot: DepotId) {
+        let (cursor, sensors) = (self.cursor(depot), &self.catalog.depots[depot as usize].sensors);
+        let cut_at = |id: ExcursionId| {
+            let until = self.catalog.rules.get(id.rule).map_or(Some(cursor.time), |rule| rule.terms.until);
+            let is_retired = sensors[usize::from(id.sensor)].is_retired_by(cursor.fleet);
+            Some((id, until.filter(|&until| until <= cursor.time).or(is_retired.then_some(cursor.time))?))
+        };
+        for (id, end) in Vec::from_iter(self.excursions.open_at(depot).filter_map(cut_at)) {
+            self.excursions.end(id, end, true, self.ticked_at.unwrap_or(end));
+        }
+    }
+
+    fn take_event(&mut self, depot: DepotId, fleet_before: Version, event: ExcursionEvent) {
+        let ExcursionEvent { rule: rule_id, sensor, at, stage, extremes } = event;
+        // A depot carries on under a rule until it hears that the rule has ended.
+        let Some(rule) = self.catalog.rules.get(rule_id).filter(|it| it.terms.until.is_none_or(|until| at <= until))
+        else {
+            return;
+        };
+        if self.catalog.depots[depot as usize].sensors[usize::from(sensor)].is_retired_by(fleet_before) {
+            return;
+        }
+        let (now, record) = (self.ticked_at.unwrap_or(at), &mut *self.excursions);
+        let id = |start| ExcursionId { start, depot, sensor, rule: rule_id };
+        match (record.open.get(&(depot, sensor, rule_id)).copied().map(id), stage, extremes) {
+            (Some(id), _, _) => {
+                let excursion = record.amend(id);
+                excursion.extremes = extremes.into_iter().fold(excursion.extremes, Extremes::merge);
+                if let Stage::Ended(end) = stage {
+                    record.end(id, end, false, now);
+                }
+            }
+            (None, Stage::Confirmed(start), Some(extremes)) if record.get(id(start)).is_none() => {
+                let predicate = self.catalog.predicate_of(rule, depot, sensor);
+                let limit = predicate.limit_passed_by(extremes.max).or(predicate.limit_passed_by(extremes.min));
+                let caption = || RuleCaption { name: rule.name.clone(), unit: rule.text.unit.clone() };
+                record.rules.entry(rule_id).or_insert_with(caption);
+                let (end, acknowledged) = (None, None);
+                record
+                    .begin(id(start), Excursion { end, is_cut: false, extremes, limit, listed_at: now, acknowledged });
+                record.outbox.listed(id(start), self.catalog.labels(depot, sensor));
+            }
+            (None, _, _) => {}
+        }
+    }
+
+    /// Ends every excursion at a depot that has lost its disk or left the fleet.
+    pub(super) fn cut_excursions(&mut self, depot: DepotId, end: Time) {
+        for id in Vec::from_iter(self.excursions.open_at(depot)) {
+            self.excursions.end(id, end, true, self.ticked_at.unwrap_or(end));
+        }
+    }
+
+    /// Call after a change of rules, and before layouts are revised, since they lose the rules that this forgets.
+    pub(super) fn follow_rules(&mut self) {
+        let (mut covered_to, mut heard_of) = (Time::MAX, self.catalog.version - 1);
+        for id in 0..self.depots.len() as DepotId {
+            self.cut_overtaken(id);
+            let cursor = self.cursor(id);
+            if !self.depots[id as usize].released {
+                covered_to = covered_to.min(cursor.time);
+                heard_of = heard_of.min(if cursor.version < self.index.outline(id).version {
+                    cursor.version
+                } else {
+                    heard_of
+                });
+            }
+        }
+        self.catalog.rules.forget_ended(|terms| terms.until <= Some(covered_to) && terms.born <= heard_of);
+        for (id, rule) in self.catalog.rules.in_force() {
+            self.excursions.rules.entry(id).and_modify(|caption| caption.unit.clone_from(&rule.text.unit));
+        }
+    }
+
+    pub(super) fn acknowledge(&mut self, ids: &[ExcursionId], given: Acknowledgement) -> Outcome {
+        let Some(&first) = ids.first().filter(|_| ids.iter().all(|&id| self.excursions.get(id).is_some())) else {
+            return Outcome::NotFound;
+        };
+        let changed = self.excursions.acknowledge(ids, given.clone());
+        let name = |id: &ExcursionId| {
+            let sensor = &self.catalog.depots[id.depot as usize].sensors[usize::from(id.sensor)].name;
+            format!("{id} ({} of {sensor})", self.excursions.rule(id.rule).name)
+        };
+        if !changed.is_empty() {
+            let what = format!("acknowledged {}: {}", Vec::from_iter(changed.iter().map(name)).join(", "), given.note);
+            self.access.record(AuditEntry { time: given.at, who: given.by.clone(), what });
+        }
+        Outcome::Acknowledged(
+            self.excursions.get(first).and_then(|it| it.acknowledged.as_deref().cloned()).unwrap_or(given),
+        )
+    }
+
+    pub(super) fn tidy_excursions(&mut self, now: Time) {
+        if self.excursions.count > MOST_KEPT {
+            self.excursions.keep_newest(MOST_KEPT);
+        }
+        self.excursions.outbox.tidy(now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_oldest_that_have_ended_are_dropped_and_pages_follow_one_another() {
+        let (mut record, id) = (ExcursionRecord::default(), |no| ExcursionId {
+            start: no * PAGE / 2,
+            depot: 1,
+            sensor: no as u16,
+            rule: 3,
+        });
+        for no in 0..6 {
+            let (extremes, acknowledged) = (Extremes::of(9), None);
+            record.begin(
+                id(no),
+                Excursion { end: None, is_cut: false, extremes, limit: None, listed_at: 0, acknowledged },
+            );
+        }
+        (1..6).for_each(|no| record.end(id(no), no * PAGE, false, 0));
+        record.acknowledge(&[id(1), id(4)], Acknowledgement { by: "ann".into(), at: 0, note: "seen".into() });
+        record.keep_newest(3);
+        let listed = |before, only| Vec::from_iter(record.newest_first(before, only).map(|(id, _)| id.sensor));
+        assert_eq!((listed(None, false), listed(None, true)), (vec![5, 4, 3, 0], vec![5, 3, 0]));
+        assert_eq!((listed(Some(id(5)), false), record.unacknowledged()), (vec![4, 3, 0], 3));
+        assert_eq!(id(4).to_string().parse(), Ok(id(4)));
+    }
+}

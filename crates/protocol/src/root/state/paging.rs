@@ -1,0 +1,87 @@
+//! Which excursions Alertmanager has yet to hear of.
+//!
+//! An excursion can begin and end while Alertmanager is down and the leader changes, and it must still page. So it stays
+//! here, in the replicated state, until a leader has committed that its start and then its end were delivered.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tiertrack_query::Time;
+
+use crate::timing::{ALERT_WAITS, REPEAT_RESOLVED};
+
+use crate::root::{ExcursionId, ExcursionRecord, State};
+
+/// With no Alertmanager, or none that answers, this many excursions that have ended wait at most.
+const MOST_WAITING: usize = 100_000;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Outbox(BTreeMap<ExcursionId, Notice>);
+
+/// How far one excursion's alert has got. The times are the root's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Notice {
+    /// The sensor's when it was listed. They identify the alert, so they must not follow the fleet.
+    pub labels: Arc<[(String, String)]>,
+    pub fired_at: Option<Time>,
+    /// When the roots learned that it was over.
+    pub ended_at: Option<Time>,
+    pub resolved_at: Option<Time>,
+}
+
+/// Alerts that an Alertmanager has accepted. Applying this twice is the same as once.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Delivered {
+    pub time: Time,
+    pub fired: Vec<ExcursionId>,
+    pub resolved: Vec<ExcursionId>,
+}
+
+impl Outbox {
+    pub fn listed<'a>(&mut self, id: ExcursionId, labels: impl Iterator<Item = (&'a str, &'a str)>) {
+        let labels = labels.map(|(name, text)| (name.to_owned(), text.to_owned())).collect();
+        self.0.insert(id, Notice { labels, fired_at: None, ended_at: None, resolved_at: None });
+    }
+
+    pub fn ended(&mut self, id: ExcursionId, now: Time) {
+        self.0.entry(id).and_modify(|notice| notice.ended_at = Some(now));
+    }
+
+    pub fn forget(&mut self, id: ExcursionId) {
+        self.0.remove(&id);
+    }
+
+    pub fn tidy(&mut self, now: Time) {
+        let mut excess = self.0.len().saturating_sub(MOST_WAITING);
+        self.0.retain(|_, notice| {
+            let is_done = notice.resolved_at.is_some_and(|at| (now - at).abs() >= REPEAT_RESOLVED.as_millis());
+            let goes = is_done || notice.ended_at.is_some_and(|at| excess > 0 || now >= at + ALERT_WAITS);
+            excess = excess.saturating_sub(goes.into());
+            !goes
+        });
+    }
+}
+
+impl ExcursionRecord {
+    pub fn notice(&self, id: ExcursionId) -> Option<&Notice> {
+        self.outbox.0.get(&id)
+    }
+
+    /// Every excursion whose alert may have to be sent, oldest first.
+    pub fn notices(&self) -> impl Iterator<Item = (ExcursionId, &Notice)> {
+        self.outbox.0.iter().map(|(&id, notice)| (id, notice))
+    }
+}
+
+impl State {
+    pub(super) fn take_delivered(&mut self, Delivered { time, fired, resolved }: Delivered) {
+        let notices = &mut self.excursions.outbox.0;
+        for id in fired {
+            notices.entry(id).and_modify(|notice| notice.fired_at = notice.fired_at.or(Some(time)));
+        }
+        for id in resolved {
+            notices.entry(id).and_modify(|notice| notice.resolved_at = notice.resolved_at.or(Some(time)));
+        }
+    }
+}

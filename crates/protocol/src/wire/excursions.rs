@@ -1,0 +1,41 @@
+//! Events of excursions. Nearly every report has none, and then they cost a small part of a bit.
+
+use tiertrack_query::{ExcursionEvent, Extremes, Stage, Time};
+
+use super::coder::{Coder, Field};
+use super::mixer::context;
+
+/// Each happened a little before the cursor's `time`. Under one rule, runs are confirmed after much the same time, and at
+/// much the same values.
+pub(super) fn code(coder: &mut Coder, time: Time, events: &mut Vec<ExcursionEvent>) {
+    let on = |part: u8| context!(Field::Excursion, part);
+    let (mut last_rule, mut last_sensor, mut last_at, mut is_first) = (0, 0, time, true);
+    coder.list(on(0), events, |coder, ExcursionEvent { rule, sensor, at, stage, extremes }| {
+        let after_another = !std::mem::take(&mut is_first);
+        coder.int(Field::Excursion, &[context!(on(1), last_rule)], last_rule.into(), rule);
+        coder.int(Field::Excursion, &[context!(on(2), after_another)], last_sensor.into(), sensor);
+        coder.int(Field::Excursion, &[context!(on(3), after_another)], last_at.into(), at);
+        (last_rule, last_sensor, last_at) = (*rule, *sensor, *at);
+
+        let (mut kind, mut when): (u8, _) = match *stage {
+            Stage::Continuing => (0, *at),
+            Stage::Confirmed(start) => (1, start),
+            Stage::Ended(end) => (2, end),
+        };
+        coder.int(Field::Excursion, &[on(4), context!(on(4), *rule)], 0, &mut kind);
+        let of_kind = |part: u8| [context!(on(part), kind), context!(on(part), kind, *rule)];
+        if kind != 0 {
+            coder.int(Field::Excursion, &of_kind(5), (*at).into(), &mut when);
+        }
+        *stage = match kind {
+            0 => Stage::Continuing,
+            1 => Stage::Confirmed(when),
+            _ => Stage::Ended(when),
+        };
+        if coder.is(Field::Flag, &[on(6)], extremes.is_some()) {
+            let Extremes { min, max } = extremes.get_or_insert_default();
+            coder.int(Field::Excursion, &of_kind(7), 0, min);
+            coder.int(Field::Excursion, &of_kind(8), (*min).into(), max);
+        }
+    });
+}

@@ -1,0 +1,138 @@
+//! `tiertrack excursions`.
+
+use std::io;
+
+use serde_json::{Value, from_value, json};
+use tiertrack_query::Time;
+
+use super::text::table;
+use super::{Output, escape};
+use crate::client::Client;
+use crate::daemon::root::api::excursions::{ExcursionList, ListedExcursion};
+use crate::utc::{self, rfc3339};
+
+const COLUMNS: [&str; 13] = [
+    "id",
+    "rule",
+    "sensor",
+    "depot",
+    "start",
+    "end",
+    "cut",
+    "min",
+    "max",
+    "unit",
+    "acknowledged_by",
+    "acknowledged_at",
+    "note",
+];
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Option<Action>,
+    #[command(flatten)]
+    filter: Filter,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Write every excursion that the options select as CSV, newest first.
+    Export(Filter),
+    /// Say that you have dealt with some excursions, and how.
+    Acknowledge {
+        #[arg(required = true, value_name = "ID")]
+        ids: Vec<String>,
+        /// What was found, and what was done.
+        #[arg(long)]
+        note: String,
+    },
+}
+
+#[derive(clap::Args)]
+struct Filter {
+    /// Only those that have not ended.
+    #[arg(long)]
+    open: bool,
+    /// Only those that nobody has acknowledged.
+    #[arg(long)]
+    unacknowledged: bool,
+    /// Only this sensor's.
+    #[arg(long)]
+    sensor: Option<String>,
+    /// Only those at this depot.
+    #[arg(long)]
+    depot: Option<String>,
+    /// Only those under this rule.
+    #[arg(long)]
+    rule: Option<String>,
+    /// Leave out those that ended before this: 2027-01-04, 2027-01-04T09:30:00Z, or Unix milliseconds.
+    #[arg(long, value_name = "TIME", value_parser = utc::parse)]
+    from: Option<Time>,
+    /// Leave out those that started after this.
+    #[arg(long, value_name = "TIME", value_parser = utc::parse)]
+    to: Option<Time>,
+}
+
+impl Filter {
+    fn page(&self, client: &Client, after: Option<String>) -> anyhow::Result<Value> {
+        let parameters = [
+            ("open", self.open.then(|| "true".into())),
+            ("acknowledged", self.unacknowledged.then(|| "false".into())),
+            ("sensor", self.sensor.clone()),
+            ("depot", self.depot.clone()),
+            ("rule", self.rule.clone()),
+            ("from", self.from.map(|time| time.to_string())),
+            ("to", self.to.map(|time| time.to_string())),
+            ("after", after),
+        ];
+        let given = parameters.iter().filter_map(|(name, value)| Some(format!("{name}={}", escape(value.as_ref()?))));
+        Ok(client.get(&format!("/api/v1/excursions?{}", given.collect::<Vec<_>>().join("&")))?)
+    }
+}
+
+pub fn run(Args { action, filter, output }: Args) -> anyhow::Result<()> {
+    let client = output.client.connect()?;
+    match action {
+        None => output.print(filter.page(&client, None)?, describe),
+        Some(Action::Export(filter)) => export(&client, &filter),
+        Some(Action::Acknowledge { ids, note }) => {
+            client.post("/api/v1/excursions/acknowledge", &json!({"ids": ids, "note": note}))?;
+            output.print(json!({"acknowledged": ids}), |_: Value| format!("Acknowledged {}.\n", ids.join(", ")))
+        }
+    }
+}
+
+fn describe(ExcursionList { excursions, next }: ExcursionList) -> String {
+    if excursions.is_empty() {
+        return "No excursions.\n".into();
+    }
+    let line = |it: ListedExcursion| {
+        let (worst, limit) = (it.with_unit(it.worst()), it.above.or(it.below).map(|limit| it.with_unit(limit)));
+        let end = it.end.map_or("open".into(), |end| rfc3339(end) + if it.cut { " (cut)" } else { "" });
+        let answer = it.acknowledged.map_or("-".into(), |it| format!("{}: {}", it.by, it.note));
+        [it.id, it.sensor, it.depot, it.rule, worst, limit.unwrap_or("-".into()), rfc3339(it.start), end, answer]
+    };
+    let headings = ["id", "sensor", "depot", "rule", ">worst", ">limit", "start", "end", "acknowledged"];
+    let rest = next.map_or("", |_| "There are older ones. Narrow the list, or use `tiertrack excursions export`.\n");
+    table(headings, excursions.into_iter().map(line)) + rest
+}
+
+fn export(client: &Client, filter: &Filter) -> anyhow::Result<()> {
+    let (mut csv, mut after) = (csv::Writer::from_writer(io::stdout().lock()), None);
+    csv.write_record(COLUMNS)?;
+    loop {
+        let ExcursionList { excursions, next } = from_value(filter.page(client, after)?)?;
+        for it in excursions {
+            let answer = it.acknowledged.map(|it| [it.by, rfc3339(it.at), it.note]).unwrap_or_default();
+            let (times, cut) = ((rfc3339(it.start), it.end.map(rfc3339)), it.cut);
+            csv.serialize((it.id, it.rule, it.sensor, it.depot, times, cut, it.min, it.max, it.unit, answer))?;
+        }
+        if next.is_none() {
+            return Ok(csv.flush()?);
+        }
+        after = next;
+    }
+}

@@ -1,0 +1,57 @@
+//! `tiertrack rules`.
+
+use serde_json::{Value, json, to_value};
+use tiertrack_query::RuleText;
+
+use super::text::table;
+use super::{Output, escape};
+use crate::daemon::root::api::rules::{RuleList, StandingRule};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    change: Option<Change>,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(clap::Subcommand)]
+enum Change {
+    /// Add or replace a rule. Changing anything but its unit cuts its open excursions.
+    Put {
+        name: String,
+        /// A condition, written like a query's WHERE.
+        #[arg(long, value_name = "CONDITION")]
+        when: String,
+        /// How long it must hold, from 5s to 1d.
+        #[arg(long = "for", value_name = "LENGTH")]
+        held_for: String,
+        /// The unit of measure to show beside values.
+        #[arg(long)]
+        unit: Option<String>,
+    },
+    /// Delete a rule. Its excursions stay listed.
+    Delete { name: String },
+}
+
+pub fn run(Args { change, output }: Args) -> anyhow::Result<()> {
+    let (client, path) = (output.client.connect()?, |name: &str| format!("/api/v1/rules/{}", escape(name)));
+    let warn =
+        |rule: &StandingRule| rule.warnings.iter().for_each(|it| eprintln!("warning: rule `{}`: {it}", rule.name));
+    match change {
+        None => output.print(client.get("/api/v1/rules")?, |RuleList { rules }| {
+            rules.iter().for_each(warn);
+            table(["rule", ">for", "when"], rules.into_iter().map(|it| [it.name, it.text.held_for, it.text.when]))
+        }),
+        Some(Change::Put { name, when, held_for, unit }) => {
+            output.print(client.put(&path(&name), &to_value(RuleText { when, held_for, unit })?)?, |saved| {
+                warn(&saved);
+                format!("Saved {name}.\n")
+            })
+        }
+        Some(Change::Delete { name }) => {
+            client.delete(&path(&name))?;
+            output.print(json!({ "deleted": name }), |_: Value| format!("Deleted {name}.\n"))
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! Sends one alert for each excursion to one Alertmanager.
+//!
+//! Alertmanager tells nobody of an alert that was resolved before it paged. So every alert fires for at least
+//! [`FIRES_FOR`], even if its excursion was over before the roots learned of it, and its text then says so.
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::{Duration, Instant};
+
+use serde_json::{Value, json};
+use tiertrack_protocol::root::{ALARM_MEMORY, Command, Delivered, Excursion, ExcursionId, ExcursionRecord, Notice};
+use tiertrack_query::{Catalog, Millis, Time};
+use tokio::time::sleep;
+
+use super::ROUND;
+use super::alertmanager::Alertmanager;
+use crate::daemon::root::Root;
+use crate::daemon::root::api::excursions::ListedExcursion;
+use crate::daemon::root::handle::blocking;
+use crate::daemon::root::metrics::label_name;
+use crate::utc::rfc3339;
+
+/// Twice the time that Alertmanager waits by default before it pages.
+const FIRES_FOR: Millis = 60_000;
+/// Half of this is added to the time from a reading to its alert.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// Alertmanager keeps alerts only in memory, so after its restart it needs them again.
+const REPEAT_AFTER: Duration = Duration::from_secs(10);
+/// In one turn, so that ten thousand open excursions delay no new one. Repeats have one turn in each [`ROUND`].
+const MOST_NEW: usize = 2000;
+const MOST_REPEATED: usize = 250;
+/// Labels that a sensor's own must not replace.
+const OUR_LABELS: [&str; 6] = ["alertname", "severity", "excursion", "rule", "sensor", "depot"];
+
+/// What an Alertmanager was last told of an excursion.
+struct Sent {
+    excursion: Excursion,
+    is_firing: bool,
+    at: Instant,
+    /// When it first fired, until the replicated state says so too.
+    fired_at: Time,
+    /// Enough to resolve it, should it leave the replicated state while this Alertmanager is out of reach.
+    labels: Value,
+}
+
+pub struct Pager {
+    alertmanager: Alertmanager,
+    /// Where operators reach the page.
+    page: String,
+    sent: HashMap<ExcursionId, Sent>,
+}
+
+/// What to send in one turn.
+#[derive(Default)]
+struct Batch {
+    alerts: Vec<Value>,
+    sent: Vec<(ExcursionId, Sent)>,
+    withdrawn: Vec<ExcursionId>,
+    /// What earlier turns delivered, and the replicated state has yet to record.
+    delivered: Delivered,
+}
+
+impl Pager {
+    pub fn new(alertmanager: Alertmanager, page: &str) -> Pager {
+        Pager { alertmanager, page: page.trim_end_matches('/').into(), sent: HashMap::new() }
+    }
+
+    /// Keeps the Alertmanager up to date while this root leads.
+    pub async fn run(mut self, root: Root) {
+        let (mut seen, mut round_at) = (None, Instant::now());
+        let health = format!("{} (excursions)", self.alertmanager.host());
+        loop {
+            sleep(LOOK_EVERY).await;
+            if !root.leads() {
+                self.sent.clear();
+                root.alarm_health.delivered(&health, Ok(()));
+                continue;
+            }
+            // New excursions are committed facts, and need no barrier. Only a repeat could undo a newer leader's word.
+            let is_round = round_at.elapsed() >= ROUND && root.be_sure().await.is_ok();
+            let (catalog, record) = root.glance(|state| (state.shared_catalog(), state.excursions())).await;
+            if seen.replace(record.changes()) == Some(record.changes()) && !is_round {
+                continue;
+            }
+            let now = root.time();
+            let batch;
+            (batch, self) = blocking(move || (self.batch(&catalog, &record, is_round, now), self)).await;
+            let Batch { alerts, sent, withdrawn, delivered } = batch;
+            round_at = if is_round { Instant::now() } else { round_at };
+            seen = seen.filter(|_| alerts.len() < MOST_NEW);
+            if !alerts.is_empty() {
+                let outcome = self.alertmanager.post(&alerts).await.map_err(|error| format!("{error:#}"));
+                if outcome.is_ok() {
+                    self.sent.extend(sent);
+                    self.sent.retain(|id, _| !withdrawn.contains(id));
+                } else {
+                    sleep(ROUND).await;
+                }
+                root.alarm_health.delivered(&health, outcome);
+            }
+            if !(delivered.fired.is_empty() && delivered.resolved.is_empty()) {
+                // If this fails, the next round finds the same again.
+                let root = root.clone();
+                tokio::spawn(async move { root.commit(Command::Delivered(delivered)).await.ok() });
+            }
+        }
+    }
+
+    fn batch(&mut self, catalog: &Catalog, record: &ExcursionRecord, is_round: bool, now: Time) -> Batch {
+        let (mut batch, mut repeats) = (Batch::default(), Vec::new());
+        batch.delivered.time = now;
+        for (id, notice) in record.notices() {
+            let (Some(excursion), sent) = (record.get(id), self.sent.get(&id)) else { continue };
+            let fired_at = notice.fired_at.or(sent.map(|sent| sent.fired_at)).unwrap_or(now);
+            // A clock that has stepped back must not keep it firing.
+            let is_firing = excursion.end.is_none() || (now - fired_at).abs() < FIRES_FOR;
+            let due = (id, notice, excursion, fired_at, is_firing);
+            match sent {
+                Some(sent) if (&sent.excursion, sent.is_firing) == (excursion, is_firing) => {
+                    repeats.extend((is_round && sent.at.elapsed() >= REPEAT_AFTER).then_some((sent.at, due)));
+                }
+                _ if batch.alerts.len() < MOST_NEW => self.add(&mut batch, (catalog, record), due, now),
+                _ => {}
+            }
+            if let Some(sent) = sent.filter(|_| is_round) {
+                batch.delivered.fired.extend(notice.fired_at.is_none().then_some(id));
+                batch.delivered.resolved.extend((!sent.is_firing && notice.resolved_at.is_none()).then_some(id));
+            }
+        }
+        repeats.sort_unstable_by_key(|(at, _)| *at);
+        for (_, due) in repeats.into_iter().take(MOST_REPEATED) {
+            self.add(&mut batch, (catalog, record), due, now);
+        }
+        if is_round {
+            self.sent.retain(|&id, sent| sent.is_firing || record.notice(id).is_some());
+            for (&id, sent) in self.sent.iter().filter(|(id, _)| record.notice(**id).is_none()).take(MOST_REPEATED) {
+                let (starts, ends) = (rfc3339(id.start.min(now - 2000)), rfc3339(now - 1000));
+                batch.alerts.push(json!({"labels": sent.labels, "startsAt": starts, "endsAt": ends}));
+                batch.withdrawn.push(id);
+            }
+        }
+        batch
+    }
+
+    fn add(
+        &self,
+        batch: &mut Batch,
+        (catalog, record): (&Catalog, &ExcursionRecord),
+        (id, notice, excursion, fired_at, is_firing): (ExcursionId, &Notice, &Excursion, Time, bool),
+        now: Time,
+    ) {
+        let ends_at = match notice.ended_at {
+            None => now + ALARM_MEMORY,
+            Some(_) if is_firing => now + FIRES_FOR,
+            Some(ended_at) => ended_at.max(fired_at + FIRES_FOR).min(now),
+        };
+        let alert = alert(&ListedExcursion::new(catalog, record, id, excursion), notice, ends_at, &self.page);
+        let (excursion, labels) = (excursion.clone(), alert["labels"].clone());
+        batch.sent.push((id, Sent { excursion, is_firing, at: Instant::now(), fired_at, labels }));
+        batch.alerts.push(alert);
+    }
+}
+
+fn alert(it: &ListedExcursion, notice: &Notice, ends_at: Time, page: &str) -> Value {
+    let ListedExcursion { id, rule, sensor, depot, .. } = it;
+    let ours = ["TiertrackExcursion", "critical", id, rule, sensor, depot];
+    let mut labels: BTreeMap<_, _> = OUR_LABELS.map(String::from).into_iter().zip(ours).collect();
+    labels.extend(notice.labels.iter().map(|(name, text)| (label_name(name, &OUR_LABELS), text.as_str())));
+
+    let (value, start) = (it.with_unit(it.worst()), rfc3339(it.start));
+    let limit = match (it.above, it.below) {
+        (Some(limit), _) => format!(", above the limit of {}", it.with_unit(limit)),
+        (_, Some(limit)) => format!(", below the limit of {}", it.with_unit(limit)),
+        _ => String::new(),
+    };
+    let (state, period) = match it.end.map(rfc3339) {
+        None => ("", format!("It began at {start}.")),
+        Some(end) if it.cut => (" (no longer followed)", format!("It began at {start}, and was cut short at {end}.")),
+        Some(end) => (" (over)", format!("It began at {start}. It is over: it ended at {end}.")),
+    };
+    let answer = it.acknowledged.as_ref().map(|it| format!(" {} has acknowledged it: {}", it.by, it.note));
+    let sensor_in_url = percent_encoding::utf8_percent_encode(sensor, percent_encoding::NON_ALPHANUMERIC);
+    let link = format!("{page}/#/sensors?sensor={sensor_in_url}&excursion={id}");
+    json!({
+        "labels": labels,
+        "annotations": {
+            "summary": format!("{sensor} at {depot} reached {value}{limit}: {rule}{state}"),
+            "description": period + answer.as_deref().unwrap_or(""),
+            "value": it.worst().to_string(),
+            "start": start,
+            "chart": link,
+        },
+        // Alertmanager refuses an alert that ends before it starts, and a sensor's clock may be ahead.
+        "startsAt": rfc3339(it.start.min(it.listed_at).min(ends_at - 1)),
+        "endsAt": rfc3339(ends_at),
+        "generatorURL": link,
+    })
+}

@@ -1,0 +1,91 @@
+//! Managing excursion rules while the network runs.
+
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tiertrack_protocol::root::{Change, Outcome};
+use tiertrack_query::{Catalog, ExcursionRule, RuleId, RuleText};
+use utoipa::ToSchema;
+
+use super::{Admin, Refusal, Viewer, parse};
+use crate::daemon::root::Root;
+use crate::daemon::root::handle::blocking;
+use crate::http::ApiError;
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub(crate) struct StandingRule {
+    pub name: String,
+    /// Changes when its `when` or its `for` does.
+    pub id: u32,
+    /// If it was added later: it covers every run that has a reading logged after this.
+    pub since: Option<i64>,
+    #[serde(flatten)]
+    pub text: RuleText,
+    /// What is probably not meant: a condition that matches no sensor, or a label that is compared with a number and is none.
+    pub warnings: Vec<String>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub(crate) struct RuleList {
+    pub rules: Vec<StandingRule>,
+}
+
+fn describe(catalog: &Catalog, (id, rule): (RuleId, &ExcursionRule)) -> StandingRule {
+    let (text, warnings) = (rule.text.clone(), catalog.rule_warnings(&rule.text));
+    StandingRule { name: rule.name.clone(), id, since: rule.terms.since, text, warnings }
+}
+
+/// Every rule, by name.
+#[utoipa::path(get, path = "/api/v1/rules", operation_id = "list_rules",
+    responses((status = 200, body = RuleList), (status = "default", body = Refusal)))]
+pub(super) async fn list(State(root): State<Root>, _: Viewer) -> Json<RuleList> {
+    let catalog = root.glance(|state| state.shared_catalog()).await;
+    let mut rules: Vec<_> = blocking(move || catalog.rules.in_force().map(|it| describe(&catalog, it)).collect()).await;
+    rules.sort_by(|a, b| a.name.cmp(&b.name));
+    Json(RuleList { rules })
+}
+
+/// One rule.
+#[utoipa::path(get, path = "/api/v1/rules/{name}", operation_id = "get_rule", params(("name" = String, Path)),
+    responses((status = 200, body = StandingRule), (status = "default", body = Refusal)))]
+pub(super) async fn get(
+    State(root): State<Root>,
+    _: Viewer,
+    Path(name): Path<String>,
+) -> Result<Json<StandingRule>, ApiError> {
+    let missing = ApiError::not_found(format!("there is no rule named {name}"));
+    let catalog = root.glance(|state| state.shared_catalog()).await;
+    blocking(move || catalog.rules.named(&name).map(|it| describe(&catalog, it))).await.map(Json).ok_or(missing)
+}
+
+/// Add or replace a rule.
+///
+/// Changing its `when` or its `for` cuts its open excursions, and those that still hold are listed anew.
+#[utoipa::path(put, path = "/api/v1/rules/{name}", operation_id = "put_rule", params(("name" = String, Path)),
+    request_body = RuleText, responses((status = 200, body = StandingRule), (status = "default", body = Refusal)))]
+pub(super) async fn put(
+    State(root): State<Root>,
+    Admin(who): Admin,
+    Path(name): Path<String>,
+    body: Bytes,
+) -> Result<Json<StandingRule>, ApiError> {
+    let (text, catalog): (RuleText, _) = (parse(&body)?, root.glance(|state| state.shared_catalog()).await);
+    let (warnings, text) = blocking(move || (catalog.rule_warnings(&text), text)).await;
+    match root.change(&who, Change::PutRule { name: name.clone(), text: text.clone() }).await? {
+        Outcome::Rule { id, since } => Ok(Json(StandingRule { name, id, since, text, warnings })),
+        other => Err(ApiError::internal(format!("the leader answered {other:?}"))),
+    }
+}
+
+/// Delete a rule. Its open excursions are cut, and all of them stay listed.
+#[utoipa::path(delete, path = "/api/v1/rules/{name}", operation_id = "delete_rule", params(("name" = String, Path)),
+    responses((status = 204), (status = "default", body = Refusal)))]
+pub(super) async fn delete(
+    State(root): State<Root>,
+    Admin(who): Admin,
+    Path(name): Path<String>,
+) -> Result<StatusCode, ApiError> {
+    root.change(&who, Change::DeleteRule { name }).await.map(|_| StatusCode::NO_CONTENT)
+}
