@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::message::HubToRoot;
+use crate::message::{HubReport, HubToRoot};
 use crate::packets::ip_bytes;
 
 /// All figures are IP bytes.
@@ -17,8 +17,8 @@ pub(crate) struct Credit {
     pub spent: u64,
     /// What `granted` must reach for the held message to go.
     needed: u64,
-    /// What the last two reports cost.
-    reports: [u64; 2],
+    /// What the last three beats' reports cost.
+    reports: [u64; 3],
     /// The most that a hub must have in hand to start a report. It asks for the rest, so any report can go in the end.
     most_in_hand: u64,
 }
@@ -37,14 +37,16 @@ impl Credit {
     pub fn note(&mut self, message: &HubToRoot, cost: u64) {
         match message {
             HubToRoot::Want(bytes) => self.needed = self.spent.saturating_add(*bytes),
-            HubToRoot::Report(_) | HubToRoot::Idle(_) => self.reports = [cost, self.reports[0]],
+            HubToRoot::Report(HubReport { beats: 1.., .. }) | HubToRoot::Idle(_) => {
+                self.reports = [cost, self.reports[0], self.reports[1]];
+            }
             _ => {}
         }
     }
 
-    /// What a report costs. One large one, as after a move, does not count.
+    /// What a report costs. The large ones that follow a move or an outage do not count.
     pub fn usual(&self) -> u64 {
-        self.reports[0].min(self.reports[1]).max(ip_bytes(16))
+        self.reports.into_iter().fold(u64::MAX, u64::min).max(ip_bytes(16))
     }
 
     /// The balance at which a report may start.

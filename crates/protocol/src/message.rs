@@ -445,6 +445,8 @@ pub struct RootHeartbeat {
     pub granted: u64,
     /// The network has budget to spare for work that can wait.
     pub has_spare: bool,
+    /// It has room for more handshakes, so the hub may forget those that the root has counted.
+    pub has_room: bool,
     /// This root is in touch with a leader, or was until a moment ago.
     pub has_leader: bool,
     /// Counts the leaders that there have been.

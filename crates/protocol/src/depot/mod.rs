@@ -230,7 +230,7 @@ impl<L: Log> Depot<L> {
             Event::Tick => {}
             Event::Accepted(conn, _) => self.out.close(conn),
             Event::Connected(conn) => self.parents.connected(now.mono, conn, config, &mut self.out),
-            Event::Reached(conn) => self.parents.reached(conn, &mut self.out),
+            Event::Reached(conn) => self.parents.reached(now.mono, conn, &mut self.out),
             Event::Closed(conn) => self.parents.closed(conn),
             Event::Received(conn, bytes) => {
                 for message in self.parents.receive(now.mono, conn, bytes, &mut self.out) {

@@ -11,7 +11,8 @@ use crate::io::Outbox;
 use crate::message::{DepotToHub, Home, HubHeartbeat, HubToDepot, Need, ProcessId, Welcome};
 use crate::time::{Duration, Mono};
 use crate::timing::{
-    ANSWER, DIAL_EVERY, DIAL_LIFE, GIVE_UP, KEEPALIVE, LEADERLESS, PATIENT_DIALS, REDIAL_EVERY, TIMELY,
+    ANSWER, DIAL_EVERY, DIAL_LIFE, GIVE_UP, HOME_FIRST, KEEPALIVE, LEADERLESS, PATIENT_DIALS, REDIAL_EVERY,
+    STALE_AFTER, TIMELY,
 };
 use crate::wire::{Decoder, Encoder};
 use crate::{Conn, DepotConfig, Digest, Route, Tuning};
@@ -71,6 +72,8 @@ pub(super) struct Parents {
     /// While the depot is seeking: the next fallback to dial. And in any case, when the next dial to a fallback is due.
     turn: Option<usize>,
     turn_at: Mono,
+    /// When it last heard from a hub that it was reporting to.
+    served_at: Mono,
 }
 
 impl Parents {
@@ -78,7 +81,16 @@ impl Parents {
     pub fn new(process: ProcessId, routes: Vec<Route>, fall_back_at: Mono) -> Parents {
         assert!(!routes.is_empty(), "a depot needs a hub");
         let (hubs, links) = (routes.into_iter().map(Hub::new).collect(), BTreeMap::new());
-        Parents { process, tuning: Tuning::default(), hubs, links, active: None, turn: Some(1), turn_at: fall_back_at }
+        Parents {
+            process,
+            tuning: Tuning::default(),
+            hubs,
+            links,
+            active: None,
+            turn: Some(1),
+            turn_at: fall_back_at,
+            served_at: Mono::LONG_AGO,
+        }
     }
 
     pub fn active(&self) -> Option<Conn> {
@@ -144,17 +156,23 @@ impl Parents {
     }
 
     pub fn on_heartbeat(&mut self, mono: Mono, conn: Conn, heartbeat: HubHeartbeat) {
+        self.served_at = if self.active == Some(conn) { mono } else { self.served_at };
         let Some(link) = self.links.get_mut(&conn) else { return };
         link.clock.get_or_insert(PeerClock::new(heartbeat.clock, mono)).hear(heartbeat.clock, mono);
         link.is_timed |= link.asked_at.take().is_some_and(|at| mono - at <= TIMELY);
         (link.heard_at, link.has_no_root) = (mono, heartbeat.no_root);
     }
 
-    pub fn reached(&mut self, conn: Conn, out: &mut Outbox) {
+    pub fn reached(&mut self, mono: Mono, conn: Conn, out: &mut Outbox) {
         let Some(link) = self.links.get_mut(&conn) else { return };
         link.stage = Stage::Handshaking;
         let hub = link.hub;
-        self.close_where(out, |_, other| other.hub == hub && other.stage == Stage::Dialling);
+        // After an outage of its own link every hub answers, and each handshake would hold up the one that matters.
+        let is_back = hub == 0 && self.is_long_without_hub(mono);
+        self.close_where(out, |_, other| (is_back || other.hub == hub) && other.stage == Stage::Dialling);
+        if is_back {
+            self.turn_at = self.turn_at.max(mono + HOME_FIRST);
+        }
     }
 
     /// `config` is the one that the depot has.
@@ -217,8 +235,9 @@ impl Parents {
             self.ping(mono, other, Need::Standby, out);
         }
         // A whole fleet may be arriving at once, and its standby links should not get in the way of that.
-        let spread = if self.links.len() > 1 { 0 } else { i64::from(self.process) % REDIAL_EVERY.as_millis() };
-        (self.turn, self.turn_at) = (None, mono + ANSWER + Duration::from_millis(spread));
+        let spread = Duration::from_millis(i64::from(self.process) % (2 * REDIAL_EVERY).as_millis());
+        let wait = if self.is_long_without_hub(mono) { LEADERLESS + spread } else { ANSWER };
+        (self.turn, self.turn_at, self.served_at) = (None, mono + wait, mono);
     }
 
     /// Finds out which idle links still work. Those that do not are then replaced.
@@ -377,6 +396,10 @@ impl Parents {
         for link in self.links.values_mut().filter(|link| link.hub <= place) {
             link.hub = (link.hub + 1) % (place + 1);
         }
+    }
+
+    fn is_long_without_hub(&self, mono: Mono) -> bool {
+        mono.saturating_since(self.served_at) >= STALE_AFTER
     }
 
     fn idle(&self) -> impl Iterator<Item = (Conn, &HubLink)> {

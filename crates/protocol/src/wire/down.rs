@@ -118,6 +118,7 @@ impl Format for RootToHub {
                 applied: (generation, seq),
                 granted,
                 has_spare,
+                has_room,
                 has_leader,
                 leaders,
             }) => {
@@ -127,6 +128,7 @@ impl Format for RootToHub {
                 model.seq.code(coder, Field::Serial, 1, seq);
                 coder.int(Field::Amount, &[1], model.granted.into(), granted);
                 *has_spare = coder.is(Field::Flag, &[2], *has_spare);
+                *has_room = coder.is(Field::Flag, &[context!(Field::Flag, 9)], *has_room);
                 *has_leader = coder.is(Field::Flag, &[3], *has_leader);
                 coder.int(Field::Serial, &[3], model.leaders.into(), leaders);
                 (model.granted, model.leaders) = (*granted, *leaders);

@@ -256,14 +256,15 @@ pub fn to_depot() -> impl Strategy<Value = Vec<HubToDepot>> {
 pub fn to_hub() -> impl Strategy<Value = Vec<RootToHub>> {
     vec(measure(), 0..6).prop_flat_map(|measures| {
         let counts = (number!(u64), number!(u64));
-        let heartbeat = (number!(i64), number!(i64), counts.clone(), counts, any::<[bool; 2]>()).prop_map(
-            |(clock, wall, applied, (granted, leaders), [has_spare, has_leader])| {
+        let heartbeat = (number!(i64), number!(i64), counts.clone(), counts, any::<[bool; 3]>()).prop_map(
+            |(clock, wall, applied, (granted, leaders), [has_spare, has_room, has_leader])| {
                 RootToHub::Heartbeat(RootHeartbeat {
                     clock: Mono::from_millis(clock),
                     wall,
                     applied,
                     granted,
                     has_spare,
+                    has_room,
                     has_leader,
                     leaders,
                 })

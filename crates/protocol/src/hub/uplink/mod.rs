@@ -173,6 +173,8 @@ impl Uplink {
     /// Becomes a new run, as a restart would.
     pub fn start_afresh(&mut self, clock: Mono, out: &mut Outbox) {
         self.run = self.run.wrapping_add(1);
+        // A root has just answered, so it has counted that link.
+        self.tokens.0 += 1000 * self.link().map_or(0, |link| link.dial_cost);
         self.close_where(clock, out, |_| true);
     }
 
@@ -246,10 +248,6 @@ impl Uplink {
         let link = self.links.iter_mut().find(|link| link.conn == conn).expect("the caller found it");
         link.credit.open(share);
         link.say(&HubToRoot::Resumed { unspent: std::mem::take(&mut self.unspent) }, out);
-        // The root has counted this link's handshake in its own budget.
-        if link.heartbeat.as_ref().is_some_and(|heartbeat| heartbeat.has_spare) {
-            self.tokens.0 += 1000 * link.dial_cost;
-        }
     }
 
     /// Pings, dials and closes whatever is due, and returns when to call again.
@@ -257,8 +255,14 @@ impl Uplink {
         let active = self.active;
         self.close_where(clock, out, |link| link.expires_at(Some(link.conn) == active).is_some_and(|at| at <= clock));
 
+        // The root has entered the handshakes of open links in its own budget.
+        let has_room = |link: &RootLink| link.heartbeat.as_ref().is_some_and(|it| it.has_leader && it.has_room);
+        if self.link().is_some_and(has_room) {
+            let counted = self.links.iter_mut().filter(|link| link.heartbeat.as_ref().is_some_and(|it| it.has_leader));
+            self.tokens.0 += 1000 * counted.map(|link| std::mem::take(&mut link.dial_cost)).sum::<u64>();
+        }
         // Dials that fail are never counted by a root, so they go slowly while the budget is in full use.
-        let rate = if self.heartbeat().is_none_or(|heartbeat| heartbeat.has_spare) {
+        let rate = if self.heartbeat().is_none_or(|heartbeat| heartbeat.has_room) {
             DIAL_BYTES_PER_S
         } else {
             DIAL_BYTES_PER_S / 8

@@ -553,7 +553,9 @@ impl Sessions {
         let (applied, granted, has_spare, leaders) =
             (link.applied, link.credit.granted, state.has_spare_budget(), state.leader.count);
         let wall = self.wall_offset.map_or(RootHeartbeat::NO_TIME, |offset| offset.at(now.mono));
-        let heartbeat = RootHeartbeat { clock: now.mono, wall, applied, granted, has_spare, has_leader, leaders };
+        let has_room = !state.is_budget_in_use();
+        let heartbeat =
+            RootHeartbeat { clock: now.mono, wall, applied, granted, has_spare, has_room, has_leader, leaders };
         let messages = std::mem::take(&mut link.waiting);
         for draft in &messages {
             if let RootToHub::Sync(sync) = &draft.message {

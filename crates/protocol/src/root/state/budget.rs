@@ -28,9 +28,11 @@ const DIAL_PERCENT: u64 = 12;
 pub(super) const SPARE_PERCENT: u64 = 65;
 /// The contract lets hubs be throttled from 75%. The rest is for estimates that are too high.
 const IN_USE_PERCENT: u64 = 80;
-/// A hub holds at most this part of its even share of a minute, unless its reports are larger. More would save heartbeats,
-/// but credit that lies unspent is of no use to a hub that needs it.
-const FLOAT: u64 = 12;
+/// A hub is given credit for this many reports, so that grants can ride on heartbeats. More would save a few requests, but
+/// credit that lies unspent is of no use to another hub, and has to be taken as spent if this one fails.
+const FLOAT_REPORTS: u64 = 6;
+/// It is less than that if it would be over this part of the hub's even share of a minute.
+const FLOAT_SHARE: u64 = 12;
 
 /// The limit, and what it is shared among.
 #[derive(Clone, Copy)]
@@ -68,8 +70,8 @@ impl Limit {
 struct Account {
     /// `None` while the hub has no active link.
     credit: Option<Credit>,
-    /// Credit of earlier links, which may or may not have been spent.
-    stranded: u64,
+    /// Credit that was taken as spent because its link ended, and when.
+    written_off: Vec<(Mono, u64)>,
     served_at: Mono,
     /// When it last had to wait.
     refused_at: Option<Mono>,
@@ -100,28 +102,33 @@ impl Budget {
         Some(credit)
     }
 
-    pub fn open(&mut self, hub: HubId, limit: Limit) {
-        self.close(hub, false);
+    pub fn open(&mut self, now: Mono, hub: HubId, limit: Limit) {
+        self.close(now, hub, false);
         self.accounts.entry(hub).or_default().credit.insert(Credit::default()).open(limit.share());
     }
 
-    /// If the link `was_closed`, the hub finds that out by its next packet at the latest.
     pub fn is_open(&self, hub: HubId) -> bool {
         self.accounts.get(&hub).is_some_and(|account| account.credit.is_some())
     }
 
-    pub fn close(&mut self, hub: HubId, was_closed: bool) {
-        if let Some(account) = self.accounts.get_mut(&hub)
-            && let Some(credit) = account.credit.take()
-        {
-            account.stranded += if was_closed { credit.balance().min(credit.usual()) } else { credit.balance() };
-        }
+    /// The hub may go on spending until it finds that its link has ended. If that `was_closed`, one packet will tell it.
+    pub fn close(&mut self, now: Mono, hub: HubId, was_closed: bool) {
+        let Some(account) = self.accounts.get_mut(&hub) else { return };
+        let Some(credit) = account.credit.take() else { return };
+        let bytes = if was_closed { credit.balance().min(credit.usual()) } else { credit.balance() };
+        account.written_off.retain(|it| now - it.0 <= WINDOW);
+        account.written_off.push((now, bytes));
+        self.charge(now, bytes);
     }
 
-    /// The hub says how much of its old credit it had left. The rest was spent, though it did not arrive.
-    pub fn settle(&mut self, now: Mono, hub: HubId, unspent: u64) {
-        let stranded = self.accounts.get_mut(&hub).map_or(0, |account| std::mem::take(&mut account.stranded));
-        self.charge(now, stranded.saturating_sub(unspent));
+    /// The hub says how much of its old credit it had left, which was therefore not spent after all.
+    pub fn settle(&mut self, hub: HubId, mut unspent: u64) {
+        let written_off = self.accounts.get_mut(&hub).map(|account| std::mem::take(&mut account.written_off));
+        for (at, bytes) in written_off.into_iter().flatten() {
+            let refund = bytes.min(unspent);
+            unspent -= refund;
+            self.spent.iter_mut().filter(|spent| spent.0 == at).for_each(|spent| spent.1 -= refund.min(spent.1));
+        }
     }
 
     /// How much more may be granted now.
@@ -142,6 +149,11 @@ impl Budget {
         // A burst is welcome while the minute is nearly empty.
         let is_nearly_empty = 200 * self.spent_within(now, MINUTE) < SPARE_PERCENT * 60 * limit.bytes_per_s;
         is_nearly_empty || (fits(MINUTE) && fits(SHORT_WINDOW))
+    }
+
+    /// Whether the last minute has used nearly all that it may.
+    pub fn is_in_use(&self, now: Mono, limit: Limit) -> bool {
+        100 * self.spent_within(now, MINUTE) >= IN_USE_PERCENT * 60 * limit.bytes_per_s
     }
 
     /// Whether a hub has had to wait for credit at any time `since`.
@@ -165,7 +177,10 @@ impl Budget {
             let account = self.accounts.get_mut(&hub).expect("it was there a moment ago");
             let credit = account.credit.as_mut().expect("only open accounts are low");
             let (balance, report, shortfall) = (credit.balance(), credit.threshold(), credit.shortfall());
-            let float = (limit.share() / FLOAT).min(room / limit.hubs / 2).max(5 * report / 2);
+            let float = (FLOAT_REPORTS * report)
+                .min(limit.share() / FLOAT_SHARE)
+                .min(room / limit.hubs / 2)
+                .max(5 * report / 2);
             // The least that is of any use, and all that is wanted.
             let (least, wanted) = match (shortfall, spacing > limit.beat || is_behind) {
                 (1.., true) => (shortfall.min(limit.share() / 8), shortfall),
@@ -195,8 +210,7 @@ impl Budget {
         let credits = self.accounts.values().filter_map(|account| account.credit.as_ref());
         let demand: u64 = credits.map(|credit| credit.usual() + ACK_BYTES / 2).sum();
         // Credit in hand is what the next reports will be paid with, so it counts as free.
-        let stranded: u64 = self.accounts.values().map(|account| account.stranded).sum();
-        let mut free = limit.usable() as i64 - (self.spent_within(now, WINDOW) + stranded) as i64;
+        let mut free = limit.usable() as i64 - self.spent_within(now, WINDOW) as i64;
         let mut spacing = Duration::ZERO;
         let expiries =
             self.spent.iter().map(|&(at, bytes)| (at + WINDOW - now, bytes)).filter(|it| it.0 >= Duration::ZERO);
@@ -207,8 +221,7 @@ impl Budget {
             free += bytes as i64;
         }
         // Depots may be left to go stale only while the limit is in use, which a thin stream after a burst is not.
-        let is_in_use = 100 * self.spent_within(now, MINUTE) >= IN_USE_PERCENT * 60 * limit.bytes_per_s;
-        let longest = if is_in_use {
+        let longest = if self.is_in_use(now, limit) {
             MINUTE
         } else {
             Duration::from_millis((100_000 * demand / (IN_USE_PERCENT * limit.bytes_per_s)) as i64)
@@ -221,7 +234,7 @@ impl Budget {
     }
 
     fn unspent(&self) -> u64 {
-        let of = |account: &Account| account.stranded + account.credit.map_or(0, |credit| credit.balance());
+        let of = |account: &Account| account.credit.map_or(0, |credit| credit.balance());
         self.accounts.values().map(of).sum()
     }
 }
@@ -236,7 +249,7 @@ mod tests {
     /// Each hub reports at every beat that it has credit for. Returns every report's time, hub and cost.
     fn run(costs: [u64; 4]) -> Vec<(Mono, HubId, u64)> {
         let (mut budget, mut sent) = (Budget::default(), Vec::new());
-        (0..4).for_each(|hub| budget.open(hub, LIMIT));
+        (0..4).for_each(|hub| budget.open(Mono::ZERO, hub, LIMIT));
         let mut due = [0, 500, 1000, 1500].map(Mono::from_millis);
         for now in (0..600_000).step_by(100).map(Mono::from_millis) {
             for (hub, _) in budget.serve(now, LIMIT, 0, false) {

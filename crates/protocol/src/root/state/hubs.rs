@@ -179,7 +179,7 @@ impl State {
             record.slow_at = Some(self.now);
         }
         match message {
-            HubToRoot::Resumed { unspent } => self.budget.settle(self.now, hub, unspent),
+            HubToRoot::Resumed { unspent } => self.budget.settle(hub, unspent),
             HubToRoot::Presence(changes) => self.hear_presence(hub, changes),
             HubToRoot::Fetch(depots) => self.send_configs(hub, depots),
             HubToRoot::Adopt(adoptions) => self.adopt_all(cohort, adoptions),
@@ -234,7 +234,7 @@ impl State {
         self.applied.mail.extend(record.link.replace(link).map(|last| (last, Mail::Close)));
         record.linked_in = self.serial + 1;
         let cohort = record.cohort.expect("a hub that has said hello has a cohort");
-        self.budget.open(hub, limit);
+        self.budget.open(self.now, hub, limit);
         self.placement.forget_hub(hub);
         self.fence(cohort);
     }
@@ -252,7 +252,7 @@ impl State {
         if record.link.take_if(|active| *active == link).is_none() {
             return;
         }
-        self.budget.close(hub, was_closed);
+        self.budget.close(self.now, hub, was_closed);
         match record.standbys.last() {
             Some(&standby) => self.activate(hub, standby),
             None if was_closed_before => self.declare_down(hub, "both of its links were closed"),
@@ -269,8 +269,8 @@ impl State {
         let record = &mut self.hubs[hub as usize];
         let links = record.link.take().into_iter().chain(std::mem::take(&mut record.standbys));
         self.applied.mail.extend(links.map(|link| (link, Mail::Close)));
-        self.budget.close(hub, false);
-        self.budget.settle(self.now, hub, 0);
+        self.budget.close(self.now, hub, false);
+        self.budget.settle(hub, 0);
         self.lose_standby_links(hub);
         self.placement.forget_hub(hub);
         self.orphan(hub);
@@ -327,6 +327,10 @@ impl State {
     }
 
     /// Whether there are bytes, and the leader has time, for work that can wait.
+    pub(crate) fn is_budget_in_use(&self) -> bool {
+        self.budget.is_in_use(self.now, self.limit())
+    }
+
     pub(crate) fn has_spare_budget(&self) -> bool {
         !self.is_behind && self.budget.has_spare(self.now, self.limit())
     }

@@ -267,6 +267,7 @@ impl State {
                 // A process other than the one that reports is not served by that one's hub.
                 Some(Request { is_invited, applicant, .. }) => {
                     is_invited
+                        || applicant.is_alone
                         || is_displaced
                         || (has_waited && !(is_served && depot.ownership.is_held_by(applicant.process)))
                 }
@@ -276,7 +277,9 @@ impl State {
         // A cohort that stays together moves for next to nothing, so the depot's own order decides.
         let preference = |&(hub, link): &(HubId, &StandbyLink)| {
             let is_invited = link.standby.request.is_some_and(|request| request.is_invited);
-            (!is_invited, self.hubs[hub as usize].is_slow(self.now), hub != entry.home, link.standby.rank)
+            // Only its own hub can tell that a depot has restarted, and has not been copied.
+            let is_alone = link.standby.request.is_some_and(|request| request.applicant.is_alone);
+            (!is_alone, !is_invited, self.hubs[hub as usize].is_slow(self.now), hub != entry.home, link.standby.rank)
         };
         let best = self.placement.of(id).filter(|_| entry.retired_at.is_none()).filter(is_open).min_by_key(preference);
         best.map(|(hub, link)| (hub, link.standby))
