@@ -17,8 +17,8 @@ pub(crate) struct Credit {
     pub spent: u64,
     /// What `granted` must reach for the held message to go.
     needed: u64,
-    /// What the last three beats' reports cost.
-    reports: [u64; 3],
+    /// What the last two beats' reports cost.
+    reports: [u64; 2],
     /// The most that a hub must have in hand to start a report. It asks for the rest, so any report can go in the end.
     most_in_hand: u64,
 }
@@ -38,7 +38,7 @@ impl Credit {
         match message {
             HubToRoot::Want(bytes) => self.needed = self.spent.saturating_add(*bytes),
             HubToRoot::Report(HubReport { beats: 1.., .. }) | HubToRoot::Idle(_) => {
-                self.reports = [cost, self.reports[0], self.reports[1]];
+                self.reports = [cost, self.reports[0]];
             }
             _ => {}
         }
@@ -46,7 +46,7 @@ impl Credit {
 
     /// What a report costs. The large ones that follow a move or an outage do not count.
     pub fn usual(&self) -> u64 {
-        self.reports.into_iter().fold(u64::MAX, u64::min).max(ip_bytes(16))
+        self.reports[0].min(self.reports[1]).max(ip_bytes(16))
     }
 
     /// The balance at which a report may start.

@@ -50,6 +50,8 @@ pub enum DepotToHub {
     Lost {
         session: u32,
     },
+    /// Entries of the next report, which has so many that the hub should stage them. Answered with a heartbeat.
+    Entries(Spans<MeasureNo>),
     Report(DepotReport),
     Tell {
         id: u64,
@@ -179,6 +181,8 @@ pub enum HubToRoot {
     /// Answers a link's first sync, with what was left of the credit on the last link.
     Resumed {
         unspent: u64,
+        /// If the roots have been restored or founded anew, what their predecessors last said had been used.
+        used: u8,
     },
     /// The next message costs this much, which is more than the hub's balance.
     Want(u64),
@@ -265,6 +269,26 @@ pub struct Adoption {
     pub values: Option<Spans<Cell>>,
 }
 
+/// Names the entries between two of a depot's cursors, which are too many for one report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BacklogId {
+    pub depot: DepotId,
+    /// The time of the later cursor.
+    pub through: Time,
+    pub digest: u64,
+}
+
+/// What a report has to do with the backlog that the root keeps aside for its hub.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Staging {
+    #[default]
+    None,
+    /// Its entries are the next piece of this one, which replaces any other.
+    Keep(BacklogId),
+    /// It covers this one, so those entries count with its own.
+    Publish(BacklogId),
+}
+
 /// Applied whole or not at all, and only as the next in its generation, because entries add.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct HubReport {
@@ -281,6 +305,7 @@ pub struct HubReport {
     pub members: Vec<MemberReport>,
     pub changes: Changes<Cell>,
     pub entries: Spans<Cell>,
+    pub staging: Staging,
     /// Absent members, each leaving with these intervals for a cohort of its own. Answered with a sync.
     pub parked: Vec<(DepotId, Spans<MeasureNo>)>,
     /// The newest grant that the hub and all its members are within.
@@ -381,6 +406,8 @@ pub struct Sync {
     pub intervals: Intervals<Cell>,
     pub grant: u64,
     pub grants: BTreeMap<Cell, Allowance>,
+    /// The backlog that the root is keeping aside, and how many pieces of it.
+    pub staged: Option<(BacklogId, usize)>,
     /// An even part of what all hubs may send in a minute, in bytes.
     pub share: u64,
     /// Serial numbers of revoked certificates.
@@ -445,10 +472,12 @@ pub struct RootHeartbeat {
     pub granted: u64,
     /// The network has budget to spare for work that can wait.
     pub has_spare: bool,
-    /// It has room for more handshakes, so the hub may forget those that the root has counted.
-    pub has_room: bool,
+    /// How much of the limit the last minute has used, in percent.
+    pub used: u8,
     /// This root is in touch with a leader, or was until a moment ago.
     pub has_leader: bool,
-    /// Counts the leaders that there have been.
+    /// The time that the root counts back from when it forgets old windows. It never moves back.
+    pub today: Time,
+    /// Counts the leaders that there have been, and the next if this root has lost the last.
     pub leaders: u64,
 }

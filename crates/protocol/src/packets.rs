@@ -16,6 +16,10 @@ pub(crate) const HANDSHAKE_BYTES: u64 = 1250;
 pub(crate) const DIAL_BURST_BYTES: u64 = 3500;
 pub(crate) const DIAL_BYTES_PER_S: u64 = 60;
 
+/// From this part of the limit it is in use: hubs may be throttled, and must save up for dials. The contract allows that
+/// from 75%, and the rest is for estimates that are too high.
+pub(crate) const IN_USE_PERCENT: u8 = 80;
+
 /// The IP bytes that it takes to send `payload` in one write.
 pub(crate) fn ip_bytes(payload: usize) -> u64 {
     let payload = payload as u64 + RECORD_BYTES * (payload as u64).div_ceil(16_384);

@@ -91,6 +91,8 @@ impl Tuning {
 
 // ---- Reporting ----
 
+/// The contract's: the traffic limit holds over every stretch of this length.
+pub(crate) const MINUTE: Duration = secs(60);
 /// The period of the command that tells the replicated state that time has passed. It has no other clock.
 pub const TICK: Duration = millis(500);
 /// How long the first of a burst waits for others that are expected: about one lost cellular packet.

@@ -208,6 +208,11 @@ pub enum Action {
     ToggleToken {
         depot: usize,
     },
+    /// Have a sensor that has not yet read send this many minutes of old readings in its first batch.
+    UploadHistory {
+        depot: usize,
+        minutes: i64,
+    },
     /// End every fault.
     Heal,
 }
@@ -298,6 +303,7 @@ impl World {
             Action::Silence { depot, millis } => self.sites[depot].sensors.silence(EPOCH + now + millis),
             Action::SetTemper { depot, temper } => self.sites[depot].sensors.set_temper(temper),
             Action::Outage { millis } => self.outage(millis)?,
+            Action::UploadHistory { depot, minutes } => self.sites[depot].sensors.history = minutes,
             Action::Heal => self.heal()?,
             _ => self.administer(action),
         }

@@ -131,7 +131,7 @@ fn run_seed(args: &Args, seed: u64) -> Outcome {
     args.tune.iter().for_each(|setting| plan.tuning.set(setting).expect("the settings were tried first"));
     let others =
         plan.with_wrong_boots().into_iter().chain(plan.with_storage_faults()).chain(plan.with_richer_queries());
-    let others = others.chain(plan.with_corrections());
+    let others = others.chain(plan.with_corrections()).chain(plan.with_history());
     [plan].into_iter().chain(others).map(|plan| run_plan(args, plan)).fold(Outcome::default(), Outcome::and)
 }
 

@@ -17,7 +17,7 @@ use super::excursions::Rule;
 use super::gap::Gap;
 use super::net::Weather;
 use super::pick;
-use super::question::{Bound, Column, Question};
+use super::question::{Aggregate, Bound, Column, Question};
 use super::roster::{Node, Roster};
 use super::sensors::Temper;
 
@@ -139,6 +139,20 @@ impl Plan {
             plan.schedule(rng);
         }
         plan
+    }
+
+    /// One seed in sixteen has another world, in which one or two depots begin by uploading a day or two of readings.
+    pub fn with_history(&self) -> Option<Plan> {
+        let (mut plan, rng) = (self.clone(), &mut Rng::with_seed(self.seed ^ 0x0ba6_c106));
+        let is_suited = plan.ending != Ending::Calm && plan.questions.len() < 8;
+        (is_suited && rng.u32(0..16) == 0).then_some(())?;
+        let question = Question { every: Some(60_000), ..Question::plain(Aggregate::Sum, Bound::Absolute(1.0)) };
+        plan.questions.insert("history".to_owned(), question);
+        for _ in 0..rng.u32(1..=2) {
+            let (depot, minutes) = (rng.usize(0..plan.roster.depots.len()), rng.i64(700..2800));
+            plan.steps.insert(0, (0, Action::UploadHistory { depot, minutes }));
+        }
+        Some(plan)
     }
 
     pub fn slows_a_link(&self) -> bool {

@@ -78,6 +78,12 @@ impl World {
         if may_throttle {
             self.progress.disturb(self.now);
         }
+        // The 30 s start again for as long as the contract lets a depot wait with its old readings.
+        for (depot, (site, truth)) in self.sites.iter().zip(&self.oracle.truths).enumerate() {
+            if site.history_logged_at > Some(truth.covered_to) && self.ingress.excuses_backlog(self.now) {
+                self.progress.interrupt(self.now, |other| other == depot);
+            }
+        }
         let may_wait = self.lost_with_their_hubs();
         let is_lasting = |&(&(depot, hub), &since): &(&(usize, usize), &Instant)| {
             self.now - since >= PATIENCE && self.sites[depot].hubs.contains(&hub)

@@ -34,11 +34,13 @@ pub struct Sensors {
     temper: Option<Temper>,
     sensors: Vec<Sensor>,
     last_batch: Vec<Reading>,
+    /// Minutes of once-a-minute readings that the first sensor sends ahead of its others, until they are taken.
+    pub history: i64,
 }
 
 impl Sensors {
     pub fn new(rng: Rng, unruly: bool) -> Sensors {
-        Sensors { rng, unruly, temper: None, sensors: Vec::new(), last_batch: Vec::new() }
+        Sensors { rng, unruly, temper: None, sensors: Vec::new(), last_batch: Vec::new(), history: 0 }
     }
 
     pub fn set_temper(&mut self, temper: Temper) {
@@ -85,6 +87,9 @@ impl Sensors {
             }
         }
         self.last_batch.clone_from(&batch);
+        let old =
+            |minute: i64| Reading { sensor: 0, time: now - minute * 60_000, value: minute * minute % 13 * 700 - 2000 };
+        batch.splice(..0, (1..=self.history).rev().map(old).filter(|_| count > 0));
         batch
     }
 }

@@ -32,6 +32,8 @@ pub struct Site {
     pub rejected_at: Option<Time>,
     /// Readings that it logged for a sensor which the root had already retired.
     pub logged_under_old_labels: u64,
+    /// The log time of its upload of old readings, if it has had one.
+    pub history_logged_at: Option<Time>,
 }
 
 impl Site {
@@ -52,6 +54,7 @@ impl Site {
             boot: 0,
             warm_at: 0,
             wake_at: NEVER,
+            history_logged_at: None,
             feed_at: rng.i64(0..1000),
             rejected_at: None,
             logged_under_old_labels: 0,
@@ -124,6 +127,9 @@ impl Site {
             }
             return Ok(());
         };
+        if receipt.logged_at.is_some() && std::mem::take(&mut self.sensors.history) > 0 {
+            self.history_logged_at = receipt.logged_at;
+        }
         let error = receipt.logged_at.map_or(0, |logged_at| logged_at - (EPOCH + at));
         ensure!(!true_clocks || error.abs() <= 250, "log time is not true: by {error} ms");
         let log_time = depot.status(now).log_time;

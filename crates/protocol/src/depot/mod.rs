@@ -44,6 +44,9 @@ use crate::{Conn, Cursor, DepotConfig, Effects, Event, Horizon, Now, Route, vali
 
 const NOTE_VERSION: u8 = 6;
 
+/// A piece of a backlog that a hub can read in a few milliseconds, and a cellular link can carry in under a second.
+const ENTRIES_AT_ONCE: usize = 5000;
+
 #[derive(Clone, Debug)]
 pub struct Config {
     /// Home first, then the fallbacks in order. Not empty.
@@ -468,6 +471,13 @@ impl<L: Log> Depot<L> {
         self.fault = None;
         if report.behind && self.leans_on_earlier_boot(report.cursor.time)? {
             report.confirmed = Mono::ZERO;
+        }
+        if session::is_backlog(&report.entries, from.time) {
+            let mut entries = std::mem::take(&mut report.entries).into_iter().peekable();
+            while entries.peek().is_some() {
+                let piece = DepotToHub::Entries(entries.by_ref().take(ENTRIES_AT_ONCE).collect());
+                self.parents.send(now.mono, conn, piece, &mut self.out);
+            }
         }
         self.parents.send(now.mono, conn, DepotToHub::Report(report), &mut self.out);
         Ok(())

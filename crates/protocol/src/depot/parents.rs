@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use crate::clock::PeerClock;
 use crate::io::Outbox;
-use crate::message::{DepotToHub, Home, HubHeartbeat, HubToDepot, Need, ProcessId, Welcome};
+use crate::message::{DepotReport, DepotToHub, Home, HubHeartbeat, HubToDepot, Need, ProcessId, Welcome};
 use crate::time::{Duration, Mono};
 use crate::timing::{
     ANSWER, DIAL_EVERY, DIAL_LIFE, GIVE_UP, HOME_FIRST, KEEPALIVE, LEADERLESS, PATIENT_DIALS, REDIAL_EVERY,
@@ -41,6 +41,8 @@ struct HubLink {
     /// When the oldest unanswered question was sent, and how long an answer may take.
     asked_at: Option<Mono>,
     patience: Duration,
+    /// When that question had certainly left, which for some is known only at the next step.
+    left_at: Option<Mono>,
     has_no_root: bool,
     /// What the hub was last told, and the last session that it offered.
     told: Need,
@@ -130,9 +132,17 @@ impl Parents {
                 link.told = *need;
                 true
             }
-            DepotToHub::Alive | DepotToHub::Opening { .. } | DepotToHub::Lost { .. } => true,
+            DepotToHub::Alive | DepotToHub::Entries(_) | DepotToHub::Opening { .. } | DepotToHub::Lost { .. } => true,
             DepotToHub::Tell { .. } | DepotToHub::Rejections { .. } => false,
         };
+        // These come after much reading of the log, so they leave later than `mono` by an unknown time.
+        let is_late = matches!(
+            message,
+            DepotToHub::Entries(_) | DepotToHub::Opening { .. } | DepotToHub::Report(DepotReport { behind: true, .. })
+        );
+        if is_question && link.asked_at.is_none() {
+            link.left_at = Some(mono).filter(|_| !is_late);
+        }
         link.asked_at = link.asked_at.or(is_question.then_some(mono));
         out.send(conn, link.encoder.encode(&message));
     }
@@ -168,8 +178,10 @@ impl Parents {
         link.stage = Stage::Handshaking;
         let hub = link.hub;
         // After an outage of its own link every hub answers, and each handshake would hold up the one that matters.
-        let is_back = hub == 0 && self.is_long_without_hub(mono);
-        self.close_where(out, |_, other| (is_back || other.hub == hub) && other.stage == Stage::Dialling);
+        let is_first = self.links.iter().all(|(&other, link)| other == conn || link.stage == Stage::Dialling);
+        let is_back = (hub == 0 || is_first) && self.is_long_without_hub(mono);
+        let is_needless = |other: &HubLink| other.hub == hub || (is_back && other.hub != 0);
+        self.close_where(out, |_, other| other.stage == Stage::Dialling && is_needless(other));
         if is_back {
             self.turn_at = self.turn_at.max(mono + HOME_FIRST);
         }
@@ -255,8 +267,10 @@ impl Parents {
 
     /// Asks, dials and closes whatever is due, and returns when to call again.
     pub fn tend(&mut self, mono: Mono, config: Option<Digest>, out: &mut Outbox) -> Mono {
-        let active = self.active;
-        self.close_where(out, |conn, link| link.expires_at(Some(conn) == active).is_some_and(|at| at <= mono));
+        for link in self.links.values_mut().filter(|link| link.asked_at.is_some_and(|at| at < mono)) {
+            link.left_at.get_or_insert(mono);
+        }
+        self.close_where(out, |_, link| link.expires_at().is_some_and(|at| at <= mono));
 
         let need = self.need(mono, config);
         let is_seeking = need != Need::Standby;
@@ -280,8 +294,11 @@ impl Parents {
         }
 
         let dial_at = if is_seeking { self.seek(mono, out) } else { self.keep_standbys(mono, out) };
-        let deadlines = self.links.iter().flat_map(|(&conn, link)| {
-            [link.expires_at(Some(conn) == self.active), link.asked_at.map(|at| at + link.patience)]
+        let deadlines = self.links.values().flat_map(|link| {
+            [
+                link.expires_at(),
+                link.asked_at.map(|at| link.left_at.map_or(at + Duration::from_millis(1), |left| left + link.patience)),
+            ]
         });
         deadlines.flatten().filter(|&at| at > mono).fold(wake_at.min(dial_at), Mono::min)
     }
@@ -298,7 +315,11 @@ impl Parents {
         if self.may_dial(mono, 0) && mono >= self.hubs[0].dialled_at + DIAL_EVERY {
             self.dial(mono, 0, out);
         }
-        let working = self.links.values().filter(|link| link.works(mono)).count();
+        let is_hoped_for = |link: &&HubLink| match link.stage {
+            Stage::Handshaking => mono < link.dialled_at + DIAL_LIFE,
+            _ => link.works(mono),
+        };
+        let working = self.links.values().filter(is_hoped_for).count();
         if mono >= self.turn_at && working < usize::from(self.tuning.standbys).max(1) {
             let (turn, count) = (self.turn.unwrap_or(1), self.hubs.len());
             // A hub that has just failed to answer on its link is less likely to help than one that has not been tried.
@@ -351,11 +372,15 @@ impl Parents {
         wake_at
     }
 
-    /// Whether a dial could find out anything that a link or a handshake in progress will not.
+    /// Whether a dial could find out anything that a link or a handshake in progress will not. A handshake costs both ends
+    /// real work, so slowness must not cause more of them.
     fn may_dial(&self, mono: Mono, hub: usize) -> bool {
-        let is_shaking_hands = |link: &HubLink| link.stage == Stage::Handshaking && mono < link.dialled_at + DIAL_LIFE;
-        let is_enough = |link: &HubLink| link.hub == hub && (link.is_answering(mono) || is_shaking_hands(link));
-        mono >= self.hubs[hub].not_before && !self.links.values().any(is_enough)
+        let is_enough = |link: &HubLink| match link.stage {
+            Stage::Dialling => false,
+            Stage::Handshaking => mono < link.dialled_at + 2 * DIAL_LIFE,
+            Stage::Open => link.asked_at.and(link.left_at).is_none_or(|at| mono < at + link.patience + DIAL_LIFE),
+        };
+        mono >= self.hubs[hub].not_before && !self.links.values().any(|link| link.hub == hub && is_enough(link))
     }
 
     fn dial(&mut self, mono: Mono, hub: usize, out: &mut Outbox) {
@@ -369,6 +394,7 @@ impl Parents {
             heard_at: mono,
             asked_at: None,
             patience: ANSWER,
+            left_at: None,
             has_no_root: false,
             told: Need::Standby,
             session: 0,
@@ -423,19 +449,18 @@ impl Hub {
 
 impl HubLink {
     fn is_answering(&self, mono: Mono) -> bool {
-        self.stage == Stage::Open && self.asked_at.is_none_or(|at| mono < at + self.patience)
+        self.stage == Stage::Open && self.asked_at.and(self.left_at).is_none_or(|at| mono < at + self.patience)
     }
 
     fn works(&self, mono: Mono) -> bool {
         self.is_answering(mono) && !self.has_no_root
     }
 
-    /// The active link has longer, since the depot may have spent that time reading its log before it asked.
-    fn expires_at(&self, is_active: bool) -> Option<Mono> {
+    fn expires_at(&self) -> Option<Mono> {
         match self.stage {
             Stage::Dialling => Some(self.dialled_at + if self.is_patient { GIVE_UP } else { DIAL_LIFE }),
             Stage::Handshaking => Some(self.dialled_at + if self.is_patient { 2 * GIVE_UP } else { GIVE_UP }),
-            Stage::Open => Some(self.asked_at? + if is_active { 3 * GIVE_UP } else { GIVE_UP }),
+            Stage::Open => Some(self.asked_at.and(self.left_at)? + GIVE_UP),
         }
     }
 }

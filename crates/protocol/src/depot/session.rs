@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::Arc;
 
-use tiertrack_query::{Allowance, Evaluator, ExcursionEvent, Floor, Log, MeasureNo, Time};
+use tiertrack_query::{Allowance, Evaluator, ExcursionEvent, Floor, Key, Log, MeasureNo, Spans, Time};
 
 use super::counted::Counted;
 use super::drill_down::DrillDown;
@@ -216,7 +216,7 @@ impl Session {
         let silent = self.silent.changes_to(&silent(&self.numbering, &self.evaluator, fleet));
         self.silent.apply(&silent);
 
-        let (behind, hub_time) = (time < to, self.hub.at(mono));
+        let (behind, hub_time) = (time < to || is_backlog(&entries, old.time), self.hub.at(mono));
         (self.hold, self.is_held_up, self.has_reported) = (behind, behind, true);
         if !behind {
             self.await_beat(mono);
@@ -236,4 +236,11 @@ impl Session {
             wants_heartbeat: false,
         })
     }
+}
+
+/// Whether entries are so many, or so many and so old, that they should not go ahead of other depots' reports. Those of
+/// an ordinary catch-up are better off in the hub's own report, where they merge with its other members'.
+pub(super) fn is_backlog(entries: &Spans<MeasureNo>, since: Time) -> bool {
+    let is_old = |key: &Key<MeasureNo>| key.window.is_some_and(|start| start < since - LONG_BACKLOG);
+    entries.len() > 4 * STEP_ENTRIES || entries.keys().filter(|key| is_old(key)).count() > STEP_ENTRIES / 2
 }

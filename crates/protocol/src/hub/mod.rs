@@ -189,12 +189,18 @@ impl Hub {
         let dial_at = self.uplink.tend(self.clock, &mut self.out);
         if self.synced_on.take_if(|conn| Some(*conn) != self.uplink.active()).is_some() {
             self.stream = None;
+            // Its root may have been the leader.
+            if self.uplink.active().is_none() {
+                self.leaders = self.leaders.map(|count| count.saturating_add(1));
+                self.hurry_depots();
+            }
         }
         // Without spare budget the link is free only just before a report. With it, reports go first.
         if !self.has_spare_budget() {
             self.send_enrolment();
         }
         let (announce_at, adopt_at) = (self.announce_if_due(), self.adopt_if_due());
+        self.stage_backlog();
         let (close_at, report_at) = (self.close_inquiries(), self.report_if_due());
         self.revise_if_due();
         self.fetch_configs();
@@ -268,7 +274,7 @@ impl Hub {
         {
             self.members.entry(depot).and_modify(|member| member.acknowledge(time));
         }
-        if self.leaders.replace(heartbeat.leaders).is_some_and(|leaders| leaders != heartbeat.leaders) {
+        if self.leaders.replace(heartbeat.leaders).is_some_and(|leaders| leaders < heartbeat.leaders) {
             self.hurry_depots();
         }
     }
@@ -334,7 +340,7 @@ impl Hub {
         gone.into_iter().for_each(|depot| self.dismiss(depot));
 
         let in_flight = self.members.values().any(Member::is_adoption_sent);
-        self.stream = (!in_flight).then(|| ReportStream::new(sync.generation, sync.intervals));
+        self.stream = (!in_flight).then(|| ReportStream::new(sync.generation, sync.intervals, sync.staged));
         if has_news {
             self.schedule.hurry();
         }

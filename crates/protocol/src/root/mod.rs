@@ -42,6 +42,7 @@ pub use self::state::alarms::{
 pub use self::state::backlog::WindowRun;
 pub use self::state::excursions::{Acknowledgement, Excursion, ExcursionId, ExcursionRecord, RuleCaption};
 pub use self::state::ledger::kept_for;
+pub(crate) use self::state::ledger::oldest_kept;
 pub use self::state::paging::{Delivered, Notice};
 pub use self::state::registry::RegistryChange;
 pub use self::state::{SnapshotError, State};

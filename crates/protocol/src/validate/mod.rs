@@ -25,6 +25,8 @@ pub(crate) type Fault = &'static str;
 const DAY: Millis = 86_400_000;
 /// Windows that one measure can have open at one depot. A clock that is a day ahead opens 8,640 of the shortest.
 pub(crate) const MOST_OPEN_WINDOWS: usize = 10_000;
+/// Entries that a hub, and the root for that hub, hold for one backlog: every window that is kept, of 400 rows.
+pub(crate) const MOST_STAGED: usize = 4_000_000;
 /// Longer than any node's name or address.
 const LONGEST_NAME: usize = 300;
 

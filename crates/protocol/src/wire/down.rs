@@ -87,6 +87,8 @@ pub struct ToHub {
     seq: Trend,
     grant: u64,
     granted: u64,
+    today: i64,
+    used: u8,
     leaders: u64,
     config: Arc<DepotConfig>,
     common: Common,
@@ -118,8 +120,9 @@ impl Format for RootToHub {
                 applied: (generation, seq),
                 granted,
                 has_spare,
-                has_room,
+                used,
                 has_leader,
+                today,
                 leaders,
             }) => {
                 model.clock.code(coder, Field::Clock, 0, clock.millis_mut());
@@ -128,9 +131,12 @@ impl Format for RootToHub {
                 model.seq.code(coder, Field::Serial, 1, seq);
                 coder.int(Field::Amount, &[1], model.granted.into(), granted);
                 *has_spare = coder.is(Field::Flag, &[2], *has_spare);
-                *has_room = coder.is(Field::Flag, &[context!(Field::Flag, 9)], *has_room);
+                coder.int(Field::Amount, &[2], model.used.into(), used);
+                model.used = *used;
                 *has_leader = coder.is(Field::Flag, &[3], *has_leader);
                 coder.int(Field::Serial, &[3], model.leaders.into(), leaders);
+                coder.int(Field::Clock, &[2], model.today.into(), today);
+                model.today = *today;
                 (model.granted, model.leaders) = (*granted, *leaders);
                 (model.wall_offset, model.generation) =
                     (i128::from(*wall) - i128::from(clock.as_millis()), *generation);

@@ -12,7 +12,7 @@ use super::trend::{Cursors, Trend};
 use super::{Format, Message, excursions, name};
 use crate::message::{
     Adoption, Applicant, DepotReport, DepotToHub, HubReport, HubToRoot, MemberReport, Membership, Presence, Request,
-    Standby, Sync,
+    Staging, Standby, Sync,
 };
 use crate::{Silence, Silent};
 
@@ -62,7 +62,7 @@ impl Format for DepotToHub {
 
     fn code(&mut self, coder: &mut Coder, model: &mut FromDepot) {
         let opening = DepotToHub::Opening { session: 0, values: BTreeMap::new(), silent: Silent::default() };
-        if !coder.variant([Self::blank(), opening], self) {
+        if !coder.variant([Self::blank(), opening, DepotToHub::Entries(BTreeMap::new())], self) {
             if matches!(self, DepotToHub::Hello { rank: 1.., .. }) {
                 coder.shrink(GUEST_COUNTERS);
             }
@@ -70,6 +70,7 @@ impl Format for DepotToHub {
         }
         match self {
             DepotToHub::Report(report) => model.report(coder, report),
+            DepotToHub::Entries(entries) => model.values.spans(coder, Purpose::Entry, entries),
             DepotToHub::Opening { session, values, silent } => {
                 coder.int(Field::Serial, &[0], 1, session);
                 model.values.spans(coder, Purpose::Opening, values);
@@ -249,8 +250,20 @@ impl FromHub {
     }
 
     fn report(&mut self, coder: &mut Coder, report: &mut HubReport) {
-        let HubReport { generation, seq, revisions, stamp, beats, members, changes, entries, parked, grant, ack_now } =
-            report;
+        let HubReport {
+            generation,
+            seq,
+            revisions,
+            stamp,
+            beats,
+            members,
+            changes,
+            entries,
+            staging,
+            parked,
+            grant,
+            ack_now,
+        } = report;
         let is_new_generation = coder.int(Field::Serial, &[0], self.generation.into(), generation) != 0;
         if is_new_generation {
             self.start_generation(coder, *generation);
@@ -267,6 +280,7 @@ impl FromHub {
         let mut previous = (0, Cursors::default(), 0);
         coder.list(context!(Field::Depot), members, |coder, member| self.member(coder, *beats, &mut previous, member));
         self.cells.advance(*beats, HUB_SLOTS);
+        coder.usually(context!(Field::Serial, 7), &Staging::None, staging);
         self.cells.spans(coder, Purpose::Entry, entries);
         self.cells.code(coder, Purpose::Change, changes);
         coder.list(context!(Sort::Parked, 9), parked, |coder, (depot, spans)| {

@@ -136,7 +136,7 @@ pub fn depot_to_hub() -> impl Strategy<Value = DepotToHub> {
     );
     let opening = (number!(u32), spans(measure()), btree_map(number!(u16), silence(), 0..3))
         .prop_map(|(session, values, silent)| DepotToHub::Opening { session, values, silent: Silent(silent) });
-    prop_oneof![6 => report, 1 => opening, 1 => number!(u32).prop_map(|session| DepotToHub::Lost { session })]
+    prop_oneof![6 => report, 1 => opening, 1 => spans(measure()).prop_map(DepotToHub::Entries), 1 => number!(u32).prop_map(|session| DepotToHub::Lost { session })]
 }
 
 pub fn hub_to_root() -> impl Strategy<Value = HubToRoot> {
@@ -163,6 +163,11 @@ pub fn hub_to_root() -> impl Strategy<Value = HubToRoot> {
                 members,
                 changes,
                 entries,
+                staging: if ack_now {
+                    Staging::Keep(BacklogId { depot: beats, through: 5, digest: seq })
+                } else {
+                    Staging::None
+                },
                 parked,
                 grant,
                 ack_now,
@@ -257,14 +262,15 @@ pub fn to_hub() -> impl Strategy<Value = Vec<RootToHub>> {
     vec(measure(), 0..6).prop_flat_map(|measures| {
         let counts = (number!(u64), number!(u64));
         let heartbeat = (number!(i64), number!(i64), counts.clone(), counts, any::<[bool; 3]>()).prop_map(
-            |(clock, wall, applied, (granted, leaders), [has_spare, has_room, has_leader])| {
+            |(clock, wall, applied, (granted, leaders), [has_spare, is_busy, has_leader])| {
                 RootToHub::Heartbeat(RootHeartbeat {
                     clock: Mono::from_millis(clock),
                     wall,
                     applied,
                     granted,
                     has_spare,
-                    has_room,
+                    used: 80 * u8::from(is_busy),
+                    today: wall / 2,
                     has_leader,
                     leaders,
                 })

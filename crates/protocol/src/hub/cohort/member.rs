@@ -10,21 +10,24 @@ use std::sync::Arc;
 
 use tiertrack_query::{Cell, DepotId, ExcursionEvent, Key, MeasureNo, Span, Spans, Time};
 
+use super::backlog::Backlog;
 use crate::clock::DRIFT;
 use crate::depot_config::{ancestors, by_cell};
 use crate::hub::allowance::Loan;
 use crate::intervals::{is_sane, merge_into};
 use crate::message::{
-    AGE_UNIT, CohortId, DepotReport, Home, MemberReport, MemberRevision, Membership, Place, ProcessId, ReportedState,
+    AGE_UNIT, BacklogId, CohortId, DepotReport, Home, MemberReport, MemberRevision, Membership, Place, ProcessId,
+    ReportedState,
 };
+use crate::root::oldest_kept;
 use crate::time::Mono;
-use crate::validate::{Fault, are_sane_events, has_few_windows};
+use crate::validate::{Fault, MOST_STAGED, are_sane_events, has_few_windows};
 use crate::{Changes, Cursor, DepotConfig, Digest, Horizon, Intervals, Renumbering, Silent, Tuning};
 
 /// The most that one depot's value can honestly be: 2^36 readings of the greatest size.
 const DEPOT_LIMIT: i128 = 1 << 76;
 /// With more unacknowledged entries than this, a depot is told to hold. They wait in its log instead.
-const BACKLOG: usize = 5000;
+const MOST_UNACKNOWLEDGED: usize = 5000;
 
 /// A depot that the root has yet to move into this hub's cohort.
 struct PendingAdoption {
@@ -53,6 +56,9 @@ pub(crate) struct Member {
     intervals: Intervals<MeasureNo>,
     silent: Silent,
     batches: VecDeque<(Time, Spans<Cell>, Vec<ExcursionEvent>)>,
+    /// A report that is too large to go up at once. And then that backlog, until the root has acknowledged its cursor.
+    pub(super) backlog: Option<Backlog>,
+    published: Option<BacklogId>,
     pub loan: Loan,
 
     /// What the root will hold once it has applied everything sent in this generation.
@@ -89,6 +95,8 @@ impl Member {
             intervals: place.per_depot.into_iter().collect(),
             silent: Silent::default(),
             batches: VecDeque::new(),
+            backlog: None,
+            published: None,
             loan: Loan::none(&config.layout, tuning),
             told: ReportedState::at(place.cursor),
             told_confirmed: None,
@@ -144,6 +152,7 @@ impl Member {
     pub fn resume(&mut self, clock: Mono) {
         self.heard = clock;
         self.behind = false;
+        self.backlog = None;
     }
 
     pub fn hear(&mut self, clock: Mono) {
@@ -186,8 +195,73 @@ impl Member {
         Ok(())
     }
 
+    /// Takes entries that belong to its next report. Those of windows that the root had forgotten by `today` are dropped.
+    pub fn take_entries(&mut self, more: Spans<MeasureNo>, horizon: Horizon, today: Time) -> Result<(), Fault> {
+        if !more
+            .iter()
+            .all(|(&key, &span)| self.is_exact(key, span) && key.window.is_some() && horizon.admits_window(key))
+        {
+            return Err("its entries do not fit its layout");
+        }
+        let arriving = Backlog::Arriving { entries: Spans::new(), ends_by: Time::MIN };
+        let Backlog::Arriving { entries, ends_by } = self.backlog.get_or_insert(arriving) else {
+            return Err("it will not hold");
+        };
+        let layout = &self.config.layout;
+        for (key, rule, span) in by_cell(layout, self.cursor.version.max(layout.version), more) {
+            if let Some((start, every)) = key.window.zip(rule.every).filter(|it| it.0 >= oldest_kept(today, it.1)) {
+                *ends_by = (start + every).max(*ends_by);
+                merge_into(entries, key, rule, span);
+            }
+        }
+        if entries.len() > MOST_STAGED { Err("its backlog is too large") } else { Ok(()) }
+    }
+
+    /// Takes a report in, or holds it back if entries came ahead of it.
+    pub fn take_report(
+        &mut self,
+        depot: DepotId,
+        report: DepotReport,
+        tuning: Tuning,
+        horizon: Horizon,
+        clock: Mono,
+    ) -> Result<(), Fault> {
+        match self.backlog.take() {
+            Some(Backlog::Staging { .. }) => Err("it will not hold"),
+            Some(Backlog::Arriving { entries, ends_by }) if !entries.is_empty() => {
+                if ends_by > report.cursor.time
+                    || report.cursor.time <= self.cursor.time
+                    || !horizon.admits(report.cursor)
+                {
+                    return Err("its cursor does not fit its entries");
+                }
+                (self.behind, self.heard) = (true, clock);
+                self.backlog = Some(Backlog::new(depot, self.cursor.time, entries, report, clock));
+                Ok(())
+            }
+            _ => self.absorb(report, tuning, horizon, clock),
+        }
+    }
+
+    /// Takes in the report that was held back, now that the root has its entries.
+    pub(super) fn publish_backlog(&mut self, tuning: Tuning, horizon: Horizon, clock: Mono) -> Result<(), Fault> {
+        let Some(Backlog::Staging { report, id, .. }) = self.backlog.take() else { return Ok(()) };
+        self.absorb(*report, tuning, horizon, clock)?;
+        self.published = Some(id);
+        Ok(())
+    }
+
+    pub(super) fn published(&self) -> Option<BacklogId> {
+        self.published
+    }
+
+    /// A backlog that the root has not been told to publish in this generation.
+    pub(super) fn untold_backlog(&self) -> Option<BacklogId> {
+        self.published.filter(|id| id.through > self.told.cursor.time)
+    }
+
     /// Takes all of a report, or none of it.
-    pub fn absorb(&mut self, report: DepotReport, tuning: Tuning, horizon: Horizon, clock: Mono) -> Result<(), Fault> {
+    fn absorb(&mut self, report: DepotReport, tuning: Tuning, horizon: Horizon, clock: Mono) -> Result<(), Fault> {
         let layout = self.config.layout.clone();
         if !report.cursor.can_follow(self.cursor) || report.cursor.version != self.cursor.version.max(layout.version) {
             return Err("its cursor does not follow its last");
@@ -198,7 +272,7 @@ impl Member {
         if !horizon.admits(report.cursor) {
             return Err("its readings or its log are too far ahead of the root's clock");
         }
-        if self.backlog() > 10 * BACKLOG {
+        if self.unacknowledged() > 10 * MOST_UNACKNOWLEDGED {
             return Err("it will not hold");
         }
         let is_entry = |(&key, &span): (&Key<MeasureNo>, &Span)| {
@@ -246,6 +320,7 @@ impl Member {
             self.intervals.renumber(&renumbering);
         }
         self.loan = self.loan.renumbered(&ancestors);
+        self.backlog = None;
         (self.wanted, self.is_fetching, self.config) = (config.digest, false, config);
     }
 
@@ -278,10 +353,12 @@ impl Member {
     pub fn acknowledge(&mut self, time: Time) {
         self.acknowledged = self.acknowledged.max(time);
         self.batches.retain(|batch| batch.0 > time);
+        self.published.take_if(|id| id.through <= time);
     }
 
     pub fn must_hold(&self) -> bool {
-        self.backlog() > BACKLOG || (self.behind && !self.batches.is_empty())
+        let is_staging = matches!(self.backlog, Some(Backlog::Staging { .. })) || self.published.is_some();
+        is_staging || self.unacknowledged() > MOST_UNACKNOWLEDGED || (self.behind && !self.batches.is_empty())
     }
 
     /// Its intervals that the root keeps per depot, or those that the hub merges.
@@ -290,7 +367,7 @@ impl Member {
         self.intervals.iter().filter(move |(key, _)| tuning.is_per_depot(measures[key.id as usize].rule) == per_depot)
     }
 
-    fn backlog(&self) -> usize {
+    fn unacknowledged(&self) -> usize {
         self.batches.iter().map(|batch| batch.1.len() + batch.2.len()).sum()
     }
 

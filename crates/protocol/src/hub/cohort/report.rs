@@ -11,7 +11,8 @@ use crate::hub::allowance::ceilings::Leaders;
 
 use crate::Intervals;
 use crate::intervals::merge_into;
-use crate::message::HubReport;
+use crate::message::{BacklogId, HubReport, Staging};
+use crate::time::Mono;
 use crate::timing::{PARK_AFTER, PARK_AFTER_WHEN_SHORT, PARK_EVERY};
 
 /// The stream of reports since the last sync.
@@ -26,6 +27,9 @@ pub(crate) struct ReportStream {
     /// Credit bounds these.
     in_flight: VecDeque<Sent>,
     honoured: u64,
+    /// The backlog that the root is keeping aside and how many pieces it has, and the report that took the last.
+    pub(super) staged: Option<(BacklogId, usize)>,
+    staged_in: u64,
 }
 
 /// A report that is not yet acknowledged.
@@ -36,8 +40,39 @@ struct Sent {
 }
 
 impl ReportStream {
-    pub fn new(number: u64, intervals: Intervals<Cell>) -> ReportStream {
-        ReportStream { number, seq: 0, revisions: 0, intervals, in_flight: VecDeque::new(), honoured: 0 }
+    pub fn new(number: u64, intervals: Intervals<Cell>, staged: Option<(BacklogId, usize)>) -> ReportStream {
+        ReportStream {
+            number,
+            seq: 0,
+            revisions: 0,
+            intervals,
+            in_flight: VecDeque::new(),
+            honoured: 0,
+            staged,
+            staged_in: 0,
+        }
+    }
+
+    pub(super) fn has_piece_in_flight(&self) -> bool {
+        self.in_flight.iter().any(|report| report.seq == self.staged_in)
+    }
+
+    /// The report that takes the next piece of a backlog, and says nothing else.
+    pub(super) fn stage(&mut self, id: BacklogId, entries: Spans<Cell>, stamp: Mono) -> HubReport {
+        let sent = self.staged.filter(|staged| staged.0 == id).map_or(0, |staged| staged.1);
+        (self.seq, self.staged_in, self.staged) = (self.seq + 1, self.seq + 1, Some((id, sent + 1)));
+        self.in_flight.push_back(Sent { seq: self.seq, cursors: Vec::new() });
+        HubReport {
+            generation: self.number,
+            seq: self.seq,
+            revisions: self.revisions,
+            stamp,
+            entries,
+            staging: Staging::Keep(id),
+            grant: self.honoured,
+            ack_now: true,
+            ..HubReport::default()
+        }
     }
 
     /// The cursors that are durable at the root, given the last report that it has applied.
@@ -99,6 +134,7 @@ impl Hub {
             members,
             changes,
             entries,
+            staging: self.members.values().find_map(Member::untold_backlog).map_or(Staging::None, Staging::Publish),
             parked,
             grant: allowances.honoured(),
             ack_now: self.members.values().any(|member| member.must_hold() || member.is_behind()),
@@ -112,6 +148,7 @@ impl Hub {
         let predicts = |cell| self.allowances.rule(cell).is_some_and(|rule| self.tuning.predicts(rule));
         stream.intervals.advance(report.beats, &report.changes, predicts, |_, _, _| {});
         (stream.seq, stream.honoured) = (report.seq, report.grant);
+        stream.staged.take_if(|_| report.staging != Staging::None);
         let cursors = report.members.iter().map(|news| (news.depot, news.cursor.time)).collect();
         stream.in_flight.push_back(Sent { seq: report.seq, cursors });
         for news in &report.members {

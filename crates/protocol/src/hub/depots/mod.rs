@@ -265,6 +265,11 @@ impl Hub {
                     self.arrivals.burst.note(clock);
                 }
             }
+            (DepotToHub::Entries(entries), Stage::Opened | Stage::Flowing) => {
+                let member = member.ok_or("it is not a member")?;
+                member.hear(clock);
+                member.take_entries(entries, horizon, self.uplink.heartbeat().map_or(0, |it| it.today))?;
+            }
             (DepotToHub::Report(report), Stage::Opened | Stage::Flowing) => self.hear_report(conn, report)?,
             (DepotToHub::Tell { id, samples, truncated }, _) => {
                 if let Some(depot) = link.depot {
@@ -309,9 +314,10 @@ impl Hub {
     fn hear_report(&mut self, conn: Conn, report: DepotReport) -> Result<(), Fault> {
         let (clock, beat, horizon, has_spare) = (self.clock, self.beat(), self.horizon(), self.has_spare_budget());
         let link = self.links.get_mut(&conn).expect("the caller found it");
-        let member = link.depot.and_then(|depot| self.members.get_mut(&depot)).ok_or("it is not a member")?;
+        let member = link.depot.and_then(|depot| Some((depot, self.members.get_mut(&depot)?)));
+        let (depot, member) = member.ok_or("it is not a member")?;
         let (was_behind, told_confirmed) = (member.is_behind(), member.told_confirmed());
-        member.absorb(report, self.tuning, horizon, clock)?;
+        member.take_report(depot, report, self.tuning, horizon, clock)?;
         // One that has missed the gathering would be two beats old before the next report, with no time left to move.
         let missed_beat = |at: Mono| clock - at >= self.tuning.beat + GATHER / 2;
         let is_straggler = self.schedule.has_reported(beat) && told_confirmed.is_some_and(missed_beat);
@@ -386,6 +392,11 @@ impl Hub {
         if self.links.values().any(|link| link.name() == name && link.need != Need::Standby) {
             self.announcer.requests.note(self.clock);
         }
+    }
+
+    pub(super) fn refuse_member(&mut self, depot: DepotId, why: Fault) {
+        tracing::warn!(depot = self.members[&depot].name(), why, "closing the link");
+        self.hang_up_on(|_, link| link.depot == Some(depot));
     }
 
     /// Ends the session of a member that is leaving, so that the hub's last word of it stands.

@@ -89,6 +89,8 @@ pub struct Sessions {
     /// The leader's epoch and clock, and when this root was last in touch with it and keeping up.
     leader: Option<(u64, PeerClock)>,
     led_at: Mono,
+    /// The leader has failed to answer, and no tick has come since.
+    has_lost_leader: bool,
     /// The leader's wall time less this root's monotonic clock. Every hub hears the one time, whichever root it is at.
     wall_offset: Option<ClockOffset>,
     /// The version of the last command that was applied, and the leader's clock in the last tick.
@@ -113,6 +115,7 @@ impl Sessions {
             numbered: 0,
             leader: None,
             led_at: now.mono,
+            has_lost_leader: false,
             wall_offset: None,
             version: None,
             ticked: LeaderClock::default(),
@@ -221,6 +224,11 @@ impl Sessions {
     /// Takes the leader's answer to events or to a heartbeat, or `None` if there was none.
     pub fn forwarded(&mut self, now: Now, receipt: Option<Receipt>) {
         let Some(Receipt { clock: LeaderClock { epoch, mono }, applied, wall }) = receipt else {
+            // Hubs have their depots report during the election, so that the next leader starts with fresh news.
+            if self.leader.is_some() && !std::mem::replace(&mut self.has_lost_leader, true) {
+                self.links.values_mut().filter(|link| link.is_active).for_each(|link| link.heartbeat_due_at = now.mono);
+                self.tick_at = now.mono;
+            }
             return (self.leader, self.forwarded) = (None, 0);
         };
         match &mut self.leader {
@@ -257,6 +265,7 @@ impl Sessions {
             self.inquiries.entry(id).and_modify(|pending| pending.hear(hub, responses));
         }
         let mut due = BTreeSet::new();
+        self.has_lost_leader &= applied.ticked.is_none();
         if let Some(clock) = applied.ticked
             && std::mem::replace(&mut self.ticked, clock).epoch != clock.epoch
         {
@@ -550,12 +559,25 @@ impl Sessions {
     fn flush(&mut self, now: Now, state: &State, conn: Conn) {
         let has_leader = self.has_leader(now);
         let Some(link) = self.links.get_mut(&conn) else { return };
-        let (applied, granted, has_spare, leaders) =
-            (link.applied, link.credit.granted, state.has_spare_budget(), state.leader.count);
+        let (applied, granted, has_spare, leaders) = (
+            link.applied,
+            link.credit.granted,
+            state.has_spare_budget(),
+            state.leader.count + u64::from(self.has_lost_leader),
+        );
         let wall = self.wall_offset.map_or(RootHeartbeat::NO_TIME, |offset| offset.at(now.mono));
-        let has_room = !state.is_budget_in_use();
-        let heartbeat =
-            RootHeartbeat { clock: now.mono, wall, applied, granted, has_spare, has_room, has_leader, leaders };
+        let used = state.budget_used();
+        let heartbeat = RootHeartbeat {
+            clock: now.mono,
+            wall,
+            applied,
+            granted,
+            has_spare,
+            used,
+            today: state.ledger_today(),
+            has_leader,
+            leaders,
+        };
         let messages = std::mem::take(&mut link.waiting);
         for draft in &messages {
             if let RootToHub::Sync(sync) = &draft.message {

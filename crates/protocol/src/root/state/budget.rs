@@ -13,11 +13,10 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::HubId;
 
 use crate::credit::Credit;
-use crate::packets::{ACK_BYTES, DIAL_BURST_BYTES, DIAL_BYTES_PER_S, ip_bytes};
+use crate::packets::{ACK_BYTES, DIAL_BURST_BYTES, DIAL_BYTES_PER_S, IN_USE_PERCENT, ip_bytes};
 use crate::time::{Duration, Mono};
-use crate::timing::{ANSWER, STALE_AFTER};
+use crate::timing::{ANSWER, MINUTE, STALE_AFTER};
 
-const MINUTE: Duration = Duration::from_secs(60);
 /// A byte counts for a minute, and for as long as it can have been on its way before it was entered.
 const WINDOW: Duration = MINUTE.plus(ANSWER);
 /// Rates are judged over no less than this.
@@ -26,8 +25,6 @@ const SHORT_WINDOW: Duration = Duration::from_secs(10);
 const MARGIN_PERCENT: u64 = 3;
 const DIAL_PERCENT: u64 = 12;
 pub(super) const SPARE_PERCENT: u64 = 65;
-/// The contract lets hubs be throttled from 75%. The rest is for estimates that are too high.
-const IN_USE_PERCENT: u64 = 80;
 /// A hub is given credit for this many reports, so that grants can ride on heartbeats. More would save a few requests, but
 /// credit that lies unspent is of no use to another hub, and has to be taken as spent if this one fails.
 const FLOAT_REPORTS: u64 = 6;
@@ -82,9 +79,19 @@ pub(super) struct Budget {
     /// Times and bytes, oldest first.
     spent: VecDeque<(Mono, u64)>,
     accounts: BTreeMap<HubId, Account>,
+    /// The part of a minute that has been entered on hubs' word, in percent.
+    inherited: u8,
 }
 
 impl Budget {
+    /// Forgets the minute in which a backup was made, and the credit of links that ended long ago.
+    pub fn forget(&mut self) {
+        (self.spent, self.inherited) = Default::default();
+        for account in self.accounts.values_mut() {
+            *account = Account { credit: account.credit.map(|_| Credit::default()), ..Account::default() };
+        }
+    }
+
     /// Enters bytes that needed no credit: handshakes, acknowledgements and pings.
     pub fn charge(&mut self, now: Mono, bytes: u64) {
         match self.spent.back_mut() {
@@ -127,7 +134,7 @@ impl Budget {
         for (at, bytes) in written_off.into_iter().flatten() {
             let refund = bytes.min(unspent);
             unspent -= refund;
-            self.spent.iter_mut().filter(|spent| spent.0 == at).for_each(|spent| spent.1 -= refund.min(spent.1));
+            self.spent.iter_mut().rfind(|spent| spent.0 == at).into_iter().for_each(|it| it.1 -= refund.min(it.1));
         }
     }
 
@@ -151,9 +158,19 @@ impl Budget {
         is_nearly_empty || (fits(MINUTE) && fits(SHORT_WINDOW))
     }
 
-    /// Whether the last minute has used nearly all that it may.
-    pub fn is_in_use(&self, now: Mono, limit: Limit) -> bool {
-        100 * self.spent_within(now, MINUTE) >= IN_USE_PERCENT * 60 * limit.bytes_per_s
+    /// The part of the limit that the last minute has used, in percent.
+    pub fn used(&self, now: Mono, limit: Limit) -> u8 {
+        (100 * self.spent_within(now, MINUTE) / (60 * limit.bytes_per_s).max(1)).min(100) as u8
+    }
+
+    /// Takes a hub's word for the minute before these roots were restored. The greatest word counts, spread evenly.
+    pub fn inherit(&mut self, now: Mono, percent: u8, limit: Limit) {
+        let more = percent.min(100).saturating_sub(self.inherited);
+        self.inherited += more;
+        for age in (0..6).map(|part| part * SHORT_WINDOW).filter(|_| more > 0) {
+            let place = self.spent.partition_point(|spent| spent.0 < now - age);
+            self.spent.insert(place, (now - age, u64::from(more) * limit.bytes_per_s / 10));
+        }
     }
 
     /// Whether a hub has had to wait for credit at any time `since`.
@@ -221,10 +238,10 @@ impl Budget {
             free += bytes as i64;
         }
         // Depots may be left to go stale only while the limit is in use, which a thin stream after a burst is not.
-        let longest = if self.is_in_use(now, limit) {
+        let longest = if self.used(now, limit) >= IN_USE_PERCENT {
             MINUTE
         } else {
-            Duration::from_millis((100_000 * demand / (IN_USE_PERCENT * limit.bytes_per_s)) as i64)
+            Duration::from_millis((100_000 * demand / (u64::from(IN_USE_PERCENT) * limit.bytes_per_s)) as i64)
         };
         spacing.min(longest.max(STALE_AFTER / 2))
     }

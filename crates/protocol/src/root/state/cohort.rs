@@ -60,6 +60,7 @@ pub(crate) struct Cohort {
     pub members: BTreeSet<DepotId>,
     pub intervals: Intervals<Cell>,
     pub grants: Grants,
+    pub(super) staged: Option<super::staged::Staged>,
 }
 
 impl Cohort {
@@ -136,6 +137,7 @@ impl State {
             intervals: cohort.intervals.clone(),
             grant: cohort.grants.latest(),
             grants: cohort.grants.amounts().collect(),
+            staged: cohort.staged.as_ref().map(|staged| staged.progress()),
             share: self.limit().share(),
             revoked: self.revoked().collect(),
         };

@@ -184,6 +184,7 @@ impl State {
     }
 
     fn transfer(&mut self, depot: DepotId, to: Option<CohortId>) {
+        self.drop_staged(depot, true);
         self.depots[depot as usize].evicted = false;
         if let Some(from) = std::mem::replace(&mut self.depots[depot as usize].cohort, to) {
             self.cohort(from).members.remove(&depot);

@@ -179,7 +179,10 @@ impl State {
             record.slow_at = Some(self.now);
         }
         match message {
-            HubToRoot::Resumed { unspent } => self.budget.settle(hub, unspent),
+            HubToRoot::Resumed { unspent, used } => {
+                self.budget.settle(hub, unspent);
+                self.budget.inherit(self.now, used, self.limit());
+            }
             HubToRoot::Presence(changes) => self.hear_presence(hub, changes),
             HubToRoot::Fetch(depots) => self.send_configs(hub, depots),
             HubToRoot::Adopt(adoptions) => self.adopt_all(cohort, adoptions),
@@ -327,8 +330,8 @@ impl State {
     }
 
     /// Whether there are bytes, and the leader has time, for work that can wait.
-    pub(crate) fn is_budget_in_use(&self) -> bool {
-        self.budget.is_in_use(self.now, self.limit())
+    pub(crate) fn budget_used(&self) -> u8 {
+        self.budget.used(self.now, self.limit())
     }
 
     pub(crate) fn has_spare_budget(&self) -> bool {

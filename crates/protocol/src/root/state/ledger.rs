@@ -21,6 +21,11 @@ pub fn kept_for(every: Millis) -> Millis {
     (KEPT_WINDOWS * every).min(KEPT_TIME).max(MAX_SLIDING_WINDOWS * every)
 }
 
+/// The start of the oldest window of this length that is kept, once it is `today`.
+pub(crate) fn oldest_kept(today: Time, every: Millis) -> Time {
+    ((today - kept_for(every)).div_euclid(every) - 1).max(0) * every
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Ledger {
     pages: BTreeMap<(QueryId, Time), Shared<Page>>,
@@ -62,7 +67,7 @@ impl Ledger {
 
     /// The start of the oldest window that is kept.
     pub fn horizon(&self, every: Millis) -> Time {
-        ((self.today - kept_for(every)).div_euclid(every) - 1).max(0) * every
+        oldest_kept(self.today, every)
     }
 
     pub fn first_window(&self, query: QueryId) -> Option<Time> {
@@ -104,6 +109,10 @@ pub(super) fn clamped(span: Span) -> Span {
 }
 
 impl State {
+    pub(crate) fn ledger_today(&self) -> Time {
+        self.ledger.today
+    }
+
     /// Packs the windows that are no longer shown, and forgets those past keeping.
     pub(super) fn tidy_ledger(&mut self, time: Time) {
         // One wrong clock must not erase the record, so half of the depots have to agree with the root's.

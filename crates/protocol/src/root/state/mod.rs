@@ -39,6 +39,7 @@ mod report;
 mod review_queue;
 pub(super) mod revisions;
 pub(super) mod rows;
+mod staged;
 pub(super) mod timeline;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -227,6 +228,7 @@ impl State {
     /// Marks a state from a backup as having parted from the history that followed it. `restore_id` is random.
     pub fn branch(&mut self, restore_id: u64) {
         self.restore_id = restore_id;
+        self.budget.forget();
     }
 
     pub fn is_founded(&self) -> bool {

@@ -8,7 +8,7 @@ use tiertrack_query::{Cell, DepotId, Key, MeasureNo, Query, QueryId, Span, Time}
 
 use super::cohort::Cohort;
 use crate::intervals::is_sane;
-use crate::message::{AGE_UNIT, CohortId, HubReport, MemberReport};
+use crate::message::{AGE_UNIT, CohortId, HubReport, MemberReport, Staging};
 use crate::root::command::Mail;
 use crate::root::{LeaderClock, State};
 use crate::time::Duration;
@@ -54,14 +54,13 @@ impl State {
         for (key, old, new) in moves {
             self.part_moved(key, old, new);
         }
-        for (&key, &span) in &report.entries {
-            self.enter(key, span);
-        }
+        self.take_entries(id, report.staging, std::mem::take(&mut report.entries));
         for member in &report.members {
             let has_moved = member.cursor != self.cursor(member.depot);
             let fleet_before = self.cursor(member.depot).fleet;
             self.move_depot(member.depot, member.cursor, &member.per_depot);
             self.take_excursions(member.depot, fleet_before, &member.excursions);
+            self.drop_staged(member.depot, false);
             let depot = &mut self.depots[member.depot as usize];
             depot.reported.silent.apply(&member.silent);
             let age = transit.min(Duration::from_millis(u32::MAX.into())) + i64::from(member.age) * AGE_UNIT;
@@ -160,7 +159,10 @@ impl State {
                         .all(|&(k, span)| measure_is_sane(member.depot, true, k, span.unwrap_or_default()))
             }
         };
-        let covered_to = report.members.iter().map(|member| member.cursor.time).max();
+        let covered_to = match report.staging {
+            Staging::Keep(backlog) => Some(backlog.through),
+            _ => report.members.iter().map(|member| member.cursor.time).max(),
+        };
         let has_ended = |key: Key<Cell>| {
             let end = key.window.zip(self.rule(key.id).and_then(|rule| rule.every)).map(|(start, every)| start + every);
             end.is_some() && end <= covered_to
@@ -172,6 +174,7 @@ impl State {
                 .entries
                 .iter()
                 .all(|(&key, &span)| self.cell_is_sane(key, span) && span.width() == 0 && has_ended(key))
+            && self.can_stage(id, report)
             && self.has_room(id, &[], report.changes.len())
             && report.parked.is_sorted_by(|a, b| a.0 < b.0)
             && report.parked.iter().all(|(depot, spans)| {

@@ -1,0 +1,87 @@
+//! Sends one depot's large backlog in pieces, so that it delays nobody else.
+//!
+//! A batch of readings has one log time, so all of its entries must count in the same command as the cursor that covers
+//! it. Weeks of history can make megabytes of them. The hub therefore holds such a report back, and goes on speaking for
+//! the depot at its old cursor. It sends the entries a piece at a time out of spare budget, and the root keeps them
+//! aside. Once the root has them all, the hub takes the report in, and the next of its own tells the root to publish them.
+//!
+//! A backlog is named by a digest of its content. One that is made again after a new welcome carries on where it was.
+
+use std::hash::{Hash, Hasher};
+
+use tiertrack_query::{Cell, DepotId, Spans, Time};
+
+use crate::hub::Hub;
+use crate::message::{BacklogId, DepotReport, HubToRoot};
+use crate::time::Mono;
+use crate::timing::LONGEST_WAIT_FOR_SPARE;
+use crate::validate::MOST_STAGED;
+
+/// Entries in one piece: about 2 KB, or a second of the limit of the smallest fleet that has four hubs.
+const PIECE: usize = 1000;
+
+pub(super) enum Backlog {
+    /// The depot's entries are still coming, and none is of a window that ends after this time.
+    Arriving {
+        entries: Spans<Cell>,
+        ends_by: Time,
+    },
+    Staging {
+        report: Box<DepotReport>,
+        id: BacklogId,
+        pieces: Vec<Spans<Cell>>,
+        moved_at: Mono,
+    },
+}
+
+impl Backlog {
+    /// Holds a report back until the root has the entries that came before it.
+    pub fn new(depot: DepotId, from: Time, entries: Spans<Cell>, report: DepotReport, clock: Mono) -> Backlog {
+        assert!(entries.len() <= MOST_STAGED, "the root would refuse it");
+        let mut hasher = xxhash_rust::xxh3::Xxh3::new();
+        from.hash(&mut hasher);
+        entries.iter().for_each(|(key, span)| (key, span.low, span.count).hash(&mut hasher));
+        let id = BacklogId { depot, through: report.cursor.time, digest: hasher.finish() };
+        let mut entries = entries.into_iter().peekable();
+        let pieces = std::iter::from_fn(|| entries.peek().is_some().then(|| entries.by_ref().take(PIECE).collect()));
+        Backlog::Staging { report: report.into(), id, pieces: pieces.collect(), moved_at: clock }
+    }
+
+    fn id(&self) -> Option<BacklogId> {
+        match self {
+            Backlog::Arriving { .. } => None,
+            Backlog::Staging { id, .. } => Some(*id),
+        }
+    }
+}
+
+impl Hub {
+    /// Sends the next piece, or takes in a report whose pieces are all at the root. The root keeps one backlog for each hub.
+    pub(crate) fn stage_backlog(&mut self) {
+        let (has_spare, horizon) = (self.has_spare_budget(), self.horizon());
+        let Some(stream) = self.stream.as_mut().filter(|stream| !stream.has_piece_in_flight()) else { return };
+        if self.members.values().any(|member| member.published().is_some()) {
+            return;
+        }
+        let sent = |id| stream.staged.filter(|staged| staged.0 == id).map_or(0, |staged| staged.1);
+        let members = self.members.values_mut().filter(|member| member.is_adopted());
+        let waiting = members.filter_map(|member| Some((member.backlog.as_ref()?.id()?, member)));
+        let Some((id, member)) = waiting.min_by_key(|(id, member)| (sent(*id) == 0, member.reported_at())) else {
+            return;
+        };
+        let Some(Backlog::Staging { pieces, moved_at, .. }) = &mut member.backlog else { return };
+        let Some(piece) = pieces.get(sent(id)) else {
+            match member.publish_backlog(self.tuning, horizon, self.clock) {
+                Ok(()) => self.schedule.hurry(),
+                Err(why) => self.refuse_member(id.depot, why),
+            }
+            return;
+        };
+        let is_its_turn = has_spare || self.clock - *moved_at >= LONGEST_WAIT_FOR_SPARE;
+        if let Some(root_clock) = self.uplink.root_clock().filter(|_| is_its_turn && !self.uplink.is_blocked()) {
+            *moved_at = self.clock;
+            let report = stream.stage(id, piece.clone(), root_clock.at(self.clock));
+            self.uplink.send(&HubToRoot::Report(report), &mut self.out);
+        }
+    }
+}
