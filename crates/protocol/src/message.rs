@@ -181,8 +181,8 @@ pub enum HubToRoot {
     /// Answers a link's first sync, with what was left of the credit on the last link.
     Resumed {
         unspent: u64,
-        /// If the roots have been restored or founded anew, what their predecessors last said had been used.
-        used: u8,
+        /// If the roots have been restored or founded anew, what their predecessors last said, and how long ago.
+        before: Option<(Usage, Duration)>,
     },
     /// The next message costs this much, which is more than the hub's balance.
     Want(u64),
@@ -455,6 +455,16 @@ pub struct Place {
     pub config: Option<Arc<DepotConfig>>,
 }
 
+/// What has been spent or granted in each 10 s of the last minute, the latest first, in 200ths of a minute's limit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage(pub [u8; 6]);
+
+impl Usage {
+    pub fn percent(self) -> u64 {
+        self.0.into_iter().map(u64::from).sum::<u64>() / 2
+    }
+}
+
 impl RootHeartbeat {
     /// The leader doubts its own clock, and asks for the hub's.
     pub const NO_TIME: Time = -1;
@@ -472,8 +482,7 @@ pub struct RootHeartbeat {
     pub granted: u64,
     /// The network has budget to spare for work that can wait.
     pub has_spare: bool,
-    /// How much of the limit the last minute has used, in percent.
-    pub used: u8,
+    pub usage: Usage,
     /// This root is in touch with a leader, or was until a moment ago.
     pub has_leader: bool,
     /// The time that the root counts back from when it forgets old windows. It never moves back.

@@ -18,7 +18,7 @@ pub(crate) const DIAL_BYTES_PER_S: u64 = 60;
 
 /// From this part of the limit it is in use: hubs may be throttled, and must save up for dials. The contract allows that
 /// from 75%, and the rest is for estimates that are too high.
-pub(crate) const IN_USE_PERCENT: u8 = 80;
+pub(crate) const IN_USE_PERCENT: u64 = 80;
 
 /// The IP bytes that it takes to send `payload` in one write.
 pub(crate) fn ip_bytes(payload: usize) -> u64 {

@@ -14,8 +14,6 @@ pub struct Tuning {
     /// A hub answers a depot once in this many beats. The root finds a failed hub by itself, so this matters only
     /// when a depot's standby hubs have failed too.
     pub beats_per_heartbeat: i64,
-    /// How many idle links a depot keeps, to hubs that it could be moved to.
-    pub standbys: u8,
     /// The limit on ingress, in millionths of raw volume.
     pub limit_ppm: u64,
     /// Whether cells that grow steadily are extrapolated.
@@ -43,7 +41,6 @@ impl Default for Tuning {
         Tuning {
             beat: Duration::from_secs(2),
             beats_per_heartbeat: 2,
-            standbys: 2,
             limit_ppm: 20_000,
             predict: true,
             split: Split::Adaptive,
@@ -58,8 +55,7 @@ pub struct TuningError(String);
 
 const BEATS: RangeInclusive<Millis> = 500..=4000;
 const HEARTBEATS: RangeInclusive<i64> = 1..=4;
-const MOST_STANDBYS: u8 = 4;
-const SETTINGS: &str = "beat=500..4000 (ms), pulse=1..4 (beats), standbys=0..4, limit=0.1..100 (percent of raw), \
+const SETTINGS: &str = "beat=500..4000 (ms), pulse=1..4 (beats), limit=0.1..100 (percent of raw), \
                         predict=true|false, split=everything|exact|even|adaptive, lend=0..100 (percent)";
 
 impl Tuning {
@@ -72,7 +68,6 @@ impl Tuning {
             match setting.split_once('=')? {
                 ("beat", value) => self.beat = Duration::from_millis(within(value, *BEATS.start(), *BEATS.end())?),
                 ("pulse", value) => self.beats_per_heartbeat = within(value, *HEARTBEATS.start(), *HEARTBEATS.end())?,
-                ("standbys", value) => self.standbys = within(value, 0, MOST_STANDBYS)?,
                 ("limit", value) => self.limit_ppm = (within(value, 0.1, 100.0)? * 10_000.0_f64) as u64,
                 ("predict", value) => self.predict = value.parse().ok()?,
                 ("lend", value) => self.lend_percent = within(value, 0, 100)?,
@@ -92,7 +87,6 @@ impl Tuning {
         BEATS.contains(&self.beat.as_millis())
             && HEARTBEATS.contains(&self.beats_per_heartbeat)
             && self.lend_percent <= 100
-            && self.standbys <= MOST_STANDBYS
     }
 
     pub(crate) fn heartbeat(self) -> Duration {

@@ -230,6 +230,16 @@ impl Action {
         !is_repair && !is_preparation && !matches!(self, Silence { .. } | SetTemper { .. })
     }
 
+    fn is_failure_above_depots(self) -> bool {
+        match self {
+            Action::Kill { node } | Action::Unplug { node } | Action::Pause { node } | Action::Reset { node } => {
+                matches!(node, Node::Hub(_) | Node::Root(_))
+            }
+            Action::Cut { node, other, .. } => matches!(node, Node::Hub(_)) || other.is_some(),
+            action => matches!(action, Action::Depose | Action::Isolate { .. }),
+        }
+    }
+
     pub fn changes_the_fleet(self) -> bool {
         use Action::{AddDepot, AddHub, AddSensor, Rehome, Retire, RetireSensor};
         matches!(
@@ -250,6 +260,8 @@ impl World {
         let now = self.now;
         if action.is_fault() {
             self.faulted_at = Some(now);
+            self.failures =
+                if action.is_failure_above_depots() { [Some(now), self.failures[0]] } else { self.failures };
             self.stop_unproven_copies();
         }
         match action {

@@ -7,6 +7,8 @@ use std::collections::BTreeSet;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Gap {
+    /// A second machine or link failed while a depot was being moved from the first, and it was stale for a few seconds.
+    StaleInDoubleFault,
     /// "It may turn true from 6 s", but over a link that is always slow the root cannot prove how recent a report is.
     StaleEarlyOnSlowLink,
 }

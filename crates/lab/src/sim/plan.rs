@@ -99,7 +99,6 @@ impl Plan {
         let tuning = Tuning {
             beat: Duration::from_millis(beat),
             beats_per_heartbeat: if beat > 2000 { 1 } else { pick(rng, &[1, 2, 2]) },
-            standbys: if seed.is_multiple_of(5) { 1 } else { 2 },
             limit_ppm: pick(rng, &[20_000, 20_000, 20_000, 20_000, 1_000_000, 1_000_000, 10_000, 6000]),
             predict: rng.u32(0..4) > 0,
             split: if seed % 4 == 3 { Split::Even } else { Split::Adaptive },
@@ -146,7 +145,9 @@ impl Plan {
         let (mut plan, rng) = (self.clone(), &mut Rng::with_seed(self.seed ^ 0x0ba6_c106));
         let is_suited = plan.ending != Ending::Calm && plan.questions.len() < 8;
         (is_suited && rng.u32(0..16) == 0).then_some(())?;
-        let question = Question { every: Some(60_000), ..Question::plain(Aggregate::Sum, Bound::Absolute(1.0)) };
+        let (aggregate, every, bound) = (Aggregate::Sum, Some(60_000), Bound::Absolute(1.0));
+        let (over, held_for, ranking, condition, group_by) = Default::default();
+        let question = Question { aggregate, every, over, held_for, ranking, condition, group_by, bound };
         plan.questions.insert("history".to_owned(), question);
         for _ in 0..rng.u32(1..=2) {
             let (depot, minutes) = (rng.usize(0..plan.roster.depots.len()), rng.i64(700..2800));

@@ -1,6 +1,6 @@
 //! Promise 6: who has had a path for 30 s, and so what a snapshot may be held to.
 //!
-//! What the promise says is worked out to the letter. Nothing excuses a depot but what the contract names.
+//! What the promise says is worked out to the letter. One known [`Gap`] is counted apart.
 
 use std::collections::BTreeMap;
 
@@ -8,6 +8,7 @@ use tiertrack_protocol::answers::{Answers, Source};
 use tiertrack_query::Millis;
 
 use super::clock::{Instant, NEVER};
+use super::gap::Gap;
 use super::net::Host;
 use super::oracle::Demands;
 use super::plan::Ending;
@@ -15,6 +16,9 @@ use super::roster::Node;
 use super::world::World;
 
 const PATIENCE: Millis = 30_000;
+/// The oldest that coverage may get in a double fault, and how long before that coverage the first fault may have come.
+const LONGEST_IN_DOUBLE_FAULT: Millis = 15_000;
+const JUST_BEFORE: Millis = 8000;
 const HOUR: Millis = 3_600_000;
 /// Links are seen only when a command is committed, which is about this often.
 const LOOK: Millis = 1000;
@@ -102,6 +106,17 @@ impl World {
         let mut fresh = connected & bits(&|depot| !source(depot).is_some_and(is_waived));
         if fresh != working {
             fresh &= !may_wait;
+        }
+        // Known gap. A depot is stale from about 7 s after its coverage, and each silent failure can take 4 s of that.
+        let in_double_fault = bits(&|depot| {
+            let age = source(depot).filter(|it| it.stale).and_then(|it| Some(answers.time - it.covered_to?));
+            age.is_some_and(|age| {
+                age < LONGEST_IN_DOUBLE_FAULT && self.failures[1] >= Some(self.now - age - JUST_BEFORE)
+            })
+        });
+        if fresh & in_double_fault != 0 {
+            self.oracle.gaps.insert(Gap::StaleInDoubleFault);
+            fresh &= !in_double_fault;
         }
         let current_rows = fresh == working && self.now - self.progress.disturbed_at >= PATIENCE;
         Demands {

@@ -33,7 +33,7 @@ pub struct Site {
     /// Readings that it logged for a sensor which the root had already retired.
     pub logged_under_old_labels: u64,
     /// The log time of its upload of old readings, if it has had one.
-    pub history_logged_at: Option<Time>,
+    pub history_logged_at: Option<tiertrack_query::Time>,
 }
 
 impl Site {

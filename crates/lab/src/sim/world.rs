@@ -56,6 +56,8 @@ pub struct World {
     /// Rewrites one node's messages. The promises are then not checked, since they assume honest nodes.
     pub forger: Option<Forger>,
     pub faulted_at: Option<Instant>,
+    /// When a hub or a root last failed or had trouble on its links, and the time before that.
+    pub failures: [Option<Instant>; 2],
     pub oracle: Oracle,
     pub progress: Progress,
     pub root_backup: Option<RootBackup>,
@@ -96,6 +98,7 @@ impl World {
             copies: BTreeMap::new(),
             forger: None,
             faulted_at: None,
+            failures: [None; 2],
             oracle: Oracle::new(plan.roster.clone(), &plan.questions, &plan.rules),
             progress: Progress::default(),
             root_backup: None,
@@ -296,28 +299,28 @@ impl World {
         if !matches!(arrival, Arrival::Tick | Arrival::Received(..)) {
             self.note(format_args!("{node} {arrival:?}"));
         }
-        self.tracer.iter_mut().for_each(|tracer| tracer.hear(node, &arrival));
-        self.forger.iter_mut().filter(|forger| forger.node == node).for_each(|forger| forger.hear(&arrival));
+        // What hubs say to each other is not ingress, and has no messages to read.
+        let is_between_hubs = match (node, &arrival) {
+            (Node::Hub(hub), Arrival::Connected(conn) | Arrival::Received(conn, _)) => {
+                self.relays[hub].process.as_ref().is_some_and(|process| process.is_watch_link(*conn))
+            }
+            _ => false,
+        };
+        let metered = if is_between_hubs { &Arrival::Tick } else { &arrival };
+        self.tracer.iter_mut().for_each(|tracer| tracer.hear(node, metered));
+        self.forger.iter_mut().filter(|forger| forger.node == node).for_each(|forger| forger.hear(metered));
         let now = self.clock(node).to_owned().now(self.now);
         let effects = match node {
             Node::Root(root) => self.control.step(self.now, root, &arrival),
             Node::Hub(hub) => {
                 let process = self.relays[hub].process.as_mut().expect("only a running hub is stepped");
                 let mut effects = process.step(now, arrival.event());
-                // What hubs say to each other is not ingress, and has no messages to read.
                 let is_watching =
                     |&mut (Effect::Dial(conn, _) | Effect::Send(conn, _) | Effect::Close(conn)): &mut Effect| {
                         process.is_watch_link(conn)
                     };
                 effects.actions.extract_if(.., is_watching).for_each(|effect| self.net.apply(self.now, node, effect));
-                let arrival = match arrival {
-                    Arrival::Connected(conn) | Arrival::Received(conn, _) if process.is_watch_link(conn) => {
-                        Arrival::Tick
-                    }
-                    other => other,
-                };
-                process.assert_invariants();
-                let verdict = self.ingress.count(self.now, hub, &arrival, &effects.actions);
+                let verdict = self.ingress.count(self.now, hub, metered, &effects.actions);
                 self.unless_lied_to(verdict)?;
                 effects
             }

@@ -17,6 +17,8 @@ use crate::timing::{
 use crate::wire::{Decoder, Encoder};
 use crate::{Conn, DepotConfig, Digest, Route, Tuning};
 
+/// Idle links that a depot keeps. The second spares it a dial when its first fallback fails with its hub, or soon after.
+const STANDBYS: usize = 2;
 /// A depot that has a hub looks no further down its list than this for standbys.
 const NEAREST: usize = 8;
 /// Links that are kept to hubs that cannot help at present. Such a hub speaks up once it can.
@@ -320,7 +322,7 @@ impl Parents {
             _ => link.works(mono),
         };
         let working = self.links.values().filter(is_hoped_for).count();
-        if mono >= self.turn_at && working < usize::from(self.tuning.standbys).max(1) {
+        if mono >= self.turn_at && working < STANDBYS {
             let (turn, count) = (self.turn.unwrap_or(1), self.hubs.len());
             // A hub that has just failed to answer on its link is less likely to help than one that has not been tried.
             let is_silent = |hub: &usize| self.links.values().any(|link| link.hub == *hub && link.stage == Stage::Open);
@@ -342,7 +344,7 @@ impl Parents {
     /// Keeps links to the first hubs on the list that work, and tries again those before them that do not.
     fn keep_standbys(&mut self, mono: Mono, out: &mut Outbox) -> Mono {
         self.turn = None;
-        let (wanted, active) = (usize::from(self.tuning.standbys), self.active);
+        let active = self.active;
         let (mut proven, mut hoped_for, mut wake_at) = (0, 0, Mono::NEVER);
         for hub in 0..self.hubs.len() {
             let links = || self.links.iter().filter(|(_, link)| link.hub == hub);
@@ -350,7 +352,7 @@ impl Parents {
                 continue;
             }
             // There is always a way home.
-            if hub > 0 && proven >= wanted {
+            if hub > 0 && proven >= STANDBYS {
                 self.close_where(out, |_, link| link.hub == hub);
                 continue;
             }
@@ -360,7 +362,7 @@ impl Parents {
                 wake_at = wake_at.min(if is_connecting { dialled_at + ANSWER } else { Mono::NEVER });
                 hoped_for += usize::from(link.works(mono) || is_connecting);
                 proven += usize::from(link.works(mono) && link.asked_at.is_none());
-            } else if hub == 0 || (hoped_for < wanted && hub < NEAREST) {
+            } else if hub == 0 || (hoped_for < STANDBYS && hub < NEAREST) {
                 let due = (dialled_at + REDIAL_EVERY).max(self.hubs[hub].not_before).max(self.turn_at);
                 if due <= mono {
                     self.dial(mono, hub, out);

@@ -88,7 +88,7 @@ pub struct ToHub {
     grant: u64,
     granted: u64,
     today: i64,
-    used: u8,
+    usage: [u8; 6],
     leaders: u64,
     config: Arc<DepotConfig>,
     common: Common,
@@ -120,7 +120,7 @@ impl Format for RootToHub {
                 applied: (generation, seq),
                 granted,
                 has_spare,
-                used,
+                usage,
                 has_leader,
                 today,
                 leaders,
@@ -131,8 +131,10 @@ impl Format for RootToHub {
                 model.seq.code(coder, Field::Serial, 1, seq);
                 coder.int(Field::Amount, &[1], model.granted.into(), granted);
                 *has_spare = coder.is(Field::Flag, &[2], *has_spare);
-                coder.int(Field::Amount, &[2], model.used.into(), used);
-                model.used = *used;
+                for (part, last) in usage.0.iter_mut().zip(&mut model.usage) {
+                    coder.int(Field::Amount, &[2], (*last).into(), part);
+                    *last = *part;
+                }
                 *has_leader = coder.is(Field::Flag, &[3], *has_leader);
                 coder.int(Field::Serial, &[3], model.leaders.into(), leaders);
                 coder.int(Field::Clock, &[2], model.today.into(), today);

@@ -33,7 +33,7 @@ const ASIDE: u8 = 1;
 /// A frame starts with its length plus this, so that it cannot be taken for either mark.
 const MARKS: u32 = 2;
 /// The longest aside, which is all the bound that reading one needs.
-const MOST_ASIDE_BYTES: usize = 16;
+const MOST_ASIDE_BYTES: usize = 32;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum WireError {

@@ -269,7 +269,7 @@ pub fn to_hub() -> impl Strategy<Value = Vec<RootToHub>> {
                     applied,
                     granted,
                     has_spare,
-                    used: 80 * u8::from(is_busy),
+                    usage: Usage([80 * u8::from(is_busy); 6]),
                     today: wall / 2,
                     has_leader,
                     leaders,

@@ -11,14 +11,13 @@ pub mod schedule;
 use crate::clock::PeerClock;
 use crate::credit::Credit;
 use crate::io::Outbox;
-use crate::message::{HubToRoot, RootHeartbeat, RootToHub, Sync};
+use crate::message::{HubToRoot, RootHeartbeat, RootToHub, Sync, Usage};
 use crate::packets::{
     CLIENT_HELLO_BYTES, DIAL_BURST_BYTES, DIAL_BYTES_PER_S, HANDSHAKE_BYTES, IN_USE_PERCENT, SYN_BYTES, ip_bytes,
 };
 use crate::time::Mono;
 use crate::timing::{
-    ANSWER, DIAL_EVERY, DIAL_LIFE, GIVE_UP, MINUTE, PATIENT_DIALS, REDIAL_EVERY, ROOT_TO_HUB_HEARTBEAT, TIMELY,
-    WIRED_LOSS,
+    ANSWER, DIAL_EVERY, DIAL_LIFE, GIVE_UP, PATIENT_DIALS, REDIAL_EVERY, ROOT_TO_HUB_HEARTBEAT, TIMELY, WIRED_LOSS,
 };
 use crate::wire::{Decoder, Encoder};
 use crate::{Conn, Route};
@@ -66,7 +65,7 @@ pub(super) struct Uplink {
     synced: (u64, u64),
     unspent: u64,
     /// What the last heartbeat on an active link said had been used of the limit, and when.
-    used: (u8, Mono),
+    usage: (Usage, Mono),
     /// The next root to dial, and when the last was.
     turn: usize,
     dialled_at: Mono,
@@ -89,7 +88,7 @@ impl Uplink {
             active: None,
             synced: (0, 0),
             unspent: 0,
-            used: (0, clock),
+            usage: (Usage::default(), clock),
             turn,
             dialled_at: Mono::LONG_AGO,
             failed_dials: 0,
@@ -233,7 +232,7 @@ impl Uplink {
             self.synced = (sync.restore_id, sync.generation);
         }
         if let (RootToHub::Heartbeat(heartbeat), true) = (&message, self.active == Some(conn)) {
-            self.used = (heartbeat.used, clock);
+            self.usage = (heartbeat.usage, clock);
         }
         let link = self.links.iter_mut().find(|link| link.conn == conn).expect("a link outlives its messages");
         match &message {
@@ -256,11 +255,11 @@ impl Uplink {
         self.active = Some(conn);
         let link = self.links.iter_mut().find(|link| link.conn == conn).expect("the caller found it");
         link.credit.open(sync.share);
-        // Roots that have been restored do not know what was sent in the last minute. A new network's know of nothing.
+        // Roots that have been restored do not know what was sent in the last minute.
         let is_news = sync.restore_id != self.synced.0 || sync.generation < self.synced.1;
-        let left = (MINUTE - (clock - self.used.1)).max(Duration::ZERO);
-        let used = if is_news { (i64::from(self.used.0) * left / MINUTE) as u8 } else { 0 };
-        link.say(&HubToRoot::Resumed { unspent: std::mem::take(&mut self.unspent), used }, out);
+        let before = Some((self.usage.0, clock - self.usage.1)).filter(|_| is_news && self.usage.0.percent() > 0);
+        self.usage = (link.heartbeat.as_ref().map(|heartbeat| heartbeat.usage).unwrap_or_default(), clock);
+        link.say(&HubToRoot::Resumed { unspent: std::mem::take(&mut self.unspent), before }, out);
     }
 
     /// Pings, dials and closes whatever is due, and returns when to call again.
@@ -269,14 +268,15 @@ impl Uplink {
         self.close_where(clock, out, |link| link.expires_at(Some(link.conn) == active).is_some_and(|at| at <= clock));
 
         // The root has entered the handshakes of open links in its own budget.
-        let has_room =
-            |link: &RootLink| link.heartbeat.as_ref().is_some_and(|it| it.has_leader && it.used < IN_USE_PERCENT);
+        let has_room = |link: &RootLink| {
+            link.heartbeat.as_ref().is_some_and(|it| it.has_leader && it.usage.percent() < IN_USE_PERCENT)
+        };
         if self.link().is_some_and(has_room) {
             let counted = self.links.iter_mut().filter(|link| link.heartbeat.as_ref().is_some_and(|it| it.has_leader));
             self.tokens.0 += 1000 * counted.map(|link| std::mem::take(&mut link.dial_cost)).sum::<u64>();
         }
         // Dials that fail are never counted by a root, so they go slowly while the budget is in full use.
-        let rate = if self.heartbeat().is_none_or(|heartbeat| heartbeat.used < IN_USE_PERCENT) {
+        let rate = if self.heartbeat().is_none_or(|heartbeat| heartbeat.usage.percent() < IN_USE_PERCENT) {
             DIAL_BYTES_PER_S
         } else {
             DIAL_BYTES_PER_S / 8

@@ -282,7 +282,8 @@ impl Sessions {
                     due.extend(is_awaited.then_some(conn));
                 }
                 Mail::Credit(granted) => {
-                    if link.credit.is_blocked() {
+                    // A link that has just become active has to answer its sync, with credit or without.
+                    if link.credit.is_blocked() && link.credit.spent > 0 {
                         link.silent_at = link.silent_at.max(now.mono + self.overdue);
                         link.excused_until = now.mono + ANSWER;
                     }
@@ -566,14 +567,14 @@ impl Sessions {
             state.leader.count + u64::from(self.has_lost_leader),
         );
         let wall = self.wall_offset.map_or(RootHeartbeat::NO_TIME, |offset| offset.at(now.mono));
-        let used = state.budget_used();
+        let usage = state.usage();
         let heartbeat = RootHeartbeat {
             clock: now.mono,
             wall,
             applied,
             granted,
             has_spare,
-            used,
+            usage,
             today: state.ledger_today(),
             has_leader,
             leaders,

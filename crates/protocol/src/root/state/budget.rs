@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::HubId;
 
 use crate::credit::Credit;
+use crate::message::Usage;
 use crate::packets::{ACK_BYTES, DIAL_BURST_BYTES, DIAL_BYTES_PER_S, IN_USE_PERCENT, ip_bytes};
 use crate::time::{Duration, Mono};
 use crate::timing::{ANSWER, MINUTE, STALE_AFTER};
@@ -44,6 +45,10 @@ impl Limit {
     fn usable(self) -> u64 {
         let minute = 60 * self.bytes_per_s;
         minute - minute * MARGIN_PERCENT / 100 - (self.hubs * DIAL_BURST_BYTES).min(minute * DIAL_PERCENT / 100)
+    }
+
+    fn usage_unit(self) -> u64 {
+        (60 * self.bytes_per_s / 200).max(1)
     }
 
     pub fn share(self) -> u64 {
@@ -79,8 +84,8 @@ pub(super) struct Budget {
     /// Times and bytes, oldest first.
     spent: VecDeque<(Mono, u64)>,
     accounts: BTreeMap<HubId, Account>,
-    /// The part of a minute that has been entered on hubs' word, in percent.
-    inherited: u8,
+    /// The part of a minute that has been entered on hubs' word, in the units of a [`Usage`].
+    inherited: u64,
 }
 
 impl Budget {
@@ -158,24 +163,38 @@ impl Budget {
         is_nearly_empty || (fits(MINUTE) && fits(SHORT_WINDOW))
     }
 
-    /// The part of the limit that the last minute has used, in percent.
-    pub fn used(&self, now: Mono, limit: Limit) -> u8 {
-        (100 * self.spent_within(now, MINUTE) / (60 * limit.bytes_per_s).max(1)).min(100) as u8
+    /// It errs high. Hubs are told, so that the minute outlasts even the loss of every root.
+    pub fn usage(&self, now: Mono, limit: Limit) -> Usage {
+        let mut bytes = [self.unspent(), 0, 0, 0, 0, 0];
+        for &(at, spent) in self.spent.iter().filter(|spent| now - spent.0 < MINUTE) {
+            bytes[((now - at) / SHORT_WINDOW) as usize] += spent;
+        }
+        Usage(bytes.map(|bytes| bytes.div_ceil(limit.usage_unit()).min(200) as u8))
     }
 
-    /// Takes a hub's word for the minute before these roots were restored. The greatest word counts, spread evenly.
-    pub fn inherit(&mut self, now: Mono, percent: u8, limit: Limit) {
-        let more = percent.min(100).saturating_sub(self.inherited);
+    /// Takes a hub's word for the minute before these roots were restored. Later hubs may add what the first had not heard.
+    pub fn inherit(&mut self, now: Mono, usage: Usage, age: Duration, limit: Limit) {
+        let parts = usage.0.into_iter().zip(0..).map(|(part, no)| (now - age.min(MINUTE) - no * SHORT_WINDOW, part));
+        let parts: Vec<_> = parts.filter(|part| now - part.0 < MINUTE).collect();
+        let total = parts.iter().map(|part| u64::from(part.1)).sum::<u64>().min(200);
+        let mut more = total.saturating_sub(self.inherited);
         self.inherited += more;
-        for age in (0..6).map(|part| part * SHORT_WINDOW).filter(|_| more > 0) {
-            let place = self.spent.partition_point(|spent| spent.0 < now - age);
-            self.spent.insert(place, (now - age, u64::from(more) * limit.bytes_per_s / 10));
+        for (at, part) in parts.into_iter().map(|(at, part)| (at, u64::from(part))) {
+            let part = part.min(more);
+            more -= part;
+            if part > 0 {
+                self.spent.insert(self.spent.partition_point(|spent| spent.0 < at), (at, part * limit.usage_unit()));
+            }
         }
     }
 
     /// Whether a hub has had to wait for credit at any time `since`.
     pub fn was_refused(&self, hub: HubId, since: Mono) -> bool {
         self.accounts.get(&hub).is_some_and(|account| account.refused_at >= Some(since))
+    }
+
+    pub fn was_any_refused(&self, since: Mono) -> bool {
+        self.accounts.values().any(|account| account.refused_at >= Some(since))
     }
 
     /// Grants what can be granted, out of all but the `reserved` bytes. Returns each hub's new total. A root that
@@ -238,10 +257,10 @@ impl Budget {
             free += bytes as i64;
         }
         // Depots may be left to go stale only while the limit is in use, which a thin stream after a burst is not.
-        let longest = if self.used(now, limit) >= IN_USE_PERCENT {
+        let longest = if 100 * self.spent_within(now, MINUTE) >= IN_USE_PERCENT * 60 * limit.bytes_per_s {
             MINUTE
         } else {
-            Duration::from_millis((100_000 * demand / (u64::from(IN_USE_PERCENT) * limit.bytes_per_s)) as i64)
+            Duration::from_millis((100_000 * demand / (IN_USE_PERCENT * limit.bytes_per_s)) as i64)
         };
         spacing.min(longest.max(STALE_AFTER / 2))
     }

@@ -51,7 +51,7 @@ pub(crate) struct HubRecord {
     /// When one of its links was last closed.
     closed_at: Option<Mono>,
     health: Health,
-    /// When a report of its last took long to arrive.
+    /// When a report of its last took long to arrive, or failed to.
     slow_at: Option<Mono>,
 }
 
@@ -148,6 +148,7 @@ impl State {
             }
             LinkEvent::Ask { id, question, depots } => self.tell(hub, RootToHub::Ask { id, question, depots }),
             LinkEvent::Silent if is_active => {
+                self.hubs[hub as usize].slow_at = Some(self.now);
                 self.declare_down(hub, "it has fallen silent");
                 // The fault may lie between it and that root only.
                 if !self.hubs[hub as usize].standbys.is_empty() {
@@ -179,9 +180,11 @@ impl State {
             record.slow_at = Some(self.now);
         }
         match message {
-            HubToRoot::Resumed { unspent, used } => {
+            HubToRoot::Resumed { unspent, before } => {
                 self.budget.settle(hub, unspent);
-                self.budget.inherit(self.now, used, self.limit());
+                if let Some((usage, age)) = before {
+                    self.budget.inherit(self.now, usage, age.max(Duration::ZERO), self.limit());
+                }
             }
             HubToRoot::Presence(changes) => self.hear_presence(hub, changes),
             HubToRoot::Fetch(depots) => self.send_configs(hub, depots),
@@ -330,8 +333,8 @@ impl State {
     }
 
     /// Whether there are bytes, and the leader has time, for work that can wait.
-    pub(crate) fn budget_used(&self) -> u8 {
-        self.budget.used(self.now, self.limit())
+    pub(crate) fn usage(&self) -> crate::message::Usage {
+        self.budget.usage(self.now, self.limit())
     }
 
     pub(crate) fn has_spare_budget(&self) -> bool {

@@ -170,7 +170,9 @@ impl State {
                 let is_better = depot.liveness.is_overdue() || (other == entry.home && is_home_well);
                 other != hub && is_better && record.is_up() && !record.is_slow(now) && link.standby.request.is_none()
             };
-            let hubs: Vec<_> = self.placement.of(id).filter(is_wanted).map(|link| link.0).collect();
+            // It may have left for a hub that has failed to adopt it, so its own calls it too.
+            let own = Some(hub).filter(|_| depot.liveness.is_overdue());
+            let hubs: Vec<_> = self.placement.of(id).filter(is_wanted).map(|link| link.0).chain(own).collect();
             let since_call = self.placement.called.get(&id).map_or(Duration::MAX, |&at| now - at);
             if !hubs.is_empty() && since_call >= if depot.liveness.is_overdue() { GIVE_UP } else { STEADY } {
                 hubs.into_iter().for_each(|other| calls.entry(other).or_default().push(entry.name.clone()));
@@ -266,7 +268,7 @@ impl State {
                 None => is_displaced && !link.is_tried,
                 // A process other than the one that reports is not served by that one's hub.
                 Some(Request { is_invited, applicant, .. }) => {
-                    is_invited
+                    (is_invited && !(is_served && self.hubs[hub as usize].is_slow(self.now)))
                         || applicant.is_alone
                         || is_displaced
                         || (has_waited && !(is_served && depot.ownership.is_held_by(applicant.process)))
@@ -293,7 +295,11 @@ impl State {
     /// Whether a depot that is stale may be so because its reports or its move have had to wait for budget.
     pub(crate) fn is_held_up_by_limit(&self, depot: DepotId) -> bool {
         let since = self.now - STALE_AFTER;
-        let hubs = self.placement.of(depot).map(|link| link.0).chain(self.hub_of(depot));
-        hubs.into_iter().any(|hub| self.placement.short_at >= Some(since) || self.budget.was_refused(hub, since))
+        let was_refused = |hub| self.budget.was_refused(hub, since);
+        // One whose hub has failed may be waiting at any hub that cannot afford to say so.
+        let is_anywhere = self.hub_of(depot).is_none_or(|hub| !self.hubs[hub as usize].is_up());
+        self.placement.short_at >= Some(since)
+            || self.placement.of(depot).map(|link| link.0).chain(self.hub_of(depot)).any(was_refused)
+            || (is_anywhere && self.budget.was_any_refused(since))
     }
 }
