@@ -222,7 +222,7 @@ impl Budget {
                 (1.., true) => (shortfall.min(limit.share() / 8), shortfall),
                 (1.., false) => (shortfall.min(limit.share() / 8), shortfall + float),
                 (0, true) if balance >= report || (spacing > limit.beat && now - served_at < spacing) => (0, 0),
-                (0, true) => (report - balance, credit.usual().min(room).max(report) * 17 / 16 - balance),
+                (0, true) => (report - balance, credit.usual().min(room).max(report) * 5 / 4 - balance),
                 (0, false) => (report.saturating_sub(balance).max(report / 2), float - balance),
             };
             // The grant's own acknowledgement, and the header of one more packet if the message has to go in parts.
