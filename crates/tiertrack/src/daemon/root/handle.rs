@@ -54,6 +54,7 @@ impl Machine for Replicated {
 
 /// What any root may ask of the leader.
 #[derive(Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a request is made and sent at once, never kept")]
 pub(super) enum LeaderRequest {
     Commit(Command),
     Forward(Forward),
