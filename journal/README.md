@@ -30,6 +30,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 
 **Traffic**
 - [The wire encoding](wire-encoding.md)
+- [Fewer bytes, and how many queries fit](fewer-bytes.md)
 - [Ceilings: maxima by their distance from the top](ceilings.md)
 - [What a query will cost](cost-of-a-query.md)
 - [What a new link knows already](cold-links.md)

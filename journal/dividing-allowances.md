@@ -10,6 +10,8 @@ pay, and windowed counts are predicted. The beat is 2 s.
 at the depots to 0.384%. Adaptive rebalancing gains nothing at the root (0.320% against 0.319% for an even split), and
 was kept narrowly, for a small saving on cellular links.
 
+[Ceilings](ceilings.md) have since given the adaptive split a gain, and [the figures are now lower](fewer-bytes.md).
+
 ## Method
 
 `tiertrack-lab traffic` runs the real state machines and the real encoding in virtual time, with cellular links dropping

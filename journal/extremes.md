@@ -10,6 +10,8 @@ over *windows* are still merged: they never fall, so a departed depot's value ca
 **What decided it.** When a hub was lost and one of its depots stayed away, recovery took 137 s and 133 s with merged
 extremes, and 5.5 s and 1.3 s with extremes per depot. The price is 0.11 to 0.13 points of share.
 
+Most of those values have since become [ceilings](ceilings.md), which wins back part of the price.
+
 ## Both were built and measured
 
 Our traffic model had priced relaying at 0.13 points, but could not say what the holds would cost. So we built both, as
