@@ -161,7 +161,7 @@ fn read_tables<T: DeserializeOwned>(
     let line = |offset| 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
     let tables = DeTable::parse(&text).map(toml::Spanned::into_inner).unwrap_or_else(|error| {
         let offset = error.span().unwrap_or_default().start;
-        problems.push(at(path, line(offset), format_args!("{}; mend the TOML here", error.message())));
+        problems.push(at(path, line(offset), format_args!("{}; fix the TOML here", error.message())));
         DeTable::new()
     });
 

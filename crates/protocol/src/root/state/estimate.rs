@@ -21,7 +21,7 @@ impl State {
         warnings.extend(near_limit.then(|| {
             format!(
                 "traffic would be about {:.0}% of its limit; above {SPARE_PERCENT}%, backlogs and drill-down wait and \
-                 recovery is slower, so widen `within`, group by fewer columns, or delete a dear query",
+                 recovery is slower, so widen `within`, group by fewer columns, or delete an expensive query",
                 100.0 * share_after / limit
             )
         }));

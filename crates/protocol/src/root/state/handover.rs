@@ -1,7 +1,7 @@
 //! Depots moving between cohorts.
 //!
 //! Whether a dead hub's last report arrived never matters, because a move happens *at the root's own cursor*. The new
-//! hub looks that cursor up, the depot recomputes its values there from its log, and the root moves those values from
+//! hub is given that cursor, the depot recomputes its values there from its log, and the root moves those values from
 //! one cohort to the other. No row's truth changes in a move. If the cursor has moved meanwhile, the move is refused and
 //! tried again, so of two hubs that claim one depot, only one can ever report the stretch after a given cursor.
 
