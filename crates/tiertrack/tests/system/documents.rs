@@ -1,5 +1,6 @@
-//! The commands in the documents work.
+//! The commands and the links in the documents work.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -17,20 +18,86 @@ pub fn blocks(document: &str) -> impl Iterator<Item = (&str, &str)> {
     document.split("```").skip(1).step_by(2).filter_map(|block| block.split_once('\n'))
 }
 
-#[test]
-fn the_operations_guide_runs_from_top_to_bottom() {
-    let guide = fs::read_to_string(repository().join("docs/operations.md")).unwrap();
-    let script: String = blocks(&guide).filter(|(language, _)| *language == "sh").map(|(_, text)| text).collect();
-    assert!(script.contains("tiertrack deploy"));
+/// Runs a document's `sh` blocks as one script in an empty folder, and returns what they printed.
+fn follow(document: &str, variables: &[(&str, String)]) -> String {
+    let text = fs::read_to_string(repository().join(document)).unwrap();
+    let script: String = blocks(&text).filter(|(language, _)| *language == "sh").map(|(_, text)| text).collect();
 
-    // The guide's machines have loopback addresses of their own, but ports that outgoing connections use would clash.
-    let mut ports = Ports::default();
-    let scratch = tempfile::tempdir().unwrap();
+    // A pipe would stay open for as long as any process that the script left running.
+    let (scratch, printed) = (tempfile::tempdir().unwrap(), tempfile::NamedTempFile::new().unwrap());
     let path = format!("{}:{}", Path::new(PROGRAM).parent().unwrap().display(), std::env::var("PATH").unwrap());
     let mut shell = Command::new("timeout");
     shell.args(["--foreground", "240", "bash", "-euxo", "pipefail", "-c", &script]).current_dir(scratch.path());
-    let mut shell = Group::spawn(shell.env("PATH", path).env("PORT", ports.take(3).unwrap().to_string()));
-    assert!(shell.0.wait().unwrap().success());
+    shell.env("PATH", path).envs(variables.iter().cloned()).stdout(printed.reopen().unwrap());
+    let status = Group::spawn(&mut shell).0.wait().unwrap();
+    let printed = fs::read_to_string(printed).unwrap();
+    assert!(status.success(), "{document} stopped after printing:\n{printed}");
+    printed
+}
+
+#[test]
+fn the_operations_guide_runs_from_top_to_bottom() {
+    // The guide's machines have loopback addresses of their own, but ports that outgoing connections use would clash.
+    let mut ports = Ports::default();
+    let printed = follow("docs/operations.md", &[("PORT", ports.take(3).unwrap().to_string())]);
+    assert!(printed.contains("night-shift"), "{printed}");
+}
+
+#[test]
+fn the_tutorial_takes_a_sensor_to_an_acknowledged_excursion() {
+    let printed = follow("docs/tutorial.md", &[]);
+    let has_words = |line: &str, words: &[&str]| words.iter().all(|word| line.split(' ').any(|it| it == *word));
+    assert!(printed.lines().any(|line| has_words(line, &["warmest", "current", "21.5"])), "{printed}");
+    assert!(printed.lines().any(|line| has_words(line, &["fridge", "too_warm", "31.25", "open"])), "{printed}");
+
+    let mut export = printed.lines().rev().map(|line| line.split(','));
+    let (values, names) = (export.next().unwrap(), export.next().unwrap());
+    let record: BTreeMap<_, _> = names.zip(values).collect();
+    assert_eq!((record["max"], record["note"]), ("31.25", "It was in my hand"));
+    assert!(record["start"] < record["end"], "{record:?}");
+}
+
+/// Every Markdown file in a folder and those below it.
+fn documents(folder: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let below = |path: PathBuf| if path.is_dir() { documents(&path) } else { vec![path] };
+    paths.flat_map(below).filter(|path| is_markdown(path)).collect()
+}
+
+fn is_markdown(path: &Path) -> bool {
+    path.extension().is_some_and(|it| it == "md")
+}
+
+/// A document without its fenced blocks.
+fn prose(path: &Path) -> String {
+    fs::read_to_string(path).unwrap().split("```").step_by(2).collect()
+}
+
+/// The name by which a link leads to a heading.
+fn anchor(heading: &str) -> String {
+    let words = heading.trim_start_matches('#').trim().to_lowercase().replace(' ', "-");
+    words.chars().filter(|&it| it.is_alphanumeric() || it == '-' || it == '_').collect()
+}
+
+#[test]
+fn every_link_in_any_document_leads_to_a_file_and_a_heading_that_exist() {
+    let top = fs::read_dir(repository()).unwrap().map(|entry| entry.unwrap().path()).filter(|path| is_markdown(path));
+    let below = ["docs", "journal"].into_iter().flat_map(|folder| documents(&repository().join(folder)));
+    let (mut checked, mut broken) = (0, Vec::new());
+    for document in top.chain(below) {
+        let text = prose(&document);
+        let links = text.split("](").skip(1).filter_map(|rest| Some(rest.split_once(')')?.0));
+        for link in links.filter(|link| !link.contains("://")) {
+            let (file, heading) = link.split_once('#').unwrap_or((link, ""));
+            let target = if file.is_empty() { document.clone() } else { document.with_file_name(file) };
+            let has_heading = || prose(&target).lines().any(|line| line.starts_with('#') && anchor(line) == heading);
+            if !target.exists() || !(heading.is_empty() || has_heading()) {
+                broken.push(format!("{}: {link}", document.strip_prefix(repository()).unwrap().display()));
+            }
+            checked += 1;
+        }
+    }
+    assert!(checked > 100 && broken.is_empty(), "{broken:#?}");
 }
 
 #[test]
