@@ -41,6 +41,10 @@ So a depot that is lost together with its hub, and stays away, comes to hold abo
 before. The row shows that it is held, and is freed when the top rises, or the depot returns or is retired. `--tune split=even`
 sets no ceilings, for anyone who would rather pay the bytes.
 
+It can happen sooner. With real processes, `bench reparent --variant with-depots --hubs 4 --seconds 200 --seed 206 --cellular` held rows
+for 70 row-seconds, against a target of 200. Lag goes by the slowest row, so its p99 was 65 s. With `split=even` the same seed held
+none and had a lag p99 of 3.1 s. That run, on a busy machine, had one violation, whose kind was not recorded.
+
 Going by the second depot also means that no single depot's move or loss can hold a row.
 
 ## What else changed

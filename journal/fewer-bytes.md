@@ -51,13 +51,14 @@ was starved of processor time, with a lag p99 of 17 s and 109 violations, whose 
 | Scenario | Build | Steady share | Worst minute | Steady uplink, bytes/s |
 |---|---|---|---|---|
 | `calm`, seed 204 | b20d254 | 0.281% | 0.713% | 98.3 |
+| The same with `pulse=3` | b20d254 | 0.283% | 0.708% | 90.9 |
 | `thrash`, seed 205 | b20d254 | 0.297% | 0.685% | 96.6 |
 | `calm --workload hard`, seed 208 | 523ac1b | 0.600% | 1.136% | 124.7 |
 | | b20d254 | 0.470% | 0.950% | 115.3 |
 
 **The uplink misses its target of 95 bytes/s.** The kernel's counts show no spare packet: in 4 s there are two reports, one heartbeat
 and two bare acknowledgements, which come to about 88 bytes/s. The rest must be resent packets, idle links, and the dials of depots that are
-offline. `--tune pulse=3` saves 6 bytes/s, but a depot whose standby hubs have failed with its own then notices 2 s later, so it is
+offline. `--tune pulse=3` meets the target, but a depot whose standby hubs have failed with its own then notices 2 s later, so it is
 not the default.
 
 ## Capacity
@@ -66,6 +67,6 @@ not the default.
 
 Lag p99 stays within 3 s up to 1,200 hard queries at b315eae, and fails at 1,350. Now it holds at 1,950, and fails at 2,100. These are
 [runs in virtual time](../benchmarks/capacity/share.gnuplot) on 8 hubs, which lose no packets. The limit grows with the fleet, so the figure
-is roughly Coldway's too, but 40 hubs cost a few percent more. A network that full has no room for a quick recovery.
+is roughly Coldway's too. At 40 hubs, 1,800 queries gave a share of 1.41% and a lag p99 of 2.15 s; we tried no more. A network that full has no room for a quick recovery.
 
 Reports slow down at about 1.5% and not at the limit of 2%, because part of the limit is kept for dials and for credit in hand.
