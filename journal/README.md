@@ -53,6 +53,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Clients cannot hold up reports](depot-daemon.md)
 - [Reading gateways' messages, and showing what was refused](mappings-and-rejections.md)
 - [Readings that arrive out of order](back-fill.md): a design that is not built
+- [A second copy of every reading](archive.md)
 - [A depot's memory is mostly code](footprint.md)
 
 **Roots and their disks**

@@ -38,6 +38,11 @@ impl Compactor {
         Compactor { archive, hub: hub.into(), marked: HashSet::new() }
     }
 
+    /// How many incoming objects this hub has.
+    pub async fn waiting(&self) -> Result<usize> {
+        Ok(self.archive.objects(folder(INCOMING, &self.hub)).await?.len())
+    }
+
     /// Merges this hub's incoming objects, and any that are abandoned. Returns how many damaged ones it had to leave alone.
     pub async fn run(&mut self, now: SystemTime) -> Result<usize> {
         self.archive.check_folder()?;
@@ -115,6 +120,7 @@ impl Compactor {
             let (objects, depot) = (objects.clone(), depot.clone());
             let merged = compute(move || merge(&objects, &depot).map(|it| it.finish(folder(level, &depot))));
             let (path, bytes) = merged.await?;
+            self.archive.check_folder()?;
             self.archive.put(&path, bytes).await?;
         }
         let deletions = stream::iter(&*objects).map(|object| self.archive.delete(&object.path));

@@ -24,14 +24,14 @@ mod store;
 mod verify;
 mod write;
 
-pub use tiertrack_series::{Encoder, Piece, Point, Ranges};
+pub use tiertrack_series::{Encoder, Piece, Point, Ranges, Upload};
 
 pub use self::compact::Compactor;
 pub use self::object::Coverage;
 pub use self::read::{Selection, Wanted};
 pub use self::store::{Archive, Location};
 pub use self::verify::{InquiryResult, Problem};
-pub use self::write::{Stored, Upload};
+pub use self::write::Stored;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

@@ -101,14 +101,19 @@ impl Selection {
         self.sources.get(sensor).into_iter().flatten().map(|source| source.depot.as_str()).collect()
     }
 
-    /// For each depot that a sensor has been at, what the objects that touch the period account for.
+    /// By depot, what the objects that touch the period account for.
+    pub fn coverage(&self) -> impl Iterator<Item = (&str, &Coverage)> {
+        self.coverage.iter().map(|(depot, coverage)| (depot.as_str(), coverage))
+    }
+
+    /// The same, for the depots that a sensor has been at.
     pub fn coverage_of(&self, sensor: &str) -> impl Iterator<Item = (&str, &Coverage)> {
         let depots = self.depots.get(&segment(sensor));
         let has_been_at = move |depot: &str| match self.wanted {
             Wanted::Depot(_) => true,
             Wanted::Sensors(_) => depots.is_some_and(|depots| depots.contains(&segment(depot))),
         };
-        self.coverage.iter().map(|(depot, coverage)| (depot.as_str(), coverage)).filter(move |it| has_been_at(it.0))
+        self.coverage().filter(move |it| has_been_at(it.0))
     }
 
     /// A sensor's readings in the period, in order and each once.

@@ -18,7 +18,7 @@ use object_store::{BackoffConfig, ObjectMeta, ObjectStore, ObjectStoreExt, Retry
 use url::Url;
 
 use crate::names::Name;
-use crate::object::{Object, Section, index_end, read_index};
+use crate::object::{Object, Section, damaged, index_end, read_index};
 use crate::{Error, Result};
 
 /// Requests in flight at once. A store answers each in tens of milliseconds, however little is asked for.
@@ -63,7 +63,8 @@ impl fmt::Display for Location {
 pub struct Archive {
     store: Arc<dyn ObjectStore>,
     folder: Option<PathBuf>,
-    has_written: Arc<AtomicBool>,
+    pub(crate) has_written: Arc<AtomicBool>,
+    lacks_ranges: Arc<AtomicBool>,
 }
 
 impl Archive {
@@ -94,12 +95,12 @@ impl Archive {
             let bucket = s3.with_bucket_name(location.0.host_str().unwrap_or_default()).with_retry(retry).build()?;
             Arc::new(PrefixStore::new(bucket, prefix))
         };
-        Ok(Archive { store, folder, has_written: Arc::default() })
+        Ok(Archive { store, folder, has_written: Arc::default(), lacks_ranges: Arc::default() })
     }
 
     /// An archive in any store.
     pub fn in_store(store: Arc<dyn ObjectStore>) -> Archive {
-        Archive { store, folder: None, has_written: Arc::default() }
+        Archive { store, folder: None, has_written: Arc::default(), lacks_ranges: Arc::default() }
     }
 
     /// A folder that is not there, perhaps because it is not mounted, must not pass for an empty archive.
@@ -110,14 +111,9 @@ impl Archive {
         }
     }
 
-    /// Durable when it returns. The first write makes the archive's folder, but no later one makes it again.
+    /// Durable when it returns.
     pub(crate) async fn put(&self, path: &Path, bytes: Bytes) -> Result<()> {
-        if self.has_written.load(Relaxed) {
-            self.check_folder()?;
-        }
-        self.store.put(path, bytes.into()).await?;
-        self.has_written.store(true, Relaxed);
-        Ok(())
+        Ok(self.store.put(path, bytes.into()).await.map(drop)?)
     }
 
     pub(crate) async fn delete(&self, path: &Path) -> Result<()> {
@@ -146,21 +142,27 @@ impl Archive {
         Object::parse(path.clone(), self.store.get(path).await?.bytes().await?)
     }
 
+    /// Some servers, rclone among them, answer a request for a range with the wrong status. They are asked for the whole.
     pub(crate) async fn get_range(&self, path: &Path, range: std::ops::Range<u64>) -> Result<Bytes> {
-        Ok(if range.is_empty() { Bytes::new() } else { self.store.get_range(path, range).await? })
+        if !range.is_empty() && !self.lacks_ranges.load(Relaxed) {
+            match self.store.get_range(path, range.clone()).await {
+                Err(error) if error.to_string().contains("non-partial response") => {
+                    self.lacks_ranges.store(true, Relaxed)
+                }
+                outcome => return Ok(outcome?),
+            }
+        }
+        let whole = self.store.get(path).await?.bytes().await?;
+        let part = whole.get(range.start as usize..range.end as usize);
+        part.map(Bytes::copy_from_slice).ok_or_else(|| damaged(path, "it is cut short"))
     }
 
     /// An object's index, and as much of the start of the object as was fetched with it.
     pub(crate) async fn get_index(&self, meta: &ObjectMeta) -> Result<(Vec<Section>, Bytes)> {
-        // Asked for a range that is the whole object, some servers answer in a way that passes for ignoring it.
-        let first = async |length| match length < meta.size {
-            true => self.get_range(&meta.location, 0..length).await,
-            false => Ok(self.store.get(&meta.location).await?.bytes().await?),
-        };
-        let mut start = first(USUAL_INDEX).await?;
-        let end = index_end(&meta.location, &start)?;
-        if end.min(meta.size) > start.len() as u64 {
-            start = first(end).await?;
+        let mut start = self.get_range(&meta.location, 0..meta.size.min(USUAL_INDEX)).await?;
+        let end = index_end(&meta.location, &start)?.min(meta.size);
+        if end > start.len() as u64 {
+            start = self.get_range(&meta.location, 0..end).await?;
         }
         Ok((read_index(&meta.location, &start, meta.size)?, start))
     }

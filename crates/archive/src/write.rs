@@ -1,9 +1,9 @@
 //! Storing what a hub's depots have sent. It all goes in one object, since a store charges for each write.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
-use tiertrack_series::{Decoder, Piece, Point, Ranges};
+use tiertrack_series::{Decoder, Point, Ranges, Upload};
 
 use crate::names::{INCOMING, folder};
 use crate::object::{Builder, Coverage};
@@ -13,14 +13,6 @@ use crate::{Archive, Result, compute};
 const MOST_READINGS: usize = 2 << 20;
 /// The year 10889, beyond which no node accepts a time.
 const END_OF_TIME: i64 = 1 << 48;
-
-#[derive(Clone, Debug)]
-pub struct Upload {
-    pub depot: String,
-    /// The depot's sensors, by their keys in the piece. It can store readings under no other name.
-    pub sensors: Arc<[String]>,
-    pub piece: Piece,
-}
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Stored {
@@ -32,6 +24,10 @@ pub struct Stored {
 impl Archive {
     /// Durable when it returns. Repeating it does no harm.
     pub async fn store(&self, hub: &str, uploads: Vec<Upload>) -> Result<Stored> {
+        // A folder that has been written to before must not be made again: it may only be unmounted.
+        if self.has_written.load(Relaxed) || uploads.iter().any(|upload| upload.piece.after >= 0) {
+            self.check_folder()?;
+        }
         let (folder, count) = (folder(INCOMING, hub), uploads.len());
         let ((path, bytes), refused) = compute(move || {
             let mut builder = Builder::default();
@@ -43,7 +39,9 @@ impl Archive {
             return Ok(Stored { bytes: 0, refused });
         }
         let stored = Stored { bytes: bytes.len() as u64, refused };
-        self.put(&path, bytes).await.map(|()| stored)
+        self.put(&path, bytes).await?;
+        self.has_written.store(true, Relaxed);
+        Ok(stored)
     }
 }
 

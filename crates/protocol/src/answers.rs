@@ -51,6 +51,23 @@ pub struct Source {
     /// Why it has been rejecting readings lately. `GET /api/v1/rejections` has the details.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub rejecting: Vec<Reason>,
+    /// Every reading that counts and was logged by this time is in the archive, unless it was lost first.
+    #[serde(default)]
+    pub archived_to: Option<i64>,
+    /// Its hub has an archive.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub archiving: bool,
+    /// The last stretch of its log that was gone before it could be archived.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unarchived: Option<Unarchived>,
+}
+
+/// The first and last log time of some readings of which there may be no copy left, and the log time when that was found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Unarchived {
+    pub from: i64,
+    pub to: i64,
+    pub noticed_at: i64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -84,6 +101,9 @@ pub struct Row {
     /// Only in a ranking: whether the row certainly belongs in it. Otherwise groups that are left out may truly beat it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub certain: Option<bool>,
+    /// It is a settled count or sum, and is zero because none of its sensors read in its window.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub no_readings: bool,
     /// Newer data cannot yet be proved within bound, so the row keeps its last value and its last coverage.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub held: bool,

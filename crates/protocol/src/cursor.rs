@@ -8,11 +8,10 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Floor, Mark, SensorNo, Time, Version};
 
-use crate::Losses;
-
 use crate::rejections::Reasons;
 use crate::time::Duration;
 use crate::timing::{FRESHNESS_STEP, LEAST_FRESHNESS, SENSOR_QUIET};
+use crate::{Archival, Losses};
 
 /// Times from peers are refused beyond this (the year 10889), so that arithmetic on them cannot overflow.
 pub(crate) const END_OF_TIME: Time = 1 << 48;
@@ -36,6 +35,7 @@ pub struct Cursor {
     pub losses: Losses,
     /// Why the depot has been rejecting readings lately.
     pub rejecting: Reasons,
+    pub archival: Archival,
 }
 
 impl Default for Cursor {
@@ -56,6 +56,7 @@ impl Cursor {
         freshness: FreshnessLimit(0),
         losses: Losses::NONE,
         rejecting: Reasons(0),
+        archival: Archival::NONE,
     };
 
     pub fn covered_to(self) -> Option<Time> {
@@ -77,6 +78,8 @@ impl Cursor {
             && (self.readings >= earlier.readings || earlier.readings > u64::MAX / 2)
             && self.floor == earlier.floor
             && self.losses.can_follow(earlier.losses, earlier.time, self.time)
+            && self.archival.to >= earlier.archival.to
+            && self.archival.fits(self.time)
             && self.mark.is_some()
     }
 }

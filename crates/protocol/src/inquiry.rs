@@ -3,6 +3,9 @@
 //! None of this is replicated or retried, and none of it touches a cursor. A hub sends its responses only out of spare
 //! budget, so asking cannot delay a report or break the traffic limit. Whoever did not answer is named.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Cell, DepotId, Millis, SensorNo, Time};
 use utoipa::ToSchema;
@@ -22,7 +25,7 @@ pub enum Inquiry {
     /// Which sensors are in this row over `latest`?
     Units {
         query: String,
-        group: std::collections::BTreeMap<String, String>,
+        group: BTreeMap<String, String>,
     },
     History {
         sensor: String,
@@ -75,6 +78,45 @@ pub struct Sample {
     pub time: Time,
     pub least: i64,
     pub greatest: i64,
+}
+
+/// The answer to a [`Question::History`], as it is gathered from a log or the archive or both.
+#[derive(Clone, Debug)]
+pub struct Stretches {
+    sensor: SensorNo,
+    period: Range<Time>,
+    length: Millis,
+    samples: BTreeMap<Time, Sample>,
+}
+
+impl Stretches {
+    pub(crate) fn of(question: Question) -> Option<Stretches> {
+        let Question::History { sensor, from, to, points } = question else { return None };
+        let length = (to.saturating_sub(from).max(0) / Time::from(points.clamp(1, MOST_SAMPLES))).saturating_add(1);
+        Some(Stretches { sensor, period: from..to.saturating_add(1), length, samples: BTreeMap::new() })
+    }
+
+    pub fn period(&self) -> Range<Time> {
+        self.period.clone()
+    }
+
+    /// Adding a reading twice changes nothing, and one outside the period is ignored.
+    pub fn add(&mut self, time: Time, value: i64) {
+        if self.period.contains(&time) {
+            let time = time - time.saturating_sub(self.period.start) % self.length;
+            let first = Sample { sensor: self.sensor, time, least: value, greatest: value };
+            let sample = self.samples.entry(time).or_insert(first);
+            (sample.least, sample.greatest) = (sample.least.min(value), sample.greatest.max(value));
+        }
+    }
+
+    pub(crate) fn merge(&mut self, samples: Vec<Sample>) {
+        samples.iter().for_each(|it| [it.least, it.greatest].into_iter().for_each(|value| self.add(it.time, value)));
+    }
+
+    pub fn samples(&self) -> impl Iterator<Item = Sample> {
+        self.samples.values().copied()
+    }
 }
 
 /// What some depots said.
@@ -137,8 +179,11 @@ pub struct Unit {
 pub struct History {
     pub depot: String,
     pub points: Vec<Point>,
-    /// The depot, if it could not be reached within the traffic limit.
+    /// The depot, if it could not be reached within the traffic limit. Any points are then from the archive alone.
     pub unreachable: Vec<String>,
+    /// The depot's log no longer has all of the period, and no archive could make up for that.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub incomplete: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -10,6 +10,7 @@
 //! files in this crate's `scripts` folder each tell one failure from start to finish.
 
 pub mod answers;
+mod archival;
 mod clock;
 mod credit;
 mod cursor;
@@ -33,6 +34,7 @@ mod tuning;
 mod validate;
 pub mod wire;
 
+pub use archival::Archival;
 pub use clock::YEAR_2000;
 pub use cursor::{Cursor, FreshnessLimit, Silence, Silent};
 pub use depot_config::{DepotConfig, Digest, Role, Token, TokenHash};

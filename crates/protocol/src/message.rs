@@ -56,6 +56,7 @@ pub enum DepotToHub {
     Tell {
         id: u64,
         samples: Vec<Sample>,
+        /// There were more. Or, of a history, the log no longer has all of its period.
         truncated: bool,
     },
     /// Answers [`Question::Rejections`].
@@ -63,6 +64,16 @@ pub enum DepotToHub {
         id: u64,
         rejections: Rejections,
     },
+    /// Answered with [`HubToDepot::NextChunk`], or if it is the last, with [`HubToDepot::Archived`].
+    Archive(Chunk),
+}
+
+/// Part of a [`tiertrack_series::Piece`], in postcard. Its keys are the root's numbers for the depot's sensors.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Chunk {
+    pub is_first: bool,
+    pub is_last: bool,
+    pub bytes: Vec<u8>,
 }
 
 /// What a depot wants of the hub at the other end of an idle link. The digest is of the config that it has.
@@ -124,6 +135,9 @@ pub enum HubToDepot {
     Copy,
     /// In place of a welcome: the root says that this depot has been retired from the fleet.
     Retired,
+    NextChunk,
+    /// The piece that ends at this log time is durable in the archive.
+    Archived(Time),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -143,6 +157,7 @@ pub struct Welcome {
     pub tuning: Tuning,
     /// As in the hub's last [`Sync`].
     pub restore_id: u64,
+    pub has_archive: bool,
     pub heartbeat: HubHeartbeat,
 }
 
@@ -345,6 +360,8 @@ pub enum RootToHub {
         id: u64,
         question: Question,
         depots: Vec<DepotId>,
+        /// The name of a history's sensor, by which the archive knows it.
+        sensor: Option<String>,
     },
     /// Pass [`HubToDepot::Call`] to these depots.
     Call(Vec<String>),

@@ -154,8 +154,31 @@ pub(crate) const FIRST_START_WAIT: Duration = secs(5);
 pub(crate) const RESTART_WAIT: Duration = millis(1500);
 /// Long enough to dial a hub over a cellular link, and hear from it whether the clock has jumped.
 pub(crate) const CLOCK_WAIT: Duration = millis(2500);
+
 /// How often to see whether the log can be trimmed.
 pub(crate) const TRIM_EVERY: Duration = secs(60);
+/// The same on a full disk, which refuses its sensors meanwhile.
+pub(crate) const TRIM_WHEN_FULL_EVERY: Duration = secs(4);
+
+// ---- The archive ----
+
+/// How much log time goes in a piece, unless it is tuned down. A piece is stored about 12 s after it ends, and is promised
+/// within [`ARCHIVE_EVERY`] more, which leaves room for a move and a slow store.
+pub(crate) const ARCHIVE_EVERY: Duration = secs(60);
+/// The least time between a piece's chunks, which keeps them well under a hub's limit on messages.
+pub(crate) const CHUNK_EVERY: Duration = millis(20);
+/// How soon a depot tries again to read a piece from its log.
+pub(crate) const PIECE_RETRY: Duration = secs(5);
+/// How long a piece of a backlog waits for others to be stored with. The next one cannot come until it has been.
+pub(crate) const GATHER_BACKLOG: Duration = millis(500);
+
+impl Tuning {
+    /// How long any other piece waits, since a store charges for each write. Depots hear that the root has confirmed a
+    /// piece's end within a few heartbeats of one another.
+    pub(crate) fn gather_pieces(self) -> Duration {
+        self.archive_every / 6
+    }
+}
 
 // ---- Copied depots and suspect hubs ----
 
@@ -209,8 +232,12 @@ pub(crate) const VOTES_AGREE: Duration = secs(60);
 
 /// How long a hub waits for its depots and for spare budget. The root waits [`ANSWER`] longer.
 pub(crate) const INQUIRY_TIMEOUT: Duration = secs(6);
-/// How long depots have to say which units they have. History may take all of [`INQUIRY_TIMEOUT`].
+/// How long depots have to say which units they have.
 pub(crate) const UNITS_TIMEOUT: Duration = secs(2);
+/// How long it waits for a history, from the depot and the archive. That leaves a second to find spare budget in.
+pub(crate) const HISTORY_TIMEOUT: Duration = INQUIRY_TIMEOUT.minus(secs(1));
+/// A depot that has not given a history by then may be dead, so the archive is asked too.
+pub(crate) const ASK_ARCHIVE_AFTER: Duration = secs(2);
 
 // ---- Joining, renewal and the list of nodes ----
 

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{Allowance, Measure, Millis, Rule, Scale};
 
 use crate::time::Duration;
+use crate::timing::ARCHIVE_EVERY;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tuning {
@@ -21,6 +22,8 @@ pub struct Tuning {
     pub split: Split,
     /// The percentage of its allowance that a hub lends to its depots, until it has measured better.
     pub lend_percent: u64,
+    /// How much of its log a depot sends to the archive at a time. Promise 8 allows for up to a minute.
+    pub archive_every: Duration,
 }
 
 /// How allowance is divided. The first two use none, and are there to be compared with.
@@ -45,6 +48,7 @@ impl Default for Tuning {
             predict: true,
             split: Split::Adaptive,
             lend_percent: 0,
+            archive_every: ARCHIVE_EVERY,
         }
     }
 }
@@ -56,7 +60,8 @@ pub struct TuningError(String);
 const BEATS: RangeInclusive<Millis> = 500..=4000;
 const HEARTBEATS: RangeInclusive<i64> = 1..=4;
 const SETTINGS: &str = "beat=500..4000 (ms), pulse=1..4 (beats), limit=0.1..100 (percent of raw), \
-                        predict=true|false, split=everything|exact|even|adaptive, lend=0..100 (percent)";
+                        predict=true|false, split=everything|exact|even|adaptive, lend=0..100 (percent), \
+                        archive=1..60 (s)";
 
 impl Tuning {
     /// Applies one `key=value`.
@@ -71,6 +76,9 @@ impl Tuning {
                 ("limit", value) => self.limit_ppm = (within(value, 0.1, 100.0)? * 10_000.0_f64) as u64,
                 ("predict", value) => self.predict = value.parse().ok()?,
                 ("lend", value) => self.lend_percent = within(value, 0, 100)?,
+                ("archive", value) => {
+                    self.archive_every = Duration::from_secs(within(value, 1, ARCHIVE_EVERY.as_millis() / 1000)?)
+                }
                 ("split", "everything") => self.split = Split::Everything,
                 ("split", "exact") => self.split = Split::Exact,
                 ("split", "even") => self.split = Split::Even,
@@ -87,6 +95,7 @@ impl Tuning {
         BEATS.contains(&self.beat.as_millis())
             && HEARTBEATS.contains(&self.beats_per_heartbeat)
             && self.lend_percent <= 100
+            && (Duration::from_secs(1)..=ARCHIVE_EVERY).contains(&self.archive_every)
     }
 
     pub(crate) fn heartbeat(self) -> Duration {

@@ -10,6 +10,8 @@ mod ranges;
 mod times;
 mod values;
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use tiertrack_range::adaptive::{Coder, Integers, Odds};
 
@@ -44,6 +46,15 @@ pub struct Piece {
     /// The parts of that stretch that the depot no longer has.
     pub lost: Ranges,
     pub block: Vec<u8>,
+}
+
+/// A piece, as a hub hands it to the archive.
+#[derive(Clone, Debug)]
+pub struct Upload {
+    pub depot: String,
+    /// The depot's sensors, by their keys in the piece. It can store readings under no other name.
+    pub sensors: Arc<[String]>,
+    pub piece: Piece,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -74,4 +74,6 @@ async fn a_folder_that_has_gone_is_neither_empty_nor_made_again() {
     fs::remove_dir_all(folder.path()).unwrap();
     archive.store("h1", vec![upload("d1", &["a"], 0..1)]).await.unwrap_err();
     record(&archive, "a").await.unwrap_err();
+    // Nor by a hub that has just started.
+    in_folder(folder.path()).store("h1", vec![upload("d1", &["a"], 1..2)]).await.unwrap_err();
 }

@@ -16,6 +16,7 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Nodes {
     pub token: String,
     pub nodes: Vec<Node>,
+    pub archive: Option<String>,
     /// The names of all roots, even when `nodes` is cut down to one machine's.
     #[serde(skip)]
     pub roots: Vec<String>,

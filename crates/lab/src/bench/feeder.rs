@@ -104,6 +104,7 @@ impl Feed {
             violations,
             mistimed: self.mistimed.clone(),
             inferred: false,
+            archived: None,
         }
     }
 }

@@ -3,6 +3,7 @@
 //! The system is a black box here. The lab starts it with `tiertrack up`, speaks its HTTP API, signals its processes
 //! and drops its packets. The only code shared with it is the model that makes up the fleet and its readings.
 
+mod archive;
 mod cascade;
 mod cellular;
 pub(crate) mod client;
@@ -39,7 +40,7 @@ use tiertrack::workload::generate::{self, Shape};
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::client::Role;
-use self::clock::now;
+use self::clock::{Stopwatch, now};
 use self::edits::Editor;
 use self::evidence::Evidence;
 use self::excursions::{AlertSink, Lister, RESTLESS_RULES};
@@ -80,7 +81,7 @@ pub struct Args {
     /// Run another build's `tiertrack`, on this build's workload. [default: the one beside this program]
     #[arg(long, value_name = "FILE")]
     program: Option<PathBuf>,
-    /// Run without an archive. No run has one yet.
+    /// Run without an archive.
     #[arg(long)]
     no_archive: bool,
     /// Run without excursion rules, to see what they cost. A run of another build has none.
@@ -170,7 +171,8 @@ async fn measure(args: &Args, dir: &Path, fleet_dir: &Path) -> Result<Evidence> 
     let (lister, sink) = (Lister::new(fleet_dir)?, AlertSink::start().await?);
     let launched = now();
     let mut network =
-        Network::up(&program, dir, args.roots.unwrap_or(plan.roots()), &args.tune, Some(&sink.url)).await?;
+        Network::up(&program, dir, args.roots.unwrap_or(plan.roots()), &args.tune, Some(&sink.url), !args.no_archive)
+            .await?;
     // Until it knows the depots, it counts each pair of addresses. Rigging stops every hub, so every depot dials them all.
     let firewall = Arc::new(Namespace::new(&network.nodes)?);
     if plan.variant == Some(Variant::Harsh) {
@@ -181,13 +183,17 @@ async fn measure(args: &Args, dir: &Path, fleet_dir: &Path) -> Result<Evidence> 
     eprintln!("{} nodes were ready in {} ms; the load starts at {start}", network.nodes.nodes.len(), now() - launched);
 
     let load = Load {
-        workload: Arc::new(Workload::new(fleet_dir, fleet, plan.clone(), start)?),
+        workload: Arc::new(Workload::new(fleet_dir, fleet.clone(), plan.clone(), start)?),
         network: network.clone(),
         firewall,
         depots: network.nodes.of(Role::Depot).map(|depot| network.nodes.api(depot)).collect(),
         with_faults: true,
         launched,
     };
+    let archive = network.nodes.archive.clone().map(|url| {
+        let roots = network.nodes.of(Role::Root).map(|root| network.nodes.api(root).1).collect();
+        (url.clone(), tokio::spawn(archive::interrupt(url, roots, plan.clone(), Stopwatch::new(start))))
+    });
     let (loading, mut loaded) = (tokio::spawn(load.run()), None);
     let load_done = async { loaded = Some(loading.await) };
     let mut evidence =
@@ -195,5 +201,10 @@ async fn measure(args: &Args, dir: &Path, fleet_dir: &Path) -> Result<Evidence> 
     let alerts = sink.finish().await;
     evidence.watched.as_mut().context("nothing was watched")?.excursions.alerts = Some(alerts);
     evidence.merge(loaded.context("the load did not end")???)?;
+    if let Some(((url, outages), watched)) = archive.zip(evidence.watched.as_mut()) {
+        let (outages, unnoticed) = outages.await??;
+        evidence.violations.merge(unnoticed);
+        watched.archive = Some(archive::close(url, outages, &network.nodes, &fleet, plan).await);
+    }
     Ok(evidence)
 }

@@ -15,9 +15,10 @@ use super::plan::{Scenario, Variant};
 use super::traffic::Traffic;
 use super::usage::Usage;
 use super::workload::Workload;
-use super::{feeder, gates};
+use super::{archive, feeder, gates};
 use crate::check::faults::{Fault, Faults, Node, Outage};
 use crate::check::fleet::Fleet;
+use crate::check::history::Sent;
 use crate::check::record::Watched;
 use crate::check::throttling::Ingress;
 use crate::check::timing::{Incident, RecoveryFrom};
@@ -42,6 +43,9 @@ pub struct Report {
     seed: u64,
     pub seconds: Ms,
     readings: u64,
+    readings_archived: u64,
+    archive_lag_worst_ms: Ms,
+    archive_outages: usize,
     depots_checked: usize,
     slow_batches: u64,
     rows_checked: usize,
@@ -143,7 +147,7 @@ pub fn conclude(fleet_dir: &Path, evidence: Evidence, gated: bool, allow_lost: b
         stream_rate,
         edits,
         mut outages,
-        violations,
+        mut violations,
         traffic,
         usage,
         link_bytes,
@@ -157,8 +161,12 @@ pub fn conclude(fleet_dir: &Path, evidence: Evidence, gated: bool, allow_lost: b
     }
     let workload = Workload::new(fleet_dir, fleet.clone(), plan, start)?;
     let faults = Faults::new(&fleet, &roots, start, outages)?;
+    let open = |seen| archive::Reader::open(seen, &fleet, watched.end, &mut violations);
+    let archive = watched.archive.as_ref().map(open).transpose().context("reading the archive")?;
+    // One that cannot be read lacks everything, and verifying it has said why.
+    let holdings = |depot: usize| Some(archive.as_ref()?.holdings(&fleet.depots[depot].name).unwrap_or_default());
     let sent = |depot| match feeds.get(&depot) {
-        Some(feed) => feed.replay(&workload, depot),
+        Some(feed) => Sent { archived: holdings(depot), ..feed.replay(&workload, depot) },
         None => feeder::infer(&workload, depot, &watched.depots[depot]),
     };
     let (traffic, usage) = (Traffic::combine(&traffic).context("no record has traffic")?, Usage::combine(usage));
@@ -203,6 +211,9 @@ pub fn conclude(fleet_dir: &Path, evidence: Evidence, gated: bool, allow_lost: b
         seed: workload.plan.seed,
         seconds: workload.plan.restore_at() / 1000,
         readings: verdict.readings,
+        readings_archived: verdict.archive.readings,
+        archive_lag_worst_ms: verdict.archive.worst_lag,
+        archive_outages: watched.archive.as_ref().map_or(0, |archive| archive.outages.len()),
         depots_checked: feeds.len(),
         slow_batches: feeds.values().map(|feed| feed.slow_batches).sum(),
         rows_checked: verdict.rows_checked,

@@ -32,6 +32,7 @@ pub struct Source {
     pub reset_at: Option<Ms>,
     #[serde(default)]
     pub lost: Vec<(Ms, Ms)>,
+    pub archived_to: Option<Ms>,
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -10,6 +10,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::archive::Holdings;
 use super::corrections::Step;
 use super::faults::{Fault, Faults, Node, may_be_mistimed};
 use super::fleet::Fleet;
@@ -58,6 +59,8 @@ pub struct Sent {
     /// The real record is gone, and this one was made to fit the counts that the roots showed. It can only help to
     /// check the rows that other depots share.
     pub inferred: bool,
+    /// What the archive has of it, if the run had one that can be read.
+    pub archived: Option<Holdings>,
 }
 
 pub struct History {
@@ -207,6 +210,10 @@ impl History {
             steps,
             mistimed,
         }
+    }
+
+    pub fn destroyed(&self) -> Option<Destroyed> {
+        self.destroyed
     }
 
     pub fn check_lost(&self, name: &str, seen: &Sighting, found: &mut Violations) {

@@ -10,6 +10,7 @@
 
 mod answering;
 pub mod api;
+pub mod archive;
 pub mod corrections;
 pub mod excursions;
 pub mod faults;
@@ -71,6 +72,7 @@ pub struct Verdict {
     pub timing: Timing,
     pub excuses: Excuses,
     pub excursions: excursions::Outcome,
+    pub archive: archive::Outcome,
     /// For each depot, when it had over an hour of readings to report.
     pub backlogs: Vec<Vec<Range<Ms>>>,
 }
@@ -87,10 +89,11 @@ pub fn judge(
     let questions = Question::compile_all(fleet, &watched.definitions)?;
     let truth = truth::Truth::new(fleet, &questions, watched);
     let excursions = Mutex::new(excursions::Outcome::default());
+    let archived = Mutex::new(archive::Outcome::default());
     let check_depot = |depot: usize| -> Result<_> {
         let mut found = Violations::default();
-        let sent = sent(depot);
-        let inferred = sent.inferred;
+        let mut sent = sent(depot);
+        let (inferred, holdings) = (sent.inferred, sent.archived.take());
         let histories = Histories::new(fleet, depot, sent, watched, faults, &mut found);
         for (history, restores) in histories.iter() {
             truth.add(depot, history, restores)?;
@@ -102,6 +105,8 @@ pub fn judge(
         }
         let of_depot = watched.excursions.check_depot(fleet, depot, &histories, faults, &mut found)?;
         excursions.lock().expect("no thread panicked").merge(of_depot);
+        let of_depot = archive::check(fleet, depot, &histories, holdings.as_ref(), watched, &mut found);
+        archived.lock().expect("no thread panicked").merge(of_depot);
         let backlogs = throttling::backlogs(history, &watched.depots[depot]);
         sources::check(fleet, depot, &histories, watched, faults, (ingress, &backlogs), &mut found);
         let timing = Timing::of_depot(depot, history, watched, faults, recovery_from, !backlogs.is_empty());
@@ -119,6 +124,7 @@ pub fn judge(
         timing: Timing::default(),
         excuses: Excuses::default(),
         excursions: excursions.into_inner().expect("no thread panicked"),
+        archive: archived.into_inner().expect("no thread panicked"),
         backlogs: Vec::new(),
     };
     for (found, readings, timing, excuses, backlogs) in by_depot {

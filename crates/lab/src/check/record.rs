@@ -7,6 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::Ms;
+use super::archive::Archive;
 use super::corrections::Step;
 use super::excursions::Excursions;
 use super::losses::LostRange;
@@ -36,6 +37,7 @@ pub struct Watched {
     /// How many times the roots were restored from a backup.
     pub restores: usize,
     pub excursions: Excursions,
+    pub archive: Option<Archive>,
     /// What the observer could tell from the answers alone.
     pub violations: Violations,
 }
@@ -97,6 +99,7 @@ pub struct Source {
     pub silent: Vec<(u32, Option<Ms>)>,
     pub reset_at: Option<Ms>,
     pub lost: Vec<LostRange>,
+    pub archived_to: Option<Ms>,
 }
 
 /// At `at` the depot was first seen covered to `to` in its slowest row, or first seen so without being stale.

@@ -124,7 +124,11 @@ impl View {
             backward(&|| format!("version {} after {}", self.version, earlier.version));
         }
         for (depot, (now, was)) in self.sources.iter().zip(&earlier.sources).enumerate() {
-            if now.covered_to < was.covered_to || now.readings < was.readings || now.step < was.step {
+            if now.covered_to < was.covered_to
+                || now.readings < was.readings
+                || now.step < was.step
+                || now.archived_to < was.archived_to
+            {
                 backward(&|| format!("{}: {now:?} after {was:?}", cx.fleet.depots[depot].name));
             }
         }
@@ -239,6 +243,9 @@ fn number_source(source: &api::Source, fleet: &Fleet) -> Option<(usize, Source)>
         None if source.covered_to.is_none() => None,
         name => Some(fleet.hub(name.as_ref()?)? as u32),
     };
-    let api::Source { covered_to, readings, stale, reset_at, .. } = *source;
-    Some((depot, Source { hub, covered_to, step, readings, stale, silent, reset_at, lost: source.lost.clone() }))
+    let api::Source { covered_to, readings, stale, reset_at, archived_to, .. } = *source;
+    Some((
+        depot,
+        Source { hub, covered_to, step, readings, stale, silent, reset_at, lost: source.lost.clone(), archived_to },
+    ))
 }

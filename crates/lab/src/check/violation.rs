@@ -48,6 +48,8 @@ pub enum Kind {
     Ineffective,
     /// Promise 7: an excursion is missing, listed twice or misdescribed, or has lost its id or its acknowledgement.
     Excursion,
+    /// Promise 8: the archive is behind, lacks a reading that it should have, or has one that it should not.
+    Archive,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

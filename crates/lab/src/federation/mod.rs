@@ -103,7 +103,7 @@ async fn measure(args: &Args, dir: &Path) -> Result<Value> {
     let launched = now();
     let (network, workload, system, depots) = match args.system {
         Contender::Tiertrack => {
-            let network = Network::up(&own_program()?, dir, 1, &args.tune, None).await?;
+            let network = Network::up(&own_program()?, dir, 1, &args.tune, None, false).await?;
             let root = network.nodes.api(network.nodes.of(Role::Root).next().context("there is no root")?).1;
             let depots = network.nodes.of(Role::Depot).map(|depot| network.nodes.api(depot)).collect();
             (network, workload(args, &fleet_dir, &fleet)?, System::Tiertrack(root), depots)

@@ -121,7 +121,12 @@ impl Pair {
                 self.sever(Node::Hub(hub));
             }
             Order::Restart(hub) => {
-                let config = hub::Config { roots: self.roots.clone(), watched: Vec::new(), run: rand::random() };
+                let config = hub::Config {
+                    roots: self.roots.clone(),
+                    watched: Vec::new(),
+                    run: rand::random(),
+                    has_archive: false,
+                };
                 let links = Links::new(Some((self.hubs[hub].dialer.clone(), Role::Root)), None);
                 self.hubs[hub].running = Some((Hub::new(config, clock::now()), links));
             }

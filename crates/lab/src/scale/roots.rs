@@ -45,8 +45,10 @@ impl Roots {
             sites.push(site(format!("root{number}"), Role::Root, ports.take(Site::ports(Role::Root))?));
         }
         sites.extend(fleet.hubs.iter().map(|hub| site(hub.name.clone(), Role::Hub, 0)));
-        let (plan, folder) =
-            (Plan { sites, tune: tune.to_vec(), alertmanagers: Vec::new(), certificate_life: None }, Folder::new(dir)?);
+        let (plan, folder) = (
+            Plan { sites, tune: tune.to_vec(), alertmanagers: Vec::new(), certificate_life: None, archive: None },
+            Folder::new(dir)?,
+        );
         folder.provision(&plan, fleet_dir)?;
 
         let nodes = plan.nodes(&own_program()?, &folder, &folder);

@@ -118,6 +118,10 @@ pub enum Action {
         percent: u8,
         batches: usize,
     },
+    /// Let every write to the archive fail for a while.
+    ArchiveDown {
+        millis: Millis,
+    },
     BackupRoots,
     /// Restart every root from their last backup, or else from the fleet files.
     RestoreRoots,
@@ -301,7 +305,7 @@ impl World {
             }
             Action::BootYearsOut { node, error } => self.boot_years_out(node, error)?,
             Action::Tear { depot, durable } => self.sites[depot].disk().fails_in_write = Some(durable),
-            Action::FillDisk { depot } => self.sites[depot].disk().full = true,
+            Action::FillDisk { depot } => (self.sites[depot].disk().full, self.sites[depot].was_full) = (true, true),
             Action::FreeDisk { depot } => self.sites[depot].disk().full = false,
             Action::Backup { depot } => {
                 self.sites[depot].backup = Some((self.sites[depot].disk().copy(), self.oracle.truths[depot].backup()));
@@ -310,6 +314,7 @@ impl World {
             Action::Wipe { depot } => self.replace_disk(depot, Default::default()),
             Action::StartCopy { depot } => self.start_copy(depot)?,
             Action::Damage { depot, percent, batches } => self.damage(depot, percent, batches)?,
+            Action::ArchiveDown { millis } => self.store.down_until = now + millis,
             Action::BackupRoots => self.back_up_roots(),
             Action::RestoreRoots => self.restore_roots()?,
             Action::Silence { depot, millis } => self.sites[depot].sensors.silence(EPOCH + now + millis),
@@ -342,6 +347,7 @@ impl World {
     fn heal(&mut self) -> Result<()> {
         self.net.troubles.clear();
         self.ambushes.clear();
+        self.store.down_until = self.store.down_until.min(self.now);
         self.control.roots.iter_mut().for_each(|root| root.isolated_until = 0);
         self.sprung = None;
         for site in &mut self.sites {

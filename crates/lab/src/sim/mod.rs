@@ -6,6 +6,7 @@
 //! Nothing reads a real clock or depends on threads, so a seed always replays exactly.
 
 mod action;
+mod archive;
 #[cfg(test)]
 mod cases;
 mod clock;
@@ -127,7 +128,8 @@ impl Outcome {
 }
 
 fn run_seed(args: &Args, seed: u64) -> Outcome {
-    let mut plan = Plan { forbidden: args.forbid.clone(), ..Plan::random(seed).with_copy().with_rules() };
+    let mut plan =
+        Plan { forbidden: args.forbid.clone(), ..Plan::random(seed).with_copy().with_rules().with_archive() };
     args.tune.iter().for_each(|setting| plan.tuning.set(setting).expect("the settings were tried first"));
     let others =
         plan.with_wrong_boots().into_iter().chain(plan.with_storage_faults()).chain(plan.with_richer_queries());

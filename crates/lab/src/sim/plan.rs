@@ -42,6 +42,7 @@ pub struct Plan {
     pub weather: Weather,
     pub commit_delay: Millis,
     pub retention: Millis,
+    pub has_archive: bool,
     pub true_clocks: bool,
     pub unruly_sensors: bool,
     /// Each with when it is due, not counting outages. In order.
@@ -79,6 +80,7 @@ impl Plan {
             weather: Weather { latency: 40, user_timeout: false, split_percent: 0, loss_percent: 0 },
             commit_delay: 10,
             retention: DAY,
+            has_archive: false,
             true_clocks: true,
             unruly_sensors: false,
             steps: Vec::new(),
@@ -103,6 +105,7 @@ impl Plan {
             predict: rng.u32(0..4) > 0,
             split: if seed % 4 == 3 { Split::Even } else { Split::Adaptive },
             lend_percent: pick(rng, &[0, 25, 25, 50]),
+            ..Tuning::default()
         };
         rng.u64(..); // A setting that is gone drew this. Seeds named in tests and the journal keep their worlds.
         let ending = match rng.u32(0..10) {
@@ -124,6 +127,7 @@ impl Plan {
             },
             commit_delay: pick(rng, &[1, 10, 10, 60, 300]),
             retention: pick(rng, &[0, 20_000, 400 * DAY]),
+            has_archive: false,
             true_clocks: rng.u32(0..3) > 0,
             unruly_sensors: rng.bool(),
             steps: Vec::new(),

@@ -73,6 +73,8 @@ pub struct Watch {
     folded: Vec<usize>,
     /// By group, depot and window, in log order.
     running: BTreeMap<(usize, usize, Time), Vec<Entry>>,
+    /// Likewise, when a reading was first logged, whether or not it passed.
+    heard_at: HashMap<(usize, usize, Time), Time>,
     /// By group, or `None` for the whole, and window.
     seen: HashMap<(Option<usize>, Option<Time>), Seen>,
 }
@@ -81,8 +83,8 @@ impl Watch {
     /// `added_at` is `None` for a query that the network was founded with.
     pub fn new(question: Question, added_at: Option<Time>, roster: &Roster, forgotten: Vec<Version>) -> Watch {
         let since = added_at.zip(question.every).map(|(time, every)| (0, (time / every + 1) * every));
-        let (groups, whole, group_of, folded, running, seen) = Default::default();
-        let mut watch = Watch { question, since, groups, forgotten, whole, group_of, folded, running, seen };
+        let (groups, whole, group_of, folded, running, heard_at, seen) = Default::default();
+        let mut watch = Watch { question, since, groups, forgotten, whole, group_of, folded, running, heard_at, seen };
         watch.enrol(roster);
         watch
     }
@@ -176,6 +178,9 @@ impl Watch {
                 let may_be_left_out = scene.roster.depots[depot].retired || truth.has_copied_disk();
                 let is_due = self.since.is_none_or(|(since, _)| reading.time >= since) && !may_be_left_out;
                 ensure!(!(is_left_out && is_due), "a retired sensor's reading is in no row: {fact:?}");
+                if let Some(group) = self.group_of[depot][sensor] {
+                    self.heard_at.entry((group, depot, reading.time / every * every)).or_insert(fact.logged.logged_at);
+                }
                 if let Some(group) = self.group_of[depot][sensor]
                     && self.question.accepts(labels, fact)
                     && let Some(term) = self.question.term(labels, fact)
@@ -192,7 +197,27 @@ impl Watch {
     fn check_row(&mut self, group: usize, row: &Row, scene: &Scene) -> Result<()> {
         let seen = self.check_coverage(Some(group), row, scene)?;
         let is_exact = (seen.settled || row.settled) && !matches!(self.question.aggregate, Aggregate::Percentile(_));
-        self.check_value(row, self.truth(group, row.window, &seen.coverage, seen.released, scene), is_exact)
+        self.check_value(row, self.truth(group, row.window, &seen.coverage, seen.released, scene), is_exact)?;
+        self.check_no_readings(group, row, &seen, scene)
+    }
+
+    /// A settled count or sum of zero must say whether any of its sensors read at all.
+    fn check_no_readings(&self, group: usize, row: &Row, seen: &Seen, scene: &Scene) -> Result<()> {
+        let Some((start, every)) =
+            row.window.zip(self.question.every).filter(|_| row.settled && row.value == Some(0.0))
+        else {
+            return Ok(());
+        };
+        let has_read =
+            |&(depot, time): &(usize, Time)| self.heard_at.get(&(group, depot, start)).is_some_and(|&at| at <= time);
+        let is_heard = seen.coverage.iter().any(has_read);
+        // A row whose sensors are all retired settles before its depots can say.
+        let is_known = seen.coverage.iter().all(|&(_, time)| time > start + every);
+        let is_right = if row.no_readings { !is_heard } else { is_heard || !is_known };
+        // A lost disk takes with it the word that its sensors had read.
+        let is_excused = self.has_unknown_part(&self.groups[group], row, scene);
+        ensure!(is_right || is_excused, "a window with no readings is not told from one of zero");
+        Ok(())
     }
 
     /// Checks all that a row says of what it covers, as one of a group or else of the whole.

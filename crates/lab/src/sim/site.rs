@@ -19,6 +19,7 @@ pub struct Site {
     /// The disk, while no process has it.
     idle_disk: Disk,
     pub backup: Option<(Disk, History)>,
+    pub was_full: bool,
     pub clock: Clock,
     pub sensors: Sensors,
     /// The hubs on its command line, which fleet changes leave as it is.
@@ -47,6 +48,7 @@ impl Site {
             process: None,
             idle_disk: Disk::default(),
             backup: None,
+            was_full: false,
             clock: Clock::new(rng, plan.true_clocks),
             sensors: Sensors::new(rng.fork(), plan.unruly_sensors),
             hubs,

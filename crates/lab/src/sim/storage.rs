@@ -101,6 +101,7 @@ impl World {
             self.control.state.version() >= version && self.oracle.truths.iter().all(|it| it.covered_to < 0);
         ensure!(!is_in_vain, "a fault had no effect: the roots had nothing to forget");
         self.oracle.go_back_to(oracle);
+        self.store.roots_restored();
         self.progress.lose_every_hub(self.now);
         roots.into_iter().try_for_each(|root| self.start(root))
     }

@@ -103,6 +103,7 @@ fn check_rest(world: &World) -> Result<()> {
     }
     world.check_damage_is_shown()?;
     world.check_corrections_are_shown()?;
+    world.check_all_archived()?;
     world.control.state.audit_allowances(true).map_err(|why| anyhow!("allowance has leaked: {why}"))
 }
 
@@ -118,6 +119,8 @@ fn count(world: &mut World) -> Counts {
         ("disk_resets", oracle.truths.iter().map(|truth| truth.resets.len() as u64).sum()),
         ("copies_refused", world.refused_copies()),
         ("logs_trimmed", trimmed),
+        ("readings_archived", world.store.found),
+        ("readings_lost_unarchived", world.store.excused),
     ];
     let mut counts: Counts = totals
         .into_iter()

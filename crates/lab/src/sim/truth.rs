@@ -185,6 +185,21 @@ impl DepotTruth {
         self.disks.iter().filter_map(|disk| Some(disk.trimmed?.to)).max()
     }
 
+    /// Whether readings that count may be gone from the disk that logged them. One that always had room trims none early.
+    pub fn may_have_lost(&self, logged_at: Time, had_room: bool) -> bool {
+        let gaps =
+            |disk: &History| disk.damaged.iter().map(|it| it.0).chain(disk.trimmed.filter(|_| !had_room)).collect();
+        self.resets.iter().any(|reset| logged_at <= reset.0)
+            || self.disks.iter().flat_map::<Vec<Gap>, _>(gaps).any(|gap| gap.holds(logged_at))
+    }
+
+    /// Restored roots do not know how far it was archived, and take what it has trimmed since for lost.
+    pub fn has_lost_anything(&self, had_room: bool) -> bool {
+        let is_short =
+            |disk: &History| !disk.damaged.is_empty() || disk.trimmed.is_some() && (!had_room || self.has_gone_back);
+        !self.resets.is_empty() || self.disks.iter().any(is_short)
+    }
+
     fn is_lost(&self, logged_at: Time) -> bool {
         self.lost.iter().any(|range| (range.0..=range.1).contains(&logged_at))
     }

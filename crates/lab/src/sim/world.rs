@@ -6,13 +6,14 @@ use std::fmt;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use fastrand::Rng;
 use tiertrack_protocol::answers::Answers;
-use tiertrack_protocol::hub::{self, Hub};
+use tiertrack_protocol::hub::{self, ArchiveReply, Hub};
 use tiertrack_protocol::message::{DepotToHub, HubToRoot};
 use tiertrack_protocol::root::{Command, Outcome};
 use tiertrack_protocol::{Effect, Effects};
 use tiertrack_query::{Catalog, Millis};
 
 use super::action::Action;
+use super::archive::Store;
 use super::clock::{Clock, EPOCH, Instant, NEVER};
 use super::control::{ControlRoom, Root};
 use super::copies::Copy;
@@ -39,6 +40,7 @@ enum Due {
     Heartbeat,
     Election,
     Ambush,
+    Write,
     Wake(Node),
     Feed(usize),
 }
@@ -58,6 +60,7 @@ pub struct World {
     pub faulted_at: Option<Instant>,
     /// When a hub or a root last failed or had trouble on its links, and the time before that.
     pub failures: [Option<Instant>; 2],
+    pub store: Store,
     pub oracle: Oracle,
     pub progress: Progress,
     pub root_backup: Option<RootBackup>,
@@ -98,6 +101,7 @@ impl World {
             copies: BTreeMap::new(),
             forger: None,
             faulted_at: None,
+            store: Store::new(plan.seed),
             failures: [None; 2],
             oracle: Oracle::new(plan.roster.clone(), &plan.questions, &plan.rules),
             progress: Progress::default(),
@@ -159,6 +163,7 @@ impl World {
                 }
                 Due::Election => self.elect()?,
                 Due::Ambush => self.sprung.take().map_or(Ok(()), |(_, action)| self.act(action))?,
+                Due::Write => self.finish_write()?,
                 Due::Wake(node) => self.step(node, Arrival::Tick)?,
                 Due::Feed(depot) => self.feed(depot)?,
             }
@@ -184,8 +189,8 @@ impl World {
                 let relay = &mut self.relays[hub];
                 relay.clock.restart(&mut self.rng, now);
                 let roots = (0..self.plan.roots).map(|root| Node::Root(root).route()).collect();
-                relay.process =
-                    Some(Hub::new(hub::Config { roots, watched, run: self.rng.u64(..) }, relay.clock.now(now)));
+                let config = hub::Config { roots, watched, run: self.rng.u64(..), has_archive: self.plan.has_archive };
+                relay.process = Some(Hub::new(config, relay.clock.now(now)));
                 relay.wake_at = now;
             }
             Node::Root(root) => {
@@ -208,7 +213,10 @@ impl World {
         match node {
             Node::Depot(depot) => self.sites[depot].stop(),
             Node::Copy(depot) => self.copy(depot).stop(),
-            Node::Hub(hub) => self.relays[hub].process = None,
+            Node::Hub(hub) => {
+                self.relays[hub].process = None;
+                self.store.hub_stopped(hub);
+            }
             Node::Root(root) => self.control.roots[root].sessions = None,
         }
     }
@@ -233,13 +241,15 @@ impl World {
     /// Checks what the root would answer now.
     pub fn look(&mut self, all_windows: bool) -> Result<()> {
         if self.forger.is_some() {
-            return self.control.answers(self.now, all_windows.then_some(0)).map(drop);
+            let answers = self.control.answers(self.now, all_windows.then_some(0))?;
+            return self.check_archive(&answers, Demands::default());
         }
         let (now, answers) = (self.now, self.control.answers(self.now, all_windows.then_some(0))?);
         self.throttled_snapshots += u64::from(!answers.throttled.is_empty());
         let demands = self.demands(&answers);
         self.note_trimming();
         self.oracle.check(now, &self.control.state, &answers, all_windows, demands)?;
+        self.check_archive(&answers, demands)?;
         if let Some(gap) = self.plan.forbidden.iter().find(|gap| self.oracle.gaps.contains(gap)) {
             let stale: Vec<_> = answers.sources.iter().filter(|source| source.stale).collect();
             bail!("{gap:?}: at {}, these are stale: {stale:?}", answers.time);
@@ -263,6 +273,7 @@ impl World {
         };
         consider(self.control.next_commit(), Due::Commit);
         consider(self.control.heartbeat_at, Due::Heartbeat);
+        consider(self.store.next_due(), Due::Write);
         consider(self.election_at, Due::Election);
         consider(self.sprung.map_or(NEVER, |sprung| sprung.0), Due::Ambush);
         self.control.roots.iter().enumerate().for_each(|(no, root)| consider(root.wake_at, Due::Wake(Node::Root(no))));
@@ -322,6 +333,7 @@ impl World {
                 effects.actions.extract_if(.., is_watching).for_each(|effect| self.net.apply(self.now, node, effect));
                 let verdict = self.ingress.count(self.now, hub, metered, &effects.actions);
                 self.unless_lied_to(verdict)?;
+                self.start_writes(hub);
                 effects
             }
             Node::Depot(depot) => {
@@ -337,6 +349,17 @@ impl World {
             }
         };
         self.perform(node, effects)
+    }
+
+    pub fn reply_from_archive(&mut self, hub: usize, reply: ArchiveReply) -> Result<()> {
+        let Relay { process, clock, .. } = &mut self.relays[hub];
+        let effects =
+            process.as_mut().expect("only a running hub is answered").archive_replied(clock.now(self.now), reply);
+        process.iter().for_each(Hub::assert_invariants);
+        let verdict = self.ingress.count(self.now, hub, &Arrival::Tick, &effects.actions);
+        self.unless_lied_to(verdict)?;
+        self.start_writes(hub);
+        self.perform(Node::Hub(hub), effects)
     }
 
     fn survives_its_write(&mut self, depot: usize) -> bool {

@@ -220,7 +220,7 @@ impl World {
         }
         for hub in &fleet.hubs {
             let machine = hub::Hub::new(
-                hub::Config { roots: vec![route("root")], watched: Vec::new(), run: rng.random() },
+                hub::Config { roots: vec![route("root")], watched: Vec::new(), run: rng.random(), has_archive: false },
                 now(0),
             );
             nodes.push(Node::new(&hub.name, Machine::Hub(Box::new(machine)), args.parts));

@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use rusqlite::Connection;
 use tiertrack_lab::check::api::{Answer, Frame, Row, Source};
+use tiertrack_lab::check::archive::Archive;
 use tiertrack_lab::check::excursions::Excursions;
 use tiertrack_lab::check::faults::{Fault, Faults, Outage};
 use tiertrack_lab::check::fleet::Fleet;
@@ -57,6 +58,7 @@ pub struct Run {
     pub ingress: Vec<u64>,
     pub recovery_from: RecoveryFrom,
     pub excursions: Excursions,
+    pub archive: Option<Archive>,
 }
 
 pub fn fleet() -> Fleet {
@@ -154,6 +156,7 @@ fn source(fleet: &Fleet, sent: &Sent, depot: usize, second: Ms) -> Source {
         silent: fleet.depots[depot].sensors.iter().filter_map(silent).collect(),
         reset_at: (sent.loss.is_some() && to > RESET_AT).then_some(RESET_AT),
         lost: Vec::new(),
+        archived_to: None,
     }
 }
 
@@ -226,6 +229,7 @@ impl Run {
             ingress: vec![20; SECONDS as usize + 2],
             recovery_from: RecoveryFrom::EachFailure,
             excursions: Excursions::default(),
+            archive: None,
             outages: vec![outage("d2", Fault::Cut, 40, 60), outage("d4", Fault::Wipe, 95, 97)],
         }
     }
@@ -252,7 +256,7 @@ impl Run {
         events.into_iter().for_each(|event| observer.observe(event).unwrap());
         let roots: Vec<_> = (1..=roots).map(|number| format!("r{number}")).collect();
         let faults = Faults::new(&fleet, &roots, START, self.outages.clone()).unwrap();
-        (Watched { excursions: self.excursions.clone(), ..observer.finish() }, faults)
+        (Watched { excursions: self.excursions.clone(), archive: self.archive.clone(), ..observer.finish() }, faults)
     }
 
     /// Every tenth frame is a reply and the snapshot of a new stream, and the last is a reply. The rest are changes.

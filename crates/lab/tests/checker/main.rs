@@ -1,5 +1,6 @@
 //! The checker must accept an honest run, and reject it once any one promise is broken in it.
 
+mod archive;
 mod excursions;
 mod harsh;
 mod honest;

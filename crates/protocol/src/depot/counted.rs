@@ -71,6 +71,14 @@ impl<'a> Counted<'a> {
         Ok(time)
     }
 
+    /// Like [`Log::replay`], for a reader that has no use for `previous`, and so need not fail for want of it.
+    pub fn replay_readings(&self, after: Time, to: Time, visit: &mut Visitor) -> io::Result<()> {
+        self.log.replay(after, to, &mut |logged_at, batch| match self.range_at(logged_at) {
+            Some(_) => ControlFlow::Continue(()),
+            None => visit(logged_at, batch),
+        })
+    }
+
     fn range_at(&self, time: Time) -> Option<LostRange> {
         self.left_out.iter().copied().find(|range| (range.0..=range.1).contains(&time))
     }

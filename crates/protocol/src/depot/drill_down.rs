@@ -1,13 +1,13 @@
 //! A depot's side of drill-down. History is read a piece at a time, between reports.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 use std::ops::ControlFlow;
 
-use tiertrack_query::{Evaluator, Log, Time};
+use tiertrack_query::{Evaluator, Floor, Log, Time};
 
 use super::numbering::Numbering;
-use crate::inquiry::{MOST_SAMPLES, Question, Sample};
+use crate::inquiry::{Question, Sample, Stretches};
 use crate::message::DepotToHub;
 use crate::rejections::Rejections;
 
@@ -21,7 +21,7 @@ struct Task {
     question: Question,
     /// The log time read up to.
     read_to: Option<Time>,
-    samples: BTreeMap<Time, Sample>,
+    stretches: Option<Stretches>,
 }
 
 #[derive(Default)]
@@ -30,7 +30,7 @@ pub(super) struct DrillDown(VecDeque<Task>);
 impl DrillDown {
     pub fn ask(&mut self, id: u64, question: Question) {
         if self.0.len() < MOST_WAITING {
-            self.0.push_back(Task { id, question, read_to: None, samples: BTreeMap::new() });
+            self.0.push_back(Task { id, question, read_to: None, stretches: Stretches::of(question) });
         }
     }
 
@@ -44,6 +44,7 @@ impl DrillDown {
         log: &dyn Log,
         numbering: &Numbering,
         evaluator: &Evaluator,
+        floor: Floor,
         rejections: impl FnOnce() -> Rejections,
     ) -> io::Result<Option<DepotToHub>> {
         let Some(mut task) = self.0.pop_front() else { return Ok(None) };
@@ -63,13 +64,17 @@ impl DrillDown {
                 working.filter_map(|(no, _)| last_of(no)).collect()
             }
             Question::Rejections => return Ok(Some(DepotToHub::Rejections { id: task.id, rejections: rejections() })),
-            Question::History { .. } if task.read_piece(log, numbering)? => task.samples.values().copied().collect(),
+            Question::History { .. } if task.read_piece(log, numbering)? => {
+                task.stretches.iter().flat_map(Stretches::samples).collect()
+            }
             Question::History { .. } => {
                 self.0.push_back(task);
                 return Ok(None);
             }
         };
-        let truncated = question.select(&mut samples, |sample| *sample);
+        let newest_gone = log.gaps().iter().map(|gap| gap.newest).fold(floor.time, Time::max);
+        let lacks_some = matches!(question, Question::History { from, .. } if from <= newest_gone);
+        let truncated = question.select(&mut samples, |sample| *sample) || lacks_some;
         Ok(Some(DepotToHub::Tell { id: task.id, samples, truncated }))
     }
 }
@@ -77,12 +82,13 @@ impl DrillDown {
 impl Task {
     /// Returns whether that was the last piece.
     fn read_piece(&mut self, log: &dyn Log, numbering: &Numbering) -> io::Result<bool> {
-        let Question::History { sensor, from, to, points } = self.question else { return Ok(true) };
+        let (Question::History { sensor, from, to, .. }, Some(stretches)) = (self.question, &mut self.stretches) else {
+            return Ok(true);
+        };
         let Some(no) = numbering.in_log(sensor) else { return Ok(true) };
         let numbers = numbering.all_of_name(&numbering.layout.sensors[usize::from(no)].name);
         let lasts = numbers.iter().filter_map(|&no| *log.tip().last.get(usize::from(no))?);
         let Some(last) = lasts.max_by_key(|last| last.logged_at) else { return Ok(true) };
-        let stretch = to.saturating_sub(from).max(0) / Time::from(points.clamp(1, MOST_SAMPLES)) + 1;
         let (mut read, mut is_done) = (0, true);
         log.replay(self.read_to.unwrap_or_else(|| log.before(from)), last.logged_at, &mut |logged_at, batch| {
             if read >= PIECE && self.read_to != Some(logged_at) {
@@ -96,9 +102,7 @@ impl Task {
                 if reading.time > to {
                     return ControlFlow::Break(());
                 }
-                let (time, value) = (reading.time - reading.time.saturating_sub(from) % stretch, reading.value);
-                let sample = self.samples.entry(time).or_insert(Sample { sensor, time, least: value, greatest: value });
-                (sample.least, sample.greatest) = (sample.least.min(value), sample.greatest.max(value));
+                stretches.add(reading.time, reading.value);
             }
             ControlFlow::Continue(())
         })?;

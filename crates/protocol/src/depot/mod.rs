@@ -3,6 +3,7 @@
 //! It promises nothing that is not on disk. It keeps no record of what it has sent, either: each welcome names a cursor,
 //! and the depot recomputes its state there from the log. That is why replay cannot overlap what was already counted.
 
+mod archive;
 mod counted;
 mod drill_down;
 mod fleet_history;
@@ -16,6 +17,7 @@ mod session;
 mod silence;
 mod snapshots;
 mod suspicion;
+mod trimming;
 
 use std::io;
 use std::sync::Arc;
@@ -23,6 +25,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Floor, Layout, Log, Millis, Time, is_gone};
 
+use self::archive::Archiver;
 use self::counted::Counted;
 use self::fleet_history::FleetHistory;
 pub use self::intake::{Incoming, IntakeError, Malformed, Receipt};
@@ -112,6 +115,9 @@ pub struct Depot<L> {
     /// The root's wall time, when last heard.
     root_time: Time,
     trim_at: Mono,
+    /// A write has failed for want of room, since the log was last trimmed.
+    is_full: bool,
+    archiver: Archiver,
     suspicion: Suspicion,
     parents: Parents,
     session: Option<Session>,
@@ -143,6 +149,8 @@ impl<L: Log> Depot<L> {
             confirmed: -1,
             root_time: -1,
             trim_at: now.mono + TRIM_EVERY,
+            is_full: false,
+            archiver: Archiver::new(now.mono),
             suspicion: Suspicion::new(now, log.last_time()),
             parents: Parents::new(
                 config.boot as ProcessId,
@@ -215,6 +223,7 @@ impl<L: Log> Depot<L> {
             self.parents.give_up(now.mono, &mut self.out);
         }
         self.answer_inquiry(now.mono);
+        let archive_at = self.archive_if_due(now.mono);
         if let Err(error) = self.snapshots.save_if_due(&mut self.log, self.confirmed) {
             tracing::warn!(%error, "cannot save the totals of open windows");
         }
@@ -224,7 +233,9 @@ impl<L: Log> Depot<L> {
         self.session.take_if(|session| Some(session.conn) != self.parents.active());
         let work_at = |session: &Session| session.drill_down.is_busy().then_some(now.mono).or(session.due_at(now.mono));
         let report_at = self.session.as_ref().and_then(work_at);
-        self.out.finish(dial_at.min(report_at.unwrap_or(Mono::NEVER)).max(now.mono + Duration::from_millis(1)))
+        self.out.finish(
+            dial_at.min(archive_at).min(report_at.unwrap_or(Mono::NEVER)).max(now.mono + Duration::from_millis(1)),
+        )
     }
 
     fn handle(&mut self, now: Now, event: Event) -> io::Result<()> {
@@ -293,6 +304,8 @@ impl<L: Log> Depot<L> {
                 self.session = None;
             }
             HubToDepot::Released => {}
+            HubToDepot::NextChunk => self.archiver.chunk_taken(conn),
+            HubToDepot::Archived(to) => self.archiver.piece_stored(to),
         }
         Ok(())
     }
@@ -304,6 +317,7 @@ impl<L: Log> Depot<L> {
             session.on_heartbeat(now.mono, heartbeat);
             self.confirmed = self.confirmed.max(heartbeat.confirmed.min(self.sealed));
             self.snapshots.forget_before(self.confirmed);
+            self.archiver.confirm(heartbeat.confirmed);
             if let Some(offset) = heartbeat.wall_offset {
                 self.root_time = offset.at(session.hub_clock().at(now.mono));
                 self.clock.steer(now, self.root_time);
@@ -353,6 +367,7 @@ impl<L: Log> Depot<L> {
         }
         self.session = None;
         self.parents.welcomed(now.mono, conn, &welcome, &mut self.out);
+        self.archiver.welcomed(now.mono, conn, &welcome);
         let cursor = welcome.cursor;
         self.is_copy = false;
         // Restored roots cover less than they had confirmed.
@@ -385,6 +400,9 @@ impl<L: Log> Depot<L> {
         }
         let Some((session, opening)) = resumed else {
             tracing::warn!(covered_to = cursor.time, "the root covers readings that this disk does not have");
+            if self.has_place(cursor).unwrap_or(false) {
+                self.archiver.keep_for_salvage(cursor);
+            }
             self.parents.send(now.mono, conn, DepotToHub::Lost { session: welcome.session }, &mut self.out);
             return Ok(());
         };
@@ -406,17 +424,19 @@ impl<L: Log> Depot<L> {
         numbering: Arc<Numbering>,
     ) -> io::Result<Option<(Session, DepotToHub)>> {
         let (cursor, layout) = (welcome.cursor, numbering.layout.clone());
-        let is_ours = match cursor.mark {
-            // Every report rests on a write, so an empty log is a lost one even if it never held a reading.
-            Some(mark) => self.log.last_time().is_some() && self.log.tip_at(cursor.time)?.mark == mark,
-            None => true,
-        };
-        if !is_ours || self.dead_end == Some(cursor) {
+        if !self.has_place(cursor)? || self.dead_end == Some(cursor) {
             return Ok(None);
         }
         let log = Counted::new(&self.log, &layout, cursor);
         let evaluator = self.snapshots.rewind(&log, &layout, cursor)?;
         Session::open(conn, hub, welcome, numbering, evaluator, &log).map(Some)
+    }
+
+    /// Whether the cursor is a place in this log.
+    fn has_place(&self, cursor: Cursor) -> io::Result<bool> {
+        let Some(mark) = cursor.mark else { return Ok(true) };
+        // Every report rests on a write, so an empty log is a lost one even if it never held a reading.
+        Ok(self.log.last_time().is_some() && self.log.tip_at(cursor.time)?.mark == mark)
     }
 
     /// Logs a failure. If damage caused it, has the log deal with that, so that the next attempt gets further.
@@ -463,7 +483,7 @@ impl<L: Log> Depot<L> {
         }
         let fleets = &self.note.as_ref().expect("a session follows a note").fleets;
         let rejecting = self.rejections.report(to, self.confirmed);
-        let report = session.report(now.mono, &self.log, (to, limit), fleets, rejecting);
+        let report = session.report(now.mono, &self.log, &self.archiver, (to, limit), fleets, rejecting);
         self.dead_end = report.as_ref().is_err_and(is_gone).then_some(from);
         let mut report = report?;
         assert!(report.cursor.time <= self.sealed, "a report covers only log time that has been sealed");
@@ -508,10 +528,24 @@ impl<L: Log> Depot<L> {
         }
     }
 
+    /// Returns when to call again.
+    fn archive_if_due(&mut self, mono: Mono) -> Mono {
+        let Some(&Session { conn, cursor, .. }) = self.session.as_ref().filter(|session| session.is_current()) else {
+            return Mono::NEVER;
+        };
+        if self.archiver.due_at(cursor).is_some_and(|at| at <= mono) {
+            match self.archiver.next_chunk(mono, conn, &self.log, &self.numbering, cursor) {
+                Ok(chunk) => self.parents.send(mono, conn, DepotToHub::Archive(chunk), &mut self.out),
+                Err(error) => self.note_failure(&error, "cannot read the log for the archive"),
+            }
+        }
+        self.archiver.due_at(cursor).unwrap_or(Mono::NEVER)
+    }
+
     /// Ensures that nothing is ever logged at or before `time` again, even after a crash.
     fn seal(&mut self, time: Time) -> io::Result<()> {
         if self.log.last_time().is_none_or(|last| time > last + SEAL_LEASE) {
-            self.log.append(time, self.boot, &[])?;
+            self.log.append(time, self.boot, &[]).inspect_err(|error| self.note_if_full(error))?;
         }
         self.sealed = self.sealed.max(time);
         Ok(())
@@ -540,27 +574,6 @@ impl<L: Log> Depot<L> {
             (self.note, self.numbering) = (Some(note), numbering.into());
         }
         Ok(())
-    }
-
-    fn trim_if_due(&mut self, now: Now) {
-        if now.mono < self.trim_at {
-            return;
-        }
-        self.trim_at = now.mono + TRIM_EVERY;
-        // An older layout cannot say what this one's windows need.
-        let confirmed = self.snapshots.at_or_before(self.confirmed);
-        if let Some((evaluator, cursor)) = confirmed.filter(|(evaluator, _)| evaluator.is_of(&self.numbering.layout)) {
-            // Every clock must agree that a reading is old. The root's decides where a new query's windows start.
-            let expired = self.clock.at(now).min(now.wall.to_time()).min(self.root_time).saturating_sub(self.retention);
-            // A query that is yet to be added may start with a window that a reading from the future is already in.
-            let log = Counted::new(&self.log, &self.numbering.layout, *cursor);
-            let expired = expired.min(log.before(expired));
-            let time = evaluator.trimmable(&log, cursor.version, cursor.fleet, expired, self.longest_for);
-            let time = time.and_then(|time| time.map(|time| log.trimmable(time)).transpose());
-            if let Err(error) = time.and_then(|time| time.map_or(Ok(()), |time| self.log.trim(time))) {
-                self.note_failure(&error, "cannot trim the log");
-            }
-        }
     }
 }
 

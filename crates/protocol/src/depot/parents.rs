@@ -135,7 +135,7 @@ impl Parents {
                 true
             }
             DepotToHub::Alive | DepotToHub::Entries(_) | DepotToHub::Opening { .. } | DepotToHub::Lost { .. } => true,
-            DepotToHub::Tell { .. } | DepotToHub::Rejections { .. } => false,
+            DepotToHub::Tell { .. } | DepotToHub::Rejections { .. } | DepotToHub::Archive(_) => false,
         };
         // These come after much reading of the log, so they leave later than `mono` by an unknown time.
         let is_late = matches!(

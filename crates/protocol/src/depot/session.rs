@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use tiertrack_query::{Allowance, Evaluator, ExcursionEvent, Floor, Key, Log, MeasureNo, Spans, Time};
 
+use super::archive::Archiver;
 use super::counted::Counted;
 use super::drill_down::DrillDown;
 use super::fleet_history::FleetHistory;
@@ -111,7 +112,12 @@ impl Session {
         log: &dyn Log,
         rejections: impl FnOnce() -> Rejections,
     ) -> io::Result<Option<DepotToHub>> {
-        self.drill_down.work(log, &self.numbering, &self.evaluator, rejections)
+        self.drill_down.work(log, &self.numbering, &self.evaluator, self.cursor.floor, rejections)
+    }
+
+    /// Whether the link is free for what can wait.
+    pub fn is_current(&self) -> bool {
+        self.has_reported && !self.hold
     }
 
     /// Tries again shortly.
@@ -159,6 +165,7 @@ impl Session {
         &mut self,
         mono: Mono,
         disk: &dyn Log,
+        archiver: &Archiver,
         (to, limit): (Time, Time),
         fleets: &FleetHistory,
         rejecting: Reasons,
@@ -198,7 +205,9 @@ impl Session {
             floor: old.floor,
             losses: log.losses_at(time),
             freshness: freshness(&self.numbering, &self.evaluator, fleet),
+            archival: old.archival,
         };
+        self.cursor.archival = archiver.archival(disk, self.cursor);
 
         // A period can confirm a run with no new reading, and so even after its sensor has been retired.
         let layout = &self.numbering.layout;

@@ -1,17 +1,20 @@
 //! A hub's side of drill-down: ask the depots that might know, and send up one merged answer when there is room.
+//!
+//! A history comes from the depot's log, which is quick and up to date. The archive is asked as well if that log may lack
+//! some of it, or the depot is slow or away.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use tiertrack_query::{DepotId, Feed, Fold, Key, Predicate, Span};
 
-use super::Hub;
 use super::cohort::member::Member;
-use crate::inquiry::{LEADING_DEPOTS, Question, Responses, Sample};
+use super::{ArchiveRequest, Hub};
+use crate::inquiry::{LEADING_DEPOTS, Question, Responses, Sample, Stretches};
 use crate::message::{HubToDepot, HubToRoot};
 use crate::rejections::Rejections;
 use crate::time::Mono;
-use crate::timing::{INQUIRY_TIMEOUT, LEAST_FRESHNESS, UNITS_TIMEOUT, WIRED_LOSS};
+use crate::timing::{ASK_ARCHIVE_AFTER, HISTORY_TIMEOUT, INQUIRY_TIMEOUT, LEAST_FRESHNESS, UNITS_TIMEOUT, WIRED_LOSS};
 
 /// The root limits how many there are.
 pub(super) struct PendingInquiry {
@@ -20,17 +23,36 @@ pub(super) struct PendingInquiry {
     opened: Mono,
     awaited: BTreeSet<DepotId>,
     responses: Responses,
+    history: Option<History>,
+}
+
+struct History {
+    depot: DepotId,
+    stretches: Stretches,
+    /// The sensor's name, until the archive has been asked.
+    sensor: Option<String>,
+    /// The sensor was added after the fleet began, so it may have been at another depot.
+    may_have_moved: bool,
+    is_awaiting_archive: bool,
+    has_archive_answered: bool,
 }
 
 impl Hub {
-    pub(super) fn open_inquiry(&mut self, id: u64, question: Question, depots: Vec<DepotId>) {
-        let mut inquiry = PendingInquiry {
-            id,
-            question,
-            opened: self.clock,
-            awaited: BTreeSet::new(),
-            responses: Responses::default(),
-        };
+    pub(super) fn open_inquiry(&mut self, id: u64, question: Question, depots: Vec<DepotId>, sensor: Option<String>) {
+        let history = Stretches::of(question).zip(depots.first()).map(|(stretches, &depot)| {
+            let mut sensors = self.members.get(&depot).into_iter().flat_map(|member| &member.config().layout.sensors);
+            let may_have_moved = sensors.any(|it| Some(&it.name) == sensor.as_ref() && it.added > 0);
+            History {
+                depot,
+                stretches,
+                sensor,
+                may_have_moved,
+                is_awaiting_archive: false,
+                has_archive_answered: false,
+            }
+        });
+        let (awaited, responses) = Default::default();
+        let mut inquiry = PendingInquiry { id, question, opened: self.clock, awaited, responses, history };
         let (mut asked, mut extremes) = (Vec::new(), Vec::new());
         for depot in depots {
             let Some((conn, member)) = self.reporting_link(depot).zip(self.members.get(&depot)) else {
@@ -62,7 +84,10 @@ impl Hub {
             && inquiry.awaited.remove(&depot)
         {
             let responses = &mut inquiry.responses;
-            responses.samples.extend(samples.into_iter().map(|sample| (depot, sample)));
+            match &mut inquiry.history {
+                Some(history) => history.stretches.merge(samples),
+                None => responses.samples.extend(samples.into_iter().map(|sample| (depot, sample))),
+            }
             responses.truncated |= inquiry.question.select(&mut responses.samples, |item| item.1) || truncated;
         }
     }
@@ -76,18 +101,48 @@ impl Hub {
         }
     }
 
+    pub(super) fn hear_archive(&mut self, id: u64, samples: Option<Vec<Sample>>) {
+        for history in self.inquiries.iter_mut().filter(|inquiry| inquiry.id == id).filter_map(|it| it.history.as_mut())
+        {
+            (history.is_awaiting_archive, history.has_archive_answered) = (false, samples.is_some());
+            history.stretches.merge(samples.clone().unwrap_or_default());
+        }
+    }
+
+    fn ask_archive(&mut self) {
+        for PendingInquiry { id, opened, awaited, responses, history, .. } in &mut self.inquiries {
+            let Some((history, archive)) = history.as_mut().zip(self.archive.as_mut()) else { continue };
+            let is_slow = !awaited.is_empty() && self.clock - *opened >= ASK_ARCHIVE_AFTER;
+            let is_needed = is_slow || history.may_have_moved || responses.truncated || !responses.missing.is_empty();
+            if let Some(sensor) = history.sensor.take_if(|_| is_needed) {
+                archive.requests.push(ArchiveRequest::History {
+                    id: *id,
+                    sensor,
+                    stretches: history.stretches.clone(),
+                });
+                history.is_awaiting_archive = true;
+            }
+        }
+    }
+
     /// Returns when to call again.
     pub(super) fn close_inquiries(&mut self) -> Mono {
         let clock = self.clock;
         self.inquiries.retain(|inquiry| clock - inquiry.opened <= INQUIRY_TIMEOUT);
-        let is_over = |inquiry: &PendingInquiry| {
-            let is_units = matches!(inquiry.question, Question::Units { .. });
-            inquiry.awaited.is_empty() || (is_units && clock - inquiry.opened >= UNITS_TIMEOUT)
+        self.ask_archive();
+        let is_over = |inquiry: &PendingInquiry| match &inquiry.history {
+            Some(history) if inquiry.awaited.is_empty() && !history.is_awaiting_archive => true,
+            Some(_) => clock - inquiry.opened >= HISTORY_TIMEOUT,
+            None => inquiry.awaited.is_empty() || clock - inquiry.opened >= UNITS_TIMEOUT,
         };
         if let Some(index) = self.inquiries.iter().position(is_over)
             && self.has_spare_budget()
         {
-            let PendingInquiry { id, awaited, mut responses, .. } = self.inquiries.remove(index);
+            let PendingInquiry { id, awaited, mut responses, history, .. } = self.inquiries.remove(index);
+            if let Some(History { depot, stretches, sensor, has_archive_answered, .. }) = history {
+                responses.samples.extend(stretches.samples().map(|sample| (depot, sample)));
+                responses.truncated = (responses.truncated || sensor.is_none()) && !has_archive_answered;
+            }
             responses.missing.extend(awaited);
             self.uplink.send(&HubToRoot::Tell { id, responses }, &mut self.out);
         }

@@ -7,6 +7,7 @@
 //! and makes reports of it, and `allowance` decides how precise each depot must be.
 
 mod allowance;
+mod archive;
 mod cohort;
 mod depots;
 mod enrolment;
@@ -20,6 +21,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use tiertrack_query::{DepotId, Time};
 
 use self::allowance::Allowances;
+use self::archive::Archiving;
+pub use self::archive::{ArchiveReply, ArchiveRequest};
 use self::cohort::adoption::Arrivals;
 use self::cohort::member::Member;
 use self::cohort::report::ReportStream;
@@ -45,6 +48,8 @@ pub struct Config {
     pub watched: Vec<Route>,
     /// Random, and new at every start.
     pub run: u64,
+    /// Whether its driver carries out [`ArchiveRequest`]s.
+    pub has_archive: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -93,6 +98,7 @@ pub struct Hub {
     schedule: Schedule,
     inquiries: Vec<PendingInquiry>,
     enrolment: Enrolment,
+    archive: Option<Archiving>,
     traffic: Traffic,
     out: Outbox,
 }
@@ -125,6 +131,7 @@ impl Hub {
             schedule: Schedule::default(),
             inquiries: Vec::new(),
             enrolment: Enrolment::default(),
+            archive: config.has_archive.then(Archiving::default),
             traffic: Traffic::default(),
             out: Outbox::default(),
         }
@@ -212,7 +219,7 @@ impl Hub {
                 self.uplink.send(&HubToRoot::Suspect(name), &mut self.out);
             }
         }
-        let deadlines = [announce_at, adopt_at, close_at, report_at, watch_at, self.heartbeat()];
+        let deadlines = [announce_at, adopt_at, close_at, report_at, watch_at, self.heartbeat(), self.store_if_due()];
         let wake_at = deadlines.into_iter().fold(dial_at, Mono::min);
         self.out.finish(wake_at.max(self.clock + Duration::from_millis(1)) - self.offset)
     }
@@ -246,7 +253,7 @@ impl Hub {
             RootToHub::CheckLinks(depots, home) => self.check_links(&depots, &home),
             RootToHub::Probe => self.uplink.answer_probe(self.clock, &mut self.out),
             RootToHub::CheckStandby => self.uplink.check_standby(self.clock, &mut self.out),
-            RootToHub::Ask { id, question, depots } => self.open_inquiry(id, question, depots),
+            RootToHub::Ask { id, question, depots, sensor } => self.open_inquiry(id, question, depots, sensor),
             RootToHub::Grants { number, grants, urgent } => {
                 self.allowances.amend(number, grants);
                 if urgent && self.has_spare_budget() {

@@ -26,6 +26,7 @@ fn check_welcome(welcome: &Welcome, horizon: Horizon) -> Result<(), Fault> {
     require((-1..=cursor.time).contains(&cursor.floor.logged_at), "its floor is past its cursor")?;
     require((-1..=cursor.newest).contains(&cursor.floor.time), "its floor is past its newest reading")?;
     require(has_sane_losses(*cursor), "its losses are at no time")?;
+    require(cursor.archival.fits(cursor.time), "its archive is past its cursor")?;
     require(per_depot.iter().all(|(key, span)| key.window.is_none() && is_span(span)), "its intervals are malformed")?;
     config.as_deref().map_or(Ok(()), check_config)?;
     check_home(home)?;

@@ -24,7 +24,7 @@ use self::sealed::Format;
 use crate::message::{HubToRoot, Sync};
 
 /// Links agree on it in their TLS handshake, and each direction starts with it.
-pub const VERSION: u8 = 16;
+pub const VERSION: u8 = 17;
 
 /// A byte that says nothing. It may follow any frame.
 pub(crate) const FILLER: u8 = 0;

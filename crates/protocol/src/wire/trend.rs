@@ -1,11 +1,12 @@
 //! Clocks, counters and cursors: numbers that mostly rise by what they rose by before.
 
-use tiertrack_query::Mark;
+use tiertrack_query::{Mark, Time};
 
 use super::coder::{Coder, Field};
 use super::mixer::{Context, context};
-use crate::Cursor;
 use crate::time::Duration;
+use crate::timing::ARCHIVE_EVERY;
+use crate::{Archival, Cursor};
 
 /// The size of a step, learned so that one odd step does not spoil the guess at the next.
 #[derive(Clone, Copy, Default)]
@@ -97,12 +98,15 @@ impl Cursors {
         let guess = self.guess(self.time.usual, self.readings.usual);
         let contexts =
             [context!(seen), context!(self.history & 7, peer.history & 1), context!(depot, self.history & 3)];
+        let mut archival = std::mem::replace(&mut cursor.archival, last.archival);
         let is_guessed = coder.is(Field::Cursor, &contexts, *cursor == guess);
         if is_guessed {
             *cursor = guess;
         } else {
             self.spell(coder, depot, peer, cursor);
         }
+        self.code_archival(coder, peer, cursor.time, &mut archival);
+        cursor.archival = archival;
         if seen > 0 {
             let (time, readings) = (cursor.time.wrapping_sub(last.time), cursor.readings.wrapping_sub(last.readings));
             self.time.learn(time);
@@ -112,6 +116,21 @@ impl Cursors {
             }
         }
         (self.last, self.seen, self.history) = (*cursor, (seen + 1).min(4), self.history << 1 | u8::from(is_guessed));
+    }
+
+    /// It moves once a minute, to the last round minute, and at about the same moment for all of a hub's depots.
+    fn code_archival(&self, coder: &mut Coder, peer: &Cursors, time: Time, archival: &mut Archival) {
+        let (last, minute) = (self.last.archival, time.wrapping_sub(time.rem_euclid(ARCHIVE_EVERY.as_millis())));
+        let stage = (last.is_on, last.to < minute, peer.last.archival.to > last.to);
+        let on = [context!(u8::MAX - 1, stage.0, stage.1), context!(u8::MAX - 1, stage.1, stage.2)];
+        if coder.is(Field::Cursor, &on, *archival == last) {
+            *archival = last;
+        } else {
+            let likely = [Archival { to: minute, ..last }, Archival { is_on: true, ..last }];
+            if !coder.one_of(Field::Cursor, &[context!(u8::MAX - 2, last.is_on)], &likely, archival) {
+                coder.plain(archival);
+            }
+        }
     }
 
     fn guess(&self, time: i64, readings: i64) -> Cursor {
@@ -126,7 +145,8 @@ impl Cursors {
     }
 
     fn spell(&self, coder: &mut Coder, depot: u32, peer: &Cursors, cursor: &mut Cursor) {
-        let Cursor { time, version, fleet, readings, newest, mark, floor, freshness, losses, rejecting } = cursor;
+        let Cursor { time, version, fleet, readings, newest, mark, floor, freshness, losses, rejecting, archival: _ } =
+            cursor;
         let (last, seen, usual) = (self.last, self.seen, self.readings.usual);
         let on = |part: u8, hint: i64| [context!(part, seen), context!(part, seen, hint), context!(part, depot, hint)];
 

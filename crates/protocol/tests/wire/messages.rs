@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use tiertrack_protocol::message::*;
 use tiertrack_protocol::time::{ClockOffset, Mono};
 use tiertrack_protocol::{
-    Changes, Cursor, DepotConfig, FreshnessLimit, Intervals, Losses, Role, Silence, Silent, Token,
+    Archival, Changes, Cursor, DepotConfig, FreshnessLimit, Intervals, Losses, Role, Silence, Silent, Token,
 };
 use tiertrack_query::{
     Cell, ExcursionEvent, Extremes, Feed, Floor, Fold, Key, Layout, Mark, Measure, Recipe, Rule, Scale, Sensor, Span,
@@ -84,6 +84,7 @@ fn cursor() -> BoxedStrategy<Cursor> {
         floor,
         freshness: FreshnessLimit(time as u8),
         losses: Losses { latest: [None, None, None, mark.map(|_| (newest, time))], damaged_files: version as u16 },
+        archival: Archival { to: newest, is_on: mark.is_some(), missed: None },
     });
     let steady = (0..3_u64).prop_map(|beat| {
         let (time, mark) = (beat as i64 * 2000, Some(Mark { count: beat * 80, boot: 7 }));

@@ -15,6 +15,8 @@ use crate::{Fold, Key, Logged, MeasureNo, Predicate, Reading, SensorNo, Span, Sp
 pub(super) struct Total {
     value: i128,
     readings: i64,
+    /// One of its sensors has read, whether or not the reading passed.
+    is_heard: bool,
 }
 
 impl Total {
@@ -77,6 +79,7 @@ impl Windows {
             let start = reading.time - reading.time % rhythm.every;
             let totals = windows.entry(start).or_insert_with(|| vec![Total::default(); rhythm.measures.len()]);
             for tap in taps {
+                totals[tap.slot as usize].is_heard = true;
                 if let Some(term) = plan.predicate(tap.predicate).term(reading.time, reading.value, previous) {
                     totals[tap.slot as usize].add(tap.fold, term);
                 }
@@ -93,6 +96,12 @@ impl Windows {
                 let (start, totals) = window.remove_entry();
                 for (key, fold, span) in spans(plan, &rhythm.measures, start, &totals) {
                     entries.entry(key).and_modify(|earlier| *earlier = fold.merge(*earlier, span)).or_insert(span);
+                }
+                // An entry of zero lets the root tell a window in which nothing happened from one in which nothing was read.
+                for (&id, _) in rhythm.measures.iter().zip(&totals).filter(|(_, total)| total.is_heard) {
+                    if matches!(plan.layout.measures[id as usize].rule.fold, Fold::Count | Fold::Sum) {
+                        entries.entry(Key { id, window: Some(start) }).or_insert(Span::ZERO);
+                    }
                 }
             }
         }

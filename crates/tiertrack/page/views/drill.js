@@ -17,6 +17,13 @@ const DepotLink = ({ depot }) => html`<a href=${href({ view: "network", depot })
 function Caveats({ fetched: { data, error, isWaiting } }) {
   if (isWaiting) return html`<p class="note"><progress /> Asking the depots…</p>`;
   if (error) return html`<p class="problem" role="alert">${error.message}</p>`;
+  if (data.unreachable.length === 0 && data.incomplete) {
+    return html`
+      <p class="note">
+        <${Badge} tone="bad">incomplete<//> Some of this period is gone from the depot, and no archive answered for it.
+      </p>
+    `;
+  }
   if (data.unreachable.length === 0) return null;
   return html`
     <p class="note unreachable">

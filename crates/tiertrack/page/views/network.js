@@ -59,6 +59,7 @@ function Releases() {
 
 function Depot({ source }) {
   const expires = store.nodes.get(source.depot)?.certificate_expires_at;
+  const unarchived = source.archiving ? "nothing yet" : "no archive";
   const silent = ([sensor, since]) => html`
     <dt><a href=${sensorHref(sensor)}>${sensor}</a></dt>
     <dd>${since === null ? "has never been heard" : `silent for ${duration(store.time - since)}`}</dd>
@@ -68,6 +69,7 @@ function Depot({ source }) {
       <dl>
         <dt>Hub</dt><dd>${source.hub}${source.hub !== source.home && `, away from ${source.home}`}</dd>
         <dt>Covered to</dt><dd>${source.covered_to === null ? "nothing yet" : `${moment(source.covered_to)} UTC`}</dd>
+        <dt>Archived to</dt><dd>${source.archived_to === null ? unarchived : `${moment(source.archived_to)} UTC`}</dd>
         <dt>Readings</dt><dd>${number(source.readings)}</dd>
         <dt>Release</dt><dd>${releaseOf(source.depot)}</dd>
         ${expires && html`<dt>Certificate until</dt><dd>${new Date(expires).toISOString().slice(0, 10)}</dd>`}

@@ -15,7 +15,18 @@ fn deploy(scratch: &Path, hosts: &str) -> Output {
         write_fleet(&scratch.join("fleet"));
     }
     fs::write(scratch.join("hosts"), hosts).unwrap();
-    let args = ["deploy", "--fleet", "fleet", "--hosts", "hosts", "--out", "plan", "--program", PROGRAM];
+    let args = [
+        "deploy",
+        "--fleet",
+        "fleet",
+        "--hosts",
+        "hosts",
+        "--out",
+        "plan",
+        "--program",
+        PROGRAM,
+        "--archive=s3://bucket",
+    ];
     Command::new(PROGRAM).args(args).current_dir(scratch).output().unwrap()
 }
 

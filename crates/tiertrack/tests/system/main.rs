@@ -4,6 +4,7 @@ pub mod clocks;
 mod common;
 
 mod alarms;
+mod archive;
 mod archive_commands;
 mod command_line;
 mod contract;

@@ -2,6 +2,7 @@
 //! does any other.
 
 mod answers;
+mod archive;
 mod changes;
 mod clocks;
 mod corrections;

@@ -13,7 +13,9 @@ mod mutation;
 
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
+use tiertrack_protocol::Tuning;
 use tiertrack_protocol::answers::Answers;
+use tiertrack_protocol::time::Duration;
 use tiertrack_query::{Log, Millis};
 
 pub use self::forger::Forger;
@@ -63,7 +65,8 @@ fn network(thief: Node, seed: u64, trace: bool) -> Result<World> {
     };
     let others = (0..4).map(|number| (format!("q{number}"), Question::random(rng)));
     let plan = Plan::quiet(&[2, 2], 3, others.chain([(TALLY.to_owned(), tally)]).collect());
-    let mut world = World::new(Plan { seed, retention: 400 * DAY, ..plan }, trace)?;
+    let tuning = Tuning { archive_every: Duration::from_secs(5), ..plan.tuning };
+    let mut world = World::new(Plan { seed, tuning, retention: 400 * DAY, has_archive: true, ..plan }, trace)?;
     world.forger = Some(Forger::new(thief));
     Ok(world)
 }

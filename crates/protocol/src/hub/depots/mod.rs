@@ -11,6 +11,7 @@ use std::sync::Arc;
 use tiertrack_query::{DepotId, Time};
 
 use super::Hub;
+use super::archive::Inbox;
 use super::cohort::member::Member;
 use crate::message::{DepotReport, DepotToHub, Home, HubHeartbeat, HubToDepot, Need, Place, ProcessId, Welcome};
 use crate::time::Mono;
@@ -68,6 +69,7 @@ pub(crate) struct DepotLink {
     beat: i64,
     messages: (i64, u32),
     lent_at: Mono,
+    inbox: Inbox,
     /// Encoded, and waiting for the next heartbeat.
     unsent: Vec<u8>,
     encoder: Encoder<HubToDepot>,
@@ -96,7 +98,15 @@ impl DepotLink {
         self.place.is_some() || is_unadopted || self.stage == Stage::Unknown
     }
 
-    fn is_reporting(&self) -> bool {
+    pub fn inbox(&self) -> &Inbox {
+        &self.inbox
+    }
+
+    pub fn inbox_mut(&mut self) -> &mut Inbox {
+        &mut self.inbox
+    }
+
+    pub fn is_reporting(&self) -> bool {
         matches!(self.stage, Stage::Opened | Stage::Flowing)
     }
 
@@ -154,6 +164,7 @@ impl Hub {
             beat: -1,
             messages: (0, 0),
             lent_at: Mono::ZERO,
+            inbox: Inbox::default(),
             unsent: Vec::new(),
             encoder: Encoder::default(),
             decoder: Decoder::default(),
@@ -165,9 +176,13 @@ impl Hub {
         let Some(link) = self.links.get_mut(&conn) else { return };
         let heard = link.decoder.decode(bytes).map_err(|error| error.to_string()).and_then(|messages| {
             messages.into_iter().try_for_each(|(message, size)| {
-                let is_report = matches!(message, DepotToHub::Report(_));
-                *(if is_report { &mut self.traffic.report } else { &mut self.traffic.other }) += size as u64;
-                self.allowances.earn(size as u64);
+                let (total, earns) = match message {
+                    DepotToHub::Report(_) => (&mut self.traffic.report, true),
+                    DepotToHub::Archive(_) => (&mut self.traffic.other, false),
+                    _ => (&mut self.traffic.other, true),
+                };
+                *total += size as u64;
+                self.allowances.earn(if earns { size as u64 } else { 0 });
                 self.hear_depot(conn, message).map_err(str::to_owned)
             })
         });
@@ -223,7 +238,7 @@ impl Hub {
         }
         link.is_owed_heartbeat |= match &message {
             DepotToHub::Report(report) => report.wants_heartbeat,
-            message => !matches!(message, DepotToHub::Tell { .. }),
+            message => !matches!(message, DepotToHub::Tell { .. } | DepotToHub::Archive(_)),
         };
         let member = link.depot.and_then(|depot| self.members.get_mut(&depot));
         match (message, link.stage) {
@@ -278,6 +293,13 @@ impl Hub {
             }
             (DepotToHub::Rejections { id, rejections }, _) => {
                 link.depot.into_iter().for_each(|depot| self.hear_rejections(depot, id, &rejections));
+            }
+            (DepotToHub::Archive(chunk), _) => {
+                let config =
+                    link.config.as_ref().filter(|_| self.archive.is_some()).ok_or("it was offered no archive")?;
+                if link.inbox.take(chunk, &link.peer.name, config, self.tuning, clock)? {
+                    self.send(conn, &HubToDepot::NextChunk);
+                }
             }
             _ => {} // From before the latest welcome.
         }
@@ -365,9 +387,20 @@ impl Hub {
         let config = link.config.clone().expect("a member and a place each come with a config");
         let (digest, config) = (config.digest, Some(config).filter(|config| has != Some(config.digest)));
         let (session, tuning, restore_id) = (link.session, self.tuning, self.restore_id);
-        let heartbeat = self.make_heartbeat(conn);
-        let welcome =
-            Welcome { session, cursor, frozen, per_depot, digest, config, home, tuning, restore_id, heartbeat };
+        let (has_archive, heartbeat) = (self.archive.is_some(), self.make_heartbeat(conn));
+        let welcome = Welcome {
+            session,
+            cursor,
+            frozen,
+            per_depot,
+            digest,
+            config,
+            home,
+            tuning,
+            restore_id,
+            has_archive,
+            heartbeat,
+        };
         self.send(conn, &HubToDepot::Welcome(Box::new(welcome)));
     }
 
@@ -483,6 +516,7 @@ impl Hub {
         }
         (link.told, link.is_owed_heartbeat) = (news, false);
         let confirmed = member.map_or(-1, |member| member.acknowledged());
+        link.inbox.confirmed = link.inbox.confirmed.max(Some(confirmed));
         HubHeartbeat {
             clock: self.clock,
             wall_offset: self.wall_offset,

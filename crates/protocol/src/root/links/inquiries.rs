@@ -37,7 +37,12 @@ impl PendingInquiry {
         let mut awaited: BTreeMap<HubId, Vec<DepotId>> = BTreeMap::new();
         for depot in depots {
             let cohort = state.depots[depot as usize].cohort.map(|id| &state.cohorts[&id]);
-            match cohort.filter(|cohort| state.link_of(cohort).is_some()).and_then(|cohort| cohort.hub) {
+            let own = cohort.filter(|cohort| state.link_of(cohort).is_some()).and_then(|cohort| cohort.hub);
+            // Any hub can read the archive of a depot that is away.
+            let has_archive = matches!(question, Question::History { .. }) && state.cursor(depot).archival.to >= 0;
+            let working =
+                (0..).zip(&state.hubs).filter(|(_, record)| has_archive && record.is_connected() && !record.is_down());
+            match own.or(working.map(|(hub, _)| hub).next()) {
                 Some(hub) => awaited.entry(hub).or_default().push(depot),
                 None => responses.missing.push(depot),
             }
@@ -83,13 +88,18 @@ impl PendingInquiry {
                 let points =
                     samples.iter().map(|(_, s)| Point { time: s.time, min: units(s.least), max: units(s.greatest) });
                 let depot = self.subject.map(name).unwrap_or_default();
-                InquiryResult::History(History { depot, points: points.collect(), unreachable })
+                InquiryResult::History(History { depot, points: points.collect(), unreachable, incomplete: truncated })
             }
         }
     }
 }
 
 impl State {
+    pub(crate) fn sensor_named_in(&self, question: Question, depots: &[DepotId]) -> Option<String> {
+        let Question::History { sensor, .. } = question else { return None };
+        Some(self.catalog.depots.get(*depots.first()? as usize)?.sensors.get(usize::from(sensor))?.name.clone())
+    }
+
     /// The question, and the depots that it concerns.
     fn resolve(&self, inquiry: &Inquiry) -> Result<(Question, Vec<DepotId>), InquiryError> {
         match inquiry {

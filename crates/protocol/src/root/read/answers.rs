@@ -178,6 +178,9 @@ impl ReadSnapshot {
             lost: depot.lost.clone(),
             damaged_files: depot.cursor.losses.damaged_files,
             rejecting: depot.cursor.rejecting.iter().collect(),
+            archived_to: Some(depot.cursor.archival.to).filter(|&to| to >= 0),
+            archiving: depot.cursor.archival.is_on,
+            unarchived: depot.cursor.archival.missed,
         }
     }
 }
@@ -265,6 +268,7 @@ impl<'a> View<'a> {
         }
 
         let estimate = query.estimate(cells);
+        let no_readings = window_end.is_some_and(|end| summary.time > end) && cells.iter().all(Option::is_none);
         // Retired sensors cannot contribute once their depots know of it. A depot that was slow to hear may have logged
         // readings for a window that began after the retirement, and such a row keeps its coverage.
         let is_empty = estimate == query.estimate(&[None]);
@@ -276,6 +280,7 @@ impl<'a> View<'a> {
         }
         let is_past = |end| if summary.time == Time::MAX { snapshot.time > end } else { summary.time > end };
         let is_exact = || cells.iter().flatten().all(|span| span.width() == 0);
+        let settled = query.over.is_none() && window_end.is_some_and(is_past) && is_exact();
         let [low, value, high] = numbers(estimate);
         Row {
             group: group.labels.clone(),
@@ -283,7 +288,8 @@ impl<'a> View<'a> {
             value,
             low,
             high,
-            settled: query.over.is_none() && window_end.is_some_and(is_past) && is_exact(),
+            settled,
+            no_readings: no_readings && settled && value.is_some(),
             certain: None,
             held: held.is_some(),
             covered_to: (0..Time::MAX).contains(&summary.time).then_some(summary.time),

@@ -50,6 +50,10 @@ pub enum Trouble {
     DepotExpiring(String),
     HubExpiring(String),
     RootExpiring(String),
+    /// Depots that are current through the named hub are not being archived.
+    ArchiveBehind(String),
+    /// The named depot has lately lost readings of which there is no other copy.
+    ReadingsLost(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -105,6 +109,12 @@ impl Trouble {
             Self::DepotExpiring(depot) => expiring(Depot(depot)),
             Self::HubExpiring(hub) => expiring(Hub(hub)),
             Self::RootExpiring(root) => expiring(Root(root)),
+            Self::ArchiveBehind(hub) => {
+                ("archive_behind", "TiertrackArchiveBehind", "warning", "is behind with the archive", Hub(hub))
+            }
+            Self::ReadingsLost(depot) => {
+                ("readings_lost", "TiertrackReadingsLost", "critical", "has lost readings", Depot(depot))
+            }
         };
         Description { kind, alert_name, severity, summary, subject }
     }

@@ -146,7 +146,10 @@ impl State {
             LinkEvent::Heard { message, cost, transit, is_timely } if is_active => {
                 self.hear_hub(hub, message, cost, (clock, transit), is_timely);
             }
-            LinkEvent::Ask { id, question, depots } => self.tell(hub, RootToHub::Ask { id, question, depots }),
+            LinkEvent::Ask { id, question, depots } => {
+                let sensor = self.sensor_named_in(question, &depots);
+                self.tell(hub, RootToHub::Ask { id, question, depots, sensor });
+            }
             LinkEvent::Silent if is_active => {
                 self.hubs[hub as usize].slow_at = Some(self.now);
                 self.declare_down(hub, "it has fallen silent");

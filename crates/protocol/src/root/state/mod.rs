@@ -74,7 +74,7 @@ use crate::timing::TICK;
 use crate::{Cursor, Horizon, Tuning};
 
 /// A change to [`Command`], or to what applying one does, must raise the versions of the group's log and wire as well.
-const SNAPSHOT_VERSION: u8 = 11;
+const SNAPSHOT_VERSION: u8 = 12;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct State {

@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use clap::ValueEnum;
+use tiertrack_archive::Location;
 use tiertrack_protocol::Tuning;
 
 use super::folder::{file_name, unless_missing};
@@ -31,6 +32,12 @@ pub struct Args {
     /// Where to write the plan. Run it again after a change: nodes keep their keys, machines and ports.
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
+    /// Where hubs keep a second copy of every reading: s3://BUCKET/PREFIX, or file:///PATH if every hub mounts it.
+    #[arg(long, value_name = "URL", required_unless_present = "no_archive")]
+    archive: Option<Location>,
+    /// Keep no archive, so that each depot's disk is the only copy of its readings.
+    #[arg(long, conflicts_with = "archive")]
+    no_archive: bool,
     /// The first port used on each machine.
     #[arg(long, value_name = "PORT", default_value_t = 8470)]
     base_port: u16,
@@ -84,7 +91,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let unit_file = per_host.join(&site.host).join(format!("tiertrack-{}.service", file_name(site)));
         // These can be made again, and a sync each would take a large fleet minutes.
         fs::create_dir_all(per_host.join(&site.host))?;
-        fs::write(unit_file, unit(node, &config.settings(site), &state))?;
+        fs::write(unit_file, unit(node, &config.settings(site), &config, &state, args.archive.as_ref()))?;
         let needed = needs.entry(&site.host).or_default();
         needed.insert(out.tls(site));
         if site.role == Role::Root {
@@ -97,7 +104,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         files::replace(&per_host.join(host).join("files"), list, Readers::Everyone)?;
     }
     println!("planned {} nodes on {} machines in {}", nodes.len(), needs.len(), args.out.display());
-    out.publish(&Network { token: out.token()?, nodes })
+    out.publish(&Network { token: out.token()?, archive: plan.archive.clone(), nodes })
 }
 
 fn read_hosts(path: &Path) -> anyhow::Result<Vec<Line>> {
@@ -171,21 +178,30 @@ fn place(args: &Args, lines: &[Line], earlier: Vec<Site>) -> anyhow::Result<Plan
         tune: args.tune.clone(),
         alertmanagers: args.alertmanager.clone(),
         certificate_life: args.certificate_life,
+        archive: args.archive.as_ref().map(Location::to_string),
     })
 }
 
-fn unit(node: &Node, settings: &Path, state: &Folder) -> String {
+fn unit(node: &Node, settings: &Path, config: &Folder, state: &Folder, archive: Option<&Location>) -> String {
     let quote = |word: &str| format!("{word:?}").replace('%', "%%");
     let settings = ["--optional-config".into(), settings.display().to_string()];
     let command: Vec<_> = node.command.iter().chain(&settings).map(|word| quote(word).replace('$', "$$")).collect();
     // A node renews its own certificate, and a root notes beside it how far its data had got.
     let writable = [state.path(), &node.tls].into_iter();
-    let writable: Vec<_> = writable.map(|path| quote(&path.display().to_string())).collect();
+    let mut writable: Vec<_> = writable.map(|path| quote(&path.display().to_string())).collect();
+    // A hub must start even if its archive's folder or keys are not there yet, so both are marked as optional.
+    let mut environment = String::new();
+    match archive.filter(|_| node.role == Role::Hub).map(Location::folder) {
+        Some(Some(folder)) => writable.push(quote(&format!("-{}", folder.display()))),
+        Some(None) => environment = format!("EnvironmentFile=-{}\n", config.path().join("archive.env").display()),
+        None => {}
+    }
     format!(
         include_str!("unit.service"),
         role = node.role,
         name = node.name.replace('%', "%%"),
         command = command.join(" "),
         writable = writable.join(" "),
+        environment = environment.replace('%', "%%"),
     )
 }

@@ -27,6 +27,9 @@ pub struct Plan {
     /// How long certificates last, if not for the usual time.
     #[serde(default)]
     pub certificate_life: Option<Duration>,
+    /// The URL of the archive that the hubs write to.
+    #[serde(default)]
+    pub archive: Option<String>,
 }
 
 /// One node's place.
@@ -50,6 +53,8 @@ pub struct Site {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Network {
     pub token: String,
+    #[serde(default)]
+    pub archive: Option<String>,
     pub nodes: Vec<Node>,
 }
 
@@ -146,6 +151,7 @@ impl Plan {
                     let place = hubs.iter().position(|hub| hub.name == site.name).unwrap_or(0);
                     tiertrack_protocol::hub::to_watch(place, hubs.len())
                         .for_each(|it| option("--watch", &hubs[it].remote(1)));
+                    self.archive.iter().for_each(|url| option("--archive", url));
                 }
                 Role::Depot => {
                     // The same order for all depots of one home, so that they move together.

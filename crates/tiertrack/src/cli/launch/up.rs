@@ -6,6 +6,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use tiertrack_archive::Location;
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -49,11 +50,18 @@ pub struct Args {
     /// How long certificates last. Nodes renew them by themselves. The default is 825 days.
     #[arg(long, value_name = "DURATION", value_parser = crate::pki::parse_life)]
     pub certificate_life: Option<std::time::Duration>,
+    /// Where hubs keep a second copy of every reading: file:///PATH or s3://BUCKET/PREFIX. The default is the folder
+    /// `archive` in the data folder.
+    #[arg(long, value_name = "URL")]
+    pub archive: Option<Location>,
+    /// Keep no archive, so that each depot's disk is the only copy of its readings.
+    #[arg(long, conflicts_with = "archive")]
+    pub no_archive: bool,
     /// Give each node a loopback address of its own, so that a firewall can count or cut its traffic.
     #[arg(long)]
     pub spread: bool,
     /// Run one host's share of what `tiertrack deploy` wrote to this folder.
-    #[arg(long, value_name = "DIR", requires = "host", conflicts_with_all = ["fleet", "roots", "tune", "alertmanager", "spread"])]
+    #[arg(long, value_name = "DIR", requires = "host", conflicts_with_all = ["fleet", "roots", "tune", "alertmanager", "archive", "no_archive", "spread"])]
     pub plan: Option<PathBuf>,
     /// This machine's name in the hosts file.
     #[arg(long, value_name = "NAME", requires = "plan")]
@@ -79,6 +87,7 @@ pub(super) struct Launch {
     pub token: String,
     /// How the simulated sensors behave.
     pub profile: watch::Sender<Profile>,
+    archive: Option<String>,
     traces: Option<Traces>,
     feeder: Option<AbortOnDropHandle<()>>,
     _ports: Ports,
@@ -136,6 +145,7 @@ impl Launch {
             state,
             token: folder.token()?,
             profile: watch::Sender::default(),
+            archive: plan.archive,
             traces,
             feeder: None,
             _ports: ports,
@@ -157,7 +167,8 @@ impl Launch {
     }
 
     pub fn publish(&self) -> anyhow::Result<()> {
-        self.state.publish(&Network { token: self.token.clone(), nodes: self.supervisor.nodes.clone() })
+        let (token, archive) = (self.token.clone(), self.archive.clone());
+        self.state.publish(&Network { token, archive, nodes: self.supervisor.nodes.clone() })
     }
 }
 
@@ -191,7 +202,21 @@ fn plan_here(args: &Args, fleet: &Path, earlier: Option<Plan>, ports: &mut Ports
         tune: args.tune.clone(),
         alertmanagers: args.alertmanager.clone(),
         certificate_life: args.certificate_life,
+        archive: archive(args)?,
     })
+}
+
+/// The archive's URL. A folder is made at once, so that it can be read before anything is in it.
+fn archive(args: &Args) -> anyhow::Result<Option<String>> {
+    let location = match &args.archive {
+        _ if args.no_archive => return Ok(None),
+        Some(location) => location.clone(),
+        None => Location::of_folder(&Folder::new(&args.data)?.path().join("archive"))?,
+    };
+    if let Some(Err(error)) = location.folder().map(fs::create_dir_all) {
+        tracing::warn!(%error, "cannot make the archive's folder");
+    }
+    Ok(Some(location.to_string()))
 }
 
 /// When spread out, roots are in 127.1/16, hubs in 127.2/16 and depots in 127.3/16, told apart by their port.

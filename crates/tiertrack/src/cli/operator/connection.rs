@@ -51,7 +51,7 @@ impl ClientArgs {
 
     /// Reads the token and the authority. Of a local network's roots, it picks one that is ready.
     pub fn connect(&self) -> anyhow::Result<Client> {
-        if let Some(Network { token, nodes }) = self.network()? {
+        if let Some(Network { token, nodes, .. }) = self.network()? {
             let roots = nodes.iter().filter(|node| node.role == Role::Root).map(|root| Client::new(&root.http, &token));
             let ready = roots.clone().find(|root| root.stream("/-/ready").is_ok());
             return ready.or_else(|| roots.clone().next()).context("that network has no root on this machine");

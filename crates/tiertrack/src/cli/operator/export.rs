@@ -21,7 +21,8 @@ const ROWS_A_PAGE: usize = 20_000;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// A query's settled windows, which are exact. Those that have not settled are left out, and counted.
+    /// A query's settled windows, which are exact. One with no readings has no value. Those that have not settled are
+    /// left out, and counted.
     Windows {
         query: String,
         #[command(flatten)]
@@ -29,7 +30,8 @@ pub enum Command {
         #[command(flatten)]
         client: ClientArgs,
     },
-    /// Every reading of a sensor, from its depot's log. With --url, give the depot's URL and not a root's.
+    /// Every reading of a sensor, from its depot's log and by log time. With --url, give the depot's URL and not a
+    /// root's. `tiertrack record` reads the archive instead, by the readings' own times.
     Readings {
         sensor: String,
         #[command(flatten)]
@@ -94,7 +96,8 @@ fn windows(root: &Client, query: &str, period: &Period) -> anyhow::Result<()> {
 
 fn record(row: Row, every: Millis) -> Vec<String> {
     let times = row.window.into_iter().flat_map(|start| [start, start + every]).map(rfc3339);
-    let value = row.value.map(|value| value.to_string()).unwrap_or_default();
+    // A zero for a window with no readings would look like compliance.
+    let value = row.value.filter(|_| !row.no_readings).map(|value| value.to_string()).unwrap_or_default();
     times.chain(row.group.values().cloned()).chain([value, row.lacks.join(" ")]).collect()
 }
 

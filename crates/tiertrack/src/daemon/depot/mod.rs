@@ -48,7 +48,8 @@ pub struct Args {
     /// A hub to report to: the home hub first, then the fallbacks in order.
     #[arg(long = "hub", value_name = "NAME=HOST:PORT", required = true)]
     hubs: Vec<Remote>,
-    /// How long to keep readings. Each sensor's last day of them is kept however old, as are those that the root has not confirmed.
+    /// How long to keep readings. Each sensor's last day of them is kept however old, as are those that the root has not confirmed
+    /// and, unless the disk is full, those that are not yet archived.
     #[arg(long, value_name = "DURATION", default_value = "400d", value_parser = humantime::parse_duration)]
     retention: Duration,
     #[command(flatten)]

@@ -2,6 +2,7 @@
 //!
 //! It writes nothing to disk and holds no tokens of its own, so losing it, or its machine, loses nothing.
 
+mod archiver;
 mod readiness;
 mod relay;
 
@@ -13,11 +14,13 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
+use tiertrack_archive::Location;
 use tiertrack_protocol::Traffic;
 use tiertrack_protocol::hub::{Config, Hub, Status};
 use tiertrack_query::Time;
 use tokio::sync::mpsc;
 
+use self::archiver::Archiver;
 use self::relay::Relay;
 use crate::clock;
 use crate::enrolment::{Desk, Visit};
@@ -43,10 +46,14 @@ pub struct Args {
     /// Another hub to watch, at the address that its depots dial. If it falls silent, its depots then move sooner.
     #[arg(long = "watch", value_name = "NAME=HOST:PORT")]
     watched: Vec<Remote>,
+    /// Where to keep a second copy of every reading: file:///PATH or s3://BUCKET/PREFIX, the same for every hub. S3's
+    /// address and keys are taken from the usual AWS_ variables.
+    #[arg(long, value_name = "URL")]
+    archive: Option<Location>,
 }
 
 /// Runs `tiertrack hub`.
-pub fn run(Args { node, listen, advertise, roots, watched }: Args) -> anyhow::Result<()> {
+pub fn run(Args { node, listen, advertise, roots, watched, archive }: Args) -> anyhow::Result<()> {
     crate::heap::keep_small();
     node::block_on(async {
         let stop = node::stop_signal()?;
@@ -64,15 +71,17 @@ pub fn run(Args { node, listen, advertise, roots, watched }: Args) -> anyhow::Re
         let links = Links::new(Some((dialer, Role::Root)), Some(depots)).watching(watched.clone());
         links.register(&mut registry);
         let meters = Meters::register(&mut registry);
+        let archiver = archive.map(|location| Archiver::start(&location, &node.name, &mut registry)).transpose()?;
 
         let server = Server::bind(&node.http)?;
         tracing::info!("hub {} takes depots on {listen} and serves its API on {}", node.name, server.address());
         tokio::spawn(server.serve(http::operations(registry, readiness::watch(meters.rooted.clone()))));
 
-        let config = Config { roots: roots.into_iter().map(Into::into).collect(), watched, run: rand::random() };
+        let roots = roots.into_iter().map(Into::into).collect();
+        let config = Config { roots, watched, run: rand::random(), has_archive: archiver.is_some() };
         tokio::select! {
             () = stop => Ok(()),
-            () = drive(Hub::new(config, clock::now()), links, (relay, visits), meters, &root_time) => Ok(()),
+            () = drive(Hub::new(config, clock::now()), links, (relay, visits), archiver, meters, &root_time) => Ok(()),
             () = renewing => Ok(()),
         }
     })
@@ -82,19 +91,24 @@ async fn drive(
     mut hub: Hub,
     mut links: Links,
     (mut relay, mut visits): (Relay, mpsc::Receiver<Visit>),
+    mut archiver: Option<Archiver>,
     meters: Meters,
     root_time: &Mutex<Option<Time>>,
 ) {
     let mut root = None;
     loop {
-        let arrival = tokio::select! {
-            arrival = links.next() => arrival,
+        let effects = tokio::select! {
+            arrival = links.next() => hub.step(clock::now(), arrival.event()),
             Some(visit) = visits.recv() => {
                 relay.receive(&mut hub, visit);
                 continue;
             }
+            Some(reply) = async { archiver.as_mut()?.replies.recv().await } => hub.archive_replied(clock::now(), reply),
         };
-        links.apply(hub.step(clock::now(), arrival.event()));
+        links.apply(effects);
+        for (request, archiver) in hub.archive_requests().into_iter().zip(archiver.iter().cycle()) {
+            archiver.requests.send(request).expect("the archive's thread runs as long as the hub");
+        }
         links.shun(hub.revoked());
         relay.deliver(&mut hub);
         *root_time.lock() = hub.root_time();

@@ -26,6 +26,7 @@ pub struct Network {
     up: Option<Group>,
     /// Nodes that the test has started, which `up` knows nothing of.
     restarted: HashMap<String, Group>,
+    environment: Vec<(&'static str, String)>,
     scratch: TempDir,
 }
 
@@ -42,9 +43,26 @@ impl Network {
 
     /// The same, with the program of some other release.
     pub fn start_program(program: &str, fleet: impl FnOnce(&Path), options: &[&str]) -> Self {
+        Self::start_in(Vec::new(), program, fleet, options)
+    }
+
+    /// The same, with these environment variables for the nodes that `up` starts.
+    pub fn start_in(
+        environment: Vec<(&'static str, String)>,
+        program: &str,
+        fleet: impl FnOnce(&Path),
+        options: &[&str],
+    ) -> Self {
         let (program, scratch) = (program.into(), tempfile::tempdir().unwrap());
-        let mut network =
-            Self { token: String::new(), nodes: Vec::new(), program, up: None, restarted: HashMap::new(), scratch };
+        let mut network = Self {
+            token: String::new(),
+            nodes: Vec::new(),
+            program,
+            up: None,
+            restarted: HashMap::new(),
+            environment,
+            scratch,
+        };
         fs::create_dir(network.path("fleet")).unwrap();
         fleet(&network.path("fleet"));
         network.up(options);
@@ -57,6 +75,7 @@ impl Network {
         fs::remove_file(folder.network_file()).ok();
         let mut command = Command::new(&self.program);
         command.args(["up", "--fleet", "fleet", "--data", "network"]).args(options).current_dir(self.scratch.path());
+        command.envs(self.environment.clone());
         let Group(up, _) = self.up.insert(Group::spawn(&mut command));
         let published = eventually("up has written nodes.json", || {
             assert_eq!(up.try_wait().unwrap(), None, "up has ended");

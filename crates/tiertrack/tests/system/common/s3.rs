@@ -33,8 +33,12 @@ impl S3 {
         s3
     }
 
-    pub fn restart(&mut self) {
+    pub fn stop(&mut self) {
         self.server = None;
+    }
+
+    pub fn restart(&mut self) {
+        self.stop();
         let mut command = outside(&["rclone"]);
         command.args(["serve", "s3", "--addr", &self.address, "--auth-key", &format!("{KEY},{SECRET}")]);
         self.server = Some(Group::spawn(command.arg(self.scratch.path()).stderr(Stdio::null())));

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tiertrack_protocol::answers::{Answers, HubStatus, Source};
+use tiertrack_protocol::answers::{Answers, HubStatus, Source, Unarchived};
 use tiertrack_protocol::root::Trouble;
 use tiertrack_query::{Millis, Time};
 
@@ -25,6 +25,12 @@ const THROTTLED_FOR: Millis = 30_000;
 pub const STARTING_FOR: Millis = 60_000;
 /// Longer than a root takes to restart.
 const ROOT_FAULT_FOR: Millis = 15_000;
+/// What promise 8 allows.
+const ARCHIVE_LAG: Millis = 120_000;
+/// Longer than a depot that is back from an outage usually takes to send its backlog.
+const ARCHIVE_BEHIND_FOR: Millis = 30_000;
+/// A loss cannot be mended, so its alarm stands until every shift has seen it.
+const LOSS_STANDS_FOR: Millis = 86_400_000;
 const SENSORS_NAMED: usize = 5;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -55,6 +61,7 @@ impl Signs {
             signs.of.insert(Trouble::Silent(source.depot.clone()), silence(source, answers.time));
             signs.of.insert(Trouble::Damaged(source.depot.clone()), damage(source));
             signs.of.insert(Trouble::Rejecting(source.depot.clone()), rejection(source));
+            signs.of.insert(Trouble::ReadingsLost(source.depot.clone()), loss(source));
         }
         let is_starting = answers.sources.iter().all(|source| source.covered_to.is_none());
         // For each hub that has a current depot of its own, whether any such depot reports through it.
@@ -62,7 +69,13 @@ impl Signs {
         for source in answers.sources.iter().filter(|source| !source.stale) {
             *is_used.entry(&source.home).or_default() |= source.hub == source.home;
         }
+        let mut archiving = BTreeMap::<&str, Vec<&Source>>::new();
+        for source in answers.sources.iter().filter(|source| source.archiving && !source.stale) {
+            archiving.entry(&source.hub).or_default().push(source);
+        }
         for hub in hubs {
+            let sources = archiving.remove(hub.hub.as_str()).unwrap_or_default();
+            signs.of.insert(Trouble::ArchiveBehind(hub.hub.clone()), archive_lag(hub, sources, answers.time));
             let bypass = bypass(hub, is_used.get(hub.hub.as_str()).copied(), answers.time);
             signs.of.insert(Trouble::HubBypassed(hub.hub.clone()), bypass);
             signs.of.insert(Trouble::HubDown(hub.hub.clone()), disconnection(hub, answers.time, is_starting));
@@ -135,6 +148,45 @@ fn rejection(source: &Source) -> Sign {
     Sign::Present { reason: format!("it refused {reasons}"), patience: 0 }
 }
 
+fn loss(source: &Source) -> Sign {
+    let Some(covered_to) = source.covered_to else { return Sign::Unknown };
+    let Some(Unarchived { from, to, .. }) = source.unarchived.filter(|it| covered_to - it.noticed_at < LOSS_STANDS_FOR)
+    else {
+        return Sign::Absent(covered_to);
+    };
+    let stretch = match from {
+        0 => format!("up to {}", rfc3339(to)),
+        _ => format!("from {} to {}", rfc3339(from), rfc3339(to)),
+    };
+    let copy = if source.archiving {
+        "is not known to be in the archive"
+    } else {
+        "has no other copy, since there is no archive"
+    };
+    let reason = match source.reset_at.filter(|reset_at| (from - 1..=to).contains(reset_at)) {
+        Some(_) => format!(
+            "its disk was lost or replaced. What it logged {stretch} counts in the answers, but {copy}. Anything that \
+             the old disk logged after that is gone"
+        ),
+        None => format!("what it logged {stretch} was damaged, or trimmed from a full disk, and {copy}"),
+    };
+    Sign::Present { reason, patience: 0 }
+}
+
+/// It is the hub's alarm, so that a store that is down raises forty of them and not 1,500.
+fn archive_lag(hub: &HubStatus, mut current: Vec<&Source>, now: Time) -> Sign {
+    current.retain(|source| source.archived_to < source.covered_to.map(|to| to - ARCHIVE_LAG));
+    match current.iter().min_by_key(|source| source.archived_to) {
+        Some(Source { depot, archived_to, .. }) => {
+            let reach = archived_to.map_or("not at all".into(), |to| format!("only to {}", rfc3339(to)));
+            let reason = format!("{} of its depots were behind, and {depot} was archived {reach}", current.len());
+            Sign::Present { reason, patience: ARCHIVE_BEHIND_FOR }
+        }
+        None if hub.connected => Sign::Absent(now),
+        None => Sign::Unknown,
+    }
+}
+
 fn silence(source: &Source, now: Time) -> Sign {
     if source.stale {
         return Sign::Unknown;
@@ -199,6 +251,26 @@ mod tests {
         let signs = Signs::read(&Answers { sources, ..Answers::default() }, &hubs).of;
         let is_bypassed = hubs.map(|hub| matches!(signs[&Trouble::HubBypassed(hub.hub)], Sign::Present { .. }));
         assert_eq!(is_bypassed, [false, true, false]);
+    }
+
+    #[test]
+    fn only_a_current_depot_that_should_be_archived_can_put_its_hub_behind() {
+        let source = |hub: &str, archived_to: Option<Time>, archiving: bool, stale: bool| {
+            let source = serde_json::json!({"depot": "d", "hub": hub, "home": hub, "covered_to": 200_000, "readings": 0,
+                "stale": stale, "silent": {}, "reset_at": null, "archived_to": archived_to, "archiving": archiving});
+            serde_json::from_value(source).unwrap()
+        };
+        let sources = vec![
+            source("h1", Some(79_999), true, false),
+            source("h2", None, true, false),
+            source("h3", Some(80_000), true, false),
+            source("h3", Some(0), true, true),
+            source("h3", None, false, false),
+        ];
+        let hubs = ["h1", "h2", "h3"].map(|name| HubStatus { hub: name.into(), ..HubStatus::default() });
+        let signs = Signs::read(&Answers { sources, ..Answers::default() }, &hubs).of;
+        let is_behind = hubs.map(|hub| matches!(signs[&Trouble::ArchiveBehind(hub.hub)], Sign::Present { .. }));
+        assert_eq!(is_behind, [true, true, false]);
     }
 
     #[test]

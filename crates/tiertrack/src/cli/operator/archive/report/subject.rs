@@ -120,7 +120,9 @@ fn sensors_of(fleet: &Fleet) -> HashMap<String, Sensor> {
         let mut labels: BTreeMap<_, _> =
             own.chain(inherited).map(|(key, value)| (key.clone(), value.clone())).collect();
         labels.insert("depot".into(), sensor.depot.clone());
-        (sensor.name.clone(), Sensor { name: sensor.name.clone(), labels, ..Sensor::default() })
+        let period = labels.get("period").and_then(|text| humantime::parse_duration(text).ok());
+        let period = period.map(|period| period.as_millis() as Millis);
+        (sensor.name.clone(), Sensor { name: sensor.name.clone(), labels, period, ..Sensor::default() })
     };
     fleet.sensors.iter().map(describe).collect()
 }

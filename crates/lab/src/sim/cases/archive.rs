@@ -1,0 +1,72 @@
+//! Plans in which the archive is down for longer than a depot means to keep its readings.
+
+use tiertrack_protocol::answers::Source;
+use tiertrack_query::{Log, Time};
+
+use super::{after, calm};
+use crate::sim::action::Action;
+use crate::sim::clock::{EPOCH, HOUR};
+use crate::sim::plan::Plan;
+use crate::sim::question::{Aggregate, Bound, Question};
+use crate::sim::trial::come_to_rest;
+use crate::sim::world::World;
+
+/// Its first depot keeps readings for no time at all, and the archive has been down for ten minutes.
+fn in_an_outage() -> World {
+    let (condition, group_by, bound) = (None, Vec::new(), Bound::Absolute(0.0));
+    let count = Question {
+        aggregate: Aggregate::Count,
+        every: Some(60_000),
+        held_for: None,
+        over: None,
+        ranking: None,
+        condition,
+        group_by,
+        bound,
+    };
+    let plan = Plan { retention: 0, has_archive: true, questions: [("count".into(), count)].into(), ..calm(1, 2) };
+    let mut world = World::new(plan, false).unwrap();
+    world.run_for(100_000).unwrap();
+    after(&mut world, Action::ArchiveDown { millis: HOUR }, 600_000);
+    world
+}
+
+fn trimmed_to(world: &mut World) -> Time {
+    world.sites[0].disk().gaps().first().map_or(-1, |gap| gap.to)
+}
+
+fn heal(world: &mut World) -> Source {
+    after(world, Action::Heal, 130_000);
+    come_to_rest(world).unwrap();
+    world.shown.0.sources[0].clone()
+}
+
+#[test]
+fn a_depot_trims_nothing_until_it_is_archived() {
+    let mut world = in_an_outage();
+    assert!(trimmed_to(&mut world) <= EPOCH + 100_000 && !world.shown.0.sources[0].stale);
+    assert_eq!((heal(&mut world).unarchived, world.store.excused), (None, 0));
+    assert!(trimmed_to(&mut world) > EPOCH + 400_000);
+}
+
+#[test]
+fn a_full_disk_gives_up_a_little_of_what_is_not_archived_and_says_so() {
+    let mut world = in_an_outage();
+    after(&mut world, Action::FillDisk { depot: 0 }, 3000);
+    after(&mut world, Action::FreeDisk { depot: 0 }, 60_000);
+    let (trimmed_to, told) = (trimmed_to(&mut world), world.shown.0.sources[0].unarchived);
+    assert!((EPOCH + 120_000..EPOCH + 250_000).contains(&trimmed_to), "{trimmed_to}");
+    assert_eq!(told.map(|told| told.to), Some(trimmed_to));
+    heal(&mut world);
+    assert!(world.store.excused > 0);
+}
+
+#[test]
+fn a_reset_that_leaves_the_disk_in_place_loses_only_what_was_damaged() {
+    let mut world = in_an_outage();
+    // The damage must fall in an open window, after the totals that were last saved.
+    world.run_for(30_000).unwrap();
+    after(&mut world, Action::Damage { depot: 0, percent: 99, batches: 1 }, 0);
+    let source = heal(&mut world);
+    assert!(source.reset_at.is_some() && world.store.excused <= 3, "{} lost: {source:?}", world.store.excused);
+}

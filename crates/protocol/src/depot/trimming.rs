@@ -1,0 +1,72 @@
+//! Forgetting old readings: only those that no answer needs, and that are in the archive unless the disk is full.
+
+use std::io;
+
+use tiertrack_query::{Log, Time};
+
+use super::Depot;
+use super::counted::Counted;
+use crate::Now;
+use crate::timing::{TRIM_EVERY, TRIM_WHEN_FULL_EVERY};
+
+/// A full disk gives up one part in this many of what is expired but not archived, so that it loses little at a time.
+const PARTS: i64 = 16;
+
+impl<L: Log> Depot<L> {
+    /// Call with the error of a write.
+    pub(super) fn note_if_full(&mut self, error: &io::Error) {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        self.is_full |= matches!(error.kind(), StorageFull | QuotaExceeded);
+    }
+
+    pub(super) fn trim_if_due(&mut self, now: Now) {
+        if now.mono < if self.is_full { self.trim_at - (TRIM_EVERY - TRIM_WHEN_FULL_EVERY) } else { self.trim_at } {
+            return;
+        }
+        self.trim_at = now.mono + TRIM_EVERY;
+        let is_full = std::mem::take(&mut self.is_full);
+        let outcome =
+            self.trimmable(now).and_then(|it| it.map_or(Ok(()), |(time, safe)| self.trim(time, safe, is_full)));
+        if let Err(error) = outcome {
+            self.note_failure(&error, "cannot trim the log");
+        }
+    }
+
+    /// A time before which every reading has expired, and none is needed for an answer. And one, no later, before
+    /// which the root also knows them to be archived, so that no welcome will ask for them again.
+    fn trimmable(&self, now: Now) -> io::Result<Option<(Time, Time)>> {
+        // An older layout cannot say what this one's windows need.
+        let confirmed = self.snapshots.at_or_before(self.confirmed);
+        let Some((evaluator, cursor)) = confirmed.filter(|(evaluator, _)| evaluator.is_of(&self.numbering.layout))
+        else {
+            return Ok(None);
+        };
+        // Every clock must agree that a reading is old. The root's decides where a new query's windows start.
+        let expired = self.clock.at(now).min(now.wall.to_time()).min(self.root_time).saturating_sub(self.retention);
+        // A query that is yet to be added may start with a window that a reading from the future is already in.
+        let log = Counted::new(&self.log, &self.numbering.layout, *cursor);
+        let expired = expired.min(log.before(expired));
+        let time = evaluator.trimmable(&log, cursor.version, cursor.fleet, expired, self.longest_for)?;
+        let archived = if cursor.archival.is_on { cursor.archival.to + 1 } else { Time::MAX };
+        time.map(|time| log.trimmable(time).map(|time| (time, time.min(archived)))).transpose()
+    }
+
+    fn trim(&mut self, time: Time, safe: Time, is_full: bool) -> io::Result<()> {
+        let gaps = self.log.gaps();
+        self.log.trim(safe)?;
+        let start = gaps.iter().filter(|gap| gap.after < 0).map(|gap| gap.to).fold(safe, Time::max).min(time);
+        // A log trims whole files, so the first parts may free nothing.
+        for part in (1..=PARTS).filter(|_| is_full && safe < time) {
+            if self.log.gaps() != gaps {
+                break;
+            }
+            self.log.trim(start + (time - start) * part / PARTS)?;
+        }
+        if let Some(trimmed) =
+            self.log.gaps().first().filter(|gap| gap.after < 0 && gap.to >= safe && gaps.first() != Some(gap))
+        {
+            tracing::error!(to = trimmed.to, "the disk is full, so readings were trimmed before they were archived");
+        }
+        Ok(())
+    }
+}

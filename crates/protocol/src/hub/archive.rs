@@ -1,0 +1,127 @@
+//! A hub's side of the archive: it gathers its depots' pieces, has them stored together, and tells each depot.
+//!
+//! A depot sends nothing more until it is told, so a hub holds one piece for each link and one batch that is being stored,
+//! however long the archive is down. None of that is the only copy, so the hub stays disposable.
+
+use tiertrack_query::Time;
+use tiertrack_series::{Piece, Upload};
+
+use super::Hub;
+use crate::inquiry::{Sample, Stretches};
+use crate::message::{Chunk, HubToDepot};
+use crate::time::Mono;
+use crate::timing::GATHER_BACKLOG;
+use crate::validate::Fault;
+use crate::{Conn, DepotConfig, Effects, Event, Now, Tuning};
+
+/// A piece has 100,000 readings and one more batch of up to 250,000, at no more than 15 bytes each.
+const MOST_BYTES: usize = 6 << 20;
+
+/// Work for whoever drives the hub. Each must be answered with one [`ArchiveReply`], however long that takes.
+#[derive(Debug)]
+pub enum ArchiveRequest {
+    /// Try until they are durable.
+    Store(Vec<Upload>),
+    /// Fill these with a sensor's readings.
+    History { id: u64, sensor: String, stretches: Stretches },
+}
+
+#[derive(Debug)]
+pub enum ArchiveReply {
+    /// All but those at these places, which were malformed.
+    Stored { refused: Vec<usize> },
+    /// `None` if the archive could not be read.
+    History { id: u64, samples: Option<Vec<Sample>> },
+}
+
+#[derive(Default)]
+pub(super) struct Archiving {
+    pub requests: Vec<ArchiveRequest>,
+    /// The link and the end of each piece that is being stored.
+    storing: Option<Vec<(Conn, Time)>>,
+}
+
+/// What one link has brought for the archive.
+#[derive(Default)]
+pub(crate) struct Inbox {
+    /// The most that the depot has been told that the root covers. Only that much is sure to count.
+    pub confirmed: Option<Time>,
+    partial: Vec<u8>,
+    /// A whole piece, and when it must be stored.
+    waiting: Option<(Upload, Mono)>,
+}
+
+impl Inbox {
+    /// Returns whether more chunks are to come.
+    pub fn take(
+        &mut self,
+        chunk: Chunk,
+        depot: &str,
+        config: &DepotConfig,
+        tuning: Tuning,
+        clock: Mono,
+    ) -> Result<bool, Fault> {
+        if chunk.is_first {
+            self.partial.clear();
+        }
+        self.partial.extend(chunk.bytes);
+        if self.partial.len() > MOST_BYTES {
+            return Err("its piece for the archive is too large");
+        }
+        if !chunk.is_last {
+            return Ok(true);
+        }
+        let piece = postcard::from_bytes::<Piece>(&std::mem::take(&mut self.partial));
+        let piece = piece.map_err(|_| "its piece for the archive is malformed")?;
+        let confirmed =
+            self.confirmed.filter(|&to| piece.to <= to).ok_or("it would archive what the root does not cover")?;
+        let is_backlog = confirmed.saturating_sub(piece.after) > tuning.archive_every.as_millis() * 3 / 2;
+        let due = clock + if is_backlog { GATHER_BACKLOG } else { tuning.gather_pieces() };
+        let sensors = config.layout.sensors.iter().map(|sensor| sensor.name.clone()).collect();
+        self.waiting = Some((Upload { depot: depot.into(), sensors, piece }, due));
+        Ok(false)
+    }
+}
+
+impl Hub {
+    /// Call after each step.
+    pub fn archive_requests(&mut self) -> Vec<ArchiveRequest> {
+        self.archive.as_mut().map(|archive| std::mem::take(&mut archive.requests)).unwrap_or_default()
+    }
+
+    pub fn archive_replied(&mut self, now: Now, reply: ArchiveReply) -> Effects {
+        match reply {
+            ArchiveReply::History { id, samples } => self.hear_archive(id, samples),
+            ArchiveReply::Stored { refused } => {
+                let stored = self.archive.as_mut().and_then(|archive| archive.storing.take()).unwrap_or_default();
+                for (place, (conn, to)) in stored.into_iter().enumerate() {
+                    if refused.contains(&place) {
+                        tracing::warn!("closing a link whose piece for the archive is malformed");
+                        self.hang_up_on(|other, _| other == conn);
+                    } else {
+                        self.send(conn, &HubToDepot::Archived(to));
+                    }
+                }
+            }
+        }
+        self.step(now, Event::Tick)
+    }
+
+    /// Returns when to call again.
+    pub(super) fn store_if_due(&mut self) -> Mono {
+        let Some(archive) = self.archive.as_mut().filter(|archive| archive.storing.is_none()) else {
+            return Mono::NEVER;
+        };
+        let Some(due) = self.links.values().filter_map(|link| Some(link.inbox().waiting.as_ref()?.1)).min() else {
+            return Mono::NEVER;
+        };
+        if self.clock < due && self.links.values().any(|link| link.is_reporting() && link.inbox().waiting.is_none()) {
+            return due;
+        }
+        let pieces = self.links.iter_mut().filter_map(|(&conn, link)| Some((conn, link.inbox_mut().waiting.take()?.0)));
+        let (storing, uploads) = pieces.map(|(conn, upload)| ((conn, upload.piece.to), upload)).unzip();
+        archive.storing = Some(storing);
+        archive.requests.push(ArchiveRequest::Store(uploads));
+        Mono::NEVER
+    }
+}
