@@ -52,6 +52,15 @@ Other alarms are sent once a second, which would have used a quarter of the 4 s 
 loop of their own that looks ten times a second, and needs no read barrier for a new excursion, since that is a committed
 fact. Repeats do pass a barrier, because a deposed leader's repeat could raise again what its successor had resolved.
 
+## Planted bugs
+
+| Bug | A seed that catches it | As |
+|---|---|---|
+| events-need-entries | 0 | an excursion is missing |
+| no-rule-backfill | 6 | an excursion is missing |
+| extremes-since-checkpoint-lost | 599 | an excursion's extremes are wrong |
+| events-of-half-a-step | 616 | an excursion is left open |
+
 ## Wrong guesses
 
 - A sensor's chart drew the middle of each step's least and greatest reading. In the first screenshot, a unit that had
