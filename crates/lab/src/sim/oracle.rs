@@ -228,7 +228,10 @@ impl Oracle {
                 None => {
                     // Log time is slowed by up to a twentieth while it is ahead.
                     let is_recent = |last: Logged| {
-                        time - last.logged_at <= most + 10_000 && now - last.at <= most * 20 / 19 + 10_000
+                        // A period is promised by `logged_at`, and a log that is ahead leaves out the depot's downtime.
+                        let is_dated_ahead = most > 0 && last.logged_at > time;
+                        time - last.logged_at <= most + 10_000
+                            && (is_dated_ahead || now - last.at <= most * 20 / 19 + 10_000)
                     };
                     ensure!(last.is_some_and(is_recent), "a quiet sensor is not silent: {name} last sent {last:?}");
                     self.slow_sensors_not_silent += u64::from(last.is_some_and(|last| time - last.logged_at > 10_000));

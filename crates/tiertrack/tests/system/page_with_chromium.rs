@@ -256,3 +256,15 @@ fn a_ranking_marks_its_certain_places_and_a_sliding_row_says_that_it_slides() {
     page.see(".facts", "over 1m");
     assert_eq!(page.errors, [""; 0]);
 }
+
+#[test]
+fn it_shows_what_a_depot_rejected() {
+    let (network, _sensors, mut page) = open();
+    crate::corrections::send(&network, "d1", "frige", crate::common::now(), 4.0);
+    go(&mut page, "#/network?depot=d1");
+    page.see(".rejections .badge", "unknown sensor");
+    page.click(".rejections button", "Ask");
+    page.see(".rejections code", "frige read 4");
+    page.see(".rejections .note", "not in the fleet here: frige");
+    page.check_layout("rejections");
+}
