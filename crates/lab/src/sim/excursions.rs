@@ -12,6 +12,7 @@ use tiertrack_protocol::root::{Excursion, State};
 use tiertrack_query::{DepotId, Millis, Profile, RuleText, Time, Version};
 
 use super::action::Action;
+use super::clock::DAY;
 use super::pick;
 use super::plan::{Ending, Plan};
 use super::question::{Condition, LONGEST_FOR};
@@ -268,7 +269,11 @@ impl Ruling {
             }
             // A new rule looks back only as far as a log must be kept, which here is seconds.
             let is_trimmed = self.since.is_some() && Some(first.logged_at) <= trail.heard_at.min(truth.trimmed_to());
-            let starts = run.readings.iter().take(if is_trimmed { usize::MAX } else { 1 }).enumerate();
+            // Nor need it look back for more than a day.
+            let last_before = run.readings.iter().rfind(|it| Some(it.logged_at) <= self.since);
+            let a_day_back = last_before.map(|it| it.reading.time - DAY);
+            let old = run.readings.partition_point(|it| Some(it.reading.time) <= a_day_back);
+            let starts = run.readings.iter().take(if is_trimmed { usize::MAX } else { old.max(1) }).enumerate();
             let found = starts.into_iter().find_map(|(at, it)| Some((at, listed.remove(&(sensor, it.reading.time))?)));
             let Some((skipped, excursion)) = found else {
                 let last_trimmed = run.readings.iter().rfind(|it| Some(it.logged_at) <= truth.trimmed_to());
