@@ -2,7 +2,7 @@
 
 The baseline is commit **a952973**, the first version that did the main job: bounded answers for 60,000 sensors, fresh,
 within the limit. Earlier commits gave right answers, but [were throttled nearly all the time](bench-findings.md).
-[BENCHMARKS.md](../../BENCHMARKS.md) gives the machine and the commands, and compares later versions with it.
+[The benchmarks of release 0.1.0](release-0.1.0/README.md) give the machine and the commands, and compare that release with it.
 
 We ran `tiertrack-lab bench calm --hubs 40` for the full five minutes:
 
