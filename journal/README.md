@@ -146,5 +146,5 @@ These are records and not decisions. They include the runs that failed, and "now
 | Model, mixer | The compression state of a link, and the part of it that combines several predictions of the next bit. |
 | Ingress, share, uplink | Ingress is the bytes that hubs send to roots. Share is that as a part of the raw readings' volume, and its limit is 2%. Uplink is a depot's cellular traffic. |
 | Lag, recovery | Lag is how old coverage is. Recovery is how long answers take to become current again after a fault. |
-| The contract, promise 6 | The contract is [what users may rely on](../docs/api.md). Of [the six promises](../PROMISES.md), the sixth is progress: after 30 s with a path to a root, a depot is not stale unless its hub is named as `throttled`. |
+| The contract, promise 6 | The contract is [what users may rely on](../docs/api.md). Of [the promises](../PROMISES.md), the sixth is progress: after 30 s with a path to a root, a depot is not stale unless its hub is named as `throttled`. |
 | `calm`, `storm`, `thrash`, `flood`, `reparent`, `blackhole`, `failover`, `chaos` | [The lab's scenarios](../docs/lab.md). |

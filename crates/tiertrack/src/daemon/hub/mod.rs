@@ -43,7 +43,8 @@ pub struct Args {
     /// A root. Give each one in the group.
     #[arg(long = "root", value_name = "NAME=HOST:PORT", required = true)]
     roots: Vec<Remote>,
-    /// Another hub to watch, at the address that its depots dial. If it falls silent, its depots then move sooner.
+    /// Another hub to watch, at the address that its depots dial. If it falls silent the root is told, and moves its
+    /// depots sooner. May be repeated. `up` and `deploy` give each hub up to two.
     #[arg(long = "watch", value_name = "NAME=HOST:PORT")]
     watched: Vec<Remote>,
     /// Where to keep a second copy of every reading: file:///PATH or s3://BUCKET/PREFIX, the same for every hub. S3's
