@@ -82,12 +82,6 @@ impl World {
         if may_throttle {
             self.progress.disturb(self.now);
         }
-        // The 30 s start again for as long as the contract lets a depot wait with its old readings.
-        for (depot, (site, truth)) in self.sites.iter().zip(&self.oracle.truths).enumerate() {
-            if site.history_logged_at > Some(truth.covered_to) && self.ingress.excuses_backlog(self.now) {
-                self.progress.interrupt(self.now, |other| other == depot);
-            }
-        }
         let may_wait = self.lost_with_their_hubs();
         let is_lasting = |&(&(depot, hub), &since): &(&(usize, usize), &Instant)| {
             self.now - since >= PATIENCE && self.sites[depot].hubs.contains(&hub)
@@ -98,12 +92,13 @@ impl World {
         };
         let working = bits(&|_| true);
         let source = |depot| answers.sources.iter().find(|source| source.depot.parse() == Ok(Node::Depot(depot)));
-        let is_waived = |source: &Source| {
-            let has_backlog = source.covered_to.is_some_and(|covered| answers.time - covered > HOUR);
+        let is_waived = |depot: usize, source: &Source| {
+            let has_backlog = source.covered_to.is_some_and(|covered| answers.time - covered > HOUR)
+                || self.sites[depot].history_logged_at > Some(self.oracle.truths[depot].covered_to);
             (may_throttle && answers.throttled.contains(&source.hub))
                 || (has_backlog && self.ingress.excuses_backlog(self.now))
         };
-        let mut fresh = connected & bits(&|depot| !source(depot).is_some_and(is_waived));
+        let mut fresh = connected & bits(&|depot| !source(depot).is_some_and(|it| is_waived(depot, it)));
         if fresh != working {
             fresh &= !may_wait;
         }

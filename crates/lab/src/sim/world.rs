@@ -331,6 +331,7 @@ impl World {
                         process.is_watch_link(conn)
                     };
                 effects.actions.extract_if(.., is_watching).for_each(|effect| self.net.apply(self.now, node, effect));
+                process.assert_invariants();
                 let verdict = self.ingress.count(self.now, hub, metered, &effects.actions);
                 self.unless_lied_to(verdict)?;
                 self.start_writes(hub);

@@ -18,6 +18,7 @@ use tiertrack_protocol::{Now, Tuning};
 
 use super::action::Action;
 use super::clock::{EPOCH, HOUR};
+use super::gap::Gap;
 use super::net::Weather;
 use super::plan::Plan;
 use super::question::Question;
@@ -164,7 +165,7 @@ fn a_depot_that_misses_its_hubs_report_does_not_wait_for_the_next_beat() {
 #[test]
 fn the_first_hub_that_is_asked_has_little_time_to_answer() {
     for seed in [1_043_761, 1_055_935] {
-        let plan = with_default_tuning(seed);
+        let plan = Plan { forbidden: vec![Gap::StaleInDoubleFault], ..with_default_tuning(seed) };
         assert!(super::trial::run(&plan, false).is_ok(), "seed {seed}");
     }
 }
