@@ -192,7 +192,7 @@ pub(crate) const COPY_GONE: Duration = secs(45);
 /// How long a depot refuses a welcome that is far in the future. That is time enough to reach another hub, and short
 /// enough that a depot whose own clock is wrong is current within 30 s.
 pub(crate) const SUSPECT_LEAP_WAIT: Duration = secs(10);
-/// How long it refuses one that lacks sensors. A hub has the newest config within seconds of reaching a root.
+/// How long it refuses one with an older fleet. A hub has the newest config within seconds of reaching a root.
 pub(crate) const SUSPECT_LAYOUT_WAIT: Duration = secs(120);
 /// A hub that was hung up on is dialled again within 20 s. After a longer gap than this, those waits start afresh.
 pub(crate) const SUSPICION_LAPSES: Duration = secs(45);

@@ -149,15 +149,19 @@ impl Plan {
         let (mut plan, rng) = (self.clone(), &mut Rng::with_seed(self.seed ^ 0x0ba6_c106));
         let is_suited = plan.ending != Ending::Calm && plan.questions.len() < 8;
         (is_suited && rng.u32(0..16) == 0).then_some(())?;
-        let (aggregate, every, bound) = (Aggregate::Sum, Some(60_000), Bound::Absolute(1.0));
-        let (over, held_for, ranking, condition, group_by) = Default::default();
-        let question = Question { aggregate, every, over, held_for, ranking, condition, group_by, bound };
-        plan.questions.insert("history".to_owned(), question);
+        plan.questions.insert("history".to_owned(), Plan::history_question());
         for _ in 0..rng.u32(1..=2) {
             let (depot, minutes) = (rng.usize(0..plan.roster.depots.len()), rng.i64(700..2800));
             plan.steps.insert(0, (0, Action::UploadHistory { depot, minutes }));
         }
         Some(plan)
+    }
+
+    /// It has an entry for each reading of an upload.
+    pub fn history_question() -> Question {
+        let (aggregate, every, bound) = (Aggregate::Sum, Some(60_000), Bound::Absolute(1.0));
+        let (over, held_for, ranking, condition, group_by) = Default::default();
+        Question { aggregate, every, over, held_for, ranking, condition, group_by, bound }
     }
 
     pub fn slows_a_link(&self) -> bool {

@@ -44,6 +44,8 @@ pub(super) struct Session {
     /// On the hub's clock. The first report, and each step of a catch-up, is due at once.
     next_beat: Mono,
     hold: bool,
+    /// The cursor of its last report that went in pieces. The hub has room for no other until the root has confirmed that.
+    backlog_through: Option<Time>,
     has_reported: bool,
     /// It is catching up or cannot seal its log, so it would be no more current at another hub.
     pub is_held_up: bool,
@@ -80,6 +82,7 @@ impl Session {
             slices: layout.measures.iter().map(|measure| welcome.tuning.own_slice(measure)).collect(),
             next_beat: welcome.heartbeat.clock,
             hold: false,
+            backlog_through: None,
             has_reported: false,
             is_held_up: false,
             drill_down: DrillDown::default(),
@@ -95,7 +98,8 @@ impl Session {
 
     pub fn on_heartbeat(&mut self, mono: Mono, heartbeat: HubHeartbeat) {
         self.hub.hear(heartbeat.clock, mono);
-        self.hold = heartbeat.hold;
+        // A heartbeat that crossed with the backlog knows nothing of it.
+        self.hold = heartbeat.hold || self.backlog_through > Some(heartbeat.confirmed);
     }
 
     pub fn borrow(&mut self, number: u32, slices: &[(MeasureNo, Allowance)]) {
@@ -225,7 +229,8 @@ impl Session {
         let silent = self.silent.changes_to(&silent(&self.numbering, &self.evaluator, fleet));
         self.silent.apply(&silent);
 
-        let (behind, hub_time) = (time < to || is_backlog(&entries, old.time), self.hub.at(mono));
+        self.backlog_through = is_backlog(&entries, old.time).then_some(time);
+        let (behind, hub_time) = (time < to || self.backlog_through.is_some(), self.hub.at(mono));
         (self.hold, self.is_held_up, self.has_reported) = (behind, behind, true);
         if !behind {
             self.await_beat(mono);

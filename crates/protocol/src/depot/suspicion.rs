@@ -27,8 +27,8 @@ impl Suspicion {
 impl<L: Log> Depot<L> {
     /// Whether to hang up on this welcome for now.
     pub(super) fn suspects(&mut self, now: Now, conn: Conn, welcome: &Welcome, config: &DepotConfig) -> bool {
-        let (why, patience) = if self.lacks_sensors(config, welcome.restore_id) {
-            ("it lacks sensors that another hub brought", SUSPECT_LAYOUT_WAIT)
+        let (why, patience) = if self.has_older_fleet(config, welcome.restore_id) {
+            ("it lacks a change of fleet that another hub brought", SUSPECT_LAYOUT_WAIT)
         } else if self.leaps(now, welcome) {
             ("it is over a day ahead of this depot's log and clock", SUSPECT_LEAP_WAIT)
         } else {
@@ -43,13 +43,15 @@ impl<L: Log> Depot<L> {
         self.suspicion.run.is_some()
     }
 
-    /// Whether a hub has yet to hear of sensors that another hub brought. Readings of theirs may be in the log already, and
-    /// a report under its layout would cover them without counting them.
+    /// Whether a hub has yet to hear of a change of fleet that another hub brought. Readings of new sensors may be in the log
+    /// already, and a report under its layout would cover them without counting them. And later batches would be logged
+    /// under an earlier version than one that may already be shown as in force.
     ///
-    /// Roots that were restored from a backup may never hear of them, so their word has to be taken.
-    fn lacks_sensors(&self, config: &DepotConfig, restore_id: u64) -> bool {
+    /// Roots that were restored from a backup may never hear of the change, so their word has to be taken.
+    fn has_older_fleet(&self, config: &DepotConfig, restore_id: u64) -> bool {
         let note = self.note.as_ref().filter(|note| note.restore_id == restore_id);
-        note.is_some_and(|note| config.layout.sensors.len() < note.config.layout.sensors.len())
+        let (new, own) = (&config.layout, note.map(|note| &note.config.layout));
+        own.is_some_and(|own| new.sensors.len() < own.sensors.len() || new.fleet < own.fleet)
     }
 
     /// Whether it would carry the log far beyond any time that the depot knows of. An empty log has nothing to lose.
