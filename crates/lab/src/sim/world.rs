@@ -325,17 +325,8 @@ impl World {
             Node::Root(root) => self.control.step(self.now, root, &arrival),
             Node::Hub(hub) => {
                 let process = self.relays[hub].process.as_mut().expect("only a running hub is stepped");
-                let mut effects = process.step(now, arrival.event());
-                let is_watching =
-                    |&mut (Effect::Dial(conn, _) | Effect::Send(conn, _) | Effect::Close(conn)): &mut Effect| {
-                        process.is_watch_link(conn)
-                    };
-                effects.actions.extract_if(.., is_watching).for_each(|effect| self.net.apply(self.now, node, effect));
-                process.assert_invariants();
-                let verdict = self.ingress.count(self.now, hub, metered, &effects.actions);
-                self.unless_lied_to(verdict)?;
-                self.start_writes(hub);
-                effects
+                let effects = process.step(now, arrival.event());
+                return self.perform_at_hub(hub, metered, effects);
             }
             Node::Depot(depot) => {
                 let process = self.sites[depot].process.as_mut().expect("only a running depot is stepped");
@@ -356,8 +347,17 @@ impl World {
         let Relay { process, clock, .. } = &mut self.relays[hub];
         let effects =
             process.as_mut().expect("only a running hub is answered").archive_replied(clock.now(self.now), reply);
-        process.iter().for_each(Hub::assert_invariants);
-        let verdict = self.ingress.count(self.now, hub, &Arrival::Tick, &effects.actions);
+        self.perform_at_hub(hub, &Arrival::Tick, effects)
+    }
+
+    fn perform_at_hub(&mut self, hub: usize, metered: &Arrival, mut effects: Effects) -> Result<()> {
+        let process = self.relays[hub].process.as_ref().expect("only a running hub acts");
+        process.assert_invariants();
+        let is_watching = |&mut (Effect::Dial(conn, _) | Effect::Send(conn, _) | Effect::Close(conn)): &mut Effect| {
+            process.is_watch_link(conn)
+        };
+        effects.actions.extract_if(.., is_watching).for_each(|effect| self.net.apply(self.now, Node::Hub(hub), effect));
+        let verdict = self.ingress.count(self.now, hub, metered, &effects.actions);
         self.unless_lied_to(verdict)?;
         self.start_writes(hub);
         self.perform(Node::Hub(hub), effects)

@@ -164,20 +164,22 @@ fn a_depot_that_misses_its_hubs_report_does_not_wait_for_the_next_beat() {
 /// The hub answers the first piece before it has seen the report, and so without telling the depot to hold.
 #[test]
 fn a_depot_keeps_its_link_while_its_history_is_staged() {
-    let mut plan = calm(1, 2);
-    plan.weather.split_percent = 95;
-    plan.questions.insert("history".to_owned(), Plan::history_question());
-    let mut world = World::new(plan, false).unwrap();
-    after(&mut world, Action::UploadHistory { depot: 0, minutes: 2500 }, 0);
-    let is_linked = |world: &World| world.net.is_linked(Node::Depot(0), HOME);
-    while !is_linked(&world) {
-        world.run_for(1).unwrap();
+    for seed in 0..60 {
+        let mut plan = Plan { seed, ..calm(1, 2) };
+        (plan.weather.latency, plan.weather.split_percent) = (100, 80);
+        plan.questions.insert("history".to_owned(), Plan::history_question());
+        let mut world = World::new(plan, false).unwrap();
+        after(&mut world, Action::UploadHistory { depot: 0, minutes: 1000 }, 0);
+        let is_linked = |world: &World| world.net.is_linked(Node::Depot(0), HOME);
+        while !is_linked(&world) {
+            world.run_for(1).unwrap();
+        }
+        for _ in 0..2000 {
+            world.run_for(10).unwrap();
+            assert!(is_linked(&world), "seed {seed} at {}", world.now);
+        }
+        assert!(world.shown.0.sources[0].readings > 1000 && !world.shown.0.sources[0].stale, "seed {seed}");
     }
-    for _ in 0..30_000 {
-        world.run_for(2).unwrap();
-        assert!(is_linked(&world), "at {}", world.now);
-    }
-    assert!(world.shown.0.sources[0].readings > 2500 && !world.shown.0.sources[0].stale);
 }
 
 /// In each a depot gave 3 s to a home that had died or was slow to reach, while another hub was connected.
