@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -24,12 +25,16 @@ pub struct Answers {
     pub answers: Vec<Answer>,
 }
 
+// Every depot's is made five times a second, so its names are kept in place.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Source {
-    pub depot: String,
+    #[schema(value_type = String)]
+    pub depot: CompactString,
     /// The hub that its covered data last came through, or its home until it has reported.
-    pub hub: String,
-    pub home: String,
+    #[schema(value_type = String)]
+    pub hub: CompactString,
+    #[schema(value_type = String)]
+    pub home: CompactString,
     pub covered_to: Option<i64>,
     /// The version of the fleet that was in force there at `covered_to`.
     #[serde(default)]

@@ -134,12 +134,12 @@ impl Tally {
 
     pub fn observe(&mut self, frame: Frame, at: Time) {
         for source in frame.sources {
-            let depot = &mut self.depots[self.numbers[&source.depot]];
+            let depot = &mut self.depots[self.numbers[source.depot.as_str()]];
             let covered_to = source.covered_to.unwrap_or(-1);
             let is_right = covered_to >= depot.covered_to && source.readings == depot.diary.readings_by(covered_to);
             self.moves += u64::from(source.hub != depot.hub);
             self.turned_stale += u64::from(source.stale && !depot.stale);
-            (depot.covered_to, depot.stale, depot.hub) = (covered_to, source.stale, source.hub);
+            (depot.covered_to, depot.stale, depot.hub) = (covered_to, source.stale, source.hub.into());
             self.counts_checked += 1;
             self.wrong_counts += u64::from(!is_right);
         }

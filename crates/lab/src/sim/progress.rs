@@ -104,7 +104,7 @@ impl World {
         let is_waived = |depot: usize, source: &Source| {
             let has_backlog = source.covered_to.is_some_and(|covered| answers.time - covered > HOUR)
                 || self.progress.had_history_at.get(&depot).is_some_and(|&at| self.now - at <= AFTER_HISTORY);
-            (may_throttle && answers.throttled.contains(&source.hub))
+            (may_throttle && answers.throttled.iter().any(|hub| source.hub == hub))
                 || (has_backlog && self.ingress.excuses_backlog(self.now))
         };
         let mut fresh = connected & bits(&|depot| !source(depot).is_some_and(|it| is_waived(depot, it)));

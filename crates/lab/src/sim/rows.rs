@@ -234,7 +234,7 @@ impl Watch {
         let (mut least, mut stale) = (None, 0);
         for (index, (depot, sensors)) in members.iter().enumerate() {
             let source = scene.sources[*depot];
-            let time = row.coverage.get(&source.depot).copied().unwrap_or(source.covered_to).unwrap_or(-1);
+            let time = row.coverage.get(source.depot.as_str()).copied().unwrap_or(source.covered_to).unwrap_or(-1);
             ensure!(Some(time) <= source.covered_to.or(Some(-1)), "a row covers more than its source: {source:?}");
             match seen.coverage.get_mut(index) {
                 Some((_, last)) if time < *last => {

@@ -76,7 +76,7 @@ static RATES: [u16; 256] = {
     table
 };
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, bytemuck::Zeroable)]
 struct Counter {
     chance: Chance,
     seen: u8,
@@ -111,7 +111,8 @@ pub(super) struct Mixer {
 impl Mixer {
     pub fn new(counters: usize) -> Mixer {
         assert!(counters.is_power_of_two());
-        Mixer { counters: vec![Counter::default(); counters], weights: Vec::new() }
+        // Zeroed memory takes no room until it is touched, and an idle link touches little.
+        Mixer { counters: bytemuck::zeroed_vec(counters), weights: Vec::new() }
     }
 
     /// Makes do with at most this many counters from now on.

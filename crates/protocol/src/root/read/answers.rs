@@ -163,10 +163,10 @@ impl ReadSnapshot {
 
     fn source(&self, id: DepotId) -> Source {
         let (depot, entry) = (&self.depots[id as usize], &self.catalog.depots[id as usize]);
-        let hub = |hub: u32| self.catalog.hubs[hub as usize].name.clone();
+        let hub = |hub: u32| self.catalog.hubs[hub as usize].name.as_str().into();
         let silent = self.silent(id).map(|(no, since)| (entry.sensors[usize::from(no)].name.clone(), since));
         Source {
-            depot: entry.name.clone(),
+            depot: entry.name.as_str().into(),
             hub: hub(depot.via.unwrap_or(entry.home)),
             home: hub(entry.home),
             covered_to: depot.cursor.covered_to(),

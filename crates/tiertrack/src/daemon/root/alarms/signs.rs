@@ -55,14 +55,14 @@ pub struct Signs {
 
 impl Signs {
     pub fn read(answers: &Answers, hubs: &[HubStatus]) -> Self {
-        let mut signs = Self { time: answers.time, of: BTreeMap::new(), waiting: Vec::new() };
-        for source in &answers.sources {
-            signs.of.insert(Trouble::Stale(source.depot.clone()), staleness(source, answers.time));
-            signs.of.insert(Trouble::Silent(source.depot.clone()), silence(source, answers.time));
-            signs.of.insert(Trouble::Damaged(source.depot.clone()), damage(source));
-            signs.of.insert(Trouble::Rejecting(source.depot.clone()), rejection(source));
-            signs.of.insert(Trouble::ReadingsLost(source.depot.clone()), loss(source));
-        }
+        // One kind at a time, they come nearly in order, which makes a large fleet's map far quicker to build.
+        let (time, sources) = (answers.time, answers.sources.iter());
+        let stale = sources.clone().map(|it| (Trouble::Stale(it.depot.as_str().into()), staleness(it, time)));
+        let silent = sources.clone().map(|it| (Trouble::Silent(it.depot.as_str().into()), silence(it, time)));
+        let rejecting = sources.clone().map(|it| (Trouble::Rejecting(it.depot.as_str().into()), rejection(it)));
+        let lost = sources.clone().map(|it| (Trouble::ReadingsLost(it.depot.as_str().into()), loss(it)));
+        let damaged = sources.map(|it| (Trouble::Damaged(it.depot.as_str().into()), damage(it)));
+        let mut signs = Self { time, of: stale.chain(silent).chain(damaged).chain(rejecting).chain(lost).collect(), waiting: Vec::new() };
         let is_starting = answers.sources.iter().all(|source| source.covered_to.is_none());
         // For each hub that has a current depot of its own, whether any such depot reports through it.
         let mut is_used = BTreeMap::<&str, bool>::new();
