@@ -3,10 +3,10 @@
 //! Left alone, glibc keeps a heap for each thread, as large as that thread ever needed. A change of queries or a crowd
 //! of guests needs much memory for a moment, and each one would land on another heap and stay there.
 
-/// Call before any thread is started.
+/// Call before any thread is started. Threads that share one of the `heaps` wait for each other.
 #[cfg(target_env = "gnu")]
 #[allow(unsafe_code)]
-pub fn keep_small() {
+pub fn keep_small(heaps: i32) {
     /// A trim takes some milliseconds, and pages that are wanted again must be faulted in.
     const TRIM_EVERY: std::time::Duration = std::time::Duration::from_secs(5);
     /// Other threads wait meanwhile, so a heap of gigabytes is trimmed less often.
@@ -14,7 +14,7 @@ pub fn keep_small() {
     // SAFETY: these take no pointers.
     unsafe {
         libc::mallopt(libc::M_MMAP_THRESHOLD, 128 << 10);
-        libc::mallopt(libc::M_ARENA_MAX, 4);
+        libc::mallopt(libc::M_ARENA_MAX, heaps);
     }
     std::thread::spawn(|| {
         let mut rest = TRIM_EVERY;
@@ -30,4 +30,4 @@ pub fn keep_small() {
 
 /// Other C libraries give memory back by themselves.
 #[cfg(not(target_env = "gnu"))]
-pub fn keep_small() {}
+pub fn keep_small(_heaps: i32) {}

@@ -88,6 +88,10 @@ pub(super) struct Budget {
     inherited: u64,
 }
 
+fn is_low(credit: &Credit) -> bool {
+    credit.is_blocked() || 2 * credit.balance() < 3 * credit.threshold()
+}
+
 impl Budget {
     /// Forgets the minute in which a backup was made, and the credit of links that ended long ago.
     pub fn forget(&mut self) {
@@ -197,10 +201,13 @@ impl Budget {
         self.accounts.values().any(|account| account.refused_at >= Some(since))
     }
 
+    pub fn needs_credit(&self, hub: HubId) -> bool {
+        self.accounts.get(&hub).and_then(|account| account.credit.as_ref()).is_some_and(is_low)
+    }
+
     /// Grants what can be granted, out of all but the `reserved` bytes. Returns each hub's new total. A root that
     /// `is_behind` grants one report at a time, so that its queue cannot grow.
     pub fn serve(&mut self, now: Mono, limit: Limit, reserved: u64, is_behind: bool) -> Vec<(HubId, u64)> {
-        let is_low = |credit: &Credit| credit.is_blocked() || 2 * credit.balance() < 3 * credit.threshold();
         let low = self.accounts.iter().filter(|(_, account)| account.credit.as_ref().is_some_and(is_low));
         let mut queue: Vec<_> = low.map(|(&hub, account)| (account.served_at, hub)).collect();
         if queue.is_empty() {

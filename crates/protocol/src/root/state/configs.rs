@@ -4,9 +4,9 @@
 //! are wanted, and the one root that sends them compiles them as it encodes them, while commands go on being applied.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
-use tiertrack_query::{Catalog, DepotId, Shared};
+use tiertrack_query::{Catalog, Compiler, DepotId, Layout, Shared};
 
 use crate::depot_config::{digest_of_revoked, digest_of_tokens};
 use crate::message::{LayoutChange, RootToHub};
@@ -50,6 +50,42 @@ impl DepotAccess {
     }
 }
 
+self_cell::self_cell! {
+    struct OwnedCompiler {
+        owner: Shared<Catalog>,
+        #[not_covariant]
+        dependent: Compiler,
+    }
+}
+
+/// The compilers of one catalog that no thread is using. A compiler's first layout takes ten times as long as the rest.
+#[derive(Default)]
+pub(crate) struct Compilers {
+    catalog: Shared<Catalog>,
+    idle: Mutex<Vec<OwnedCompiler>>,
+}
+
+impl Compilers {
+    pub fn new(catalog: &Catalog) -> Compilers {
+        Compilers { catalog: catalog.clone().into(), idle: Mutex::default() }
+    }
+
+    fn layout(&self, depot: DepotId) -> Layout {
+        let idle = || self.idle.lock().expect("nothing panics while it is locked");
+        let spare = idle().pop();
+        let mut compiler = spare.unwrap_or_else(|| OwnedCompiler::new(self.catalog.clone(), |it| it.compiler()));
+        let layout = compiler.with_dependent_mut(|_, compiler| compiler.layout(depot));
+        idle().push(compiler);
+        layout
+    }
+}
+
+impl std::fmt::Debug for Compilers {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "Compilers({})", self.catalog.version)
+    }
+}
+
 /// A message for a hub, which may still lack some configs.
 #[derive(Clone, Debug)]
 pub(crate) struct Draft {
@@ -61,7 +97,7 @@ pub(crate) struct Draft {
 #[derive(Clone, Debug)]
 struct Lacking {
     depots: BTreeSet<DepotId>,
-    catalog: Shared<Catalog>,
+    compilers: Arc<Compilers>,
     access: Shared<DepotAccess>,
 }
 
@@ -81,10 +117,9 @@ impl Draft {
 
     pub fn finish(self) -> RootToHub {
         let Draft { mut message, lacks } = self;
-        let Some(Lacking { depots, catalog, access }) = lacks else { return message };
-        let mut compiler = catalog.compiler();
-        let mut config = |depot, digest| {
-            let (layout, revoked) = (Arc::new(compiler.layout(depot)), access.revoked.clone());
+        let Some(Lacking { depots, compilers, access }) = lacks else { return message };
+        let config = |depot, digest| {
+            let (layout, revoked) = (Arc::new(compilers.layout(depot)), access.revoked.clone());
             Some(Arc::new(DepotConfig { digest, layout, tokens: access.tokens(depot), revoked }))
         };
         match &mut message {
@@ -108,7 +143,7 @@ impl Draft {
 impl State {
     /// `message`, to be sent with the present configs of these depots.
     pub(super) fn with_configs(&self, message: RootToHub, depots: BTreeSet<DepotId>) -> Draft {
-        let (catalog, access) = (self.catalog.clone(), self.index.access.clone());
-        Draft { message, lacks: (!depots.is_empty()).then_some(Lacking { depots, catalog, access }) }
+        let (compilers, access) = (self.index.compilers.clone(), self.index.access.clone());
+        Draft { message, lacks: (!depots.is_empty()).then_some(Lacking { depots, compilers, access }) }
     }
 }

@@ -161,7 +161,10 @@ impl State {
             LinkEvent::Closed => self.unlink(hub, link, true),
             LinkEvent::Heard { .. } | LinkEvent::Silent | LinkEvent::Metered => {}
         }
-        self.grant_credit();
+        // Serving looks at every hub's account, so those that are waiting for others' bytes to expire wait for a tick.
+        if self.budget.needs_credit(hub) {
+            self.grant_credit();
+        }
     }
 
     fn hear_hub(
@@ -325,6 +328,7 @@ impl State {
                 self.declare_down(hub, "it has no link");
             }
         }
+        self.placement.renew_calls_home(self.is_behind);
         self.place_depots();
         self.grant_credit();
     }

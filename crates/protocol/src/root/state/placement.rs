@@ -22,9 +22,12 @@ use crate::message::{Place, Presence, Request, RootToHub, Standby, Verdict, tag}
 use crate::time::{Duration, Mono};
 use crate::timing::{ANSWER, GIVE_UP, HOME_FIRST, LEADERLESS, LONGEST_WAIT_FOR_SPARE, STALE_AFTER, STEADY};
 
-/// A root that is behind has no more moves than this under way, so that depots that are current stay so. It is the depots
-/// of about five hubs.
-const MOVES_WHILE_BEHIND: usize = 200;
+/// No more moves than this are under way, so that each is over before it is given up and made again. The roots compile and
+/// encode this many configs in about a second. A leader that is behind has fewer, so that current depots stay current.
+const MOST_MOVES: usize = 3000;
+const MOVES_WHILE_BEHIND: usize = 600;
+/// Going home can wait, so about this many depots are called home in a tick, or one hub's guests while the leader is behind.
+const CALLS_HOME: usize = 120;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct StandbyLink {
@@ -53,6 +56,8 @@ pub(super) struct Placement {
     moves: BTreeMap<DepotId, Move>,
     /// When each depot was last called, for as long as that matters.
     called: BTreeMap<DepotId, Mono>,
+    /// How many more depots may be called home before the next tick.
+    calls_home: usize,
     /// When a move last had to wait for budget.
     short_at: Option<Mono>,
 }
@@ -68,6 +73,10 @@ impl Placement {
         self.by_hub.len() == self.links.len()
             && self.links.keys().all(|&(depot, hub)| self.by_hub.contains(&(hub, depot)))
             && self.asking == asking.collect()
+    }
+
+    pub fn renew_calls_home(&mut self, is_behind: bool) {
+        self.calls_home = if is_behind { 1 } else { CALLS_HOME };
     }
 
     pub fn forget_hub(&mut self, hub: HubId) {
@@ -154,6 +163,7 @@ impl State {
         self.placement.moves.retain(|_, it| it.to != hub || now - it.at < LEADERLESS);
         let mut calls: BTreeMap<HubId, Vec<String>> = BTreeMap::new();
         let mut strays: BTreeMap<HubId, Vec<DepotId>> = BTreeMap::new();
+        let may_call_home = self.placement.calls_home > 0;
         let members = self.hubs[hub as usize].cohort().into_iter().flat_map(|cohort| &self.cohorts[&cohort].members);
         for &id in members {
             let (depot, entry) = (&mut self.depots[id as usize], &self.catalog.depots[id as usize]);
@@ -163,8 +173,8 @@ impl State {
                 continue;
             }
             let wait = if has_spare { STEADY } else { LONGEST_WAIT_FOR_SPARE };
-            let is_home_well =
-                matches!(self.hubs[entry.home as usize].health(), Health::Up { since } if now - since >= wait);
+            let is_home_well = may_call_home
+                && matches!(self.hubs[entry.home as usize].health(), Health::Up { since } if now - since >= wait);
             let is_wanted = |&(other, link): &(HubId, &StandbyLink)| {
                 let record = &self.hubs[other as usize];
                 let is_better = depot.liveness.is_overdue() || (other == entry.home && is_home_well);
@@ -177,6 +187,7 @@ impl State {
             if !hubs.is_empty() && since_call >= if depot.liveness.is_overdue() { GIVE_UP } else { STEADY } {
                 hubs.into_iter().for_each(|other| calls.entry(other).or_default().push(entry.name.clone()));
                 self.placement.called.insert(id, now);
+                self.placement.calls_home = self.placement.calls_home.saturating_sub(usize::from(is_away));
             } else if hubs.is_empty() && is_away && is_home_well && since_call >= STEADY {
                 strays.entry(entry.home).or_default().push(id);
                 self.placement.called.insert(id, now - GIVE_UP);
@@ -213,11 +224,13 @@ impl State {
         }
         let mut room = self.budget.room(self.now, self.limit()).saturating_sub(self.placement.reserved());
         let mut placed: BTreeMap<HubId, Vec<_>> = BTreeMap::new();
+        let most_moves = if self.is_behind { MOVES_WHILE_BEHIND } else { MOST_MOVES };
         for (_, depot) in queue {
-            if self.is_behind && self.placement.moves.len() >= MOVES_WHILE_BEHIND {
-                break;
-            }
             let Some((hub, standby)) = self.destination(depot) else { continue };
+            // Depots that go to one hub cost far less together.
+            if self.placement.moves.len() >= most_moves && !placed.contains_key(&hub) {
+                continue;
+            }
             let digest = self.index.digest(depot);
             let has_config = standby.config == Some(tag(digest));
             // A measure takes about 8 bytes, and 2,800 bytes take one acknowledgement.

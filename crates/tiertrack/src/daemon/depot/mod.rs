@@ -57,7 +57,7 @@ pub struct Args {
 }
 
 pub fn run(Args { node, hubs, retention, mqtt }: Args) -> anyhow::Result<()> {
-    crate::heap::keep_small();
+    crate::heap::keep_small(4);
     let dialer = node.dialer(Role::Depot)?;
     let broker = Broker::new(mqtt, &node.name)?;
     let config = Config {

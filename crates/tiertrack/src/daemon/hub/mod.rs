@@ -55,7 +55,7 @@ pub struct Args {
 
 /// Runs `tiertrack hub`.
 pub fn run(Args { node, listen, advertise, roots, watched, archive }: Args) -> anyhow::Result<()> {
-    crate::heap::keep_small();
+    crate::heap::keep_small(4);
     node::block_on(async {
         let stop = node::stop_signal()?;
         let dialer = node.dialer(Role::Hub)?;

@@ -9,7 +9,7 @@ use tiertrack_query::{
 };
 
 use crate::root::TokenEntry;
-use crate::root::state::configs::DepotAccess;
+use crate::root::state::configs::{Compilers, DepotAccess};
 use crate::{Digest, Renumbering, Shared, Tuning};
 
 /// Raw volume, per sensor and second.
@@ -28,6 +28,7 @@ pub(crate) struct Index {
     /// By depot id.
     pub outlines: Vec<Arc<Outline>>,
     pub access: Shared<DepotAccess>,
+    pub compilers: Arc<Compilers>,
     pub depots: Shared<HashMap<String, DepotId>>,
     pub hubs: HashMap<String, HubId>,
     /// How many are working.
@@ -114,6 +115,7 @@ impl Index {
 
     /// Forgets deleted queries, and works out the groups of `first` and later ones from the outlines.
     pub fn follow_queries(&mut self, catalog: &Catalog, first: QueryId) {
+        self.compilers = Arc::new(Compilers::new(catalog));
         self.groups.retain(|id, _| *id < first && catalog.queries.contains_key(id));
         self.rankings.retain(|id, _| self.groups.contains_key(id));
         self.terms.retain(|id, _| catalog.queries.contains_key(id));
