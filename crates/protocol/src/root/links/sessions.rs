@@ -409,7 +409,7 @@ impl Sessions {
 
     fn tick(&mut self, now: Now, state: &State) {
         let due_at = self.links.values().filter(|it| it.is_active && !it.credit.is_blocked()).map(|it| it.silent_at);
-        let was_held_up = now.mono - due_at.fold(self.tick_at, Mono::min) > WIRED_LOSS;
+        let was_held_up = now.mono - due_at.fold(self.tick_at, Mono::min) > WIRED_LOSS || state.is_behind();
         let is_routine = now.mono >= self.tick_at;
         if is_routine {
             self.tick_at = now.mono + TICK;

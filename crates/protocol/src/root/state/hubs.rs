@@ -339,6 +339,11 @@ impl State {
         }
     }
 
+    /// Whether commands were queueing at the leader when it last ticked. Hubs then wait for answers, and may seem silent.
+    pub(crate) fn is_behind(&self) -> bool {
+        self.is_behind
+    }
+
     /// Whether there are bytes, and the leader has time, for work that can wait.
     pub(crate) fn usage(&self) -> crate::message::Usage {
         self.budget.usage(self.now, self.limit())

@@ -25,6 +25,8 @@ use super::{Root, Sure};
 use crate::http::ApiError;
 
 const BEAT: Duration = Duration::from_millis(200);
+/// Screens skip up to this many beats when frames are slow to build, so that a root short of CPU spends it on its hubs.
+const MOST_SKIPPED_BEATS: u32 = 9;
 /// Threads that may serialise at once: the current windows, and past ones.
 const CURRENT_WRITERS: usize = 4;
 const PAST_WRITERS: usize = 2;
@@ -41,6 +43,8 @@ const MOST_STREAMED_ROWS: usize = 100_000;
 pub(super) struct Feed {
     started: Instant,
     frames: AtomicU64,
+    /// How long the last frame of the current windows took to build.
+    build_time: parking_lot::Mutex<Duration>,
     /// The newest proof that any reader has brought. A frame is built under it, and so serves the whole crowd that waited.
     surest: parking_lot::Mutex<Sure>,
     /// Held while a frame of the current windows is built.
@@ -53,12 +57,12 @@ pub(super) struct Feed {
 
 impl Default for Feed {
     fn default() -> Self {
-        let (frames, latest, history) = Default::default();
+        let (frames, build_time, latest, history) = Default::default();
         let started = Instant::now();
         let surest = Sure { asked: started }.into();
         let [current, past] = [(CURRENT_BUDGET, CURRENT_WRITERS), (PAST_BUDGET, PAST_WRITERS)]
             .map(|(budget, writers)| Arc::new(Pool::new(budget, writers)));
-        Self { started, frames, surest, latest, history, current, past }
+        Self { started, frames, build_time, surest, latest, history, current, past }
     }
 }
 
@@ -88,12 +92,14 @@ impl Latest {
 
     fn renew(&mut self, root: &Root, sure: Sure) -> Result<Arc<Frame>, SelectionError> {
         let names: Option<Names> = self.asked.keys().cloned().collect();
+        let started = Instant::now();
         // A stream outlives the queries that it names.
         let frame = root.build(sure, &root.feed.current, usize::MAX, |state| {
             let known =
                 |names: &Names| names.iter().filter(|name| state.catalog().query(name).is_some()).cloned().collect();
             Selection { queries: names.as_ref().map(known), ..Selection::default() }
         })?;
+        *root.feed.build_time.lock() = started.elapsed();
         (self.frame, self.names) = (Some(frame.clone()), names.unwrap_or_default());
         Ok(frame)
     }
@@ -123,8 +129,9 @@ pub(super) struct Frame {
 impl Feed {
     /// When screens next ask.
     pub fn next_beat(&self) -> Instant {
-        let now = Instant::now();
-        now + BEAT - Duration::from_nanos(((now - self.started).as_nanos() % BEAT.as_nanos()) as u64)
+        let skipped = (2 * self.build_time.lock().as_nanos() / BEAT.as_nanos()) as u32;
+        let (now, stride) = (Instant::now(), BEAT * (1 + skipped.min(MOST_SKIPPED_BEATS)));
+        now + stride - Duration::from_nanos(((now - self.started).as_nanos() % stride.as_nanos()) as u64)
     }
 
     fn note(&self, sure: Sure) {

@@ -101,7 +101,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    crate::heap::keep_small(16);
+    crate::heap::keep_small(8);
     let consensus = runtime("consensus", 2)?;
     let general = runtime("api", std::thread::available_parallelism()?.get().min(MOST_API_THREADS))?;
     let outcome = general.block_on(serve(args, &consensus));

@@ -15,7 +15,7 @@ mod round;
 mod rows;
 mod signs;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tiertrack_protocol::root::Command;
 use tokio::time::sleep;
@@ -28,16 +28,21 @@ use super::Root;
 use crate::http::ApiError;
 
 const ROUND: Duration = Duration::from_secs(1);
+/// A root that is short of CPU rests for this many times as long as a round took, but for no more than as many rounds.
+const REST_PER_ROUND: u32 = 4;
 
 /// Raises and clears alarms whenever this root leads.
 pub(super) async fn watch(root: Root) {
     let mut judge = Judge::default();
+    let mut rest = ROUND;
     loop {
-        sleep(ROUND).await;
+        sleep(rest).await;
+        let started = Instant::now();
         // The judge waits for unbroken evidence, so a round that fails or is skipped starts it afresh.
         let last = std::mem::take(&mut judge);
         let outcome = if root.leads() { review(&root, last).await } else { Ok(Judge::default()) };
         root.alarm_health.judged(outcome.map(|next| judge = next).map_err(|error| error.message));
+        rest = (REST_PER_ROUND * started.elapsed()).clamp(ROUND, REST_PER_ROUND * ROUND);
     }
 }
 
