@@ -127,6 +127,10 @@ impl State {
             _ => self.roots.0.insert(root, event.number),
         };
         self.applied.heard = Some((root, event.number));
+        // A root forwards one batch at a time, so the queue may be there while the leader's own is short.
+        if clock.epoch == self.leader.clock.epoch && self.leader.clock.mono - clock.mono > 2 * ANSWER {
+            self.late_at = Some(self.now);
+        }
         let (hub, link) = (event.hub, LinkId { root, conn: event.conn });
         if hub as usize >= self.hubs.len() {
             return self.applied.mail.push((link, Mail::Close));
@@ -339,7 +343,7 @@ impl State {
         }
     }
 
-    /// Whether commands were queueing at the leader when it last ticked. Hubs then wait for answers, and may seem silent.
+    /// Whether commands were queueing at the last tick. Hubs then wait for answers, and may seem silent.
     pub(crate) fn is_behind(&self) -> bool {
         self.is_behind
     }

@@ -70,7 +70,7 @@ use super::{Applied, Command, LeaderClock, Outcome, RootId};
 use crate::message::CohortId;
 use crate::rebalance::RebalanceBudget;
 use crate::time::{Duration, Mono};
-use crate::timing::TICK;
+use crate::timing::{ANSWER, TICK};
 use crate::{Cursor, Horizon, Tuning};
 
 /// A change to [`Command`], or to what applying one does, must raise the versions of the group's log and wire as well.
@@ -84,7 +84,10 @@ pub struct State {
     /// The time that leaders have measured between their ticks. It stands still while there is no leader.
     now: Mono,
     pub(super) leader: Leader,
+    /// Whether commands are queueing, at the leader or at a root that forwards them.
     is_behind: bool,
+    /// When an event was last applied that had waited long at its root.
+    late_at: Option<Mono>,
     pub(super) founded_at: Option<Time>,
     /// The leader's time at the last tick.
     ticked_at: Option<Time>,
@@ -265,7 +268,8 @@ impl State {
         let is_new = clock.epoch != self.leader.clock.epoch;
         let elapsed = if is_new { Duration::ZERO } else { clock.mono - self.leader.clock.mono };
         self.leader = Leader { clock, root, count: self.leader.count + u64::from(is_new) };
-        (self.ticks, self.now, self.is_behind) = (self.ticks + 1, self.now + elapsed, is_behind);
+        (self.ticks, self.now) = (self.ticks + 1, self.now + elapsed);
+        self.is_behind = is_behind || self.late_at.is_some_and(|at| self.now - at <= ANSWER);
         self.applied.ticked = Some(clock);
         self.ticked_at = Some(time);
         self.horizon.advance(elapsed.max(TICK), time);

@@ -224,11 +224,15 @@ impl State {
         }
         let mut room = self.budget.room(self.now, self.limit()).saturating_sub(self.placement.reserved());
         let mut placed: BTreeMap<HubId, Vec<_>> = BTreeMap::new();
-        let most_moves = if self.is_behind { MOVES_WHILE_BEHIND } else { MOST_MOVES };
+        // The root that has the hubs' links may be overloaded when the leader is not. Moves then take long.
+        let are_slow = || self.placement.moves.values().any(|it| self.now - it.at > 2 * ANSWER);
+        let is_busy = self.is_behind || (self.placement.moves.len() >= MOVES_WHILE_BEHIND && are_slow());
+        let most_moves = if is_busy { MOVES_WHILE_BEHIND } else { MOST_MOVES };
         for (_, depot) in queue {
             let Some((hub, standby)) = self.destination(depot) else { continue };
-            // Depots that go to one hub cost far less together.
-            if self.placement.moves.len() >= most_moves && !placed.contains_key(&hub) {
+            // Depots that go to one hub cost far less together, and one that comes back to its own costs nothing.
+            let is_member = self.hub_of(depot) == Some(hub);
+            if self.placement.moves.len() >= most_moves && !is_member && !placed.contains_key(&hub) {
                 continue;
             }
             let digest = self.index.digest(depot);
@@ -248,7 +252,6 @@ impl State {
             let config = if verdict == Verdict::Admitted { Some(tag(digest)) } else { standby.config };
             let link =
                 StandbyLink { standby: Standby { request: None, config, ..standby }, since: self.now, is_tried: true };
-            let is_member = self.hub_of(depot) == Some(hub);
             self.placement.set(depot, hub, Some(link).filter(|_| !is_member));
             if verdict == Verdict::Admitted && !is_member {
                 self.placement.moves.insert(depot, Move { to: hub, at: self.now, reserved });

@@ -24,9 +24,10 @@ pub fn run(Args { depot, output }: Args) -> anyhow::Result<()> {
             let reasons = |reasons: &[_]| Vec::from_iter(reasons.iter().copied().map(Reason::describe)).join("; ");
             match sources.is_empty() {
                 true => "No depot is known to be rejecting readings.\n".to_owned(),
-                false => {
-                    table(["depot", "rejecting"], sources.iter().map(|it| [it.depot.clone(), reasons(&it.rejecting)]))
-                }
+                false => table(
+                    ["depot", "rejecting"],
+                    sources.iter().map(|it| [it.depot.to_string(), reasons(&it.rejecting)]),
+                ),
             }
         });
     };

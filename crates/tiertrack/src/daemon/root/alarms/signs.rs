@@ -62,7 +62,11 @@ impl Signs {
         let rejecting = sources.clone().map(|it| (Trouble::Rejecting(it.depot.as_str().into()), rejection(it)));
         let lost = sources.clone().map(|it| (Trouble::ReadingsLost(it.depot.as_str().into()), loss(it)));
         let damaged = sources.map(|it| (Trouble::Damaged(it.depot.as_str().into()), damage(it)));
-        let mut signs = Self { time, of: stale.chain(silent).chain(damaged).chain(rejecting).chain(lost).collect(), waiting: Vec::new() };
+        let mut signs = Self {
+            time,
+            of: stale.chain(silent).chain(damaged).chain(rejecting).chain(lost).collect(),
+            waiting: Vec::new(),
+        };
         let is_starting = answers.sources.iter().all(|source| source.covered_to.is_none());
         // For each hub that has a current depot of its own, whether any such depot reports through it.
         let mut is_used = BTreeMap::<&str, bool>::new();
