@@ -81,6 +81,9 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 **Scale**
 - [Less work under the root's lock](root-at-scale.md)
 - [Twenty times Coldway](twenty-times.md)
+- [A change of queries that pauses nothing](revisions.md)
+- [A busy root must not make work for itself](overload.md)
+- [What will stop the root next](next-limit.md): a design that is not built
 - [Why faults made hubs and roots grow](hub-and-root-memory.md)
 
 **Checking and tools**
@@ -119,6 +122,7 @@ These are records and not decisions. They include the runs that failed, and "now
 - [Two hours of unceasing faults](runs/two-hours.md)
 - [On many machines](runs/many-machines.md)
 - [Twenty times Coldway on real processes](runs/twenty-times.md)
+- [Changes and storms at twenty times Coldway](runs/nation.md)
 - [Runs of the simulation](runs/simulation.md)
 - [Seeds in which a depot with a path was stale](runs/stale-seeds.md)
 - [Audits of the checker](runs/checker-audits.md)

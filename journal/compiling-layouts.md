@@ -8,6 +8,8 @@ fast one, and depots are split over the cores.
 
 **What decided it.** Compiling fell from 372 ms to 93 ms at Coldway's size, and from 23.7 s to 2.5 s at twenty times.
 
+The root has since stopped [compiling every layout on a change](revisions.md).
+
 The figures are single runs of `cargo run --release -p tiertrack-query --example costs -- DIR` on a busy 32-core
 machine, for `tiertrack generate DIR --hubs 40`, and `--hubs 800 --queries 1000`.
 
