@@ -11,6 +11,8 @@ mod archive;
 mod cases;
 mod clock;
 mod control;
+#[cfg(test)]
+mod conversations;
 mod copies;
 mod corrections;
 mod disk;

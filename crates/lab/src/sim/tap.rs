@@ -56,6 +56,8 @@ pub struct Tracer {
     roots: Tap<RootToHub>,
     /// The same stream as it reaches a hub, whose reports are coded against the syncs in it.
     arrivals: Tap<RootToHub>,
+    #[cfg(test)]
+    pub recorder: super::conversations::Recorder,
 }
 
 impl Tracer {
@@ -65,6 +67,8 @@ impl Tracer {
         for message in self.arrivals.read(node, &Effect::Send(*conn, bytes.clone())) {
             if let RootToHub::Sync(sync) = message {
                 reports.note(&sync);
+                #[cfg(test)]
+                self.recorder.heard(node, *conn, &sync);
             }
         }
     }
@@ -87,7 +91,13 @@ impl Tracer {
             messages.iter().map(|message| format!("#{conn} sends {message:?}")).collect()
         }
         let (Effect::Dial(conn, _) | Effect::Send(conn, _) | Effect::Close(conn)) = *effect;
-        let sent = match self.read(node, effect) {
+        let sent = self.read(node, effect);
+        #[cfg(test)]
+        match effect {
+            Effect::Send(..) => self.recorder.sent(node, conn, &sent),
+            _ => self.recorder.close(node, conn),
+        }
+        let sent = match sent {
             Sent::Depot(messages) => lines(conn, messages),
             Sent::HubDown(messages) => lines(conn, messages),
             Sent::HubUp(messages) => lines(conn, messages),

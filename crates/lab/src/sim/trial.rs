@@ -60,7 +60,7 @@ pub fn shrink(mut plan: Plan, kind: &str) -> Plan {
     plan
 }
 
-fn play(world: &mut World) -> Result<()> {
+pub(super) fn play(world: &mut World) -> Result<()> {
     let mut elapsed = 0;
     for (at, action) in world.plan.steps.clone() {
         world.run_for(at - std::mem::replace(&mut elapsed, at))?;

@@ -126,6 +126,11 @@ impl World {
         Ok(world)
     }
 
+    #[cfg(test)]
+    pub fn take_recorder(&mut self) -> super::conversations::Recorder {
+        self.tracer.take().unwrap_or_default().recorder
+    }
+
     pub fn note(&self, line: fmt::Arguments) {
         if self.tracer.is_some() {
             println!("{:>9.3} {line}", self.now as f64 / 1000.0);
