@@ -25,6 +25,10 @@ where
 {
     pub fn read(&mut self, node: Node, effect: &Effect) -> Vec<M> {
         match effect {
+            // Hubs that watch each other send only zeros, and no version.
+            Effect::Send(conn, bytes) if bytes.first() == Some(&0) && !self.0.contains_key(&(node, *conn)) => {
+                Vec::new()
+            }
             Effect::Send(conn, bytes) => {
                 let messages =
                     self.0.entry((node, *conn)).or_default().decode(bytes).expect("what is sent can be read");

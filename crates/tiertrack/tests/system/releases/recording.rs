@@ -55,6 +55,19 @@ fn fill_a_segment(network: &Network) -> u64 {
     count as u64
 }
 
+/// A new release adds here whatever new state it saves.
+fn use_what_the_first_release_lacked(network: &Network) {
+    let root = network.api("r1");
+    let ranking = "SELECT sensor, max(value) FROM latest GROUP BY sensor ORDER BY max(value) DESC LIMIT 2";
+    let median = "SELECT percentile_disc(value, 0.5) FROM latest WHERE value BETWEEN -10 AND 50";
+    let sliding = json!({ "sql": "SELECT sum(elapsed) FROM readings", "every": "10s", "over": "1m", "within": 5 });
+    root.put("/api/v1/queries/ranking", &json!({ "sql": ranking, "within": 1 })).unwrap();
+    root.put("/api/v1/queries/median", &json!({ "sql": median, "within": 1 })).unwrap();
+    root.put("/api/v1/queries/sliding", &sliding).unwrap();
+    root.put("/api/v1/rules/warm", &json!({ "when": "kind = 'temperature' AND value > 8", "for": "5s" })).unwrap();
+    succeeded(network.cli("r1", &["invite", "d3"]));
+}
+
 /// `SAMPLE` names the release, and `SAMPLE_PROGRAM` is its program if that is not this one.
 #[test]
 #[ignore = "it writes into the repository; run it with packaging/freeze"]
@@ -77,6 +90,9 @@ fn record_a_sample() {
     succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
     root.post("/api/v1/tokens", &json!({ "name": "gateway", "role": { "send": "d1" } })).unwrap();
     root.post("/api/v1/revocations", &json!({ "serial": 77 })).unwrap();
+    if program.is_none() {
+        use_what_the_first_release_lacked(&network);
+    }
     network.wipe("d2");
     network.restart("d2");
     network.await_source("d2", "has been reset", |source| source["reset_at"].is_i64());
@@ -95,6 +111,12 @@ fn record_a_sample() {
         .map(|it| format!("/api/v1/{it}"))
         .map(|it| (it.clone(), root.get(&it).unwrap()))
         .into();
+    if program.is_none() {
+        let excursions = root.get("/api/v1/excursions").unwrap();
+        let excursions = only(excursions["excursions"].as_array().unwrap(), &["id", "rule", "sensor", "start"]);
+        assert!(excursions[0].is_object(), "the sample has no excursion");
+        replies.push(("/api/v1/excursions".into(), json!({ "excursions": excursions })));
+    }
     for query in ["later", "mean", "hottest"].map(|query| format!("/api/v1/queries/{query}")) {
         let text = only([&root.get(&query).unwrap()], &["sql", "within", "every", "alarm"])[0].take();
         replies.push((query, text));
