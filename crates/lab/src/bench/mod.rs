@@ -81,6 +81,9 @@ pub struct Args {
     /// Run another build's `tiertrack`, on this build's workload. [default: the one beside this program]
     #[arg(long, value_name = "FILE")]
     program: Option<PathBuf>,
+    /// A second `tiertrack`. Each node changes to it when it is first restarted, and back at the next restart.
+    #[arg(long, value_name = "FILE")]
+    upgrade_to: Option<PathBuf>,
     /// Run without an archive.
     #[arg(long)]
     no_archive: bool,
@@ -178,6 +181,7 @@ async fn measure(args: &Args, dir: &Path, fleet_dir: &Path) -> Result<Evidence> 
     if plan.variant == Some(Variant::Harsh) {
         harsh::rig_up(&mut network, &fleet, plan).await?;
     }
+    network.alternate_with(args.upgrade_to.clone());
     let network = Arc::new(network);
     let start = now() + LEAD;
     eprintln!("{} nodes were ready in {} ms; the load starts at {start}", network.nodes.nodes.len(), now() - launched);

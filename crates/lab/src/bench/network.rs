@@ -1,6 +1,6 @@
 //! The processes of a run: started by `tiertrack up`, then signalled and restarted as `nodes.json` allows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -34,6 +34,8 @@ pub struct Network {
     own_groups: bool,
     /// The nodes that have a clock and a disk of their own.
     rigs: BTreeMap<usize, Rig>,
+    /// A second program, and the nodes that are running it. Each start of a node changes which of the two it runs.
+    other: Option<(PathBuf, Mutex<BTreeSet<usize>>)>,
 }
 
 /// `up`, if it was used, and the nodes that the lab started itself. They are stopped when this is dropped.
@@ -66,7 +68,7 @@ impl Network {
         }
         let nodes = Nodes::load(&listing)?;
         let pids = Mutex::new(nodes.nodes.iter().map(|node| node.pid).collect());
-        Ok(Network { nodes, pids, children, own_groups: false, rigs: BTreeMap::new() })
+        Ok(Network { nodes, pids, children, own_groups: false, rigs: BTreeMap::new(), other: None })
     }
 
     /// Starts one machine's share of a network that `tiertrack deploy` planned.
@@ -83,7 +85,14 @@ impl Network {
 
     fn launch(nodes: Nodes, own_groups: bool) -> Result<Network> {
         let pids = Mutex::new(vec![None; nodes.nodes.len()]);
-        let network = Network { nodes, pids, children: Children(Mutex::default()), own_groups, rigs: BTreeMap::new() };
+        let network = Network {
+            nodes,
+            pids,
+            children: Children(Mutex::default()),
+            own_groups,
+            rigs: BTreeMap::new(),
+            other: None,
+        };
         let mut commanded = network.nodes.nodes.iter().enumerate().filter(|(_, node)| !node.command.is_empty());
         commanded.try_for_each(|(node, _)| network.start(node))?;
         Ok(network)
@@ -106,6 +115,10 @@ impl Network {
             }
         }
         Ok(())
+    }
+
+    pub fn alternate_with(&mut self, program: Option<PathBuf>) {
+        self.other = program.map(|program| (program, Mutex::default()));
     }
 
     pub fn rig(&self, node: usize) -> Result<&Rig> {
@@ -136,7 +149,11 @@ impl Network {
 
     pub fn start(&self, node: usize) -> Result<()> {
         let (program, args) = self.nodes.nodes[node].command.split_first().context("a node has no command")?;
-        let mut command = Command::new(program);
+        let other = self.other.as_ref().filter(|(_, running)| {
+            let mut running = lock(running);
+            !running.remove(&node) && running.insert(node)
+        });
+        let mut command = Command::new(other.map_or(Path::new(program), |(other, _)| other));
         command.args(args);
         if self.own_groups {
             command.gid(machine::group(node));

@@ -65,6 +65,8 @@ pub enum Variant {
     Thaw,
     /// thrash: one sensor in 200 has an excursion every ten seconds.
     Chatter,
+    /// chaos: the only faults are restarts, of every node in the order of an upgrade and then in the opposite order.
+    Upgrade,
 }
 
 #[derive(Args, Clone, Debug, Serialize, Deserialize)]
@@ -117,7 +119,7 @@ impl Plan {
                 | (Blackhole, Some(Paused | FromRoots | Barrage))
                 | (Failover, Some(Paused | Follower))
                 | (Thrash, Some(Hop | Flip | Thaw | Chatter))
-                | (Chaos, Some(Harsh | Corrections))
+                | (Chaos, Some(Harsh | Upgrade | Corrections))
         );
         ensure!(fits, "that variant belongs to another scenario; see --help");
         Ok(())

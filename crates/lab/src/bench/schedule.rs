@@ -22,6 +22,8 @@ const DOWN_FOR: Ms = 25_000;
 /// The same in a barrage, for each hub that it strikes.
 const BARRAGE_ROUND: Ms = 80_000;
 const BARRAGE_DOWN_FOR: Ms = 12_000;
+/// How long a node is away while its package is replaced.
+const RESTART_TAKES: Ms = 1000;
 /// How long before its loss a disk's old copy is taken.
 pub const COPY_AGE: Ms = 20_000;
 /// The least time between two faults of one node, so that it is up again before the second.
@@ -76,6 +78,7 @@ pub fn draw(fleet: &Fleet, plan: &Plan) -> Vec<Planned> {
         (Scenario::Failover, Some(Variant::Follower)) => planner.follower_pauses(),
         (Scenario::Failover, Some(_)) => planner.leader_failures(Fault::Pause),
         (Scenario::Chaos, None | Some(Variant::Corrections)) => planner.chaos(),
+        (Scenario::Chaos, Some(Variant::Upgrade)) => planner.upgrade_and_roll_back(),
         (Scenario::Chaos, Some(_)) => {
             planner.chaos();
             planner.rng = plan.dice(Dice::Harsh, 0);
@@ -196,6 +199,20 @@ impl Planner<'_> {
     fn leader_failures(&mut self, fault: Fault) {
         for from in self.moments() {
             self.add(Target::Leader, fault, from, DOWN_FOR);
+        }
+    }
+
+    /// Roots and hubs each get the time of ten depots. The network rests between the two passes.
+    fn upgrade_and_roll_back(&mut self) {
+        let parents = (0..self.plan.roots()).map(Target::Root).chain((0..self.fleet.hubs.len()).map(Target::Hub));
+        let depots = (0..self.fleet.depots.len()).map(|depot| (Target::Depot(depot), 1));
+        let turns: Vec<(Target, Ms)> = parents.map(|parent| (parent, 10)).chain(depots).collect();
+        let pass = (self.end - WARM_UP - 2 * REST) / 2;
+        let (unit, mut at) = (pass / turns.iter().map(|turn| turn.1).sum::<Ms>(), 0);
+        for (target, units) in turns {
+            self.add(target, Fault::Kill, WARM_UP + at, RESTART_TAKES);
+            at += units * unit;
+            self.add(target, Fault::Kill, self.end - at - RESTART_TAKES, RESTART_TAKES);
         }
     }
 
