@@ -63,6 +63,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Elections on a slow disk](slow-disks-and-elections.md)
 - [A root with a full disk](full-disk.md)
 - [Snapshots by replay time](timed-snapshots.md)
+- [Reading earlier releases](upgrades.md)
 
 **The control room**
 - [Serving answers to many screens](serving-answers.md)
@@ -77,6 +78,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [A copy of a depot is switched on](copied-depots.md)
 - [Messages from a stolen key](hostile-messages.md)
 - [Revoking a parent](revoked-parents.md)
+- [Joining and renewal](joining-and-renewal.md)
 
 **Scale**
 - [Less work under the root's lock](root-at-scale.md)

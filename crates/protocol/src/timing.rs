@@ -245,14 +245,16 @@ pub(crate) const ASK_ARCHIVE_AFTER: Duration = secs(2);
 pub const ENROLMENT_TIMEOUT: Duration = secs(10);
 /// A hub sends requests no more often than this, so that those which come together share a packet.
 pub(crate) const ENROLMENT_GATHER: Duration = secs(1);
-/// With no budget to spare, a hub sends a few renewals this often: about 25 bytes/s of its 480, and 13,000 a day.
-pub(crate) const RENEWAL_WITHOUT_SPARE: Duration = secs(20);
+/// A request that has waited at a hub for this long is dropped, since its reply would come too late.
+pub(crate) const ENROLMENT_QUEUE: Duration = secs(8);
 /// A hub passes on one join in this time, on average, so strangers can cost it about 40 bytes/s.
 pub(crate) const JOIN_GAP: Duration = secs(5);
 /// How long news of a node waits for that of others, which restart or reconnect with it.
 pub(crate) const FACTS_GATHER: Duration = secs(3);
 /// A hub sends such news at most this often, so a rolling upgrade costs it under 10 bytes/s.
 pub(crate) const FACTS_GAP: Duration = secs(15);
+/// With no budget to spare it waits this much longer, which outlasts a recovery.
+pub(crate) const FACTS_WITHOUT_SPARE: Duration = secs(20);
 /// After this long, a depot's next handshake is reported even if it shows nothing new.
 pub(crate) const FACTS_REFRESH: Duration = hours(1);
 

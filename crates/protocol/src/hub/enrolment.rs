@@ -1,24 +1,26 @@
 //! A hub's part in joins and renewals, and in telling the root what each node runs.
 //!
-//! All of it goes up in batches, on credit like any other message, and only when the network has budget to spare. The one
-//! exception is a trickle of renewals, since a hub that stayed throttled would otherwise let its depots expire.
+//! All of it goes up in batches, on credit like any other message. With budget to spare it goes at once. Without, it is
+//! paced, but never stopped: a busy network may have none to spare for weeks, and must still renew and take in depots.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::Hub;
 use crate::enrolment::{MOST_REQUESTS, NodeFacts, Reply, Request, RequestId};
 use crate::message::HubToRoot;
-use crate::time::Mono;
+use crate::time::{Duration, Mono};
 use crate::timing::{
-    ENROLMENT_GATHER, ENROLMENT_TIMEOUT, FACTS_GAP, FACTS_GATHER, FACTS_REFRESH, JOIN_GAP, RENEWAL_WITHOUT_SPARE,
+    ENROLMENT_GATHER, ENROLMENT_QUEUE, FACTS_GAP, FACTS_GATHER, FACTS_REFRESH, FACTS_WITHOUT_SPARE, JOIN_GAP,
 };
 
 /// Requests that may wait at one hub.
 const MOST_WAITING: usize = 256;
 /// Anyone can ask to join, and only the root can tell a stranger. After this many at once, one goes up each [`JOIN_GAP`].
 const JOIN_BURST: i64 = 20;
-/// Renewals in a message for which there is no spare budget: about 500 bytes.
-const TRICKLE: usize = 3;
+/// Requests in a message for which there is no spare budget: about 600 bytes.
+const PACED_AT_ONCE: usize = 4;
+/// The pace then. It is a third of the least that a hub is allowed, and renews a depot a second.
+const PACED_BYTES_PER_S: u64 = 160;
 /// Nodes in one message of facts: about 1 KB.
 const FACTS_AT_ONCE: usize = 200;
 
@@ -26,7 +28,8 @@ const FACTS_AT_ONCE: usize = 200;
 pub(super) struct Enrolment {
     /// Each with when it came.
     waiting: VecDeque<(Mono, RequestId, Request)>,
-    sent_at: Mono,
+    /// When the next message may go: with budget to spare, and without.
+    next_at: (Mono, Mono),
     /// The joins so far have used up their allowance until this time.
     joins_paid_until: Mono,
     replies: Vec<(RequestId, Reply)>,
@@ -58,10 +61,11 @@ impl Enrolment {
 }
 
 impl Hub {
-    /// Queues a request for the root, unless there are too many. Its reply may never come.
-    pub fn relay(&mut self, id: RequestId, request: Request) -> bool {
+    /// Queues a request for the root, unless there are too many. Its reply may never come. The hub's own renewal goes
+    /// first, since no depot can reach a hub that has expired.
+    pub fn relay(&mut self, id: RequestId, request: Request, is_own: bool) -> bool {
         let enrolment = &mut self.enrolment;
-        if enrolment.waiting.len() >= MOST_WAITING || !request.is_bounded() {
+        if (enrolment.waiting.len() >= MOST_WAITING && !is_own) || !request.is_bounded() {
             return false;
         }
         if let Request::Join(_) = request {
@@ -71,7 +75,8 @@ impl Hub {
             }
             enrolment.joins_paid_until = paid_until;
         }
-        enrolment.waiting.push_back((self.clock, id, request));
+        let place = if is_own { 0 } else { enrolment.waiting.len() };
+        enrolment.waiting.insert(place, (self.clock, id, request));
         true
     }
 
@@ -99,31 +104,27 @@ impl Hub {
     pub(super) fn send_enrolment(&mut self) {
         let (clock, has_spare) = (self.clock, self.has_spare_budget());
         let enrolment = &mut self.enrolment;
-        enrolment.waiting.retain(|(since, ..)| clock - *since < ENROLMENT_TIMEOUT);
-        if self.stream.is_none() || !self.uplink.is_free() {
+        enrolment.waiting.retain(|(since, ..)| clock - *since < ENROLMENT_QUEUE);
+        let next_at = if has_spare { enrolment.next_at.0 } else { enrolment.next_at.1 };
+        if clock < next_at || self.stream.is_none() || !self.uplink.is_free() {
             return;
         }
-        let (gap, most) = if has_spare { (ENROLMENT_GATHER, MOST_REQUESTS) } else { (RENEWAL_WITHOUT_SPARE, TRICKLE) };
-        let mut requests = Vec::new();
-        if clock - enrolment.sent_at >= gap {
-            enrolment.waiting.retain(|(_, id, request)| {
-                let goes = requests.len() < most && (has_spare || matches!(request, Request::Renew(_)));
-                requests.extend(goes.then(|| (*id, request.clone())));
-                !goes
-            });
-        }
-        if !requests.is_empty() {
-            enrolment.sent_at = clock;
-            self.uplink.send(&HubToRoot::Enrol(requests), &mut self.out);
-        } else if has_spare
-            && clock >= enrolment.facts_due_at
-            && enrolment.in_flight.is_empty()
-            && !enrolment.unsent.is_empty()
-        {
+        let has_facts = enrolment.in_flight.is_empty() && !enrolment.unsent.is_empty();
+        // Facts are usually news because of a restart, and can let the recovery from that go first.
+        let facts_at = enrolment.facts_due_at + if has_spare { Duration::ZERO } else { FACTS_WITHOUT_SPARE };
+        let message = if has_facts && clock >= facts_at {
             enrolment.in_flight = std::iter::from_fn(|| enrolment.unsent.pop_first()).take(FACTS_AT_ONCE).collect();
             enrolment.facts_due_at = clock + FACTS_GAP;
             let facts = enrolment.in_flight.iter().map(|name| (name.clone(), enrolment.facts[name].0.clone()));
-            self.uplink.send(&HubToRoot::Facts(facts.collect()), &mut self.out);
-        }
+            HubToRoot::Facts(facts.collect())
+        } else if enrolment.waiting.is_empty() {
+            return;
+        } else {
+            let count = enrolment.waiting.len().min(if has_spare { MOST_REQUESTS } else { PACED_AT_ONCE });
+            HubToRoot::Enrol(enrolment.waiting.drain(..count).map(|(_, id, request)| (id, request)).collect())
+        };
+        let cost = self.uplink.send(&message, &mut self.out);
+        let paid_for = Duration::from_millis((1000 * cost / PACED_BYTES_PER_S) as i64);
+        enrolment.next_at = (clock + ENROLMENT_GATHER, clock + paid_for.max(ENROLMENT_GATHER));
     }
 }

@@ -38,10 +38,15 @@ impl Relay {
             Visit::Request(request, asker) => {
                 self.askers.retain(|_, asker| !asker.is_closed());
                 self.last_id = self.last_id.wrapping_add(1);
-                let reply = match &request {
-                    Request::Renew(der) if is_revoked(hub, der) => Reply::Refused("it has been revoked".into()),
+                let holder = match &request {
+                    Request::Renew(certificate) => Peer::from_certificate(&certificate[..].into()),
+                    Request::Join(_) => None,
+                };
+                let is_own = holder.as_ref().is_some_and(|it| it.role == Role::Hub && it.name == self.name);
+                let reply = match holder {
+                    Some(it) if hub.revoked().contains(&it.serial) => Reply::Refused("it has been revoked".into()),
                     _ if hub.status().root.is_none() => Reply::Unavailable("the hub has no root".into()),
-                    _ if hub.relay(self.last_id, request.clone()) => {
+                    _ if hub.relay(self.last_id, request, is_own) => {
                         return drop(self.askers.insert(self.last_id, asker));
                     }
                     _ => Reply::Unavailable("the hub has too many requests".into()),
@@ -56,10 +61,6 @@ impl Relay {
             self.askers.remove(&id).map(|asker| asker.send(reply));
         }
     }
-}
-
-fn is_revoked(hub: &Hub, certificate: &[u8]) -> bool {
-    Peer::from_certificate(&certificate.into()).is_some_and(|peer| hub.revoked().contains(&peer.serial))
 }
 
 /// A hub's own renewals go over its link like its depots'. If it has expired and so has no link, it asks a root directly.
