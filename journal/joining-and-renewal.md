@@ -29,4 +29,4 @@ revoked one by one would need the roots to remember every node's key, and were l
   minutes: hubs with certificates of a minute expired in the queue behind their depots, the list of releases stood still, and no
   depot could have joined. Now everything is paced at 160 bytes/s a hub when there is none, and a hub's own renewal goes first.
 
-**Measured.** MEASURED
+**Measured.** The system tests renew certificates of a minute through restarts of every kind of node, and none expires.

@@ -23,6 +23,6 @@ queries. That left 170 of 1,942 rows without coverage until their depots were up
 | **ALPN** | It adds 11 bytes to a hub's handshake and no round trip, and TLS authenticates it. |
 
 **Measured.** A network of 523ac1b with 3 roots, 2 hubs, 75 depots and 301 queries was upgraded under load by the documented steps.
-All 926 settled rows were unchanged, and the roots counted exactly the 371,221 readings in the depots' logs. ROLLING
+All 926 settled rows were unchanged, and the roots counted exactly the 371,221 readings in the depots' logs.
 
 **Not shown.** There is only one frozen wire version, so no release has yet had to speak two.
