@@ -126,7 +126,7 @@ fn unsimulated() -> [Sent; 4] {
         Sent::Root(vec![
             RootToHub::Enrolled((0..).zip(replies).collect()),
             RootToHub::FactsTaken,
-            RootToHub::Ask { id, question, depots: vec![22] },
+            RootToHub::Ask { id, question, depots: vec![22], sensor: Default::default() },
             RootToHub::Refused,
         ]),
         Sent::HubDown(vec![HubToDepot::Ask { id, question }, HubToDepot::Retired]),
