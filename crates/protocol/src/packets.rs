@@ -12,8 +12,8 @@ pub(crate) const CLIENT_HELLO_BYTES: u64 = 400;
 pub(crate) const HANDSHAKE_BYTES: u64 = 1250;
 
 /// A hub dials before any root can grant it credit, so it keeps its dials within a token bucket of this depth and rate,
-/// and the root's budget leaves room for them. They are 12% of a minute's limit, and an eighth of its rate.
-pub(crate) const DIAL_BURST_BYTES: u64 = 3500;
+/// and the root's budget leaves room for them. They are a tenth of a minute's limit, and an eighth of its rate.
+pub(crate) const DIAL_BURST_BYTES: u64 = 2880;
 pub(crate) const DIAL_BYTES_PER_S: u64 = 60;
 
 /// From this part of the limit it is in use: hubs may be throttled, and must save up for dials. The contract allows that

@@ -24,7 +24,7 @@ const WINDOW: Duration = MINUTE.plus(ANSWER);
 const SHORT_WINDOW: Duration = Duration::from_secs(10);
 /// Of the limit: the margin for resent packets, the most that is kept for dials, and how far spare work may fill it.
 const MARGIN_PERCENT: u64 = 3;
-const DIAL_PERCENT: u64 = 12;
+const DIAL_PERCENT: u64 = 10;
 pub(super) const SPARE_PERCENT: u64 = 65;
 /// A hub is given credit for this many reports, so that grants can ride on heartbeats. More would save a few requests, but
 /// credit that lies unspent is of no use to another hub, and has to be taken as spent if this one fails.
@@ -325,7 +325,7 @@ mod tests {
         for from in (0..540_000).step_by(500) {
             let percent =
                 100 * in_minute(Mono::from_millis(from)).map(|it| it.2).sum::<u64>() / (60 * LIMIT.bytes_per_s);
-            assert!((70..=85).contains(&percent), "{percent}% from {from}");
+            assert!((70..=87).contains(&percent), "{percent}% from {from}");
         }
         assert!((0..4).all(|hub| longest_gap(&sent, hub) <= Duration::from_secs(10)));
     }
