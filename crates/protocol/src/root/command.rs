@@ -66,7 +66,8 @@ pub struct Forwarded {
     /// The IP bytes that the hub has sent on the link since its last event: those that it had credit for, and its
     /// handshake, pings and acknowledgements.
     pub on_credit: u32,
-    pub overhead: u32,
+    /// It is below zero where the kernel's count has shown earlier estimates to be too high.
+    pub overhead: i32,
     pub event: LinkEvent,
 }
 

@@ -88,6 +88,7 @@ struct Connection {
     child: Option<Peer>,
     /// The serial number of a parent's certificate, once it has been shown.
     parent: Option<u64>,
+    counted: Option<u64>,
     outgoing: mpsc::UnboundedSender<Outgoing>,
     room: Arc<Semaphore>,
     task: AbortOnDropHandle<()>,
@@ -192,6 +193,11 @@ impl Links {
         }
     }
 
+    /// The IP bytes that had come from a child when its last chunk was read, if the kernel tells.
+    pub fn ip_bytes_received(&self, conn: Conn) -> Option<u64> {
+        self.open.get(&conn)?.counted
+    }
+
     /// Ends the links of every child for which `unwelcome` holds. The machine then hears that they have closed.
     pub fn expel(&mut self, mut unwelcome: impl FnMut(&Peer) -> bool) {
         for (&conn, link) in &self.open {
@@ -236,6 +242,10 @@ impl Links {
         let ending = self.open.get(&conn)?.room.is_closed();
         match news {
             News::Connected(_) | News::Chunk(..) | News::Reached if ending => return None,
+            News::Counted(total) => {
+                self.open.get_mut(&conn)?.counted = Some(total);
+                return None;
+            }
             News::Reached => return Some(Arrival::Reached(conn)),
             News::Connected(serial) => {
                 self.open.get_mut(&conn)?.parent = Some(serial);
@@ -290,7 +300,10 @@ impl Links {
         let (outgoing, to_send) = mpsc::unbounded_channel();
         let task = self.runtime.spawn(run(Pump { conn, to_send, news: self.tell.clone() }));
         let room = Arc::new(Semaphore::new(MAX_BACKLOG));
-        self.open.insert(conn, Connection { child, parent: None, outgoing, room, task: AbortOnDropHandle::new(task) });
+        self.open.insert(
+            conn,
+            Connection { child, parent: None, counted: None, outgoing, room, task: AbortOnDropHandle::new(task) },
+        );
     }
 
     fn send(&mut self, conn: Conn, bytes: Vec<u8>) {

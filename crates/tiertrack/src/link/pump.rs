@@ -5,6 +5,7 @@
 //! safe: the protocol frames its own messages, and is built to lose any suffix of them.
 
 use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,6 +37,8 @@ pub(super) enum News {
     Connected(u64),
     /// The link reads no more until the permit is dropped.
     Chunk(Vec<u8>, OwnedSemaphorePermit),
+    /// The IP bytes that a child has sent so far. It comes before each chunk.
+    Counted(u64),
     DialFailed(Remote, io::Error),
     Ended(io::Error),
 }
@@ -79,6 +82,9 @@ impl Pump {
         let (reader, writer) = tokio::io::split(&mut *stream);
         let deliver = |bytes, turn| {
             heard.notify_one();
+            if let Some(total) = (!read_cost.is_zero()).then(|| ip_bytes_received(&socket)).flatten() {
+                self.news.send((self.conn, News::Counted(total))).ok();
+            }
             self.news.send((self.conn, News::Chunk(bytes, turn))).ok();
         };
         tokio::select! {
@@ -100,6 +106,20 @@ impl Drop for ResetOnDrop<'_> {
     fn drop(&mut self) {
         self.0.set_linger(Some(Duration::ZERO)).ok();
     }
+}
+
+/// What the kernel has counted, with the headers of IPv4 or IPv6 and of TCP with timestamps. No safe wrapper reads this.
+#[allow(unsafe_code)]
+fn ip_bytes_received(socket: &Socket) -> Option<u64> {
+    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: `tcp_info` is plain integers, so zeroes are valid, and the kernel writes at most `length` bytes of it.
+    let info = unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut length);
+        info
+    };
+    let headers = if socket.peer_addr().ok()?.as_socket()?.ip().to_canonical().is_ipv4() { 52 } else { 72 };
+    (info.tcpi_segs_in > 0).then(|| info.tcpi_bytes_received + headers * u64::from(info.tcpi_segs_in))
 }
 
 /// Lets acknowledgements ride on replies. After one has had to go alone, Linux sends the next ones at once, each in a

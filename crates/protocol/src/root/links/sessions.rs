@@ -54,6 +54,9 @@ struct Session {
     /// What has been counted of an unfinished message. And what has yet to be forwarded, on credit and otherwise.
     partial: u64,
     unreported: (u64, u64),
+    /// All that has been forwarded of its cost, and the kernel's count of the same if that is new.
+    reported: i64,
+    measured: Option<u64>,
     /// When the hub will have been silent for too long, unless it is waiting for credit.
     silent_at: Mono,
     /// When it last sent anything. And while a probe is unanswered, what `silent_at` was before that.
@@ -187,6 +190,12 @@ impl Sessions {
             }
         }
         by_link.keys().any(|conn| self.links.get(conn).is_some_and(|link| link.heartbeat_due_at <= now.mono))
+    }
+
+    /// Takes the kernel's count of the IP bytes that have come on a link. Without it, every message is taken to have had a
+    /// packet of its own, and so is every acknowledgement, which leaves a tenth of the limit unused.
+    pub fn measured(&mut self, conn: Conn, total: u64) {
+        self.links.entry(conn).and_modify(|link| link.measured = Some(total));
     }
 
     /// Sends the heartbeats that are due.
@@ -388,6 +397,8 @@ impl Sessions {
             credit: Credit::default(),
             partial: 0,
             unreported: (0, HANDSHAKE_BYTES),
+            reported: 0,
+            measured: None,
             silent_at: Mono::NEVER,
             heard_at: now.mono,
             before_probe: None,
@@ -517,10 +528,13 @@ impl Sessions {
         let link = self.links.get_mut(&conn).expect("the caller found it");
         let (hub, (on_credit, overhead)) = (link.hub, std::mem::take(&mut link.unreported));
         let overhead = overhead + self.encoder.take_acknowledgements(conn);
-        self.push(now, hub, conn, (on_credit as u32, overhead as u32), event);
+        let overhead =
+            link.measured.take().map_or(overhead as i64, |total| total as i64 - link.reported - on_credit as i64);
+        link.reported += on_credit as i64 + overhead;
+        self.push(now, hub, conn, (on_credit as u32, overhead as i32), event);
     }
 
-    fn push(&mut self, now: Now, hub: HubId, conn: Conn, (on_credit, overhead): (u32, u32), event: LinkEvent) {
+    fn push(&mut self, now: Now, hub: HubId, conn: Conn, (on_credit, overhead): (u32, i32), event: LinkEvent) {
         self.numbered += 1;
         self.unapplied
             .push_back((now.mono, Forwarded { number: self.numbered, hub, conn, on_credit, overhead, event }));

@@ -110,6 +110,16 @@ impl Budget {
         while self.spent.pop_front_if(|oldest| now - oldest.0 > WINDOW).is_some() {}
     }
 
+    /// The same, but a figure below zero is taken off the latest entries.
+    pub fn correct(&mut self, now: Mono, bytes: i64) {
+        self.charge(now, bytes.max(0) as u64);
+        let mut excess = bytes.min(0).unsigned_abs();
+        for (_, spent) in self.spent.iter_mut().rev() {
+            let part = excess.min(*spent);
+            (*spent, excess) = (*spent - part, excess - part);
+        }
+    }
+
     /// Enters bytes that a hub has sent on credit, and gives its account.
     pub fn spend(&mut self, now: Mono, hub: HubId, bytes: u64) -> Option<&mut Credit> {
         self.charge(now, bytes);

@@ -136,9 +136,9 @@ impl State {
             return self.applied.mail.push((link, Mail::Close));
         }
         let is_active = self.hubs[hub as usize].link == Some(link);
-        let (on_credit, overhead) = (u64::from(event.on_credit), u64::from(event.overhead));
-        self.meter.charge(hub, on_credit + overhead);
-        self.budget.charge(self.now, if is_active { overhead } else { on_credit + overhead });
+        let (on_credit, overhead) = (u64::from(event.on_credit), i64::from(event.overhead));
+        self.meter.charge(hub, on_credit.saturating_add_signed(overhead));
+        self.budget.correct(self.now, overhead + if is_active { 0 } else { on_credit as i64 });
         if let Some(credit) = is_active.then(|| self.budget.spend(self.now, hub, on_credit)).flatten()
             && let LinkEvent::Heard { message, cost, .. } = &event.event
         {

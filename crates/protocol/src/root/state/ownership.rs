@@ -17,11 +17,12 @@ use tiertrack_query::{DepotId, HubId};
 use crate::message::{Applicant, ProcessId, Verdict};
 use crate::root::State;
 use crate::time::Duration;
-use crate::timing::{COPY_GONE, OWNER_HOLD, OWNER_HOLD_AGAINST_COPY, TICK};
+use crate::timing::{COPY_GONE, OWNER_HOLD, OWNER_HOLD_AGAINST_COPY, REDIAL_EVERY, TICK};
 
 /// A report's age is rounded down to ticks, and counts from the tick before it came.
 const ROUNDING: u64 = 2;
-/// A refusal ends a link, and a process that has died can have left one at each of three hubs.
+/// A refusal ends a link, and a process that has died can have left one at each of three hubs. But those are all found at
+/// once, so a refusal that comes [`REDIAL_EVERY`] after the last counts for this many.
 const REFUSALS_TO_ALARM: u32 = 4;
 const MOST_RIVALS: usize = 4;
 
@@ -90,7 +91,8 @@ impl Ownership {
             self.rivals.remove(self.rivals.iter().position(|rival| rival.refusals == 0).unwrap_or(0));
         }
         let verdict = if rival.is_copy { Verdict::Copy } else { Verdict::Wait };
-        let refusals = rival.refusals.saturating_add(rival.is_copy.into());
+        let is_back = rival.refusals > 0 && now - rival.last_asked >= ticks(REDIAL_EVERY);
+        let refusals = rival.refusals.saturating_add(if is_back { REFUSALS_TO_ALARM } else { rival.is_copy.into() });
         self.rivals.push(Rival { last_asked: now, refusals, ..rival });
         verdict
     }

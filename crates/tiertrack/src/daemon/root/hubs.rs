@@ -106,6 +106,7 @@ impl Hubs {
     fn take_arrivals(&mut self, sessions: &mut Sessions, first: Arrival) {
         let (mut next, mut chunks) = (Some(first), Vec::new());
         while let Some(Arrival::Received(conn, bytes)) = next.take_if(|it| matches!(it, Arrival::Received(..))) {
+            self.links.ip_bytes_received(conn).into_iter().for_each(|total| sessions.measured(conn, total));
             chunks.push((conn, bytes));
             if chunks.len() < CHUNKS_AT_ONCE {
                 next = self.links.next().now_or_never();
