@@ -38,6 +38,8 @@ enum Line {
         /// Clocks drift, and may be set back, so log times need not be true.
         #[arg(long)]
         wrong_clocks: bool,
+        #[arg(long, default_value_t = 1)]
+        roots: usize,
     },
     /// Cut off a hub and all of its depots.
     CutRegion { hub: usize },
@@ -108,9 +110,9 @@ impl Script {
                 };
                 self.questions.insert(name, question);
             }
-            Line::Found { depots, wrong_clocks } => {
+            Line::Found { depots, wrong_clocks, roots } => {
                 let plan = Plan::quiet(&depots, 40, self.questions.clone());
-                self.world = Some(World::new(Plan { true_clocks: !wrong_clocks, ..plan }, false)?)
+                self.world = Some(World::new(Plan { roots, true_clocks: !wrong_clocks, ..plan }, false)?)
             }
             Line::CutRegion { hub } => {
                 let world = self.world()?;

@@ -87,8 +87,7 @@ impl Sensors {
             }
         }
         self.last_batch.clone_from(&batch);
-        let old =
-            |minute: i64| Reading { sensor: 0, time: now - minute * 60_000, value: minute * minute % 13 * 700 - 2000 };
+        let old = |minute: i64| Reading { sensor: 0, time: now - minute * 60_000, value: minute.pow(3) % 9973 - 2000 };
         batch.splice(..0, (1..=self.history).rev().map(old).filter(|_| count > 0));
         batch
     }

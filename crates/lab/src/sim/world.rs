@@ -316,13 +316,13 @@ impl World {
             self.note(format_args!("{node} {arrival:?}"));
         }
         // What hubs say to each other is not ingress, and has no messages to read.
-        let is_between_hubs = match (node, &arrival) {
+        let watch_link = match (node, &arrival) {
             (Node::Hub(hub), Arrival::Connected(conn) | Arrival::Received(conn, _)) => {
-                self.relays[hub].process.as_ref().is_some_and(|process| process.is_watch_link(*conn))
+                self.relays[hub].process.as_ref().is_some_and(|process| process.is_watch_link(*conn)).then_some(*conn)
             }
-            _ => false,
+            _ => None,
         };
-        let metered = if is_between_hubs { &Arrival::Tick } else { &arrival };
+        let metered = if watch_link.is_some() { &Arrival::Tick } else { &arrival };
         self.tracer.iter_mut().for_each(|tracer| tracer.hear(node, metered));
         self.forger.iter_mut().filter(|forger| forger.node == node).for_each(|forger| forger.hear(metered));
         let now = self.clock(node).to_owned().now(self.now);

@@ -453,7 +453,7 @@ impl<L: Log> Depot<L> {
             return Ok(());
         };
         let to = session.next_time(self.clock.at(now).max(self.sealed));
-        let is_too_soon = self.leans_on_earlier_boot(to)?;
+        let is_too_soon = self.parents.is_out_of_touch(now.mono) || self.leans_on_earlier_boot(to)?;
         let sealing = if is_too_soon { Ok(()) } else { self.seal(to) };
         let session = self.session.as_mut().expect("it was there a moment ago");
         if is_too_soon {

@@ -105,6 +105,11 @@ impl Parents {
         self.links.contains_key(&conn)
     }
 
+    /// Whether the active hub's clock is known too roughly to confirm in by, as after a long pause. It is being asked again.
+    pub fn is_out_of_touch(&self, mono: Mono) -> bool {
+        self.active.is_some_and(|conn| mono - self.links[&conn].heard_at >= KEEPALIVE)
+    }
+
     pub fn active_hub(&self) -> Option<&str> {
         Some(&self.hubs[self.links[&self.active?].hub].route.name)
     }

@@ -71,7 +71,10 @@ impl Watch {
         };
         let is_ours = self.has(conn);
         match (self.targets.iter_mut().find(|target| target.conn == Some(conn)), event) {
-            (Some(_), Event::Connected(_)) => out.send(conn, vec![0]),
+            (Some(target), Event::Connected(_)) => {
+                out.send(conn, vec![0]);
+                target.state = State::Unheard { until: clock + GIVE_UP };
+            }
             (Some(target), Event::Received(..)) => target.state = State::Well { ask_at: clock + WATCH_EVERY },
             // If the hub has died, the root has seen its own links close.
             (Some(target), Event::Closed(_)) => {

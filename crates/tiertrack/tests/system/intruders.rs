@@ -91,17 +91,17 @@ fn assert_carries_on(network: &Network, depot: &str, sensor: &str) {
 }
 
 #[test]
-fn each_port_admits_one_role() {
+fn each_port_admits_only_its_roles() {
     let network = Network::start();
     let (root, hub) = (network.node("r1"), network.node("h1"));
     for (target, address, admitted) in
-        [("h1", &hub.listen, "d3"), ("r1", &root.listen, "h2"), ("r1", &root.peer_listen, "r1")]
+        [("h1", &hub.listen, &["d3", "h2"][..]), ("r1", &root.listen, &["h2"]), ("r1", &root.peer_listen, &["r1"])]
     {
         for key_of in ["d3", "h2", "r1"] {
-            let patience = if key_of == admitted { Duration::from_secs(1) } else { PATIENCE };
+            let patience = if admitted.contains(&key_of) { Duration::from_secs(1) } else { PATIENCE };
             let ending = Intruder::dial(&network, key_of, target, address).hung_up(patience);
             let refused = ending.is_some_and(|why| why.contains("CertificateUnknown"));
-            assert_eq!(refused, key_of != admitted, "{key_of} at {address:?}");
+            assert_eq!(refused, !admitted.contains(&key_of), "{key_of} at {address:?}");
         }
     }
 }

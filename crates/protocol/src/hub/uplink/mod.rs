@@ -17,7 +17,8 @@ use crate::packets::{
 };
 use crate::time::Mono;
 use crate::timing::{
-    ANSWER, DIAL_EVERY, DIAL_LIFE, GIVE_UP, PATIENT_DIALS, REDIAL_EVERY, ROOT_TO_HUB_HEARTBEAT, TIMELY, WIRED_LOSS,
+    ANSWER, DIAL_EVERY, DIAL_LIFE, GIVE_UP, PATIENT_DIALS, REDIAL_EVERY, ROOT_TO_HUB_HEARTBEAT, STALE_AFTER, TIMELY,
+    WIRED_LOSS,
 };
 use crate::wire::{Decoder, Encoder};
 use crate::{Conn, Route};
@@ -57,6 +58,7 @@ struct RootLink {
 
 pub(super) struct Uplink {
     run: u64,
+    started_at: Mono,
     roots: Vec<Route>,
     /// At most one for each root.
     links: Vec<RootLink>,
@@ -83,6 +85,7 @@ impl Uplink {
         let links = Vec::new();
         Uplink {
             run,
+            started_at: clock,
             roots,
             links,
             active: None,
@@ -275,8 +278,10 @@ impl Uplink {
             let counted = self.links.iter_mut().filter(|link| link.heartbeat.as_ref().is_some_and(|it| it.has_leader));
             self.tokens.0 += 1000 * counted.map(|link| std::mem::take(&mut link.dial_cost)).sum::<u64>();
         }
-        // Dials that fail are never counted by a root, so they go slowly while the budget is in full use.
-        let rate = if self.heartbeat().is_none_or(|heartbeat| heartbeat.usage.percent() < IN_USE_PERCENT) {
+        // Dials that fail are never counted by a root, so they go slowly while the budget is in full use. But a hub that
+        // loses its root must be able to afford the next.
+        let is_short = self.tokens.0 < 1000 * HANDSHAKE_BYTES;
+        let rate = if is_short || self.heartbeat().is_none_or(|heartbeat| heartbeat.usage.percent() < IN_USE_PERCENT) {
             DIAL_BYTES_PER_S
         } else {
             DIAL_BYTES_PER_S / 8
@@ -328,7 +333,13 @@ impl Uplink {
         let (tokens, since) = (self.tokens.0 / 1000, clock.saturating_since(self.dialled_at));
         let is_ample = tokens >= DIAL_BURST_BYTES - HANDSHAKE_BYTES - 4 * SYN_BYTES;
         let is_first_try = self.failed_dials < self.roots.len();
+        // A hub that has only just started may be in a crash loop, which no bucket of its own can bound.
+        let used = self.heartbeat().map_or(0, |heartbeat| heartbeat.usage.percent());
+        let is_refunded =
+            used < if clock - self.started_at < STALE_AFTER { IN_USE_PERCENT / 2 } else { IN_USE_PERCENT };
         match (is_ample, is_urgent) {
+            (_, false) if !is_refunded && tokens < DIAL_BURST_BYTES => false,
+            (_, false) if !is_refunded && clock - self.started_at < STALE_AFTER => false,
             (true, false) if !is_first_try => since >= 2 * REDIAL_EVERY,
             (true, _) => since >= DIAL_EVERY / 2,
             (false, _) => is_urgent && tokens >= HANDSHAKE_BYTES && since >= 2 * DIAL_EVERY,

@@ -89,7 +89,7 @@ pub(super) struct Budget {
 }
 
 fn is_low(credit: &Credit) -> bool {
-    credit.is_blocked() || 2 * credit.balance() < 3 * credit.threshold()
+    credit.is_blocked() || 4 * credit.balance() < 5 * credit.threshold()
 }
 
 impl Budget {
@@ -233,7 +233,7 @@ impl Budget {
             let float = (FLOAT_REPORTS * report)
                 .min(limit.share() / FLOAT_SHARE)
                 .min(room / limit.hubs / 2)
-                .max(5 * report / 2);
+                .max(7 * report / 2);
             // The least that is of any use, and all that is wanted.
             let (least, wanted) = match (shortfall, spacing > limit.beat || is_behind) {
                 (1.., true) => (shortfall.min(limit.share() / 8), shortfall),

@@ -21,8 +21,7 @@ use crate::timing::{COPY_GONE, OWNER_HOLD, OWNER_HOLD_AGAINST_COPY, REDIAL_EVERY
 
 /// A report's age is rounded down to ticks, and counts from the tick before it came.
 const ROUNDING: u64 = 2;
-/// A refusal ends a link, and a process that has died can have left one at each of three hubs. But those are all found at
-/// once, so a refusal that comes [`REDIAL_EVERY`] after the last counts for this many.
+/// A refusal ends a link, and a process that has died can have left one at each of three hubs. Two at one hub are enough.
 const REFUSALS_TO_ALARM: u32 = 4;
 const MOST_RIVALS: usize = 4;
 
@@ -52,6 +51,8 @@ struct Rival {
     /// The holder was running after `first_asked`.
     is_copy: bool,
     refusals: u32,
+    /// The tick at which each hub first refused it.
+    refused_at: BTreeMap<HubId, u64>,
 }
 
 impl Ownership {
@@ -76,6 +77,14 @@ impl Ownership {
         }
     }
 
+    /// Notes where the last rival was refused. If it has dialled that hub again since an earlier refusal, it is running.
+    fn refused_at(&mut self, hub: HubId, now: u64) {
+        let Some(rival) = self.rivals.last_mut() else { return };
+        if now - *rival.refused_at.entry(hub).or_insert(now) >= ticks(REDIAL_EVERY) {
+            rival.refusals = rival.refusals.max(REFUSALS_TO_ALARM);
+        }
+    }
+
     /// `hold` is how long a silent holder keeps its place against a process that may be its own restart.
     fn judge(&mut self, process: ProcessId, hold: u64, now: u64) -> Verdict {
         let known = self.rivals.iter().position(|rival| rival.process == process);
@@ -85,14 +94,20 @@ impl Ownership {
         if self.holder.is_none_or(|holder| holder == process) || now - self.alive_at >= hold {
             return Verdict::Admitted;
         }
-        let new = Rival { process, first_asked: now, last_asked: now, is_copy: false, refusals: 0 };
+        let new = Rival {
+            process,
+            first_asked: now,
+            last_asked: now,
+            is_copy: false,
+            refusals: 0,
+            refused_at: BTreeMap::new(),
+        };
         let rival = known.map_or(new, |at| self.rivals.remove(at));
         if self.rivals.len() == MOST_RIVALS {
             self.rivals.remove(self.rivals.iter().position(|rival| rival.refusals == 0).unwrap_or(0));
         }
         let verdict = if rival.is_copy { Verdict::Copy } else { Verdict::Wait };
-        let is_back = rival.refusals > 0 && now - rival.last_asked >= ticks(REDIAL_EVERY);
-        let refusals = rival.refusals.saturating_add(if is_back { REFUSALS_TO_ALARM } else { rival.is_copy.into() });
+        let refusals = rival.refusals.saturating_add(rival.is_copy.into());
         self.rivals.push(Rival { last_asked: now, refusals, ..rival });
         verdict
     }
@@ -125,7 +140,8 @@ impl State {
         match verdict {
             Verdict::Admitted if is_member => ownership.install(applicant.process, self.ticks),
             Verdict::Admitted => drop(ownership.admitted.insert(hub, applicant.process)),
-            Verdict::Wait | Verdict::Copy => {}
+            Verdict::Copy => ownership.refused_at(hub, self.ticks),
+            Verdict::Wait => {}
         }
         Some((applicant.process, verdict))
     }
