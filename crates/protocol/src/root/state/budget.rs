@@ -75,7 +75,8 @@ struct Account {
     /// Credit that was taken as spent because its link ended, and when.
     written_off: Vec<(Mono, u64)>,
     served_at: Mono,
-    /// When it last had to wait.
+    /// When it last sent anything on credit, and when it last had to wait.
+    spent_at: Mono,
     refused_at: Option<Mono>,
 }
 
@@ -123,7 +124,9 @@ impl Budget {
     /// Enters bytes that a hub has sent on credit, and gives its account.
     pub fn spend(&mut self, now: Mono, hub: HubId, bytes: u64) -> Option<&mut Credit> {
         self.charge(now, bytes);
-        let credit = self.accounts.get_mut(&hub)?.credit.as_mut()?;
+        let account = self.accounts.get_mut(&hub)?;
+        account.spent_at = if bytes > 0 { now } else { account.spent_at };
+        let credit = account.credit.as_mut()?;
         credit.spent += bytes;
         Some(credit)
     }
@@ -251,7 +254,9 @@ impl Budget {
                 account.served_at = now;
                 grants.push((hub, credit.granted));
             }
-            if credit.is_blocked() {
+            // A hub that is given credit by its next beat has not been slowed.
+            let has_nothing = credit.granted == 0 || credit.shortfall() > 0;
+            if credit.is_blocked() && (has_nothing || now - account.spent_at >= limit.beat) {
                 account.refused_at = Some(now);
             }
         }
