@@ -298,8 +298,8 @@ pub struct BacklogId {
 pub enum Staging {
     #[default]
     None,
-    /// Its entries are the next piece of this one, which replaces any other.
-    Keep(BacklogId),
+    /// Its entries are the next piece of this one, which replaces any other. They bring it to this many.
+    Keep(BacklogId, usize),
     /// It covers this one, so those entries count with its own.
     Publish(BacklogId),
 }
@@ -423,7 +423,7 @@ pub struct Sync {
     pub intervals: Intervals<Cell>,
     pub grant: u64,
     pub grants: BTreeMap<Cell, Allowance>,
-    /// The backlog that the root is keeping aside, and how many pieces of it.
+    /// The backlog that the root is keeping aside, and how many of its entries have been sent.
     pub staged: Option<(BacklogId, usize)>,
     /// An even part of what all hubs may send in a minute, in bytes.
     pub share: u64,

@@ -1,4 +1,5 @@
-//! Every timeout in the protocol, with its arithmetic. The first section has all those that govern a move.
+//! Every timeout in the protocol, with its arithmetic. The first section has those that govern a move. So do
+//! [`TICK`], [`BURST_WAIT`] and [`BURST_LULL`], and the kernel's timeouts in `crates/tiertrack/src/link/tls.rs`.
 //!
 //! The figures assume a cellular round trip of about 150 ms, on which a lost packet costs 350 ms more, and a wired one of
 //! under 50 ms, on which it costs 250. Nothing in that section can make an answer wrong. Those that depend on the beat are
@@ -36,7 +37,10 @@ pub(crate) const WIRED_LOSS: Duration = millis(250);
 pub(crate) const GATHER: Duration = millis(650);
 /// A node that has not answered within this time, on top of the link's own delay, is doubted.
 pub(crate) const ANSWER: Duration = secs(1);
-/// A link on which a question has gone unanswered for this long is closed.
+/// A depot doubts a hub only after this long. The root finds a failed hub sooner, and a depot that doubts starts to dial,
+/// which is the last thing that a busy machine needs.
+pub(crate) const HUB_DOUBTED: Duration = secs(2);
+/// A link on which a question has gone unanswered for this long is closed. An overdue depot is called no more often.
 pub(crate) const GIVE_UP: Duration = secs(6);
 /// An answer that came this quickly gives a good enough reading of the parent's clock to confirm in by.
 pub(crate) const TIMELY: Duration = millis(450);
@@ -59,7 +63,8 @@ pub const ROOT_TO_LEADER_HEARTBEAT: Duration = millis(150);
 /// A root that the leader has not heard for this long has its hubs switched to their standby links. It is as long as
 /// the leader itself may be silent before an election.
 pub(crate) const ROOT_SILENCE: Duration = millis(900);
-/// Longer than an election takes. A root or hub that has had no leader for this long sends its children looking.
+/// Longer than an election takes. A root or hub that has had no leader for this long sends its children looking. The
+/// root waits as long for a hub whose root has failed to find another, and for a move to be carried out.
 pub(crate) const LEADERLESS: Duration = secs(3);
 
 /// A hub that watches another asks it for an echo this often, and tells the root if one takes longer than this. The root
@@ -77,13 +82,13 @@ pub(crate) const LONGEST_WAIT_FOR_SPARE: Duration = secs(60);
 
 impl Tuning {
     /// A hub that may speak, and has said nothing for this long, is down. One report can follow its beat at once, and
-    /// the next wait for a slow depot and then lose a packet.
+    /// the next wait for a slow depot and then lose a packet. It is 2.9 s by default.
     pub(crate) fn hub_overdue(self) -> Duration {
         self.beat + GATHER + WIRED_LOSS
     }
 
     /// A depot whose last confirmation is this old when its hub reports is overdue. One missed beat makes it `beat` plus
-    /// at most [`GATHER`] old, which is tolerated, and two make it twice `beat`.
+    /// at most [`GATHER`] old, which is tolerated, and two make it twice `beat`. It is 3.3 s by default.
     pub(crate) fn depot_overdue(self) -> Duration {
         self.beat + (GATHER + self.beat) / 2
     }

@@ -11,8 +11,8 @@ use crate::io::Outbox;
 use crate::message::{DepotReport, DepotToHub, Home, HubHeartbeat, HubToDepot, Need, ProcessId, Welcome};
 use crate::time::{Duration, Mono};
 use crate::timing::{
-    ANSWER, DIAL_EVERY, DIAL_LIFE, GIVE_UP, HOME_FIRST, KEEPALIVE, LEADERLESS, PATIENT_DIALS, REDIAL_EVERY,
-    STALE_AFTER, TIMELY,
+    ANSWER, DIAL_EVERY, DIAL_LIFE, GIVE_UP, HOME_FIRST, HUB_DOUBTED, KEEPALIVE, LEADERLESS, PATIENT_DIALS,
+    REDIAL_EVERY, STALE_AFTER, TIMELY,
 };
 use crate::wire::{Decoder, Encoder};
 use crate::{Conn, DepotConfig, Digest, Route, Tuning};
@@ -206,7 +206,7 @@ impl Parents {
         let need = self.need(mono, config);
         let link = self.links.get_mut(&conn).expect("it was not closed");
         (link.stage, link.heard_at) = (Stage::Open, mono);
-        link.patience = (mono - link.dialled_at + DIAL_EVERY).clamp(ANSWER, GIVE_UP / 2);
+        link.patience = (mono - link.dialled_at + DIAL_EVERY).clamp(HUB_DOUBTED, GIVE_UP / 2);
         let (process, rank) = (self.process, hub.try_into().unwrap_or(u8::MAX));
         self.send(mono, conn, DepotToHub::Hello { process, serial: conn, rank, need }, out);
         if matches!(need, Need::Seeking(Some(_))) {
@@ -254,8 +254,8 @@ impl Parents {
             self.ping(mono, other, Need::Standby, out);
         }
         // A whole fleet may be arriving at once, and its standby links should not get in the way of that.
-        let spread = Duration::from_millis(i64::from(self.process) % (2 * REDIAL_EVERY).as_millis());
-        let wait = if self.is_long_without_hub(mono) { LEADERLESS + spread } else { ANSWER };
+        let spread = Duration::from_millis(i64::from(self.process) % (3 * REDIAL_EVERY).as_millis());
+        let wait = if self.is_long_without_hub(mono) { REDIAL_EVERY + spread } else { ANSWER };
         (self.turn, self.turn_at, self.served_at) = (None, mono + wait, mono);
     }
 

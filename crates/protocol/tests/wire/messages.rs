@@ -165,7 +165,7 @@ pub fn hub_to_root() -> impl Strategy<Value = HubToRoot> {
                 changes,
                 entries,
                 staging: if ack_now {
-                    Staging::Keep(BacklogId { depot: beats, through: 5, digest: seq })
+                    Staging::Keep(BacklogId { depot: beats, through: 5, digest: seq }, 7)
                 } else {
                     Staging::None
                 },

@@ -8,8 +8,9 @@
 //! A backlog is named by a digest of its content. One that is made again after a new welcome carries on where it was.
 
 use std::hash::{Hash, Hasher};
+use std::ops::RangeInclusive;
 
-use tiertrack_query::{Cell, DepotId, Spans, Time};
+use tiertrack_query::{Cell, DepotId, Key, Span, Spans, Time};
 
 use crate::hub::Hub;
 use crate::message::{BacklogId, DepotReport, HubToRoot};
@@ -17,8 +18,11 @@ use crate::time::Mono;
 use crate::timing::LONGEST_WAIT_FOR_SPARE;
 use crate::validate::MOST_STAGED;
 
-/// Entries in one piece: about 2 KB, or a second of the limit of the smallest fleet that has four hubs.
-const PIECE: usize = 1000;
+/// Each piece waits for the last to be acknowledged, and is sized by what that cost to take about this many bytes: two
+/// seconds of the limit of a fleet with four hubs.
+const PIECE_BYTES: usize = 4000;
+/// The first is the smallest, and the largest takes a few hundredths of a second to encode.
+const PIECE_ENTRIES: RangeInclusive<usize> = 1000..=20_000;
 
 pub(super) enum Backlog {
     /// The depot's entries are still coming, and none is of a window that ends after this time.
@@ -29,7 +33,8 @@ pub(super) enum Backlog {
     Staging {
         report: Box<DepotReport>,
         id: BacklogId,
-        pieces: Vec<Spans<Cell>>,
+        entries: Vec<(Key<Cell>, Span)>,
+        piece: usize,
         moved_at: Mono,
     },
 }
@@ -42,9 +47,8 @@ impl Backlog {
         from.hash(&mut hasher);
         entries.iter().for_each(|(key, span)| (key, span.low, span.count).hash(&mut hasher));
         let id = BacklogId { depot, through: report.cursor.time, digest: hasher.finish() };
-        let mut entries = entries.into_iter().peekable();
-        let pieces = std::iter::from_fn(|| entries.peek().is_some().then(|| entries.by_ref().take(PIECE).collect()));
-        Backlog::Staging { report: report.into(), id, pieces: pieces.collect(), moved_at: clock }
+        let (entries, piece) = (entries.into_iter().collect(), *PIECE_ENTRIES.start());
+        Backlog::Staging { report: report.into(), id, entries, piece, moved_at: clock }
     }
 
     fn id(&self) -> Option<BacklogId> {
@@ -69,8 +73,8 @@ impl Hub {
         let Some((id, member)) = waiting.min_by_key(|(id, member)| (sent(*id) == 0, member.reported_at())) else {
             return;
         };
-        let Some(Backlog::Staging { pieces, moved_at, .. }) = &mut member.backlog else { return };
-        let Some(piece) = pieces.get(sent(id)) else {
+        let Some(Backlog::Staging { entries, piece, moved_at, .. }) = &mut member.backlog else { return };
+        let Some(rest) = entries.get(sent(id)..).filter(|rest| !rest.is_empty()) else {
             match member.publish_backlog(self.tuning, horizon, self.clock) {
                 Ok(()) => self.schedule.hurry(),
                 Err(why) => self.refuse_member(id.depot, why),
@@ -80,8 +84,9 @@ impl Hub {
         let is_its_turn = has_spare || self.clock - *moved_at >= LONGEST_WAIT_FOR_SPARE;
         if let Some(root_clock) = self.uplink.root_clock().filter(|_| is_its_turn && !self.uplink.is_blocked()) {
             *moved_at = self.clock;
-            let report = stream.stage(id, piece.clone(), root_clock.at(self.clock));
-            self.uplink.send(&HubToRoot::Report(report), &mut self.out);
+            let report = stream.stage(id, rest.iter().take(*piece).copied().collect(), root_clock.at(self.clock));
+            let cost = self.uplink.send(&HubToRoot::Report(report), &mut self.out).max(1) as usize;
+            *piece = (*piece * PIECE_BYTES / cost).min(4 * *piece).clamp(*PIECE_ENTRIES.start(), *PIECE_ENTRIES.end());
         }
     }
 }

@@ -27,7 +27,7 @@ pub(crate) struct ReportStream {
     /// Credit bounds these.
     in_flight: VecDeque<Sent>,
     honoured: u64,
-    /// The backlog that the root is keeping aside and how many pieces it has, and the report that took the last.
+    /// The backlog that the root is keeping aside and how many entries it has, and the report that took the last.
     pub(super) staged: Option<(BacklogId, usize)>,
     staged_in: u64,
 }
@@ -59,8 +59,8 @@ impl ReportStream {
 
     /// The report that takes the next piece of a backlog, and says nothing else.
     pub(super) fn stage(&mut self, id: BacklogId, entries: Spans<Cell>, stamp: Mono) -> HubReport {
-        let sent = self.staged.filter(|staged| staged.0 == id).map_or(0, |staged| staged.1);
-        (self.seq, self.staged_in, self.staged) = (self.seq + 1, self.seq + 1, Some((id, sent + 1)));
+        let sent = self.staged.filter(|staged| staged.0 == id).map_or(0, |staged| staged.1) + entries.len();
+        (self.seq, self.staged_in, self.staged) = (self.seq + 1, self.seq + 1, Some((id, sent)));
         self.in_flight.push_back(Sent { seq: self.seq, cursors: Vec::new() });
         HubReport {
             generation: self.number,
@@ -68,7 +68,7 @@ impl ReportStream {
             revisions: self.revisions,
             stamp,
             entries,
-            staging: Staging::Keep(id),
+            staging: Staging::Keep(id, sent),
             grant: self.honoured,
             ack_now: true,
             ..HubReport::default()

@@ -452,11 +452,11 @@ impl Hub {
         }
     }
 
-    /// Has depots report out of turn after a change of leader, unless they have just done so or are about to. What they
+    /// Has depots report out of turn when the leader is lost, unless they are about to report anyway. What they
     /// said last is from before the old leader failed, so waiting for the beat would be most of the recovery.
     pub(super) fn hurry_depots(&mut self) {
         let (beat, into_beat) = (self.tuning.beat, self.clock - self.clock.round_down(self.tuning.beat));
-        if !(GATHER..beat - GATHER / 4).contains(&into_beat) || self.uplink.is_blocked() {
+        if into_beat >= beat - GATHER / 4 || self.uplink.is_blocked() {
             return;
         }
         for conn in self.conns(|link| link.stage == Stage::Flowing && !link.told.hold) {

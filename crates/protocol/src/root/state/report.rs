@@ -160,7 +160,7 @@ impl State {
             }
         };
         let covered_to = match report.staging {
-            Staging::Keep(backlog) => Some(backlog.through),
+            Staging::Keep(backlog, _) => Some(backlog.through),
             _ => report.members.iter().map(|member| member.cursor.time).max(),
         };
         let has_ended = |key: Key<Cell>| {

@@ -12,12 +12,14 @@ pub(super) struct Staged {
     id: BacklogId,
     pieces: Vec<Shared<Spans<Cell>>>,
     entries: usize,
+    /// As the hub counts them, with any whose query has since been deleted.
+    sent: usize,
 }
 
 impl Staged {
-    /// Which backlog it is, and how many pieces of it have come.
+    /// Which backlog it is, and how much of it has come.
     pub fn progress(&self) -> (BacklogId, usize) {
-        (self.id, self.pieces.len())
+        (self.id, self.sent)
     }
 }
 
@@ -27,7 +29,7 @@ impl State {
         let kept = |id| cohort.staged.as_ref().filter(|staged| staged.id == id);
         match report.staging {
             Staging::None => true,
-            Staging::Keep(id) => {
+            Staging::Keep(id, _) => {
                 // A piece may have been emptied by the deletion of its query, and still takes room.
                 let size = kept(id).map_or(0, |staged| staged.entries.max(staged.pieces.len()));
                 cohort.members.contains(&id.depot)
@@ -44,9 +46,10 @@ impl State {
     /// Enters a report's entries and any that it publishes, or else keeps them aside.
     pub(super) fn take_entries(&mut self, cohort: CohortId, staging: Staging, entries: Spans<Cell>) {
         let staged = &mut self.cohort(cohort).staged;
-        if let Staging::Keep(id) = staging {
+        if let Staging::Keep(id, sent) = staging {
             staged.take_if(|other| other.id != id);
-            let staged = staged.get_or_insert(Staged { id, pieces: Vec::new(), entries: 0 });
+            let staged = staged.get_or_insert(Staged { id, pieces: Vec::new(), entries: 0, sent });
+            staged.sent = sent;
             staged.entries += entries.len();
             return staged.pieces.push(entries.into());
         }
