@@ -88,6 +88,22 @@ impl Aggregate {
         }
     }
 
+    /// The aggregate of a few readings, each of which is known to be within one of `parts`.
+    pub fn of_readings(&self, parts: &[Span]) -> Option<Span> {
+        let (sum, count) = (parts.iter().copied().reduce(Span::plus)?, parts.len() as i128);
+        Some(match self {
+            Aggregate::Percentile(fraction) => {
+                let index = (fraction * (count - 1) as f64) as usize;
+                let sorted = |end: fn(&Span) -> i128| *Vec::from_iter(parts.iter().map(end)).select_nth_unstable(index).1;
+                Span { low: sorted(|it| it.low), high: sorted(|it| it.high), count: 0 }
+            }
+            _ if self.fold() == Fold::Mean => {
+                Span { low: sum.low.div_euclid(count), high: -(-sum.high).div_euclid(count), count: 0 }
+            }
+            _ => sum,
+        })
+    }
+
     /// The numbers of one group, from its cells. `None` stands for SQL's NULL.
     pub fn estimate(&self, fold: Fold, histogram: Option<Histogram>, cells: &[Option<Span>]) -> Option<Estimate> {
         if let (Aggregate::Percentile(fraction), Some(histogram)) = (self, histogram) {

@@ -191,6 +191,20 @@ impl Query {
         self.aggregate.estimate(self.rule.fold, self.histogram, cells)
     }
 
+    /// Whether each cell is one sensor's latest reading, which depots report as a maximum although the query asks for
+    /// something else. A sensor that is being moved can count at several depots, so see [`Query::merge_depots`].
+    pub fn poses_as_maximum(&self) -> bool {
+        self.rule.fold != self.aggregate.fold()
+    }
+
+    /// A cell over `latest`, from each depot's part of it.
+    pub fn merge_depots(&self, parts: impl Iterator<Item = Span>) -> Option<Span> {
+        if self.poses_as_maximum() {
+            return self.aggregate.of_readings(&Vec::from_iter(parts));
+        }
+        parts.reduce(|a, b| self.rule.fold.merge(a, b))
+    }
+
     /// How a row's value responds to more readings. A percentile can move either way, as a mean can.
     pub fn row_fold(&self) -> Fold {
         if self.histogram.is_some() { Fold::Mean } else { self.aggregate.fold() }

@@ -122,7 +122,7 @@ impl State {
         let total = self.totals.get(key);
         let updated = if fold.is_extreme() {
             let lowered = |end: fn(Span) -> i128| old.map(end) == total.map(end) && new.map(end) < old.map(end);
-            if lowered(|span| span.low) || lowered(|span| span.high) {
+            if lowered(|span| span.low) || lowered(|span| span.high) || self.is_of_moved_sensor(key.id, terms) {
                 self.touch_row(key, fold);
                 self.edit.rescan.insert(key);
             }
@@ -273,6 +273,16 @@ impl State {
             parts.for_each(|(key, span)| add(key, span));
         }
         (self.totals, self.extremes) = (totals, extremes);
+        let is_moved = |&cell: &Cell| self.index.terms(cell).is_some_and(|terms| self.is_of_moved_sensor(cell, terms));
+        for id in Vec::from_iter(self.index.cells().filter(is_moved)) {
+            let key = Key { id, window: None };
+            self.totals.set(key, self.find_extreme(key));
+        }
+    }
+
+    /// Whether a cell may have several parts that are reported as maxima, but do not merge as such.
+    fn is_of_moved_sensor(&self, cell: Cell, terms: Terms) -> bool {
+        terms.poses_as_maximum && self.index.contributors(cell).len() > 1
     }
 
     fn find_extreme(&self, key: Key<Cell>) -> Option<Span> {
@@ -285,6 +295,6 @@ impl State {
             let reported = &self.depots[depot as usize].reported;
             reported.per_depot.get(Key { id, window: None }).filter(|_| query.born <= reported.cursor.version)
         });
-        parts.reduce(merge)
+        query.merge_depots(parts)
     }
 }

@@ -53,6 +53,8 @@ pub(crate) struct Terms {
     pub born: Version,
     /// It is a maximum or minimum whose parts are counted in [`super::extremes`]: one over windows, or over many depots.
     pub has_extremes: bool,
+    /// See [`Query::poses_as_maximum`].
+    pub poses_as_maximum: bool,
     /// Its cells are held all together, or not at all.
     pub is_ranked: bool,
 }
@@ -162,12 +164,13 @@ impl Index {
             let &Query { rule, allowance, born, .. } = query;
             let is_wide = groups.iter().any(|it| self.sets[it.set].len() > MANY_DEPOTS.min(self.outlines.len() / 2));
             // A query keeps its way of finding extremes, since changing it would mean counting all its parts again.
-            let has_extremes = rule.fold.is_extreme() && (rule.every.is_some() || is_wide);
+            let poses_as_maximum = query.poses_as_maximum();
+            let has_extremes = rule.fold.is_extreme() && !poses_as_maximum && (rule.every.is_some() || is_wide);
             let has_extremes = self.terms.get(&id).map_or(has_extremes, |(old, _)| old.has_extremes);
             self.terms.insert(
                 id,
                 (
-                    Terms { rule, allowance, born, has_extremes, is_ranked: query.ranking.is_some() },
+                    Terms { rule, allowance, born, has_extremes, poses_as_maximum, is_ranked: query.ranking.is_some() },
                     groups.len() as u32,
                 ),
             );
