@@ -189,7 +189,10 @@ impl DepotTruth {
     pub fn may_have_lost(&self, logged_at: Time, had_room: bool) -> bool {
         let gaps =
             |disk: &History| disk.damaged.iter().map(|it| it.0).chain(disk.trimmed.filter(|_| !had_room)).collect();
-        self.resets.iter().any(|reset| logged_at <= reset.0)
+        // Being brought back takes nothing from a disk, though the depot must be able to tell which of its readings count.
+        let is_whole = self.disks.len() == 1 && !self.has_gone_back && self.disk().damaged.is_empty();
+        let all_count = || self.disk().logged.iter().all(|it| self.has_counted(it) || it.logged_at > self.covered_to);
+        self.resets.iter().any(|reset| logged_at <= reset.0) && !(is_whole && all_count())
             || self.disks.iter().flat_map::<Vec<Gap>, _>(gaps).any(|gap| gap.holds(logged_at))
     }
 
@@ -198,6 +201,11 @@ impl DepotTruth {
         let is_short =
             |disk: &History| !disk.damaged.is_empty() || disk.trimmed.is_some() && (!had_room || self.has_gone_back);
         !self.resets.is_empty() || self.disks.iter().any(is_short)
+    }
+
+    fn has_counted(&self, logged: &Logged) -> bool {
+        let from = self.facts.partition_point(|fact| fact.logged.logged_at < logged.logged_at);
+        self.facts[from..].iter().any(|fact| fact.logged == *logged)
     }
 
     fn is_lost(&self, logged_at: Time) -> bool {
@@ -361,14 +369,10 @@ impl DepotTruth {
     /// Promise 1, for a depot that has been quiet for a while.
     pub fn check_all_counted(&self) -> Result<()> {
         let disk = self.disk();
-        let is_counted = |logged: &&Logged| {
-            let from = self.facts.partition_point(|fact| fact.logged.logged_at < logged.logged_at);
-            self.facts[from..].iter().any(|fact| fact.logged == **logged)
-        };
         // "Any such readings that it logs first are not counted."
         let is_due = |logged: &&Logged| !disk.is_copy && self.resets_for_gaps == 0 || self.is_past_reset(logged);
         let mut due = disk.logged.iter().filter(is_due).filter(|logged| !self.is_lost(logged.logged_at));
-        match due.find(|logged| !is_counted(logged)) {
+        match due.find(|logged| !self.has_counted(logged)) {
             Some(lost) => bail!("an acknowledged reading was never counted: {lost:?}"),
             None => Ok(()),
         }

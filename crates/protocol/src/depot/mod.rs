@@ -381,6 +381,9 @@ impl<L: Log> Depot<L> {
             }
         };
         let intact = resumed.is_some();
+        if let Some(earlier) = self.before_return(cursor).filter(|_| intact) {
+            self.archiver.keep_for_salvage(earlier);
+        }
 
         // What the root has covered, from this log or a lost one, must never be logged into or logged again.
         let start = if intact { cursor } else { cursor.after_loss() };

@@ -7,10 +7,10 @@
 use std::io;
 use std::sync::Arc;
 
-use tiertrack_query::Log;
+use tiertrack_query::{Floor, Log};
 
 use super::Depot;
-use crate::{Conn, DepotConfig};
+use crate::{Conn, Cursor, DepotConfig};
 
 impl<L: Log> Depot<L> {
     pub(super) fn retire(&mut self, conn: Conn) -> io::Result<()> {
@@ -26,5 +26,17 @@ impl<L: Log> Depot<L> {
         // It holds for this run even if the disk is full, and the next run is told again.
         self.note.iter_mut().for_each(|note| note.config = config.clone());
         saved
+    }
+
+    /// A depot that is brought back starts afresh above a floor, but the archive may still lack what lies below that. This is
+    /// its last cursor from before, if this disk can be shown to hold just the readings that were covered then.
+    pub(super) fn before_return(&self, cursor: Cursor) -> Option<Cursor> {
+        let Floor { logged_at, time: newest } = Some(cursor.floor).filter(|it| it.logged_at > cursor.archival.to)?;
+        let reported = self.snapshots.at_or_before(logged_at - 1).map(|kept| kept.1);
+        reported.filter(|it| it.after_loss().floor == cursor.floor).or_else(|| {
+            let has_newest = self.log.tip_at(logged_at - 1).ok()?.last.iter().flatten().any(|it| it.time == newest);
+            let all_count = self.log.tip_at(cursor.time).ok()?.mark.count == cursor.readings;
+            (has_newest && all_count).then_some(Cursor { time: logged_at - 1, newest, floor: Floor::NONE, ..cursor })
+        })
     }
 }

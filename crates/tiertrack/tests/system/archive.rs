@@ -6,7 +6,9 @@ use std::process::Output;
 use serde_json::{Value, json};
 use tiertrack::utc::rfc3339;
 
-use crate::common::{Network, PROGRAM, S3, eventually, now, succeeded, until, write_fleet};
+use crate::common::{DEPOTS, Flow, Network, PROGRAM, S3, SENSORS, eventually, now, succeeded, until, write_fleet};
+use crate::corrections::{applied, await_fleet, send};
+use crate::fleet_changes::without;
 
 const QUICK: [&str; 3] = ["--no-sensors", "--tune", "archive=1"];
 const DAY: i64 = 86_400_000;
@@ -134,4 +136,62 @@ fn an_exported_window_with_no_readings_is_not_a_zero() {
     let csv = succeeded(network.cli("r1", &["export", "windows", "warm", "--from", &from, "--to", &to]));
     let values: Vec<_> = csv.lines().skip(1).map(|line| line.splitn(3, ',').last().unwrap()).collect();
     assert_eq!(values, ["d1,1,", "d2,0,", "d3,,"]);
+}
+
+#[test]
+fn a_record_has_each_reading_once_across_a_relabel_a_move_and_a_bring_back() {
+    let mut network = Network::start_with(write_fleet, &QUICK);
+    let (start, mut expected) = (now() - 60_000, String::from("time,value\n"));
+    // Each batch repeats the reading before it, as a gateway would that missed a receipt.
+    let mut log = |network: &Network, depot: &str, step: i64| {
+        if step > 0 {
+            send(network, depot, "t1", start + step - 1, (step - 1) as f64);
+        }
+        let receipt = send(network, depot, "t1", start + step, step as f64);
+        assert_eq!(receipt["accepted"], 1, "{receipt}");
+        expected += &format!("{},{step}\n", rfc3339(start + step));
+    };
+    log(&network, "d1", 0);
+    let relabelled = SENSORS.replace("t1,d1,temperature", "t1,d1,freezer");
+    await_fleet(&network, "d1", applied(&network, DEPOTS, &relabelled));
+    log(&network, "d1", 1);
+
+    // The old depot is cut off, so it goes on logging for a sensor that has moved, and both have some of its readings.
+    let relays = network.relay("d1", ["h1", "h2"]);
+    network.await_ready("d1");
+    relays.iter().for_each(|relay| relay.set(Flow::Cut));
+    let moved = relabelled.replace("t1,d1", "t1,d3");
+    let version = applied(&network, DEPOTS, &moved);
+    await_fleet(&network, "d3", version);
+    for (depot, step) in [("d1", 2), ("d3", 3), ("d1", 4), ("d3", 5)] {
+        log(&network, depot, step);
+    }
+    relays.iter().for_each(|relay| relay.set(Flow::Open));
+    await_fleet(&network, "d1", version);
+
+    await_fleet(&network, "d3", applied(&network, DEPOTS, &without(&moved, "t1")));
+    await_fleet(&network, "d3", applied(&network, DEPOTS, &moved));
+    log(&network, "d3", 6);
+
+    // Its depot leaves the fleet with a reading that is covered, but cannot have been archived.
+    let archive = network.path("network/archive");
+    let aside = archive.with_extension("aside");
+    fs::rename(&archive, &aside).unwrap();
+    fs::write(&archive, "").unwrap();
+    log(&network, "d3", 7);
+    await_past(&network, "d3", "covered_to", now());
+    applied(&network, &without(DEPOTS, "d3"), &without(&moved, "d3"));
+    network.await_snapshot("d3 has left", |snapshot| snapshot["retired"][0]["depot"] == "d3");
+    network.restart("h2");
+    fs::remove_file(&archive).unwrap();
+    fs::rename(&aside, &archive).unwrap();
+    await_fleet(&network, "d3", applied(&network, DEPOTS, &moved));
+    log(&network, "d3", 8);
+
+    await_fleet(&network, "d1", applied(&network, DEPOTS, SENSORS));
+    log(&network, "d1", 9);
+    let time = now();
+    ["d1", "d3"].into_iter().for_each(|depot| drop(await_past(&network, depot, "archived_to", time)));
+    succeeded(with_archive(&network, &["archive", "verify"]));
+    assert_eq!(succeeded(with_archive(&network, &["record", "t1"])), expected);
 }
