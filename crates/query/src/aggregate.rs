@@ -94,7 +94,8 @@ impl Aggregate {
         Some(match self {
             Aggregate::Percentile(fraction) => {
                 let index = (fraction * (count - 1) as f64) as usize;
-                let sorted = |end: fn(&Span) -> i128| *Vec::from_iter(parts.iter().map(end)).select_nth_unstable(index).1;
+                let sorted =
+                    |end: fn(&Span) -> i128| *Vec::from_iter(parts.iter().map(end)).select_nth_unstable(index).1;
                 Span { low: sorted(|it| it.low), high: sorted(|it| it.high), count: 0 }
             }
             _ if self.fold() == Fold::Mean => {

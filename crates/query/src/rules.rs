@@ -67,6 +67,18 @@ pub struct Monitor {
     /// Whether these sensors have a `period`, so that a value stands until the next reading.
     pub is_periodic: bool,
     pub sensors: Vec<SensorNo>,
+    /// Each last log time before one of them gained or lost its period, oldest first. Only their depot knows these.
+    #[serde(skip)]
+    pub period_changes: Vec<(SensorNo, Time)>,
+}
+
+impl Monitor {
+    /// Whether a sensor had a period at any log time from `from` to `to`.
+    pub fn has_period(&self, sensor: SensorNo, from: Time, to: Time) -> bool {
+        let mut later = self.period_changes.iter().filter(|it| it.0 == sensor && it.1 >= from);
+        let at_first = self.is_periodic != (later.clone().count() % 2 == 1);
+        from <= to && (at_first || later.any(|it| it.1 < to))
+    }
 }
 
 impl ExcursionRule {
@@ -212,7 +224,10 @@ impl<'a> MonitorCompiler<'a> {
                     .find(|it| (&it.predicate, it.is_periodic) == (&predicate, is_periodic))
                 {
                     Some(monitor) => monitor.sensors.push(sensor),
-                    None => monitors.push(Monitor { rule, terms, predicate, is_periodic, sensors: vec![sensor] }),
+                    None => {
+                        let (sensors, period_changes) = (vec![sensor], Vec::new());
+                        monitors.push(Monitor { rule, terms, predicate, is_periodic, sensors, period_changes });
+                    }
                 }
             }
         }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use tiertrack_protocol::Cursor;
 use tiertrack_protocol::root::{Excursion, State};
-use tiertrack_query::{DepotId, Millis, Profile, RuleText, Time, Version};
+use tiertrack_query::{DepotId, Millis, RuleText, Time, Version};
 
 use super::action::Action;
 use super::clock::DAY;
@@ -21,8 +21,8 @@ use super::truth::{DepotTruth, Logged};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Rule {
-    condition: Condition,
-    held_for: Millis,
+    pub condition: Condition,
+    pub held_for: Millis,
 }
 
 impl Rule {
@@ -56,6 +56,8 @@ impl Plan {
 #[derive(Clone, Debug)]
 struct Run {
     readings: Vec<Logged>,
+    /// The version of the fleet that the reading which ended it was logged under.
+    ended_under: Option<Version>,
     /// With whether it was cut.
     end: Option<(Time, bool)>,
     /// Whether its value has stood for long enough, for a sensor that has a period. `None` if that turns on just when the
@@ -171,16 +173,18 @@ impl Excursions {
 type Listed<'a> = BTreeMap<(usize, Time), &'a Excursion>;
 
 impl Ruling {
-    /// `None` if either answer is right: for a sensor that has had a period for only part of the time.
+    /// `None` if either answer is right: for a sensor that has had a period for only part of the run.
     fn is_excursion(&self, run: &Run, sensor: &Sensor) -> Option<bool> {
         let (first, last) = (run.readings[0], run.readings[run.readings.len() - 1]);
-        let has_period = |profile: &(Option<Version>, Profile)| profile.1.period.is_some();
-        let always = sensor.profiles.iter().all(has_period) && sensor.profile_in(first.fleet).period.is_some();
+        let is_meanwhile =
+            |version| Some(first.fleet) < version && run.ended_under.is_none_or(|end| version <= Some(end));
+        let later = sensor.profiles.iter().filter(|it| is_meanwhile(it.0)).map(|it| it.1);
+        let periods = Vec::from_iter(later.chain([sensor.profile_in(first.fleet)]).map(|it| it.period.is_some()));
         match run.has_stood {
             _ if Some(last.logged_at) <= self.since => Some(false),
             _ if last.reading.time - first.reading.time >= self.rule.held_for => Some(true),
-            _ if !sensor.profiles.iter().any(has_period) => Some(false),
-            Some(true) if !always => None,
+            _ if !periods.contains(&true) => Some(false),
+            Some(true) if periods.contains(&false) => None,
             has_stood => has_stood,
         }
     }
@@ -226,9 +230,10 @@ impl Ruling {
                     fact.previous.map(|it| it.value),
                 ) == Some(true)
                 {
-                    let run = Run { readings: Vec::new(), end: None, has_stood: Some(false) };
+                    let run = Run { readings: Vec::new(), ended_under: None, end: None, has_stood: Some(false) };
                     trail.running.entry(sensor).or_insert(run).readings.push(logged);
                 } else if let Some(run) = trail.running.get_mut(&sensor) {
+                    run.ended_under = Some(logged.fleet);
                     if logged.reading.time - run.readings[0].reading.time >= self.rule.held_for {
                         run.has_stood = Some(true);
                     }

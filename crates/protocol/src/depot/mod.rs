@@ -23,7 +23,7 @@ use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Floor, Layout, Log, Millis, Time, is_gone};
+use tiertrack_query::{Floor, Layout, Log, Millis, SensorNo, Time, is_gone};
 
 use self::archive::Archiver;
 use self::counted::Counted;
@@ -71,11 +71,12 @@ struct SavedConfig {
     /// The log's sensors in order, or none if they are just the config's.
     names: Vec<String>,
     fleets: FleetHistory,
+    period_changes: Vec<(SensorNo, Time)>,
 }
 
 impl SavedConfig {
     fn numbering(&self) -> io::Result<Numbering> {
-        Numbering::new(&self.config.layout, self.names.iter())
+        Ok(Numbering::new(&self.config.layout, self.names.iter())?.with_period_changes(self.period_changes.clone()))
     }
 }
 
@@ -557,8 +558,9 @@ impl<L: Log> Depot<L> {
     fn renumber(&self, layout: &Arc<Layout>) -> io::Result<Numbering> {
         // A false config may have used up the numbers. Those after the last sensor that has a reading are free.
         let in_use = self.log.tip().last.iter().rposition(Option::is_some).map_or(0, |last| last + 1);
-        Numbering::new(layout, self.numbering.names())
-            .or_else(|_| Numbering::new(layout, self.numbering.names().take(in_use)))
+        let numbering = Numbering::new(layout, self.numbering.names())
+            .or_else(|_| Numbering::new(layout, self.numbering.names().take(in_use)))?;
+        Ok(numbering.after(&self.numbering, self.sealed.max(self.log.last_time().unwrap_or(-1)), self.confirmed))
     }
 
     fn save_note(&mut self, config: Arc<DepotConfig>, floor: Floor, restore_id: u64) -> io::Result<()> {
@@ -571,7 +573,8 @@ impl<L: Log> Depot<L> {
             fleets.end(self.numbering.layout.fleet, self.sealed, self.confirmed);
         }
         let names = numbering.names().filter(|_| differs).cloned().collect();
-        let note = SavedConfig { config, floor, restore_id, names, fleets };
+        let period_changes = numbering.period_changes.clone();
+        let note = SavedConfig { config, floor, restore_id, names, fleets, period_changes };
         if self.note.as_ref() != Some(&note) {
             self.log.save_note(&postcard::to_stdvec(&(NOTE_VERSION, &note)).expect("a note can be serialised"))?;
             (self.note, self.numbering) = (Some(note), numbering.into());

@@ -10,7 +10,7 @@ use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
-use tiertrack_query::{Layout, Sensor, SensorNo};
+use tiertrack_query::{Layout, Sensor, SensorNo, Time};
 
 #[derive(Default)]
 pub(super) struct Numbering {
@@ -19,6 +19,8 @@ pub(super) struct Numbering {
     by_name: HashMap<String, Vec<SensorNo>>,
     /// The root's number for each of the log's.
     at_root: Vec<Option<SensorNo>>,
+    /// Each last log time before a sensor gained or lost its period, oldest first.
+    pub period_changes: Vec<(SensorNo, Time)>,
 }
 
 impl Numbering {
@@ -46,7 +48,7 @@ impl Numbering {
             (sensors[usize::from(no)], at_root[usize::from(no)]) = (sensor.clone(), Some(theirs));
         }
         if sensors == of_root.sensors {
-            return Ok(Numbering { layout: of_root.clone(), by_name, at_root });
+            return Ok(Numbering { layout: of_root.clone(), by_name, at_root, period_changes: Vec::new() });
         }
         let mut layout = Layout { sensors, ..Layout::clone(of_root) };
         let translate = |sensors: &[SensorNo]| {
@@ -59,7 +61,29 @@ impl Numbering {
         for monitor in &mut layout.monitors {
             monitor.sensors = translate(&monitor.sensors)?;
         }
-        Ok(Numbering { layout: layout.into(), by_name, at_root })
+        Ok(Numbering { layout: layout.into(), by_name, at_root, period_changes: Vec::new() })
+    }
+
+    /// Has the rules judge each reading by whether its sensor had a period when it was logged.
+    pub fn with_period_changes(mut self, period_changes: Vec<(SensorNo, Time)>) -> Numbering {
+        if !period_changes.is_empty() {
+            for monitor in &mut Arc::make_mut(&mut self.layout).monitors {
+                let own = period_changes.iter().filter(|change| monitor.sensors.contains(&change.0));
+                monitor.period_changes = own.copied().collect();
+            }
+        }
+        Numbering { period_changes, ..self }
+    }
+
+    /// Takes over from `old`, which is in force to `time` and no further. No cursor will be made at or before `confirmed`.
+    pub fn after(self, old: &Numbering, time: Time, confirmed: Time) -> Numbering {
+        let has_period = |sensor: &Sensor| sensor.profile().period.is_some();
+        let pairs = (0..SensorNo::MAX).zip(old.layout.sensors.iter().zip(&self.layout.sensors));
+        let new = pairs.filter(|(_, (old, new))| has_period(old) != has_period(new)).map(|(no, _)| (no, time));
+        // They are dropped only with a change of fleet, when the note has to be written anyway.
+        let is_needed = |change: &(SensorNo, Time)| change.1 >= confirmed || old.layout.fleet == self.layout.fleet;
+        let changes = old.period_changes.iter().copied().filter(is_needed).chain(new).collect();
+        self.with_period_changes(changes)
     }
 
     /// In the log's order.

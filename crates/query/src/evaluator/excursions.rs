@@ -274,7 +274,9 @@ impl ExcursionFinder {
         for place in places.into_iter().filter(|_| !new) {
             let track = &mut self.tracks[place];
             let monitor = &self.monitors[track.monitor];
-            track.run.iter_mut().for_each(|run| run.is_confirmed = run.confirmed_at(monitor, self.time).is_some());
+            if let Some(run) = &mut track.run {
+                run.is_confirmed = run.confirmed_at(monitor, track.sensor, self.time).is_some();
+            }
         }
         Ok(())
     }
@@ -295,12 +297,13 @@ impl Run {
     }
 
     /// If it is an excursion once the log has reached `time` without ending it, the log time that shows it to be one.
-    fn confirmed_at(&self, monitor: &Monitor, time: Time) -> Option<Time> {
+    fn confirmed_at(&self, monitor: &Monitor, sensor: SensorNo, time: Time) -> Option<Time> {
         let (held_for, deadline) = (monitor.terms.held_for, self.first.logged_at + monitor.terms.held_for);
         let at = if self.last.time - self.first.time >= held_for {
             Some(self.last.logged_at)
         } else {
-            (monitor.is_periodic && deadline <= time).then_some(deadline.max(self.last.logged_at))
+            (deadline <= time && monitor.has_period(sensor, deadline, time))
+                .then_some(deadline.max(self.last.logged_at))
         };
         at.filter(|_| self.is_covered(monitor))
     }
@@ -317,12 +320,12 @@ impl Track {
             return self.wait_until(monitor, reading.logged_at - 1, events);
         }
         let has_lasted = |run: &Run| reading.time - run.first.time >= monitor.terms.held_for && run.is_covered(monitor);
-        if monitor.is_periodic && self.run.as_ref().is_some_and(|run| !run.is_confirmed && has_lasted(run)) {
+        let is_periodic = monitor.has_period(self.sensor, reading.logged_at, reading.logged_at);
+        if is_periodic && self.run.as_ref().is_some_and(|run| !run.is_confirmed && has_lasted(run)) {
             self.confirm(monitor, reading.logged_at, events);
         }
         // A period that the sensor no longer has may have confirmed a run that has stood for so long.
-        let has_stood =
-            |run: Run| !monitor.is_periodic && reading.logged_at > run.first.logged_at + monitor.terms.held_for;
+        let has_stood = |run: Run| !is_periodic && reading.logged_at > run.first.logged_at + monitor.terms.held_for;
         if self.is_in_doubt || self.run.is_some_and(|run| run.is_confirmed || has_stood(run)) {
             self.emit(monitor, reading.logged_at, Stage::Ended(reading.time), events);
         }
@@ -333,7 +336,7 @@ impl Track {
     #[inline]
     fn wait_until(&mut self, monitor: &Monitor, time: Time, events: &mut Events) {
         let unconfirmed = self.run.as_ref().filter(|run| !run.is_confirmed);
-        if let Some(at) = unconfirmed.and_then(|run| run.confirmed_at(monitor, time)) {
+        if let Some(at) = unconfirmed.and_then(|run| run.confirmed_at(monitor, self.sensor, time)) {
             self.confirm(monitor, at, events);
         }
     }

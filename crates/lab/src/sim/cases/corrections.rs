@@ -1,14 +1,17 @@
 //! Corrections to the fleet that random plans seldom meet.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use fastrand::Rng;
+use tiertrack_query::{Profile, Reading};
 
 use super::{after, calm};
 use crate::sim::action::Action;
-use crate::sim::clock::HOUR;
+use crate::sim::clock::{EPOCH, HOUR};
+use crate::sim::excursions::Rule;
 use crate::sim::plan::Plan;
-use crate::sim::question::Question;
+use crate::sim::question::{Aggregate, Bound, Column, Condition, Question, Ranking};
 use crate::sim::roster::Node;
 use crate::sim::world::World;
 
@@ -31,4 +34,80 @@ fn a_long_catch_up_is_under_the_old_fleet_until_it_reaches_the_change() {
     }
     assert!(steps.iter().filter(|step| step.0 == 0).count() > 1, "it caught up in one step");
     assert_eq!(steps.last().unwrap().0, 1);
+}
+
+/// One depot for each of two hubs, with a sensor each that says nothing until it is told to.
+fn hushed(questions: BTreeMap<String, Question>, period: Option<i64>) -> World {
+    let mut plan = Plan::quiet(&[1, 1], 1, questions);
+    plan.rules.insert("x0".into(), Rule { condition: Condition::Value(Ordering::Greater, 1), held_for: 5000 });
+    plan.roster.depots[0].sensors[0].profiles = vec![(Some(0), Profile { period, ..Profile::default() })];
+    let mut world = World::new(plan, false).unwrap();
+    world.feeding = false;
+    world.run_for(20_000).unwrap();
+    world
+}
+
+/// Sends a reading of a depot's nth device, and lets time pass.
+fn read(world: &mut World, (depot, sensor): (usize, u16), value: i64, millis: i64) {
+    let (batch, oracle) = ([Reading { sensor, time: EPOCH + world.now, value }], &mut world.oracle);
+    world.sites[depot].send(world.now, &batch, &oracle.roster.depots[depot], &mut oracle.truths[depot], true).unwrap();
+    world.run_for(millis).unwrap();
+}
+
+/// While its depot is away, a door stands open twice, and the second time it is still open when the depot hears of the change.
+#[test]
+fn a_run_is_judged_by_the_period_that_it_was_logged_under() {
+    for (had_period, restarts) in [(true, false), (true, true), (false, false), (false, true)] {
+        let (mut world, node) = (hushed(BTreeMap::new(), had_period.then_some(14_000)), Node::Depot(0));
+        after(&mut world, Action::cut(node, None), 1000);
+        [9000, 0, 9000].into_iter().for_each(|value| read(&mut world, (0, 0), value, 8000));
+        after(&mut world, Action::SetProfile { depot: 0, sensor: 0, seed: if had_period { 0 } else { 5 } }, 1000);
+        after(&mut world, Action::Mend { node }, 0);
+        while restarts && world.sites[0].process.as_ref().unwrap().layout().unwrap().fleet == 0 {
+            world.run_for(1).unwrap();
+        }
+        let restart = |world: &mut World| {
+            after(world, Action::Kill { node }, 0);
+            after(world, Action::Start { node }, 0);
+        };
+        for _ in 0..2 {
+            restarts.then(|| restart(&mut world));
+            world.run_for(40_000).unwrap();
+        }
+        read(&mut world, (0, 0), 0, 10_000);
+        let record = world.control.state.excursions();
+        let have_ended = Vec::from_iter(record.newest_first(None, false).map(|(_, it)| it.end.is_some()));
+        assert_eq!(have_ended, vec![true; if had_period { 2 } else { 1 }], "{had_period}, {restarts}");
+    }
+}
+
+#[test]
+fn a_sensor_that_counts_at_two_depots_has_both_values_in_its_row() {
+    let cases =
+        [(Aggregate::Count, 2.0), (Aggregate::Sum, 7.0), (Aggregate::Avg, 3.5), (Aggregate::Percentile(0.5), 2.0)];
+    for (aggregate, truth) in cases {
+        let is_percentile = matches!(aggregate, Aggregate::Percentile(_));
+        let question = Question {
+            aggregate,
+            every: None,
+            over: None,
+            held_for: None,
+            ranking: (!is_percentile).then_some(Ranking { limit: 1, descending: true }),
+            condition: Some(Condition::Between(-2, 6)),
+            group_by: vec![Column::Sensor],
+            bound: Bound::Absolute(if is_percentile { 0.5 } else { 0.0 }),
+        };
+        let mut world = hushed([("q0".to_owned(), question)].into(), None);
+        read(&mut world, (0, 0), 2000, 5000);
+        after(&mut world, Action::cut(Node::Depot(0), None), 0);
+        after(&mut world, Action::MoveSensor { depot: 0, sensor: 0, to: 1 }, 10_000);
+        read(&mut world, (1, 1), 5000, 10_000);
+        let is_near = |world: &World, truth: f64| {
+            let mut rows = world.shown.0.answers[0].rows.iter().filter(|row| row.group["sensor"] == "s0-0");
+            rows.any(|row| !row.held && row.value.is_some_and(|value| (value - truth).abs() <= 0.5))
+        };
+        assert!(is_near(&world, truth), "{:?}", world.shown.0.answers);
+        after(&mut world, Action::Mend { node: Node::Depot(0) }, 40_000);
+        assert!(is_near(&world, 5.0) || is_near(&world, 1.0), "{:?}", world.shown.0.answers);
+    }
 }
