@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use fastrand::Rng;
 use tiertrack_query::{Profile, Reading};
 
-use super::{after, calm};
+use super::{HOME, after, calm, network};
 use crate::sim::action::Action;
 use crate::sim::clock::{EPOCH, HOUR};
 use crate::sim::excursions::Rule;
@@ -110,4 +110,18 @@ fn a_sensor_that_counts_at_two_depots_has_both_values_in_its_row() {
         after(&mut world, Action::Mend { node: Node::Depot(0) }, 40_000);
         assert!(is_near(&world, 5.0) || is_near(&world, 1.0), "{:?}", world.shown.0.answers);
     }
+}
+
+/// Its hub is dead, so the depot cannot be parted from the others there, and is still in `sources` when it is brought back.
+#[test]
+fn a_depot_that_is_brought_back_before_it_was_let_go_is_not_reset() {
+    let (mut world, node) = (network(1, 3), Node::Depot(0));
+    after(&mut world, Action::Unplug { node: HOME }, 30_000);
+    after(&mut world, Action::Retire { node }, 5000);
+    assert_eq!(world.shown.0.sources.len(), 3);
+    after(&mut world, Action::BringBack { node }, 5000);
+    after(&mut world, Action::cut(node, None), 0);
+    after(&mut world, Action::Start { node: HOME }, 30_000);
+    after(&mut world, Action::Mend { node }, 40_000);
+    assert!(world.shown.0.sources.iter().all(|it| !it.stale && it.reset_at.is_none()), "{:?}", world.shown.0.sources);
 }

@@ -48,7 +48,7 @@ impl State {
         }
         if is_new_fleet {
             self.timeline.fleet_changed(self.catalog.version, time);
-            self.readmit_depots();
+            self.readmit_depots(&before);
             for hub in (0..before.hubs.len() as HubId).filter(|&hub| !before.hubs[hub as usize].retired) {
                 if self.catalog.hubs[hub as usize].retired {
                     self.dismiss(hub);

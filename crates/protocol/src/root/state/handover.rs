@@ -243,13 +243,17 @@ impl State {
     }
 
     /// A depot that is back in the fleet was let go with its open windows, so it starts afresh as if it had lost its disk.
-    pub(super) fn readmit_depots(&mut self) {
-        for id in 0..self.depots.len() {
-            if self.depots[id].released && self.catalog.depots[id].retired_at.is_none() {
-                self.depots[id].released = false;
-                if self.cursor(id as DepotId).covered_to().is_some() {
-                    self.release(id as DepotId);
-                }
+    /// One that was still waiting to be let go has lost nothing, and carries on.
+    pub(super) fn readmit_depots(&mut self, before: &tiertrack_query::Catalog) {
+        for id in (0..before.depots.len()).filter(|&id| before.depots[id].retired_at.is_some()) {
+            if self.catalog.depots[id].retired_at.is_some() {
+                continue;
+            }
+            if !std::mem::take(&mut self.depots[id].released) {
+                self.depots[id].evicted = false;
+                self.departing.remove(&(id as DepotId));
+            } else if self.cursor(id as DepotId).covered_to().is_some() {
+                self.release(id as DepotId);
             }
         }
     }
