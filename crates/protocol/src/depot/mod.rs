@@ -341,7 +341,7 @@ impl<L: Log> Depot<L> {
         let floor =
             self.session.as_ref().filter(|it| it.conn == conn).and_then(|it| it.confirmed_floor(heartbeat.confirmed));
         match floor.zip(self.note.as_ref()).filter(|(floor, note)| *floor != note.floor) {
-            Some((floor, note)) => self.save_note(note.config.clone(), floor, note.restore_id),
+            Some((floor, note)) => self.save_note(note.config.clone(), self.numbering.clone(), floor, note.restore_id),
             None => Ok(()),
         }
     }
@@ -373,7 +373,11 @@ impl<L: Log> Depot<L> {
         self.is_copy = false;
         // Restored roots cover less than they had confirmed.
         self.confirmed = self.confirmed.min(cursor.time);
-        let numbering = Arc::new(self.renumber(&config.layout)?);
+        if own.is_some_and(|own| own.layout.fleet != config.layout.fleet) {
+            // The change is dated by this clock.
+            self.set_clock(now, welcome.heartbeat);
+        }
+        let numbering = Arc::new(self.renumber(now, &config.layout)?);
         let resumed = loop {
             match self.resume(conn, hub, &welcome, numbering.clone()) {
                 Err(error) if is_gone(&error) => break None,
@@ -398,7 +402,7 @@ impl<L: Log> Depot<L> {
                 logged_at: note.floor.logged_at.max(start.floor.logged_at),
                 time: note.floor.time.max(start.floor.time),
             });
-            self.save_note(config, floor, welcome.restore_id)?;
+            self.save_note(config, numbering, floor, welcome.restore_id)?;
             let time = if self.log.last_time().is_some() { start.time } else { self.clock.at(now) - SEAL_LEASE };
             self.seal(time.max(start.time).max(0))?;
         }
@@ -555,16 +559,24 @@ impl<L: Log> Depot<L> {
         Ok(())
     }
 
-    fn renumber(&self, layout: &Arc<Layout>) -> io::Result<Numbering> {
+    fn renumber(&self, now: Now, layout: &Arc<Layout>) -> io::Result<Numbering> {
         // A false config may have used up the numbers. Those after the last sensor that has a reading are free.
         let in_use = self.log.tip().last.iter().rposition(Option::is_some).map_or(0, |last| last + 1);
         let numbering = Numbering::new(layout, self.numbering.names())
             .or_else(|_| Numbering::new(layout, self.numbering.names().take(in_use)))?;
-        Ok(numbering.after(&self.numbering, self.sealed.max(self.log.last_time().unwrap_or(-1)), self.confirmed))
+        // A period goes on applying while nothing is logged, so its end is dated by the clock if that can be trusted.
+        let just_past = (!self.clock.is_tentative()).then(|| self.clock.at(now) - 1);
+        let time = just_past.max(self.log.last_time()).map_or(self.sealed, |time| time.max(self.sealed));
+        Ok(numbering.after(&self.numbering, time, self.confirmed))
     }
 
-    fn save_note(&mut self, config: Arc<DepotConfig>, floor: Floor, restore_id: u64) -> io::Result<()> {
-        let numbering = self.renumber(&config.layout)?;
+    fn save_note(
+        &mut self,
+        config: Arc<DepotConfig>,
+        numbering: Arc<Numbering>,
+        floor: Floor,
+        restore_id: u64,
+    ) -> io::Result<()> {
         let differs = numbering.layout.sensors != config.layout.sensors;
         let mut fleets = self.note.as_ref().map(|old| old.fleets.clone()).unwrap_or_default();
         if self.note.is_some() && self.numbering.layout.fleet != config.layout.fleet {
@@ -577,7 +589,7 @@ impl<L: Log> Depot<L> {
         let note = SavedConfig { config, floor, restore_id, names, fleets, period_changes };
         if self.note.as_ref() != Some(&note) {
             self.log.save_note(&postcard::to_stdvec(&(NOTE_VERSION, &note)).expect("a note can be serialised"))?;
-            (self.note, self.numbering) = (Some(note), numbering.into());
+            (self.note, self.numbering) = (Some(note), numbering);
         }
         Ok(())
     }

@@ -22,7 +22,7 @@ impl<L: Log> Depot<L> {
         tracing::warn!("this depot has been retired, so it now refuses every token and takes no readings");
         let config = Arc::new(DepotConfig::new(note.config.layout.clone(), Vec::new(), note.config.revoked.clone()));
         let (floor, restore_id) = (note.floor, note.restore_id);
-        let saved = self.save_note(config.clone(), floor, restore_id);
+        let saved = self.save_note(config.clone(), self.numbering.clone(), floor, restore_id);
         // It holds for this run even if the disk is full, and the next run is told again.
         self.note.iter_mut().for_each(|note| note.config = config.clone());
         saved
