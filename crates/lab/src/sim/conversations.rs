@@ -126,7 +126,7 @@ fn unsimulated() -> [Sent; 4] {
         Sent::Root(vec![
             RootToHub::Enrolled((0..).zip(replies).collect()),
             RootToHub::FactsTaken,
-            RootToHub::Ask { id, question, depots: vec![22], sensor: Default::default() },
+            RootToHub::Ask { id, question, depots: vec![22], sensor: Some("s1".into()) },
             RootToHub::Refused,
         ]),
         Sent::HubDown(vec![HubToDepot::Ask { id, question }, HubToDepot::Retired]),
@@ -174,8 +174,9 @@ fn meanings(recording: &Path) -> String {
 
 #[test]
 fn every_frozen_wire_version_is_still_spoken() {
-    let recordings = fs::read_dir(folder()).into_iter().flatten().map(|entry| entry.unwrap().path());
+    let recordings = fs::read_dir(folder()).unwrap().map(|entry| entry.unwrap().path());
     let recordings: Vec<_> = recordings.filter(|path| path.extension().is_some_and(|it| it == "bin")).collect();
+    assert!(recordings.contains(&folder().join(format!("{VERSION}.bin"))), "run packaging/freeze for wire {VERSION}");
     for recording in recordings {
         let (meant, file) = (meanings(&recording), recording.with_extension("txt"));
         if std::env::var_os("UPDATE_MEANINGS").is_some() {
