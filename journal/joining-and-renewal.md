@@ -29,4 +29,7 @@ revoked one by one would need the roots to remember every node's key, and were l
   minutes: hubs with certificates of a minute expired in the queue behind their depots, the list of releases stood still, and no
   depot could have joined. Now everything is paced at 160 bytes/s a hub when there is none, and a hub's own renewal goes first.
 
-**Measured.** The system tests renew certificates of a minute through restarts of every kind of node, and none expires.
+**Measured.** The system tests renew certificates of a minute through restarts of every kind of node, and none expires. That is
+with three depots. With 75 depots under two hubs, certificates of a minute need about 320 bytes/s beside the reports, which does not
+fit. In 180 s of chaos the limit held (1.47% at worst) and no answer was wrong, but many depots expired and were stale, one for 245 s.
+Sending only a depot's name, with the roots remembering its key, would cure that. At the usual 825 days it is not needed.
