@@ -115,10 +115,10 @@ fn a_sensor_that_counts_at_two_depots_has_both_values_in_its_row() {
 /// Its hub is dead, so the depot cannot be parted from the others there, and is still in `sources` when it is brought back.
 #[test]
 fn a_depot_that_is_brought_back_before_it_was_let_go_is_not_reset() {
-    let (mut world, node) = (network(1, 3), Node::Depot(0));
+    let (mut world, node) = (network(1, 3), Node::Depot(1));
     after(&mut world, Action::Unplug { node: HOME }, 30_000);
     after(&mut world, Action::Retire { node }, 5000);
-    assert_eq!(world.shown.0.sources.len(), 3);
+    assert!(world.oracle.roster.depots[1].retired && world.shown.0.sources.len() == 3);
     after(&mut world, Action::BringBack { node }, 5000);
     after(&mut world, Action::cut(node, None), 0);
     after(&mut world, Action::Start { node: HOME }, 30_000);
