@@ -25,4 +25,9 @@ queries. That left 170 of 1,942 rows without coverage until their depots were up
 **Measured.** A network of 523ac1b with 3 roots, 2 hubs, 75 depots and 301 queries was upgraded under load by the documented steps.
 All 926 settled rows were unchanged, and the roots counted exactly the 371,221 readings in the depots' logs.
 
+`bench chaos --variant upgrade --hubs 2 --seconds 180` restarts all 80 nodes into a second program and back. Twice it gave no wrong answer
+but broke promise 6, because hubs were throttled after the roots' restarts with ingress at only 1.6%. Once the budget went by the kernel's
+count of bytes, it had no violation in 65,920 rows, though recovery still took up to 27 s. The second program was the same code under
+another release number.
+
 **Not shown.** There is only one frozen wire version, so no release has yet had to speak two.
