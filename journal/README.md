@@ -129,6 +129,7 @@ These are records and not decisions. They include the runs that failed, and "now
 - [Seeds in which a depot with a path was stale](runs/stale-seeds.md)
 - [Audits of the checker](runs/checker-audits.md)
 - [Reviews of the protocol](runs/review.md)
+- [A second outside client, and a review of the changed tests](runs/outside-client.md)
 
 ## Terms
 
