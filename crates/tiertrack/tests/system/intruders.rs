@@ -4,11 +4,11 @@ use std::fs;
 use std::io;
 use std::time::Duration;
 
-use tiertrack::link::{Dialer, Remote, Stream};
+use tiertrack::link::{self, Stream};
 use tiertrack::pki::{Authority, Identity, Role};
 use tiertrack_protocol::Cursor;
 use tiertrack_protocol::message::{DepotReport, DepotToHub, HubToDepot, Need, Welcome};
-use tiertrack_protocol::wire::{Decoder, Encoder};
+use tiertrack_protocol::wire::{self, Decoder, Encoder};
 use tiertrack_query::{Key, Mark, Span};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
@@ -29,9 +29,11 @@ struct Intruder {
 impl Intruder {
     fn dial(network: &Network, key_of: &str, target: &str, address: &Option<String>) -> Self {
         let (victim, target) = (network.node(key_of), network.node(target));
-        let dialer = Dialer { identity: Identity::load(&victim.tls, victim.role, key_of).unwrap(), from: None };
-        let remote = Remote { name: target.name.clone(), address: address.clone().unwrap() };
-        let (stream, _) = RUNTIME.block_on(dialer.dial(target.role, &remote)).unwrap();
+        let identity = Identity::load(&victim.tls, victim.role, key_of).unwrap();
+        // It offers whatever any port speaks, so that only its certificate can be held against it.
+        let protocols = [format!("tt{}", wire::VERSION), format!("group{}", tiertrack_group::WIRE_VERSION)];
+        let config = identity.client_speaking(target.role, &target.name, protocols.map(Vec::from).into());
+        let stream = RUNTIME.block_on(link::connect(address.as_ref().unwrap(), None, config, || ())).unwrap();
         Self { stream, encoder: Encoder::default(), decoder: Decoder::default() }
     }
 
