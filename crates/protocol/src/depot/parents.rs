@@ -42,7 +42,7 @@ struct HubLink {
     heard_at: Mono,
     /// When the oldest unanswered question was sent, and how long an answer may take.
     asked_at: Option<Mono>,
-    patience: Duration,
+    answer_within: Duration,
     /// When that question had certainly left, which for some is known only at the next step.
     left_at: Option<Mono>,
     has_no_root: bool,
@@ -176,6 +176,9 @@ impl Parents {
         self.served_at = if self.active == Some(conn) { mono } else { self.served_at };
         let Some(link) = self.links.get_mut(&conn) else { return };
         link.clock.get_or_insert(PeerClock::new(heartbeat.clock, mono)).hear(heartbeat.clock, mono);
+        if let Some(left_at) = link.asked_at.and(link.left_at).filter(|_| self.active == Some(conn)) {
+            link.expect_round_trip(mono - left_at);
+        }
         link.is_timed |= link.asked_at.take().is_some_and(|at| mono - at <= TIMELY);
         (link.heard_at, link.has_no_root) = (mono, heartbeat.no_root);
     }
@@ -206,7 +209,7 @@ impl Parents {
         let need = self.need(mono, config);
         let link = self.links.get_mut(&conn).expect("it was not closed");
         (link.stage, link.heard_at) = (Stage::Open, mono);
-        link.patience = (mono - link.dialled_at + DIAL_EVERY).clamp(HUB_DOUBTED, GIVE_UP / 2);
+        link.expect_round_trip(mono - link.dialled_at);
         let (process, rank) = (self.process, hub.try_into().unwrap_or(u8::MAX));
         self.send(mono, conn, DepotToHub::Hello { process, serial: conn, rank, need }, out);
         if matches!(need, Need::Seeking(Some(_))) {
@@ -240,6 +243,7 @@ impl Parents {
         self.tuning = welcome.tuning;
         self.learn_home(&welcome.home);
         let last = self.active.replace(conn);
+        self.links.entry(conn).and_modify(|link| link.told = Need::Standby);
         if last == Some(conn) {
             return;
         }
@@ -282,13 +286,15 @@ impl Parents {
         let need = self.need(mono, config);
         let is_seeking = need != Need::Standby;
         let (mut wake_at, mut due) = (Mono::NEVER, Vec::new());
+        // Standbys are tried as soon as an answer is late, so that those that are dead too are known before they are needed.
+        let late_at = self.active.and_then(|conn| self.links[&conn].late_at());
         for (&conn, link) in self.links.iter().filter(|(_, link)| link.stage == Stage::Open) {
             let (is_active, was_seeking) = (Some(conn) == self.active, matches!(link.told, Need::Seeking(_)));
             let ask_at = match link.asked_at {
                 _ if !is_active && is_seeking != was_seeking => mono,
                 Some(_) => continue,
                 None if is_active => link.heard_at + self.tuning.heartbeat() + self.tuning.beat / 2,
-                None if !is_seeking => link.heard_at + KEEPALIVE,
+                None if !is_seeking => late_at.filter(|&at| link.heard_at < at).unwrap_or(link.heard_at + KEEPALIVE),
                 None => link.heard_at + if link.has_no_root { 2 * REDIAL_EVERY } else { ANSWER },
             };
             if ask_at <= mono { due.push(conn) } else { wake_at = wake_at.min(ask_at) }
@@ -304,7 +310,8 @@ impl Parents {
         let deadlines = self.links.values().flat_map(|link| {
             [
                 link.expires_at(),
-                link.asked_at.map(|at| link.left_at.map_or(at + Duration::from_millis(1), |left| left + link.patience)),
+                link.asked_at
+                    .map(|at| link.left_at.map_or(at + Duration::from_millis(1), |left| left + link.patience())),
             ]
         });
         deadlines.flatten().filter(|&at| at > mono).fold(wake_at.min(dial_at), Mono::min)
@@ -385,7 +392,7 @@ impl Parents {
         let is_enough = |link: &HubLink| match link.stage {
             Stage::Dialling => false,
             Stage::Handshaking => mono < link.dialled_at + 2 * DIAL_LIFE,
-            Stage::Open => link.asked_at.and(link.left_at).is_none_or(|at| mono < at + link.patience + DIAL_LIFE),
+            Stage::Open => link.asked_at.and(link.left_at).is_none_or(|at| mono < at + link.patience() + DIAL_LIFE),
         };
         mono >= self.hubs[hub].not_before && !self.links.values().any(|link| link.hub == hub && is_enough(link))
     }
@@ -400,7 +407,7 @@ impl Parents {
             dialled_at: mono,
             heard_at: mono,
             asked_at: None,
-            patience: ANSWER,
+            answer_within: ANSWER,
             left_at: None,
             has_no_root: false,
             told: Need::Standby,
@@ -455,8 +462,22 @@ impl Hub {
 }
 
 impl HubLink {
+    /// The next answer may take as long as the handshake or the last answer did, and a little more.
+    fn expect_round_trip(&mut self, last: Duration) {
+        self.answer_within = (last + DIAL_EVERY).clamp(ANSWER, GIVE_UP / 2);
+    }
+
+    /// A depot is slow to start doubting. Once it is seeking it has no time to wait as long again for each standby.
+    fn patience(&self) -> Duration {
+        if matches!(self.told, Need::Seeking(_)) { self.answer_within } else { self.answer_within.max(HUB_DOUBTED) }
+    }
+
+    fn late_at(&self) -> Option<Mono> {
+        Some(self.asked_at.and(self.left_at)? + self.answer_within)
+    }
+
     fn is_answering(&self, mono: Mono) -> bool {
-        self.stage == Stage::Open && self.asked_at.and(self.left_at).is_none_or(|at| mono < at + self.patience)
+        self.stage == Stage::Open && self.asked_at.and(self.left_at).is_none_or(|at| mono < at + self.patience())
     }
 
     fn works(&self, mono: Mono) -> bool {

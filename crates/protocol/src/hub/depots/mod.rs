@@ -326,9 +326,11 @@ impl Hub {
     /// A depot that is slow to answer a call would be no better off here.
     fn hear_need(&mut self, conn: Conn, need: Need, is_prompt: bool) {
         let link = self.links.get_mut(&conn).expect("the caller found it");
+        // A withdrawal is as urgent as the request, or the root would move a depot that has found its own hub again.
+        let was_seeking = matches!(link.need, Need::Seeking(_));
         link.need = if matches!(need, Need::Called(_)) && !is_prompt { Need::Standby } else { need };
         let is_holder = |member: &Member| member.is_run_by(link.name(), link.process);
-        if link.need != Need::Standby && !self.members.values().any(is_holder) {
+        if (was_seeking || link.need != Need::Standby) && !self.members.values().any(is_holder) {
             self.announcer.requests.note(self.clock);
         }
     }

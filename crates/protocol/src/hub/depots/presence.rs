@@ -1,7 +1,7 @@
 //! Tells the root which depots could be moved to this hub, and which ask to be. The root answers with places.
 //!
-//! The root's copy is brought into line with the links by sending the difference. A request goes as soon as its burst is
-//! complete, and anything else with the next report.
+//! The root's copy is brought into line with the links by sending the difference. A request or its withdrawal goes as soon
+//! as its burst is complete, and anything else with the next report.
 
 use std::collections::BTreeMap;
 
