@@ -44,7 +44,7 @@ enum Line {
     /// Cut off a hub and all of its depots.
     CutRegion { hub: usize },
     /// Let seconds pass, and tell what changes at the root.
-    Run { seconds: i64 },
+    Run { seconds: f64 },
     /// Let seconds pass in silence, where the story does not depend on just when things happen.
     Wait { seconds: i64 },
     /// Show what the root says of each depot.
@@ -120,7 +120,7 @@ impl Script {
                 let nodes: Vec<Node> = depots.map(|(number, _)| Node::Depot(number)).chain([Node::Hub(hub)]).collect();
                 nodes.into_iter().try_for_each(|node| world.act(Action::cut(node, None)))?;
             }
-            Line::Run { seconds } => return self.narrate(seconds * 1000),
+            Line::Run { seconds } => return self.narrate((seconds * 1000.0).round() as Millis),
             Line::Wait { seconds } => drop(self.narrate(seconds * 1000)?),
             Line::Depots => return self.depots(),
             Line::Rows => return self.rows(false),
