@@ -62,9 +62,9 @@ three rules:
 
 That leaves the root's own clock. If it stepped an hour ahead for a minute, 1,500 logs would follow and take 20 hours to
 come back. If they did not follow, all would be stale. So the root itself believes a large step only once it has lasted
-10 minutes. A root that *starts* with a clock that is under 25 hours out is believed ([beyond that it
-asks](wrong-clock-at-boot.md)). That is the remaining exposure, and it costs bytes and true log times but no wrong
-answer.
+10 minutes. A root that *starts* with a clock that is over a minute from the recorded time [asks other
+machines](wrong-clock-at-boot.md). What remains is an error of under a minute at boot, one that nobody can overrule, and
+one that lasts 10 minutes. These cost bytes and true log times but no wrong answer.
 
 At first, when the root did come to believe a step forward, every depot was stale until it had followed. Now depots are
 told 30 s before answers show the step. Coverage from the future is still fresh by the monotonic clocks, so no depot

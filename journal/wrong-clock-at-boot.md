@@ -40,6 +40,20 @@ A root cannot tell a clock that is a year fast from a year's shutdown, so it nee
 I first required two clocks to agree within a minute. The simulator's month-long shutdown failed, since its clocks had drifted minutes
 apart. Agreeing on the date is now enough to make a time eligible, and closer agreement ranks the eligible.
 
+### Minutes out
+
+At first a root asked only if its clock was over 25 hours from the recorded time. In a `harsh` run (seed 201) the roots were restored from a
+backup while the first one's clock was 90 s fast. It led, was believed, and every depot's log followed it. Its clock was corrected seconds later,
+but that looked like a step, which must last 10 minutes. The other two roots and three of the four hubs had true clocks throughout.
+
+| Option | Why not, or why |
+|---|---|
+| Believe a step at once if it comes soon after boot | The logs have followed by then, and take 20 times the error to come back. |
+| Hold the same vote from a minute on | Every outage of over a minute would end in 503s, and a tie with one wrong hub could beat a true clock. |
+| **Answer by the clock, but steer no depot until it is seconded or overruled** | Chosen. A true clock costs one round trip to a hub. |
+
+A single hub cannot overrule a root, so a fleet with one hub still believes its root.
+
 ## Certificates
 
 They last 825 days, so a clock three years fast refuses every peer that could correct it. Skipping the check of expiry would let old keys

@@ -9,6 +9,10 @@
 //!   since their log times came from the root in the first place.
 //!
 //! Until the vote is counted the clock carries on from the last time that was known, and depots are not steered.
+//!
+//! A clock at boot that is over a minute from the recorded time, but under a day, is usually right, since the roots may
+//! have been down that long. So answers go by it at once, but depots are not steered until another machine has seconded
+//! it, or the leader or several hubs have overruled it.
 
 use std::collections::BTreeMap;
 
@@ -39,6 +43,8 @@ pub struct SteadyClock {
     /// Whether the clock at boot has been compared with the recorded time.
     is_checked: bool,
     vote: Option<Vote>,
+    /// The other machines' clocks, for as long as none has agreed with a clock at boot that is in use meanwhile.
+    unseconded: Option<Vote>,
 }
 
 #[derive(Clone, Debug)]
@@ -59,6 +65,7 @@ impl SteadyClock {
             leap: (Duration::ZERO, now.mono),
             is_checked: false,
             vote: None,
+            unseconded: None,
         }
     }
 
@@ -77,19 +84,22 @@ impl SteadyClock {
             );
             self.offset = ClockOffset::new(recorded.unwrap_or(0), now.mono);
             self.vote = Some(Vote::open(now, true));
+        } else if recorded.is_some_and(|recorded| Duration::between(recorded, own).abs() > VOTES_AGREE) {
+            self.unseconded = Some(Vote::open(now, true));
         }
     }
 
     /// Whether it wants to [`SteadyClock::hear`] other machines' clocks.
     pub fn is_asking(&self) -> bool {
-        self.vote.is_some()
+        self.vote.is_some() || self.unseconded.is_some()
     }
 
     /// `wall` is that machine's time, less however long it took to arrive.
     pub fn hear(&mut self, now: Now, voter: Voter, wall: Wall) {
-        if let Some(vote) = &mut self.vote {
+        let offset = ClockOffset::new(wall.to_time().clamp(0, crate::cursor::END_OF_TIME), now.mono);
+        self.unseconded.take_if(|_| (offset - self.offset).abs() <= VOTES_AGREE);
+        if let Some(vote) = self.vote.as_mut().or(self.unseconded.as_mut()) {
             vote.closes_at.get_or_insert(now.mono + GATHER_VOTES);
-            let offset = ClockOffset::new(wall.to_time().clamp(0, crate::cursor::END_OF_TIME), now.mono);
             vote.clocks.entry(voter).and_modify(|old| *old = offset.max(*old)).or_insert(offset);
         }
     }
@@ -97,6 +107,14 @@ impl SteadyClock {
     /// `now`, with its wall time steadied.
     pub fn read(&mut self, now: Now) -> Now {
         let own = now.wall_offset();
+        // Hubs come back one by one, so a vote that has decided nothing stays open for the slower ones.
+        let patience = |vote: &Vote| vote.overruling(self.offset).map_or(WAIT_FOR_VOTERS, |_| Duration::ZERO);
+        let closed = self.unseconded.take_if(|vote| vote.closes_at.is_some_and(|at| at + patience(vote) <= now.mono));
+        if let Some(chosen) = closed.and_then(|vote| vote.overruling(self.offset)) {
+            let (own, used) = (self.offset.at(now.mono), chosen.at(now.mono));
+            tracing::error!(own, used, "this root started with a wrong clock; correct it");
+            self.move_to(now, chosen, Duration::ZERO);
+        }
         let step = own - self.offset;
         if step.abs() <= SMALL_CLOCK_STEP && (self.vote.is_none() || now.wall.to_time() >= YEAR_2000) {
             (self.offset, self.doubt_since, self.vote) = (own, None, None);
@@ -113,7 +131,7 @@ impl SteadyClock {
         } else if self.vote.is_none() && now.mono - *self.doubt_since.get_or_insert(now.mono) >= ROOT_CLOCK_WAIT {
             match step.abs() <= LONGEST_LEAP {
                 true => self.move_to(now, own, CLOCK_STEP_NOTICE),
-                false => self.vote = Some(Vote::open(now, false)),
+                false => (self.vote, self.unseconded) = (Some(Vote::open(now, false)), None),
             }
         }
         Now { mono: now.mono, wall: Wall::from_millis(self.offset.at(now.mono)) }
@@ -122,12 +140,13 @@ impl SteadyClock {
     /// The time to give other roots, if it is known.
     pub fn known(&mut self, now: Now) -> Option<Time> {
         let time = self.read(now).wall.to_time();
-        (self.is_checked && self.vote.as_ref().is_none_or(|vote| !vote.at_boot)).then_some(time)
+        (self.is_usable() && self.unseconded.is_none()).then_some(time)
     }
 
     /// Whether answers may be given.
     pub fn can_answer(&mut self, now: Now) -> bool {
-        self.known(now).is_some() || self.is_alone(now)
+        self.read(now);
+        self.is_usable() || self.is_alone(now)
     }
 
     /// The time that answers are given at.
@@ -138,6 +157,10 @@ impl SteadyClock {
             return time.max(now.wall.to_time());
         }
         time - if now.mono < self.leap.1 { self.leap.0 } else { Duration::ZERO }
+    }
+
+    fn is_usable(&self) -> bool {
+        self.is_checked && self.vote.as_ref().is_none_or(|vote| !vote.at_boot)
     }
 
     fn is_alone(&self, now: Now) -> bool {
@@ -154,6 +177,18 @@ impl SteadyClock {
 impl Vote {
     fn open(now: Now, at_boot: bool) -> Vote {
         Vote { at_boot, opened_at: now.mono, closes_at: None, clocks: BTreeMap::new() }
+    }
+
+    /// The leader's time, or one that most of the hubs and at least two agree on. It must be within a day of `current`,
+    /// which fits the recorded time.
+    fn overruling(&self, current: ClockOffset) -> Option<ClockOffset> {
+        let mut clocks: Vec<ClockOffset> = self.clocks.values().copied().collect();
+        clocks.sort_unstable();
+        let median = *clocks.get(clocks.len() / 2)?;
+        let agreeing = clocks.iter().filter(|&&offset| (offset - median).abs() <= VOTES_AGREE).count();
+        let of_hubs = (agreeing >= 2 && 2 * agreeing > clocks.len()).then_some(median);
+        let chosen = self.clocks.get(&Voter::Leader).copied().or(of_hubs);
+        chosen.filter(|&offset| (offset - current).abs() <= LONGEST_LEAP)
     }
 
     /// The time that most clocks agree on. A clock that stands alone counts only at boot, and only if an ordinary
@@ -217,6 +252,35 @@ mod tests {
         for own in [-T, -3 * YEAR, 48 * HOUR, YEAR] {
             assert_eq!(error_after_boot(HOUR, own, &[0]), 0);
             assert_eq!(error_after_boot(HOUR, own, &[own, 0, 0, 0, -HOUR]), 0);
+        }
+    }
+
+    /// The error in the time that depots are given by a root that starts from a record two minutes old.
+    fn error_after_short_outage(own: Millis, others: &[(Voter, Millis)]) -> Millis {
+        let at = |mono| Now::from_millis(mono, T + mono + own);
+        let mut clock = SteadyClock::new(at(0));
+        clock.check(at(0), Some(T - 120_000));
+        assert!(clock.can_answer(at(0)) && clock.is_asking() && clock.known(at(0)).is_none());
+        others.iter().for_each(|&(voter, error)| clock.hear(at(100), voter, Wall::from_millis(T + 100 + error)));
+        let known = clock.known(at(13_000)).expect("the vote is over");
+        assert!(!clock.is_asking() && clock.shown(at(13_000)) == known);
+        known - (T + 13_000)
+    }
+
+    #[test]
+    fn a_root_that_boots_minutes_out_is_overruled_before_any_depot_hears_it() {
+        let hub = Voter::Hub;
+        for own in [90_000, HOUR, -HOUR, -24 * HOUR] {
+            assert_eq!(error_after_short_outage(own, &[(hub(0), 0), (hub(1), 0), (hub(2), -YEAR)]), 0);
+            assert_eq!(error_after_short_outage(own, &[(Voter::Leader, 0)]), 0);
+        }
+    }
+
+    #[test]
+    fn a_true_clock_at_boot_stands_against_one_hub_or_hubs_that_differ_or_are_years_out() {
+        for hubs in [&[HOUR][..], &[HOUR, -HOUR], &[HOUR, HOUR, 0], &[-T, -T], &[YEAR, YEAR]] {
+            let hubs: Vec<_> = (0..).map(Voter::Hub).zip(hubs.iter().copied()).collect();
+            assert_eq!(error_after_short_outage(0, &hubs), 0);
         }
     }
 

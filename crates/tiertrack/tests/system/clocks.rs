@@ -69,3 +69,11 @@ fn a_hub_that_boots_years_out_carries_on() {
         assert_current(&network);
     }
 }
+
+#[test]
+fn a_root_that_boots_an_hour_fast_is_overruled_by_its_hubs_before_any_log_follows() {
+    let mut network = Network::start();
+    network.restart_with_clock("r1", 3_600_000);
+    network.await_snapshot("its time is true", |snapshot| (snapshot["time"].as_i64().unwrap() - now()).abs() < 600_000);
+    assert_current(&network);
+}
