@@ -44,6 +44,7 @@ pub struct Feed {
     copied: Option<(usize, u32)>,
     loss: Option<Loss>,
     pub destroyed: Option<Destroyed>,
+    pub last_logged_at: Option<Ms>,
     violations: Violations,
     mistimed: Vec<(Ms, Ms)>,
     /// Batches that took over a second. More than the faults explain means that the machine could not bear the run.
@@ -177,7 +178,7 @@ impl Feeder {
             let logged_after = logged_at.map(|at| at - self.workload.time_of(self.depot, second));
             let steps = (named_by, feed.step);
             feed.posts.push(Post { second, seconds, logged_after, rejected, steps });
-            feed.next_second = second + seconds;
+            (feed.next_second, feed.last_logged_at) = (second + seconds, logged_at.or(feed.last_logged_at));
         }
     }
 

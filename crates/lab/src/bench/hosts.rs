@@ -133,7 +133,10 @@ pub fn watch(WatchArgs { run, screens, sample_queries }: WatchArgs) -> Result<()
     let (nodes, clock) = (Nodes::load(&run.nodes)?, Stopwatch::new(run.start));
     until_signalled(async {
         clock.reach(0).await;
-        let load_done = clock.reach(run.plan.length() + LAST_BATCH);
+        let load_done = async {
+            clock.reach(run.plan.length() + LAST_BATCH).await;
+            Default::default()
+        };
         watcher::watch((observer, Lister::new(&run.fleet)?), &only, &nodes, editor, screens, run.start, load_done)
             .await?
             .save(&run.record)

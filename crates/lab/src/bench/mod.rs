@@ -199,7 +199,10 @@ async fn measure(args: &Args, dir: &Path, fleet_dir: &Path) -> Result<Evidence> 
         (url.clone(), tokio::spawn(archive::interrupt(url, roots, plan.clone(), Stopwatch::new(start))))
     });
     let (loading, mut loaded) = (tokio::spawn(load.run()), None);
-    let load_done = async { loaded = Some(loading.await) };
+    let load_done = async {
+        let feeds = loaded.insert(loading.await).iter().flatten().flat_map(|evidence| &evidence.feeds);
+        feeds.filter_map(|(&depot, feed)| Some((fleet.depots[depot].name.clone(), feed.last_logged_at?))).collect()
+    };
     let mut evidence =
         watcher::watch((observer, lister), &[], &network.nodes, editor, args.screens, start, load_done).await?;
     let alerts = sink.finish().await;

@@ -1,6 +1,6 @@
 //! Reads the roots as operators would: a stream from each, a snapshot from one after another, and a last long look.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed, Ordering::SeqCst};
 use std::time::Duration;
@@ -62,7 +62,8 @@ pub struct Watcher {
     stream_bytes: AtomicU64,
 }
 
-/// Watches until the closing snapshot, which is taken after `load_done`. Asks for the queries in `only`, if any.
+/// Watches until the closing snapshot, which is taken after `load_done`. That gives each depot's last
+/// `logged_at`, where it is known. Asks for the queries in `only`, if any.
 pub async fn watch(
     (mut observer, mut lister): (Observer, Lister),
     only: &[String],
@@ -70,7 +71,7 @@ pub async fn watch(
     editor: Editor,
     screens: Screens,
     start: Ms,
-    load_done: impl Future<Output = ()>,
+    load_done: impl Future<Output = BTreeMap<String, Ms>>,
 ) -> Result<Evidence> {
     let (plan, clock, queries) = (editor.plan.clone(), Stopwatch::new(start), observer.names());
     observer.begin(start, start + plan.length());
@@ -107,13 +108,13 @@ pub async fn watch(
     tasks.spawn(watcher.clone().poll());
     let (made, edits) = std::sync::mpsc::channel();
     tasks.spawn(editor.run(watcher.clone(), queries, made));
-    tokio::select! {
-        () = load_done => {}
-        () = lister.follow(&watcher) => {}
-    }
+    let last_logged = tokio::select! {
+        last_logged = load_done => last_logged,
+        () = lister.follow(&watcher) => BTreeMap::new(),
+    };
     let stream_rate =
         watcher.stream_bytes.load(Relaxed) as f64 * 1000.0 / plan.length() as f64 / watcher.roots.len() as f64;
-    watcher.close().await;
+    watcher.close(&last_logged).await;
     let excursions = lister.close(&watcher).await;
     tasks.shutdown().await;
     drop(watcher);
@@ -235,7 +236,8 @@ impl Watcher {
     }
 
     /// Waits for the last readings to be covered, and then asks every root for every window of the run.
-    async fn close(&self) {
+    /// A log whose time is ahead is covered past the present before its last batch is.
+    async fn close(&self, last_logged: &BTreeMap<String, Ms>) {
         let (load_end, waiting_since) = (Some(now()), self.clock.elapsed());
         let mut patience = CLOSE_WITHIN;
         for turn in 0.. {
@@ -245,7 +247,7 @@ impl Watcher {
                 if frame.throttled.is_some_and(|hubs| !hubs.is_empty()) {
                     patience = CLOSE_THROTTLED_WITHIN;
                 }
-                frame.sources.iter().all(|source| source.covered_to >= load_end)
+                frame.sources.iter().all(|it| it.covered_to >= load_end.max(last_logged.get(&it.depot).copied()))
             });
             if covered || self.clock.elapsed() - waiting_since > patience {
                 break;

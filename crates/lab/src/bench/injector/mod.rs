@@ -44,6 +44,9 @@ const BATCH_WITHIN: Duration = Duration::from_secs(15);
 const STATUS_WITHIN: Duration = Duration::from_millis(500);
 /// A fault of the leader follows at least 20 s in which every root was well, so there must be one.
 const LEADER_WITHIN: Duration = Duration::from_secs(5);
+/// A depot trims only what is archived, once a minute from its start. Faults can put off both, so it is owed one turn
+/// after the last of them.
+const TRIM_WITHIN: Duration = Duration::from_secs(62);
 /// How far a wrong clock is ahead.
 const CLOCK_ERRORS: [Ms; 9] = [-86_400_000, -3_600_000, -90_000, -5000, -1500, 1500, 5000, 90_000, 3_600_000];
 const YEAR: Ms = 365 * 86_400_000;
@@ -327,8 +330,12 @@ impl Injector<'_> {
             Fault::Clock | Fault::WrongYear => active.clock.as_ref().context("its clock was not set")?.saw_it(),
             Fault::Clone => active.clone.as_ref().context("no copy was started")?.prove().await,
             Fault::Trim => {
+                let (data, deadline) = (&self.network.nodes.nodes[active.node].data, Instant::now() + TRIM_WITHIN);
+                while files::trimmed_to(data).is_err() && Instant::now() < deadline {
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                }
                 let mut feed = self.hold_feeder(target).await?.context("only depots trim")?;
-                let until = Some(files::trimmed_to(&self.network.nodes.nodes[active.node].data)?);
+                let until = Some(files::trimmed_to(data)?);
                 feed.destroyed = Some(Destroyed { cause: Cause::Trimming, after: None, until });
                 Ok(())
             }
