@@ -146,7 +146,9 @@ impl SteadyClock {
     /// Whether answers may be given.
     pub fn can_answer(&mut self, now: Now) -> bool {
         self.read(now);
-        self.is_usable() || self.is_alone(now)
+        // A clock that is about to be overruled would show every depot as stale.
+        let is_losing = self.unseconded.as_ref().is_some_and(|vote| vote.overruling(self.offset).is_some());
+        self.is_usable() && !is_losing || self.is_alone(now)
     }
 
     /// The time that answers are given at.
@@ -262,6 +264,7 @@ mod tests {
         clock.check(at(0), Some(T - 120_000));
         assert!(clock.can_answer(at(0)) && clock.is_asking() && clock.known(at(0)).is_none());
         others.iter().for_each(|&(voter, error)| clock.hear(at(100), voter, Wall::from_millis(T + 100 + error)));
+        assert_eq!(clock.can_answer(at(200)), own == 0);
         let known = clock.known(at(13_000)).expect("the vote is over");
         assert!(!clock.is_asking() && clock.shown(at(13_000)) == known);
         known - (T + 13_000)
