@@ -11,8 +11,8 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 2. [Send intervals, and name places in the log](intervals-and-cursors.md): how answers stay within their bounds, and
    readings count once, on 2% of the traffic.
 3. [Moving depots between hubs](reparenting.md): why a dead hub's last report cannot count twice.
-4. One judge: why the root decides when a depot moves.
-5. One budget: why the traffic limit is kept in one place.
+4. [One judge](one-judge.md): why the root decides when a depot moves.
+5. [One budget](one-budget.md): why the traffic limit is kept in one place.
 6. [Dividing allowances](dividing-allowances.md): where filtering pays, and why rebalancing hardly does.
 7. [A depot that loses its disk](lost-disks.md): what happens when the only copy of the readings is gone.
 8. [Time, when any clock may be wrong](clocks.md): how the root proves that a depot is fresh.
@@ -29,6 +29,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Clocks that are years out at boot](wrong-clock-at-boot.md)
 
 **Traffic**
+- [One depot's backlog is staged at the root](staging-backlogs.md)
 - [The wire encoding](wire-encoding.md)
 - [Fewer bytes, and how many queries fit](fewer-bytes.md)
 - [Ceilings: maxima by their distance from the top](ceilings.md)

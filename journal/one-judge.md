@@ -59,7 +59,8 @@ still echoes, which is why `from-roots` takes twice as long.
   machine was slow, every depot doubted every hub, and the handshakes made it slower. `flood` doubled its uplink with no fault at
   all, and `country` took 10 s. Now a handshake in progress counts as a link, and after an outage home goes first.
 - **"Depots should report out of turn when there is a new leader."** They should when the old one is lost. Their reports wait at
-  the other roots, so the election and the cellular round trip overlap.
+  the other roots, so the election and the cellular round trip overlap. Our first try at that was slower, 2.6 s against 2.2,
+  because it still skipped a hub whose depots had just reported, and now those reports were from before the failure.
 - **"Any message shows that a hub is alive."** An announcement in the middle of a beat put the deadline off by up to 2 s.
 - **"Every dial can be given up after 2 s."** Then nothing ever connects over a path whose round trip is 2 s. One in four is patient.
 - **"A hub with no depots needs no stamp on its heartbeat."** One that had been slow once was then slow for ever, and its depots

@@ -22,3 +22,6 @@ depot start again, loses nothing that was staged. A move to another hub does.
 **A wrong guess.** We first meant to stage every large step. The steps of an ordinary catch-up then no longer merge across a hub's
 38 depots, and a region that returns after a day would cost many times as much. Only readings that are old for their cursor, or a
 step four times the usual size, are staged.
+
+**Another.** Pieces first had 1,000 entries each. Regular history takes under a bit an entry, so they were mostly headers and round
+trips, and 30 days took over two minutes with the limit unused. They are now sized by what the last one cost.

@@ -10,7 +10,7 @@ use super::Hub;
 use crate::inquiry::{Sample, Stretches};
 use crate::message::{Chunk, HubToDepot};
 use crate::time::Mono;
-use crate::timing::GATHER_BACKLOG;
+use crate::timing::{ARCHIVE_EVERY, GATHER_BACKLOG};
 use crate::validate::Fault;
 use crate::{Conn, DepotConfig, Effects, Event, Now, Tuning};
 
@@ -84,6 +84,12 @@ impl Inbox {
 }
 
 impl Hub {
+    /// A depot archives only what it knows the root to cover. After an outage it must not wait for routine heartbeats to
+    /// tell it, so a step from `known` to `covered` that is this long is acknowledged at once.
+    pub(super) fn holds_up_archive(&self, known: Time, covered: Time) -> bool {
+        self.archive.is_some() && covered > known + self.tuning.archive_every.max(ARCHIVE_EVERY) / 2
+    }
+
     /// Call after each step.
     pub fn archive_requests(&mut self) -> Vec<ArchiveRequest> {
         self.archive.as_mut().map(|archive| std::mem::take(&mut archive.requests)).unwrap_or_default()

@@ -121,6 +121,8 @@ impl Hub {
         let grant = |cell| allowances.grant(cell).saturating_sub(set_aside.get(&cell).copied().unwrap_or(0));
         let terms = |cell| (allowances.rule(cell).expect("a member has a part in it"), grant(cell));
         let changes = stream.intervals.drifted(tuning.split, beats, &merged, terms);
+        let is_back =
+            |member: &Member| member.is_adopted() && self.holds_up_archive(member.acknowledged(), member.cursor().time);
         let has_news = !members.is_empty()
             || !changes.is_empty()
             || !parked.is_empty()
@@ -137,7 +139,7 @@ impl Hub {
             staging: self.members.values().find_map(Member::untold_backlog).map_or(Staging::None, Staging::Publish),
             parked,
             grant: allowances.honoured(),
-            ack_now: self.members.values().any(|member| member.must_hold() || member.is_behind()),
+            ack_now: self.members.values().any(|member| member.must_hold() || member.is_behind() || is_back(member)),
         })
     }
 

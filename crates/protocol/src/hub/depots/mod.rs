@@ -488,9 +488,12 @@ impl Hub {
     pub(super) fn heartbeat(&mut self) -> Mono {
         let clock = self.clock;
         self.hang_up_on(|_, link| link.expires_at() <= clock);
-        for conn in
-            self.conns(|link| link.stage != Stage::New && (link.is_owed_heartbeat || link.told != self.news(link)))
-        {
+        let is_back = |link: &DepotLink| {
+            let member = link.depot.and_then(|depot| self.members.get(&depot));
+            link.inbox.confirmed.zip(member).is_some_and(|(told, it)| self.holds_up_archive(told, it.acknowledged()))
+        };
+        let has_news = |link: &DepotLink| link.is_owed_heartbeat || link.told != self.news(link) || is_back(link);
+        for conn in self.conns(|link| link.stage != Stage::New && has_news(link)) {
             // The depot needs only a lower bound, and a round one is nearly free to send.
             let heartbeat = HubHeartbeat { clock: clock.round_down(CLOCK_GRAIN), ..self.make_heartbeat(conn) };
             self.send(conn, &HubToDepot::Heartbeat(heartbeat));
