@@ -128,6 +128,11 @@ impl Links {
         Self { watched, ..self }
     }
 
+    /// Starts to accept children from this listener.
+    pub fn listen(&mut self, listener: Listener) {
+        self.children = Some(listener);
+    }
+
     /// Adds the links' metrics.
     pub fn register(&self, registry: &mut Registry) {
         let Meters { open, sent, received, failed_dials } = &self.meters;

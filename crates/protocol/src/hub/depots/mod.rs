@@ -345,7 +345,9 @@ impl Hub {
         // One that has missed the gathering would be two beats old before the next report, with no time left to move.
         let missed_beat = |at: Mono| clock - at >= self.tuning.beat + GATHER / 2;
         let is_straggler = self.schedule.has_reported(beat) && told_confirmed.is_some_and(missed_beat);
-        if link.stage == Stage::Opened || was_behind || (is_straggler && has_spare) {
+        // The beat's own report may have crossed with a hurry, and been taken for the answer to it.
+        let is_hurried = link.beat == beat && clock - link.prompted_at < self.tuning.beat;
+        if link.stage == Stage::Opened || is_hurried || was_behind || (is_straggler && has_spare) {
             self.arrivals.burst.note(clock);
         }
         link.told.hold |= member.is_behind();

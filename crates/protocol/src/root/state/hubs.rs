@@ -51,7 +51,8 @@ pub(crate) struct HubRecord {
     /// When one of its links was last closed.
     closed_at: Option<Mono>,
     health: Health,
-    /// When a report of its last took long to arrive, or failed to.
+    /// When a report of its last took long to arrive, or failed to. Only a prompt one clears that, since a hub that is
+    /// waiting for credit says nothing.
     slow_at: Option<Mono>,
 }
 
@@ -100,8 +101,8 @@ impl HubRecord {
     }
 
     /// Whether depots would be no better off there.
-    pub fn is_slow(&self, now: Mono) -> bool {
-        self.slow_at.is_some_and(|at| now - at < STEADY)
+    pub fn is_slow(&self) -> bool {
+        self.slow_at.is_some()
     }
 
     /// Whether it has been down for too long to be waited for.
@@ -188,6 +189,8 @@ impl State {
         let is_beat = matches!(&message, HubToRoot::Idle(_) | HubToRoot::Report(_));
         if is_timely && arrival.1 > ANSWER {
             record.slow_at = Some(self.now);
+        } else if is_beat && arrival.1 <= ANSWER {
+            record.slow_at.take_if(|at| self.now - *at >= STEADY);
         }
         match message {
             HubToRoot::Resumed { unspent, before } => {

@@ -178,7 +178,7 @@ impl State {
             let is_wanted = |&(other, link): &(HubId, &StandbyLink)| {
                 let record = &self.hubs[other as usize];
                 let is_better = depot.liveness.is_overdue() || (other == entry.home && is_home_well);
-                other != hub && is_better && record.is_up() && !record.is_slow(now) && link.standby.request.is_none()
+                other != hub && is_better && record.is_up() && !record.is_slow() && link.standby.request.is_none()
             };
             // It may have left for a hub that has failed to adopt it, so its own calls it too.
             let own = Some(hub).filter(|_| depot.liveness.is_overdue());
@@ -277,14 +277,18 @@ impl State {
         let is_home_down = self.hubs[entry.home as usize].is_down();
         let is_home_expected =
             matches!(self.hubs[entry.home as usize].health(), Health::Unlinked { was_closed: false, .. });
+        let is_slow = |hub: HubId| self.hubs[hub as usize].is_slow();
+        // It has answered at a slow hub, so it is alive, and its idle links are worth a try.
+        let is_stranded =
+            !is_served && self.placement.of(id).any(|(hub, link)| is_slow(hub) && link.standby.request.is_some());
         let is_open = |&(hub, link): &(HubId, &StandbyLink)| {
             let has_waited =
                 hub == entry.home || is_home_down || (!is_home_expected && self.now - link.since >= HOME_FIRST);
             let is_due = match link.standby.request {
-                None => is_displaced && !link.is_tried,
+                None => (is_displaced || (is_stranded && !is_slow(hub))) && !link.is_tried,
                 // A process other than the one that reports is not served by that one's hub.
                 Some(Request { is_invited, applicant, .. }) => {
-                    (is_invited && !(is_served && self.hubs[hub as usize].is_slow(self.now)))
+                    (is_invited && !(is_served && is_slow(hub)))
                         || applicant.is_alone
                         || is_displaced
                         || (has_waited && !(is_served && depot.ownership.is_held_by(applicant.process)))
@@ -297,7 +301,7 @@ impl State {
             let is_invited = link.standby.request.is_some_and(|request| request.is_invited);
             // Only its own hub can tell that a depot has restarted, and has not been copied.
             let is_alone = link.standby.request.is_some_and(|request| request.applicant.is_alone);
-            (!is_alone, !is_invited, self.hubs[hub as usize].is_slow(self.now), hub != entry.home, link.standby.rank)
+            (!is_alone, is_slow(hub), !is_invited, hub != entry.home, link.standby.rank)
         };
         let best = self.placement.of(id).filter(|_| entry.retired_at.is_none()).filter(is_open).min_by_key(preference);
         best.map(|(hub, link)| (hub, link.standby))

@@ -22,7 +22,7 @@ use super::Root;
 use super::handle::{LeaderRequest, blocking};
 use super::leader::SharedStatus;
 use crate::clock;
-use crate::link::{Arrival, Links};
+use crate::link::{Arrival, Links, Listener};
 
 /// Enough to keep the cores busy, and no more: each may be the last piece of a report that is a hundred times its size.
 const CHUNKS_AT_ONCE: usize = 16;
@@ -47,7 +47,10 @@ pub(super) struct Hubs {
 }
 
 impl Hubs {
-    pub async fn run(mut self) {
+    /// The port is opened only once this root knows the fleet. Until then it would have to hang up on hubs after their
+    /// handshakes, of which they can afford only two at a time. A refused dial costs a twentieth as much.
+    pub async fn run(mut self, listen: impl FnOnce() -> anyhow::Result<Listener>) -> anyhow::Result<()> {
+        let mut listen = Some(listen);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let helpers = cores.saturating_sub(2).clamp(1, MOST_HELPERS);
         let mut sessions =
@@ -56,6 +59,9 @@ impl Hubs {
         let mut waiting: BTreeMap<u64, oneshot::Sender<_>> = BTreeMap::new();
         let mut enrolments = JoinSet::new();
         loop {
+            if let Some(listen) = listen.take_if(|_| self.read(State::is_founded)) {
+                self.links.listen(listen()?);
+            }
             while enrolments.len() < ENROLMENTS_AT_ONCE
                 && let Some((conn, requests)) = sessions.next_enrolment()
             {

@@ -149,11 +149,14 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
 
     let dialer = args.node.dialer(Role::Root)?;
     let (desk, visits) = Desk::new();
+    let identity = dialer.identity.clone();
     let listen = |address, role| {
-        Listener::bind_for_any(address, dialer.identity.clone(), vec![role], Some(desk.clone()))
+        Listener::bind_for_any(address, identity.clone(), vec![role], Some(desk.clone()))
             .with_context(|| format!("cannot listen on {address}"))
     };
-    let links = Links::new(None, Some(listen(args.listen, Role::Hub)?));
+    // The hubs' port is opened later, but an address that cannot be had is better known at once.
+    drop(listen(args.listen, Role::Hub)?);
+    let links = Links::new(None, None);
     let peer_port = {
         let _inside = consensus.enter();
         listen(args.peer_listen, Role::Root)?
@@ -207,8 +210,9 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
         duties.spawn(alertmanager.deliver(root.clone()));
     }
 
+    let hubs = Hubs { root, links, shared_status, outputs, inquirers, receipts };
     tokio::select! {
-        () = Hubs { root, links, shared_status, outputs, inquirers, receipts }.run() => {}
+        outcome = hubs.run(|| listen(args.listen, Role::Hub)) => outcome?,
         outcome = leadership => return outcome.map_err(|panic| tiertrack_group::Error::Restart(panic.to_string()))?,
         outcome = &mut member => return Ok(outcome??),
         Some(Err(panic)) = duties.join_next() => bail!(tiertrack_group::Error::Restart(panic.to_string())),
