@@ -2,7 +2,7 @@
 
 **Problem.** At 523ac1b each child guessed whether its parent was well, in eleven different ways, and moved on its own guess. A
 move needed a dial, a handshake and a lookup, after the failure. Twelve of the seventeen known limits came from that and from
-the budget. With 4 hubs and overlapping failures, recovery took 18 to 46 s.
+[the budget](one-budget.md). With 4 hubs and overlapping failures, recovery took 18 to 46 s.
 
 **Choice.** Links are kept open before they are needed, and only the root uses them. Any root takes a hub's link and forwards to
 the leader. A depot keeps idle links to its next two hubs. The root calls a hub down when it is silent, and places its depots at
