@@ -222,6 +222,8 @@ pub enum HubToRoot {
     Enrol(Vec<(RequestId, enrolment::Request)>),
     /// What this hub and the depots that dialled it run, by name.
     Facts(Vec<(String, NodeFacts)>),
+    /// The answer to [`RootToHub::CheckLinks`], if the processes that reported for these members have hung up.
+    Gone(Vec<DepotId>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

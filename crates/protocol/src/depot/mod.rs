@@ -19,6 +19,7 @@ mod snapshots;
 mod suspicion;
 mod trimming;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -110,8 +111,9 @@ pub struct Depot<L> {
     doubted: Option<Time>,
     /// The root has refused this process as a copy, and has not admitted it since.
     is_copy: bool,
-    /// When it was last refused.
+    /// When it was last refused, and by which hubs.
     refused_at: Mono,
+    refused_by: BTreeSet<String>,
     confirmed: Time,
     /// The root's wall time, when last heard.
     root_time: Time,
@@ -147,6 +149,7 @@ impl<L: Log> Depot<L> {
             doubted: None,
             is_copy: false,
             refused_at: Mono::ZERO,
+            refused_by: BTreeSet::new(),
             confirmed: -1,
             root_time: -1,
             trim_at: now.mono + TRIM_EVERY,
@@ -287,6 +290,7 @@ impl<L: Log> Depot<L> {
                     "another process is reporting with this depot's key; switch off the one that is a copy"
                 );
                 (self.is_copy, self.refused_at) = (true, now.mono);
+                self.refused_by.extend(self.parents.hub_at(conn).map(str::to_owned));
                 self.parents.hang_up(now.mono, conn, &mut self.out);
             }
             HubToDepot::Retired => self.retire(conn)?,
@@ -347,8 +351,9 @@ impl<L: Log> Depot<L> {
     }
 
     /// Restored roots no longer know which of two processes is the copy, so the copy leaves the place to the original.
+    /// One hub's word is not enough for that, since a stolen one could keep any depot out for an hour.
     fn is_forgotten_copy(&self, now: Now, welcome: &Welcome) -> bool {
-        self.is_copy
+        self.refused_by.len() >= self.parents.hubs_known().min(2)
             && now.mono - self.refused_at < OWNER_HOLD_AGAINST_COPY
             && self.note.as_ref().is_some_and(|note| note.restore_id != welcome.restore_id)
     }
@@ -371,6 +376,7 @@ impl<L: Log> Depot<L> {
         self.archiver.welcomed(now.mono, conn, &welcome);
         let cursor = welcome.cursor;
         self.is_copy = false;
+        self.refused_by.clear();
         // Restored roots cover less than they had confirmed.
         self.confirmed = self.confirmed.min(cursor.time);
         if own.is_some_and(|own| own.layout.fleet != config.layout.fleet) {

@@ -111,7 +111,15 @@ impl Parents {
     }
 
     pub fn active_hub(&self) -> Option<&str> {
-        Some(&self.hubs[self.links[&self.active?].hub].route.name)
+        self.hub_at(self.active?)
+    }
+
+    pub fn hub_at(&self, conn: Conn) -> Option<&str> {
+        Some(&self.hubs[self.links.get(&conn)?.hub].route.name)
+    }
+
+    pub fn hubs_known(&self) -> usize {
+        self.hubs.len()
     }
 
     /// The hub's clock, and whether it is known well enough to confirm in by.
@@ -266,6 +274,7 @@ impl Parents {
     /// Finds out which idle links still work. Those that do not are then replaced.
     pub fn check_links(&mut self, mono: Mono, home: Option<&Home>, out: &mut Outbox) {
         home.into_iter().for_each(|home| self.learn_home(home));
+        self.turn_at = self.turn_at.min(mono);
         for (conn, need) in self.idle().map(|(conn, link)| (conn, link.told)).collect::<Vec<_>>() {
             self.ping(mono, conn, need, out);
         }

@@ -15,8 +15,8 @@ const MOST_WANTED: u64 = 1 << 32;
 pub(crate) fn from_hub_to_root(message: &HubToRoot) -> Result<(), Fault> {
     match message {
         HubToRoot::Presence(changes) => check_presence(changes),
-        HubToRoot::Fetch(depots) => {
-            require(depots.len() <= MOST_DEPOTS && most_repeats(depots.iter()) <= 1, "it fetches too many configs")
+        HubToRoot::Fetch(depots) | HubToRoot::Gone(depots) => {
+            require(depots.len() <= MOST_DEPOTS && most_repeats(depots.iter()) <= 1, "it names too many depots")
         }
         HubToRoot::Suspect(name) => require(name.len() <= LONGEST_NAME, "it suspects a name that is too long"),
         HubToRoot::Want(bytes) => require(*bytes <= MOST_WANTED, "it wants more than any message costs"),

@@ -13,7 +13,9 @@ use tiertrack_query::{DepotId, Time};
 use super::Hub;
 use super::archive::Inbox;
 use super::cohort::member::Member;
-use crate::message::{DepotReport, DepotToHub, Home, HubHeartbeat, HubToDepot, Need, Place, ProcessId, Welcome};
+use crate::message::{
+    DepotReport, DepotToHub, Home, HubHeartbeat, HubToDepot, HubToRoot, Need, Place, ProcessId, Welcome,
+};
 use crate::time::Mono;
 use crate::timing::{
     ANSWER, BURST_WAIT, CLOCK_GRAIN, GATHER, GIVE_UP, KEEPALIVE, LEND_EVERY, LONG_BACKLOG, LONGEST_WAIT_FOR_SPARE,
@@ -27,6 +29,8 @@ use crate::{Conn, DepotConfig, Digest, Peer};
 const MOST_LINKS: usize = 4096;
 /// Messages from one depot in one beat. An honest one sends one, or a few dozen while it catches up.
 const MOST_MESSAGES: u32 = 500;
+/// No more depots than this arriving in a beat is no storm.
+const FEW_ARRIVALS: usize = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Stage {
@@ -58,6 +62,8 @@ pub(crate) struct DepotLink {
     session: u32,
     /// When it was last welcomed or hurried.
     prompted_at: Mono,
+    /// It came seeking a hub, in this beat.
+    has_just_arrived: bool,
     /// The cursor that it last said is not in its log, and how often it has said so. If that has not helped, it is waiting
     /// for other depots, and asks again at `retry_at`.
     lost: Option<(Time, u32)>,
@@ -156,6 +162,7 @@ impl Hub {
             depot: None,
             session: 0,
             prompted_at: Mono::ZERO,
+            has_just_arrived: false,
             lost: None,
             retry_at: None,
             told: News::default(),
@@ -378,6 +385,7 @@ impl Hub {
             self.out.send_tail_probe(conn);
         }
         (link.stage, link.depot, link.session) = (Stage::Welcomed, depot, link.session + 1);
+        link.has_just_arrived |= matches!(link.need, Need::Seeking(_));
         (link.need, link.called_at, link.prompted_at) = (Need::Standby, None, self.clock);
         let (cursor, frozen, per_depot, home) = match (depot.and_then(|it| self.members.get_mut(&it)), &link.place) {
             (Some(member), _) => {
@@ -472,6 +480,22 @@ impl Hub {
     pub(super) fn check_links(&mut self, depots: &[DepotId], home: &Option<Home>) {
         for conn in self.conns(|link| link.depot.is_some_and(|depot| depots.contains(&depot))) {
             self.send(conn, &HubToDepot::CheckLinks(home.clone()));
+        }
+        let is_here = |member: &Member| self.links.values().any(|link| member.is_run_by(link.name(), link.process));
+        let is_gone = |depot: &DepotId| self.members.get(depot).is_some_and(|member| !is_here(member));
+        let gone: Vec<_> = depots.iter().copied().filter(is_gone).collect();
+        if !gone.is_empty() && self.uplink.is_free() {
+            self.uplink.send(&HubToRoot::Gone(gone), &mut self.out);
+        }
+    }
+
+    /// A depot that has been away waits before it dials its standbys, in case the whole fleet is arriving with it. Only its
+    /// hub can see that it came alone. Call once a beat.
+    pub(super) fn prompt_standbys(&mut self) {
+        let arrived = self.conns(|link| link.has_just_arrived);
+        self.links.values_mut().for_each(|link| link.has_just_arrived = false);
+        for &conn in arrived.iter().filter(|_| arrived.len() <= FEW_ARRIVALS) {
+            self.send(conn, &HubToDepot::CheckLinks(None));
         }
     }
 

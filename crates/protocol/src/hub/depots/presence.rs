@@ -139,7 +139,8 @@ impl Hub {
             _ => self.members.remove(&place.depot),
         };
         let Some((conn, link)) = conn.and_then(|conn| Some((conn, self.links.get_mut(&conn)?))) else {
-            return self.announcer.repeat(name);
+            self.announcer.repeat(name);
+            return self.announcer.requests.note(self.clock);
         };
         link.config = place.config.take().or(link.config.take()).filter(|config| config.digest == place.digest);
         if link.config.is_none() {

@@ -6,6 +6,7 @@
 
 use crate::hub::Hub;
 use crate::message::HubToRoot;
+use crate::packets::IN_USE_PERCENT;
 use crate::time::{Duration, Mono};
 use crate::timing::{BURST_LULL, BURST_WAIT, GATHER, STEADY};
 
@@ -97,7 +98,6 @@ impl Hub {
         if !self.uplink.is_free() || self.uplink.is_blocked() || !(is_routine || self.schedule.is_hurried) {
             return next;
         }
-        let has_spare = self.has_spare_budget();
         let has_configs = self.members.values().all(|member| member.has_latest_config());
         let is_ready = self.stream.is_some() && has_configs && self.uplink.root_clock().is_some();
         if is_ready {
@@ -116,8 +116,11 @@ impl Hub {
             let stamp = self.uplink.root_clock().map(|root| root.at(self.clock));
             self.uplink.send(&HubToRoot::Idle(stamp), &mut self.out);
         }
-        if is_routine && is_ready && (has_spare || self.announcer.requests.is_older(self.clock, STEADY)) {
+        // What the root does not know of it cannot use in a failure, and the news shares the report's packet.
+        let has_room = self.uplink.heartbeat().is_some_and(|heartbeat| heartbeat.usage.percent() < IN_USE_PERCENT);
+        if is_routine && is_ready && (has_room || self.announcer.requests.is_older(self.clock, STEADY)) {
             self.announce();
+            self.prompt_standbys();
         }
         next
     }

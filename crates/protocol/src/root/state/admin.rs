@@ -51,7 +51,7 @@ impl State {
             self.readmit_depots(&before);
             for hub in (0..before.hubs.len() as HubId).filter(|&hub| !before.hubs[hub as usize].retired) {
                 if self.catalog.hubs[hub as usize].retired {
-                    self.dismiss(hub);
+                    self.disconnect(hub);
                     self.declare_down(hub, "it has left the fleet");
                 }
             }

@@ -200,6 +200,7 @@ impl State {
                 }
             }
             HubToRoot::Presence(changes) => self.hear_presence(hub, changes),
+            HubToRoot::Gone(depots) => self.hear_gone(hub, depots),
             HubToRoot::Fetch(depots) => self.send_configs(hub, depots),
             HubToRoot::Adopt(adoptions) => self.adopt_all(cohort, adoptions),
             HubToRoot::Report(report) => self.take_report(cohort, report, cost, arrival),
@@ -230,7 +231,8 @@ impl State {
             record.past_runs.extend(record.cohort.map(|_| record.run));
             record.past_runs.drain(..record.past_runs.len().saturating_sub(PAST_RUNS));
             record.run = run;
-            self.dismiss(hub);
+            self.disconnect(hub);
+            self.orphan(hub);
             self.hubs[hub as usize].health = Health::Unlinked { since: self.now, was_closed: false };
             self.hubs[hub as usize].cohort = Some(self.new_cohort(Some(hub)));
         }
@@ -283,8 +285,8 @@ impl State {
         }
     }
 
-    /// Closes all of a hub's links, and parts it from its cohort.
-    pub(super) fn dismiss(&mut self, hub: HubId) {
+    /// Closes all of a hub's links.
+    pub(super) fn disconnect(&mut self, hub: HubId) {
         let record = &mut self.hubs[hub as usize];
         let links = record.link.take().into_iter().chain(std::mem::take(&mut record.standbys));
         self.applied.mail.extend(links.map(|link| (link, Mail::Close)));
@@ -292,7 +294,6 @@ impl State {
         self.budget.settle(hub, 0);
         self.lose_standby_links(hub);
         self.placement.forget_hub(hub);
-        self.orphan(hub);
     }
 
     pub(super) fn declare_down(&mut self, hub: HubId, why: &str) {

@@ -14,10 +14,10 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{DepotId, HubId};
 
-use crate::message::{Applicant, ProcessId, Verdict};
+use crate::message::{Applicant, ProcessId, RootToHub, Verdict};
 use crate::root::State;
 use crate::time::Duration;
-use crate::timing::{COPY_GONE, OWNER_HOLD, OWNER_HOLD_AGAINST_COPY, REDIAL_EVERY, TICK};
+use crate::timing::{ANSWER, COPY_GONE, OWNER_HOLD, OWNER_HOLD_AGAINST_COPY, REDIAL_EVERY, TICK};
 
 /// A report's age is rounded down to ticks, and counts from the tick before it came.
 const ROUNDING: u64 = 2;
@@ -136,14 +136,31 @@ impl State {
             Some(_) => ticks(OWNER_HOLD),
         };
         let ownership = &mut self.depots[depot as usize].ownership;
+        let is_new = ownership.rivals.iter().all(|rival| rival.process != applicant.process);
         let verdict = ownership.judge(applicant.process, hold, self.ticks);
         match verdict {
             Verdict::Admitted if is_member => ownership.install(applicant.process, self.ticks),
             Verdict::Admitted => drop(ownership.admitted.insert(hub, applicant.process)),
             Verdict::Copy => ownership.refused_at(hub, self.ticks),
-            Verdict::Wait => {}
+            // The holder's hub is asked only once. Its check would make it give up on a holder that is merely cut off.
+            Verdict::Wait => {
+                let own = own.filter(|_| is_new && !is_member);
+                own.into_iter().for_each(|own| self.tell(own, RootToHub::CheckLinks(vec![depot], None)));
+            }
         }
         Some((applicant.process, verdict))
+    }
+
+    /// A holder that has hung up has most likely been restarted, so its successor need not wait for it to go stale.
+    pub(super) fn hear_gone(&mut self, hub: HubId, mut depots: Vec<DepotId>) {
+        depots.retain(|&depot| (depot as usize) < self.depots.len() && self.hub_of(depot) == Some(hub));
+        for &depot in &depots {
+            let Ownership { alive_at, rivals, .. } = &mut self.depots[depot as usize].ownership;
+            if rivals.last().is_some_and(|rival| self.ticks - rival.first_asked <= ticks(ANSWER)) {
+                *alive_at = self.ticks.saturating_sub(ticks(OWNER_HOLD)).min(*alive_at);
+            }
+        }
+        self.place(depots);
     }
 
     /// The names of the depots of which a copy is running, and being refused.

@@ -210,7 +210,7 @@ impl State {
     }
 
     /// Places those of these depots that should move and can, the one with the oldest coverage first.
-    fn place(&mut self, depots: Vec<DepotId>) {
+    pub(super) fn place(&mut self, depots: Vec<DepotId>) {
         let is_in_doubt =
             |hub: &HubId| matches!(self.hubs[*hub as usize].health(), Health::Unlinked { was_closed: true, .. });
         let asking = depots.iter().filter(|depot| self.placement.asking.contains(depot));
@@ -281,11 +281,14 @@ impl State {
         // It has answered at a slow hub, so it is alive, and its idle links are worth a try.
         let is_stranded =
             !is_served && self.placement.of(id).any(|(hub, link)| is_slow(hub) && link.standby.request.is_some());
+        // One that has lost its disk can start afresh only when its hub has set its old values apart.
+        let is_leaving = depot.evicted && own.is_some_and(|record| record.is_up());
         let is_open = |&(hub, link): &(HubId, &StandbyLink)| {
             let has_waited =
                 hub == entry.home || is_home_down || (!is_home_expected && self.now - link.since >= HOME_FIRST);
             let is_due = match link.standby.request {
                 None => (is_displaced || (is_stranded && !is_slow(hub))) && !link.is_tried,
+                Some(Request { lost_at: Some(_), .. }) if is_leaving => false,
                 // A process other than the one that reports is not served by that one's hub.
                 Some(Request { is_invited, applicant, .. }) => {
                     (is_invited && !(is_served && is_slow(hub)))
