@@ -19,7 +19,7 @@ use super::load::Load;
 use super::network::Network;
 use super::plan::{Dice, Plan, Scenario};
 use super::workload::Workload;
-use super::{report, until_signalled, watcher};
+use super::{report, timeline, until_signalled, watcher};
 use crate::check::faults::Outage;
 use crate::check::fleet::Fleet;
 use crate::check::questions::Definition;
@@ -87,6 +87,9 @@ pub struct CheckArgs {
     /// Check what can be checked although some depots' machines were lost, and their records with them.
     #[arg(long)]
     allow_lost: bool,
+    /// Judge nothing, but print how this depot was shown, among the faults that could bear on it.
+    #[arg(long, value_name = "DEPOT")]
+    timeline: Option<String>,
     /// Every record of the run.
     #[arg(required = true)]
     records: Vec<PathBuf>,
@@ -157,6 +160,9 @@ pub fn check(args: CheckArgs) -> Result<bool> {
             let each: Vec<_> = on_machine.map(|node| Outage { node: node.name.clone(), ..outage }).collect();
             evidence.outages.extend(if each.is_empty() { vec![outage] } else { each });
         }
+    }
+    if let Some(depot) = &args.timeline {
+        return timeline::print(&Fleet::load(&args.fleet)?, &evidence, depot).map(|()| true);
     }
     report::conclude(&args.fleet, evidence, !args.no_gates, args.allow_lost)
 }

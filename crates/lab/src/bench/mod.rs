@@ -24,6 +24,7 @@ pub(crate) mod plan;
 mod report;
 mod rig;
 pub(crate) mod schedule;
+mod timeline;
 mod traffic;
 mod upload;
 pub(crate) mod usage;

@@ -106,6 +106,27 @@ impl Claim {
     }
 }
 
+/// What roots could tell an empty depot that was waiting for its hub's other depots, if they were replaced before they
+/// could show its `reset_at`.
+#[derive(Clone, Copy)]
+struct Told {
+    /// The time of the newest reading that they covered.
+    newest: Ms,
+    /// When they last answered.
+    until: Ms,
+}
+
+impl Told {
+    fn before(restores: usize, depot: usize, sent: &Sent, watched: &Watched) -> Option<Told> {
+        let loss = sent.loss.filter(|loss| loss.copied.is_none())?;
+        let sightings = watched.depots[depot].sightings.iter();
+        let last =
+            sightings.filter(|it| it.restores + 1 == restores && it.until > loss.at).max_by_key(|it| it.until)?;
+        let covered = sent.batches[..loss.batches].iter().filter(|batch| batch.logged_at <= last.source.covered_to);
+        Some(Told { newest: covered.flat_map(|batch| &batch.logged).map(|it| it.time).max()?, until: last.until })
+    }
+}
+
 /// One depot's histories, each with the numbers of restores after which it is true. Most depots have just one.
 pub struct Histories(Vec<(History, Vec<usize>)>);
 
@@ -137,10 +158,11 @@ impl Histories {
         }
         // A depot gave its receipts once, by what it was told by the roots that first heard of its loss.
         let first_told = claims.iter().position(|(claim, _)| !claim.ends_before_loss);
+        let told_earlier = first_told.and_then(|place| Told::before(claims[place].1[0], depot, &sent, watched));
         let copies = std::iter::repeat_n(sent, claims.len());
         let history = |(place, ((claim, restores), sent))| {
             let found = if Some(place) == first_told { &mut *found } else { &mut Violations::default() };
-            (History::new(name, depot, sent, claim, faults, found), restores)
+            (History::new(name, depot, sent, (claim, told_earlier), faults, found), restores)
         };
         Histories(claims.into_iter().zip(copies).enumerate().map(history).collect())
     }
@@ -155,7 +177,14 @@ impl Histories {
 }
 
 impl History {
-    fn new(name: &str, depot: usize, sent: Sent, claim: Claim, faults: &Faults, found: &mut Violations) -> History {
+    fn new(
+        name: &str,
+        depot: usize,
+        sent: Sent,
+        (claim, told): (Claim, Option<Told>),
+        faults: &Faults,
+        found: &mut Violations,
+    ) -> History {
         let (Sent { batches: mut before, loss, destroyed, mistimed, .. }, reset_at) = (sent, claim.reset_at);
         let log_times = before.iter().map(|batch| batch.logged_at).collect();
         let mut after = before.split_off(loss.map_or(before.len(), |loss| loss.batches));
@@ -173,11 +202,14 @@ impl History {
         let counts = |reading: &Reading| Some(reading.time) > newest_covered;
         let was_empty = loss.is_some_and(|loss| loss.copied.is_none());
         for batch in &mut after {
-            if let Some(old) = batch.logged.iter().find(|reading| was_empty && !counts(reading)) {
+            let was_covered = |reading: &Reading| told.is_some_and(|told| reading.time <= told.newest);
+            let had_been_told = told.is_some_and(|told| batch.logged_at <= Some(told.until));
+            let is_old = |reading: &&Reading| !counts(reading) || had_been_told && was_covered(reading);
+            if let Some(old) = batch.logged.iter().find(is_old).filter(|_| was_empty) {
                 found.add(Kind::Receipt, old.time, || format!("{name} logged {old:?} again on an empty disk"));
             }
             batch.logged.retain(counts);
-            refused.extend(batch.rejected.iter().filter(|reading| counts(reading)));
+            refused.extend(batch.rejected.iter().filter(|reading| counts(reading) && !was_covered(reading)));
         }
         // A depot whose clock is behind must refuse good readings, as being ahead of it.
         for clock in faults.of(Node::Depot(depot)).filter(|outage| outage.fault == Fault::Clock) {

@@ -67,6 +67,8 @@ pub struct Timing {
     pub coverage_age_lost_with_hub: Ms,
     /// The same at any other time when a depot was owed progress, throttled or not.
     pub coverage_age_otherwise: Ms,
+    /// The greater of those two, with its depot and when that was.
+    pub oldest: (Ms, usize, Ms),
     /// For each incident, each depot that it affected and how long that took to recover.
     pub recoveries: BTreeMap<Incident, Vec<(usize, Ms)>>,
 }
@@ -130,6 +132,7 @@ impl Timing {
                 &mut timing.coverage_age_lost_with_hub
             };
             *oldest = (at - reach.to).max(*oldest);
+            timing.oldest = timing.oldest.max((at - reach.to, depot, at));
         }
         timing
     }
@@ -147,6 +150,7 @@ impl Timing {
         }
         self.coverage_age_lost_with_hub = self.coverage_age_lost_with_hub.max(other.coverage_age_lost_with_hub);
         self.coverage_age_otherwise = self.coverage_age_otherwise.max(other.coverage_age_otherwise);
+        self.oldest = self.oldest.max(other.oldest);
         for (incident, depots) in other.recoveries {
             self.recoveries.entry(incident).or_default().extend(depots);
         }

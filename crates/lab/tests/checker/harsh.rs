@@ -256,3 +256,20 @@ fn a_log_that_a_wrong_clock_left_ahead_may_be_reset_later_by_that_much_and_no_mo
     };
     assert_eq!([(2750, true), (2749, true), (2750, false)].map(|(lead, it)| too_late(lead, it)), [false, true, true]);
 }
+
+/// d4 is covered to 94 s when it loses its disk, and is still waiting when the roots go back to where it was covered to 84 s.
+#[test]
+fn an_empty_depot_must_reject_just_what_was_covered_by_roots_that_are_then_restored() {
+    let is_faulted = |second: Ms, is_rejected: bool| {
+        let mut run = restored();
+        let waiting = Source { stale: true, ..run.frames[95].sources[3].clone() };
+        run.frames[96..110].iter_mut().for_each(|frame| frame.sources[3] = waiting.clone());
+        run.frames[110..].iter_mut().for_each(|frame| frame.sources[3].reset_at = Some(at(84)));
+        let batch = &mut run.sent[3].batches[95];
+        let reading = Reading { time: at(second), ..batch.logged[0] };
+        if is_rejected { &mut batch.rejected } else { &mut batch.logged }.insert(0, reading);
+        found_with_backup(&run, Some(85)).contains(&Receipt)
+    };
+    assert_eq!([93, 94].map(|second| is_faulted(second, true)), [false, true]);
+    assert_eq!([93, 94].map(|second| is_faulted(second, false)), [true, false]);
+}
