@@ -21,4 +21,9 @@ of silence. It does not wait for ever, because the process that is refused may b
 **Wrong guess.** A holder behind a throttled hub was given 30 s. In 4 of 5,000 simulated seeds its reports were held back for longer,
 and the copy got in. It now keeps its place while that hub is throttled and still there.
 
+**When the hub fails too.** A holder that has lost its hub cannot confirm in, so a copy that had only just started could not be proven.
+Worse, a hub named one link for each depot, and the root looked at one request. So the copy's could hide the original's until the 10 s
+were up. A hub now names both if each has gone on talking since the other's hello, and the root serves the holder's request first.
+That also raises the alarm. It does not start the hour's wait, since a mistake there would shut out a depot that had only restarted.
+
 **Left.** A copy that first appears while the original is out of reach cannot be told from a restore.

@@ -43,7 +43,7 @@ pub(crate) fn from_hub_to_root(message: &HubToRoot) -> Result<(), Fault> {
 fn check_presence(changes: &[Presence]) -> Result<(), Fault> {
     require(changes.len() <= MOST_DEPOTS, "it announces too many depots")?;
     require(changes.iter().all(|it| it.name.len() <= LONGEST_NAME), "it announces a name that is too long")?;
-    require(most_repeats(changes.iter().map(|it| &it.name)) <= 1, "it announces one depot twice")
+    require(most_repeats(changes.iter().map(|it| &it.name)) <= 2, "it announces one depot three times")
 }
 
 fn check_adoptions(adoptions: &[Adoption]) -> Result<(), Fault> {

@@ -4,6 +4,7 @@ use tiertrack_protocol::answers::Source;
 
 use super::{after, calm};
 use crate::sim::action::Action;
+use crate::sim::net::Host;
 use crate::sim::plan::Plan;
 use crate::sim::roster::Node;
 use crate::sim::trial::come_to_rest;
@@ -51,4 +52,18 @@ fn roots_that_are_restored_from_before_a_trim_list_what_was_trimmed_and_reset_th
 fn roots_that_start_anew_count_all_that_a_depot_has_kept() {
     let source = outcome(running(Plan { retention: 0, ..calm(1, 2) }, 400_000), &[(Action::RestoreRoots, 45_000)]);
     assert!(matches!(source.lost[..], [(0, _)]) && source.reset_at.is_none(), "{source:?}");
+}
+
+/// The simulation fails as soon as a copy is welcomed. The hub is stopped directly, since an action would switch the copy off.
+#[test]
+fn a_copy_does_not_take_the_place_of_a_depot_whose_hub_fails_as_the_copy_starts() {
+    let cases = [Host::Dead, Host::Off].map(|host| (0..2500).step_by(500).map(move |delay| (host, delay)));
+    for (host, delay) in cases.into_iter().flatten() {
+        let mut world = running(calm(3, 2), 20_000);
+        after(&mut world, Action::Backup { depot: 0 }, 20_000);
+        after(&mut world, Action::StartCopy { depot: 0 }, delay);
+        world.stop(Node::Hub(0), host);
+        world.run_for(20_000).unwrap_or_else(|error| panic!("{host:?} after {delay} ms: {error:#}"));
+        assert_eq!(world.control.state.copied_depots().count(), 1, "{host:?} after {delay} ms");
+    }
 }

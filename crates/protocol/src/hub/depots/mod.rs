@@ -69,7 +69,10 @@ pub(crate) struct DepotLink {
     lost: Option<(Time, u32)>,
     retry_at: Option<Mono>,
     told: News,
+    /// When its hello came, and its last message, and the last that came a good while before that.
+    hello_at: Mono,
     heard_at: Mono,
+    heard_before: Mono,
     is_owed_heartbeat: bool,
     /// The beat of its last report, and how many messages came in that beat.
     beat: i64,
@@ -166,7 +169,9 @@ impl Hub {
             lost: None,
             retry_at: None,
             told: News::default(),
+            hello_at: Mono::NEVER,
             heard_at: self.clock,
+            heard_before: Mono::LONG_AGO,
             is_owed_heartbeat: false,
             beat: -1,
             messages: (0, 0),
@@ -238,6 +243,9 @@ impl Hub {
     fn hear_depot(&mut self, conn: Conn, message: DepotToHub) -> Result<(), Fault> {
         let (clock, beat, horizon) = (self.clock, self.beat(), self.horizon());
         let link = self.links.get_mut(&conn).expect("a link outlives the reading of its messages");
+        if clock - link.heard_at >= GATHER {
+            link.heard_before = link.heard_at;
+        }
         link.heard_at = clock;
         link.messages = (beat, if link.messages.0 == beat { link.messages.1 + 1 } else { 1 });
         if link.messages.1 > MOST_MESSAGES {
@@ -251,6 +259,7 @@ impl Hub {
         match (message, link.stage) {
             (DepotToHub::Hello { process, serial, rank, need }, Stage::New) => {
                 (link.process, link.serial, link.rank, link.stage) = (process, serial, rank, Stage::Idle);
+                link.hello_at = clock;
                 self.replace_older_links(conn)?;
                 self.hear_need(conn, need, false);
             }

@@ -2,6 +2,8 @@
 //!
 //! The root's copy is brought into line with the links by sending the difference. A request or its withdrawal goes as soon
 //! as its burst is complete, and anything else with the next report.
+//!
+//! A depot is named twice in one message if two processes are asking under its name, and both are certainly running.
 
 use std::collections::BTreeMap;
 
@@ -60,11 +62,18 @@ impl Hub {
         self.announcer.requests.sent(self.clock);
         let holders: BTreeMap<&str, _> = self.members.values().map(|it| (it.name(), it.process())).collect();
         let mut present: BTreeMap<String, Option<Standby>> = BTreeMap::new();
+        let (mut asking, mut twins) = (BTreeMap::new(), BTreeMap::new());
         for link in self.links.values().filter(|link| link.stage != Stage::New) {
             let (name, holder) = (link.name(), holders.get(link.name()));
             if link.stage == Stage::Idle && holder != Some(&Some(link.process)) {
                 let has_holder = |other: &DepotLink| other.name() == name && holder == Some(&Some(other.process));
                 let standby = link.standby(holder.is_some() && !self.links.values().any(has_holder));
+                if standby.request.is_some()
+                    && let Some((other, theirs)) = asking.insert(name, (link, standby))
+                    && link.runs_beside(other)
+                {
+                    twins.insert(name, [theirs, standby]);
+                }
                 let known = present.entry(name.to_owned()).or_default();
                 *known = known.filter(|other| other.request.is_some()).or(Some(standby));
             }
@@ -84,7 +93,12 @@ impl Hub {
         let changed = present.iter().filter(|&(name, link)| told.get(name) != Some(link));
         let mut changes: Vec<_> =
             gone.chain(changed).map(|(name, &link)| Presence { name: name.clone(), link }).collect();
-        changes.sort_unstable_by(|a, b| a.name.cmp(&b.name));
+        changes.retain(|it| !twins.contains_key(&*it.name));
+        for (name, links) in twins {
+            changes.extend(links.map(|link| Presence { name: name.to_owned(), link: Some(link) }));
+            self.announcer.repeat(name);
+        }
+        changes.sort_by(|a, b| a.name.cmp(&b.name));
         if !changes.is_empty() {
             self.uplink.send(&HubToRoot::Presence(changes), &mut self.out);
         }
@@ -155,6 +169,12 @@ impl Hub {
 }
 
 impl DepotLink {
+    /// Whether each has gone on talking since the other's hello. The last words of a dead process can come late, but not
+    /// with a pause between them.
+    fn runs_beside(&self, other: &DepotLink) -> bool {
+        self.heard_before >= other.hello_at && other.heard_before >= self.hello_at
+    }
+
     fn standby(&self, is_alone: bool) -> Standby {
         let request = (self.need != Need::Standby && self.retry_at.is_none()).then(|| Request {
             applicant: Applicant { process: self.process, is_alone },

@@ -5,7 +5,8 @@
 //! gone. Until then it is told no cursor, so it can neither report nor claim that the disk was lost.
 //!
 //! A restart looks the same at first. The difference is that the holder goes on confirming in *after* the other process
-//! was first heard of, which proves that both were running at once.
+//! was first heard of, which proves that both were running at once. A holder that has lost its hub cannot confirm in, but
+//! a hub that hears both of them asking says so.
 //!
 //! No answer's correctness rests on this. Cursors and marks keep any two processes from counting a reading twice.
 
@@ -62,6 +63,16 @@ impl Ownership {
         self.rivals.iter_mut().for_each(|rival| rival.is_copy |= tick > rival.first_asked + ROUNDING);
     }
 
+    /// Notes a hub's word that these two are running at once. That keeps the holder's place and raises the alarm, but only
+    /// the holder's own reports shut the other out for long.
+    pub fn both_ask(&mut self, [first, second]: [ProcessId; 2], now: u64) {
+        if first != second && (self.is_held_by(first) || self.is_held_by(second)) {
+            self.alive_at = now;
+            let rival = self.turn_away(if self.is_held_by(first) { second } else { first }, now);
+            rival.refusals = rival.refusals.max(REFUSALS_TO_ALARM);
+        }
+    }
+
     pub fn is_held_by(&self, process: ProcessId) -> bool {
         self.holder == Some(process)
     }
@@ -87,13 +98,24 @@ impl Ownership {
 
     /// `hold` is how long a silent holder keeps its place against a process that may be its own restart.
     fn judge(&mut self, process: ProcessId, hold: u64, now: u64) -> Verdict {
-        let known = self.rivals.iter().position(|rival| rival.process == process);
+        let known = self.rivals.iter().find(|rival| rival.process == process);
         // One that lost its place while it was cut off is more likely the original than a copy.
-        let is_copy = known.is_some_and(|at| self.rivals[at].is_copy) && self.former != Some(process);
-        let hold = if is_copy { ticks(OWNER_HOLD_AGAINST_COPY) } else { hold };
+        let is_copy = known.is_some_and(|rival| rival.is_copy) && self.former != Some(process);
+        let hold = match known {
+            _ if is_copy => ticks(OWNER_HOLD_AGAINST_COPY),
+            Some(rival) if !rival.is_copy && rival.refusals >= REFUSALS_TO_ALARM => hold.max(ticks(OWNER_HOLD)),
+            _ => hold,
+        };
         if self.holder.is_none_or(|holder| holder == process) || now - self.alive_at >= hold {
             return Verdict::Admitted;
         }
+        let rival = self.turn_away(process, now);
+        rival.refusals = rival.refusals.saturating_add(rival.is_copy.into());
+        if rival.is_copy { Verdict::Copy } else { Verdict::Wait }
+    }
+
+    fn turn_away(&mut self, process: ProcessId, now: u64) -> &mut Rival {
+        let known = self.rivals.iter().position(|rival| rival.process == process);
         let new = Rival {
             process,
             first_asked: now,
@@ -106,10 +128,8 @@ impl Ownership {
         if self.rivals.len() == MOST_RIVALS {
             self.rivals.remove(self.rivals.iter().position(|rival| rival.refusals == 0).unwrap_or(0));
         }
-        let verdict = if rival.is_copy { Verdict::Copy } else { Verdict::Wait };
-        let refusals = rival.refusals.saturating_add(rival.is_copy.into());
-        self.rivals.push(Rival { last_asked: now, refusals, ..rival });
-        verdict
+        self.rivals.push(Rival { last_asked: now, ..rival });
+        self.rivals.last_mut().expect("it has just been added")
     }
 }
 

@@ -120,10 +120,20 @@ impl Placement {
 impl State {
     pub(super) fn hear_presence(&mut self, hub: HubId, changes: Vec<Presence>) {
         let (mut unknown, mut changed) = (Vec::new(), Vec::new());
+        let mut last: Option<(DepotId, Request)> = None;
         for Presence { name, link } in changes {
             let is_working = |depot: &DepotId| self.catalog.depots[*depot as usize].retired_at.is_none();
             match self.index.depots.get(&name).copied() {
                 Some(depot) if link.is_none() || is_working(&depot) => {
+                    let request = link.and_then(|link| link.request);
+                    let before = std::mem::replace(&mut last, request.map(|request| (depot, request)));
+                    if let Some((first, second)) = before.filter(|it| it.0 == depot).map(|it| it.1).zip(request) {
+                        let ownership = &mut self.depots[depot as usize].ownership;
+                        ownership.both_ask([first, second].map(|it| it.applicant.process), self.ticks);
+                        if ownership.is_held_by(first.applicant.process) {
+                            continue;
+                        }
+                    }
                     let link = link.map(|standby| StandbyLink { standby, since: self.now, is_tried: false });
                     self.placement.set(depot, hub, link);
                     changed.push(depot);
@@ -299,12 +309,16 @@ impl State {
             };
             self.hubs[hub as usize].is_up() && is_due
         };
+        // The request of a copy must not stand in the way of the original's.
+        let mut requests = self.placement.of(id).filter_map(|(_, link)| link.standby.request);
+        let has_rival = requests.any(|it| !depot.ownership.is_held_by(it.applicant.process));
         // A cohort that stays together moves for next to nothing, so the depot's own order decides.
         let preference = |&(hub, link): &(HubId, &StandbyLink)| {
             let is_invited = link.standby.request.is_some_and(|request| request.is_invited);
             // Only its own hub can tell that a depot has restarted, and has not been copied.
             let is_alone = link.standby.request.is_some_and(|request| request.applicant.is_alone);
-            (!is_alone, is_slow(hub), !is_invited, hub != entry.home, link.standby.rank)
+            let is_holder = link.standby.request.is_some_and(|it| depot.ownership.is_held_by(it.applicant.process));
+            (has_rival && !is_holder, !is_alone, is_slow(hub), !is_invited, hub != entry.home, link.standby.rank)
         };
         let best = self.placement.of(id).filter(|_| entry.retired_at.is_none()).filter(is_open).min_by_key(preference);
         best.map(|(hub, link)| (hub, link.standby))
