@@ -60,10 +60,19 @@ pub fn lay(seed: u64) -> Result<()> {
 
         let (device, (hold, held)) = (Arc::new(device), mpsc::channel());
         let (far_end, dice) = (device.clone(), fastrand::Rng::with_seed(seed ^ table));
-        std::thread::spawn(move || line.take_in(&device, dice, &hold));
-        std::thread::spawn(move || deliver(&far_end, &held));
+        spawn_ahead_of_nodes(move || line.take_in(&device, dice, &hold));
+        spawn_ahead_of_nodes(move || deliver(&far_end, &held));
     }
     Ok(())
+}
+
+/// A real line does not slow down because the machines at its ends are busy. This one is a single thread among thousands,
+/// so it goes first if it may. Linux keeps a priority for each thread, and the nodes do not inherit this one.
+fn spawn_ahead_of_nodes(work: impl FnOnce() + Send + 'static) {
+    std::thread::spawn(|| {
+        rustix::process::setpriority_process(None, -20).ok();
+        work();
+    });
 }
 
 /// A packet, and when it arrives. TCP's windows bound how many there are.
