@@ -194,12 +194,17 @@ impl Parents {
     pub fn reached(&mut self, mono: Mono, conn: Conn, out: &mut Outbox) {
         let Some(link) = self.links.get_mut(&conn) else { return };
         link.stage = Stage::Handshaking;
-        let hub = link.hub;
+        let (hub, dialled_at) = (link.hub, link.dialled_at);
         // After an outage of its own link every hub answers, and each handshake would hold up the one that matters.
         let is_first = self.links.iter().all(|(&other, link)| other == conn || link.stage == Stage::Dialling);
         let is_back = (hub == 0 || is_first) && self.is_long_without_hub(mono);
         let is_needless = |other: &HubLink| other.hub == hub || (is_back && other.hub != 0);
-        self.close_where(out, |_, other| other.stage == Stage::Dialling && is_needless(other));
+        self.close_where(out, |_, other| match other.stage {
+            Stage::Dialling => is_needless(other),
+            // It was dialled together with home, and merely answered first.
+            Stage::Handshaking => is_back && hub == 0 && other.hub != 0 && other.dialled_at == dialled_at,
+            Stage::Open => false,
+        });
         if is_back {
             self.turn_at = self.turn_at.max(mono + HOME_FIRST);
         }
@@ -350,7 +355,10 @@ impl Parents {
             let hubs = (turn..count).chain(1..turn).filter(|&hub| self.may_dial(mono, hub));
             if let Some(hub) = hubs.clone().find(|hub| !is_silent(hub)).or(hubs.clone().next()) {
                 self.dial(mono, hub, out);
-                (self.turn, self.turn_at) = (Some(hub + 1), mono + DIAL_EVERY);
+                // In a long outage the dials fall into step, so that home answers as soon as any other hub does.
+                let home_at = self.hubs[0].dialled_at + DIAL_EVERY;
+                let is_in_step = home_at > mono && self.is_long_without_hub(mono);
+                (self.turn, self.turn_at) = (Some(hub + 1), if is_in_step { home_at } else { mono + DIAL_EVERY });
             }
         }
         let mut reserve: Vec<_> = self.idle().filter(|(_, link)| link.has_no_root).map(|it| (it.1.hub, it.0)).collect();
