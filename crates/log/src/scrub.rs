@@ -9,6 +9,8 @@ use crate::{Damage, DiskLog, folder, recovery};
 
 /// How long after one round began the next does, at least.
 const ROUND: Millis = 6 * 3_600_000;
+/// The log is checked a file at a time, at this pace: 400 days of it in about an hour.
+const STEP: Millis = 250;
 /// How often to look at the note, and at whether someone has removed the files that were set aside.
 const SMALL_FILES: Millis = 10_000;
 
@@ -23,6 +25,12 @@ pub struct Scrub {
 }
 
 impl Scrub {
+    /// How long the next step can wait. Between rounds there is little to do, and waking a process has its cost.
+    pub fn rest(&self, log: &DiskLog, now: Millis) -> Millis {
+        let is_busy = !self.waiting.is_empty() || self.round_at.is_none() || self.end > log.reader().segments.start;
+        self.small_files_at.filter(|_| !is_busy).map_or(0, |at| at + SMALL_FILES - now).max(STEP)
+    }
+
     /// Checks at most one segment. `now` is monotonic.
     ///
     /// Damage that cannot be repaired becomes a gap only once it is `unneeded_to` its end, or when a reader meets the damage. Until then

@@ -259,12 +259,14 @@ impl<I: Id> Table<I> {
 impl<I: Id> Row<I> {
     fn choose_partner(&mut self, me: &Mover<I>, movers: &[Mover<I>]) {
         let likeness = |other: &Mover<I>| {
-            let (both, either) = ((me.history & other.history).count_ones(), (me.history | other.history).count_ones());
+            let (both, either) = (me.history & other.history, me.history | other.history);
+            // On a new link, where every slot is looking for a partner, none has a history yet.
+            let overlap = if both == 0 { 0 } else { 64 * both.count_ones() / (either.count_ones() + 1) };
             let same =
                 |part: fn(Move) -> i64| u32::from(part(me.moved).unsigned_abs() == part(other.moved).unsigned_abs());
             let is_twin = same(|moved| moved.middle) * u32::from(me.moved.middle.unsigned_abs() >= 100);
             let is_partner = u32::from(self.partners[0] == other.id);
-            64 * both / (either + 1) + 8 * same(|moved| moved.rise) + 24 * is_twin + 6 * is_partner
+            overlap + 8 * same(|moved| moved.rise) + 24 * is_twin + 6 * is_partner
         };
         let best = movers[movers.len().saturating_sub(CANDIDATES)..].iter().max_by_key(|other| likeness(other));
         if let Some(best) = best.filter(|best| likeness(best) >= 20 && self.partners[0] != best.id) {

@@ -102,7 +102,7 @@ async fn apply(invitation: &Invitation, applicant: &Applicant, deadline: Instant
 }
 
 async fn ask_hub(hub: &Route, ask: &Ask, invitation: &Invitation, applicant: &Applicant) -> anyhow::Result<Reply> {
-    let mut stream = link::connect(&hub.address, None, applicant.client(), || ()).await?;
+    let mut stream = link::connect(&hub.address, None, || applicant.client()).await?;
     let reply = enrolment::exchange(&mut stream, ask).await?.context("it gave no reply")?;
     if let Reply::Issued(issued) = &reply {
         // Only now are the authorities known, and so only now can the hub's own certificate be judged.

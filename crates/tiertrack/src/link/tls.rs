@@ -52,29 +52,31 @@ impl Dialer {
         remote: &Remote,
         reached: impl FnOnce(),
     ) -> io::Result<(Stream, Peer)> {
-        established(connect(&remote.address, self.from, self.identity.client(role, &remote.name), reached).await?)
+        let config = || {
+            reached();
+            self.identity.client(role, &remote.name)
+        };
+        established(connect(&remote.address, self.from, config).await?)
     }
 
     /// Connects for a short exchange about this node's certificate, which the other end accepts even if it has ended.
     pub async fn dial_to_enrol(&self, role: Role, remote: &Remote) -> io::Result<Stream> {
-        let config = self.identity.client_speaking(role, &remote.name, vec![protocols::ENROLMENT.into()]);
-        connect(&remote.address, self.from, config, || ()).await
+        let config = || self.identity.client_speaking(role, &remote.name, vec![protocols::ENROLMENT.into()]);
+        connect(&remote.address, self.from, config).await
     }
 }
 
-/// Makes a TLS connection with these settings.
+/// Makes a TLS connection. Its settings are made only once the other machine has answered, since in an outage most dials come to nothing.
 pub async fn connect(
     address: &str,
     from: Option<IpAddr>,
-    config: Arc<ClientConfig>,
-    reached: impl FnOnce(),
+    config: impl FnOnce() -> Arc<ClientConfig>,
 ) -> io::Result<Stream> {
     let handshake = async {
         let tcp = connect_tcp(address, from).await?;
-        reached();
         // The verifier checks the node's name. This one is neither checked nor sent.
         let unused = ServerName::from(tcp.peer_addr()?.ip());
-        TlsConnector::from(config).connect(unused, tcp).await.map_err(protocols::explain)
+        TlsConnector::from(config()).connect(unused, tcp).await.map_err(protocols::explain)
     };
     Ok(timeout(HANDSHAKE_TIMEOUT, handshake).await??.into())
 }

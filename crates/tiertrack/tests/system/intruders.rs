@@ -33,7 +33,7 @@ impl Intruder {
         // It offers whatever any port speaks, so that only its certificate can be held against it.
         let protocols = [format!("tt{}", wire::VERSION), format!("group{}", tiertrack_group::WIRE_VERSION)];
         let config = identity.client_speaking(target.role, &target.name, protocols.map(Vec::from).into());
-        let stream = RUNTIME.block_on(link::connect(address.as_ref().unwrap(), None, config, || ())).unwrap();
+        let stream = RUNTIME.block_on(link::connect(address.as_ref().unwrap(), None, || config)).unwrap();
         Self { stream, encoder: Encoder::default(), decoder: Decoder::default() }
     }
 

@@ -28,7 +28,7 @@ fn assert_refused(output: Output, complaint: &str) {
 /// What a hub could send in the joiner's place, or the joiner itself if it then loses the reply.
 fn send(invitation: &Invitation, applicant: &Applicant, join: Join) -> Reply {
     RUNTIME.block_on(async {
-        let mut stream = link::connect(&invitation.hubs[0].address, None, applicant.client(), || ()).await.unwrap();
+        let mut stream = link::connect(&invitation.hubs[0].address, None, || applicant.client()).await.unwrap();
         enrolment::exchange(&mut stream, &Ask::Join(join)).await.unwrap().unwrap()
     })
 }

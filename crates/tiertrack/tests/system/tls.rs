@@ -169,7 +169,7 @@ async fn a_later_release_that_also_speaks_this_version_is_answered_in_it() {
     let dial = async |offered: &[&str]| {
         let config =
             depot.client_speaking(Role::Hub, "h1", offered.iter().map(|name| name.as_bytes().into()).collect());
-        let stream = tiertrack::link::connect(&hub.address, None, config, || ()).await?;
+        let stream = tiertrack::link::connect(&hub.address, None, || config).await?;
         std::io::Result::Ok(stream.get_ref().1.alpn_protocol().map(<[u8]>::to_vec))
     };
     assert_eq!(dial(&["tt200", &ours]).await.unwrap(), Some(ours.clone().into()));

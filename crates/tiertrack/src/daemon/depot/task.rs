@@ -28,9 +28,6 @@ use crate::link::Links;
 /// Callers beyond this wait in turn. Each connection has one call at most.
 const QUEUE: usize = 16;
 
-/// The log is checked a file at a time, at this pace: 400 days of it in about an hour.
-const SCRUB_STEP: Duration = Duration::from_millis(250);
-
 type Call = Box<dyn FnOnce(&mut DepotTask) + Send>;
 
 pub struct DepotTask {
@@ -89,15 +86,14 @@ impl DepotTask {
     pub async fn run(mut self, mut links: Links) {
         // Calls wait out the warm-up: a client would rather be answered a second late than refused.
         let mut warm_up = std::pin::pin!(tokio::time::sleep(self.depot.warm_up(clock::now()).to_std()));
-        let mut scrub_pace = tokio::time::interval(SCRUB_STEP);
-        scrub_pace.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let mut scrub_rest = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         loop {
             self.depot.config().into_iter().for_each(|config| links.shun(&*config.revoked));
             let warm = self.shown.warm.load(Relaxed);
             tokio::select! {
                 arrival = links.next() => links.apply(self.depot.step(clock::now(), arrival.event())),
                 () = &mut warm_up, if !warm => self.shown.warm.store(true, Relaxed),
-                _ = scrub_pace.tick(), if warm => self.scrub(),
+                () = &mut scrub_rest, if warm => scrub_rest.set(tokio::time::sleep(self.scrub())),
                 call = self.calls.recv(), if warm => {
                     let Some(call) = call else { return };
                     call(&mut self);
@@ -111,12 +107,14 @@ impl DepotTask {
         }
     }
 
-    fn scrub(&mut self) {
+    /// Returns how long the next step can wait.
+    fn scrub(&mut self) -> Duration {
         let now = clock::now();
         let saved_to = self.depot.status(now).totals_saved_to;
         if let Err(error) = self.scrub.step(self.depot.log_mut(), now.mono.as_millis(), saved_to) {
             self.note_failure(&error, "cannot check the log");
         }
+        Duration::from_millis(self.scrub.rest(self.depot.log(), now.mono.as_millis()).unsigned_abs())
     }
 
     /// Ever more rarely, since clients keep trying and the disk may be full.
