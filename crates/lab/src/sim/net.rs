@@ -50,6 +50,7 @@ impl Trouble {
 pub enum Arrival {
     Tick,
     Accepted(Conn, Node),
+    Reached(Conn),
     Connected(Conn),
     Received(Conn, Vec<u8>),
     Closed(Conn),
@@ -62,6 +63,7 @@ impl Arrival {
             Arrival::Accepted(conn, node) => {
                 Event::Accepted(*conn, Peer { name: node.name(), serial: 1, is_hub: matches!(node, Node::Hub(_)) })
             }
+            Arrival::Reached(conn) => Event::Reached(*conn),
             Arrival::Connected(conn) => Event::Connected(*conn),
             Arrival::Received(conn, bytes) => Event::Received(*conn, bytes),
             Arrival::Closed(conn) => Event::Closed(*conn),
@@ -72,6 +74,8 @@ impl Arrival {
 #[derive(Debug, PartialEq)]
 enum Segment {
     Dial,
+    /// The kernel's part of the answer, which comes before the handshake's.
+    Reached,
     Answer,
     Finish,
     Data(Vec<u8>),
@@ -263,6 +267,7 @@ impl Net {
                 self.shut(now, side, false);
                 (open && known).then_some(Arrival::Closed(conn))
             }
+            Segment::Reached if open => Some(Arrival::Reached(conn)),
             Segment::Answer if open => {
                 self.push(now, side, Segment::Finish);
                 Some(Arrival::Connected(conn))
@@ -309,6 +314,9 @@ impl Net {
         delay += slowest.map_or(0, |slowest| self.rng.i64(slowest / 2..=slowest));
         if self.rng.u32(0..100) < self.weather.loss_percent {
             delay += if segment == Segment::Dial { DIAL_RETRY } else { FIRST_RETRY + self.weather.latency };
+        }
+        if segment == Segment::Answer {
+            self.end(side).sent.push_back((now + delay / 2, Segment::Reached));
         }
         self.end(side).sent.push_back((now + delay, segment));
         self.schedule(now, side);
