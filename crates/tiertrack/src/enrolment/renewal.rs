@@ -13,8 +13,10 @@ use super::Ask;
 use crate::clock;
 use crate::pki::Identity;
 
-/// How often the certificate is looked at. The first wait also lets a node with a wrong clock link up first.
-const LOOK_EVERY: Duration = Duration::from_secs(2);
+/// The least time between attempts. The first wait also lets a node with a wrong clock link up first.
+const LEAST_PAUSE: Duration = Duration::from_secs(2);
+/// How often a certificate that needs nothing is looked at, unless a fiftieth of its life is less.
+const LOOK_EVERY: Duration = Duration::from_secs(10);
 /// Failed attempts come ever less often, up to a fiftieth of the certificate's life or this. Each costs about 3 KB.
 const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 /// A node whose certificate has ended is cut off meanwhile, so it waits no longer than it would between dials.
@@ -27,11 +29,11 @@ where
     F: Future<Output = Option<Reply>>,
 {
     let mut presented = is_presented.then(|| identity.holder());
-    let mut pause = Duration::ZERO;
+    let (mut pause, mut rest) = (Duration::ZERO, Duration::ZERO);
     // The root's time at the last renewal. A node whose clock is wrong would otherwise ask again and again.
     let mut told: Option<(Time, Instant)> = None;
     loop {
-        sleep(pause.max(LOOK_EVERY)).await;
+        sleep(pause.max(rest).max(LEAST_PAUSE)).await;
         let own_time = || clock::now().wall.to_time().max(identity.network_time().unwrap_or(0));
         let now = told.map_or_else(own_time, |(time, at)| time + at.elapsed().as_millis() as Time);
         let now = now.max(identity.network_time().filter(|_| told.is_some()).unwrap_or(0));
@@ -60,8 +62,9 @@ where
         let longest = Duration::from_millis(((expires - installed) / 50).max(0) as u64).min(LONGEST_PAUSE);
         pause = match outcome.is_ok() && presented == Some(holder) {
             true => Duration::ZERO,
-            false => (2 * pause).max(LOOK_EVERY).min(if has_expired { LONGEST_PAUSE_EXPIRED } else { longest }),
+            false => (2 * pause).max(LEAST_PAUSE).min(if has_expired { LONGEST_PAUSE_EXPIRED } else { longest }),
         };
+        rest = if pause.is_zero() { longest.min(LOOK_EVERY) } else { Duration::ZERO };
     }
 }
 
