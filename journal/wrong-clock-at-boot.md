@@ -21,9 +21,10 @@ readings wait 2.5 s after every ordinary power cut. It now applies from 25 hours
 hour ahead, which is also how checks from outside see that they have changed its clock.
 
 A clock can fit the log and be wrong, as when a machine starts from the time at which it was shut down. HTTP senders are told of a
-rejection, but MQTT publishers are not. So a reading from the future stays with the broker until the root has confirmed the clock. The price
-is that one sensor with a fast clock blocks the queue of a depot that restarted during an outage. A spool on the depot's disk would avoid that, and
-would be a second log to keep in order. Such a depot also used to refuse for ever to follow the root by over 25 hours. That limit now applies only
+rejection, but MQTT publishers are not. So a reading from the future waits until the root has confirmed the clock. At first it waited
+with the broker, to spare the depot a second file to keep in order. But then one sensor with a fast clock blocked the queue of a depot that had restarted
+during an outage, and Mosquitto by default drops all but 25 s of a blocked queue. So it now waits in a spool on the depot's disk.
+Such a depot also used to refuse for ever to follow the root by over 25 hours. That limit now applies only
 once its wall clock has agreed with the root.
 
 ## Roots

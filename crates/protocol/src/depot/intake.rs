@@ -99,10 +99,10 @@ impl<L: Log> Depot<L> {
         }
     }
 
-    /// Whether a reading at `time` would be rejected as being in the future, by a clock that may itself be slow. A caller
-    /// that cannot tell the sender so should keep the reading until this is false.
-    pub fn could_misjudge(&self, now: Now, time: Time) -> bool {
-        !self.clock.is_confirmed() && time > self.clock.latest(now) + READING_AHEAD
+    /// A later reading would be rejected as being in the future, by a clock that may itself be slow. A caller that cannot
+    /// tell the sender so should keep it until this has passed it. It is `Time::MAX` while the root vouches for the clock.
+    pub fn can_judge_to(&self, now: Now) -> Time {
+        if self.clock.is_confirmed() { Time::MAX } else { self.clock.latest(now) + READING_AHEAD }
     }
 
     /// The time of the last reading that was logged under this name.

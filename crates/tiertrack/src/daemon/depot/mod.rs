@@ -32,7 +32,7 @@ use tiertrack_protocol::enrolment::Reply;
 use tiertrack_query::Millis;
 
 use self::metrics::Metrics;
-use self::mqtt::{Broker, DeadLetters};
+use self::mqtt::{Broker, DeadLetters, Spool};
 use self::task::DepotTask;
 use crate::clock;
 use crate::enrolment::{self, Ask, renewal};
@@ -87,7 +87,7 @@ pub fn run(Args { node, hubs, retention, mqtt }: Args) -> anyhow::Result<()> {
                 let dead_letters = DeadLetters::new(&node.data);
                 let routes = api::router(handle.clone(), dead_letters.clone());
                 if let Some(broker) = broker {
-                    tokio::spawn(mqtt::subscribe(broker, handle.clone(), dead_letters));
+                    tokio::spawn(mqtt::subscribe(broker, handle.clone(), dead_letters, Spool::open(&node.data)?));
                 }
                 server.serve(routes.merge(http::operations(registry, move || handle.is_working()))).await;
                 Ok(())

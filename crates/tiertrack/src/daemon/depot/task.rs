@@ -219,9 +219,9 @@ impl Handle {
         self.call(|DepotTask { depot, .. }| depot.check_ready().map(|()| depot.status(clock::now()).log_time)).await
     }
 
-    /// See [`Depot::could_misjudge`].
-    pub async fn could_misjudge(&self, time: Time) -> bool {
-        time > self.log_time() && self.call(move |task| task.depot.could_misjudge(clock::now(), time)).await
+    /// See [`Depot::can_judge_to`].
+    pub async fn can_judge_to(&self) -> Time {
+        self.call(|task| task.depot.can_judge_to(clock::now())).await
     }
 
     /// Logs a batch. `held` travels with it, so that whatever accounts for its memory lasts as long as it does.

@@ -156,20 +156,40 @@ fn a_depot_that_boots_in_1970_loses_nothing_that_its_broker_kept() {
 
 /// A clock that stood still while the machine was off fits the log, so a depot that is cut off cannot rule that out.
 #[test]
-fn a_reading_from_the_future_stays_with_the_broker_until_the_root_confirms_the_time() {
+fn a_reading_from_the_future_blocks_nothing_and_is_judged_once_the_root_confirms_the_time() {
     let mut network = Network::start();
     let mut broker = Mosquitto::start(&mut network, false);
     ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
     network.restart("d1");
     await_subscription(&network);
     let time = now();
-    broker.publish("readings/t1", json!({ "time": time, "value": 1 }));
     broker.publish("readings/door1", json!({ "time": time + 3_600_000, "value": 1 }));
-    until("the depot has hung up", || network.metrics("d1").contains("tiertrack_depot_mqtt_connected 0"));
+    broker.publish("readings/t1", json!({ "time": time, "value": 1 }));
+    until("the true one is logged", || logged(&network) == [format!("t1,{time},1")]);
     assert!(network.metrics("d1").contains("mqtt_unusable_total 0"));
+    network.restart("d1");
+    await_subscription(&network);
     network.restart("h1");
     until("the false one is set aside", || network.metrics("d1").contains("mqtt_unusable_total 1"));
     assert_eq!(logged(&network), [format!("t1,{time},1")]);
+}
+
+/// The sensors are right, and the depot's clock is corrected while it is still cut off.
+#[test]
+fn readings_that_a_slow_clock_took_for_early_are_logged_before_later_ones() {
+    let mut network = Network::start();
+    let mut broker = Mosquitto::start(&mut network, false);
+    ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
+    network.restart("d1");
+    await_subscription(&network);
+    let time = now() + 600_000;
+    (0..3).for_each(|n| broker.publish("readings/t1", json!({ "time": time + n, "value": n })));
+    until("they are spooled", || network.metrics("d1").contains("mqtt_messages_total 3"));
+    assert!(logged(&network).is_empty());
+    network.restart_with_clock("d1", 600_000);
+    await_subscription(&network);
+    broker.publish("readings/t1", json!({ "time": time + 3, "value": 3 }));
+    until("all are logged", || logged(&network).into_iter().eq((0..4).map(|n| format!("t1,{},{n}", time + n))));
 }
 
 #[test]

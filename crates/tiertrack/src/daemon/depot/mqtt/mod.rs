@@ -1,16 +1,19 @@
 //! Takes readings from the site's MQTT broker.
 //!
 //! The session is persistent and at QoS 1, so the broker keeps every message until it is acknowledged, and sends it
-//! again, in order, on the next connection. A message is acknowledged only once its readings are synced or it is on the
-//! dead-letter file, and any failure simply drops the connection. So nothing is lost. A reading that carries its own time
-//! is a duplicate to the log if it comes again, so it never counts twice. Only a mapping takes one without a time.
+//! again, in order, on the next connection. A message is acknowledged only once its readings are synced to the log or the
+//! spool, or it is on the dead-letter file, and any failure simply drops the connection. So nothing is lost. A reading that
+//! carries its own time is a duplicate to the log if it comes again, so it never counts twice. Only a mapping takes one
+//! without a time.
 //!
-//! A publisher cannot be told that its reading was rejected. So one that seems to come from the future stays with the
-//! broker until the root has confirmed that the depot's own clock is not slow.
+//! A publisher cannot be told that its reading was rejected. So one that seems to come from the future waits in
+//! the spool until the root has confirmed that the depot's own clock is not slow.
 
 mod broker;
 mod dead_letters;
 mod framing;
+mod spool;
+mod store;
 mod subscriptions;
 
 use std::convert::Infallible;
@@ -19,19 +22,16 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use rumqttc::{Packet, PubAck, Publish, QoS};
-use tiertrack_log::MAX_BATCH;
-use tiertrack_mapping::Route;
-use tiertrack_query::Time;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::broker::Connection;
 pub use self::broker::{Args, Broker};
 pub use self::dead_letters::{DeadLetters, Unusable};
 use self::framing::{Frame, MAX_PACKET};
+pub use self::spool::Spool;
+use self::store::Store;
 use self::subscriptions::Subscriptions;
-use super::parse::{self, BadBody, Batch};
 use super::task::Handle;
-use super::vocabulary::Vocabulary;
 
 const KEEP_ALIVE: Duration = Duration::from_secs(30);
 const RETRY: Duration = Duration::from_secs(1);
@@ -41,12 +41,13 @@ const MAX_GROUP: usize = 256;
 /// A message, and why it is unusable if it is.
 type Message = (Publish, Option<String>);
 
-pub async fn subscribe(broker: Broker, task: Handle, dead_letters: DeadLetters) {
+pub async fn subscribe(broker: Broker, task: Handle, dead_letters: DeadLetters, spool: Spool) {
+    let mut store = Store { task: task.clone(), dead_letters, spool };
     let mut last_complaint = String::new();
     let mut subscriptions = Subscriptions::new(broker.topics.clone());
     loop {
         if task.is_ready() {
-            let Err(error) = session(&broker, &mut subscriptions, &task, &dead_letters).await;
+            let Err(error) = session(&broker, &mut subscriptions, &task, &mut store).await;
             let complaint = format!("{error:#}");
             if task.metrics.mqtt_connected.set(0) == 1 || complaint != last_complaint {
                 tracing::warn!(broker = broker.address, "MQTT: {complaint}; trying again");
@@ -61,8 +62,9 @@ async fn session(
     broker: &Broker,
     subscriptions: &mut Subscriptions,
     task: &Handle,
-    dead_letters: &DeadLetters,
+    store: &mut Store,
 ) -> anyhow::Result<Infallible> {
+    store.empty_spool_if_confirmed().await?;
     let (mut connection, resumed) =
         timeout(KEEP_ALIVE, broker.connect(task.log_time())).await.context("no answer")??;
     let (mut ping_at, mut heard) = (Instant::now() + KEEP_ALIVE / 2, true);
@@ -83,8 +85,9 @@ async fn session(
             // A retained message is a copy of one that a resumed session gets anyway. If it jumped the queue, the
             // older readings behind it would be rejected.
             messages.retain(|(message, _)| !(resumed && message.retain));
-            store(messages, task, dead_letters).await?;
+            store.take(messages).await?;
         }
+        store.empty_spool_if_confirmed().await?;
         if Instant::now() >= ping_at {
             ensure!(heard, "the broker fell silent");
             (ping_at, heard) = (Instant::now() + KEEP_ALIVE / 2, false);
@@ -126,75 +129,4 @@ async fn receive(
         next = room.then(|| connection.next().now_or_never().flatten()).flatten();
     }
     Ok(messages)
-}
-
-/// Waits until a reading at `time` can be judged. Gives up before the broker would drop a connection that is so quiet.
-async fn await_clock(time: Time, task: &Handle) -> anyhow::Result<()> {
-    let give_up_at = Instant::now() + KEEP_ALIVE / 2;
-    while task.could_misjudge(time).await {
-        ensure!(
-            Instant::now() < give_up_at,
-            "a reading is ahead of the depot's clock, so messages stay with the broker until a hub confirms the time"
-        );
-        sleep(RETRY / 4).await;
-    }
-    Ok(())
-}
-
-/// Reads a message with the mapping for its topic, or else as a depot's own JSON.
-fn read(message: &Publish, vocabulary: &Vocabulary) -> Result<Batch, BadBody> {
-    let topic = String::from_utf8_lossy(&message.topic);
-    match vocabulary.mappings.route(&topic) {
-        Route::Mapped(mapping, captures) => {
-            let batch = parse::mapped(mapping, &captures, &message.payload, &|name| vocabulary.is_sensor(name))?;
-            // A retained message may be years old, so it must not be dated now.
-            let is_of_unknown_age = message.retain && (0..batch.iter().len()).any(|index| batch.is_undated(index));
-            Ok(if is_of_unknown_age { Batch::default() } else { batch })
-        }
-        Route::Ignored => Ok(Batch::default()),
-        Route::Unmapped => parse::json(&message.payload, topic.rsplit('/').next()),
-    }
-}
-
-/// Logs the messages as one batch, and keeps as dead letters those that were not logged in full.
-async fn store(mut messages: Vec<Message>, task: &Handle, dead_letters: &DeadLetters) -> anyhow::Result<()> {
-    // For each item of the batch, the message that it came in.
-    let (mut batch, mut sources) = (Batch::default(), Vec::new());
-    let (vocabulary, mut malformed) = (task.vocabulary(), Vec::new());
-    for (source, (message, trouble)) in messages.iter_mut().enumerate() {
-        let excerpt = || format!("{}: {}", parse::excerpt(&message.topic), parse::excerpt(&message.payload));
-        match trouble.take().map_or_else(|| read(message, &vocabulary).map_err(|bad| bad.to_string()), Err) {
-            Ok(items) if sources.len() + items.iter().len() > MAX_BATCH => {
-                malformed.push((trouble.insert(BadBody::TooMany.to_string()).clone(), excerpt()));
-            }
-            Ok(items) => {
-                batch.append(&items)?;
-                batch.attribute(excerpt);
-                sources.resize(batch.iter().len(), source);
-            }
-            Err(why) => malformed.push((trouble.insert(why).clone(), excerpt())),
-        }
-    }
-    for (why, excerpt) in malformed {
-        task.note_malformed(why, excerpt).await;
-    }
-    if !sources.is_empty() || !batch.extras.is_empty() {
-        let newest = batch.iter().flatten().map(|reading| reading.time).max();
-        await_clock(newest.unwrap_or(0), task).await?;
-        for (index, reason) in task.ingest(batch, ()).await?.0.rejected {
-            messages[sources[index]].1.get_or_insert(reason);
-        }
-    }
-
-    let now = task.log_time();
-    let describe =
-        |(message, trouble): &Message| Some(Unusable::new(now, &message.topic, &message.payload, trouble.as_ref()?));
-    let unusable: Vec<Unusable> = messages.iter().filter_map(describe).collect();
-    if !unusable.is_empty() {
-        let (dead_letters, count) = (dead_letters.clone(), unusable.len());
-        task.background.run(move || dead_letters.keep(&unusable)).await.context("cannot keep an unusable message")?;
-        task.metrics.mqtt_unusable.inc_by(count as u64);
-    }
-    task.metrics.mqtt_messages.inc_by(messages.len() as u64);
-    Ok(())
 }

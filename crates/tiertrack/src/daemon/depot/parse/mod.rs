@@ -138,6 +138,17 @@ impl Batch {
         Ok(())
     }
 
+    /// Drops the readings that are dated later than `time` and that `take` takes. It is told each one's index.
+    pub fn take_after(&mut self, time: Time, mut take: impl FnMut(usize, Incoming) -> bool) {
+        let mut indexes = 0..;
+        self.items.retain(|item| match (indexes.next(), item) {
+            (Some(index), Ok(item)) if item.time > time && !item.is_undated => {
+                !take(index, Incoming { sensor: &self.names[item.sensor.clone()], time: item.time, value: item.value })
+            }
+            _ => true,
+        });
+    }
+
     pub fn is_undated(&self, index: usize) -> bool {
         self.items[index].as_ref().is_ok_and(|item| item.is_undated)
     }

@@ -1,0 +1,161 @@
+//! Puts each message somewhere safe before it is acknowledged: in the log, in the spool, or among the dead letters.
+
+use std::collections::HashMap;
+
+use anyhow::{Context, ensure};
+use rumqttc::Publish;
+use tiertrack_log::MAX_BATCH;
+use tiertrack_mapping::Route;
+use tiertrack_protocol::depot::Incoming;
+use tiertrack_query::Time;
+
+use super::spool::{Spool, Spooled};
+use super::{DeadLetters, MAX_GROUP, Message, Unusable};
+use crate::daemon::depot::parse::{self, BadBody, Batch};
+use crate::daemon::depot::task::Handle;
+use crate::daemon::depot::vocabulary::Vocabulary;
+
+/// So many spooled readings share a sync, and hold up a report by only a few milliseconds.
+const SPOOLED_AT_ONCE: usize = 4096;
+
+pub struct Store {
+    pub task: Handle,
+    pub dead_letters: DeadLetters,
+    pub spool: Spool,
+}
+
+impl Store {
+    /// Logs the messages as one batch, and keeps as dead letters those that were neither logged nor spooled in full.
+    pub async fn take(&mut self, mut messages: Vec<Message>) -> anyhow::Result<()> {
+        let task = self.task.clone();
+        // For each item of the batch, the message that it came in.
+        let (mut batch, mut sources) = (Batch::default(), Vec::new());
+        let (vocabulary, mut malformed) = (task.vocabulary(), Vec::new());
+        for (source, (message, trouble)) in messages.iter_mut().enumerate() {
+            let excerpt = || format!("{}: {}", parse::excerpt(&message.topic), parse::excerpt(&message.payload));
+            match trouble.take().map_or_else(|| read(message, &vocabulary).map_err(|bad| bad.to_string()), Err) {
+                Ok(items) if sources.len() + items.iter().len() > MAX_BATCH => {
+                    malformed.push((trouble.insert(BadBody::TooMany.to_string()).clone(), excerpt()));
+                }
+                Ok(items) => {
+                    batch.append(&items)?;
+                    batch.attribute(excerpt);
+                    sources.resize(batch.iter().len(), source);
+                }
+                Err(why) => malformed.push((trouble.insert(why).clone(), excerpt())),
+            }
+        }
+        for (why, excerpt) in malformed {
+            task.note_malformed(why, excerpt).await;
+        }
+        if !self.spool.is_empty() || batch.iter().flatten().any(|reading| reading.time > task.log_time()) {
+            let spooled = self.spool_early_readings(&mut batch).await?;
+            let kept = sources.iter().enumerate().filter(|(index, _)| spooled.binary_search(index).is_err());
+            sources = kept.map(|(_, &source)| source).collect();
+            self.log_spooled_before(&batch).await?;
+        }
+        if !sources.is_empty() || !batch.extras.is_empty() {
+            for (index, reason) in task.ingest(batch, ()).await?.0.rejected {
+                messages[sources[index]].1.get_or_insert(reason);
+            }
+        }
+
+        let now = task.log_time();
+        let describe = |(message, trouble): &Message| {
+            Some(Unusable::new(now, &message.topic, &message.payload, trouble.as_ref()?))
+        };
+        self.keep_unusable(messages.iter().filter_map(describe).collect()).await?;
+        task.metrics.mqtt_messages.inc_by(messages.len() as u64);
+        Ok(())
+    }
+
+    pub async fn empty_spool_if_confirmed(&mut self) -> anyhow::Result<()> {
+        if !self.spool.is_empty() && self.task.can_judge_to().await == Time::MAX {
+            self.log_spooled(|_| true).await?;
+        }
+        Ok(())
+    }
+
+    /// Moves to the spool the readings that cannot be judged yet, and returns the indexes that they had.
+    async fn spool_early_readings(&mut self, batch: &mut Batch) -> anyhow::Result<Vec<usize>> {
+        let (vocabulary, mut indexes, mut early) = (self.task.vocabulary(), Vec::new(), Vec::new());
+        batch.take_after(self.task.can_judge_to().await, |index, reading| {
+            let is_known = vocabulary.is_sensor(reading.sensor);
+            if is_known {
+                indexes.push(index);
+                early.push(Spooled::of(reading));
+            }
+            is_known
+        });
+        if !early.is_empty() {
+            ensure!(
+                !self.spool.is_full(),
+                "too many readings are ahead of the depot's clock, so messages stay with the broker until a hub confirms the time"
+            );
+            let spool = self.spool.clone();
+            self.spool =
+                self.task.background.run(move || spool.with(&early)).await.context("cannot write the spool")?;
+        }
+        Ok(indexes)
+    }
+
+    /// Logs the spooled readings that this batch would make too old.
+    async fn log_spooled_before(&mut self, batch: &Batch) -> anyhow::Result<()> {
+        let mut newest = HashMap::new();
+        for (index, reading) in batch.iter().enumerate().filter_map(|(index, item)| Some((index, item.ok()?))) {
+            let time = if batch.is_undated(index) { self.task.log_time() } else { reading.time };
+            newest.entry(reading.sensor).and_modify(|newest| *newest = time.max(*newest)).or_insert(time);
+        }
+        if newest.iter().any(|(sensor, &time)| self.spool.has_before(sensor, time)) {
+            self.log_spooled(|reading| newest.get(reading.sensor).is_some_and(|&time| reading.time < time)).await?;
+        }
+        Ok(())
+    }
+
+    /// They leave the spool last, so after a crash they are at worst duplicates.
+    async fn log_spooled(&mut self, is_due: impl Fn(Incoming) -> bool) -> anyhow::Result<()> {
+        let spool = self.spool.clone();
+        let all = self.task.background.run(move || spool.read()).await.context("cannot read the spool")?;
+        let (due, rest): (Vec<_>, Vec<_>) = all.into_iter().partition(|it| is_due(it.reading()));
+        for readings in due.chunks(SPOOLED_AT_ONCE) {
+            let mut batch = Batch::default();
+            readings.iter().try_for_each(|it| batch.push(Ok(it.reading())))?;
+            let describe = |(index, reason): (usize, String)| {
+                let Incoming { sensor, time, value } = readings[index].reading();
+                let payload = serde_json::json!({"sensor": sensor, "time": time, "value": value as f64 / 1000.0});
+                Unusable::new(self.task.log_time(), b"", payload.to_string().as_bytes(), &reason)
+            };
+            let rejected = self.task.ingest(batch, ()).await?.0.rejected;
+            self.keep_unusable(rejected.into_iter().map(describe).collect()).await?;
+        }
+        let spool = self.spool.clone();
+        self.spool =
+            self.task.background.run(move || spool.with_only(&rest)).await.context("cannot write the spool")?;
+        Ok(())
+    }
+
+    async fn keep_unusable(&self, unusable: Vec<Unusable>) -> anyhow::Result<()> {
+        if !unusable.is_empty() {
+            let (dead_letters, count) = (self.dead_letters.clone(), unusable.len());
+            let keep = move || unusable.chunks(MAX_GROUP).try_for_each(|some| dead_letters.keep(some));
+            self.task.background.run(keep).await.context("cannot keep an unusable message")?;
+            self.task.metrics.mqtt_unusable.inc_by(count as u64);
+        }
+        Ok(())
+    }
+}
+
+/// Reads a message with the mapping for its topic, or else as a depot's own JSON.
+fn read(message: &Publish, vocabulary: &Vocabulary) -> Result<Batch, BadBody> {
+    let topic = String::from_utf8_lossy(&message.topic);
+    match vocabulary.mappings.route(&topic) {
+        Route::Mapped(mapping, captures) => {
+            let batch = parse::mapped(mapping, &captures, &message.payload, &|name| vocabulary.is_sensor(name))?;
+            // A retained message may be years old, so it must not be dated now.
+            let is_of_unknown_age = message.retain && (0..batch.iter().len()).any(|index| batch.is_undated(index));
+            Ok(if is_of_unknown_age { Batch::default() } else { batch })
+        }
+        Route::Ignored => Ok(Batch::default()),
+        Route::Unmapped => parse::json(&message.payload, topic.rsplit('/').next()),
+    }
+}
