@@ -52,12 +52,13 @@ pub(crate) struct Inbox {
 }
 
 impl Inbox {
-    /// Returns whether more chunks are to come.
+    /// Returns whether more chunks are to come. `reported` is how far the depot has reported to this hub.
     pub fn take(
         &mut self,
         chunk: Chunk,
         depot: &str,
         config: &DepotConfig,
+        reported: Option<Time>,
         tuning: Tuning,
         clock: Mono,
     ) -> Result<bool, Fault> {
@@ -75,7 +76,8 @@ impl Inbox {
         let piece = piece.map_err(|_| "its piece for the archive is malformed")?;
         let confirmed =
             self.confirmed.filter(|&to| piece.to <= to).ok_or("it would archive what the root does not cover")?;
-        let is_backlog = confirmed.saturating_sub(piece.after) > tuning.archive_every.as_millis() * 3 / 2;
+        let is_backlog = confirmed.max(reported.unwrap_or(-1)).saturating_sub(piece.after)
+            > tuning.archive_every.as_millis() * 3 / 2;
         let due = clock + if is_backlog { GATHER_BACKLOG } else { tuning.gather_pieces() };
         let sensors = config.layout.sensors.iter().map(|sensor| sensor.name.clone()).collect();
         self.waiting = Some((Upload { depot: depot.into(), sensors, piece }, due));

@@ -313,7 +313,8 @@ impl Hub {
             (DepotToHub::Archive(chunk), _) => {
                 let config =
                     link.config.as_ref().filter(|_| self.archive.is_some()).ok_or("it was offered no archive")?;
-                if link.inbox.take(chunk, &link.peer.name, config, self.tuning, clock)? {
+                let reported = link.depot.and_then(|depot| Some(self.members.get(&depot)?.cursor().time));
+                if link.inbox.take(chunk, &link.peer.name, config, reported, self.tuning, clock)? {
                     self.send(conn, &HubToDepot::NextChunk);
                 }
             }

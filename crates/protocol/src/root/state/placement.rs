@@ -38,6 +38,13 @@ struct StandbyLink {
     is_tried: bool,
 }
 
+impl StandbyLink {
+    /// A request that crossed with a place is one that its hub takes as answered, and so never withdraws.
+    fn is_idle(&self, now: Mono) -> bool {
+        self.standby.request.is_none() || now - self.since >= STEADY
+    }
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Move {
     to: HubId,
@@ -188,7 +195,7 @@ impl State {
             let is_wanted = |&(other, link): &(HubId, &StandbyLink)| {
                 let record = &self.hubs[other as usize];
                 let is_better = depot.liveness.is_overdue() || (other == entry.home && is_home_well);
-                other != hub && is_better && record.is_up() && !record.is_slow() && link.standby.request.is_none()
+                other != hub && is_better && record.is_up() && !record.is_slow() && link.is_idle(now)
             };
             // It may have left for a hub that has failed to adopt it, so its own calls it too.
             let own = Some(hub).filter(|_| depot.liveness.is_overdue());
