@@ -261,12 +261,21 @@ impl ExcursionFinder {
         places.iter().for_each(|&place| searching[place] = true);
 
         let checkpoint = last_checkpoint(self.time);
+        // By place, the time of the last reading that was logged before the rule began.
+        let mut before_rule = vec![None; self.tracks.len()];
         follow_chains(log, floor, chains, |sensor, reading, before| {
             let mut go_on = false;
             for place in self.places_of(sensor) {
                 let track = &mut self.tracks[place];
                 let monitor = &self.monitors[track.monitor];
                 searching[place] = searching[place] && track.extend_back(monitor, reading, before, checkpoint, new);
+                // An excursion starts at most a day before that, and its extremes must be of no earlier reading.
+                if Some(reading.logged_at) <= monitor.terms.since
+                    && *before_rule[place].get_or_insert(reading.time) - reading.time >= LONGEST_FOR
+                    && searching[place]
+                {
+                    (searching[place], track.is_in_doubt) = (false, false);
+                }
                 go_on |= searching[place];
             }
             go_on
@@ -299,6 +308,7 @@ impl Run {
     /// If it is an excursion once the log has reached `time` without ending it, the log time that shows it to be one.
     fn confirmed_at(&self, monitor: &Monitor, sensor: SensorNo, time: Time) -> Option<Time> {
         let (held_for, deadline) = (monitor.terms.held_for, self.first.logged_at + monitor.terms.held_for);
+        let time = monitor.terms.until.map_or(time, |until| until.min(time));
         let at = if self.last.time - self.first.time >= held_for {
             Some(self.last.logged_at)
         } else {

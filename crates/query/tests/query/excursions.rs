@@ -155,6 +155,24 @@ fn a_new_rule_looks_back_for_a_day() {
 }
 
 #[test]
+fn a_new_rules_extremes_are_of_no_reading_before_the_start_that_it_found() {
+    const HOUR: Time = 3_600_000;
+    let (mut log, mut monitors) = (MemoryLog::new(), warm_between(0..0).1);
+    let reading = |hour| Reading { sensor: 0, time: hour * HOUR, value: 9000 + hour };
+    // Two days of history are uploaded at once, so all of it was logged since the last checkpoint.
+    log.append(48 * HOUR + 1000, 1, &Vec::from_iter((0..48).map(reading))).unwrap();
+    log.append(48 * HOUR + 3000, 1, &[reading(48)]).unwrap();
+    monitors[0].terms.since = Some(48 * HOUR + 2000);
+    let mut found = ExcursionFinder::backfill(&log, &monitors, Floor::NONE, 48 * HOUR + 4000).unwrap();
+    let mut finder = ExcursionFinder::at(&log, &monitors, Floor::NONE, 48 * HOUR + 4000, None).unwrap();
+    let mut later = Events::default();
+    finder.advance(&log, Floor::NONE, 49 * HOUR, &mut later).unwrap();
+    found.extend(later.into_list());
+    let found = Vec::from_iter(found.iter().map(|event| (event.stage, event.extremes.unwrap().min)));
+    assert_eq!(found, [(Stage::Confirmed(23 * HOUR), 9023), (Stage::Continuing, 9023)]);
+}
+
+#[test]
 fn a_changed_rule_ends_and_stays_until_it_has_been_reported() {
     let mut catalog = catalog();
     let first = catalog.put_rule("r", &rule("value > 8", "5s"), 100).unwrap();

@@ -11,11 +11,10 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{
-    DepotId, ExcursionEvent, Extremes, Limit, Millis, RuleId, SensorNo, Shared, Stage, Time, Version,
-};
+use tiertrack_query::{DepotId, ExcursionEvent, Extremes, Limit, Millis, RuleId, SensorNo, Shared, Stage, Time};
 
 use super::paging::Outbox;
+use crate::Cursor;
 use crate::answers::AuditEntry;
 use crate::root::{Outcome, State};
 
@@ -194,9 +193,9 @@ impl State {
         self.excursions.clone()
     }
 
-    /// Applies the events of a report that has just moved a depot's cursor on from the fleet version `fleet_before`.
-    pub(super) fn take_excursions(&mut self, depot: DepotId, fleet_before: Version, events: &[ExcursionEvent]) {
-        events.iter().for_each(|&event| self.take_event(depot, fleet_before, event));
+    /// Applies the events of a report that has just moved a depot's cursor on from `before`.
+    pub(super) fn take_excursions(&mut self, depot: DepotId, before: Cursor, events: &[ExcursionEvent]) {
+        events.iter().for_each(|&event| self.take_event(depot, before, event));
         self.cut_overtaken(depot);
     }
 
@@ -213,14 +212,16 @@ impl State {
         }
     }
 
-    fn take_event(&mut self, depot: DepotId, fleet_before: Version, event: ExcursionEvent) {
+    fn take_event(&mut self, depot: DepotId, before: Cursor, event: ExcursionEvent) {
         let ExcursionEvent { rule: rule_id, sensor, at, stage, extremes } = event;
         // A depot carries on under a rule until it hears that the rule has ended.
         let Some(rule) = self.catalog.rules.get(rule_id).filter(|it| it.terms.until.is_none_or(|until| at <= until))
         else {
             return;
         };
-        if self.catalog.depots[depot as usize].sensors[usize::from(sensor)].is_retired_by(fleet_before) {
+        // What has been cut stays so, though a depot repeats its open excursions after a change of fleet.
+        let was_over = rule.terms.born <= before.version && rule.terms.until.is_some_and(|until| until <= before.time);
+        if was_over || self.catalog.depots[depot as usize].sensors[usize::from(sensor)].is_retired_by(before.fleet) {
             return;
         }
         let (now, record) = (self.ticked_at.unwrap_or(at), &mut *self.excursions);

@@ -57,9 +57,9 @@ impl State {
         self.take_entries(id, report.staging, std::mem::take(&mut report.entries));
         for member in &report.members {
             let has_moved = member.cursor != self.cursor(member.depot);
-            let fleet_before = self.cursor(member.depot).fleet;
+            let before = self.cursor(member.depot);
             self.move_depot(member.depot, member.cursor, &member.per_depot);
-            self.take_excursions(member.depot, fleet_before, &member.excursions);
+            self.take_excursions(member.depot, before, &member.excursions);
             self.drop_staged(member.depot, false);
             let depot = &mut self.depots[member.depot as usize];
             depot.reported.silent.apply(&member.silent);
