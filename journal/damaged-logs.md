@@ -29,6 +29,11 @@ are part of the cursor, and whichever cursor the root accepts settles the matter
 not pass a fifth until the root has confirmed the first. They share a flag on the wire with the floor, so they cost
 nothing while they do not change.
 
+A range that has left the cursor still matters, since `previous` and a rule's look back must skip over it. At first the depot
+doubted every gap that was older than its four ranges, and started afresh when it needed one. It now keeps the earlier ranges in its
+note. Sending the root's whole list with each welcome would have cost bytes at every move, for a case that almost no depot meets.
+The note also keeps the floor from before a reset that left the disk in place, so that a restart does not stop the archive getting what was covered.
+
 ## Wrong guesses
 
 - Keeping batches of one log time in one segment looked harmless. It let a segment be left with a failed write still in
@@ -37,3 +42,7 @@ nothing while they do not change.
   since restored roots forget which is which. A copy now stays away from restored roots for an hour.
 - In 10 more, a depot that needed a reset waited for an absent depot from the same hub. That is the known limit of a disk
   that is lost together with its hub, and it remains. Resetting the absent depot too would end the wait, but could drop its late readings.
+- A change of layout was thought to need nothing from the log for measures that it kept. It looked up each sensor's `previous` again, so
+  any new rule reset a depot whose last covered batch was damaged. This and the doubted gaps caused 390 resets in a million seeds.
+- Saved totals were taken to fit a cursor if its floor and last lost range matched. Roots that start anew can leave out an earlier range, and
+  one seed in a million settled a window at 32 where the truth was 31. Counting on from the totals must now give the cursor's number of readings.

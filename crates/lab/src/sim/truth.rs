@@ -163,10 +163,10 @@ impl DepotTruth {
         let is_needed = |&(gap, is_harmless): &(Gap, bool)| {
             gap.after < self.covered_to && (!is_harmless || self.has_gone_back) && !self.is_lost(gap.to)
         };
-        // A cursor lists only its last four ranges.
         let is_gone =
             |disk: &History| disk.damaged.iter().any(is_needed) || self.is_at_backup && disk.trimmed.is_some();
-        self.lost.len() > 4 || self.disks.iter().any(is_gone)
+        // A cursor lists only its last four ranges, and what the depot knew of earlier ones is void after a restore.
+        self.has_gone_back && self.lost.len() > 4 || self.disks.iter().any(is_gone)
     }
 
     /// Whether readings that were covered are gone from its log, with nothing to stand in for them. Its saved totals stand
@@ -189,10 +189,9 @@ impl DepotTruth {
     pub fn may_have_lost(&self, logged_at: Time, had_room: bool) -> bool {
         let gaps =
             |disk: &History| disk.damaged.iter().map(|it| it.0).chain(disk.trimmed.filter(|_| !had_room)).collect();
-        // Being brought back takes nothing from a disk, though the depot must be able to tell which of its readings count.
+        // Being brought back takes nothing from a disk.
         let is_whole = self.disks.len() == 1 && !self.has_gone_back && self.disk().damaged.is_empty();
-        let all_count = || self.disk().logged.iter().all(|it| self.has_counted(it) || it.logged_at > self.covered_to);
-        self.resets.iter().any(|reset| logged_at <= reset.0) && !(is_whole && all_count())
+        self.resets.iter().any(|reset| logged_at <= reset.0) && !is_whole
             || self.disks.iter().flat_map::<Vec<Gap>, _>(gaps).any(|gap| gap.holds(logged_at))
     }
 

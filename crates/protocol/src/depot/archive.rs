@@ -12,6 +12,7 @@ use tiertrack_query::{Log, Millis, Time};
 use tiertrack_series::{Encoder, Piece, Point, Ranges};
 
 use super::counted::Counted;
+use super::counting_history::CountingHistory;
 use super::numbering::Numbering;
 use crate::answers::Unarchived;
 use crate::message::{Chunk, Welcome};
@@ -43,25 +44,13 @@ pub(super) struct Archiver {
     offered: Time,
     /// How far this session's hub says that the root covers the depot.
     confirmed: Time,
-    /// A cursor in this log from which the depot could not report. What it covers is still here, though below the floor.
-    salvage: Option<Cursor>,
     transfer: Option<Transfer>,
     next_at: Mono,
 }
 
 impl Archiver {
     pub fn new(mono: Mono) -> Archiver {
-        let (salvage, transfer) = (None, None);
-        Archiver {
-            restore_id: 0,
-            every: None,
-            stored: -1,
-            offered: -1,
-            confirmed: -1,
-            salvage,
-            transfer,
-            next_at: mono,
-        }
+        Archiver { restore_id: 0, every: None, stored: -1, offered: -1, confirmed: -1, transfer: None, next_at: mono }
     }
 
     pub fn welcomed(&mut self, mono: Mono, conn: Conn, welcome: &Welcome) {
@@ -72,10 +61,6 @@ impl Archiver {
         self.every = welcome.has_archive.then_some(welcome.tuning.archive_every.as_millis());
         (self.stored, self.confirmed) = (self.stored.max(welcome.cursor.archival.to), -1);
         self.transfer.take_if(|transfer| transfer.conn != conn || transfer.to <= self.stored);
-    }
-
-    pub fn keep_for_salvage(&mut self, cursor: Cursor) {
-        self.salvage = Some(cursor);
     }
 
     pub fn confirm(&mut self, time: Time) {
@@ -105,12 +90,13 @@ impl Archiver {
         mono: Mono,
         conn: Conn,
         log: &dyn Log,
+        history: &CountingHistory,
         numbering: &Numbering,
         cursor: Cursor,
     ) -> io::Result<Chunk> {
         self.next_at = mono + PIECE_RETRY;
         let mut transfer =
-            self.transfer.take().map_or_else(|| self.start_transfer(conn, log, numbering, cursor), Ok)?;
+            self.transfer.take().map_or_else(|| self.start_transfer(conn, log, history, numbering, cursor), Ok)?;
         let (start, end) = (transfer.sent, transfer.bytes.len().min(transfer.sent + CHUNK_BYTES));
         let (bytes, is_last) = (transfer.bytes[start..end].into(), end == transfer.bytes.len());
         (transfer.sent, transfer.is_waiting) = (end, true);
@@ -119,11 +105,12 @@ impl Archiver {
     }
 
     /// What a new `cursor` should say. Its own `archival` is still that of the one before.
-    pub fn archival(&self, log: &dyn Log, cursor: Cursor) -> Archival {
+    pub fn archival(&self, log: &dyn Log, history: &CountingHistory, cursor: Cursor) -> Archival {
         let Archival { to, missed, .. } = cursor.archival;
         let unsent = Ranges::of(missed.map_or(to, |known| known.to.max(to)), cursor.time);
         // With no archive, trimming is meant, and damage has an alarm of its own.
-        let gone = if self.every.is_some() { self.gone(log, cursor) } else { Ranges::of(-1, cursor.floor.logged_at) };
+        let gone =
+            if self.every.is_some() { gone(log, history, cursor) } else { Ranges::of(-1, cursor.floor.logged_at) };
         let news = gone.within(&unsent).span();
         Archival {
             to: to.max(self.stored.min(cursor.time)),
@@ -137,32 +124,18 @@ impl Archiver {
         self.every.map_or(-1, |every| self.confirmed.min(cursor.time).div_euclid(every) * every)
     }
 
-    fn salvage(&self, cursor: Cursor) -> Option<Cursor> {
-        self.salvage.filter(|earlier| earlier.after_loss().floor == cursor.floor)
-    }
-
-    /// The log times whose readings this disk cannot give.
-    fn gone(&self, log: &dyn Log, cursor: Cursor) -> Ranges {
-        let floor = self.salvage(cursor).unwrap_or(cursor).floor;
-        let left_out = cursor.losses.ranges().map(|(from, to)| (from - 1, to));
-        log.gaps().iter().map(|gap| (gap.after, gap.to)).chain(left_out).chain([(-1, floor.logged_at)]).collect()
-    }
-
     fn start_transfer(
         &mut self,
         conn: Conn,
         log: &dyn Log,
+        history: &CountingHistory,
         numbering: &Numbering,
         cursor: Cursor,
     ) -> io::Result<Transfer> {
-        let (after, mut to, gone) = (self.stored, self.goal(cursor), self.gone(log, cursor));
-        let salvage = self.salvage(cursor);
-        let counts = |logged_at, time| match salvage.filter(|earlier| logged_at <= earlier.time) {
-            Some(earlier) => earlier.floor.admits(logged_at, time),
-            None => cursor.floor.admits(logged_at, time),
-        };
+        let (after, mut to, gone) = (self.stored, self.goal(cursor), gone(log, history, cursor));
+        let counts = |logged_at, time| history.floor_at(logged_at, cursor).admits(logged_at, time);
         let (mut series, mut count, mut last) = (BTreeMap::<u32, Vec<Point>>::new(), 0, after);
-        Counted::new(log, &numbering.layout, cursor).replay_readings(after, to, &mut |logged_at, batch| {
+        Counted::new(log, &numbering.layout, cursor, history).replay_readings(after, to, &mut |logged_at, batch| {
             if count >= PIECE_READINGS && logged_at > last {
                 to = last;
                 return ControlFlow::Break(());
@@ -184,4 +157,11 @@ impl Archiver {
         let bytes = postcard::to_stdvec(&piece).expect("a piece can be serialised");
         Ok(Transfer { conn, to, bytes, sent: 0, is_waiting: false })
     }
+}
+
+/// The log times whose readings this disk cannot give.
+fn gone(log: &dyn Log, history: &CountingHistory, cursor: Cursor) -> Ranges {
+    let floor = history.floor_at(-1, cursor);
+    let left_out = cursor.losses.ranges().map(|(from, to)| (from - 1, to));
+    log.gaps().iter().map(|gap| (gap.after, gap.to)).chain(left_out).chain([(-1, floor.logged_at)]).collect()
 }

@@ -10,6 +10,7 @@ use std::ops::ControlFlow;
 
 use tiertrack_query::{Gap, Layout, Log, Logged, Reading, SensorNo, Time, Tip, Visitor, gone, is_gone};
 
+use super::counting_history::CountingHistory;
 use crate::{Cursor, Losses, LostRange};
 
 pub(super) struct Counted<'a> {
@@ -17,20 +18,24 @@ pub(super) struct Counted<'a> {
     layout: &'a Layout,
     cursor: Cursor,
     gaps: Vec<Gap>,
-    /// In order: those that the cursor lists, and then those that lie ahead of it.
+    /// In order: those that the cursor lists or once did, and then those that lie ahead of it.
     left_out: Vec<LostRange>,
+    /// Before this log time, `left_out` may be incomplete.
+    known_from: Time,
 }
 
 impl<'a> Counted<'a> {
-    pub fn new(log: &'a dyn Log, layout: &'a Layout, cursor: Cursor) -> Counted<'a> {
-        let (gaps, mut left_out) = (log.gaps(), Vec::from_iter(cursor.losses.ranges()));
+    pub fn new(log: &'a dyn Log, layout: &'a Layout, cursor: Cursor, history: &CountingHistory) -> Counted<'a> {
+        let (gaps, older) = (log.gaps(), history.losses_before(cursor));
+        let known_from = cursor.losses.oldest_if_full().filter(|_| older.is_none()).map_or(Time::MIN, |it| it.0);
+        let mut left_out = Vec::from_iter(older.into_iter().flatten().copied().chain(cursor.losses.ranges()));
         for gap in gaps.iter().filter(|gap| gap.to > cursor.time) {
             match left_out.last_mut().filter(|last| last.1 > cursor.time && gap.after <= last.1) {
                 Some(last) => last.1 = last.1.max(gap.to),
                 None => left_out.push((gap.after.max(cursor.time) + 1, gap.to)),
             }
         }
-        Counted { log, layout, cursor, gaps, left_out }
+        Counted { log, layout, cursor, gaps, left_out, known_from }
     }
 
     fn ahead(&self) -> impl Iterator<Item = LostRange> {
@@ -100,10 +105,9 @@ impl<'a> Counted<'a> {
                 tip => tip?.last.get(usize::from(sensor)).copied().flatten(),
             };
         }
-        // The cursor no longer says whether a damaged stretch that is older than all its ranges was counted.
-        let oldest = self.cursor.losses.oldest_if_full().map_or(Time::MIN, |oldest| oldest.0);
+        // Nothing says whether a damaged stretch from before `known_from` was counted.
         let is_in_doubt = |time: Time| {
-            (self.cursor.floor.logged_at + 1..oldest).contains(&time)
+            (self.cursor.floor.logged_at + 1..self.known_from).contains(&time)
                 && self.gaps.iter().any(|gap| gap.after >= 0 && gap.holds(time))
         };
         match reading {

@@ -5,6 +5,7 @@
 
 mod archive;
 mod counted;
+mod counting_history;
 mod drill_down;
 mod fleet_history;
 mod intake;
@@ -28,6 +29,7 @@ use tiertrack_query::{Floor, Layout, Log, Millis, SensorNo, Time, is_gone};
 
 use self::archive::Archiver;
 use self::counted::Counted;
+use self::counting_history::CountingHistory;
 use self::fleet_history::FleetHistory;
 pub use self::intake::{Incoming, IntakeError, Malformed, Receipt};
 use self::numbering::Numbering;
@@ -73,6 +75,7 @@ struct SavedConfig {
     names: Vec<String>,
     fleets: FleetHistory,
     period_changes: Vec<(SensorNo, Time)>,
+    history: CountingHistory,
 }
 
 impl SavedConfig {
@@ -102,6 +105,8 @@ pub struct Depot<L> {
     /// `None` until the root has been reached.
     note: Option<SavedConfig>,
     numbering: Arc<Numbering>,
+    /// It is saved with the note, before any report that rests on it.
+    history: CountingHistory,
     clock: LogClock,
     /// Nothing more may be logged at or before this.
     sealed: Time,
@@ -143,6 +148,7 @@ impl<L: Log> Depot<L> {
             retention: config.retention,
             longest_for: config.longest_for,
             numbering: numbering.into(),
+            history: note.as_ref().map(|note| note.history.clone()).unwrap_or_default(),
             clock: LogClock::new(now, log.last_time()),
             sealed: log.last_time().map_or(-1, |last| last + SEAL_LEASE).max(fleet_changed_at),
             inherited: log.last_time().unwrap_or(-1),
@@ -375,6 +381,7 @@ impl<L: Log> Depot<L> {
         self.parents.welcomed(now.mono, conn, &welcome, &mut self.out);
         self.archiver.welcomed(now.mono, conn, &welcome);
         let cursor = welcome.cursor;
+        self.history.welcomed(cursor, welcome.restore_id);
         self.is_copy = false;
         self.refused_by.clear();
         // Restored roots cover less than they had confirmed.
@@ -392,8 +399,10 @@ impl<L: Log> Depot<L> {
             }
         };
         let intact = resumed.is_some();
-        if let Some(earlier) = self.before_return(cursor).filter(|_| intact) {
-            self.archiver.keep_for_salvage(earlier);
+        if intact && let Some(earlier) = self.floor_before_return(cursor) {
+            self.history.outlasted(earlier, cursor.floor, cursor.archival.to);
+        } else if !intact && self.has_place(cursor).unwrap_or(false) {
+            self.history.outlasted(cursor.floor, cursor.after_loss().floor, cursor.archival.to);
         }
 
         // What the root has covered, from this log or a lost one, must never be logged into or logged again.
@@ -414,9 +423,7 @@ impl<L: Log> Depot<L> {
         }
         let Some((session, opening)) = resumed else {
             tracing::warn!(covered_to = cursor.time, "the root covers readings that this disk does not have");
-            if self.has_place(cursor).unwrap_or(false) {
-                self.archiver.keep_for_salvage(cursor);
-            }
+            self.save_history()?;
             self.parents.send(now.mono, conn, DepotToHub::Lost { session: welcome.session }, &mut self.out);
             return Ok(());
         };
@@ -441,7 +448,7 @@ impl<L: Log> Depot<L> {
         if !self.has_place(cursor)? || self.dead_end == Some(cursor) {
             return Ok(None);
         }
-        let log = Counted::new(&self.log, &layout, cursor);
+        let log = Counted::new(&self.log, &layout, cursor, &self.history);
         let evaluator = self.snapshots.rewind(&log, &layout, cursor)?;
         Session::open(conn, hub, welcome, numbering, evaluator, &log).map(Some)
     }
@@ -490,18 +497,23 @@ impl<L: Log> Depot<L> {
         }
         let session = self.session.as_mut().expect("it was there a moment ago");
         let (conn, from) = (session.conn, session.cursor);
-        let limit = Counted::new(&self.log, &self.numbering.layout, from).limit(to.min(self.sealed), self.confirmed);
+        let limit = Counted::new(&self.log, &self.numbering.layout, from, &self.history)
+            .limit(to.min(self.sealed), self.confirmed);
         if limit <= from.time {
             session.await_beat(now.mono);
             return Ok(());
         }
         let fleets = &self.note.as_ref().expect("a session follows a note").fleets;
         let rejecting = self.rejections.report(to, self.confirmed);
-        let report = session.report(now.mono, &self.log, &self.archiver, (to, limit), fleets, rejecting);
+        let report =
+            session.report(now.mono, (&self.log, &self.history), &self.archiver, (to, limit), fleets, rejecting);
         self.dead_end = report.as_ref().is_err_and(is_gone).then_some(from);
         let mut report = report?;
         assert!(report.cursor.time <= self.sealed, "a report covers only log time that has been sealed");
         self.snapshots.keep(&session.evaluator, session.cursor);
+        if self.history.cursor_moved(from, report.cursor) {
+            self.save_history()?;
+        }
         self.fault = None;
         if report.behind && self.leans_on_earlier_boot(report.cursor.time)? {
             report.confirmed = Mono::ZERO;
@@ -548,7 +560,7 @@ impl<L: Log> Depot<L> {
             return Mono::NEVER;
         };
         if self.archiver.due_at(cursor).is_some_and(|at| at <= mono) {
-            match self.archiver.next_chunk(mono, conn, &self.log, &self.numbering, cursor) {
+            match self.archiver.next_chunk(mono, conn, &self.log, &self.history, &self.numbering, cursor) {
                 Ok(chunk) => self.parents.send(mono, conn, DepotToHub::Archive(chunk), &mut self.out),
                 Err(error) => self.note_failure(&error, "cannot read the log for the archive"),
             }
@@ -576,6 +588,11 @@ impl<L: Log> Depot<L> {
         Ok(numbering.after(&self.numbering, time, self.confirmed))
     }
 
+    fn save_history(&mut self) -> io::Result<()> {
+        let Some(note) = &self.note else { return Ok(()) };
+        self.save_note(note.config.clone(), self.numbering.clone(), note.floor, note.restore_id)
+    }
+
     fn save_note(
         &mut self,
         config: Arc<DepotConfig>,
@@ -592,7 +609,8 @@ impl<L: Log> Depot<L> {
         }
         let names = numbering.names().filter(|_| differs).cloned().collect();
         let period_changes = numbering.period_changes.clone();
-        let note = SavedConfig { config, floor, restore_id, names, fleets, period_changes };
+        let note =
+            SavedConfig { config, floor, restore_id, names, fleets, period_changes, history: self.history.clone() };
         if self.note.as_ref() != Some(&note) {
             self.log.save_note(&postcard::to_stdvec(&(NOTE_VERSION, &note)).expect("a note can be serialised"))?;
             (self.note, self.numbering) = (Some(note), numbering);

@@ -5,11 +5,13 @@
 //! at all, and that one must go on logging. Any later welcome brings a config, and so undoes it.
 
 use std::io;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use tiertrack_query::{Floor, Log};
 
 use super::Depot;
+use super::counted::Counted;
 use crate::{Conn, Cursor, DepotConfig};
 
 impl<L: Log> Depot<L> {
@@ -29,14 +31,29 @@ impl<L: Log> Depot<L> {
     }
 
     /// A depot that is brought back starts afresh above a floor, but the archive may still lack what lies below that. This is
-    /// its last cursor from before, if this disk can be shown to hold just the readings that were covered then.
-    pub(super) fn before_return(&self, cursor: Cursor) -> Option<Cursor> {
+    /// its floor from before, if this disk can be shown to hold just the readings that were covered then: counting on from
+    /// one of its own earlier cursors must give the root's number of readings, and its newest.
+    pub(super) fn floor_before_return(&self, cursor: Cursor) -> Option<Floor> {
         let Floor { logged_at, time: newest } = Some(cursor.floor).filter(|it| it.logged_at > cursor.archival.to)?;
-        let reported = self.snapshots.at_or_before(logged_at - 1).map(|kept| kept.1);
-        reported.filter(|it| it.after_loss().floor == cursor.floor).or_else(|| {
+        let from_own_cursor = || {
+            let own = self.snapshots.at_or_before(logged_at - 1)?.1;
+            if own.after_loss().floor == cursor.floor {
+                return Some(own.floor);
+            }
+            let mut found = (own.readings, own.newest);
+            let log = Counted::new(&self.log, &self.numbering.layout, cursor, &self.history);
+            let counting = log.replay_readings(own.time, logged_at - 1, &mut |at, batch| {
+                for time in batch.iter().map(|it| it.reading.time).filter(|&time| own.floor.admits(at, time)) {
+                    found = (found.0.wrapping_add(1), found.1.max(time));
+                }
+                ControlFlow::Continue(())
+            });
+            (counting.is_ok() && found == (cursor.readings, newest)).then_some(own.floor)
+        };
+        from_own_cursor().or_else(|| {
             let has_newest = self.log.tip_at(logged_at - 1).ok()?.last.iter().flatten().any(|it| it.time == newest);
             let all_count = self.log.tip_at(cursor.time).ok()?.mark.count == cursor.readings;
-            (has_newest && all_count).then_some(Cursor { time: logged_at - 1, newest, floor: Floor::NONE, ..cursor })
+            (has_newest && all_count).then_some(Floor::NONE)
         })
     }
 }

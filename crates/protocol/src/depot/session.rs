@@ -10,6 +10,7 @@ use tiertrack_query::{Allowance, Evaluator, ExcursionEvent, Floor, Key, Log, Mea
 
 use super::archive::Archiver;
 use super::counted::Counted;
+use super::counting_history::CountingHistory;
 use super::drill_down::DrillDown;
 use super::fleet_history::FleetHistory;
 use super::numbering::Numbering;
@@ -168,13 +169,13 @@ impl Session {
     pub fn report(
         &mut self,
         mono: Mono,
-        disk: &dyn Log,
+        (disk, history): (&dyn Log, &CountingHistory),
         archiver: &Archiver,
         (to, limit): (Time, Time),
         fleets: &FleetHistory,
         rejecting: Reasons,
     ) -> io::Result<DepotReport> {
-        let log = &Counted::new(disk, &self.numbering.layout, self.cursor);
+        let log = &Counted::new(disk, &self.numbering.layout, self.cursor, history);
         let (old, measures) = (self.cursor, &self.numbering.layout.measures);
         let events = self.evaluator.backfill_excursions(log, old.version, old.fleet)?;
         let mut entries = Default::default();
@@ -211,7 +212,7 @@ impl Session {
             freshness: freshness(&self.numbering, &self.evaluator, fleet),
             archival: old.archival,
         };
-        self.cursor.archival = archiver.archival(disk, self.cursor);
+        self.cursor.archival = archiver.archival(disk, history, self.cursor);
 
         // A period can confirm a run with no new reading, and so even after its sensor has been retired.
         let layout = &self.numbering.layout;

@@ -81,21 +81,23 @@ impl Snapshots {
     }
 
     pub fn rewind(&self, log: &dyn Log, layout: &Arc<Layout>, cursor: Cursor) -> io::Result<Evaluator> {
-        let carry_on = |kept: &Evaluator| {
-            let mut evaluator = kept.under(log, layout)?;
-            if evaluator.time() < cursor.time {
-                evaluator.advance(log, cursor.time, usize::MAX, u64::MAX)?;
+        if let Some((evaluator, kept)) =
+            self.kept.iter().rfind(|(_, kept)| kept.time <= cursor.time && leads_to(*kept, cursor))
+        {
+            match evaluator.carried_to(log, layout, cursor.time) {
+                Ok((evaluator, counted)) if kept.readings.wrapping_add(counted) == cursor.readings => {
+                    return Ok(evaluator);
+                }
+                Err(error) if !is_gone(&error) => return Err(error),
+                // Restored roots may have left out readings that it counts. And a gap since it may hold nothing that is needed.
+                _ => {}
             }
-            Ok(evaluator)
-        };
-        let kept = self.kept.iter().rfind(|(_, kept)| kept.time <= cursor.time && leads_to(*kept, cursor));
-        // A gap since the snapshot may hold nothing that is still needed.
-        let outcome = kept.map(|kept| carry_on(&kept.0)).filter(|outcome| !outcome.as_ref().is_err_and(is_gone));
-        outcome.unwrap_or_else(|| Evaluator::at(log, layout.clone(), cursor.floor, cursor.time))
+        }
+        Evaluator::at(log, layout.clone(), cursor.floor, cursor.time)
     }
 }
 
-/// Whether both count the same readings, as far as the earlier goes. A report that never arrived may have counted some
+/// Whether both may count the same readings, as far as the earlier goes. A report that never arrived may have counted some
 /// that were then lost.
 fn leads_to(earlier: Cursor, later: Cursor) -> bool {
     earlier.floor == later.floor && earlier.losses.last_by(earlier.time) == later.losses.last_by(earlier.time)

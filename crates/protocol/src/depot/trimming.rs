@@ -44,7 +44,7 @@ impl<L: Log> Depot<L> {
         // Every clock must agree that a reading is old. The root's decides where a new query's windows start.
         let expired = self.clock.at(now).min(now.wall.to_time()).min(self.root_time).saturating_sub(self.retention);
         // A query that is yet to be added may start with a window that a reading from the future is already in.
-        let log = Counted::new(&self.log, &self.numbering.layout, *cursor);
+        let log = Counted::new(&self.log, &self.numbering.layout, *cursor, &self.history);
         let expired = expired.min(log.before(expired));
         let time = evaluator.trimmable(&log, cursor.version, cursor.fleet, expired, self.longest_for)?;
         let archived = if cursor.archival.is_on { cursor.archival.to + 1 } else { Time::MAX };

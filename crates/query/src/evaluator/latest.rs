@@ -34,31 +34,42 @@ fn proves(time: Time, last: Logged, watch: &Watch) -> bool {
 }
 
 impl Latest {
-    /// The runs that are `known` are not searched for.
+    /// What `earlier`, which is at the same time and floor under another plan, already knows is not searched for.
     pub fn at(
         log: &dyn Log,
         plan: &Plan,
         floor: Floor,
         time: Time,
-        known: impl Fn(&Watch) -> Option<Option<Time>>,
+        earlier: Option<(&Latest, &Plan)>,
     ) -> io::Result<Latest> {
-        let last: Vec<_> = log.tip_at(time)?.last.into_iter().map(|last| admitted(last, floor)).collect();
-        let mut previous = vec![None; plan.layout.sensors.len()];
+        let last: Vec<_> = match earlier {
+            Some((earlier, _)) => earlier.last.clone(),
+            None => log.tip_at(time)?.last.into_iter().map(|last| admitted(last, floor)).collect(),
+        };
+        let known_run = |watch| earlier.and_then(|(earlier, old)| earlier.run(old, plan, watch));
         let (mut runs, mut searching): (Vec<_>, Vec<_>) =
-            plan.watches.iter().map(known).map(|run| (run.flatten(), run.is_none())).unzip();
+            plan.watches.iter().map(known_run).map(|run| (run.flatten(), run.is_none())).unzip();
+        let known_previous = |sensor: usize| {
+            earlier.filter(|(_, old)| old.needs_previous.get(sensor) == Some(&true)).map(|(it, _)| it.previous[sensor])
+        };
+        let (mut previous, lacks_previous): (Vec<_>, Vec<_>) = (plan.needs_previous.iter().enumerate())
+            .map(|(sensor, &is_needed)| {
+                (known_previous(sensor).flatten(), is_needed && known_previous(sensor).is_none())
+            })
+            .unzip();
 
-        let wanted =
-            (0..=SensorNo::MAX).zip(&last).zip(&plan.needs_previous).filter_map(|((sensor, last), &needed)| {
-                last.filter(|_| needed || plan.watches_of(sensor).next().is_some()).map(|last| (sensor, last))
-            });
+        let wanted = (0..=SensorNo::MAX).zip(&last).zip(&lacks_previous).filter_map(|((sensor, last), &lacks)| {
+            last.filter(|_| lacks || plan.watches_of(sensor).any(|(index, _)| searching[index]))
+                .map(|last| (sensor, last))
+        });
         let lasts: BTreeMap<_, _> = wanted.collect();
         let mut missing = None;
         follow_chains(log, floor, lasts.clone(), |sensor, reading, before| {
             let last = lasts[&sensor];
-            if reading == last {
+            let (mut go_on, mut needs_previous) = (false, reading == last && lacks_previous[usize::from(sensor)]);
+            if needs_previous {
                 previous[usize::from(sensor)] = before.flatten();
             }
-            let (mut go_on, mut needs_previous) = (false, reading == last && plan.needs_previous[usize::from(sensor)]);
             for (index, watch) in plan.watches_of(sensor) {
                 let predicate = plan.predicate(watch.predicate);
                 let can_tell = before.is_some() || !predicate.reads_previous();
@@ -82,7 +93,7 @@ impl Latest {
     }
 
     /// The run of one of `new`'s watches, if `plan` has the same watch.
-    pub fn run(&self, plan: &Plan, new: &Plan, watch: &Watch) -> Option<Option<Time>> {
+    fn run(&self, plan: &Plan, new: &Plan, watch: &Watch) -> Option<Option<Time>> {
         let is_same = |old: &Watch| {
             old.held_for == watch.held_for && plan.predicate(old.predicate) == new.predicate(watch.predicate)
         };

@@ -22,8 +22,8 @@ use self::plan::Plan;
 pub use self::saved::SavedEvaluator;
 use self::windows::Windows;
 use crate::{
-    Floor, Gap, Key, Layout, Log, Logged, Measure, MeasureNo, Reading, Replayed, SensorNo, Span, Spans, Time, Version,
-    gone,
+    Floor, Gap, Key, Layout, Log, Logged, Measure, MeasureNo, Monitor, Reading, Replayed, SensorNo, Span, Spans, Time,
+    Version, gone,
 };
 
 /// The start of a window that no reading is in.
@@ -59,7 +59,7 @@ impl Evaluator {
         let plan = Plan::new(layout)?;
         let firsts = first_open(&plan, time);
         let windows = gather(log, &plan, floor, &firsts, time)?;
-        let latest = Latest::at(log, &plan, floor, time, |_| None)?;
+        let latest = Latest::at(log, &plan, floor, time, None)?;
         let finder = ExcursionFinder::at(log, &plan.layout.monitors, floor, time, None)?;
         Ok(Evaluator { plan: Arc::new(plan), floor, time, latest, windows, finder })
     }
@@ -75,9 +75,25 @@ impl Evaluator {
         let firsts = first_open(&plan, time).into_iter().zip(&carried);
         let firsts: Vec<_> = firsts.map(|(first, carried)| if carried.is_some() { NEVER } else { first }).collect();
         let windows = gather(log, &plan, floor, &firsts, time)?.with(carried);
-        let latest = Latest::at(log, &plan, floor, time, |watch| self.latest.run(&self.plan, &plan, watch))?;
+        let latest = Latest::at(log, &plan, floor, time, Some((&self.latest, &self.plan)))?;
         let finder = ExcursionFinder::at(log, &layout.monitors, floor, time, Some(&self.finder))?;
         Ok(Evaluator { plan: Arc::new(plan), floor, time, latest, windows, finder })
+    }
+
+    /// What [`Evaluator::at`] would give at `to` under `layout`, and how many readings lie between here and there.
+    pub fn carried_to(&self, log: &dyn Log, layout: &Arc<Layout>, to: Time) -> io::Result<(Evaluator, u64)> {
+        if to <= self.time {
+            return Ok((self.under(log, layout)?, 0));
+        }
+        // A new rule looks back a day from where it is taken up. From here it would see further than its backfill did.
+        let is_known = |monitor: &Monitor| monitor.terms.born <= self.plan.layout.version;
+        let mut on_the_way = layout.clone();
+        if !layout.monitors.iter().all(is_known) {
+            Arc::make_mut(&mut on_the_way).monitors.retain(is_known);
+        }
+        let mut evaluator = self.under(log, &on_the_way)?;
+        let step = evaluator.advance(log, to, usize::MAX, u64::MAX)?;
+        Ok((evaluator.under(log, layout)?, step.counted))
     }
 
     pub fn is_of(&self, layout: &Arc<Layout>) -> bool {

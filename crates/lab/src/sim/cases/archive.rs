@@ -8,6 +8,7 @@ use crate::sim::action::Action;
 use crate::sim::clock::{EPOCH, HOUR};
 use crate::sim::plan::Plan;
 use crate::sim::question::{Aggregate, Bound, Question};
+use crate::sim::roster::Node;
 use crate::sim::trial::come_to_rest;
 use crate::sim::world::World;
 
@@ -69,4 +70,21 @@ fn a_reset_that_leaves_the_disk_in_place_loses_only_what_was_damaged() {
     after(&mut world, Action::Damage { depot: 0, percent: 99, batches: 1 }, 0);
     let source = heal(&mut world);
     assert!(source.reset_at.is_some() && world.store.excused <= 3, "{} lost: {source:?}", world.store.excused);
+}
+
+/// After its first return it has readings that do not count, so the size of its log no longer proves which did.
+#[test]
+fn a_depot_that_is_brought_back_twice_and_restarted_archives_all_that_was_covered() {
+    let (mut world, node) = (in_an_outage(), Node::Depot(1));
+    let restart = [(Action::Kill { node }, 0), (Action::Start { node }, 30_000)];
+    for _ in 0..2 {
+        let away = [(Action::cut(node, None), 20_000), (Action::Retire { node }, 60_000)];
+        let back = [(Action::BringBack { node }, 0), (Action::Mend { node }, 100_000)];
+        for (action, millis) in away.into_iter().chain(restart).chain(back).chain(restart) {
+            after(&mut world, action, millis);
+        }
+    }
+    heal(&mut world);
+    let source = &world.shown.0.sources[1];
+    assert_eq!((world.oracle.truths[1].resets.len(), source.unarchived, world.store.excused), (2, None, 0));
 }

@@ -5,6 +5,7 @@ mod answers;
 mod archive;
 mod changes;
 mod clocks;
+mod coincidences;
 mod corrections;
 mod richer_queries;
 mod storage;

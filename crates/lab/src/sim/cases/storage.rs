@@ -1,9 +1,12 @@
 //! Plans in which a depot no longer has readings that the root may ask for.
 
+use fastrand::Rng;
 use tiertrack_protocol::answers::Source;
 
 use super::{after, calm};
 use crate::sim::action::Action;
+use crate::sim::clock::HOUR;
+use crate::sim::excursions::Rule;
 use crate::sim::net::Host;
 use crate::sim::plan::Plan;
 use crate::sim::roster::Node;
@@ -38,6 +41,19 @@ fn more_losses_in_one_outage_than_a_cursor_holds_are_all_listed() {
     actions.extend([40, 50, 60, 70, 80, 90].map(|percent| (Action::Damage { depot: 0, percent, batches: 2 }, 0)));
     actions.push((Action::Mend { node: DEPOT }, 60_000));
     let source = outcome(running(calm(1, 2), 20_000), &actions);
+    assert_eq!((source.lost.len(), source.reset_at), (6, None));
+}
+
+/// A new rule that always holds looks back across every gap, and must know which of them had been counted.
+#[test]
+fn losses_that_a_cursor_no_longer_lists_cause_no_reset() {
+    let damage = |percent| (Action::Damage { depot: 0, percent, batches: 2 }, 0);
+    let always = |&seed: &u64| Rule::random(&mut Rng::with_seed(seed)).text().when == "region = 'north'";
+    let mut actions = vec![(Action::cut(DEPOT, None), 100_000)];
+    actions.extend([50, 58, 66, 74, 82, 90].map(damage));
+    actions.extend([(Action::Mend { node: DEPOT }, 80_000), damage(10)]);
+    actions.push((Action::PutRule { number: 0, seed: (0..).find(always).unwrap() }, 45_000));
+    let source = outcome(running(Plan { retention: HOUR, ..calm(1, 2) }, 80_000), &actions);
     assert_eq!((source.lost.len(), source.reset_at), (6, None));
 }
 
