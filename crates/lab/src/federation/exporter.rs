@@ -12,7 +12,7 @@ use axum::routing::get;
 use flate2::Compression;
 use flate2::write::GzEncoder;
 
-use super::promql::{LABELS, OPENINGS, VALUE};
+use super::promql::{CUSTOMER, LABELS, OPENINGS, VALUE};
 use crate::bench::clock::{Stopwatch, now};
 use crate::bench::workload::Workload;
 use crate::check::Ms;
@@ -37,7 +37,7 @@ struct Sensor {
 impl Sensor {
     fn new(fleet: &Fleet, sensor: usize) -> Sensor {
         let pair = |label: &&str| Some(format!("{label}=\"{}\"", fleet.label(sensor, label)?));
-        let labels: Vec<_> = ["kind"].iter().chain(&LABELS).chain(&["sensor"]).filter_map(pair).collect();
+        let labels: Vec<_> = ["kind"].iter().chain(&LABELS).chain(&[CUSTOMER, "sensor"]).filter_map(pair).collect();
         let openings = (fleet.label(sensor, "kind") == Some("door")).then_some(0);
         Sensor { labels: labels.join(","), value: None, openings }
     }

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde_json::{Value, json};
-use tiertrack::workload::generate::Shape;
+use tiertrack::workload::generate::{self, Shape};
 
 use self::observe::Observer;
 use self::system::System;
@@ -66,6 +66,9 @@ pub struct Args {
     hubs: usize,
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Which labels, queries and sensors the fleet has.
+    #[arg(long, value_enum, default_value_t)]
+    workload: generate::Workload,
     /// How long to measure, after 90 s of warming up and besides any outage.
     #[arg(long, default_value_t = 180, value_parser = clap::value_parser!(u32).range(60..))]
     seconds: u32,
@@ -91,7 +94,7 @@ pub fn run(args: Args) -> Result<()> {
     let scratch = tempfile::Builder::new().prefix("tiertrack-federation-").tempdir()?;
     let dir = args.keep.as_deref().unwrap_or(scratch.path());
     ensure!(!dir.join("data").exists(), "{} holds an earlier run", dir.display());
-    Shape::new(args.hubs, args.seed).write(&dir.join("fleet"))?;
+    Shape { workload: args.workload, ..Shape::new(args.hubs, args.seed) }.write(&dir.join("fleet"))?;
     println!("{}", until_signalled(measure(&args, dir))?);
     Ok(())
 }
@@ -103,10 +106,11 @@ async fn measure(args: &Args, dir: &Path) -> Result<Value> {
     let launched = now();
     let (network, workload, system, depots) = match args.system {
         Contender::Tiertrack => {
-            let network = Network::up(&own_program()?, dir, 1, &args.tune, None, false).await?;
+            let network = Network::up(&own_program()?, dir, 1, &args.tune, None, true).await?;
             let root = network.nodes.api(network.nodes.of(Role::Root).next().context("there is no root")?).1;
             let depots = network.nodes.of(Role::Depot).map(|depot| network.nodes.api(depot)).collect();
-            (network, workload(args, &fleet_dir, &fleet)?, System::Tiertrack(root), depots)
+            let small = questions[observe::example(&questions)?].definition.name.clone();
+            (network, workload(args, &fleet_dir, &fleet)?, System::Tiertrack { root, small }, depots)
         }
         Contender::Prometheus => {
             let workload = workload(args, &fleet_dir, &fleet)?;

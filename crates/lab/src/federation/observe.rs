@@ -21,7 +21,11 @@ const ANSWERS_EVERY: Ms = 9_700;
 /// The windows that are judged. An hour's does not fit in a run.
 const MINUTE: Ms = 60_000;
 /// The query whose value is given in each look, as an example.
-const EXAMPLE: &str = "pallets_in_transit";
+const EXAMPLE: &str = "SELECT sum(value) FROM latest WHERE kind = 'pallets'";
+
+pub fn example(questions: &[Question]) -> Result<usize> {
+    questions.iter().position(|question| question.definition.sql == EXAMPLE).context(EXAMPLE)
+}
 
 pub struct Observer {
     pub system: System,
@@ -148,7 +152,8 @@ impl Observer {
 
     fn judge_looks(&self, looks: &[(Asked, usize)]) -> Result<Vec<Look>> {
         let (mut truth, asked) = (Truth::new(&self.workload)?, self.with_window(None));
-        let example = asked.iter().position(|&id| self.questions[id].definition.name == EXAMPLE).context(EXAMPLE)?;
+        let id = example(&self.questions)?;
+        let example = asked.partition_point(|&asked| asked < id);
         let judge = |&((time, ref answers), depots_down): &(Asked, usize)| {
             truth.load_latest(time)?;
             Ok(Look {

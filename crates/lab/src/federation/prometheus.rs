@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::exporter::Exporter;
-use super::promql::{Style, Translation};
+use super::promql::{OPERATOR, Style, Translation};
 use super::system::Shown;
 use crate::bench::client::{Api, Nodes, Role};
 use crate::bench::firewall::namespace;
@@ -75,11 +75,18 @@ pub async fn start(
     let (mut nodes, mut hubs, mut depots, mut routes) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
     for (hub, name) in fleet.hubs.iter().enumerate() {
         let every = format!("{}ms", options.scrape_ms);
-        let targets: Vec<_> = fleet.region(hub).map(|depot| format!("{}:{PORT}", depot_address(depot))).collect();
+        // A depot's own labels cost no uplink, since its hub attaches them.
+        let target = |depot: usize| {
+            let it = &fleet.depots[depot];
+            let labels =
+                json!({ "depot": it.name, OPERATOR: fleet.label(it.sensors[0], OPERATOR).unwrap_or_default() });
+            json!({ "targets": [format!("{}:{PORT}", depot_address(depot))], "labels": labels })
+        };
+        let targets: Vec<_> = fleet.region(hub).map(target).collect();
         let config = json!({
             "global": { "scrape_interval": every, "evaluation_interval": every },
             "rule_files": ["rules.yml"],
-            "scrape_configs": [{ "job_name": "depots", "static_configs": [{ "targets": targets }] }],
+            "scrape_configs": [{ "job_name": "depots", "static_configs": targets }],
         });
         write(&format!("{name}.yml"), config)?;
         nodes.push(node(&data, name, Role::Hub, hub_address(hub)));

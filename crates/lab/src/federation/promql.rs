@@ -1,8 +1,8 @@
 //! The generated queries in PromQL: recording rules for the hubs, and an expression for the top.
 //!
 //! A hub records partial aggregates that the top can merge, so a mean travels as a sum and a count. Each is split by
-//! every sensor label and shared by all the queries that need it, which takes far fewer series than a rule per query.
-//! Names are two or three letters, and values are rounded to 0.1, the tightest bound of any query.
+//! product line and unit, and shared by all the queries that need it. On the standard workload that takes far fewer
+//! series than a rule per query. Names are a few letters, and values are rounded to 0.1 unless the bound is tighter.
 //!
 //! Queries over `latest` translate exactly. Those over `readings` cannot, since Prometheus sees only the samples that
 //! it scrapes and has only sliding windows. They get the nearest thing, to be evaluated at a window's end.
@@ -11,13 +11,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail};
 
-use crate::check::questions::{Aggregate, Question};
+use crate::check::questions::{Aggregate, Question, Within};
 
 /// What the exporter calls a sensor's last value, and the number of times that it went from 0 to 1.
 pub const VALUE: &str = "value";
 pub const OPENINGS: &str = "openings_total";
 /// The sensor labels that queries filter or group by, besides `kind`.
 pub const LABELS: [&str; 2] = ["product_line", "unit"];
+/// The hard workload's other labels, of a sensor and of a depot.
+pub const CUSTOMER: &str = "customer";
+pub const OPERATOR: &str = "operator";
 /// The label that the top gives to all that it gets from a hub.
 const REGION: &str = "region";
 
@@ -42,6 +45,7 @@ struct Partial {
     metric: &'static str,
     matchers: String,
     test: String,
+    step: &'static str,
 }
 
 pub struct Translation {
@@ -55,6 +59,10 @@ pub struct Translation {
 struct Filter<'a> {
     labels: BTreeMap<&'a str, &'a str>,
     test: Option<(&'a str, &'a str)>,
+    /// The upper end of a BETWEEN.
+    at_most: Option<&'a str>,
+    /// The same for `previous`.
+    was_at_most: Option<&'a str>,
     counts_openings: bool,
 }
 
@@ -67,7 +75,10 @@ impl<'a> Filter<'a> {
                 ["previous", "=", "0"] if filter.test == Some(("==", "1")) => filter.counts_openings = true,
                 ["value", "=", number] if filter.test.is_none() => filter.test = Some(("==", number)),
                 ["value", ">", number] if filter.test.is_none() => filter.test = Some((">", number)),
-                [label, "=", text] if label == "kind" || LABELS.contains(&label) => {
+                ["value", "BETWEEN", number] if filter.test.is_none() => filter.test = Some((">=", number)),
+                [number] if matches!(filter.test, Some((">=", _))) => filter.at_most = Some(number),
+                ["previous", "<=", number] if filter.test.is_some() => filter.was_at_most = Some(number),
+                [label, "=", text] if ["kind", CUSTOMER, OPERATOR].contains(&label) || LABELS.contains(&label) => {
                     filter.labels.insert(label, text.trim_matches('\''));
                 }
                 _ => bail!("cannot translate `{term}`"),
@@ -92,7 +103,10 @@ impl Translation {
         let filter = Filter::parse(&question.definition.sql).context(question.definition.name.clone())?;
         let columns: Vec<_> = question.group_columns.iter().map(|(column, _)| column.as_str()).collect();
         let by = columns.join(",");
-        let mut series = |operator| self.series(operator, &filter, &columns);
+        let is_fine = matches!(question.definition.within, Within::Absolute(bound) if bound < 0.1);
+        let mut series = |operator| {
+            self.series(operator, &filter, &columns, if is_fine && operator != "count" { "0.001" } else { "0.1" })
+        };
         // A range includes both its ends, and a window only one.
         let range = question.every.map(|every| every - 1);
         Ok(match (question.aggregate, range) {
@@ -103,6 +117,10 @@ impl Translation {
                 format!("sum_over_time(sum by ({by}) ({})[{range}ms:1s])", series("count"))
             }
             (Aggregate::Max, Some(range)) => format!("max by ({by}) (max_over_time({}[{range}ms]))", series("max")),
+            (Aggregate::Avg, Some(range)) => {
+                let total = |series| format!("sum by ({by}) (sum_over_time({series}[{range}ms]))");
+                format!("{} / {}", total(series("sum")), total(series("count")))
+            }
             (aggregate, Some(_)) => bail!("cannot translate a windowed {aggregate:?}"),
             (Aggregate::Percentile(_), None) => bail!("cannot translate a percentile"),
             (Aggregate::Count, None) => format!("sum by ({by}) ({})", series("count")),
@@ -116,21 +134,29 @@ impl Translation {
     }
 
     /// Selects, at the top, the recorded series that a query needs.
-    fn series(&mut self, operator: &'static str, filter: &Filter, columns: &[&str]) -> String {
+    fn series(&mut self, operator: &'static str, filter: &Filter, columns: &[&str], step: &'static str) -> String {
         let Style { sparse, hold, per_query } = self.style;
-        let (operator, metric, test) = match filter.test {
+        let values = if hold { "held_value" } else { VALUE };
+        let is_plain = filter.at_most.is_none() && filter.was_at_most.is_none();
+        let (operator, metric, mut test) = match filter.test {
             _ if filter.counts_openings => (operator, "held_openings", String::new()),
-            Some((sign, number)) if operator == "count" && !sparse => ("sum", VALUE, format!(" {sign} bool {number}")),
-            Some((sign, number)) => (operator, VALUE, format!(" {sign} {number}")),
-            None => (operator, VALUE, String::new()),
+            Some((sign, number)) if operator == "count" && !sparse && is_plain => {
+                ("sum", values, format!(" {sign} bool {number}"))
+            }
+            Some((sign, number)) => (operator, values, format!(" {sign} {number}")),
+            None => (operator, values, String::new()),
         };
-        let metric = if hold && metric == VALUE { "held_value" } else { metric };
+        let matchers = filter.matchers(&["kind", CUSTOMER, OPERATOR]);
+        test.extend(filter.at_most.map(|most| format!(" <= {most}")));
+        test.extend(filter.was_at_most.map(|most| format!(" and {metric}{{{matchers}}} offset 1s <= {most}")));
         let own: Vec<_> = columns.iter().copied().filter(|&column| column != REGION).collect();
+        let shared = LABELS.iter().chain(own.iter().filter(|column| !LABELS.contains(column)));
+        let shared: Vec<_> = shared.copied().collect();
         let (by, at_hub, line, at_top) = match per_query {
             true => (own.join(","), filter.matchers(&LABELS), None, String::new()),
-            false => (LABELS.join(","), String::new(), filter.labels.get(LABELS[0]), filter.matchers(&LABELS)),
+            false => (shared.join(","), String::new(), filter.labels.get(LABELS[0]), filter.matchers(&LABELS)),
         };
-        let partial = Partial { operator, by, metric, matchers: filter.matchers(&["kind"]) + &at_hub, test };
+        let partial = Partial { operator, by, metric, matchers: matchers + &at_hub, test, step };
         let fresh = format!("q{}", self.partials.len());
         let (name, lines) = self.partials.entry(partial).or_insert((fresh, BTreeSet::new()));
         lines.insert(line.map(|line| line.to_string()));
@@ -142,11 +168,12 @@ impl Translation {
         // Counters are always held, or an absent depot would count as a fall in their sum.
         let held = [Some(("held_openings", OPENINGS)), self.style.hold.then_some(("held_value", VALUE))];
         let held = held.into_iter().flatten().map(|(name, metric)| (name.into(), format!("{metric} or {name}")));
-        let partials = self.partials.iter().map(|(Partial { operator, by, metric, matchers, test }, (name, lines))| {
-            let lines: Option<Vec<_>> = lines.iter().cloned().collect();
-            let lines = lines.map(|lines| format!("{}=~\"{}\"", LABELS[0], lines.join("|"))).unwrap_or_default();
-            (name.clone(), format!("round({operator} by ({by}) ({metric}{{{matchers}{lines}}}{test}), 0.1)"))
-        });
+        let partials =
+            self.partials.iter().map(|(Partial { operator, by, metric, matchers, test, step }, (name, lines))| {
+                let lines: Option<Vec<_>> = lines.iter().cloned().collect();
+                let lines = lines.map(|lines| format!("{}=~\"{}\"", LABELS[0], lines.join("|"))).unwrap_or_default();
+                (name.clone(), format!("round({operator} by ({by}) ({metric}{{{matchers}{lines}}}{test}), {step})"))
+            });
         held.chain(partials).collect()
     }
 }
@@ -155,7 +182,7 @@ impl Translation {
 mod tests {
     use super::*;
     use crate::check::fleet::Fleet;
-    use crate::check::questions::{Definition, Within};
+    use crate::check::questions::Definition;
 
     fn translate(sql: &[&str]) -> Result<(Vec<String>, Translation)> {
         let fleet = Fleet::parse("depot,hub,region\nd,h,r", "sensor,depot,kind,product_line,unit\ns,d,t,a,u")?;

@@ -7,13 +7,17 @@ use anyhow::Result;
 use super::prometheus::Top;
 use crate::bench::client::Api;
 use crate::check::Ms;
-use crate::check::api::Frame;
+use crate::check::api::{Frame, Source};
 use crate::check::fleet::Fleet;
 use crate::check::questions::Question;
 
 pub enum System {
     Prometheus(Top),
-    Tiertrack(Api),
+    /// The sources are read with the `small` query's answer.
+    Tiertrack {
+        root: Api,
+        small: String,
+    },
 }
 
 /// A row of an answer.
@@ -24,8 +28,9 @@ pub struct Shown {
     pub marked: bool,
 }
 
-/// A small answer, to get the sources that come with it.
-const SOURCES: &str = "/api/v1/answers?query=pallets_in_transit";
+async fn sources(root: &Api, query: &str) -> Result<Vec<Source>> {
+    Ok(frame(root, &format!("/api/v1/answers?query={query}")).await?.sources)
+}
 
 async fn frame(api: &Api, path: &str) -> Result<Frame> {
     Ok(serde_json::from_str(&api.get(path).await?)?)
@@ -36,9 +41,9 @@ impl System {
     pub async fn coverage(&self, fleet: &Fleet) -> Result<Vec<Option<Ms>>> {
         match self {
             System::Prometheus(top) => top.coverage().await,
-            System::Tiertrack(api) => {
+            System::Tiertrack { root, small } => {
                 let mut coverage = vec![None; fleet.depots.len()];
-                for source in frame(api, SOURCES).await?.sources {
+                for source in sources(root, small).await? {
                     fleet.depot(&source.depot).into_iter().for_each(|depot| coverage[depot] = source.covered_to);
                 }
                 Ok(coverage)
@@ -50,7 +55,7 @@ impl System {
     pub async fn depots_down(&self) -> Result<usize> {
         match self {
             System::Prometheus(top) => top.depots_down().await,
-            System::Tiertrack(api) => Ok(frame(api, SOURCES).await?.sources.iter().filter(|it| it.stale).count()),
+            System::Tiertrack { root, small } => Ok(sources(root, small).await?.iter().filter(|it| it.stale).count()),
         }
     }
 
@@ -64,12 +69,12 @@ impl System {
                     answers.push(top.rows(id, end).await?);
                 }
             }
-            System::Tiertrack(api) => {
+            System::Tiertrack { root, .. } => {
                 let from = window.map(|start| format!("from={start}&")).unwrap_or_default();
                 let names: Vec<_> =
                     asked.iter().map(|&id| format!("query={}", questions[id].definition.name)).collect();
                 let only = if window.is_some() { names.join("&") } else { String::new() };
-                let frame = frame(api, &format!("/api/v1/answers?{from}{only}")).await?;
+                let frame = frame(root, &format!("/api/v1/answers?{from}{only}")).await?;
                 for &id in asked {
                     let own = frame.answers.iter().filter(|answer| answer.query == questions[id].definition.name);
                     let rows = own.flat_map(|answer| &answer.rows).filter(|row| row.window == window).map(|row| {
