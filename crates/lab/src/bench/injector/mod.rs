@@ -31,7 +31,7 @@ use super::firewall::{Cuts, Firewall};
 use super::harsh;
 use super::network::Network;
 use super::plan::{Dice, Plan};
-use super::schedule::{COPY_AGE, Planned, Target};
+use super::schedule::{COPY_AGE, LULL_EVERY, Planned, Target};
 use crate::check::faults::{Fault, Outage};
 use crate::check::fleet::Fleet;
 use crate::check::losses::{Cause, Destroyed};
@@ -44,8 +44,8 @@ const BATCH_WITHIN: Duration = Duration::from_secs(15);
 const STATUS_WITHIN: Duration = Duration::from_millis(500);
 /// A fault of the leader follows at least 20 s in which every root was well, so there must be one.
 const LEADER_WITHIN: Duration = Duration::from_secs(5);
-/// A depot trims only what is archived, once a minute from its start. Faults can put off both, so it is owed one turn
-/// after the last of them.
+/// A depot trims only what is archived, once a minute from its start. Faults can put off both, so in a run with no
+/// lull it is owed one turn after the last of them.
 const TRIM_WITHIN: Duration = Duration::from_secs(62);
 /// How far a wrong clock is ahead.
 const CLOCK_ERRORS: [Ms; 9] = [-86_400_000, -3_600_000, -90_000, -5000, -1500, 1500, 5000, 90_000, 3_600_000];
@@ -330,7 +330,8 @@ impl Injector<'_> {
             Fault::Clock | Fault::WrongYear => active.clock.as_ref().context("its clock was not set")?.saw_it(),
             Fault::Clone => active.clone.as_ref().context("no copy was started")?.prove().await,
             Fault::Trim => {
-                let (data, deadline) = (&self.network.nodes.nodes[active.node].data, Instant::now() + TRIM_WITHIN);
+                let patience = if self.plan.restore_at() < LULL_EVERY { TRIM_WITHIN } else { Duration::ZERO };
+                let (data, deadline) = (&self.network.nodes.nodes[active.node].data, Instant::now() + patience);
                 while files::trimmed_to(data).is_err() && Instant::now() < deadline {
                     tokio::time::sleep(Duration::from_secs(1)).await;
                 }
