@@ -26,7 +26,7 @@ use crate::check::violation::{Kind, Violations};
 /// In chaos, the archive is away for this part of the time between lulls. It is long enough to leave a backlog.
 const OUTAGE: Range<Ms> = 130_000..290_000;
 /// What the contract allows for the last readings, and a little for looking.
-const LAST_ARCHIVED_WITHIN: Ms = 125_000;
+pub const LAST_ARCHIVED_WITHIN: Ms = 125_000;
 
 /// Puts a plain file in the place of the archive's folder, and back. Returns when that was, and whether it was noticed.
 pub async fn interrupt(

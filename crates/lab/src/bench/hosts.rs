@@ -18,8 +18,9 @@ use super::firewall::machine::Machine;
 use super::load::Load;
 use super::network::Network;
 use super::plan::{Dice, Plan, Scenario};
+use super::traffic::Traffic;
 use super::workload::Workload;
-use super::{report, timeline, until_signalled, watcher};
+use super::{archive, report, timeline, until_signalled, watcher};
 use crate::check::faults::Outage;
 use crate::check::fleet::Fleet;
 use crate::check::questions::Definition;
@@ -69,6 +70,9 @@ pub struct WatchArgs {
     /// Follow only this many queries, drawn by the seed: for a fleet with more rows than one machine can check.
     #[arg(long, value_name = "N")]
     sample_queries: Option<usize>,
+    /// Where `check` will be able to read the hubs' archive. Without this, only its pace is checked.
+    #[arg(long, value_name = "URL")]
+    archive: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -81,6 +85,9 @@ pub struct CheckArgs {
     /// With this nodes.json, a fault may name a machine, and so every node on it.
     #[arg(long, value_name = "FILE", requires = "faults")]
     nodes: Option<PathBuf>,
+    /// Ingress at a root whose machine kept no record, as CSV with the header `at,bytes`. May be repeated.
+    #[arg(long, value_name = "FILE")]
+    ingress: Vec<PathBuf>,
     /// For exploring: report missed targets, but fail only on violations.
     #[arg(long)]
     no_gates: bool,
@@ -112,14 +119,14 @@ pub fn host(HostArgs { run, host, nodes_only, feed_for }: HostArgs) -> Result<()
     until_signalled(async {
         let clock = Stopwatch::new(run.start);
         load.run().await?.save(&run.record)?;
-        // The nodes must outlast the watcher's closing snapshot.
-        clock.reach(end + LAST_BATCH + watcher::CLOSE_THROTTLED_WITHIN + 5000).await;
+        // The nodes must outlast the watcher's closing snapshot, and its wait for the archive.
+        clock.reach(end + LAST_BATCH + watcher::CLOSE_THROTTLED_WITHIN + archive::LAST_ARCHIVED_WITHIN + 5000).await;
         Ok(())
     })
 }
 
 /// Records what the roots answer.
-pub fn watch(WatchArgs { run, screens, sample_queries }: WatchArgs) -> Result<()> {
+pub fn watch(WatchArgs { run, screens, sample_queries, archive }: WatchArgs) -> Result<()> {
     run.plan.validate()?;
     let (mut definitions, mut only) = (Definition::load_all(&run.fleet)?, Vec::new());
     if let Some(count) = sample_queries {
@@ -132,17 +139,21 @@ pub fn watch(WatchArgs { run, screens, sample_queries }: WatchArgs) -> Result<()
     ensure!(run.plan.variant != Some(super::plan::Variant::Corrections), "that variant runs only on one machine");
     let fleet = Arc::new(Fleet::load(&run.fleet)?);
     let observer = Observer::new(fleet.clone(), definitions)?;
-    let editor = Editor::new(&run.plan, &run.fleet, fleet)?;
+    let editor = Editor::new(&run.plan, &run.fleet, fleet.clone())?;
     let (nodes, clock) = (Nodes::load(&run.nodes)?, Stopwatch::new(run.start));
     until_signalled(async {
         clock.reach(0).await;
         let load_done = async {
             clock.reach(run.plan.length() + LAST_BATCH).await;
-            Default::default()
+            // Any log's time may be ahead by an unknown amount, so the close comes as late as it may.
+            fleet.depots.iter().map(|depot| (depot.name.clone(), Ms::MAX)).collect()
         };
-        watcher::watch((observer, Lister::new(&run.fleet)?), &only, &nodes, editor, screens, run.start, load_done)
-            .await?
-            .save(&run.record)
+        let recorders = (observer, Lister::new(&run.fleet)?);
+        let mut evidence = watcher::watch(recorders, &only, &nodes, editor, screens, run.start, load_done).await?;
+        if let Some((url, watched)) = archive.zip(evidence.watched.as_mut()) {
+            watched.archive = Some(archive::close(url, Vec::new(), &nodes, &fleet, &run.plan).await);
+        }
+        evidence.save(&run.record)
     })
 }
 
@@ -163,6 +174,10 @@ pub fn check(args: CheckArgs) -> Result<bool> {
     }
     if let Some(depot) = &args.timeline {
         return timeline::print(&Fleet::load(&args.fleet)?, &evidence, depot).map(|()| true);
+    }
+    for file in &args.ingress {
+        let counts = csv::Reader::from_path(file)?.deserialize().collect::<Result<_, _>>()?;
+        evidence.traffic.push(Traffic::of_ingress(counts).with_context(|| format!("{} is empty", file.display()))?);
     }
     report::conclude(&args.fleet, evidence, !args.no_gates, args.allow_lost)
 }

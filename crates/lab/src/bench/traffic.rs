@@ -47,6 +47,14 @@ impl Traffic {
         Traffic(vec![Sample { at: launched, ..Sample::default() }])
     }
 
+    /// From a root's machine that counted for itself: each time, and all ingress until then.
+    pub fn of_ingress(counts: Vec<(Ms, u64)>) -> Option<Traffic> {
+        let mut traffic = Traffic::new(counts.first()?.0);
+        let sample = |(at, ingress)| Sample { at, read_by: at, ingress, ..Sample::default() };
+        traffic.0.extend(counts.into_iter().map(sample));
+        Some(traffic)
+    }
+
     pub fn sample(
         &mut self,
         Range { start: at, end: read_by }: Range<Ms>,
