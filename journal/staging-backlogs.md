@@ -25,3 +25,5 @@ step four times the usual size, are staged.
 
 **Another.** Pieces first had 1,000 entries each. Regular history takes under a bit an entry, so they were mostly headers and round
 trips, and 30 days took over two minutes with the limit unused. They are now sized by what the last one cost.
+That alone was not enough: a piece that had grown on regular counts went on into irregular sums, and kept a lone hub's other depots 48 s
+behind. So a piece must also fit when its values are written as plain differences.

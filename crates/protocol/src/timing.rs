@@ -72,6 +72,9 @@ pub(crate) const LEADERLESS: Duration = secs(3);
 pub(crate) const WATCH_EVERY: Duration = millis(300);
 pub(crate) const WATCH_SILENCE: Duration = millis(600);
 pub(crate) const PROBE_SILENCE: Duration = WIRED_LOSS.times(2);
+/// While the leader is behind, a hub may be silent for this long, since moves would add to the leader's work. By then its
+/// depots are stale.
+pub(crate) const SILENCE_WHILE_BEHIND: Duration = STALE_AFTER;
 
 /// How long a depot that asks at a fallback is left to reach its own hub, if that is well: one more dial and a handshake.
 pub(crate) const HOME_FIRST: Duration = DIAL_EVERY.plus(GATHER);

@@ -1,6 +1,7 @@
 //! Forgetting old readings: only those that no answer needs, and that are in the archive unless the disk is full.
 
 use std::io;
+use std::ops::ControlFlow;
 
 use tiertrack_query::{Log, Time};
 
@@ -54,9 +55,16 @@ impl<L: Log> Depot<L> {
     fn trim(&mut self, time: Time, safe: Time, is_full: bool) -> io::Result<()> {
         let gaps = self.log.gaps();
         self.log.trim(safe)?;
-        let start = gaps.iter().filter(|gap| gap.after < 0).map(|gap| gap.to).fold(safe, Time::max).min(time);
+        if !is_full || safe >= time {
+            return Ok(());
+        }
+        let mut start = time;
+        self.log.replay(safe - 1, time, &mut |logged_at, _| {
+            start = logged_at;
+            ControlFlow::Break(())
+        })?;
         // A log trims whole files, so the first parts may free nothing.
-        for part in (1..=PARTS).filter(|_| is_full && safe < time) {
+        for part in 1..=PARTS {
             if self.log.gaps() != gaps {
                 break;
             }

@@ -1,7 +1,7 @@
 //! Plans in which the archive is down for longer than a depot means to keep its readings.
 
 use tiertrack_protocol::answers::Source;
-use tiertrack_query::{Log, Time};
+use tiertrack_query::{Log, Millis, Time};
 
 use super::{after, calm};
 use crate::sim::action::Action;
@@ -14,6 +14,10 @@ use crate::sim::world::World;
 
 /// Its first depot keeps readings for no time at all, and the archive has been down for ten minutes.
 fn in_an_outage() -> World {
+    in_an_outage_from(100_000)
+}
+
+fn in_an_outage_from(start: Millis) -> World {
     let (condition, group_by, bound) = (None, Vec::new(), Bound::Absolute(0.0));
     let count = Question {
         aggregate: Aggregate::Count,
@@ -27,7 +31,7 @@ fn in_an_outage() -> World {
     };
     let plan = Plan { retention: 0, has_archive: true, questions: [("count".into(), count)].into(), ..calm(1, 2) };
     let mut world = World::new(plan, false).unwrap();
-    world.run_for(100_000).unwrap();
+    world.run_for(start).unwrap();
     after(&mut world, Action::ArchiveDown { millis: HOUR }, 600_000);
     world
 }
@@ -60,6 +64,13 @@ fn a_full_disk_gives_up_a_little_of_what_is_not_archived_and_says_so() {
     assert_eq!(told.map(|told| told.to), Some(trimmed_to));
     heal(&mut world);
     assert!(world.store.excused > 0);
+}
+
+#[test]
+fn a_full_disk_gives_up_as_little_when_nothing_has_ever_been_archived() {
+    let mut world = in_an_outage_from(0);
+    after(&mut world, Action::FillDisk { depot: 0 }, 3000);
+    assert!((EPOCH..EPOCH + 100_000).contains(&trimmed_to(&mut world)));
 }
 
 #[test]

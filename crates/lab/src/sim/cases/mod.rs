@@ -22,7 +22,7 @@ use super::clock::{EPOCH, HOUR};
 use super::gap::Gap;
 use super::net::Weather;
 use super::plan::Plan;
-use super::question::Question;
+use super::question::{Aggregate, Question};
 use super::roster::Node;
 use super::world::World;
 
@@ -181,6 +181,33 @@ fn a_depot_keeps_its_link_while_its_history_is_staged() {
         }
         assert!(world.shown.0.sources[0].readings > 1000 && !world.shown.0.sources[0].stale, "seed {seed}");
     }
+}
+
+/// The counts cost almost nothing, so the pieces have grown by the time that they reach the sums.
+#[test]
+fn a_history_that_turns_from_regular_to_irregular_makes_no_other_depot_stale() {
+    for minutes in [10_000, 21_000, 30_000] {
+        let count = Question { aggregate: Aggregate::Count, ..Plan::history_question() };
+        let questions = [("a".to_owned(), count), ("b".to_owned(), Plan::history_question())];
+        let mut world = World::new(Plan::quiet(&[3], 2, questions.into()), false).unwrap();
+        after(&mut world, Action::UploadHistory { depot: 0, minutes }, 5000);
+        for _ in 0..240 {
+            world.run_for(1000).unwrap();
+            assert!(!world.shown.0.sources[1].stale, "{minutes} minutes, at {}", world.now);
+        }
+        assert!(!world.shown.0.sources[0].stale, "{minutes} minutes");
+    }
+}
+
+/// Commands take up to 3 s to commit, so the leader is nearly always behind. They are stale for a while, which is a known limit.
+#[test]
+fn depots_leave_a_paused_hub_though_the_leader_is_behind() {
+    let mut world = network(3, 4);
+    world.control.commit_delay = 3000;
+    world.run_for(30_000).unwrap();
+    world.progress.interrupt(world.now, |_| true);
+    after(&mut world, Action::Pause { node: HOME }, 25_000);
+    assert!(world.shown.0.sources.iter().all(|source| source.hub != "h0"));
 }
 
 /// In each a depot gave 3 s to a home that had died or was slow to reach, while another hub was connected.

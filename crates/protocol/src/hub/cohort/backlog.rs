@@ -59,6 +59,20 @@ impl Backlog {
     }
 }
 
+/// How many of these entries may go in one piece. What the last piece cost says little where regular values give way to
+/// irregular ones, so they must also fit in [`PIECE_BYTES`] when each is written as its difference from the last.
+fn affordable(entries: &[(Key<Cell>, Span)]) -> usize {
+    let bits = |difference: u128| (u128::BITS - difference.leading_zeros()) as usize;
+    let mut room = Some(8 * PIECE_BYTES);
+    let fits = |pair: &&[(Key<Cell>, Span)]| {
+        let (last, next) = (pair[0].1, pair[1].1);
+        let size = bits(next.low.abs_diff(last.low)) + bits(next.count.abs_diff(last.count).into());
+        room = room.and_then(|room| room.checked_sub(size));
+        room.is_some()
+    };
+    1 + entries.windows(2).take_while(fits).count()
+}
+
 impl Hub {
     /// Sends the next piece, or takes in a report whose pieces are all at the root. The root keeps one backlog for each hub.
     pub(crate) fn stage_backlog(&mut self) {
@@ -84,9 +98,10 @@ impl Hub {
         let is_its_turn = has_spare || self.clock - *moved_at >= LONGEST_WAIT_FOR_SPARE;
         if let Some(root_clock) = self.uplink.root_clock().filter(|_| is_its_turn && !self.uplink.is_blocked()) {
             *moved_at = self.clock;
-            let report = stream.stage(id, rest.iter().take(*piece).copied().collect(), root_clock.at(self.clock));
+            let count = affordable(&rest[..rest.len().min(*piece)]);
+            let report = stream.stage(id, rest[..count].iter().copied().collect(), root_clock.at(self.clock));
             let cost = self.uplink.send(&HubToRoot::Report(report), &mut self.out).max(1) as usize;
-            *piece = (*piece * PIECE_BYTES / cost).min(4 * *piece).clamp(*PIECE_ENTRIES.start(), *PIECE_ENTRIES.end());
+            *piece = (count * PIECE_BYTES / cost).min(4 * count).clamp(*PIECE_ENTRIES.start(), *PIECE_ENTRIES.end());
         }
     }
 }

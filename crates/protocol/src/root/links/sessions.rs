@@ -24,7 +24,8 @@ use crate::root::state::configs::Draft;
 use crate::root::{Applied, Forward, LeaderClock, Receipt, State};
 use crate::time::{ClockOffset, Duration, Mono};
 use crate::timing::{
-    ANSWER, GATHER, INQUIRY_TIMEOUT, LEADERLESS, PROBE_SILENCE, REVISE_EVERY, ROOT_TO_HUB_HEARTBEAT, TICK, WIRED_LOSS,
+    ANSWER, GATHER, INQUIRY_TIMEOUT, LEADERLESS, PROBE_SILENCE, REVISE_EVERY, ROOT_TO_HUB_HEARTBEAT,
+    SILENCE_WHILE_BEHIND, TICK, WIRED_LOSS,
 };
 use crate::wire::{Decoder, Encoder, WireError};
 use crate::{Conn, Effects, Event, Now, Peer, Traffic, validate};
@@ -420,7 +421,8 @@ impl Sessions {
 
     fn tick(&mut self, now: Now, state: &State) {
         let due_at = self.links.values().filter(|it| it.is_active && !it.credit.is_blocked()).map(|it| it.silent_at);
-        let was_held_up = now.mono - due_at.fold(self.tick_at, Mono::min) > WIRED_LOSS || state.is_behind();
+        let was_held_up = now.mono - due_at.fold(self.tick_at, Mono::min) > WIRED_LOSS;
+        let applied_to = self.unapplied.front().map_or(now.mono, |oldest| oldest.0);
         let is_routine = now.mono >= self.tick_at;
         if is_routine {
             self.tick_at = now.mono + TICK;
@@ -433,7 +435,9 @@ impl Sessions {
             }
             // If this root was paused or starved, the hub's bytes may be waiting unread. If the hub's first sync is still
             // being encoded, it cannot answer yet.
-            if was_held_up || self.encoder.is_busy(conn) {
+            let is_held_up = was_held_up || self.encoder.is_busy(conn);
+            // A hub may be waiting for a leader that is behind, but not long after its last message has been applied.
+            if is_held_up || (state.is_behind() && applied_to - link.heard_at < SILENCE_WHILE_BEHIND) {
                 link.silent_at = link.silent_at.max(now.mono + ANSWER + WIRED_LOSS);
                 link.excused_until = now.mono + self.beat;
             }
