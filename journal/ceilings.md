@@ -55,4 +55,4 @@ not among them, and each hub asks the highest twenty of the rest.
 ## A wrong guess
 
 We expected to save nearly all of those bytes, and saved about a third in a calm network. Changes became rare, about 9 a
-beat among 2,700 values, but a rare change is dear: it took 12 bits to say which value it was.
+beat among 2,700 values, but a rare change is expensive: it took 12 bits to say which value it was.

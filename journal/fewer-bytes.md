@@ -18,7 +18,7 @@ A hub's report in steady calm, in bytes, at b315eae (`traffic --hubs 40 --parts`
 | Standard | 57 | 29 | 18 | 6 | 1 |
 | Hard | 179 | 59 | 87 | 29 | 6 |
 
-We had expected the hard workload's counts to be the dear part, since a bound of 2 is split among 40 hubs. Adding up the coder's
+We had expected the hard workload's counts to be the expensive part, since a bound of 2 is split among 40 hubs. Adding up the coder's
 bits by query showed otherwise. Counts over `latest` took 24 bytes, and means 55, windowed ones included. A mean goes up as a sum
 in thousandths, and its last digits were noise that no bound asked for.
 

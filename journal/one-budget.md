@@ -19,7 +19,7 @@ overload, and a token bucket for each hub's dials. Work that can wait goes ahead
 
 ## The options
 
-**Keep the accounts, and refund faster.** That was the last round's approach, and each refund needed a rule of its own.
+**Keep the accounts, and refund faster.** That was our earlier approach, and each refund needed a rule of its own.
 
 **A token bucket at the root.** The limit is on every minute, so a bucket's depth and its rate must add up to it. A depth that pays
 for a recovery leaves a rate that cannot carry the hard workload. The sliding minute allows both.

@@ -11,7 +11,7 @@ processor time for a minute, and all is current 8 s later. **Taking every depot 
 
 ## What the profile showed
 
-We had guessed that storms were dear because of syncs and reports. They were not the cause.
+We had guessed that storms were expensive because of syncs and reports. They were not the cause.
 
 | Cause | Cure |
 |---|---|

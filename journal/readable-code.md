@@ -41,3 +41,16 @@ We meant to fold `traffic` and `scale` into `sim`, and did not. Each does someth
 | `sim` | Virtual | It keeps every reading and checks every row after every command, one event at a time. That suits a few depots. |
 | `traffic` | Virtual | It counts bytes for 1,500 depots. Its links have one fixed delay, so that nodes can run side by side on all cores. |
 | `scale` | Real | It drives real root processes over TLS, to measure their processor time and memory. |
+
+## A trial by an outsider
+
+A reader who had never seen the project was given only the repository and three questions. They opened the README, ARCHITECTURE.md and the
+glossary, followed the links from there, and then checked their answers against the code.
+
+| Question | Outcome | What misled them, and the fix |
+|---|---|---|
+| Why can a dead hub's last report not count twice? | Right, from ARCHITECTURE.md alone. They missed the check of sequence numbers. | It said that the new hub starts after a report that was applied before the adoption, which is true only of the next try. It now gives all three cases, and that check. |
+| Which timeouts govern a move? | Partly right. They missed four in later sections of `timing.rs`, and those of elections and forwarding. They listed `LONG_BACKLOG`, which times no move. | The file's opening read as a complete list, and `LONG_BACKLOG` headed the wrong section. Both are corrected. |
+| Which files change for a new aggregate? | Right for the product. They missed the checkers' files that judge rows, and the test of refusals. | The steps named one file for each checker. They now name these too. |
+
+Nobody else has tried the corrected text.

@@ -50,7 +50,7 @@ than the row says.
 
 - We expected 42,000 separate maxima to be well over the target. A sensor leaves a 1 °C interval only every couple of minutes.
 - We thought that the limit of 5,000 groups was enough for percentiles too. One with 500 buckets for each of 3,000 sensors kept a
-  root from answering for over 40 s, in a search for twin measures that was quadratic. With that mended, depots still went stale
+  root from answering for over 40 s, in a search for twin measures that was quadratic. With that fixed, depots still went stale
   while it was handed out. A percentile by sensor over `latest` now needs no buckets, and any other may have 10,000 at a depot.
 - A hub does not ask a depot for a row's units if its count is exactly zero. For a percentile that count was the first bucket, so
   the drill-down was always empty. No test had asked for one.

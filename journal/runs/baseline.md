@@ -32,6 +32,6 @@ the same faults and the same checker.
 - **Two runs under a target do not show that it is met.** After [the cuts to a start's
   bytes](../first-minute.md#a-first-round-on-the-encoding-alone), `thrash` gave 0.769 and 0.776%. On three new seeds at
   a3ee375 it gave 0.842, 0.812 and 0.806%, and so still misses. The baseline did worse on those seeds too: 0.92 to
-  0.94%, against 0.89 to 0.91% the round before. The gain in uplink did hold, at 119.2 to 119.8 B/s.
-- **Compare processor time only in turn.** Across rounds, the root seemed to have gone from 11–12% of a core in `calm`
+  0.94%, against 0.89 to 0.91% in the earlier runs. The gain in uplink did hold, at 119.2 to 119.8 B/s.
+- **Compare processor time only in turn.** Between sets of runs, the root seemed to have gone from 11–12% of a core in `calm`
   to 15–17%. Run in turn, the baseline and a3ee375 both take 12 to 13%.

@@ -1,8 +1,14 @@
-//! Every timeout in the protocol, with its arithmetic. The first section has those that govern a move. So do
-//! [`TICK`], [`BURST_WAIT`] and [`BURST_LULL`], and the kernel's timeouts in `crates/tiertrack/src/link/tls.rs`.
+//! Every timeout in the protocol, with its arithmetic. The first section has those that govern a depot's move to another
+//! hub. These can delay one too:
+//!
+//! - [`TICK`], [`BURST_WAIT`] and [`BURST_LULL`], by which the root and the hubs gather their work;
+//! - [`STALE_AFTER`], after which a depot without a hub favours its home, and takes longer to dial standbys;
+//! - [`FIRST_START_WAIT`], [`RESTART_WAIT`] and [`OWNER_HOLD`], if the depot has just started;
+//! - the kernel's and TLS's timeouts in `crates/tiertrack/src/link/tls.rs`;
+//! - the election's in `crates/group/src/group.rs`, and `FORWARD_PATIENCE` in the root's daemon, if a root fails as well.
 //!
 //! The figures assume a cellular round trip of about 150 ms, on which a lost packet costs 350 ms more, and a wired one of
-//! under 50 ms, on which it costs 250. Nothing in that section can make an answer wrong. Those that depend on the beat are
+//! under 50 ms, on which it costs 250. Nothing in the first section can make an answer wrong. Those that depend on the beat are
 //! methods of [`Tuning`].
 //!
 //! ```text
@@ -27,9 +33,6 @@ const fn hours(count: i64) -> Duration {
 }
 
 // ---- Links, failures and moves ----
-
-/// The contract's too: a depot that is further behind than this may be left to catch up out of spare budget.
-pub(crate) const LONG_BACKLOG: Duration = hours(1);
 
 /// What one lost packet adds on a wired link.
 pub(crate) const WIRED_LOSS: Duration = millis(250);
@@ -101,6 +104,8 @@ impl Tuning {
 
 /// The contract's: the traffic limit holds over every stretch of this length.
 pub(crate) const MINUTE: Duration = secs(60);
+/// The contract's too: a depot that is further behind than this may be left to catch up out of spare budget.
+pub(crate) const LONG_BACKLOG: Duration = hours(1);
 /// The period of the command that tells the replicated state that time has passed. It has no other clock.
 pub const TICK: Duration = millis(500);
 /// How long the first of a burst waits for others that are expected: about one lost cellular packet.

@@ -49,7 +49,7 @@ pub struct FleetSensor {
     pub labels: Vec<String>,
 }
 
-/// Everything that is wrong with some input. Each line names the place and the mend.
+/// Everything that is wrong with some input. Each line names the place and the fix.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{}", .0.join("\n"))]
 pub struct Problems(pub Vec<String>);

@@ -77,9 +77,9 @@ impl Table {
                 rows.push(row(record[0].into(), record[1].into(), labels(&record)));
             } else {
                 let (found, wanted) = (record.len(), header.len());
-                let mend =
+                let advice =
                     format_args!("this row has {found} fields; give it {wanted}, and quote any that holds a comma");
-                problems.push(at(&path, line, mend));
+                problems.push(at(&path, line, advice));
             }
         }
         Some((Table { path, labels: labels(&header), lines }, rows))

@@ -99,7 +99,7 @@ IP bytes counted by the kernel, start-up included. [The lab's guide](../../../do
 
 ## Two hours with faults
 
-One run of `chaos` at 40 hubs, at 9f020d5, with the seed that had failed before. Two small mends to restarted roots came after it.
+One run of `chaos` at 40 hubs, at 9f020d5, with the seed that had failed before. Two small fixes to restarted roots came after it.
 It had 10 cores of a busy machine, with its data on tmpfs, and carried out 8,390 faults under 433 million
 readings ([summary](two-hours/summary.json)). **It broke no promise and met every target**, the first of five such runs to do so.
 We had stopped a start of it at b3d690c after 12 minutes, unjudged, to take in a fix.
@@ -132,7 +132,7 @@ cp /dev/shm/soak/usage.csv benchmarks/two-hours/ && benchmarks/two-hours/plot
 ## In simulation
 
 `tiertrack-lab sim --first 14000000 --seeds 100000` at 9f020d5 and `--first 15000000 --seeds 30000` at cdfa194, on seeds never used before, had no violation.
-At most 120 and 69 of their seeds meet a [known limit](../../../docs/api.md#known-limits), which is excused. **But seeds from earlier sweeps are not mended:** 12037509 and 9079619 hold a row for good,
+At most 120 and 69 of their seeds meet a [known limit](../../../docs/api.md#known-limits), which is excused. **But seeds from earlier sweeps are not fixed:** 12037509 and 9079619 hold a row for good,
 and [13061945](../stale-seeds.md#four-more-seeds) and 9013533 leave a depot stale. None has a wrong value.
 `crates/lab/planted/run` caught all 14 planted bugs at 095f1ff. [The seeds, and earlier runs](../simulation.md).
 

@@ -1,5 +1,5 @@
 //! `tests/format-1` was written by the first release that had an archive. Every later release must read it, so if this
-//! test fails, mend the code: the folder may never be written again.
+//! test fails, fix the code: the folder may never be written again.
 
 use std::path::Path;
 

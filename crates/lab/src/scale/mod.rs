@@ -245,7 +245,7 @@ impl Country {
                 let at = rng.random_range(during.clone());
                 let back = (at + ABSENCE).min(during.end);
                 lock(tally).excuse(depot, at - IN_FLIGHT..back + SETTLED_PATH);
-                script.extend([(at, home / 2, Order::Cut(number)), (back, home / 2, Order::Mend(number))]);
+                script.extend([(at, home / 2, Order::Cut(number)), (back, home / 2, Order::Reconnect(number))]);
             }
         }
         script.sort_by_key(|step| step.0);

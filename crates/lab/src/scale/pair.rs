@@ -29,7 +29,7 @@ pub enum Order {
     Crash(usize),
     Restart(usize),
     Cut(usize),
-    Mend(usize),
+    Reconnect(usize),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -134,7 +134,7 @@ impl Pair {
                 self.depots[depot].is_cut = true;
                 self.sever(Node::Depot(depot));
             }
-            Order::Mend(depot) => self.depots[depot].is_cut = false,
+            Order::Reconnect(depot) => self.depots[depot].is_cut = false,
         }
     }
 

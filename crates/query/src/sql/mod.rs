@@ -46,7 +46,7 @@ pub(crate) struct Parsed {
     pub ranking: Option<Ranking>,
 }
 
-/// The error says what is wrong, and then how to mend it.
+/// The error says what is wrong, and then how to fix it.
 pub(crate) fn parse(sql: &str, schema: &Schema) -> Result<Parsed, String> {
     let query = statement(sql)?;
     let select = plain_select(&query)?;

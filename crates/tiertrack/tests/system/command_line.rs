@@ -86,7 +86,7 @@ fn queries_are_put_listed_and_deleted() {
 #[test]
 fn a_query_is_costed_before_it_is_saved() {
     let network = Network::start();
-    let put = |sql, last| ["queries", "put", "dear", "--sql", sql, "--within", "0", last];
+    let put = |sql, last| ["queries", "put", "costly", "--sql", sql, "--within", "0", last];
     let (sql, typo) =
         ("SELECT depot, avg(value) FROM latest GROUP BY depot", "SELECT count(*) FROM latest WHERE kind = 'x'");
     let estimate = json(&network, &put(sql, "--dry-run"));
@@ -94,11 +94,11 @@ fn a_query_is_costed_before_it_is_saved() {
     assert!(0.0 < number("bytes_per_s") && number("bytes_per_s") <= number("most_bytes_per_s"), "{estimate}");
     assert!(number("share") < number("share_after") && estimate["near_limit"] == false, "{estimate}");
     assert!(run(&network, &put(typo, "--dry-run")).contains("warning: it matches no sensor"));
-    assert!(!run(&network, &["queries"]).contains("dear"));
+    assert!(!run(&network, &["queries"]).contains("costly"));
 
     let saved = bare(&network, &put(sql, "--yes")).output().unwrap();
     assert!(String::from_utf8_lossy(&saved.stderr).contains("It will cost about"));
-    assert_eq!(succeeded(saved), "Saved dear.\n");
+    assert_eq!(succeeded(saved), "Saved costly.\n");
 }
 
 #[test]

@@ -3,13 +3,13 @@
 
 mod answers;
 mod archive;
+mod budget;
 mod changes;
 mod clocks;
 mod coincidences;
 mod corrections;
 mod richer_queries;
 mod storage;
-mod thrift;
 mod traces;
 
 use std::collections::BTreeMap;

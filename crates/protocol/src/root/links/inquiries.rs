@@ -134,8 +134,8 @@ impl State {
                     || !(0..=LONGEST_HISTORY).contains(&to.saturating_sub(from))
                     || !(1..=MOST_SAMPLES).contains(&points)
                 {
-                    let mend = format!("ask for 1 to {MOST_SAMPLES} points, with `to` at most 31 days after `from`");
-                    return Err(InquiryError::Invalid(mend));
+                    let advice = format!("ask for 1 to {MOST_SAMPLES} points, with `to` at most 31 days after `from`");
+                    return Err(InquiryError::Invalid(advice));
                 }
                 // A sensor that has moved is asked for where it was last.
                 let named = (0..).zip(self.catalog.depots.iter()).filter_map(|(depot, entry)| {

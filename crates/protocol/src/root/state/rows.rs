@@ -175,7 +175,7 @@ impl State {
         self.edit.unknowable.push((cell, windows));
     }
 
-    /// Ends a command: holds the rows that it made too wide, and frees those that it mended.
+    /// Ends a command: holds the rows that it made too wide, and frees those that it narrowed.
     pub(super) fn publish(&mut self) {
         let mut edit = std::mem::take(&mut self.edit);
         for key in edit.rescan {

@@ -123,7 +123,7 @@ fn describe_cost(estimate: &CostEstimate) -> String {
     warnings.iter().fold(cost, |text, warning| format!("{text}warning: {warning}\n"))
 }
 
-/// The dearest first.
+/// The most expensive first.
 fn describe(List { mut queries }: List) -> String {
     queries.sort_by(|a, b| b.bytes_per_s.total_cmp(&a.bytes_per_s));
     let line = |query: Listed| {

@@ -221,14 +221,14 @@ impl Root {
 }
 
 fn unavailable(why: Unavailable) -> ApiError {
-    let mend = match why {
+    let advice = match why {
         Unavailable::TooLarge => return ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, why),
         Unavailable::DataLost => "; if there is none, use `tiertrack restore`, or accept the loss with --trust-disk",
         Unavailable::Unproven => "; if a root is gone for good and this disk is not an old copy, use --trust-disk",
         Unavailable::Faulty(_) => "; if no other root is working, use `tiertrack restore`",
         _ => "",
     };
-    ApiError::unavailable(format!("{why}{mend}"))
+    ApiError::unavailable(format!("{why}{advice}"))
 }
 
 /// Runs `work` off the async threads. A panic in it carries on in the caller.

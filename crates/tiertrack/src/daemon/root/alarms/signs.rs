@@ -29,7 +29,7 @@ const ROOT_FAULT_FOR: Millis = 15_000;
 const ARCHIVE_LAG: Millis = 120_000;
 /// Longer than a depot that is back from an outage usually takes to send its backlog.
 const ARCHIVE_BEHIND_FOR: Millis = 30_000;
-/// A loss cannot be mended, so its alarm stands until every shift has seen it.
+/// A loss cannot be undone, so its alarm stands until every shift has seen it.
 const LOSS_STANDS_FOR: Millis = 86_400_000;
 const SENSORS_NAMED: usize = 5;
 

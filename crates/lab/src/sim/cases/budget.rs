@@ -47,7 +47,7 @@ fn latest(aggregate: Aggregate, condition: Option<Condition>, bound: Bound) -> Q
 }
 
 /// Exact sums for each depot, which all change at every beat.
-fn dear() -> impl Iterator<Item = Question> {
+fn costly() -> impl Iterator<Item = Question> {
     let conditions = (-2..=6).flat_map(|low| (low + 1..=6).map(move |high| Condition::Between(low, high)));
     let sum = |it| Question { group_by: vec![Column::Depot], ..latest(Aggregate::Sum, Some(it), Bound::Absolute(0.0)) };
     conditions.map(sum)
@@ -95,7 +95,7 @@ fn width_that_one_hub_has_yet_to_give_up_is_not_granted_to_another() {
 
 #[test]
 fn a_throttled_hub_parks_an_absent_depot_within_a_minute() {
-    let mut world = network(60, 5000, Temper::Walk, dear());
+    let mut world = network(60, 5000, Temper::Walk, costly());
     after(&mut world, Action::Unplug { node: Node::Depot(0) }, 60_000);
     let status = world.relays[0].process.as_ref().unwrap().status();
     assert!(world.shown.0.throttled.contains(&"h0".into()) && status.members == 59, "{status:?}");
@@ -103,7 +103,7 @@ fn a_throttled_hub_parks_an_absent_depot_within_a_minute() {
 
 #[test]
 fn a_throttled_hub_replaces_a_link_that_it_has_lost() {
-    let mut world = network(60, 5000, Temper::Walk, dear());
+    let mut world = network(60, 5000, Temper::Walk, costly());
     let linked =
         |world: &World| (0..3).map(Node::Root).filter(|&root| world.net.is_linked(HOME, root)).collect::<Vec<_>>();
     let leader = Node::Root(world.control.leader.unwrap());
@@ -117,7 +117,7 @@ fn a_throttled_hub_replaces_a_link_that_it_has_lost() {
 #[test]
 fn a_hub_that_is_back_reports_at_once_or_is_named() {
     for resets in 1..8 {
-        let mut world = network(30, 14_000, Temper::Walk, dear());
+        let mut world = network(30, 14_000, Temper::Walk, costly());
         let status = |world: &World| world.relays[0].process.as_ref().unwrap().status();
         let (roots, before) = ((0..3).map(Node::Root), world.shown.0.sources[0].covered_to);
         roots.clone().for_each(|node| after(&mut world, Action::Pause { node }, 0));
@@ -147,7 +147,7 @@ fn a_hub_whose_links_keep_breaking_stays_within_its_budget() {
 /// It needs seven tenths of the limit. The oracle sees to it that the limit holds.
 #[test]
 fn a_busy_hub_is_hardly_slowed_even_when_leaders_change() {
-    let mut world = network_of(1, 60, 16_800, Temper::Walk, dear());
+    let mut world = network_of(1, 60, 16_800, Temper::Walk, costly());
     let throttled_seconds = |world: &mut World, seconds| {
         let second = |_: &u32| {
             world.run_for(1000).unwrap();
