@@ -8,6 +8,7 @@ mod changes;
 mod clocks;
 mod coincidences;
 mod corrections;
+mod restarts;
 mod richer_queries;
 mod storage;
 mod traces;

@@ -346,6 +346,10 @@ impl Hub {
         // A withdrawal is as urgent as the request, or the root would move a depot that has found its own hub again.
         let was_seeking = matches!(link.need, Need::Seeking(_));
         link.need = if matches!(need, Need::Called(_)) && !is_prompt { Need::Standby } else { need };
+        // An answer to a call is news even if the last was the same, since the root lets the last lapse.
+        if matches!(link.need, Need::Called(_)) {
+            self.announcer.repeat(link.name());
+        }
         let is_holder = |member: &Member| member.is_run_by(link.name(), link.process);
         if (was_seeking || link.need != Need::Standby) && !self.members.values().any(is_holder) {
             self.announcer.requests.note(self.clock);

@@ -68,13 +68,17 @@ impl Hub {
             if link.stage == Stage::Idle && holder != Some(&Some(link.process)) {
                 let has_holder = |other: &DepotLink| other.name() == name && holder == Some(&Some(other.process));
                 let standby = link.standby(holder.is_some() && !self.links.values().any(has_holder));
+                let known = present.entry(name.to_owned()).or_default();
                 if standby.request.is_some()
                     && let Some((other, theirs)) = asking.insert(name, (link, standby))
-                    && link.runs_beside(other)
                 {
-                    twins.insert(name, [theirs, standby]);
+                    if link.runs_beside(other) {
+                        twins.insert(name, [theirs, standby]);
+                    } else if other.heard_at <= link.hello_at {
+                        // The earlier process has not been heard since this one started, and has most likely died.
+                        *known = None;
+                    }
                 }
-                let known = present.entry(name.to_owned()).or_default();
                 *known = known.filter(|other| other.request.is_some()).or(Some(standby));
             }
         }
@@ -153,6 +157,10 @@ impl Hub {
             _ => self.members.remove(&place.depot),
         };
         let Some((conn, link)) = conn.and_then(|conn| Some((conn, self.links.get_mut(&conn)?))) else {
+            // Another process may stand by under that name. To announce it again would only bring the same place again.
+            if self.links.values().any(|link| is_named(link) && link.need == Need::Standby) {
+                return self.call(&[name.to_owned()]);
+            }
             self.announcer.repeat(name);
             return self.announcer.requests.note(self.clock);
         };

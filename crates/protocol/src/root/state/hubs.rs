@@ -4,7 +4,7 @@
 //! of that link says when the hub has been silent for too long, since only it knows that nothing is waiting to be read.
 //! So a root that is slow, paused or cut off never makes a hub look ill. Its hubs are switched to their other links.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::HubId;
@@ -17,7 +17,8 @@ use crate::root::{LeaderClock, LinkId, State};
 use crate::time::{Duration, Mono};
 use crate::timing::{ANSWER, LEADERLESS, STEADY};
 
-/// A hello can be delayed for long, in a root that is paused. One from a run that is known to be over is turned away.
+/// A hello can be delayed for long, in a root that is paused. So one from an earlier run is turned away, but only once: it
+/// may be the later run whose hello came late, and then the one that dials again is the one that is alive.
 const PAST_RUNS: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -192,6 +193,10 @@ impl State {
         } else if is_beat && arrival.1 <= ANSWER {
             record.slow_at.take_if(|at| self.now - *at >= STEADY);
         }
+        let reported = match &message {
+            HubToRoot::Report(report) => report.members.iter().map(|member| member.depot).collect(),
+            _ => BTreeSet::new(),
+        };
         match message {
             HubToRoot::Resumed { unspent, before } => {
                 self.budget.settle(hub, unspent);
@@ -218,13 +223,14 @@ impl State {
             HubToRoot::Hello { .. } | HubToRoot::Ping { .. } | HubToRoot::Want(_) | HubToRoot::Idle(_) => {}
         }
         if is_beat && is_timely {
-            self.judge_members(hub);
+            self.judge_members(hub, &reported);
         }
     }
 
     fn greet(&mut self, hub: HubId, link: LinkId, run: u64, seeking: Option<u64>) {
         let record = &mut self.hubs[hub as usize];
-        if self.catalog.hubs[hub as usize].retired || record.past_runs.contains(&run) {
+        let is_past = record.past_runs.extract_if(.., |past| *past == run).count() > 0;
+        if self.catalog.hubs[hub as usize].retired || is_past {
             return self.applied.mail.push((link, Mail::Close));
         }
         if record.cohort.is_none() || record.run != run {

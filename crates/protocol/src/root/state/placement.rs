@@ -10,7 +10,7 @@
 //! A paused hub, a slow one, one that is cut off one way and one that cannot reach the roots are thus all one case.
 //! Nothing here can make an answer wrong: a placement only starts the move that [`super::handover`] carries out.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{DepotId, HubId};
@@ -174,8 +174,9 @@ impl State {
         }
     }
 
-    /// Call when a hub's word for a beat has arrived in good time. Whoever is old by then is overdue.
-    pub(super) fn judge_members(&mut self, hub: HubId) {
+    /// Call when a hub's word for a beat has arrived in good time, with the depots that it `reported`. Whoever is old by
+    /// then is overdue.
+    pub(super) fn judge_members(&mut self, hub: HubId, reported: &BTreeSet<DepotId>) {
         let (now, has_spare) = (self.now, self.has_spare_budget());
         self.placement.moves.retain(|_, it| it.to != hub || now - it.at < LEADERLESS);
         let mut calls: BTreeMap<HubId, Vec<String>> = BTreeMap::new();
@@ -190,7 +191,9 @@ impl State {
                 continue;
             }
             let wait = if has_spare { STEADY } else { LONGEST_WAIT_FOR_SPARE };
+            // Nothing is reported during a move, so one that can wait starts only just after a report.
             let is_home_well = may_call_home
+                && reported.contains(&id)
                 && matches!(self.hubs[entry.home as usize].health(), Health::Up { since } if now - since >= wait);
             let is_wanted = |&(other, link): &(HubId, &StandbyLink)| {
                 let record = &self.hubs[other as usize];
@@ -245,8 +248,10 @@ impl State {
         let are_slow = || self.placement.moves.values().any(|it| self.now - it.at > 2 * ANSWER);
         let is_busy = self.is_behind || (self.placement.moves.len() >= MOVES_WHILE_BEHIND && are_slow());
         let most_moves = if is_busy { MOVES_WHILE_BEHIND } else { MOST_MOVES };
-        for (_, depot) in queue {
-            let Some((hub, standby)) = self.destination(depot) else { continue };
+        // A process that must wait its turn does not keep the depot from the next place on its list.
+        let mut choices: VecDeque<_> = queue.into_iter().map(|(_, depot)| (depot, 0)).collect();
+        while let Some((depot, choice)) = choices.pop_front() {
+            let Some(&(hub, standby)) = self.destinations(depot).get(choice) else { continue };
             // Depots that go to one hub cost far less together, and one that comes back to its own costs nothing.
             let is_member = self.hub_of(depot) == Some(hub);
             if self.placement.moves.len() >= most_moves && !is_member && !placed.contains_key(&hub) {
@@ -264,6 +269,7 @@ impl State {
                 continue;
             };
             if verdict == Verdict::Wait {
+                choices.push_front((depot, choice + 1));
                 continue;
             }
             let config = if verdict == Verdict::Admitted { Some(tag(digest)) } else { standby.config };
@@ -284,8 +290,8 @@ impl State {
         }
     }
 
-    /// Where a depot should go now, if anywhere.
-    fn destination(&self, id: DepotId) -> Option<(HubId, Standby)> {
+    /// Where a depot should go now, if anywhere, with the best place first.
+    fn destinations(&self, id: DepotId) -> Vec<(HubId, Standby)> {
         let (depot, entry) = (&self.depots[id as usize], &self.catalog.depots[id as usize]);
         let own = self.hub_of(id).map(|hub| &self.hubs[hub as usize]);
         let is_displaced = own.is_some_and(|record| record.is_down());
@@ -296,8 +302,10 @@ impl State {
             matches!(self.hubs[entry.home as usize].health(), Health::Unlinked { was_closed: false, .. });
         let is_slow = |hub: HubId| self.hubs[hub as usize].is_slow();
         // It has answered at a slow hub, so it is alive, and its idle links are worth a try.
-        let is_stranded =
-            !is_served && self.placement.of(id).any(|(hub, link)| is_slow(hub) && link.standby.request.is_some());
+        let is_holder = |link: &StandbyLink| {
+            link.standby.request.is_some_and(|it| depot.ownership.is_held_by(it.applicant.process))
+        };
+        let is_stranded = !is_served && self.placement.of(id).any(|(hub, link)| is_slow(hub) && is_holder(link));
         // One that has lost its disk can start afresh only when its hub has set its old values apart.
         let is_leaving = depot.evicted && own.is_some_and(|record| record.is_up());
         let is_open = |&(hub, link): &(HubId, &StandbyLink)| {
@@ -309,7 +317,7 @@ impl State {
                 // A process other than the one that reports is not served by that one's hub.
                 Some(Request { is_invited, applicant, .. }) => {
                     (is_invited && !(is_served && is_slow(hub)))
-                        || applicant.is_alone
+                        || (applicant.is_alone && (!is_served || self.hub_of(id) == Some(hub)))
                         || is_displaced
                         || (has_waited && !(is_served && depot.ownership.is_held_by(applicant.process)))
                 }
@@ -324,11 +332,11 @@ impl State {
             let is_invited = link.standby.request.is_some_and(|request| request.is_invited);
             // Only its own hub can tell that a depot has restarted, and has not been copied.
             let is_alone = link.standby.request.is_some_and(|request| request.applicant.is_alone);
-            let is_holder = link.standby.request.is_some_and(|it| depot.ownership.is_held_by(it.applicant.process));
-            (has_rival && !is_holder, !is_alone, is_slow(hub), !is_invited, hub != entry.home, link.standby.rank)
+            (has_rival && !is_holder(link), !is_alone, is_slow(hub), !is_invited, hub != entry.home, link.standby.rank)
         };
-        let best = self.placement.of(id).filter(|_| entry.retired_at.is_none()).filter(is_open).min_by_key(preference);
-        best.map(|(hub, link)| (hub, link.standby))
+        let mut open: Vec<_> = self.placement.of(id).filter(|_| entry.retired_at.is_none()).filter(is_open).collect();
+        open.sort_by_key(preference);
+        open.into_iter().map(|(hub, link)| (hub, link.standby)).collect()
     }
 
     /// The hub whose cohort a depot is in.

@@ -1,0 +1,29 @@
+//! Processes that follow one another so closely that word of the earlier comes after word of the later.
+
+use super::{HOME, after, assert_all_fresh_through, calm};
+use crate::sim::action::Action;
+use crate::sim::plan::Plan;
+use crate::sim::roster::Node;
+use crate::sim::world::World;
+
+/// While there is no leader, one root holds the hello of a run that has died, and another that of its successor.
+#[test]
+fn a_hub_is_not_shut_out_by_the_late_hello_of_a_run_that_the_roots_never_knew() {
+    for (seed, first, second) in (0..27).map(|it| (it as u64, it % 3, it / 3 % 3)).filter(|it| it.1 != it.2) {
+        let mut world = World::new(Plan { seed, roots: 3, ..calm(1, 2) }, false).unwrap();
+        world.run_for(40_000).unwrap();
+        after(&mut world, Action::Kill { node: HOME }, 60_000);
+        after(&mut world, Action::Depose, 0);
+        for reachable in [first, second] {
+            after(&mut world, Action::Kill { node: HOME }, 0);
+            after(&mut world, Action::Mend { node: HOME }, 0);
+            for root in (0..3).filter(|&root| root != reachable) {
+                after(&mut world, Action::cut(HOME, Some(Node::Root(root))), 0);
+            }
+            after(&mut world, Action::Start { node: HOME }, 300);
+        }
+        world.run_for(5000).unwrap();
+        after(&mut world, Action::Mend { node: HOME }, 40_000);
+        assert_all_fresh_through(&world, HOME);
+    }
+}
