@@ -141,12 +141,12 @@ fn run_seed(args: &Args, seed: u64) -> Outcome {
 
 fn run_plan(args: &Args, mut plan: Plan) -> Outcome {
     let seed = plan.seed;
-    if args.shrink
-        && let Err(violation) = trial::run(&plan, false)
-    {
+    if args.shrink {
+        // A seed has several plans, and only those that fail are of interest then.
+        let Err(violation) = trial::run(&plan, false) else { return Outcome::default() };
         plan = trial::shrink(plan, &violation.kind);
     }
-    if args.trace {
+    if args.trace || args.shrink {
         println!("{plan}");
     }
     match trial::run(&plan, args.trace) {
