@@ -48,7 +48,8 @@ pub struct Oracle {
     watches: BTreeMap<String, Watch>,
     pub excursions: Excursions,
     retirements: BTreeMap<(usize, usize), (Version, Time)>,
-    /// By depot, each version of the fleet that it was covered under when a query was added, and its newest reading then.
+    /// By depot, each version of the fleet that it was covered under when a query or rule was put, and its newest reading
+    /// then.
     heard: BTreeMap<usize, Vec<(Version, Time)>>,
     version: u64,
     /// The version that last changed the fleet.
@@ -88,11 +89,14 @@ impl Oracle {
     /// `time` is the root's when it was asked, and `state` the root's once it was made.
     pub fn edited(&mut self, edit: Edit, time: Time, state: &State) {
         let version = state.catalog().version;
+        if matches!(edit, Edit::Put(..) | Edit::Rule(_, Some(_))) {
+            (0..self.truths.len()).for_each(|depot| self.note_heard(depot, state));
+        }
         match edit {
             Edit::Put(name, question) if self.watches.get(&name).is_some_and(|old| *old.question() == question) => {}
             Edit::Put(name, question) => {
                 let since = question.every.map(|every| (time / every + 1) * every);
-                let forgotten = (0..self.truths.len()).map(|depot| self.forgotten(depot, since, state)).collect();
+                let forgotten = (0..self.truths.len()).map(|depot| self.forgotten(depot, since)).collect();
                 self.watches.insert(name, Watch::new(question, Some(time), &self.roster, forgotten));
             }
             Edit::Delete(name) => drop(self.watches.remove(&name)),
@@ -115,16 +119,19 @@ impl Oracle {
         }
     }
 
-    /// The version of the fleet up to which a new query leaves a depot's retired sensors out. The rows check that none of
-    /// those has a reading for it.
-    fn forgotten(&mut self, depot: usize, since: Option<Time>, state: &State) -> Version {
+    fn note_heard(&mut self, depot: usize, state: &State) {
         let (cursor, heard) = (state.cursor(depot as DepotId), self.heard.entry(depot).or_default());
         let known = heard.last().map_or(0, |it| it.0);
         let mut retirements = self.roster.depots[depot].sensors.iter().filter_map(|it| it.retired_in);
         if retirements.any(|version| known < version && version <= cursor.fleet) {
             heard.push((cursor.fleet, cursor.newest));
         }
-        heard.iter().rfind(|it| since.is_none_or(|since| since > it.1)).map_or(0, |it| it.0)
+    }
+
+    /// The version of the fleet up to which a new query leaves a depot's retired sensors out. The rows check that none of
+    /// those has a reading for it.
+    fn forgotten(&self, depot: usize, since: Option<Time>) -> Version {
+        self.heard[&depot].iter().rfind(|it| since.is_none_or(|since| since > it.1)).map_or(0, |it| it.0)
     }
 
     /// The roots have forgotten all that happened since `backup`, though the depots have not.
