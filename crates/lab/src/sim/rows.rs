@@ -77,14 +77,28 @@ pub struct Watch {
     heard_at: HashMap<(usize, usize, Time), Time>,
     /// By group, or `None` for the whole, and window.
     seen: HashMap<(Option<usize>, Option<Time>), Seen>,
+    /// How many resets there have been, and the newest covered reading anywhere when the last was first seen.
+    newest_at_reset: (usize, Time),
 }
 
 impl Watch {
     /// `added_at` is `None` for a query that the network was founded with.
     pub fn new(question: Question, added_at: Option<Time>, roster: &Roster, forgotten: Vec<Version>) -> Watch {
         let since = added_at.zip(question.every).map(|(time, every)| (0, (time / every + 1) * every));
-        let (groups, whole, group_of, folded, running, heard_at, seen) = Default::default();
-        let mut watch = Watch { question, since, groups, forgotten, whole, group_of, folded, running, heard_at, seen };
+        let (groups, whole, group_of, folded, running, heard_at, seen, newest_at_reset) = Default::default();
+        let mut watch = Watch {
+            question,
+            since,
+            groups,
+            forgotten,
+            whole,
+            group_of,
+            folded,
+            running,
+            heard_at,
+            seen,
+            newest_at_reset,
+        };
         watch.enrol(roster);
         watch
     }
@@ -126,6 +140,10 @@ impl Watch {
         ensure!(is_right, "`since` is wrong, or has moved: {:?}", answer.since);
         self.since = answer.since.map(|since| (since, since));
         self.fold_in(scene)?;
+        let resets = scene.truths.iter().map(|truth| truth.resets.len()).sum();
+        if resets != self.newest_at_reset.0 {
+            self.newest_at_reset = (resets, scene.truths.iter().map(DepotTruth::newest).fold(-1, Time::max));
+        }
         ensure!(answer.ranked == self.question.ranking.is_some(), "`ranked` is wrong: {}", answer.ranked);
         if let Some(ranking) = self.question.ranking {
             return self.check_ranking(ranking, &answer.rows, scene);
@@ -262,9 +280,9 @@ impl Watch {
         let is_past = end.is_some_and(|end| least.unwrap_or(Time::MAX) >= end);
         ensure!(is_past || !row.settled, "a row settled too early: it is covered to {least:?}");
         seen.settled |= row.settled && least.is_some();
-        if scene.must_be_current && !self.has_unknown_part(group, row, scene) {
+        if scene.must_be_current && !self.is_unknowable(group, row, scene) {
             ensure!(least.is_none_or(|least| scene.time - least <= 10_000), "a row is not current: at {}", scene.time);
-            let is_due = end.is_some_and(|end| scene.time - end > 10_000);
+            let is_due = end.is_some_and(|end| scene.time - end > 10_000) && !self.has_unknown_part(group, row, scene);
             ensure!(row.settled || !is_due, "an ended window has not settled: at {}", scene.time);
         }
         self.seen.insert((number, row.window), seen.clone());
@@ -355,17 +373,25 @@ impl Watch {
     }
 
     /// "Windows that were open at `reset_at` stay within bound and may never settle." A retirement ends a log too.
-    /// A sliding row is excused only if it is held, and such a window is the first of a query that was added later.
     fn has_unknown_part(&self, group: &Group, row: &Row, scene: &Scene) -> bool {
-        let first = self.since.map(|since| since.0).filter(|_| row.held);
-        let window = if self.question.over.is_some() { first } else { row.window };
-        let Some((start, every)) = window.zip(self.question.every) else { return false };
+        let Some((start, every)) = row.window.zip(self.question.every) else { return false };
         let was_open = |(at, newest): (Time, Time)| at < start + every && start <= at.max(newest);
         group.members.iter().any(|&(depot, _)| {
             let truth = &scene.truths[depot];
-            let newest = || truth.facts.iter().map(|fact| fact.logged.reading.time).max().unwrap_or(-1);
             truth.resets.iter().copied().any(was_open)
-                || (scene.released >> depot & 1 == 1 && was_open((truth.covered_to, newest())))
+                || (scene.released >> depot & 1 == 1 && was_open((truth.covered_to, truth.newest())))
+        })
+    }
+
+    /// Whether a row has readings that were covered, and whose disk was lost before its depot had reported on this query. No
+    /// system that keeps readings only at depots could make that row both current and right, so it is held without that depot.
+    fn is_unknowable(&self, group: &Group, row: &Row, scene: &Scene) -> bool {
+        let Some(((since, _), start)) = self.since.zip(row.window) else { return false };
+        // A sliding row is held with every window that had begun by then.
+        let last = |newest| if self.question.over.is_some() { self.newest_at_reset.1 } else { newest };
+        group.members.iter().any(|&(depot, _)| {
+            row.coverage.get(scene.sources[depot].depot.as_str()) == Some(&None)
+                && scene.truths[depot].resets.iter().any(|&(_, newest)| since <= newest && start <= last(newest))
         })
     }
 }

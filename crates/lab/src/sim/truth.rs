@@ -314,8 +314,7 @@ impl DepotTruth {
                 self.resets_for_gaps += 1;
             }
             ensure!(source.reset_at == Some(self.covered_to), "reset_at is not the last covered time: {source:?}");
-            let newest = self.facts.iter().map(|fact| fact.logged.reading.time).max();
-            self.resets.push((self.covered_to, newest.unwrap_or(-1)));
+            self.resets.push((self.covered_to, self.newest()));
             self.counted.1 = 0;
         } else if covered_to > self.covered_to {
             self.count(covered_to, cursor)?;
@@ -347,6 +346,11 @@ impl DepotTruth {
             .map_or(Version::MAX, |next| next.fleet.max(before));
         ensure!((least..=most).contains(&source.fleet), "a source's fleet is wrong: not {least} to {most}: {source:?}");
         Ok(())
+    }
+
+    /// The newest time of any covered reading.
+    pub fn newest(&self) -> Time {
+        self.facts.iter().map(|fact| fact.logged.reading.time).max().unwrap_or(-1)
     }
 
     pub fn has_copied_disk(&self) -> bool {
