@@ -241,9 +241,18 @@ fn first_open(plan: &Plan, time: Time) -> Vec<Time> {
 fn gather(log: &dyn Log, plan: &Plan, floor: Floor, firsts: &[Time], time: Time) -> io::Result<Windows> {
     let mut windows = Windows::new(plan);
     let first = firsts.iter().copied().min().unwrap_or(NEVER);
-    let is_needed = |gap: &Gap| gap.after < time && gap.newest >= first && floor.admits(gap.to, gap.newest);
-    if let Some(gap) = log.gaps().into_iter().find(is_needed) {
-        return Err(gone(gap.to));
+    let may_be_needed = |gap: &Gap| gap.after < time && gap.newest >= first && floor.admits(gap.to, gap.newest);
+    for gap in log.gaps().into_iter().filter(may_be_needed) {
+        // A sensor's times rise, so its last reading in the gap shows whether it has any there for these windows.
+        let is_needed = |(sensor, last): (usize, Option<Logged>)| {
+            admitted(last, floor).filter(|last| last.logged_at > gap.after).is_some_and(|last| {
+                let mut rhythms = plan.rhythms.iter().zip(firsts).filter(|(_, first)| last.time >= **first);
+                rhythms.any(|(rhythm, _)| rhythm.taps.get(sensor).is_some_and(|taps| !taps.is_empty()))
+            })
+        };
+        if log.tip_at(gap.to)?.last.into_iter().enumerate().any(is_needed) {
+            return Err(gone(gap.to));
+        }
     }
     let after = if first == NEVER { time } else { log.before(first).max(floor.logged_at) };
     if after < time {

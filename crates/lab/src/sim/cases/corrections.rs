@@ -12,7 +12,7 @@ use crate::sim::clock::{EPOCH, HOUR};
 use crate::sim::excursions::Rule;
 use crate::sim::plan::Plan;
 use crate::sim::question::{Aggregate, Bound, Column, Condition, Question, Ranking};
-use crate::sim::roster::Node;
+use crate::sim::roster::{KINDS, Node};
 use crate::sim::world::World;
 
 /// The oracle checks each step's `fleet` against the receipts on either side of it, and each row against that.
@@ -124,4 +124,27 @@ fn a_depot_that_is_brought_back_before_it_was_let_go_is_not_reset() {
     after(&mut world, Action::Start { node: HOME }, 30_000);
     after(&mut world, Action::Mend { node }, 40_000);
     assert!(world.shown.0.sources.iter().all(|it| !it.stale && it.reset_at.is_none()), "{:?}", world.shown.0.sources);
+}
+
+/// No window was open at the depot, so it has trimmed the readings of this hour. None of those is under the new label.
+#[test]
+fn a_relabel_that_gives_a_trimmed_depot_its_first_part_in_a_window_causes_no_reset() {
+    let question = Question {
+        aggregate: Aggregate::Count,
+        every: Some(HOUR),
+        over: None,
+        held_for: None,
+        ranking: None,
+        condition: Some(Condition::Is(Column::Kind, KINDS[1])),
+        group_by: Vec::new(),
+        bound: Bound::Absolute(0.0),
+    };
+    let plan = Plan { retention: 0, ..Plan::quiet(&[1], 1, [("q0".to_owned(), question)].into()) };
+    assert_eq!(plan.roster.depots[0].sensors[0].labels.kind, KINDS[0]);
+    let mut world = World::new(plan, false).unwrap();
+    world.run_for(200_000).unwrap();
+    assert!(world.sites[0].disk().trimmed);
+    after(&mut world, Action::Relabel { depot: 0, sensor: 0 }, 20_000);
+    assert!(world.shown.0.answers[0].rows.last().unwrap().value > Some(0.0), "{:?}", world.shown.0.answers);
+    assert_eq!(world.shown.0.sources[0].reset_at, None);
 }
