@@ -11,7 +11,7 @@ use super::disk::Disk;
 use super::excursions::Rule;
 use super::net::{Host, Trouble};
 use super::oracle::Edit;
-use super::question::Question;
+use super::question::{LONGEST_FOR, Question};
 use super::roster::{Node, Roster};
 use super::sensors::Temper;
 use super::truth::History;
@@ -369,6 +369,12 @@ impl World {
             Action::PutQuery { number, seed } | Action::PutRicherQuery { number, seed } => {
                 let draw = if matches!(action, Action::PutQuery { .. }) { Question::random } else { Question::richer };
                 let (name, question) = (format!("q{number}"), draw(&mut Rng::with_seed(seed)));
+                // The root refuses windows if its clock is behind by half of what every depot keeps. That is a day in the
+                // product, but seconds here, so the same limit is applied in proportion.
+                let is_behind = self.control.time(self.now) < EPOCH + self.now - LONGEST_FOR / 2;
+                if question.every.is_some() && is_behind && self.sites.iter_mut().any(|site| site.disk().trimmed) {
+                    return;
+                }
                 self.note(format_args!("{name} = {:?}", question.text()));
                 (Change::PutQuery { name: name.clone(), text: question.text() }, Some(Edit::Put(name, question)))
             }

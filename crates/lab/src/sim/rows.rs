@@ -280,7 +280,10 @@ impl Watch {
         let is_past = end.is_some_and(|end| least.unwrap_or(Time::MAX) >= end);
         ensure!(is_past || !row.settled, "a row settled too early: it is covered to {least:?}");
         seen.settled |= row.settled && least.is_some();
-        if scene.must_be_current && !self.is_unknowable(group, row, scene) {
+        let is_relative = matches!(self.question.bound, Bound::Percent(_));
+        // A relative bound can shrink below the width that a lost disk left in a window, and then nothing can narrow that.
+        let is_outgrown = || row.held && is_relative && end.is_some() && self.has_unknown_part(group, row, scene);
+        if scene.must_be_current && !self.is_unknowable(group, row, scene) && !is_outgrown() {
             ensure!(least.is_none_or(|least| scene.time - least <= 10_000), "a row is not current: at {}", scene.time);
             let is_due = end.is_some_and(|end| scene.time - end > 10_000) && !self.has_unknown_part(group, row, scene);
             ensure!(row.settled || !is_due, "an ended window has not settled: at {}", scene.time);
