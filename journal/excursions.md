@@ -42,6 +42,22 @@ time that it ended, until every depot is covered past that time. Dropping it at 
 excursions of any depot that was offline. Each event carries its log time, so the root can ignore what a depot found after
 the end but before it heard of it.
 
+## When a new rule begins
+
+`since` used to be the time of the request. Depots were covered past it for up to 3 s before they had the rule, and
+[an outside client](runs/outside-client.md) saw an excursion missing from one answer. The simulation had excused that.
+
+| Option | Why not, or why |
+|---|---|
+| Show less coverage meanwhile | Rows already include those readings, and none may be ahead of its source. |
+| Refuse to list excursions meanwhile | A depot that went offline just then would keep the list from everyone. |
+| Void each report that passes `since` without the rule | Every change of rule would cost every hub a report and a sync. |
+| **The same, with `since` 1.5 s ahead** | Chosen. Only a hub that is slow or away has a report voided. |
+
+The reply waits for `since`, so whatever is logged after it is covered. At first a voided report also recalled the hub's depots, as for a
+query. On a slow link that left them stale (seed 614). Now the hub is only synced, and waits for them to report under the rule. They are
+recalled only if one of them has gone away meanwhile.
+
 ## Paging
 
 An alert whose excursion is already over cannot be sent as resolved, since Alertmanager would tell nobody. It fires for a

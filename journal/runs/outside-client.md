@@ -16,7 +16,7 @@ Five doctored records were each rejected. It does not step clocks, cut power or 
 | 12def4e with the fixes below | 4 to 7 | 211,623 | No violation |
 | dfebaa3 | 8 to 10 | 180,267 | No violation |
 | 7b668ab | 11, 12 | 117,586 | No violation |
-| 7256e5e | 13 to 15, and 3 again | 195,682 | **Seed 3 broke promise 7 in one answer**: a rule added 0.4 s earlier had [its excursion listed late](../../docs/excursions.md#limits) |
+| 7256e5e | 13 to 15, and 3 again | 195,682 | **Seed 3 broke promise 7 in one answer**: a rule added 0.4 s earlier had its excursion listed late. That [is fixed](../excursions.md#when-a-new-rule-begins) |
 
 No run showed a wrong value, a reading lost or counted twice, or a step backward. The script's judge was corrected twice. It wanted windows
 that `from` had left out (seed 1). And it counted a silent sensor in a row that it would join only under a fleet that its depot had

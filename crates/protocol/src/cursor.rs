@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Floor, Mark, SensorNo, Time, Version};
+use tiertrack_query::{Floor, Mark, RuleTerms, SensorNo, Time, Version};
 
 use crate::rejections::Reasons;
 use crate::time::Duration;
@@ -67,6 +67,11 @@ impl Cursor {
     pub(crate) fn after_loss(self) -> Cursor {
         let floor = Floor { logged_at: self.time + 1, time: self.newest };
         Cursor { time: floor.logged_at, mark: None, floor, ..self }
+    }
+
+    /// Whether a step here from `earlier` passes the start of a rule that the depot has not heard of.
+    pub(crate) fn outruns(self, rule: RuleTerms, earlier: Cursor) -> bool {
+        rule.born > self.version && rule.since.is_some_and(|since| (earlier.time..self.time).contains(&since))
     }
 
     pub(crate) fn can_follow(self, earlier: Cursor) -> bool {

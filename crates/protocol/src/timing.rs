@@ -155,6 +155,9 @@ pub(crate) const MAY_BE_STALE: Duration = secs(8);
 pub(crate) const COVERAGE_SKEW: Duration = secs(1);
 /// How long an ended window waits for its slowest depot: the 10 s after which a depot is stale, and time for one move.
 pub const GRACE: Duration = STALE_AFTER.plus(secs(5));
+/// A rule that is put takes effect this much later, so that a hub that is well has no report past then without it. That is a commit
+/// and a message with a lost packet, the quarter of a beat in which a hub starts no revision, and 250 ms of a depot's clock.
+pub const RULE_NOTICE: Duration = millis(1500);
 
 // ---- A depot's start and its disk ----
 

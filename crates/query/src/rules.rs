@@ -117,6 +117,11 @@ impl RuleSet {
         self.by_id.iter().map(|(&id, rule)| (id, rule)).filter(|(_, rule)| rule.is_in_force())
     }
 
+    /// Of every rule, ended ones included.
+    pub fn terms(&self) -> impl Iterator<Item = RuleTerms> {
+        self.by_id.values().map(|rule| rule.terms)
+    }
+
     pub fn named(&self, name: &str) -> Option<(RuleId, &ExcursionRule)> {
         self.in_force().find(|(_, rule)| rule.name == name)
     }
@@ -162,8 +167,8 @@ impl Catalog {
         rules.iter().filter_map(|(name, text)| Some((name.as_str(), add(name, text).err()?))).collect()
     }
 
-    /// Adds or replaces a rule. A replaced rule ends, unless nothing but its unit differs.
-    pub fn put_rule(&mut self, name: &str, text: &RuleText, now: Time) -> Result<RuleId, Problems> {
+    /// Adds or replaces a rule from `since` on. A replaced rule ends then, unless nothing but its unit differs.
+    pub fn put_rule(&mut self, name: &str, text: &RuleText, since: Time) -> Result<RuleId, Problems> {
         let refusal = |flaw| Problems(vec![describe_flaw(name, &flaw)]);
         let mut rule = ExcursionRule::compile(name, text, &self.schema).map_err(refusal)?;
         if let Some((id, old)) = self.rules.named(name)
@@ -173,7 +178,7 @@ impl Catalog {
             self.rules.by_id.entry(id).and_modify(|old| old.text = rule.text);
             return Ok(id);
         }
-        (rule.terms.born, rule.terms.since) = (self.version + 1, Some(now));
+        (rule.terms.born, rule.terms.since) = (self.version + 1, Some(since));
         let id = self.rules.insert(rule).map_err(refusal)?;
         self.version += 1;
         Ok(id)

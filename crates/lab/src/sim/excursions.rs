@@ -71,7 +71,9 @@ struct Trail {
     /// How many of the depot's covered readings and resets have been followed.
     facts: usize,
     resets: usize,
-    /// How far it was covered when it first reported under the rule.
+    /// How far it was covered when the rule was made.
+    made_at: Option<Time>,
+    /// How far it was covered when it first reported under the rule, or had to have.
     heard_at: Option<Time>,
     running: BTreeMap<usize, Run>,
     /// The excursions that have ended.
@@ -214,7 +216,10 @@ impl Ruling {
             cut_all(&mut trail, reset_at);
             trail.facts = truth.facts.partition_point(|fact| fact.logged.logged_at <= reset_at);
         }
-        if cursor.version >= self.born || (scene.is_at_rest && !retired) {
+        // A depot whose clock is ahead may have been covered past `since` before there was any such rule.
+        let made_at = *trail.made_at.get_or_insert(truth.covered_to);
+        let is_due = self.since.is_some_and(|since| (made_at..truth.covered_to).contains(&since));
+        if cursor.version >= self.born || is_due || (scene.is_at_rest && !retired) {
             trail.heard_at.get_or_insert(truth.covered_to);
         }
         if trail.heard_at.is_some() {

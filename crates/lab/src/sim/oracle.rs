@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, ensure};
 use tiertrack_protocol::answers::{Answers, Source};
 use tiertrack_protocol::root::State;
+use tiertrack_protocol::timing::RULE_NOTICE;
 use tiertrack_query::{DepotId, Time, Version};
 
 use super::clock::Instant;
@@ -100,7 +101,10 @@ impl Oracle {
                 self.watches.insert(name, Watch::new(question, Some(time), &self.roster, forgotten));
             }
             Edit::Delete(name) => drop(self.watches.remove(&name)),
-            Edit::Rule(name, rule) => self.excursions.put(&name, rule, Some(time), version),
+            Edit::Rule(name, rule) => {
+                let from = if rule.is_some() { time + RULE_NOTICE } else { time };
+                self.excursions.put(&name, rule, Some(from), version);
+            }
             Edit::Fleet(mut roster) => {
                 roster.commit(version);
                 self.fleet = if roster.fleet() == self.roster.fleet() { self.fleet } else { version };

@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 use fastrand::Rng;
 
 use super::super::action::Action;
+use super::super::excursions::Rule;
 use super::super::plan::Plan;
 use super::super::question::{Aggregate, Question};
 use super::super::roster::Node;
 use super::super::world::World;
-use super::{HOME, after, assert_all_fresh_through, calm};
+use super::{HOME, after, assert_all_fresh_through, calm, network};
 
 /// A network whose queries are different maxima and minima over `latest`. The root keeps those by measure, so deleting
 /// one renumbers the rest.
@@ -60,4 +61,33 @@ fn reports_that_are_several_changes_behind_still_count() {
     world.run_for(8000).unwrap();
     assert_all_fresh_through(&world, HOME);
     assert_eq!(world.terms_begun, terms);
+}
+
+/// Every reading of these depots satisfies the rule, and has for longer than its `for`. So the first that is logged after
+/// `since` confirms an excursion, and the oracle demands it with the report that covers that reading.
+fn put_rule_at_every_phase(delay: Option<i64>, check: impl Fn(&World, u64)) {
+    let always = |&seed: &u64| Rule::random(&mut Rng::with_seed(seed)).text().when == "region = 'north'";
+    let (seed, other) = ((0..).find(always).unwrap(), Some(Node::Root(0)));
+    for phase in (0..2000).step_by(125) {
+        let mut world = network(1, 4);
+        let terms = world.terms_begun;
+        world.run_for(phase).unwrap();
+        if delay.is_some() {
+            after(&mut world, Action::Cut { node: HOME, other, delay, deaf: true, mute: false }, 0);
+        }
+        after(&mut world, Action::PutRule { number: 0, seed }, 6000);
+        after(&mut world, Action::Mend { node: HOME }, 6000);
+        assert_eq!(world.control.state.excursions().open().count(), 8);
+        check(&world, terms);
+    }
+}
+
+#[test]
+fn a_new_rule_reaches_every_depot_before_its_since_and_voids_no_report() {
+    put_rule_at_every_phase(None, |world, terms| assert_eq!(world.terms_begun, terms));
+}
+
+#[test]
+fn a_hub_that_hears_late_of_a_rule_covers_nothing_past_its_since_without_it() {
+    put_rule_at_every_phase(Some(5000), |_, _| {});
 }

@@ -334,6 +334,13 @@ impl Member {
         self.wanted == self.config.digest
     }
 
+    /// Whether the root would refuse its cursor, until it has reported under a new rule.
+    pub fn outruns_a_rule(&self) -> bool {
+        let layout = &self.config.layout;
+        self.cursor.version < layout.version
+            && layout.monitors.iter().any(|monitor| self.cursor.outruns(monitor.terms, self.told.cursor))
+    }
+
     /// Whether the root has a newer config for it, and has to be asked. If so, the caller must ask.
     pub fn take_config_request(&mut self) -> bool {
         let is_needed = !self.has_latest_config() && !self.is_fetching;

@@ -5,10 +5,11 @@
 //! nothing queues up: a later report covers more.
 
 use crate::hub::Hub;
+use crate::hub::cohort::member::Member;
 use crate::message::HubToRoot;
 use crate::packets::IN_USE_PERCENT;
 use crate::time::{Duration, Mono};
-use crate::timing::{BURST_LULL, BURST_WAIT, GATHER, STEADY};
+use crate::timing::{ANSWER, BURST_LULL, BURST_WAIT, GATHER, STEADY};
 
 #[derive(Default)]
 pub(crate) struct Schedule {
@@ -98,7 +99,10 @@ impl Hub {
         if !self.uplink.is_free() || self.uplink.is_blocked() || !(is_routine || self.schedule.is_hurried) {
             return next;
         }
-        let has_configs = self.members.values().all(|member| member.has_latest_config());
+        // A member that does not come back under a new rule is not waited for. The root then recalls them all.
+        let is_awaited =
+            |member: &Member| member.outruns_a_rule() && self.clock - member.reported_at() < period + 2 * ANSWER;
+        let has_configs = self.members.values().all(|member| member.has_latest_config() && !is_awaited(member));
         let is_ready = self.stream.is_some() && has_configs && self.uplink.root_clock().is_some();
         if is_ready {
             let beats = if is_routine { beat - self.schedule.reported } else { 0 };

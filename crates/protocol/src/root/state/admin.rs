@@ -8,6 +8,7 @@ use tiertrack_query::{Catalog, DepotId, HubId, LONGEST_FOR, Problems, Time};
 use crate::answers::AuditEntry;
 use crate::root::{Acknowledgement, Change, Outcome, State};
 use crate::time::Duration;
+use crate::timing::RULE_NOTICE;
 use crate::{Role, Token, TokenHash, Tuning};
 
 impl State {
@@ -81,7 +82,7 @@ impl State {
             Change::PutRule { name, text } => {
                 let version = self.catalog.version;
                 self.note_retirements_heard();
-                let id = self.catalog.put_rule(&name, &text, time).map_err(Outcome::Refused)?;
+                let id = self.catalog.put_rule(&name, &text, time + RULE_NOTICE).map_err(Outcome::Refused)?;
                 if self.catalog.version != version {
                     self.follow_rules();
                 }

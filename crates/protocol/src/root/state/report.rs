@@ -4,7 +4,7 @@
 //! twice. It is therefore taken only as the very next of its cohort's current generation. Anything that changes a cohort
 //! behind its hub's back starts a new generation.
 
-use tiertrack_query::{Cell, DepotId, Key, MeasureNo, Query, QueryId, Span, Time};
+use tiertrack_query::{Cell, DepotId, Key, MeasureNo, Query, QueryId, RuleTerms, Span, Time};
 
 use super::cohort::Cohort;
 use crate::intervals::is_sane;
@@ -36,10 +36,14 @@ impl State {
             tracing::error!(hub = self.catalog.hubs[hub as usize].name, "refusing a report that cannot be right");
             return self.unlink(hub, link, false);
         }
-        if report.members.iter().any(|member| self.outruns_a_query(member)) {
+        let outruns_a_rule = report.members.iter().any(|member| self.outruns_a_rule(member));
+        if outruns_a_rule && self.cohorts[&id].revisions.has_any_after(report.revisions) {
+            return self.fence(id); // Once the hub has the rule, it waits for its depots to report under it.
+        }
+        if outruns_a_rule || report.members.iter().any(|member| self.outruns_a_query(member)) {
             tracing::warn!(
                 hub = self.catalog.hubs[hub as usize].name,
-                "a hub missed a new query; recalling its depots"
+                "a hub missed a new query or rule; recalling its depots"
             );
             return self.orphan(hub);
         }
@@ -132,6 +136,16 @@ impl State {
         };
         let mut unheard = self.catalog.queries.iter().rev().take_while(|(_, query)| query.born > new.version);
         new.version < outline.version && unheard.any(is_outrun)
+    }
+
+    /// Whether a depot would be covered past a new rule's `since` without having heard of that rule, so that an excursion
+    /// could be covered and not listed. A rule is given notice, so here too only a hub that was slow or away meets this.
+    fn outruns_a_rule(&self, member: &MemberReport) -> bool {
+        let (depot, new) = (member.depot, member.cursor);
+        let is_outrun = |terms: RuleTerms| new.outruns(terms, self.cursor(depot));
+        new.version < self.index.outline(depot).version
+            && self.catalog.rules.terms().any(is_outrun)
+            && self.catalog.monitors(depot).iter().any(|monitor| is_outrun(monitor.terms))
     }
 
     /// Hubs are trusted to tell the truth, but a confused one must not be able to break the root's own arithmetic.

@@ -38,6 +38,13 @@ pub(crate) struct Revisions {
     outstanding: VecDeque<(u64, Shared<BTreeMap<DepotId, Renumbering>>)>,
 }
 
+impl Revisions {
+    /// Whether a hub that has taken up this many has more to come.
+    pub fn has_any_after(&self, taken_up: u64) -> bool {
+        taken_up < self.sent
+    }
+}
+
 /// What has become of one depot's layout.
 type News = (LayoutChange, Option<Renumbering>);
 

@@ -1,11 +1,14 @@
 //! Managing excursion rules while the network runs.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::root::{Change, Outcome};
+use tiertrack_protocol::timing::RULE_NOTICE;
 use tiertrack_query::{Catalog, ExcursionRule, RuleId, RuleText};
 use utoipa::ToSchema;
 
@@ -74,7 +77,12 @@ pub(super) async fn put(
     let (text, catalog): (RuleText, _) = (parse(&body)?, root.glance(|state| state.shared_catalog()).await);
     let (warnings, text) = blocking(move || (catalog.rule_warnings(&text), text)).await;
     match root.change(&who, Change::PutRule { name: name.clone(), text: text.clone() }).await? {
-        Outcome::Rule { id, since } => Ok(Json(StandingRule { name, id, since, text, warnings })),
+        Outcome::Rule { id, since } => {
+            // So the rule covers whatever is logged after the reply.
+            let wait = since.map_or(0, |since| since + 1 - root.time()).clamp(0, RULE_NOTICE.as_millis());
+            tokio::time::sleep(Duration::from_millis(wait as u64)).await;
+            Ok(Json(StandingRule { name, id, since, text, warnings }))
+        }
         other => Err(ApiError::internal(format!("the leader answered {other:?}"))),
     }
 }
