@@ -26,4 +26,7 @@ Worse, a hub named one link for each depot, and the root looked at one request. 
 were up. A hub now names both if each has gone on talking since the other's hello, and the root serves the holder's request first.
 That also raises the alarm. It does not start the hour's wait, since a mistake there would shut out a depot that had only restarted.
 
+**A false alarm.** A second refusal at one hub was taken as proof that a process had dialled again. But if the first was lost with the hub's
+link, the hub named a dead process twice. Refusals are now forgotten when their hub's link changes.
+
 **Left.** A copy that first appears while the original is out of reach cannot be told from a restore.

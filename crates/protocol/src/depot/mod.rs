@@ -399,7 +399,7 @@ impl<L: Log> Depot<L> {
             }
         };
         let intact = resumed.is_some();
-        if intact && let Some(earlier) = self.floor_before_return(cursor) {
+        if intact && let Some(earlier) = self.floor_before_return(cursor, &numbering.layout) {
             self.history.outlasted(earlier, cursor.floor, cursor.archival.to);
         } else if !intact && self.has_place(cursor).unwrap_or(false) {
             self.history.outlasted(cursor.floor, cursor.after_loss().floor, cursor.archival.to);

@@ -8,7 +8,7 @@ use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use tiertrack_query::{Floor, Log};
+use tiertrack_query::{Floor, Layout, Log};
 
 use super::Depot;
 use super::counted::Counted;
@@ -33,8 +33,13 @@ impl<L: Log> Depot<L> {
     /// A depot that is brought back starts afresh above a floor, but the archive may still lack what lies below that. This is
     /// its floor from before, if this disk can be shown to hold just the readings that were covered then: counting on from
     /// one of its own earlier cursors must give the root's number of readings, and its newest.
-    pub(super) fn floor_before_return(&self, cursor: Cursor) -> Option<Floor> {
+    pub(super) fn floor_before_return(&self, cursor: Cursor, layout: &Layout) -> Option<Floor> {
         let Floor { logged_at, time: newest } = Some(cursor.floor).filter(|it| it.logged_at > cursor.archival.to)?;
+        // A return retires every sensor. Any other floor is that of a lost disk, whose backup could match by chance.
+        let lasts = self.log.tip_at(logged_at - 1).ok()?.last;
+        if lasts.iter().zip(&layout.sensors).any(|(last, sensor)| last.is_some() && sensor.retired.is_none()) {
+            return None;
+        }
         let from_own_cursor = || {
             let own = self.snapshots.at_or_before(logged_at - 1)?.1;
             if own.after_loss().floor == cursor.floor {
@@ -51,7 +56,7 @@ impl<L: Log> Depot<L> {
             (counting.is_ok() && found == (cursor.readings, newest)).then_some(own.floor)
         };
         from_own_cursor().or_else(|| {
-            let has_newest = self.log.tip_at(logged_at - 1).ok()?.last.iter().flatten().any(|it| it.time == newest);
+            let has_newest = lasts.iter().flatten().any(|it| it.time == newest);
             let all_count = self.log.tip_at(cursor.time).ok()?.mark.count == cursor.readings;
             (has_newest && all_count).then_some(Floor::NONE)
         })

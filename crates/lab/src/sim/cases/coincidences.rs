@@ -3,10 +3,11 @@
 use std::cmp::Ordering;
 
 use fastrand::Rng;
+use tiertrack_query::Reading;
 
-use super::{after, calm};
+use super::{after, calm, network};
 use crate::sim::action::Action;
-use crate::sim::clock::HOUR;
+use crate::sim::clock::{EPOCH, HOUR};
 use crate::sim::excursions::Rule;
 use crate::sim::plan::Plan;
 use crate::sim::question::{Aggregate, Bound, Column, Condition, Question};
@@ -88,4 +89,51 @@ fn a_period_that_comes_after_a_rule_has_ended_confirms_nothing_under_it() {
     play(&mut world, &[(Action::cut(Node::Depot(1), None), 0), (Action::DeleteRule { number: 0 }, 20_000)]);
     after(&mut world, Action::SetProfile { depot: 0, sensor: 0, seed: 5 }, 20_000);
     assert!(world.control.state.excursions().newest_first(None, false).all(|(id, _)| id.depot == 1));
+}
+
+/// The restored disk lacks a covered reading, but logs as many of its own, and has the newest since that was dated ahead.
+#[test]
+fn a_restored_disk_with_as_many_readings_as_were_covered_does_not_pass_for_the_lost_one() {
+    let mut world = World::new(Plan { has_archive: true, ..calm(1, 1) }, false).unwrap();
+    world.feeding = false;
+    world.run_for(10_000).unwrap();
+    let read = |world: &mut World, sensor, ahead, millis| {
+        let (batch, oracle) = ([Reading { sensor, time: EPOCH + world.now + ahead, value: 1 }], &mut world.oracle);
+        world.sites[0].send(world.now, &batch, &oracle.roster.depots[0], &mut oracle.truths[0], true).unwrap();
+        world.run_for(millis).unwrap();
+    };
+    read(&mut world, 0, 50_000, 5000);
+    after(&mut world, Action::Backup { depot: 0 }, 0);
+    read(&mut world, 1, 0, 5000);
+    play(&mut world, &[(Action::Restore { depot: 0 }, 0), (Action::cut(DEPOT, None), 0)]);
+    after(&mut world, Action::Start { node: DEPOT }, 3000);
+    read(&mut world, 1, 0, 0);
+    after(&mut world, Action::Mend { node: DEPOT }, 20_000);
+    restart(&mut world, DEPOT, 120_000);
+    assert_eq!(world.store.excused, 2);
+}
+
+/// The process that dies has asked at the second hub, whose link to the root fails before the refusal comes.
+#[test]
+fn a_refusal_that_is_lost_with_a_hubs_link_does_not_make_a_dead_process_a_copy() {
+    let (home, other) = (Node::Hub(0), Node::Hub(1));
+    for delay in (0..3000).step_by(250) {
+        let mut world = network(2, 1);
+        play(&mut world, &[(Action::Unplug { node: DEPOT }, 0), (Action::cut(DEPOT, Some(home)), 0)]);
+        play(&mut world, &[(Action::Start { node: DEPOT }, 2000), (Action::Unplug { node: DEPOT }, 0)]);
+        play(&mut world, &[(Action::Mend { node: DEPOT }, 0), (Action::Start { node: DEPOT }, delay)]);
+        let deaf = Action::Cut { node: other, other: None, delay: None, deaf: true, mute: false };
+        play(&mut world, &[(deaf, 12_000), (Action::Mend { node: other }, 30_000)]);
+    }
+}
+
+#[test]
+fn a_query_leaves_out_a_sensor_that_was_known_to_be_retired_when_a_rule_was_put() {
+    let mut world = network(1, 2);
+    play(&mut world, &[(Action::RelabelDepot { depot: 0 }, 10_000), (rule_that_always_holds(), 10_000)]);
+    // A reading from the future is in the first window of the query, but no retired sensor has one.
+    let (batch, oracle) = ([Reading { sensor: 0, time: EPOCH + world.now + 59_000, value: 1 }], &mut world.oracle);
+    world.sites[0].send(world.now, &batch, &oracle.roster.depots[0], &mut oracle.truths[0], true).unwrap();
+    world.run_for(5000).unwrap();
+    after(&mut world, Action::PutQuery { number: 5, seed: 314_879 }, 30_000);
 }

@@ -263,6 +263,7 @@ impl State {
         let cohort = record.cohort.expect("a hub that has said hello has a cohort");
         self.budget.open(self.now, hub, limit);
         self.placement.forget_hub(hub);
+        self.depots.iter_mut().for_each(|depot| depot.ownership.hub_relinked(hub));
         self.fence(cohort);
     }
 

@@ -96,6 +96,13 @@ impl Ownership {
         }
     }
 
+    /// A refusal may have been lost with the hub's link. The hub then names the same process again, dead or not.
+    pub fn hub_relinked(&mut self, hub: HubId) {
+        for rival in self.rivals.iter_mut().filter(|rival| rival.refusals < REFUSALS_TO_ALARM) {
+            rival.refusals = rival.refusals.saturating_sub(rival.refused_at.remove(&hub).is_some().into());
+        }
+    }
+
     /// `hold` is how long a silent holder keeps its place against a process that may be its own restart.
     fn judge(&mut self, process: ProcessId, hold: u64, now: u64) -> Verdict {
         let known = self.rivals.iter().find(|rival| rival.process == process);
