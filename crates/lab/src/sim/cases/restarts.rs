@@ -1,6 +1,6 @@
 //! Processes that follow one another so closely that word of the earlier comes after word of the later.
 
-use super::{HOME, after, assert_all_fresh_through, calm};
+use super::{HOME, after, assert_all_fresh_through, calm, network};
 use crate::sim::action::Action;
 use crate::sim::plan::Plan;
 use crate::sim::roster::Node;
@@ -25,5 +25,17 @@ fn a_hub_is_not_shut_out_by_the_late_hello_of_a_run_that_the_roots_never_knew() 
         world.run_for(5000).unwrap();
         after(&mut world, Action::Mend { node: HOME }, 40_000);
         assert_all_fresh_through(&world, HOME);
+    }
+}
+
+/// The copy is asking at the first fallback, and has not yet been shown to be one. The oracle sees that nobody is stale.
+#[test]
+fn a_copy_that_must_wait_does_not_keep_a_depot_at_a_failed_hub() {
+    for wait in (0..8000).step_by(500) {
+        let mut world = network(4, 2);
+        after(&mut world, Action::StartCopy { depot: 0 }, wait);
+        after(&mut world, Action::cut(HOME, Some(Node::Root(0))), 0);
+        world.run_for(20_000).unwrap();
+        assert!(world.shown.0.sources.iter().all(|source| !source.stale) && world.oracle.gaps.is_empty());
     }
 }
