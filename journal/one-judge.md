@@ -65,6 +65,21 @@ still echoes, which is why `from-roots` takes twice as long.
 - **"Every dial can be given up after 2 s."** Then nothing ever connects over a path whose round trip is 2 s. One in four is patient.
 - **"A hub with no depots needs no stamp on its heartbeat."** One that had been slow once was then slow for ever, and its depots
   never went home.
+- **"A hub's port can open as soon as its root starts."** When all roots restarted, hubs spent their dials on roots that had no state
+  yet, and then waited for the bucket: 19 s. The port now opens once the root can answer, and the same restart takes about 2 s.
+- **"A hello from a run that the roots have replaced is from a dead process."** Two roots forward independently, so the dead run's hello
+  can come second. The live hub was then taken for the past one, and shut out until it was restarted. A past run is now refused once, since
+  only a live one dials again.
+- **"A restarted depot can wait until its old process is stale."** That is 10 s, and was the worst recovery in every run of chaos. Its old
+  hub now says that the old process has hung up.
+- **"A slow hub is well again when it has not been slow for a while."** One that was waiting for credit said nothing, passed for well,
+  and got its depots back. Only a prompt report clears it.
+- **"Going home is free."** Nothing is reported during a move, which takes up to 2 s. A depot that had just missed a report was called home
+  with 4 s of its 7 already gone. We first required fresh coverage, and then a depot whose every report was late never went home, though it
+  had most to gain. The call now follows a report that the depot was in.
+- **"Sending only the difference is enough."** The root lets an answer to a call lapse, and the hub did not know. The same answer to the next
+  call was then no difference, and the depot stayed away for good. Nor is one entry for each name enough: the request of a dead process, or
+  of a copy that had to wait, hid the one that mattered.
 - **"No excuse will be needed in the simulation."** A depot is stale about 7 s after its last coverage, and a silent failure can take
   4 s of that. So two in a row, the second hitting the hub or root that the depot is moving to, can still make it stale for a moment.
   Only reporting through two hubs at once would prevent that. The simulation counts it as `StaleInDoubleFault`.
