@@ -65,3 +65,12 @@ past. Our first test paused the hub, and passed without the fix. It now cuts the
 If a depot with a lost disk was looked up while its hub had no link to the root, the root treated the whole cohort as
 having lost its hub. We wrongly blamed this for [a depot that waited 200 s](replaced/lobby.md), but a test showed that
 it was a real bug too. The root now waits for such a hub until it has been silent for 15 s or has no other members left.
+
+## A late report from the disk before
+
+After a reset, and at first start, the root's cursor has no mark, so an empty disk is welcomed at it and takes readings at once. If the
+disk before it had reported from that same cursor through a hub that was slow, that report could still be applied. The new disk was then reset too,
+and late readings that it had acknowledged fell below the new floor. The simulation met this in about one seed in 50,000.
+
+Having an empty depot wait for the root's confirmation would have slowed every first start. Instead, admitting a process withdraws every
+other's leave to be adopted. If another is already a hub's member at a cursor with no mark, that hub's depots are recalled.

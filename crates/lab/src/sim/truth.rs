@@ -306,10 +306,12 @@ impl DepotTruth {
         ensure!(covered_to >= self.covered_to, "coverage moved backward: from {} to {source:?}", self.covered_to);
         self.follow_losses(source)?;
         if source.reset_at != self.resets.last().map(|reset| reset.0) {
+            // Disks that are lost in a row may share one reset, so their number does not always tell.
+            let is_for_a_gap = !self.is_estranged() && self.may_reset_for_a_gap();
             if self.resets_for_returns < self.returns {
                 self.resets_for_returns = self.returns;
                 self.resets_for_gaps += 1;
-            } else if self.resets.len() - self.resets_for_gaps + 1 >= self.disks.len() {
+            } else if self.resets.len() - self.resets_for_gaps + 1 >= self.disks.len() || is_for_a_gap {
                 ensure!(self.may_reset_for_a_gap(), "a reset without a lost disk: {source:?}");
                 self.resets_for_gaps += 1;
             }

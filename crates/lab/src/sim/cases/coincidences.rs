@@ -33,6 +33,13 @@ fn restart(world: &mut World, node: Node, millis: i64) {
     play(world, &[(Action::Kill { node }, 0), (Action::Start { node }, millis)]);
 }
 
+/// Sends the first depot a reading that is dated so far `ahead`, and lets time pass.
+fn read(world: &mut World, sensor: u16, ahead: i64, millis: i64) {
+    let (batch, oracle) = ([Reading { sensor, time: EPOCH + world.now + ahead, value: 1 }], &mut world.oracle);
+    world.sites[0].send(world.now, &batch, &oracle.roster.depots[0], &mut oracle.truths[0], true).unwrap();
+    world.run_for(millis).unwrap();
+}
+
 fn damage(percent: u8) -> (Action, i64) {
     (Action::Damage { depot: 0, percent, batches: 1 }, 0)
 }
@@ -97,11 +104,6 @@ fn a_restored_disk_with_as_many_readings_as_were_covered_does_not_pass_for_the_l
     let mut world = World::new(Plan { has_archive: true, ..calm(1, 1) }, false).unwrap();
     world.feeding = false;
     world.run_for(10_000).unwrap();
-    let read = |world: &mut World, sensor, ahead, millis| {
-        let (batch, oracle) = ([Reading { sensor, time: EPOCH + world.now + ahead, value: 1 }], &mut world.oracle);
-        world.sites[0].send(world.now, &batch, &oracle.roster.depots[0], &mut oracle.truths[0], true).unwrap();
-        world.run_for(millis).unwrap();
-    };
     read(&mut world, 0, 50_000, 5000);
     after(&mut world, Action::Backup { depot: 0 }, 0);
     read(&mut world, 1, 0, 5000);
@@ -132,8 +134,35 @@ fn a_query_leaves_out_a_sensor_that_was_known_to_be_retired_when_a_rule_was_put(
     let mut world = network(1, 2);
     play(&mut world, &[(Action::RelabelDepot { depot: 0 }, 10_000), (rule_that_always_holds(), 10_000)]);
     // A reading from the future is in the first window of the query, but no retired sensor has one.
-    let (batch, oracle) = ([Reading { sensor: 0, time: EPOCH + world.now + 59_000, value: 1 }], &mut world.oracle);
-    world.sites[0].send(world.now, &batch, &oracle.roster.depots[0], &mut oracle.truths[0], true).unwrap();
-    world.run_for(5000).unwrap();
+    read(&mut world, 0, 59_000, 5000);
     after(&mut world, Action::PutQuery { number: 5, seed: 314_879 }, 30_000);
+}
+
+/// Two disks are lost in a row. The first hub is heard late, once the third disk has acknowledged an older reading.
+#[test]
+fn a_late_report_from_a_lost_disk_takes_nothing_from_its_successor() {
+    let hubs = [Node::Hub(0), Node::Hub(1)];
+    let mute = |node| Action::Cut { node, other: Some(Node::Root(0)), delay: None, deaf: false, mute: true };
+    let start_empty = |world: &mut World| {
+        play(world, &[(Action::Wipe { depot: 0 }, 0), (Action::Start { node: DEPOT }, 0)]);
+        while !world.sites[0].process.as_ref().unwrap().is_admitted() {
+            world.run_for(1).unwrap();
+        }
+    };
+    // The root hears of the adoption in time, or does not.
+    for delay in (0..400).step_by(10) {
+        let mut world = network(2, 1);
+        world.feeding = false;
+        world.run_for(20_000).unwrap();
+        start_empty(&mut world);
+        world.run_for(delay).unwrap();
+        after(&mut world, mute(hubs[0]), 0);
+        read(&mut world, 0, 0, 2200);
+        after(&mut world, Action::cut(DEPOT, Some(hubs[0])), 0);
+        start_empty(&mut world);
+        after(&mut world, mute(hubs[1]), 0);
+        read(&mut world, 1, -19_000, 0);
+        play(&mut world, &[(Action::Mend { node: hubs[0] }, 4000), (Action::Heal, 40_000)]);
+        come_to_rest(&mut world).unwrap_or_else(|error| panic!("after {delay} ms: {error:#}"));
+    }
 }

@@ -99,9 +99,11 @@ impl State {
     }
 
     fn still_stands(&self, to: CohortId, adoption: &Adoption) -> bool {
+        let hub = self.cohorts[&to].hub.expect("only a hub adopts");
         let is_unmoved = |&(id, time): &(DepotId, Time)| {
             self.depots.get(id as usize).is_some_and(|d| d.cohort == adoption.from && d.reported.cursor.time == time)
                 && self.catalog.depots[id as usize].retired_at.is_none()
+                && self.depots[id as usize].ownership.may_be_adopted_by(hub)
         };
         adoption.from != Some(to)
             && !adoption.depots.is_empty()

@@ -8,7 +8,8 @@
 //! was first heard of, which proves that both were running at once. A holder that has lost its hub cannot confirm in, but
 //! a hub that hears both of them asking says so.
 //!
-//! No answer's correctness rests on this. Cursors and marks keep any two processes from counting a reading twice.
+//! No answer's correctness rests on this. Cursors and marks keep any two processes from counting a reading twice. But a
+//! process on an empty disk takes readings as soon as it is admitted, so from then on no other may move the cursor.
 
 use std::collections::BTreeMap;
 
@@ -37,7 +38,7 @@ pub(crate) struct Ownership {
     former: Option<ProcessId>,
     /// A tick at which the holder is known to have been running.
     alive_at: u64,
-    /// Whom each hub was last allowed to welcome. That process becomes the holder if the hub adopts the depot.
+    /// The hubs that may adopt the depot, with the process that then becomes the holder. It is the same for all of them.
     admitted: BTreeMap<HubId, ProcessId>,
     /// The processes that have been turned away, the latest to ask last.
     rivals: Vec<Rival>,
@@ -75,6 +76,10 @@ impl Ownership {
 
     pub fn is_held_by(&self, process: ProcessId) -> bool {
         self.holder == Some(process)
+    }
+
+    pub fn may_be_adopted_by(&self, hub: HubId) -> bool {
+        self.admitted.contains_key(&hub)
     }
 
     pub fn adopted_by(&mut self, hub: HubId, now: u64) {
@@ -165,6 +170,8 @@ impl State {
         let ownership = &mut self.depots[depot as usize].ownership;
         let is_new = ownership.rivals.iter().all(|rival| rival.process != applicant.process);
         let verdict = ownership.judge(applicant.process, hold, self.ticks);
+        let is_successor = verdict == Verdict::Admitted && !ownership.is_held_by(applicant.process);
+        ownership.admitted.retain(|_, process| verdict != Verdict::Admitted || *process == applicant.process);
         match verdict {
             Verdict::Admitted if is_member => ownership.install(applicant.process, self.ticks),
             Verdict::Admitted => drop(ownership.admitted.insert(hub, applicant.process)),
@@ -174,6 +181,11 @@ impl State {
                 let own = own.filter(|_| is_new && !is_member);
                 own.into_iter().for_each(|own| self.tell(own, RootToHub::CheckLinks(vec![depot], None)));
             }
+        }
+        // Any log fits a cursor with no mark, so the successor starts logging at once. If a report of its predecessor's
+        // came after that, it would have to start afresh above a higher floor, and lose readings that it had acknowledged.
+        if let Some(own) = own.filter(|_| is_successor && !is_member && self.cursor(depot).mark.is_none()) {
+            self.orphan(own);
         }
         Some((applicant.process, verdict))
     }
