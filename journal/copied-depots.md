@@ -27,6 +27,7 @@ were up. A hub now names both if each has gone on talking since the other's hell
 That also raises the alarm. It does not start the hour's wait, since a mistake there would shut out a depot that had only restarted.
 
 **A false alarm.** A second refusal at one hub was taken as proof that a process had dialled again. But if the first was lost with the hub's
-link, the hub named a dead process twice. Refusals are now forgotten when their hub's link changes.
+link, the hub named a dead process twice. Refusals are now forgotten when their hub's link changes. Four refusals anywhere were
+proof too, since a depot has three links. But one that dies while it searches can leave a link at every hub, so a hub's first no longer counts.
 
 **Left.** A copy that first appears while the original is out of reach cannot be told from a restore.

@@ -23,7 +23,7 @@ use crate::timing::{ANSWER, COPY_GONE, OWNER_HOLD, OWNER_HOLD_AGAINST_COPY, REDI
 
 /// A report's age is rounded down to ticks, and counts from the tick before it came.
 const ROUNDING: u64 = 2;
-/// A refusal ends a link, and a process that has died can have left one at each of three hubs. Two at one hub are enough.
+/// A refusal ends a link, and a process that has died can have left one at every hub. So a hub's first does not count.
 const REFUSALS_TO_ALARM: u32 = 4;
 const MOST_RIVALS: usize = 4;
 
@@ -38,7 +38,7 @@ pub(crate) struct Ownership {
     former: Option<ProcessId>,
     /// A tick at which the holder is known to have been running.
     alive_at: u64,
-    /// The hubs that may adopt the depot, with the process that then becomes the holder. It is the same for all of them.
+    /// The hubs that may adopt the depot, with the process that then becomes the holder.
     admitted: BTreeMap<HubId, ProcessId>,
     /// The processes that have been turned away, the latest to ask last.
     rivals: Vec<Rival>,
@@ -96,6 +96,7 @@ impl Ownership {
     /// Notes where the last rival was refused. If it has dialled that hub again since an earlier refusal, it is running.
     fn refused_at(&mut self, hub: HubId, now: u64) {
         let Some(rival) = self.rivals.last_mut() else { return };
+        rival.refusals = rival.refusals.saturating_add(rival.refused_at.contains_key(&hub).into());
         if now - *rival.refused_at.entry(hub).or_insert(now) >= ticks(REDIAL_EVERY) {
             rival.refusals = rival.refusals.max(REFUSALS_TO_ALARM);
         }
@@ -103,9 +104,7 @@ impl Ownership {
 
     /// A refusal may have been lost with the hub's link. The hub then names the same process again, dead or not.
     pub fn hub_relinked(&mut self, hub: HubId) {
-        for rival in self.rivals.iter_mut().filter(|rival| rival.refusals < REFUSALS_TO_ALARM) {
-            rival.refusals = rival.refusals.saturating_sub(rival.refused_at.remove(&hub).is_some().into());
-        }
+        self.rivals.iter_mut().for_each(|rival| _ = rival.refused_at.remove(&hub));
     }
 
     /// `hold` is how long a silent holder keeps its place against a process that may be its own restart.
@@ -121,9 +120,7 @@ impl Ownership {
         if self.holder.is_none_or(|holder| holder == process) || now - self.alive_at >= hold {
             return Verdict::Admitted;
         }
-        let rival = self.turn_away(process, now);
-        rival.refusals = rival.refusals.saturating_add(rival.is_copy.into());
-        if rival.is_copy { Verdict::Copy } else { Verdict::Wait }
+        if self.turn_away(process, now).is_copy { Verdict::Copy } else { Verdict::Wait }
     }
 
     fn turn_away(&mut self, process: ProcessId, now: u64) -> &mut Rival {
@@ -138,7 +135,8 @@ impl Ownership {
         };
         let rival = known.map_or(new, |at| self.rivals.remove(at));
         if self.rivals.len() == MOST_RIVALS {
-            self.rivals.remove(self.rivals.iter().position(|rival| rival.refusals == 0).unwrap_or(0));
+            let is_unproven = |rival: &Rival| rival.refusals == 0 && rival.refused_at.is_empty();
+            self.rivals.remove(self.rivals.iter().position(is_unproven).unwrap_or(0));
         }
         self.rivals.push(Rival { last_asked: now, ..rival });
         self.rivals.last_mut().expect("it has just been added")
@@ -155,7 +153,7 @@ impl State {
         applicant: Option<Applicant>,
     ) -> Option<(ProcessId, Verdict)> {
         let Ownership { holder, admitted, .. } = &self.depots[depot as usize].ownership;
-        let holder = admitted.get(&hub).copied().or(*holder);
+        let (holder, has_asked) = (admitted.get(&hub).copied().or(*holder), applicant.is_some());
         let applicant = applicant.or(holder.map(|process| Applicant { process, is_alone: false }))?;
         let (cohort, own) = (self.depots[depot as usize].cohort, self.hub_of(depot));
         let is_member = own == Some(hub);
@@ -171,7 +169,9 @@ impl State {
         let is_new = ownership.rivals.iter().all(|rival| rival.process != applicant.process);
         let verdict = ownership.judge(applicant.process, hold, self.ticks);
         let is_successor = verdict == Verdict::Admitted && !ownership.is_held_by(applicant.process);
-        ownership.admitted.retain(|_, process| verdict != Verdict::Admitted || *process == applicant.process);
+        if verdict == Verdict::Admitted && has_asked {
+            ownership.admitted.retain(|_, process| *process == applicant.process);
+        }
         match verdict {
             Verdict::Admitted if is_member => ownership.install(applicant.process, self.ticks),
             Verdict::Admitted => drop(ownership.admitted.insert(hub, applicant.process)),
