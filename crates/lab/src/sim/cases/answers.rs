@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 
 use fastrand::Rng;
 use tiertrack_protocol::root::{Change, Command, Outcome};
+use tiertrack_query::Reading;
 
 use super::{HOME, after, calm, network, with_default_tuning};
 use crate::sim::action::Action;
-use crate::sim::clock::DAY;
+use crate::sim::clock::{DAY, EPOCH};
 use crate::sim::oracle::Edit;
 use crate::sim::plan::Plan;
-use crate::sim::question::{Bound, Question};
+use crate::sim::question::{Aggregate, Bound, Column, Question};
 use crate::sim::roster::Node;
 use crate::sim::trial;
 use crate::sim::world::World;
@@ -153,4 +154,34 @@ fn no_windowed_query_starts_in_a_past_that_depots_have_trimmed() {
     let change = Change::PutQuery { name: "late".into(), text: Question::random(&mut Rng::with_seed(seed)).text() };
     let command = Command::Admin { who: "operator".into(), time: world.control.time(world.now), change };
     assert!(matches!(world.control.state.apply(command).outcome, Outcome::Refused(_)));
+}
+
+/// The first disk had a reading from the future, so one group's first window can never be known. The group that the
+/// relabel starts has no reading that the query did not hear of.
+#[test]
+fn a_second_lost_disk_holds_no_window_for_what_the_first_had() {
+    let (aggregate, every, bound) = (Aggregate::Count, Some(30_000), Bound::Absolute(0.0));
+    let (over, held_for, ranking, condition) = Default::default();
+    let question =
+        Question { aggregate, every, over, held_for, ranking, condition, group_by: vec![Column::Region], bound };
+    let (mut world, node) = (network(1, 1), Node::Depot(0));
+    let (batch, oracle) = ([Reading { sensor: 0, time: EPOCH + world.now + 59_000, value: 1 }], &mut world.oracle);
+    world.sites[0].send(world.now, &batch, &oracle.roster.depots[0], &mut oracle.truths[0], true).unwrap();
+    world.run_for(4000).unwrap();
+    let lose_disk = |world: &mut World| {
+        after(world, Action::Wipe { depot: 0 }, 0);
+        after(world, Action::Start { node }, 10_000);
+    };
+    lose_disk(&mut world);
+    let (time, change) = (world.control.time(world.now), Change::PutQuery { name: "q1".into(), text: question.text() });
+    let command = Command::Admin { who: "operator".into(), time, change };
+    world.control.administer(world.now, command, Some(Edit::Put("q1".into(), question)));
+    world.run_for(10_000).unwrap();
+    after(&mut world, Action::RelabelDepot { depot: 0 }, 60_000);
+    lose_disk(&mut world);
+    let rows = &world.shown.0.answers[1].rows;
+    assert!(
+        rows.iter().any(|row| row.held) && rows.iter().all(|row| !row.held || row.group["region"] == "north"),
+        "{rows:?}"
+    );
 }

@@ -280,7 +280,8 @@ impl State {
                 .filter(|(sensor, _)| sensor.is_working_in(old.fleet));
             depot.reported.silent = Silent(sensors.map(|(_, no)| (no, Silence { since: None })).collect());
             depot.losses.disk_lost(old);
-            self.hold_forgotten_windows(id, 0);
+            // Older queries have been held for earlier losses already, and a group that they have gained since lost nothing.
+            self.hold_forgotten_windows(id, old.version + 1);
         }
     }
 
