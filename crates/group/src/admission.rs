@@ -10,6 +10,9 @@
 //!   all restarted together, the highest of *every* other member's. Whatever was decided is on a
 //!   majority, so if only a minority has forgotten, it is at or below the floor. The member then
 //!   helps no leader or candidate below the floor, and does not stand until its own log has reached it.
+//!
+//! A member that was restored from a backup is a group by itself, and needs nobody's vote. So until a majority of the
+//! names has joined it, it keeps making sure that the others do not still have the old group.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -112,6 +115,21 @@ pub(crate) async fn await_leader_elsewhere<M: Machine>(shared: &Shared<M>, id: I
     while !ask_about_disks(shared).await.values().filter_map(|peer| peer.leads.as_ref()).any(|ids| ids.contains(&id)) {
         tokio::time::sleep(RETRY).await;
     }
+}
+
+/// Whether other members have a group of their own that works, or could. Only a group that has a minority of the names asks.
+pub(crate) async fn has_rival<M: Machine>(shared: &Shared<M>, running: &Running<M>) -> bool {
+    let is_majority = |count: usize| 2 * count > shared.config.peers.len() + 1;
+    if is_majority(running.membership().voter_ids().count()) {
+        return false;
+    }
+    let heard = ask_about_disks(shared).await;
+    // Read afterwards, since one that was joining may have been written to meanwhile.
+    let ours = running.membership();
+    let holds_other_data =
+        |peer: &&DiskReport| matches!(peer.disk, Disk::Intact | Disk::Unproven) && ours.get_node(&peer.id).is_none();
+    heard.values().filter_map(|peer| peer.leads.as_ref()).any(|ids| !ids.contains(running.raft.node_id()))
+        || is_majority(heard.values().filter(holds_other_data).count())
 }
 
 /// Asks every named member, but waits for no more once a leader has answered.

@@ -256,7 +256,7 @@ async fn take_part<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(), Error> {
         election_timeout_min: ELECTION_MS.0,
         election_timeout_max: ELECTION_MS.1,
         enable_pre_vote: Some(true),
-        enable_elect: reached_floor(),
+        enable_elect: false,
         // A former leader that stood at once would depose its successor.
         enable_leader_restore: Some(false),
         // An unproven member's log may be shorter than the leader remembers. Its floor makes that safe.
@@ -272,6 +272,8 @@ async fn take_part<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(), Error> {
     let start = Start { id: store.log.id(), last_entry: store.log.last() };
     let raft = Raft::new(store.log.id(), settings, shared.peers.clone(), store.log.clone(), replica);
     let raft = raft.await.map_err(Error::stopped)?;
+    // Until Raft has answered once, its metrics show no members, and this one would ask to join whoever leads.
+    raft.is_initialized().await.map_err(Error::stopped)?;
     let running = shared.running.get_or_init(|| Running { raft, floor, digests, start });
 
     let follow = async {
@@ -292,6 +294,10 @@ async fn take_part<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(), Error> {
     let permit_elections = async {
         loop {
             let proven = store.proven.fetch_or(reached_floor(), Ordering::AcqRel);
+            let is_voter = running.membership().voter_ids().any(|voter| voter == store.log.id());
+            if is_voter && admission::has_rival(shared, running).await {
+                return shared.health.fail(Fault::Rivalled);
+            }
             running.raft.runtime_config().elect(proven && store.log.is_calm() && shared.room.check().is_ok());
             sleep(ELECTION_CHECK).await;
         }

@@ -20,6 +20,11 @@ pub(crate) enum Fault {
     Outvoted(LogId),
     #[error("it failed while applying entry {}", .0.index)]
     CannotApply(LogId),
+    #[error(
+        "it was restored from a backup, but other members still have a group of their own. To join them, empty its data \
+         folder. To go back to the backup, stop them and empty theirs. Then restart it"
+    )]
+    Rivalled,
 }
 
 /// Clones share it.

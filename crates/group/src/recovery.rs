@@ -26,6 +26,7 @@ pub(crate) async fn recover<M: Machine>(shared: &Shared<M>, fault: Fault, start:
             tracing::error!("there is no other member to rebuild from, so it must be restored from a backup");
             future::pending().await
         }
+        (Fault::Rivalled, _) => future::pending().await,
     }
     match set_aside(&shared.config.data, &fault.to_string()) {
         Ok(()) => Error::Restart(fault.to_string()),

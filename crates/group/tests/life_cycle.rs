@@ -189,6 +189,37 @@ async fn a_restored_member_gathers_a_whole_group() {
 }
 
 #[tokio::test]
+async fn a_member_that_is_restored_beside_a_living_group_gives_no_answer() {
+    for are_others_running in [true, false] {
+        let mut cluster = Cluster::started(3).await;
+        let list = cluster.grow_to(4).await;
+        cluster.expect_everywhere(&list).await;
+        cluster.stop_all().await;
+        cluster.wipe("r1");
+        let state = postcard::to_stdvec(&list[..2]).unwrap();
+        tiertrack_group::restore("r1", &cluster.data("r1"), &cluster.rollback_marker("r1"), &state).await.unwrap();
+        if !are_others_running {
+            cluster.start("r1");
+            cluster.expect_everywhere(&list[..2]).await;
+        }
+        cluster.start("r2");
+        cluster.start("r3");
+        eventually(async || cluster.read("r2").await.ok()).await;
+        if are_others_running {
+            cluster.start("r1");
+            assert!(cluster.read("r1").await.is_err());
+        }
+        eventually(async || matches!(cluster.read("r1").await, Err(Unavailable::Faulty(_))).then_some(())).await;
+        assert!(!cluster.has_set_aside("r1"));
+
+        cluster.stop("r1").await;
+        cluster.wipe("r1");
+        cluster.start("r1");
+        cluster.expect_everywhere(&list).await;
+    }
+}
+
+#[tokio::test]
 async fn a_group_grows_only_by_members_that_its_leader_was_told_of() {
     let mut cluster = Cluster::started(1).await;
     let list = cluster.grow_to(2).await;
