@@ -123,6 +123,7 @@ fn a_depot_with_anothers_disk_cannot_speak_for_it() {
     for word in &mut network.node_mut("d1").command {
         *word = if word == "d1" { name.clone() } else { word.replace(&own_tls, &tls) };
     }
+    fs::remove_file(network.node("d1").data.join("d1.depot")).unwrap();
     network.restart("d1");
     let source = network.await_source("d1", "is stale", |source| source["stale"] == true);
     assert!(source["covered_to"].as_i64() <= Some(killed_at) && source["readings"] == 1, "{source}");

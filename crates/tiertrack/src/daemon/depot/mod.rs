@@ -19,10 +19,11 @@ pub mod parse;
 mod task;
 mod vocabulary;
 
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::thread;
 use std::time::Duration;
+use std::{fs, thread};
 
 use anyhow::{Context, bail};
 use tiertrack_log::DiskLog;
@@ -40,6 +41,9 @@ use crate::http::{self, Server};
 use crate::link::{Dialer, Links, Remote};
 use crate::node::{self, NodeArgs};
 use crate::pki::Role;
+
+/// An empty file says whose folder it is. The name is in the file's name, where damaged bytes cannot change it.
+const OWNER_SUFFIX: &str = ".depot";
 
 #[derive(clap::Args, Clone, Debug)]
 pub struct Args {
@@ -66,9 +70,13 @@ pub fn run(Args { node, hubs, retention, mqtt }: Args) -> anyhow::Result<()> {
         retention: retention.as_millis().try_into().unwrap_or(Millis::MAX),
         longest_for: tiertrack_query::LONGEST_FOR,
     };
+    refuse_anothers_folder(&node.data, &node.name)?;
     let log = crate::predecessor::outwait(|| DiskLog::open(&node.data));
     let depot = log.and_then(|log| Depot::new(config, log, clock::now()));
     let depot = depot.with_context(|| format!("cannot open the log in {}", node.data.display()))?;
+    if let Err(error) = fs::write(node.data.join(format!("{}{OWNER_SUFFIX}", node.name)), "") {
+        tracing::warn!("cannot put this depot's name in {}: {error}", node.data.display());
+    }
 
     node::block_on(async {
         let stop = node::stop_signal()?;
@@ -103,6 +111,17 @@ pub fn run(Args { node, hubs, retention, mqtt }: Args) -> anyhow::Result<()> {
             },
         }
     })
+}
+
+/// A depot would take another's log for an old copy of its own, and what the other had yet to report would never count.
+fn refuse_anothers_folder(data: &Path, name: &str) -> anyhow::Result<()> {
+    for entry in fs::read_dir(data).into_iter().flatten().flatten() {
+        let file = entry.file_name();
+        if let Some(owner) = file.to_str().and_then(|file| file.strip_suffix(OWNER_SUFFIX)).filter(|it| *it != name) {
+            bail!("{} holds the log of depot {owner}; give {name} its own folder, or an empty one", data.display());
+        }
+    }
+    Ok(())
 }
 
 /// Asks its home hub first, and the next one after each failure.

@@ -93,6 +93,23 @@ fn a_torn_tail_is_cut_off_and_a_flipped_bit_is_named_and_repaired() {
 }
 
 #[test]
+fn a_depot_does_not_start_on_anothers_folder() {
+    let mut network = Network::start();
+    let logged_at = network.log("d1", "t1", 4.0);
+    network.kill("d1");
+    network.kill("d2");
+    let [theirs, ours] = ["d1", "d2"].map(|name| network.node(name).data.display().to_string());
+    let mistaken: Vec<_> = network.node("d2").command.iter().map(|word| word.replace(&ours, &theirs)).collect();
+    let output = Command::new("timeout").arg("10").args(mistaken).output().unwrap();
+    let complaint = String::from_utf8(output.stderr).unwrap();
+    assert!(complaint.contains("holds the log of depot d1"), "{complaint}");
+
+    network.restart("d1");
+    let source = network.await_source("d1", "is covered", |source| source["covered_to"].as_i64() >= Some(logged_at));
+    assert!(source["readings"] == 1 && source["reset_at"].is_null(), "{source}");
+}
+
+#[test]
 fn a_folder_of_another_format_is_left_as_it_is_so_that_an_upgrade_can_be_undone() {
     let mut network = Network::start();
     network.log("d1", "t1", 4.0);
