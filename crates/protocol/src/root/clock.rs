@@ -13,6 +13,9 @@
 //! A clock at boot that is over a minute from the recorded time, but under a day, is usually right, since the roots may
 //! have been down that long. So answers go by it at once, but depots are not steered until another machine has seconded
 //! it, or the leader or several hubs have overruled it.
+//!
+//! A clock at boot that is less far out is believed, and NTP usually steps it soon after. So an early step of that size
+//! need not last, if the leader or several hubs agree with it.
 
 use std::collections::BTreeMap;
 
@@ -45,6 +48,9 @@ pub struct SteadyClock {
     vote: Option<Vote>,
     /// The other machines' clocks, for as long as none has agreed with a clock at boot that is in use meanwhile.
     unseconded: Option<Vote>,
+    started: Mono,
+    /// The hubs' clocks, just after a step that may have corrected the clock at boot.
+    correction: Option<Vote>,
 }
 
 #[derive(Clone, Debug)]
@@ -66,6 +72,8 @@ impl SteadyClock {
             is_checked: false,
             vote: None,
             unseconded: None,
+            started: now.mono,
+            correction: None,
         }
     }
 
@@ -91,14 +99,17 @@ impl SteadyClock {
 
     /// Whether it wants to [`SteadyClock::hear`] other machines' clocks.
     pub fn is_asking(&self) -> bool {
-        self.vote.is_some() || self.unseconded.is_some()
+        self.vote.is_some() || self.unseconded.is_some() || self.correction.is_some()
     }
 
     /// `wall` is that machine's time, less however long it took to arrive.
     pub fn hear(&mut self, now: Now, voter: Voter, wall: Wall) {
         let offset = ClockOffset::new(wall.to_time().clamp(0, crate::cursor::END_OF_TIME), now.mono);
         self.unseconded.take_if(|_| (offset - self.offset).abs() <= VOTES_AGREE);
-        if let Some(vote) = self.vote.as_mut().or(self.unseconded.as_mut()) {
+        if voter == Voter::Leader {
+            self.follow_correction(now, offset);
+        }
+        if let Some(vote) = self.vote.as_mut().or(self.unseconded.as_mut()).or(self.correction.as_mut()) {
             vote.closes_at.get_or_insert(now.mono + GATHER_VOTES);
             vote.clocks.entry(voter).and_modify(|old| *old = offset.max(*old)).or_insert(offset);
         }
@@ -114,6 +125,14 @@ impl SteadyClock {
             let (own, used) = (self.offset.at(now.mono), chosen.at(now.mono));
             tracing::error!(own, used, "this root started with a wrong clock; correct it");
             self.move_to(now, chosen, Duration::ZERO);
+        }
+        if self.doubt_since.is_none() && self.may_be_corrected(now) {
+            self.correction = Some(Vote::open(now, false));
+        }
+        let closed =
+            self.correction.take_if(|vote| vote.closes_at.unwrap_or(vote.opened_at + WAIT_FOR_VOTERS) <= now.mono);
+        if let Some(others) = closed.and_then(|vote| vote.overruling(self.offset)) {
+            self.follow_correction(now, others);
         }
         let step = own - self.offset;
         if step.abs() <= SMALL_CLOCK_STEP && (self.vote.is_none() || now.wall.to_time() >= YEAR_2000) {
@@ -159,6 +178,18 @@ impl SteadyClock {
             return time.max(now.wall.to_time());
         }
         time - if now.mono < self.leap.1 { self.leap.0 } else { Duration::ZERO }
+    }
+
+    fn may_be_corrected(&self, now: Now) -> bool {
+        let step = (now.wall_offset() - self.offset).abs();
+        let is_early = now.mono - self.started < ROOT_CLOCK_WAIT;
+        is_early && self.vote.is_none() && SMALL_CLOCK_STEP < step && step <= VOTES_AGREE
+    }
+
+    fn follow_correction(&mut self, now: Now, others: ClockOffset) {
+        if self.may_be_corrected(now) && (others - now.wall_offset()).abs() <= SMALL_CLOCK_STEP / 2 {
+            self.move_to(now, now.wall_offset(), Duration::ZERO);
+        }
     }
 
     fn is_usable(&self) -> bool {
@@ -247,6 +278,26 @@ mod tests {
         let mut clock = SteadyClock::new(Now::from_millis(0, T));
         let mut error_at = |mono| clock.read(Now::from_millis(mono, T + mono + HOUR)).wall.to_time() - (T + mono);
         assert_eq!((error_at(1000), error_at(500_000), error_at(601_000)), (0, 0, HOUR));
+    }
+
+    #[test]
+    fn a_clock_that_is_corrected_soon_after_boot_is_believed_once_others_agree() {
+        let hubs = [Voter::Hub(0), Voter::Hub(1)];
+        let error_after_step = |before: Millis, after: Millis, voters: &[Voter]| {
+            let at = |mono| Now::from_millis(mono, T + mono + after);
+            let mut clock = SteadyClock::new(Now::from_millis(0, T + before));
+            clock.read(at(20_000));
+            voters.iter().for_each(|&voter| clock.hear(at(20_100), voter, Wall::from_millis(T + 20_000)));
+            let shown = clock.shown(at(23_000));
+            assert!(!clock.is_asking());
+            shown - (T + 23_000)
+        };
+        for error in [5000, -5000] {
+            for voters in [&hubs[..], &[Voter::Leader]] {
+                assert_eq!([error_after_step(error, 0, voters), error_after_step(0, error, voters)], [0, 0]);
+            }
+            assert_eq!(error_after_step(error, 0, &hubs[..1]), error);
+        }
     }
 
     #[test]
