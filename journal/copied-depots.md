@@ -30,4 +30,11 @@ That also raises the alarm. It does not start the hour's wait, since a mistake t
 link, the hub named a dead process twice. Refusals are now forgotten when their hub's link changes. Four refusals anywhere were
 proof too, since a depot has three links. But one that dies while it searches can leave a link at every hub, so a hub's first no longer counts.
 
+**When the move waits for budget.** In `chaos --variant harsh --workload hard --hubs 4`, seed 610417, a depot left a deaf hub, and its move waited 32 s for
+budget. Its new hub died, its old one welcomed a copy, and 4,472 acknowledged readings were dropped from the archive and 1,634 from the count. So
+while the budget holds a depot up, its process keeps its place for a minute from when it last confirmed in or asked for a hub. Only its own hub's word that
+its link has closed cuts that short, and not if it is moving. In 36 simulated plans of that shape a copy got in 11 times before, and twice
+after: once at a depot that had never been adopted, and once after a minute. The price is that a depot which restarts while its hub is down and the
+budget is short may wait that minute too. Keeping the place only for a holder that was known to be moving stopped three of the first six failures.
+
 **Left.** A copy that first appears while the original is out of reach cannot be told from a restore.

@@ -200,6 +200,8 @@ impl Tuning {
 
 /// The process that reports for a depot keeps its place until it would be shown as stale.
 pub(crate) const OWNER_HOLD: Duration = STALE_AFTER;
+/// Its silence proves less while its move, or a hub's word of it, may be waiting for budget.
+pub(crate) const OWNER_HOLD_WHEN_SHORT: Duration = LONGEST_WAIT_FOR_SPARE;
 /// Against a proven copy, or while its hub is throttled, it keeps its place through an outage of this length. A copy that
 /// has been refused stays out for as long, even if the roots are restored and forget it.
 pub(crate) const OWNER_HOLD_AGAINST_COPY: Duration = hours(1);

@@ -54,11 +54,16 @@ impl World {
         if !is_quiet || self.copies.contains_key(&depot) || self.oracle.roster.depots[depot].retired {
             return Ok(());
         }
+        self.switch_on_copy(depot, Some(self.now))
+    }
+
+    /// With `undisturbed_since`, the copy must also be found out in good time.
+    pub fn switch_on_copy(&mut self, depot: usize, undisturbed_since: Option<Instant>) -> Result<()> {
         let mut site = Site::new(&mut self.rng, &self.plan, &self.oracle.roster, depot);
         let original = &mut self.sites[depot];
         *site.disk() = original.backup.as_ref().map(|(disk, _)| disk.copy()).unwrap_or_else(|| original.disk().copy());
         site.feed_at = NEVER;
-        self.copies.insert(depot, Copy { site, undisturbed_since: Some(self.now) });
+        self.copies.insert(depot, Copy { site, undisturbed_since });
         self.start(Node::Copy(depot))
     }
 

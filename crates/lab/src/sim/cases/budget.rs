@@ -7,6 +7,7 @@ use tiertrack_protocol::Tuning;
 
 use super::{HOME, after, assert_all_fresh_through, calm};
 use crate::sim::action::Action;
+use crate::sim::net::Host;
 use crate::sim::plan::Plan;
 use crate::sim::question::{Aggregate, Bound, Column, Condition, Question};
 use crate::sim::roster::Node;
@@ -99,6 +100,20 @@ fn a_throttled_hub_parks_an_absent_depot_within_a_minute() {
     after(&mut world, Action::Unplug { node: Node::Depot(0) }, 60_000);
     let status = world.relays[0].process.as_ref().unwrap().status();
     assert!(world.shown.0.throttled.contains(&"h0".into()) && status.members == 59, "{status:?}");
+}
+
+/// Its old hub comes back and takes it to be gone, and then its new hub dies. The simulation fails as soon as the copy is welcomed.
+#[test]
+fn a_copy_does_not_take_the_place_of_a_depot_whose_move_is_waiting_for_budget() {
+    for (away, gap) in [(8000, 0), (8000, 8000), (20_000, 0), (20_000, 8000)] {
+        let mut world = network_of(3, 60, 2500, Temper::Walk, costly());
+        after(&mut world, Action::Cut { node: HOME, other: None, delay: None, deaf: true, mute: false }, away);
+        after(&mut world, Action::Mend { node: HOME }, gap);
+        (0..60).step_by(10).for_each(|depot| world.switch_on_copy(depot, None).unwrap());
+        world.run_for(11_000).unwrap();
+        world.stop(Node::Hub(1), Host::Dead);
+        world.run_for(40_000).unwrap_or_else(|error| panic!("after {away} and {gap} ms: {error:#}"));
+    }
 }
 
 #[test]

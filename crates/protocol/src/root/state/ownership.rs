@@ -19,7 +19,9 @@ use tiertrack_query::{DepotId, HubId};
 use crate::message::{Applicant, ProcessId, RootToHub, Verdict};
 use crate::root::State;
 use crate::time::Duration;
-use crate::timing::{ANSWER, COPY_GONE, OWNER_HOLD, OWNER_HOLD_AGAINST_COPY, REDIAL_EVERY, TICK};
+use crate::timing::{
+    ANSWER, COPY_GONE, OWNER_HOLD, OWNER_HOLD_AGAINST_COPY, OWNER_HOLD_WHEN_SHORT, REDIAL_EVERY, TICK,
+};
 
 /// A report's age is rounded down to ticks, and counts from the tick before it came.
 const ROUNDING: u64 = 2;
@@ -71,6 +73,13 @@ impl Ownership {
             self.alive_at = now;
             let rival = self.turn_away(if self.is_held_by(first) { second } else { first }, now);
             rival.refusals = rival.refusals.max(REFUSALS_TO_ALARM);
+        }
+    }
+
+    /// Notes that a process is asking for a hub. If that is the holder it is running, though it cannot confirm in.
+    pub fn asks(&mut self, process: ProcessId, now: u64) {
+        if self.is_held_by(process) {
+            self.alive_at = now;
         }
     }
 
@@ -153,17 +162,23 @@ impl State {
         applicant: Option<Applicant>,
     ) -> Option<(ProcessId, Verdict)> {
         let Ownership { holder, admitted, .. } = &self.depots[depot as usize].ownership;
+        let is_placed = admitted.values().any(|&process| *holder == Some(process));
         let (holder, has_asked) = (admitted.get(&hub).copied().or(*holder), applicant.is_some());
         let applicant = applicant.or(holder.map(|process| Applicant { process, is_alone: false }))?;
         let (cohort, own) = (self.depots[depot as usize].cohort, self.hub_of(depot));
         let is_member = own == Some(hub);
         // A hub that is short of budget may be holding back the holder's reports. It parks one that has really gone.
         let is_throttled = own.is_some_and(|own| self.is_throttled(own));
+        // A hub sees a holder's link close when it restarts, but also when it leaves for another hub.
+        let is_seeking = is_placed || self.placement.is_asking(depot, &self.depots[depot as usize].ownership);
+        let is_gone = is_member && applicant.is_alone;
+        // This ends well before the depot's hub stops being named as throttled, which leaves time to get it going.
+        let is_short = self.was_held_up_by_limit(depot, 2 * self.tuning.beat);
         let hold = match cohort {
-            None => 0,
-            Some(_) if is_member && applicant.is_alone => 0,
-            Some(_) if is_throttled => ticks(OWNER_HOLD_AGAINST_COPY),
-            Some(_) => ticks(OWNER_HOLD),
+            Some(_) if is_throttled && !is_gone => ticks(OWNER_HOLD_AGAINST_COPY),
+            _ if (is_seeking || !is_gone) && is_short => ticks(OWNER_HOLD_WHEN_SHORT),
+            Some(_) if !is_gone => ticks(OWNER_HOLD),
+            _ => 0,
         };
         let ownership = &mut self.depots[depot as usize].ownership;
         let is_new = ownership.rivals.iter().all(|rival| rival.process != applicant.process);

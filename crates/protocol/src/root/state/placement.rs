@@ -18,6 +18,7 @@ use tiertrack_query::{DepotId, HubId};
 use super::State;
 use super::handover::Decision;
 use super::hubs::Health;
+use super::ownership::Ownership;
 use crate::message::{Place, Presence, Request, RootToHub, Standby, Verdict, tag};
 use crate::time::{Duration, Mono};
 use crate::timing::{ANSWER, GIVE_UP, HOME_FIRST, LEADERLESS, LONGEST_WAIT_FOR_SPARE, STALE_AFTER, STEADY};
@@ -119,6 +120,11 @@ impl Placement {
         };
     }
 
+    /// Whether the process that holds this depot is asking at any hub.
+    pub fn is_asking(&self, depot: DepotId, ownership: &Ownership) -> bool {
+        self.of(depot).filter_map(|(_, link)| link.standby.request).any(|it| ownership.is_held_by(it.applicant.process))
+    }
+
     fn of(&self, depot: DepotId) -> impl Iterator<Item = (HubId, &StandbyLink)> {
         self.links.range((depot, 0)..=(depot, HubId::MAX)).map(|(key, link)| (key.1, link))
     }
@@ -133,6 +139,9 @@ impl State {
             match self.index.depots.get(&name).copied() {
                 Some(depot) if link.is_none() || is_working(&depot) => {
                     let request = link.and_then(|link| link.request);
+                    if let Some(request) = request {
+                        self.depots[depot as usize].ownership.asks(request.applicant.process, self.ticks);
+                    }
                     let before = std::mem::replace(&mut last, request.map(|request| (depot, request)));
                     if let Some((first, second)) = before.filter(|it| it.0 == depot).map(|it| it.1).zip(request) {
                         let ownership = &mut self.depots[depot as usize].ownership;
@@ -346,7 +355,11 @@ impl State {
 
     /// Whether a depot that is stale may be so because its reports or its move have had to wait for budget.
     pub(crate) fn is_held_up_by_limit(&self, depot: DepotId) -> bool {
-        let since = self.now - STALE_AFTER;
+        self.was_held_up_by_limit(depot, STALE_AFTER)
+    }
+
+    pub(super) fn was_held_up_by_limit(&self, depot: DepotId, within: Duration) -> bool {
+        let since = self.now - within;
         let was_refused = |hub| self.budget.was_refused(hub, since);
         // One whose hub has failed may be waiting at any hub that cannot afford to say so.
         let is_anywhere = self.hub_of(depot).is_none_or(|hub| !self.hubs[hub as usize].is_up());
