@@ -179,5 +179,5 @@ pub fn check(args: CheckArgs) -> Result<bool> {
         let counts = csv::Reader::from_path(file)?.deserialize().collect::<Result<_, _>>()?;
         evidence.traffic.push(Traffic::of_ingress(counts).with_context(|| format!("{} is empty", file.display()))?);
     }
-    report::conclude(&args.fleet, evidence, !args.no_gates, args.allow_lost)
+    report::conclude(&args.fleet, evidence, !args.no_gates, args.allow_lost, args.ingress.len())
 }

@@ -125,7 +125,7 @@ pub fn run(args: Args) -> Result<bool> {
         evidence.outages.iter().try_for_each(|outage| faults.serialize(outage))?;
     }
     eprintln!("checking");
-    report::conclude(&fleet_dir, evidence, !args.no_gates, false)
+    report::conclude(&fleet_dir, evidence, !args.no_gates, false, 0)
 }
 
 fn write_fleet(args: &Args, dir: &Path) -> Result<()> {

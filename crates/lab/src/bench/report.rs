@@ -139,7 +139,13 @@ struct Recovery {
 }
 
 /// Checks a run and prints the outcome. Returns whether it passed.
-pub fn conclude(fleet_dir: &Path, evidence: Evidence, gated: bool, allow_lost: bool) -> Result<bool> {
+pub fn conclude(
+    fleet_dir: &Path,
+    evidence: Evidence,
+    gated: bool,
+    allow_lost: bool,
+    roots_counted_apart: usize,
+) -> Result<bool> {
     let Evidence {
         plan,
         start,
@@ -270,7 +276,11 @@ pub fn conclude(fleet_dir: &Path, evidence: Evidence, gated: bool, allow_lost: b
         excused_by_home_fraction: of_owed(verdict.excuses.used_by_home),
         throttled_least_use: throttled_least_use(&fleet, &watched, &traffic).map(round),
         closed_after_ms: watched.snapshots.last().map(|closing| closing.moment - watched.end),
-        roots_unmetered: roots.iter().filter(|root| !usage.seconds.contains_key(*root)).count(),
+        roots_unmetered: roots
+            .iter()
+            .filter(|root| !usage.seconds.contains_key(*root))
+            .count()
+            .abs_diff(roots_counted_apart),
         uplink_bytes_per_s: round(last.all_uplink() as f64 / seconds / depots),
         uplink_steady_bytes_per_s: round((last.all_uplink() - steady.all_uplink()) as f64 / steady_seconds / depots),
         between_roots_bytes_per_s: round(last.between_roots as f64 / seconds),
