@@ -22,6 +22,8 @@ const JUST_BEFORE: Millis = 8000;
 const HOUR: Millis = 3_600_000;
 /// The report that covers an upload of history is as old as the upload, so its depot is current only with the next.
 const AFTER_HISTORY: Millis = 5000;
+/// A move leaves a mean's width, or a maximum's ceilings, at the old hub until that has reported: a beat, and a resent packet.
+const AFTER_MOVE: Millis = 4000;
 /// Links are seen only when a command is committed, which is about this often.
 const LOOK: Millis = 1000;
 
@@ -36,6 +38,8 @@ pub struct Progress {
     linked_at: BTreeMap<(usize, usize), Instant>,
     /// By depot, when it was last seen with an upload of history still to be covered.
     had_history_at: BTreeMap<usize, Instant>,
+    /// When a hub last asked for depots from another.
+    pub moved_at: Option<Instant>,
 }
 
 impl Progress {
@@ -123,12 +127,14 @@ impl World {
             fresh &= !in_double_fault;
         }
         let current_rows = fresh == working && self.now - self.progress.disturbed_at >= PATIENCE;
+        // Lost packets are a fault too, if enough come together to make depots move.
+        let has_just_moved = self.plan.weather.loss_percent > 0 && self.progress.moved_at > Some(self.now - AFTER_MOVE);
         Demands {
             fresh,
             current_rows,
             can_judge: self.control.can_judge(self.now),
             is_prompt: !self.plan.slows_a_link(),
-            no_holds: self.plan.ending == Ending::Calm,
+            no_holds: (self.plan.ending == Ending::Calm || self.faulted_at.is_none()) && !has_just_moved,
         }
     }
 

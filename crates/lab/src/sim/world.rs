@@ -418,6 +418,9 @@ impl World {
         if proposal.command.message().is_some_and(is_move) && self.sprung.is_none() {
             self.sprung = self.ambushes.pop().map(|(within, action)| (self.now + self.rng.i64(0..=within), action));
         }
+        if matches!(proposal.command.message(), Some(HubToRoot::Adopt(all)) if all.iter().any(|it| it.from.is_some())) {
+            self.progress.moved_at = Some(self.now);
+        }
         self.terms_begun += u64::from(matches!(proposal.command.message(), Some(HubToRoot::Report(it)) if it.seq == 1));
         let applied = self.control.apply(proposal.command);
         ensure!(!matches!(applied.outcome, Outcome::Refused(_)), "a good change was refused: {:?}", applied.outcome);
