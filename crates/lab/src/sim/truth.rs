@@ -306,8 +306,9 @@ impl DepotTruth {
         ensure!(covered_to >= self.covered_to, "coverage moved backward: from {} to {source:?}", self.covered_to);
         self.follow_losses(source)?;
         if source.reset_at != self.resets.last().map(|reset| reset.0) {
-            // Disks that are lost in a row may share one reset, so their number does not always tell.
-            let is_for_a_gap = !self.is_estranged() && self.may_reset_for_a_gap();
+            // Disks that are lost in a row may share one reset, so their number does not always tell. But once the present
+            // disk has been counted from, no earlier one can explain a reset.
+            let is_for_a_gap = !self.is_estranged();
             if self.resets_for_returns < self.returns {
                 self.resets_for_returns = self.returns;
                 self.resets_for_gaps += 1;
