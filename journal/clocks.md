@@ -94,3 +94,9 @@ report. If *q* is up to 3 s, that sensor may not be listed as silent. So in the 
 10 s − *q* − *d* after the root's clock reads `covered_to`, and in the first it may not before 6 s. For *d* over 4 s −
 *q* no rule does both, and we keep the 10 s. The argument needs *every* message to be late, since one quick round trip
 tells the worlds apart. That is the only case that the simulation still excuses.
+
+## Restarts that carried log time ahead
+
+After a restart nothing is logged within 1.2 s of the last write, and the first report used to cover all of that, though it lay in the future.
+A second report then had to write a later time, and the next restart added its 1.2 s to that. A few restarts within seconds gave receipts that
+were over 250 ms ahead. A report now covers those 1.2 s only as the clock passes them.

@@ -72,5 +72,5 @@ After a reset, and at first start, the root's cursor has no mark, so an empty di
 disk before it had reported from that same cursor through a hub that was slow, that report could still be applied. The new disk was then reset too,
 and late readings that it had acknowledged fell below the new floor. The simulation met this in about one seed in 50,000.
 
-Having an empty depot wait for the root's confirmation would have slowed every first start. Instead, admitting a process withdraws every
+Having an empty depot wait for the root's confirmation would have slowed every first start. Instead, admitting a process at such a cursor withdraws every
 other's leave to be adopted. If another is already a hub's member at a cursor with no mark, that hub's depots are recalled.

@@ -126,7 +126,7 @@ impl LogClock {
     /// Moves on to a time that is already covered. Waiting for it would stop log time, and hide silent sensors.
     pub fn reach(&mut self, now: Now, covered: Time) {
         self.commit();
-        // Just after a restart, the lease is covered a little ahead of true time, and that is waited for.
+        // The clock of the process before may have been a little ahead of this one, and that is waited for.
         if covered > self.at(now) + CLOCKS_AGREE {
             self.restart(now, covered);
         }

@@ -176,3 +176,14 @@ fn a_process_that_left_a_link_at_every_hub_is_no_copy() {
         play(&mut world, &[(Action::Unplug { node: DEPOT }, 0), (Action::Heal, 40_000)]);
     }
 }
+
+/// The simulation checks that each receipt's log time is true.
+#[test]
+fn restarts_in_quick_succession_do_not_carry_log_time_ahead() {
+    for (phase, gap) in (0..2000).step_by(250).flat_map(|phase| [(phase, 300), (phase, 700)]) {
+        let mut world = network(1, 1);
+        after(&mut world, Action::Silence { depot: 0, millis: 7000 }, 5000 + phase);
+        (0..6).for_each(|_| restart(&mut world, DEPOT, gap));
+        world.run_for(10_000).unwrap();
+    }
+}

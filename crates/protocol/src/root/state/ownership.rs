@@ -99,7 +99,22 @@ impl Ownership {
         if self.holder != Some(process) {
             (self.former, self.alive_at) = (self.holder.replace(process), now);
             self.rivals.retain(|rival| rival.process != process);
+            self.admitted.retain(|_, other| *other == process);
         }
+    }
+
+    /// Admits a process in place of any other that has yet to be adopted. That one cannot do the same in return for a while,
+    /// or two that are both running could keep each other out.
+    fn admit_alone(&mut self, process: ProcessId, now: u64) -> Verdict {
+        let others = Vec::from_iter(self.admitted.values().copied().filter(|&other| other != process));
+        let is_recent = |rival: &Rival| rival.process == process && now - rival.first_asked < ticks(OWNER_HOLD);
+        if !others.is_empty() && self.rivals.iter().any(is_recent) {
+            return Verdict::Wait;
+        }
+        self.admitted.retain(|_, other| *other == process);
+        self.rivals.retain(|rival| rival.process != process);
+        others.into_iter().for_each(|other| _ = self.turn_away(other, now));
+        Verdict::Admitted
     }
 
     /// Notes where the last rival was refused. If it has dialled that hub again since an earlier refusal, it is running.
@@ -161,6 +176,7 @@ impl State {
         depot: DepotId,
         applicant: Option<Applicant>,
     ) -> Option<(ProcessId, Verdict)> {
+        let fits_any_log = self.cursor(depot).mark.is_none();
         let Ownership { holder, admitted, .. } = &self.depots[depot as usize].ownership;
         let is_placed = admitted.values().any(|&process| *holder == Some(process));
         let (holder, has_asked) = (admitted.get(&hub).copied().or(*holder), applicant.is_some());
@@ -182,11 +198,11 @@ impl State {
         };
         let ownership = &mut self.depots[depot as usize].ownership;
         let is_new = ownership.rivals.iter().all(|rival| rival.process != applicant.process);
-        let verdict = ownership.judge(applicant.process, hold, self.ticks);
+        let verdict = match ownership.judge(applicant.process, hold, self.ticks) {
+            Verdict::Admitted if has_asked && fits_any_log => ownership.admit_alone(applicant.process, self.ticks),
+            verdict => verdict,
+        };
         let is_successor = verdict == Verdict::Admitted && !ownership.is_held_by(applicant.process);
-        if verdict == Verdict::Admitted && has_asked {
-            ownership.admitted.retain(|_, process| *process == applicant.process);
-        }
         match verdict {
             Verdict::Admitted if is_member => ownership.install(applicant.process, self.ticks),
             Verdict::Admitted => drop(ownership.admitted.insert(hub, applicant.process)),
@@ -199,7 +215,7 @@ impl State {
         }
         // Any log fits a cursor with no mark, so the successor starts logging at once. If a report of its predecessor's
         // came after that, it would have to start afresh above a higher floor, and lose readings that it had acknowledged.
-        if let Some(own) = own.filter(|_| is_successor && !is_member && self.cursor(depot).mark.is_none()) {
+        if let Some(own) = own.filter(|_| is_successor && !is_member && fits_any_log) {
             self.orphan(own);
         }
         Some((applicant.process, verdict))
@@ -250,6 +266,24 @@ mod tests {
         assert_eq!(ownership.judge(2, 0, 104 + ticks(Duration::from_secs(1200))), Verdict::Copy);
         assert_eq!(ownership.judge(3, ticks(OWNER_HOLD), 104 + ticks(Duration::from_secs(1200))), Verdict::Admitted);
         assert_eq!(ownership.judge(2, ticks(OWNER_HOLD), 104 + ticks(OWNER_HOLD_AGAINST_COPY)), Verdict::Admitted);
+    }
+
+    #[test]
+    fn two_new_processes_do_not_take_turns_at_displacing_each_other() {
+        let mut ownership = Ownership { admitted: [(0, 1)].into(), ..Ownership::default() };
+        assert_eq!(ownership.admit_alone(2, 100), Verdict::Admitted);
+        assert!(!ownership.may_be_adopted_by(0));
+        ownership.admitted.insert(1, 2);
+        assert_eq!(ownership.admit_alone(1, 101), Verdict::Wait);
+        assert_eq!(ownership.admit_alone(1, 100 + ticks(OWNER_HOLD)), Verdict::Admitted);
+    }
+
+    /// A later move to that hub would name the dead process, and be refused as a copy's.
+    #[test]
+    fn a_restart_at_its_own_hub_ends_a_move_of_the_old_process() {
+        let mut ownership = Ownership { admitted: [(1, 1)].into(), ..held_by(1) };
+        ownership.install(2, 200);
+        assert!(!ownership.may_be_adopted_by(1));
     }
 
     #[test]
