@@ -38,6 +38,7 @@ Each row is a pair of runs of `traffic` that differ in nothing else, except the 
 | Prediction of windows | Standard; hard; 8 hubs | 0.284%, 0.276%; 0.433%, 0.424% | Yes: it saves 8% of a standard report |
 | Transfers of allowance, at both levels | Hard, 20 uneven hubs | 0.431%, 0.436% | Yes: uplink falls from 116.7 to 112.1 bytes/s |
 | Transfers that need repay only an eighth as much | The same | 0.436%, 0.439%, and uplink 116.1 | No |
+| The root's heartbeat every 11 s and not 8, so that grants of credit mostly stand in for it | Standard, 16 hubs, measured at 12 s | 0.286%, 0.268% | Yes. 13 s would save 0.003 points more than 11 |
 | More contexts for which of a depot's maxima moved | Thrash, 6 hubs | 49.0 and 48.9 bytes a report | No |
 
 **So all of the adaptive split's gain at the root comes from ceilings.** Moving allowance between hubs still saves nothing that we

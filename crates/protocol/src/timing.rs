@@ -60,7 +60,8 @@ pub(crate) const REDIAL_EVERY: Duration = secs(5);
 pub(crate) const KEEPALIVE: Duration = secs(180);
 
 /// The longest that a root says nothing on a hub's active link. Each heartbeat costs the hub an acknowledgement.
-pub(crate) const ROOT_TO_HUB_HEARTBEAT: Duration = secs(8);
+/// A grant of credit is a heartbeat too, and comes about every five beats, so this is just too long to add another.
+pub(crate) const ROOT_TO_HUB_HEARTBEAT: Duration = secs(11);
 /// How often each root tells the leader that it is there.
 pub const ROOT_TO_LEADER_HEARTBEAT: Duration = millis(150);
 /// A root that the leader has not heard for this long has its hubs switched to their standby links. It is as long as
