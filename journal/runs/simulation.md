@@ -150,3 +150,29 @@ table had missed.
 
 Of the two at cdfb673 and the two at b3d690c, [one each is fixed](stale-seeds.md#four-more-seeds). The other two still
 fail, so a sweep that finds nothing has only been lucky with its seeds.
+
+## Wrong rows and needless resets in a million seeds
+
+A million seeds at 7b668ab had about 900 violations that concerned rows or resets. Their logs were not kept, so we looked
+again with new seeds, and with plans that had three times the corrections to the fleet, or storage faults in every one.
+
+| Violation, and its count in the million | Cause | Outcome |
+|---|---|---|
+| Out of bound (389), a better group left out (89) | A sensor that was being moved counted at two depots, and a ranking by sensor took the greater value whatever its aggregate. | Fixed in 3839def. With that switched off, 30,000 seeds give 13 and 4. With it, 117,000 give none. |
+| A reset without a lost disk (390) | Mostly [readings that a new layout looked up needlessly](../damaged-logs.md#wrong-guesses). Also, a relabel gave a depot its first part in an open window, which it tried to rebuild from a trimmed log. | A gap is now needed only if one of the window's own sensors read in it. |
+| The same | A root whose clock was an hour slow started a query before what the simulated logs keep, which is seconds where real ones keep a day. | The simulation applies the root's limit on a slow clock in proportion. |
+| A row not current (21) | A second lost disk applied the first one's loss again, and held for good the rows of a group that a relabel had started in between. | A reset holds only queries that the depot had not reported on. |
+| Held with no fault (5) | In all four cases that we found, lost packets had moved depots. A mean's width, or a maximum's ceilings, stay at the old hub until its next report. | The contract allows that. A hold is accepted for 4 s after such a move, and holds are now forbidden in every plan until its first fault. |
+| A wrong `covered_to` | The checker did not know that putting a rule also lets later queries leave out retired sensors. | The checker was corrected. |
+| A settled row not exact (1) | Saved totals that had counted a range which new roots left out. | Fixed in 707e022. |
+
+We did not meet an uncertain place (8), an interval that misses the truth (6), a missing row (2) or a wrong `stale_sources` (1)
+again. The first two fit the moved sensor, and the others the checker's mistake, but that is a guess.
+
+**What a reset still excuses.** The checker used to let any row fall behind if its window was open at a reset, and a held
+sliding row for ever. It now excuses two cases, both among the [known limits](../../docs/api.md#held-rows-and-clocks).
+
+- A lost disk had covered readings in a query's windows before the depot had reported on that query. The readings are gone, and a
+  row's coverage cannot have a hole, so the row cannot be both current and right. It must show no coverage of that depot, and
+  a sliding row must be freed once the windows that had begun by then have slid out.
+- A relative bound has shrunk below the width that a lost disk left in a tumbling window.
