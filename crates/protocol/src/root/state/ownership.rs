@@ -83,6 +83,12 @@ impl Ownership {
         }
     }
 
+    /// Of two processes that ask at one hub, whether to hear the first: the holder, or else one that is no proven copy.
+    pub fn goes_before(&self, first: ProcessId, second: ProcessId) -> bool {
+        let is_copy = |process| self.rivals.iter().any(|rival| rival.process == process && rival.is_copy);
+        self.is_held_by(first) || (is_copy(second) && !is_copy(first))
+    }
+
     pub fn is_held_by(&self, process: ProcessId) -> bool {
         self.holder == Some(process)
     }

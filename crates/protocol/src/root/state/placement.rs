@@ -133,24 +133,28 @@ impl Placement {
 impl State {
     pub(super) fn hear_presence(&mut self, hub: HubId, changes: Vec<Presence>) {
         let (mut unknown, mut changed) = (Vec::new(), Vec::new());
-        let mut last: Option<(DepotId, Request)> = None;
-        for Presence { name, link } in changes {
+        let mut changes = changes.into_iter().peekable();
+        while let Some(Presence { name, mut link }) = changes.next() {
             let is_working = |depot: &DepotId| self.catalog.depots[*depot as usize].retired_at.is_none();
             match self.index.depots.get(&name).copied() {
                 Some(depot) if link.is_none() || is_working(&depot) => {
-                    let request = link.and_then(|link| link.request);
-                    if let Some(request) = request {
-                        self.depots[depot as usize].ownership.asks(request.applicant.process, self.ticks);
-                    }
-                    let before = std::mem::replace(&mut last, request.map(|request| (depot, request)));
-                    if let Some((first, second)) = before.filter(|it| it.0 == depot).map(|it| it.1).zip(request) {
-                        let ownership = &mut self.depots[depot as usize].ownership;
-                        ownership.both_ask([first, second].map(|it| it.applicant.process), self.ticks);
-                        if ownership.is_held_by(first.applicant.process) {
-                            continue;
+                    let asker = |link: Option<Standby>| Some(link?.request?.applicant.process);
+                    let ownership = &mut self.depots[depot as usize].ownership;
+                    if let Some(first) = asker(link) {
+                        ownership.asks(first, self.ticks);
+                        let twin = changes.next_if(|it| it.name == name && asker(it.link).is_some());
+                        let twin = twin.and_then(|it| it.link);
+                        if let Some(second) = asker(twin) {
+                            ownership.asks(second, self.ticks);
+                            ownership.both_ask([first, second], self.ticks);
+                            link = if ownership.goes_before(first, second) { link } else { twin };
                         }
                     }
-                    let link = link.map(|standby| StandbyLink { standby, since: self.now, is_tried: false });
+                    // A hub names two processes again and again, which must not make the request young again.
+                    let known = self.placement.links.get(&(depot, hub)).filter(|it| it.standby.request.is_some());
+                    let repeated = known.filter(|it| Some(it.standby) == link && !it.is_idle(self.now));
+                    let since = repeated.map_or(self.now, |it| it.since);
+                    let link = link.map(|standby| StandbyLink { standby, since, is_tried: false });
                     self.placement.set(depot, hub, link);
                     changed.push(depot);
                 }
