@@ -96,20 +96,22 @@ pub fn without_spares(mut frame: Frame) -> Frame {
     frame
 }
 
-/// Adds two queries that every depot has a part in, and deletes the first.
+/// In each round, adds two queries that every depot has a part in, and deletes the first.
 async fn two_and_back(admin: &Admin, plan: &Plan) {
     let mut rng = plan.dice(Dice::Queries, 0);
-    let edits = [
-        (Change::AddQuery, "added_0", Some("SELECT region, max(value) FROM latest WHERE value < 7.5 GROUP BY region")),
-        (Change::AddQuery, "added_1", Some("SELECT kind, count(*) FROM latest WHERE value > 7.5 GROUP BY kind")),
-        (Change::DeleteQuery, "added_0", None),
-    ];
-    for (serial, (change, name, sql)) in edits.into_iter().enumerate() {
-        admin.watcher.clock.reach(WARM_UP + 12_000 * serial as Ms + rng.random_range(0..2000)).await;
-        let within = Within::Absolute(2.0);
-        let definition =
-            sql.map(|sql| Definition { name: name.into(), sql: sql.into(), within, every: None, over: None });
-        admin.edit_query(change, name.into(), definition, serial).await;
+    for (round, start) in plan.rounds().enumerate() {
+        // Each round has its own limit, so that no depot is measuring the same thing already.
+        let limit = 7.5 + round as f64 / 10.0;
+        let warmest = format!("SELECT region, max(value) FROM latest WHERE value < {limit} GROUP BY region");
+        let warm = format!("SELECT kind, count(*) FROM latest WHERE value > {limit} GROUP BY kind");
+        let edits =
+            [(Change::AddQuery, 0, Some(warmest)), (Change::AddQuery, 1, Some(warm)), (Change::DeleteQuery, 0, None)];
+        for (serial, (change, number, sql)) in edits.into_iter().enumerate() {
+            admin.watcher.clock.reach(start + WARM_UP + 12_000 * serial as Ms + rng.random_range(0..2000)).await;
+            let (name, within) = (format!("added_{}", 2 * round + number), Within::Absolute(2.0));
+            let definition = sql.map(|sql| Definition { name: name.clone(), sql, within, every: None, over: None });
+            admin.edit_query(change, name, definition, serial).await;
+        }
     }
 }
 

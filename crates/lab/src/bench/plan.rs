@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::check::{GRACE, Ms};
 
+/// How long `nation` takes to go through its cases once.
+const ROUND: Ms = 320_000;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Scenario {
@@ -32,6 +35,7 @@ pub enum Scenario {
     /// A query, a token or the fleet changes every 5 s.
     Edits,
     /// What touches a whole country, in turn: new queries, a sixth of the hubs, the leader twice, and every uplink.
+    /// That is done once in each 320 s.
     Nation,
 }
 
@@ -129,11 +133,16 @@ impl Plan {
     pub fn restore_at(&self) -> Ms {
         let default = match self.scenario {
             Scenario::Chaos => 1800,
-            Scenario::Nation => 320,
+            Scenario::Nation => (ROUND / 1000) as u32,
             Scenario::Storm if self.variant != Some(Variant::History) => self.storm_seconds + 100,
             _ => 300,
         };
         Ms::from(self.seconds.unwrap_or(default)) * 1000
+    }
+
+    /// When each whole round of `nation` begins. A run that is too short for one still begins it.
+    pub fn rounds(&self) -> impl Iterator<Item = Ms> + use<> {
+        (0..(self.restore_at() / ROUND).max(1)).map(|round| round * ROUND)
     }
 
     /// How long the load lasts.

@@ -66,7 +66,7 @@ pub fn draw(fleet: &Fleet, plan: &Plan) -> Vec<Planned> {
     match (plan.scenario, plan.variant) {
         (Scenario::Calm | Scenario::Thrash | Scenario::Flood | Scenario::Edits, _) | (_, Some(Variant::History)) => {}
         (Scenario::Cascade, _) => planner.planned.extend(cascade::draw(fleet, planner.end, &mut planner.rng)),
-        (Scenario::Nation, _) => planner.nation(),
+        (Scenario::Nation, _) => plan.rounds().for_each(|start| planner.nation(start)),
         (Scenario::Storm, _) => planner.storms(),
         (Scenario::Reparent, None) => planner.hub_failures(&[Fault::Kill, Fault::Wipe]),
         (Scenario::Reparent, Some(_)) => planner.region_lost(),
@@ -162,9 +162,9 @@ impl Planner<'_> {
     }
 
     /// Each fault is over, and depots are home again, before the next. The queries change before the first.
-    fn nation(&mut self) {
+    fn nation(&mut self, start: Ms) {
         let [hubs, cut, wipe, uplinks] =
-            [75_000, 135_000, 185_000, 230_000].map(|at| at + self.rng.random_range(0..2000));
+            [75_000, 135_000, 185_000, 230_000].map(|at| start + at + self.rng.random_range(0..2000));
         (0..self.fleet.hubs.len()).step_by(6).for_each(|hub| self.add(Target::Hub(hub), Fault::Cut, hubs, DOWN_FOR));
         self.add(Target::Leader, Fault::Cut, cut, DOWN_FOR);
         self.add(Target::Leader, Fault::Wipe, wipe, 15_000);

@@ -24,17 +24,21 @@ pub struct Sample {
     /// The same for each hub, if the firewall can tell them apart.
     by_hub: BTreeMap<usize, u64>,
     pub between_roots: u64,
-    /// For each depot, both ways.
-    uplink: Vec<u64>,
+    /// For each depot that is metered here, both ways. One machine of hundreds has few of them.
+    uplink: BTreeMap<usize, u64>,
 }
 
 impl Sample {
     pub fn of(&self, depot: usize) -> u64 {
-        self.uplink.get(depot).copied().unwrap_or(0)
+        self.uplink.get(&depot).copied().unwrap_or(0)
     }
 
     pub fn all_uplink(&self) -> u64 {
-        self.uplink.iter().sum()
+        self.uplink.values().sum()
+    }
+
+    fn add_uplink(&mut self, depot: usize, bytes: u64) {
+        *self.uplink.entry(depot).or_default() += bytes;
     }
 }
 
@@ -63,8 +67,7 @@ impl Traffic {
         fleet: &Fleet,
     ) {
         let depots: Vec<_> = nodes.iter().map(|node| fleet.depot(&node.name)).collect();
-        let uplink = vec![0; depots.iter().flatten().max().map_or(0, |last| last + 1)];
-        let mut sample = Sample { at, read_by, uplink, ..Sample::default() };
+        let mut sample = Sample { at, read_by, ..Sample::default() };
         for (flow, bytes) in counts {
             match flow {
                 Flow::Ingress(node) => {
@@ -74,14 +77,16 @@ impl Traffic {
                     }
                 }
                 Flow::BetweenRoots => sample.between_roots += bytes,
-                Flow::Uplink(node) => depots[node].into_iter().for_each(|depot| sample.uplink[depot] += bytes),
+                Flow::Uplink(node) => depots[node].into_iter().for_each(|depot| sample.add_uplink(depot, bytes)),
             }
         }
         // A listing can miss counters while the kernel is growing their table. The next one has them again.
         let last = &self.0[self.0.len() - 1];
         sample.ingress = sample.ingress.max(last.ingress);
         sample.between_roots = sample.between_roots.max(last.between_roots);
-        sample.uplink.iter_mut().zip(&last.uplink).for_each(|(bytes, before)| *bytes = *before.max(bytes));
+        for (&depot, before) in &last.uplink {
+            sample.add_uplink(depot, before.saturating_sub(sample.of(depot)));
+        }
         self.0.push(sample);
     }
 
@@ -94,8 +99,7 @@ impl Traffic {
                 total.ingress += sample.ingress;
                 total.by_hub.extend(&sample.by_hub);
                 total.between_roots += sample.between_roots;
-                total.uplink.resize(total.uplink.len().max(sample.uplink.len()), 0);
-                total.uplink.iter_mut().zip(&sample.uplink).for_each(|(total, bytes)| *total += bytes);
+                sample.uplink.iter().for_each(|(&depot, &bytes)| total.add_uplink(depot, bytes));
             }
             total
         };

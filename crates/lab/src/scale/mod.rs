@@ -67,6 +67,9 @@ pub struct Args {
     /// Before anything else, give each root half the processor time that it used while warming up, for this many seconds.
     #[arg(long, value_name = "SECONDS")]
     starve: Option<u16>,
+    /// Before the measured time, cut every depot off for this many seconds, and time their return.
+    #[arg(long, value_name = "SECONDS", conflicts_with = "starve")]
+    outage: Option<u16>,
     /// A query for the screen to show. Repeat it for several, or leave it out for all.
     #[arg(long)]
     screen: Vec<String>,
@@ -121,6 +124,11 @@ async fn measure(args: &Args, dir: &Path) -> Result<bool> {
         None => None,
     };
 
+    let outage = match args.outage {
+        Some(seconds) => Some(country.black_out(seconds, &roots, &tally).await?),
+        None => None,
+    };
+
     let own = || usage::read(std::process::id() as i32).context("cannot read /proc");
     let (start, before, own_before) = (now().wall.to_time(), roots.usage()?, own()?);
     let end = start + Millis::from(args.seconds) * 1000;
@@ -147,12 +155,12 @@ async fn measure(args: &Args, dir: &Path) -> Result<bool> {
     let results = json!({
         "hubs": args.shape.hubs, "queries": args.shape.queries, "roots": args.roots, "screen": args.screen,
         "found_ms": founded - began, "start_ms": start_ms, "root_start_cpu_s": most(&mut start_cpu.into_iter()),
-        "add_query_ms": add_query_ms, "starved": starved,
+        "add_query_ms": add_query_ms, "starved": starved, "outage": outage,
         "root_cores": most(&mut after.iter().zip(&before).map(|(new, old)| (new.seconds - old.seconds) / seconds)),
         "root_mb": most(&mut after.iter().map(|root| root.rss_mb.round())),
         "root_peak_mb": most(&mut after.iter().map(|root| root.peak_mb.round())),
         "ingress_bytes_per_s": status["ingress_bytes_per_s"].as_f64().map(f64::round), "share": status["share"],
-        "lag_p50_ms": lag(50), "lag_p99_ms": lag(99), "lag_worst_ms": lag(100), "recovery_ms": tally.recoveries()[usize::from(args.starve.is_some())..],
+        "lag_p50_ms": lag(50), "lag_p99_ms": lag(99), "lag_worst_ms": lag(100), "recovery_ms": tally.recoveries()[usize::from(args.starve.or(args.outage).is_some())..],
         "most_hubs_throttled": tally.most_throttled, "most_rows_held": tally.most_rows_behind,
         "counts_checked": tally.counts_checked, "wrong_counts": tally.wrong_counts, "depots_behind": behind,
         "lab_cores": most(&mut [(own_after.seconds - own_before.seconds) / seconds].into_iter()),
@@ -227,6 +235,28 @@ impl Country {
             orders
         };
         Ok(Country { pairs: pairs.into_iter().zip(0..).map(launch).collect(), depots })
+    }
+
+    /// Cuts every depot off and lets them all back at once. Says what the busiest root spent on each half.
+    async fn black_out(&self, seconds: u16, roots: &Roots, tally: &Mutex<Tally>) -> Result<Value> {
+        let order_all = |order: fn(usize) -> Order| {
+            self.depots.iter().for_each(|&(home, number)| _ = self.pairs[home / 2].send(order(number)));
+            roots.usage()
+        };
+        let (moves, cut) = (lock(tally).moves, order_all(Order::Cut)?);
+        sleep(Duration::from_secs(seconds.into())).await;
+        let back = order_all(Order::Reconnect)?;
+        eprintln!("every depot is back");
+        lock(tally).await_recovery(now().wall.to_time(), (0..self.depots.len()).collect());
+        sleep(Duration::from_millis(SETTLED_PATH as u64)).await;
+        let spent = |before: &[usage::Process], after: &[usage::Process]| {
+            before.iter().zip(after).map(|(old, new)| (new.seconds - old.seconds).round()).fold(0.0, f64::max)
+        };
+        let (settled, tally) = (roots.usage()?, lock(tally));
+        Ok(json!({
+            "recovery_ms": tally.recoveries()[0], "moves": tally.moves - moves,
+            "root_cpu_s_during": spent(&cut, &back), "root_cpu_s_after": spent(&back, &settled),
+        }))
     }
 
     /// Injects the faults, and returns at the end of `during`. No pair has two kinds of fault.
