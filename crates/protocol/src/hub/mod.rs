@@ -93,6 +93,7 @@ pub struct Hub {
     members: BTreeMap<DepotId, Member>,
     announcer: Announcer,
     arrivals: Arrivals,
+    /// When a member was last parked, or all of them were away.
     parked_at: Mono,
     allowances: Allowances,
     schedule: Schedule,

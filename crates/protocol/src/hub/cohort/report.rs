@@ -86,6 +86,11 @@ impl Hub {
     /// The next report, unless it would say nothing.
     pub(crate) fn compose(&mut self, beats: u32) -> Option<HubReport> {
         self.allowances.tally(&self.members, self.tuning);
+        // Members that all went together will most likely come back together. They can then resume without the root, but
+        // one that has been parked costs it a whole move. So parking waits until some have been back for a while.
+        if self.members.values().all(|member| self.clock - member.heard_at() >= self.tuning.depot_overdue()) {
+            self.parked_at = self.clock;
+        }
         let (root_clock, allowances, tuning) = (self.uplink.root_clock()?, &self.allowances, self.tuning);
         let (stream, leavers) = (self.stream.as_ref()?, self.leavers());
 
