@@ -82,6 +82,9 @@ pub(crate) const SILENCE_WHILE_BEHIND: Duration = STALE_AFTER;
 
 /// How long a depot that asks at a fallback is left to reach its own hub, if that is well: one more dial and a handshake.
 pub(crate) const HOME_FIRST: Duration = DIAL_EVERY.plus(GATHER);
+/// The same for a depot that is stale already. Thousands may be coming back with it, so its handshake may be slow, and a
+/// needless move costs the root more than anything else. After the 24 s of forty dials, it is still current within 30 s.
+pub(crate) const HOME_FIRST_WHEN_STALE: Duration = secs(4);
 /// How long a hub must have been well before its depots are sent back to it.
 pub(crate) const STEADY: Duration = secs(15);
 /// Work that can wait for spare budget goes ahead without it after this long.

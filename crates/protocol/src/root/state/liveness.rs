@@ -22,6 +22,10 @@ impl Liveness {
         self.is_overdue
     }
 
+    pub fn is_older(&self, now: Mono, age: Duration) -> bool {
+        now - self.heard_at > age
+    }
+
     /// A lower bound on when it last confirmed in.
     pub fn confirmed(&self) -> Option<LeaderClock> {
         self.confirmed

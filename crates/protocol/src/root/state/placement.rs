@@ -18,10 +18,13 @@ use tiertrack_query::{DepotId, HubId};
 use super::State;
 use super::handover::Decision;
 use super::hubs::Health;
+use super::liveness::Liveness;
 use super::ownership::Ownership;
 use crate::message::{Place, Presence, Request, RootToHub, Standby, Verdict, tag};
 use crate::time::{Duration, Mono};
-use crate::timing::{ANSWER, GIVE_UP, HOME_FIRST, LEADERLESS, LONGEST_WAIT_FOR_SPARE, STALE_AFTER, STEADY};
+use crate::timing::{
+    ANSWER, GIVE_UP, HOME_FIRST, HOME_FIRST_WHEN_STALE, LEADERLESS, LONGEST_WAIT_FOR_SPARE, STALE_AFTER, STEADY,
+};
 
 /// No more moves than this are under way, so that each is over before it is given up and made again. The roots compile and
 /// encode this many configs in about a second. A leader that is behind has fewer, so that current depots stay current.
@@ -43,6 +46,11 @@ impl StandbyLink {
     /// A request that crossed with a place is one that its hub takes as answered, and so never withdraws.
     fn is_idle(&self, now: Mono) -> bool {
         self.standby.request.is_none() || now - self.since >= STEADY
+    }
+
+    /// Whether the depot was stale when it came here, and may well be about to reach its own hub.
+    fn is_too_new(&self, now: Mono, liveness: &Liveness) -> bool {
+        now - self.since < HOME_FIRST_WHEN_STALE && liveness.is_older(self.since, STALE_AFTER)
     }
 }
 
@@ -210,7 +218,8 @@ impl State {
                 && matches!(self.hubs[entry.home as usize].health(), Health::Up { since } if now - since >= wait);
             let is_wanted = |&(other, link): &(HubId, &StandbyLink)| {
                 let record = &self.hubs[other as usize];
-                let is_better = depot.liveness.is_overdue() || (other == entry.home && is_home_well);
+                let is_better = (depot.liveness.is_overdue() && !link.is_too_new(now, &depot.liveness))
+                    || (other == entry.home && is_home_well);
                 other != hub && is_better && record.is_up() && !record.is_slow() && link.is_idle(now)
             };
             // It may have left for a hub that has failed to adopt it, so its own calls it too.
@@ -322,8 +331,8 @@ impl State {
         // One that has lost its disk can start afresh only when its hub has set its old values apart.
         let is_leaving = depot.evicted && own.is_some_and(|record| record.is_up());
         let is_open = |&(hub, link): &(HubId, &StandbyLink)| {
-            let has_waited =
-                hub == entry.home || is_home_down || (!is_home_expected && self.now - link.since >= HOME_FIRST);
+            let is_early = self.now - link.since < HOME_FIRST || link.is_too_new(self.now, &depot.liveness);
+            let has_waited = hub == entry.home || is_home_down || !(is_home_expected || is_early);
             let is_due = match link.standby.request {
                 None => (is_displaced || (is_stranded && !is_slow(hub))) && !link.is_tried,
                 Some(Request { lost_at: Some(_), .. }) if is_leaving => false,
