@@ -167,16 +167,6 @@ fn a_late_report_from_a_lost_disk_takes_nothing_from_its_successor() {
     }
 }
 
-/// With no root it has asked at every hub, and no hub hears that it has died.
-#[test]
-fn a_process_that_left_a_link_at_every_hub_is_no_copy() {
-    for seconds in [10, 15, 20, 25, 30] {
-        let (mut world, root) = (network(6, 1), Node::Root(0));
-        play(&mut world, &[(Action::Unplug { node: root }, seconds * 1000), (Action::cut(DEPOT, None), 20_000)]);
-        play(&mut world, &[(Action::Unplug { node: DEPOT }, 0), (Action::Heal, 40_000)]);
-    }
-}
-
 /// The simulation checks that each receipt's log time is true.
 #[test]
 fn restarts_in_quick_succession_do_not_carry_log_time_ahead() {

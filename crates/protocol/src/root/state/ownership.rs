@@ -275,6 +275,20 @@ mod tests {
     }
 
     #[test]
+    fn a_refusal_at_each_of_many_hubs_raises_no_alarm_until_one_is_dialled_again() {
+        let mut ownership = held_by(1);
+        ownership.judge(2, ticks(OWNER_HOLD), 100);
+        ownership.confirm(104);
+        let mut raises_alarm = |hub, now| {
+            assert_eq!(ownership.judge(2, ticks(OWNER_HOLD), now), Verdict::Copy);
+            ownership.refused_at(hub, now);
+            ownership.rivals[0].refusals >= REFUSALS_TO_ALARM
+        };
+        assert!((0..6).all(|hub| !raises_alarm(hub, 105)));
+        assert!(raises_alarm(0, 105 + ticks(REDIAL_EVERY)));
+    }
+
+    #[test]
     fn two_new_processes_do_not_take_turns_at_displacing_each_other() {
         let mut ownership = Ownership { admitted: [(0, 1)].into(), ..Ownership::default() };
         assert_eq!(ownership.admit_alone(2, 100), Verdict::Admitted);
