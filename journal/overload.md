@@ -7,7 +7,7 @@ stale and half were away from home, minutes later. The root was too busy to fini
 is when commands queue there or at a root that forwards them. A hub may be silent for 10 s meanwhile.
 
 **What decided it.** The same start now takes 24 s. [The runs](runs/nation.md) also hold the leader to half its
-processor time for a minute, and all is current 8 s later. **Taking every depot back after an outage still takes 40 s**, against an aim of 15.
+processor time for a minute, and all is current 8 s later. **Taking every depot back after an outage [still takes 27 s or more](#after-an-outage)**, against an aim of 15.
 
 ## What the profile showed
 
@@ -24,6 +24,29 @@ We had guessed that storms were expensive because of syncs and reports. They wer
 | Threads queued for the allocator's few heaps. | A root has eight. Sixteen held more free memory. |
 
 The price is that a hub which hangs while the leader is behind is found late, and that an alarm may then be 3 s later.
+
+## After an outage
+
+A depot that comes back to its own hub costs the root only a report. Two things turned such returns into moves, each with a config and a sync.
+
+| Cause | Cure | Price |
+|---|---|---|
+| Each hub parked one absent depot every 10 s, which is 4,800 in a minute's outage at twenty times Coldway. | A hub parks nobody while all its depots are away, or for 10 s after. | If it dies meanwhile, and some depots then stay away, [a row can be held](../docs/api.md#held-rows-and-clocks). |
+| A depot that was slow to report at home, as thousands are, was moved to a fallback that it had also reached. | A depot that is stale already is left 4 s to reach its own hub. | If it cannot reach that hub at all, it is stale for about 3 s longer. |
+
+We measured these with `scale --hubs 160 --queries 1000 --outage SECONDS`, on machines of 8 cores. Its depots reach home and a fallback in the same instant, so it has more
+needless moves than a real network. The first three lines are from three machines, which differ in speed.
+
+| Build | Outage | The root's processor time in the 30 s after | Moves | Recovery |
+|---|---|---|---|---|
+| Before | 60 s | 27 s | 2,899 | 10.2 s |
+| No parking | 60 s | 17 s | 4,764 | 5.0 s |
+| Both, on a machine half as fast | 60 s | 23 s | 1,926 | 16.1 s |
+| No parking, on each of three machines | 20 s | 34, 30, 25 s | 3,966, 4,900, 4,824 | 14.4, 8.8, 4.4 s |
+| Both, on the same three | 20 s | 26, 17, 15 s | 1,907, 725, 684 | 12.1, 5.8, 8.0 s |
+
+**The second cure did not shorten recovery here.** We kept it because it saves a third of the root's time, which is what runs out in a larger fleet. With both,
+[twenty times Coldway](runs/nation.md#on-256-machines) recovered in 27 s once, and in 61 s when a follower fell behind. Earlier builds, on other machines, took 34 and 40 s.
 
 ## The test was wrong once
 
