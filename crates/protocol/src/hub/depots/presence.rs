@@ -122,6 +122,8 @@ impl Hub {
         let is_retired = place.as_ref().is_some_and(|place| place.retired);
         let Some(mut place) = place.filter(|_| !is_retired) else {
             tracing::warn!(depot = name, "this depot is not in the fleet");
+            // The root has kept nothing, so the depot's next link is news even if it looks like this one.
+            self.announcer.repeat(name);
             for conn in self.conns(|link| link.name() == name && link.stage == Stage::Idle) {
                 self.links.entry(conn).and_modify(|link| link.stage = Stage::Unknown);
                 if is_retired {
