@@ -46,3 +46,9 @@ The note also keeps the floor from before a reset that left the disk in place, s
   any new rule reset a depot whose last covered batch was damaged. This and the doubted gaps caused 390 resets in a million seeds.
 - Saved totals were taken to fit a cursor if its floor and last lost range matched. Roots that start anew can leave out an earlier range, and
   one seed in a million settled a window at 32 where the truth was 31. Counting on from the totals must now give the cursor's number of readings.
+
+## A trim inside a lost range
+
+A reading after a lost range finds its `previous` before that range, so a trim must not end inside one. That was checked for the time up to which
+readings had expired, but not for the earlier time up to which they were archived, nor for a full disk's parts. A new rule then could not read
+back, and an intact depot was reset. Every trim is now checked.

@@ -217,7 +217,8 @@ impl Ruling {
             trail.facts = truth.facts.partition_point(|fact| fact.logged.logged_at <= reset_at);
         }
         // A depot whose clock is ahead may have been covered past `since` before there was any such rule.
-        let made_at = *trail.made_at.get_or_insert(truth.covered_to);
+        // And a rule that is made once a depot has left the fleet is not for its sensors.
+        let made_at = *trail.made_at.get_or_insert(if *retired { Time::MAX } else { truth.covered_to });
         let is_due = self.since.is_some_and(|since| (made_at..truth.covered_to).contains(&since));
         if cursor.version >= self.born || is_due || (scene.is_at_rest && !retired) {
             trail.heard_at.get_or_insert(truth.covered_to);

@@ -3,12 +3,12 @@
 use std::io;
 use std::ops::ControlFlow;
 
-use tiertrack_query::{Log, Time};
+use tiertrack_query::{Log, Time, is_gone};
 
 use super::Depot;
 use super::counted::Counted;
-use crate::Now;
 use crate::timing::{TRIM_EVERY, TRIM_WHEN_FULL_EVERY};
+use crate::{Cursor, Now};
 
 /// A full disk gives up one part in this many of what is expired but not archived, so that it loses little at a time.
 const PARTS: i64 = 16;
@@ -27,15 +27,14 @@ impl<L: Log> Depot<L> {
         self.trim_at = now.mono + TRIM_EVERY;
         let is_full = std::mem::take(&mut self.is_full);
         let outcome =
-            self.trimmable(now).and_then(|it| it.map_or(Ok(()), |(time, safe)| self.trim(time, safe, is_full)));
+            self.trimmable(now).and_then(|it| it.map_or(Ok(()), |(time, cursor)| self.trim(time, cursor, is_full)));
         if let Err(error) = outcome {
             self.note_failure(&error, "cannot trim the log");
         }
     }
 
-    /// A time before which every reading has expired, and none is needed for an answer. And one, no later, before
-    /// which the root also knows them to be archived, so that no welcome will ask for them again.
-    fn trimmable(&self, now: Now) -> io::Result<Option<(Time, Time)>> {
+    /// A time before which every reading has expired, and none is needed for an answer from this confirmed cursor on.
+    fn trimmable(&self, now: Now) -> io::Result<Option<(Time, Cursor)>> {
         // An older layout cannot say what this one's windows need.
         let confirmed = self.snapshots.at_or_before(self.confirmed);
         let Some((evaluator, cursor)) = confirmed.filter(|(evaluator, _)| evaluator.is_of(&self.numbering.layout))
@@ -48,13 +47,23 @@ impl<L: Log> Depot<L> {
         let log = Counted::new(&self.log, &self.numbering.layout, *cursor, &self.history);
         let expired = expired.min(log.before(expired));
         let time = evaluator.trimmable(&log, cursor.version, cursor.fleet, expired, self.longest_for)?;
-        let archived = if cursor.archival.is_on { cursor.archival.to + 1 } else { Time::MAX };
-        time.map(|time| log.trimmable(time).map(|time| (time, time.min(archived)))).transpose()
+        time.map(|time| log.trimmable(time).map(|time| (time, *cursor))).transpose()
     }
 
-    fn trim(&mut self, time: Time, safe: Time, is_full: bool) -> io::Result<()> {
+    /// Trims up to `time`, or less if that would part a lost range from what is before it.
+    fn trim_whole_ranges(&mut self, time: Time, cursor: Cursor) -> io::Result<()> {
+        match Counted::new(&self.log, &self.numbering.layout, cursor, &self.history).trimmable(time) {
+            // A full disk has been trimmed further already.
+            Err(error) if is_gone(&error) => Ok(()),
+            time => self.log.trim(time?),
+        }
+    }
+
+    fn trim(&mut self, time: Time, cursor: Cursor, is_full: bool) -> io::Result<()> {
+        // The root knows what is before this to be archived, so no welcome will ask for it again.
+        let safe = if cursor.archival.is_on { time.min(cursor.archival.to + 1) } else { time };
         let gaps = self.log.gaps();
-        self.log.trim(safe)?;
+        self.trim_whole_ranges(safe, cursor)?;
         if !is_full || safe >= time {
             return Ok(());
         }
@@ -68,7 +77,7 @@ impl<L: Log> Depot<L> {
             if self.log.gaps() != gaps {
                 break;
             }
-            self.log.trim(start + (time - start) * part / PARTS)?;
+            self.trim_whole_ranges(start + (time - start) * part / PARTS, cursor)?;
         }
         if let Some(trimmed) =
             self.log.gaps().first().filter(|gap| gap.after < 0 && gap.to >= safe && gaps.first() != Some(gap))

@@ -177,3 +177,17 @@ fn restarts_in_quick_succession_do_not_carry_log_time_ahead() {
         world.run_for(10_000).unwrap();
     }
 }
+
+/// The archive stops at a minute that lies in the lost range. A new rule then reads the log back to there.
+#[test]
+fn a_trim_that_waits_for_the_archive_does_not_end_inside_a_lost_range() {
+    let mut world = World::new(Plan { has_archive: true, retention: 0, ..calm(1, 1) }, false).unwrap();
+    world.run_for(50_000).unwrap();
+    after(&mut world, Action::cut(DEPOT, None), 20_000);
+    after(&mut world, Action::Damage { depot: 0, percent: 80, batches: 8 }, 0);
+    play(&mut world, &[(Action::Mend { node: DEPOT }, 35_000), (Action::ArchiveDown { millis: HOUR }, 150_000)]);
+    after(&mut world, rule_that_always_holds(), 20_000);
+    let source = &world.shown.0.sources[0];
+    assert!(matches!(source.lost[..], [(from, to)] if (from..to).contains(&source.archived_to.unwrap())), "{source:?}");
+    assert_eq!(source.reset_at, None);
+}
