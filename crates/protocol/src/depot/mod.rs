@@ -323,7 +323,7 @@ impl<L: Log> Depot<L> {
 
     fn on_heartbeat(&mut self, now: Now, conn: Conn, heartbeat: HubHeartbeat) {
         self.parents.on_heartbeat(now.mono, conn, heartbeat);
-        self.set_clock(now, heartbeat);
+        self.set_clock(now, conn, heartbeat);
         if let Some(session) = self.session.as_mut().filter(|session| session.conn == conn) {
             session.on_heartbeat(now.mono, heartbeat);
             self.confirmed = self.confirmed.max(heartbeat.confirmed.min(self.sealed));
@@ -339,9 +339,11 @@ impl<L: Log> Depot<L> {
         }
     }
 
-    fn set_clock(&mut self, now: Now, heartbeat: HubHeartbeat) {
+    /// A heartbeat may have waited out a pause of this process, which earlier ones on its link then show.
+    fn set_clock(&mut self, now: Now, conn: Conn, heartbeat: HubHeartbeat) {
         if let Some(offset) = heartbeat.wall_offset {
-            self.clock.set(now, offset.at(heartbeat.clock));
+            let known = self.parents.clock(conn).map(|(clock, _)| clock.at(now.mono));
+            self.clock.set(now, offset.at(known.map_or(heartbeat.clock, |known| known.max(heartbeat.clock))));
         }
     }
 
@@ -388,7 +390,7 @@ impl<L: Log> Depot<L> {
         self.confirmed = self.confirmed.min(cursor.time);
         if own.is_some_and(|own| own.layout.fleet != config.layout.fleet) {
             // The change is dated by this clock.
-            self.set_clock(now, welcome.heartbeat);
+            self.set_clock(now, conn, welcome.heartbeat);
         }
         let numbering = Arc::new(self.renumber(now, &config.layout)?);
         let resumed = loop {
@@ -411,7 +413,7 @@ impl<L: Log> Depot<L> {
         let is_final = intact || welcome.frozen;
         self.doubted = (!is_final).then_some(cursor.newest);
         if is_final {
-            self.set_clock(now, welcome.heartbeat);
+            self.set_clock(now, conn, welcome.heartbeat);
             self.clock.reach(now, start.time);
             let floor = self.note.as_ref().map_or(start.floor, |note| Floor {
                 logged_at: note.floor.logged_at.max(start.floor.logged_at),

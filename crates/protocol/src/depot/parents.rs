@@ -170,6 +170,11 @@ impl Parents {
 
     pub fn receive(&mut self, mono: Mono, conn: Conn, bytes: &[u8], out: &mut Outbox) -> Vec<HubToDepot> {
         let Some(link) = self.links.get_mut(&conn) else { return Vec::new() };
+        // After a pause, nothing would tell how old the time in a first answer is.
+        if link.clock.is_none() && link.expires_at().is_some_and(|at| at <= mono) {
+            self.close_where(out, |other, _| other == conn);
+            return Vec::new();
+        }
         match link.decoder.decode(bytes) {
             Ok(messages) => messages.into_iter().map(|(message, _)| message).collect(),
             Err(error) => {

@@ -39,3 +39,16 @@ fn a_copy_that_must_wait_does_not_keep_a_depot_at_a_failed_hub() {
         assert!(world.shown.0.sources.iter().all(|source| !source.stale) && world.oracle.gaps.is_empty());
     }
 }
+
+/// The oracle checks the log time of each batch.
+#[test]
+fn an_empty_depot_that_is_paused_as_it_connects_does_not_take_an_old_heartbeat_for_the_time() {
+    for millis in (0..3000).step_by(50) {
+        let (mut plan, node) = (Plan { seed: millis as u64, ..calm(1, 2) }, Node::Depot(0));
+        (plan.weather.latency, plan.weather.user_timeout) = (200, false);
+        let mut world = World::new(plan, false).unwrap();
+        world.run_for(millis).unwrap();
+        after(&mut world, Action::Pause { node }, 100_000);
+        after(&mut world, Action::Start { node }, 40_000);
+    }
+}
