@@ -49,3 +49,17 @@ limit while the budget said 87%. The minute is now corrected from `TCP_INFO`. On
   to one report in 5 s beforehand, which makes no depot stale.
 - **"A hub with no credit is throttled."** Near the limit a hub is topped up just before each beat and is never late, but was named
   for half of the time.
+
+## What it still gets wrong
+
+`chaos --hubs 4` keeps ingress at 65 to 70% of the limit. By message, that is 44% reports, 16% acknowledgements, 12% handshakes, 9% presence,
+8% adoptions and the rest small. Two failures close together then reach the 82% at which credit stops. If the oldest part of the minute was quiet,
+little expires, and *every* hub stops for 10 to 20 s, though routine reports need only a fifth of the limit.
+
+The cause is that a hub holds one encoded message until it can pay, and nothing overtakes it. So the root cannot prefer routine reports to
+the traffic of a recovery: refusing an adoption silences that hub's other depots too. Handshakes also count twice for a while, once in the reserve
+for dials and once when they are entered.
+
+We would keep back one routine report for each hub in every 5 s until the burst expires, and let a hub learn a message's price before it encodes it,
+so that one which must wait blocks nothing. We have not built that. Lending out the reserve for dials would be simpler, but a restarted hub
+has a full bucket that the root cannot see, and the limit is a gate while this is lateness.

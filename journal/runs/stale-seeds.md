@@ -153,3 +153,24 @@ before 6 s [cannot be had](../clocks.md#what-cannot-be-had) on a link that is al
 account, so it now names a hub that has lost its link and has no room for two handshakes. With
 `sim --first 20000 --seeds 5000 --tune limit=0.6`, that and the fixes for 23039 and 24467 took the excused seeds from 48
 to 14, and violations from 8 to none. The root still cannot see what a hub spends while it is cut off.
+
+## After the redesign
+
+At 0cd2ce0, 50,000 new seeds had 40 stale depots and 7 that never went home. We shrank each, and read the traces of about half.
+
+| Seeds | Cause | Outcome |
+|---|---|---|
+| 20000137 | A dead run's hello came after its successor's, which was then shut out | Fixed, with a script |
+| 20006080 | The root placed a dead process again every 0.6 s | Fixed |
+| 1268 | A depot that had missed a report was called home | Fixed |
+| 1888 | An answer to a call looked like the last, and was not passed on | Fixed |
+| 20010456, 20024313, 1875 | A dead process's request, or a copy's, hid the one that mattered | Fixed; the second has a script |
+| 21022251 | The same for a retired depot that was brought back | Fixed |
+| 20024790, 20037935 | A depot in no hub's cohort reports to a hub that the root cannot hear. Nobody judges it, so it is never called | Not fixed. The root should call such a depot when it gains a standby link |
+| 20049304, 20008468 | The last step of a long backlog | A known limit |
+| 20032132, 20042467 | A root restarts an hour ahead | A known limit |
+| 20018119, 21001283 | The budget stops reports just below 75% of the limit | [A known limit](../one-budget.md#what-it-still-gets-wrong) |
+| 20016098, 20018242 | A beat of 3 s, with a run of lost packets or a pause just before a report | No slack is left at that setting |
+
+The rate fell from 8 in 10,000 seeds to 4, and rose again when a depot was allowed to keep its place against a copy for longer while the budget is
+short. That change stopped readings from being lost, so it stays. [BENCHMARKS.md](../../BENCHMARKS.md#in-simulation) has the last sweep.
