@@ -10,7 +10,7 @@ tuned in its favour. The figures support building tiertrack.
 its answers are about 18 times fresher. After an outage its windows are exact, and Prometheus's stay wrong. All three
 results hold on 3 hubs and [at Coldway's 40](#at-coldways-size). But Prometheus does keep the 2% limit if answers may be
 about 9 s old (a figure between two of our runs). And when it scrapes every 2 s, its values are closer to the present
-truth than ours. The plot is of 3 hubs.
+truth than ours. The plot is of 3 hubs. All that is of the standard workload. [The hard one](#on-the-hard-workload) widens the gap.
 
 ![Ingress against freshness, and both systems through a storm and a hub's death](../benchmarks/prometheus/plot.svg)
 
@@ -150,6 +150,45 @@ little harm: it has no calm windows here to set those 15 against, so some may be
 - **Prometheus's 5.4 s is probably too high.** The same setting gave 3.9 s on 3 hubs that hour. That would still not
   beat our default.
 - The outages are shorter than on 3 hubs, and documented Prometheus was not run.
+
+## On the hard workload
+
+```sh
+benchmarks/prometheus/run-hard /tmp/runs && benchmarks/prometheus/summarise /tmp/runs hard
+```
+
+These are the figures that the README quotes. The script's commands were run once each at 7e2d0ce, on two virtual machines of 8 cores that ran nothing else,
+with data on tmpfs. tiertrack had its archive and its rules. There are 11,098 rows over `latest` at 40 hubs.
+[The tables](../benchmarks/prometheus/hard) have every look.
+
+| System | Hubs | Top and hub intervals, or beat | Ingress | Age p50 | Age p99 | Uplink, B/s | Rows out of bounds | The largest hub |
+|---|---|---|---|---|---|---|---|---|
+| **tiertrack** | 40 | 2 s | **0.47%** | **1.1 s** | **2.0 s** | 117 | 4.9% | 0.014 cores, 32 MB |
+| Prometheus | 40 | 10 s, 10 s | 4.7% | 19 s | 30 s | 120 | 14.5% | 0.11 cores, 106 MB |
+| | 40 | 30 s, 10 s | 1.6% | 29 s | 48 s | 120 | 18.2% | 0.11 cores, 106 MB |
+| | 40 | 90 s, 10 s | 0.55% | 58 s | 105 s | 120 | 25.7% | 0.08 cores, 106 MB |
+| tiertrack | 10 | 2 s | 0.43% | 1.0 s | 2.0 s | 117 | 4.2% | 0.014 cores, 32 MB |
+| Prometheus | 10 | 2 s, 2 s | 23.5% | 4.6 s | 6.7 s | 595 | 5.9% | 0.61 cores, 107 MB |
+| | 10 | 10 s, 10 s | 4.7% | 16 s | 28 s | 120 | 11.4% | 0.09 cores, 103 MB |
+
+At equal uplink, Prometheus sends ten times as much, and its answers are fifteen times as old. To keep the 2% limit they must be about 45 s old.
+
+| Counted as under [Outages](#outages), at 40 hubs and 10 s | Storm, 5 minutes: Prometheus | tiertrack | Hub dead for 2: Prometheus | tiertrack |
+|---|---|---|---|---|
+| Rows out of bounds before it | 1,566 | 575 | 1,540 | 529 |
+| Rows missing before it, and during it | 19; 2 | 0; 0 | 27; 181 | 0; 0 |
+| Rows out of bounds during it | 1,649 | 698 | 1,812 | 552 |
+| Of those, with no mark on the row | 1,649 | 358 | 1,812 | 386 |
+| National pallet count, against the truth | 100.0% | 100.0% | 97.1% | 100.0% |
+| Window rows out of bounds or missing afterwards | 404 of 2,208 | 0; all exact | 169 of 736 | 0; all exact |
+
+**Three things flatter us here.**
+
+- Prometheus had a rule for each query. [On the standard workload](#options-for-prometheus-that-lost) that cost three quarters more than shared
+  rules. We did not look for rules that the hard queries could share.
+- Most of its wrong windows are not the outage's doing. With no outage, 75 of 368 were wrong, since it sees one reading in ten. Scraping every 2 s, 4 of 187 were.
+- Its machine had a load average of 20 to 35, because the servers work in bursts. Ten hubs at the same setting gave a p99 that was 2 s lower, and 11.4% of rows out
+  of bounds against 14.5%. Forty hubs at 2 s would have needed over 20 cores, and were not run.
 
 ## What is fair to say against this
 
