@@ -17,6 +17,18 @@ overload, and a token bucket for each hub's dials. Work that can wait goes ahead
 | The same: worst recovery | 4.1 s | 9.1 s, a restarted depot that was taken for a copy |
 | `flood --hubs 40`: oldest coverage | 20.8 s | 14.3 s |
 
+The finished design, 7e2d0ce, later [took turns with 523ac1b](runs/release-0.2.0.md#against-release-010-in-turn) on three seeds of `chaos --hubs 4 --seconds 240`.
+
+| Figure | 523ac1b | 7e2d0ce |
+|---|---|---|
+| Waived, % | 1.3, 27.4, 5.2 | 0, 0, 0 |
+| Lag p99, s | 2.78, 11.62, 2.97 | 2.68, 3.44, 2.71 |
+| Worst recovery, s | 4.67, 14.26, 3.91 | 4.51, 7.12, 8.19 |
+| Steady share, % | 0.91, 1.14, 1.05 | 1.07, 1.35, 1.13 |
+
+So it no longer throttles in those runs, but it sends more under chaos, and on one seed its worst recovery took twice as long. Lifting the limit
+shortened the worst recovery of `cascade` by at most 0.31 s, on three seeds each at 4 and 40 hubs.
+
 ## The options
 
 **Keep the accounts, and refund faster.** That was our earlier approach, and each refund needed a rule of its own.

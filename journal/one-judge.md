@@ -23,6 +23,20 @@ current figures.
 
 It lost two of those at first. Both are under "Wrong guesses".
 
+The finished design, 7e2d0ce, later [took turns with 523ac1b](runs/release-0.2.0.md#against-release-010-in-turn) on three seeds, with 10 cores for each network.
+
+| Run | 523ac1b | 7e2d0ce |
+|---|---|---|
+| `reparent` | 1.36, 1.42, 1.51 | 0.68, 0.84, 0.68 |
+| `blackhole` | 3.14, 3.34, 2.51 | 1.79, 1.96, 1.54 |
+| `failover` | 1.66, 1.94, 1.89 | 2.19, 1.24, 1.24 |
+| `storm` | 0.93, 1.34, 1.22 | 1.01, 1.31, 0.98 |
+| `storm --variant country` | 8.36, 4.25, 3.77 | 3.34, 3.17, 3.15 |
+| `calm`: uplink, in B/s | 111.6, 111.4, 111.9 | 94.5, 94.2, 94.6 |
+| `calm`: share in the first minute, % | 0.69, 0.68, 0.69 | 0.79, 0.77, 0.77 |
+
+The loss of a hub costs about half of what it did. A regional storm is no quicker, one failover was slower than any of the old design's, and starting costs more bytes.
+
 ## The options
 
 **The region as the unit, as a partition is in Kafka.** We priced this on paper and did not build it. A hub would take over a
