@@ -126,7 +126,13 @@ pub fn infer(workload: &Workload, depot: usize, shown: &Timeline) -> Sent {
         }
         batches.push(Batch { logged_at, logged, ..Batch::default() });
     }
-    Sent { batches, inferred: true, ..Sent::default() }
+    // What was not yet covered when its disk was lost has been sent again, but `previous` and `elapsed` start afresh.
+    let loss = shown.sightings.iter().find_map(|seen| seen.source.reset_at).map(|at| Loss {
+        at,
+        batches: batches.partition_point(|batch| batch.logged_at <= Some(at)),
+        copied: None,
+    });
+    Sent { batches, loss, inferred: true, ..Sent::default() }
 }
 
 pub struct Feeder {

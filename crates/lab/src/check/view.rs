@@ -39,6 +39,10 @@ pub struct View {
 impl View {
     /// Lays `frame` over this view; over an empty view, it must be a snapshot.
     pub fn apply(&mut self, frame: &Frame, moment: Ms, cx: &Context, found: &mut Violations) {
+        // A root whose clock has gone back stops showing the windows that have yet to begin again.
+        if frame.time < self.time {
+            self.rows.retain(|key, _| key.window.is_none_or(|start| start <= frame.time || start > self.time));
+        }
         (self.version, self.time, self.moment) = (frame.version, frame.time, moment);
         let number = |hubs: &Vec<String>| hubs.iter().map(|name| Some(cx.fleet.hub(name)? as u32)).collect();
         match frame.throttled.as_ref().map(number) {
