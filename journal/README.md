@@ -132,6 +132,7 @@ These are records and not decisions. They include the runs that failed, and "now
 - [Audits of the checker](runs/checker-audits.md)
 - [Reviews of the protocol](runs/review.md)
 - [A second outside client, and a review of the changed tests](runs/outside-client.md)
+- [The last independent check of release 0.2.0](runs/final-check.md)
 
 ## Terms
 

@@ -3,7 +3,56 @@
 Someone who wrote none of the product listed its promises from the contract and the documents, attacked it where no test looked, and
 recorded runs under faults. Each run below was made once. That person also wrote the four fixes, so only the lab's checker has judged them.
 
-RESULTS
+## Two half-hours at 7e2d0ce: both failed
+
+Both had the hard workload, cellular links and new seeds, on virtual machines that ran nothing else. One product fix, 59f8894, came later.
+
+| | `chaos --variant harsh --hubs 4`, seed 820632, on 4 cores | `chaos`, 40 hubs on 50 machines, seed 820631 |
+|---|---|---|
+| Readings; those found in the archive | 11,958,976; 11,873,111 | 106,503,933; 106,260,883 |
+| Rows compared with SQLite; answers; excursions | 356,165; 25,448; 2,285 | 1,605,616; 26,549; 22,613 |
+| Faults; those that took no effect | 1,198 of 16 kinds; none | 3,483 of 12 kinds; none |
+| Violations of counts, of going backward, of excursions or of the archive | 0 | 0 |
+| Values out of bound | 0 | 202 as first judged, and 0 once the checker was corrected |
+| Promise 6 | **1**: a root that had restarted was silent for 10.4 s | **252**, at the close, where a machine had been lost |
+| Alarms that never came | **7**: for 6 of 24 copies, and 1 of 4 outages of the archive | Not checked |
+| `covered_to` or `stale_sources` of a row that its root had stopped showing | **213** | **1,770** |
+| Share: mean, and the ceiling of any minute | 1.61%, 1.85% | 1.35%, 1.75% |
+| Time in which `throttled` waived promise 6 | **82%** | **8.6%**, against 1% |
+| Lag p99; recovery p99 | 23 s; 45 s | **9.0 s**, against 3.5; **44 s**, against 5 |
+| Oldest coverage, against 120 s | **232 s** | 75 s |
+
+Readings that are missing from the archive were excused by a lost disk or a trim. The four hubs also missed the target on how much a throttled hub sends: 18% of its part, against 25%.
+
+- **The hard workload does not fit the limit under this many faults.** At four hubs it was throttled in 87% of answers, so promise 6 was hardly tested. The 232 s were a depot
+  that lost its disk just after a restore, and waited for the rest of its old cohort to be moved. At 40 hubs, every slow recovery but one came in the
+  last four minutes, after all three roots and then a machine of four hubs lost power. The cause is that moves and syncs are paid for from the same budget as reports. We would try
+  widening the dearest queries' intervals while the budget is short, and holding those rows, so that cursors and moves go first.
+- **A copy is proved by the real depot's reports,** which throttling holds back for longer than the copy ran. That is a [known limit](../../docs/api.md#the-traffic-limit). The missed alarm for the archive was not traced.
+- **The rows that had stopped being shown** are, as far as the kept examples show, the checker's mistake. In each run a root's clock went back across the start of a window, by 1.5 s and by 5 s, and every example
+  lies between that step and the window's second start. A stream names such a window in `dropped_windows`, which the checker ignored. It now drops them. Answers are judged as they are
+  recorded, so that could not be confirmed on these records, and neither run was repeated. A screen that ignores `dropped_windows` would show those rows frozen for as long.
+- **One machine of 43 depots was lost for good,** about 15 s before the load ended, and its record with it. So the second half of promise 6 was not checked on 50 machines, and 252 rows
+  never settled; the one example kept is a window that waits for those depots.
+  The checker infers a lost record from the seed, and did not know that six of those depots had lost their disks, which restarts `elapsed`. That made 202 rows seem out of bound,
+  by 1 s in those that we read. It now follows their `reset_at`, and the same records were judged again.
+
+### The faults on 50 machines
+
+There were three roots of 2 cores, ten machines of four hubs, 35 of depots, one that fed the depots which were to lose power, and a watcher that also served the archive by `rclone serve s3`.
+The roots, one machine of hubs and four of depots had their faults from outside, and the rest had the seed's. Packets were of 1,500 bytes.
+
+| From outside | Roots | Machines of hubs | Machines of depots | Proof |
+|---|---|---|---|---|
+| Power loss | 17, of which 9 were all three at once | 4 | 23 | No process survived, and lines that had not been synced were gone |
+| The same, and an empty disk | 3 | | | And the folder was gone |
+| The machine's clock stepped, by 5 s to a day | 8 | 1 | 8 | The node's metric showed that error |
+| A start in 1970, or 1 to 10 years out | 2 | 1 | 4 | The same |
+| A pause | 3 | 1 | 1 | The kernel showed every process as stopped |
+| The leader cut off, both ways or one | 3 | | | Its packets were counted as dropped |
+
+No node died by itself, and the largest root had reached 310 MB since its last start. The machines were not rebooted, and the archive was never taken away. A rehearsal on three hubs in network namespaces, with no real
+power loss or clock step, had no violation. It showed that `check --ingress` always missed the target on unmetered roots, which is fixed.
 
 ## Operators' mistakes, and two features together
 
