@@ -84,7 +84,7 @@ These are `bench chaos --cellular --variant harsh --workload hard --hubs 4`, on 
 **An old copy of a log that had run ahead loses readings, and this is not fixed.** A wrong clock had put one depot's log over a minute ahead. It
 came back as a copy from 20 s before, and acknowledged 11 s of new readings before it reached a hub. Their log times were earlier than its `covered_to`, so counting
 them would have changed what "covered to" had already meant. We would try making a depot whose clock is behind its log wait for a welcome, for a few seconds,
-before it takes readings. That helps only if it has a link.
+before it takes readings. That helps only if it has a link, and only if the copy was made after the log ran ahead. Logging those readings again, above the floor, would cover every case.
 
 ## The changed tests
 
