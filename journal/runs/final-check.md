@@ -54,6 +54,24 @@ The roots, one machine of hubs and four of depots had their faults from outside,
 No node died by itself, and the largest root had reached 310 MB since its last start. The machines were not rebooted, and the archive was never taken away. A rehearsal on three hubs in network namespaces, with no real
 power loss or clock step, had no violation. It showed that `check --ingress` always missed the target on unmetered roots, which is fixed.
 
+## One hour at 59f8894: failed
+
+This was `bench chaos --cellular --variant harsh --workload hard --hubs 40 --seconds 3600 --seed 720531`, made once, after the last change to the product. It had 22 cores
+of a machine whose other 10 were busy, and its data in memory. Its checker was from before the two corrections above.
+
+It checked 218,048,405 readings, 1,576,425 rows and 46,014 excursions, under 5,889 faults of 16 kinds. No value was out of bound, nothing was miscounted or moved backward,
+and no excursion or archived reading was wrong. Share was 1.47% on average and at most 1.84%. But `throttled` waived 34% of the time, lag p99 was 8.1 s, recovery p99 35 s,
+and the oldest coverage 218 s. There were 12,132 violations. Only the first few of each kind are kept, and none has been traced to the end.
+
+| Kind | Count | What the examples show |
+|---|---|---|
+| Promise 6 | 7,957 | Depots stale while another's backlog was being sent, and a depot with a lost disk stale for 200 s with nothing throttled |
+| `since` | 3,563 | One query started an hour late. It was added seconds after a root's clock had been stepped an hour ahead |
+| `stale_sources` | 603 | Rows of a window that had not yet begun, which fits the checker's mistake with `dropped_windows` |
+| Alarms | 6 | No alarm for 6 of 46 copies |
+| Faults with no effect | 2 | A process was still there just after it was killed |
+| Promise 8 | 1 | A current depot was archived 156 s behind, against 120 |
+
 ## Operators' mistakes, and two features together
 
 A throwaway client drove `tiertrack up` with 3 roots, 3 hubs and 4 depots through 34 scripted cases, at 0cd2ce0. It compared every receipt with each sensor's
