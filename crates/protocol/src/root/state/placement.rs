@@ -48,6 +48,10 @@ impl StandbyLink {
         self.standby.request.is_none() || now - self.since >= STEADY
     }
 
+    fn is_asked_by_holder(&self, ownership: &Ownership) -> bool {
+        self.standby.request.is_some_and(|request| ownership.is_held_by(request.applicant.process))
+    }
+
     /// Whether the depot was stale when it came here, and may well be about to reach its own hub.
     fn is_too_new(&self, now: Mono, liveness: &Liveness) -> bool {
         now - self.since < HOME_FIRST_WHEN_STALE && liveness.is_older(self.since, STALE_AFTER)
@@ -130,7 +134,7 @@ impl Placement {
 
     /// Whether the process that holds this depot is asking at any hub.
     pub fn is_asking(&self, depot: DepotId, ownership: &Ownership) -> bool {
-        self.of(depot).filter_map(|(_, link)| link.standby.request).any(|it| ownership.is_held_by(it.applicant.process))
+        self.of(depot).any(|(_, link)| link.is_asked_by_holder(ownership))
     }
 
     fn of(&self, depot: DepotId) -> impl Iterator<Item = (HubId, &StandbyLink)> {
@@ -159,7 +163,7 @@ impl State {
                         }
                     }
                     // A hub names two processes again and again, which must not make the request young again.
-                    let known = self.placement.links.get(&(depot, hub)).filter(|it| it.standby.request.is_some());
+                    let known = self.placement.links.get(&(depot, hub));
                     let repeated = known.filter(|it| Some(it.standby) == link && !it.is_idle(self.now));
                     let since = repeated.map_or(self.now, |it| it.since);
                     let link = link.map(|standby| StandbyLink { standby, since, is_tried: false });
@@ -324,9 +328,7 @@ impl State {
             matches!(self.hubs[entry.home as usize].health(), Health::Unlinked { was_closed: false, .. });
         let is_slow = |hub: HubId| self.hubs[hub as usize].is_slow();
         // It has answered at a slow hub, so it is alive, and its idle links are worth a try.
-        let is_holder = |link: &StandbyLink| {
-            link.standby.request.is_some_and(|it| depot.ownership.is_held_by(it.applicant.process))
-        };
+        let is_holder = |link: &StandbyLink| link.is_asked_by_holder(&depot.ownership);
         let is_stranded = !is_served && self.placement.of(id).any(|(hub, link)| is_slow(hub) && is_holder(link));
         // One that has lost its disk can start afresh only when its hub has set its old values apart.
         let is_leaving = depot.evicted && own.is_some_and(|record| record.is_up());
