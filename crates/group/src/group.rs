@@ -19,7 +19,7 @@ use crate::health::{Fault, Health};
 use crate::peers::{Peers, patience_for};
 use crate::room::Room;
 use crate::shared::{Barrier, Leader, Question, Raft, Running, Shared, Start, THINKING};
-use crate::types::{Batch, Id, Member, Types, encode};
+use crate::types::{Batch, Id, Member, Types};
 use crate::wire::{MAX_BATCH, Reply, Request};
 use crate::{Config, Error, Machine, Stream, Unavailable, admission, barrier, checkup, recovery, roster, serve};
 
@@ -182,7 +182,7 @@ impl<M: Machine> Group<M> {
     /// outputs. Await each call before the next to keep order, and batch whatever gathers meanwhile.
     pub async fn propose(&self, leader: &Leader, commands: &[M::Command]) -> Result<Vec<M::Output>, Unavailable> {
         let raft = &self.0.running()?.raft;
-        let batch = Batch(encode(commands).into());
+        let batch = Batch::of(commands);
         if batch.0.len() > MAX_BATCH {
             return Err(Unavailable::TooLarge);
         }

@@ -64,6 +64,11 @@ pub trait Machine: Default + Send + Sync + 'static {
     /// Must depend on nothing but the state and the command.
     fn apply(&mut self, command: Self::Command) -> Self::Output;
 
+    /// Reads a list of commands that was logged in the format before this one.
+    fn older_commands(list: &[u8]) -> io::Result<Vec<Self::Command>> {
+        types::decode(list)
+    }
+
     /// Captures the state. Applying waits for this call, but not for the closure that it returns.
     fn snapshot(&self) -> impl FnOnce() -> Vec<u8> + Send + Sync + 'static;
 

@@ -33,7 +33,9 @@ use crate::types::{Entry, Id, LogId, Types, Vote, decode, encode};
 
 /// Entries mean what the machine makes of them, so this rises when that changes too. Replayed by another machine, they
 /// could lead to a state that was never served.
-const VERSION: u64 = 11;
+const VERSION: u64 = 12;
+/// Such a log is read too, since each entry shows its own format. Its first write raises its version.
+const OLDER_VERSION: u64 = 11;
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 /// One row: the format's version, and the `Header`.
 const HEADER: TableDefinition<u64, &[u8]> = TableDefinition::new("header");
@@ -188,7 +190,9 @@ fn load(path: &Path) -> Result<(Database, Memory), Error> {
     let (database, version, header, rows) = read().map_err(plain).map_err(Error::reading(path))?;
     let header = from_row::<Header>(&header);
     // Earlier formats had no checksums of their own. The version is a key, which no row's checksum covers.
-    if version != VERSION && header.as_ref().map_or(version < VERSION, |header| header.version == version) {
+    if ![VERSION, OLDER_VERSION].contains(&version)
+        && header.as_ref().map_or(version < VERSION, |header| header.version == version)
+    {
         return Err(Error::Version { path: path.into(), found: version, supported: VERSION });
     }
     let header = header.map_err(Error::reading(path))?;
@@ -273,6 +277,9 @@ impl Writer {
         }
         drop(table);
         self.header.writes += 1;
+        if std::mem::replace(&mut self.header.version, VERSION) != VERSION {
+            transaction.open_table(HEADER)?.remove(OLDER_VERSION)?;
+        }
         transaction.open_table(HEADER)?.insert(VERSION, to_row(&self.header).as_slice())?;
         transaction.commit()?;
         self.database = Some(database);

@@ -17,7 +17,7 @@ use crate::health::{Fault, Health};
 use crate::replay::Replay;
 use crate::room::Room;
 use crate::snapshot::{self, Snapshots};
-use crate::types::{Batch, LogId, Membership, Meta, Outputs, Snapshot, Types, decode};
+use crate::types::{Batch, LogId, Membership, Meta, Outputs, Snapshot, Types};
 use crate::{Error, Machine};
 
 /// Where every output goes, if anyone has asked for them.
@@ -59,7 +59,7 @@ impl<M: Machine> Replica<M> {
         let (machine, replay, health) = (self.machine.clone(), self.replay.clone(), self.health.clone());
         let watcher = self.watcher.clone();
         spawn_blocking(move || {
-            let commands = decode::<Vec<M::Command>>(&batch.0);
+            let commands = batch.commands::<M>();
             let mut machine = machine.write();
             let began = Instant::now();
             // The fault is noted before the lock is released, so a reader can tell that the state is half changed.

@@ -32,6 +32,18 @@ pub(crate) struct Batch(pub Bytes);
 impl Batch {
     /// Calls for a digest of the state. No list of commands is encoded as nothing.
     pub const COMPARE: Self = Self(Bytes::new());
+
+    /// The list follows a zero. In the format before, it stood alone, so only an empty one began with that.
+    pub fn of<C: Serialize>(commands: &[C]) -> Self {
+        Self(encode(&(0_u8, commands)).into())
+    }
+
+    pub fn commands<M: crate::Machine>(&self) -> std::io::Result<Vec<M::Command>> {
+        match &self.0[..] {
+            [0, list @ ..] if !list.is_empty() => decode(list),
+            list => M::older_commands(list),
+        }
+    }
 }
 
 impl fmt::Display for Batch {

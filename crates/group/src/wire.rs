@@ -19,7 +19,7 @@ use crate::types::{Id, LogId, Meta, Types, Vote, decode};
 use crate::{Stream, Unavailable};
 
 /// It rises with the log's, since members that would apply an entry differently must not share a group.
-pub const VERSION: u16 = 11;
+pub const VERSION: u16 = 12;
 /// The largest proposal.
 pub(crate) const MAX_BATCH: usize = 60 << 20;
 /// The largest proposal, with room for the small ones that may share its message.

@@ -13,6 +13,7 @@ mod digest;
 mod evaluator;
 mod fleet;
 mod folder;
+pub mod format;
 mod histogram;
 mod history;
 mod layout;

@@ -48,7 +48,7 @@ use crate::timing::{
 };
 use crate::{Conn, Cursor, DepotConfig, Effects, Event, Horizon, Now, Route, validate};
 
-const NOTE_VERSION: u8 = 6;
+const NOTE_VERSION: u8 = 7;
 
 /// A piece of a backlog that a hub can read in a few milliseconds, and a cellular link can carry in under a second.
 const ENTRIES_AT_ONCE: usize = 5000;

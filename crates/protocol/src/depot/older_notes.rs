@@ -1,8 +1,9 @@
-//! Reads the notes that depots wrote before fleets had versions, periods and mappings.
+//! Reads the notes of earlier releases. Those of 0.1.0 are from before fleets had versions, periods and mappings.
 
 use std::sync::Arc;
 
 use serde::Deserialize;
+use tiertrack_query::format::older;
 use tiertrack_query::{Floor, Layout, Measure, Predicate, Sensor, Version};
 
 use super::SavedConfig;
@@ -26,9 +27,10 @@ struct Format5 {
 /// `None` if there never was such a format.
 pub(super) fn read(format: u8, bytes: &[u8]) -> Option<postcard::Result<SavedConfig>> {
     let old = match format {
-        5 => postcard::from_bytes(bytes),
+        6 => return Some(older(|| postcard::from_bytes(bytes))),
+        5 => older(|| postcard::from_bytes(bytes)),
         // It ended before `names`, and an empty list is one zero.
-        4 => postcard::from_bytes(&[bytes, &[0]].concat()),
+        4 => older(|| postcard::from_bytes(&[bytes, &[0]].concat())),
         _ => return None,
     };
     Some(old.map(
@@ -51,8 +53,8 @@ mod tests {
     fn a_note_of_an_older_format_is_read() {
         let (floor, none) = (Floor { logged_at: 5, time: 6 }, Vec::<u8>::new());
         let config = (9_u64, (2_u32, vec![("t1", 1_u32, Some(2_u32))], &none, &none), &none, vec![3_u64]);
-        let four = postcard::to_stdvec(&(&config, floor, 7_u64)).unwrap();
-        let five = postcard::to_stdvec(&(&config, floor, 7_u64, vec!["t0"])).unwrap();
+        let four = older(|| postcard::to_stdvec(&(&config, floor, 7_u64))).unwrap();
+        let five = older(|| postcard::to_stdvec(&(&config, floor, 7_u64, vec!["t0"]))).unwrap();
         let [four, five] = [(4, four), (5, five)].map(|(format, bytes)| read(format, &bytes).unwrap().unwrap());
         assert_eq!((four.floor, four.restore_id, &*four.config.revoked), (floor, 7, &[3][..]));
         assert_eq!(

@@ -8,12 +8,14 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
-use tiertrack_query::{Evaluator, Layout, Log, Millis, SavedEvaluator, Time, is_gone};
+use tiertrack_query::{Evaluator, Layout, Log, Millis, SavedEvaluator, Time, format, is_gone};
 
 use crate::Cursor;
 
 /// Totals of another format are ignored. Raise this whenever [`SavedEvaluator`] or [`Cursor`] changes.
-const TOTALS_VERSION: u8 = 4;
+const TOTALS_VERSION: u8 = 5;
+/// That of release 0.2.0, which is read too.
+const OLDER_TOTALS_VERSION: u8 = 4;
 /// Totals are saved once the root has confirmed this much more log time, or this many more readings. Both are a small
 /// part of a segment, which holds about 35 minutes or 80,000 readings.
 const SAVE_AFTER: (Millis, u64) = (60_000, 10_000);
@@ -33,8 +35,10 @@ impl Snapshots {
     /// Starts with the saved totals, if they are readable and were made from this log.
     pub fn load(log: &dyn Log) -> Snapshots {
         let read = |bytes: Vec<u8>| {
+            let (&version, bytes) =
+                bytes.split_first().filter(|it| [TOTALS_VERSION, OLDER_TOTALS_VERSION].contains(it.0))?;
             let (cursor, saved): (Cursor, SavedEvaluator) =
-                postcard::from_bytes(bytes.strip_prefix(&[TOTALS_VERSION])?).ok()?;
+                format::older_if(version == OLDER_TOTALS_VERSION, || postcard::from_bytes(bytes)).ok()?;
             let is_ours = log.last_time().is_some() && Some(log.tip_at(cursor.time).ok()?.mark) == cursor.mark;
             Some((Evaluator::load(saved).ok().filter(|_| is_ours)?, cursor))
         };

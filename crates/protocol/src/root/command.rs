@@ -55,6 +55,8 @@ pub enum Command {
     Alarms(super::Verdicts),
     Registry(super::RegistryChange),
     Delivered(super::Delivered),
+    /// One that release 0.2.0 committed, as it is read from that release's log. It is never proposed.
+    Older(Box<Command>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -95,6 +97,12 @@ pub enum LinkEvent {
 }
 
 impl Command {
+    /// Reads an entry of release 0.2.0's log.
+    pub fn list_from_older(bytes: &[u8]) -> postcard::Result<Vec<Command>> {
+        let commands: Vec<Command> = tiertrack_query::format::older(|| postcard::from_bytes(bytes))?;
+        Ok(commands.into_iter().map(|command| Command::Older(command.into())).collect())
+    }
+
     /// The message from a hub, if this is one.
     pub fn message(&self) -> Option<&HubToRoot> {
         match self {

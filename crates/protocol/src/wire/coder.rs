@@ -72,17 +72,27 @@ pub struct Coder<'a> {
     most_work: usize,
     items_left: usize,
     failed: bool,
+    is_older: bool,
 }
 
 impl<'a> Coder<'a> {
     pub(super) fn writer(mixer: &'a mut Mixer) -> Self {
         let range = RangeCoder::writer();
-        Coder { range, mixer, work: 0, most_work: usize::MAX, items_left: usize::MAX, failed: false }
+        Coder { range, mixer, work: 0, most_work: usize::MAX, items_left: usize::MAX, failed: false, is_older: false }
     }
 
     pub(super) fn reader(mixer: &'a mut Mixer, frame: &'a [u8], most_items: usize) -> Self {
         let (range, most_work) = (RangeCoder::reader(frame), (frame.len() + 1).saturating_mul(WORK_PER_BYTE));
-        Coder { range, mixer, work: 0, most_work, items_left: most_items, failed: false }
+        Coder { range, mixer, work: 0, most_work, items_left: most_items, failed: false, is_older: false }
+    }
+
+    pub(super) fn of_version(self, is_older: bool) -> Self {
+        Coder { is_older, ..self }
+    }
+
+    /// Whether the fields that were added after [`super::OLDER_VERSION`] are coded.
+    pub fn is_current(&self) -> bool {
+        !self.is_older
     }
 
     pub(super) fn is_reading(&self) -> bool {

@@ -38,6 +38,10 @@ impl Format for HubToDepot {
         HubToDepot::Heartbeat(HubHeartbeat::default())
     }
 
+    fn is_new(&self) -> bool {
+        false
+    }
+
     fn code(&mut self, coder: &mut Coder, model: &mut ToDepot) {
         let blanks =
             [Self::blank(), HubToDepot::Lend { number: 0, slices: vec![] }, HubToDepot::Welcome(Box::default())];
@@ -105,6 +109,10 @@ impl Format for RootToHub {
 
     fn blank() -> Self {
         RootToHub::Heartbeat(RootHeartbeat::default())
+    }
+
+    fn is_new(&self) -> bool {
+        false
     }
 
     fn code(&mut self, coder: &mut Coder, model: &mut ToHub) {

@@ -18,13 +18,17 @@ mod table;
 mod trend;
 mod up;
 
+use tiertrack_query::format;
+
 use self::coder::Coder;
 use self::mixer::Mixer;
 use self::sealed::Format;
 use crate::message::{HubToRoot, Sync};
 
 /// Links agree on it in their TLS handshake, and each direction starts with it.
-pub const VERSION: u8 = 17;
+pub const VERSION: u8 = 18;
+/// That of release 0.2.0. Parents are upgraded first, so only a child speaks it, and it is answered in the same.
+pub const OLDER_VERSION: u8 = 17;
 
 /// A byte that says nothing. It may follow any frame.
 pub(crate) const FILLER: u8 = 0;
@@ -61,6 +65,9 @@ mod sealed {
         /// Any message, to be read into.
         fn blank() -> Self;
 
+        /// Whether [`super::OLDER_VERSION`] has no such message.
+        fn is_new(&self) -> bool;
+
         fn code(&mut self, coder: &mut super::Coder, model: &mut Self::Model);
     }
 }
@@ -79,25 +86,38 @@ impl<M: Format> Default for Memory<M> {
 
 pub struct Encoder<M: Message> {
     memory: Option<Box<Memory<M>>>,
+    is_older: bool,
 }
 
 impl<M: Message> Default for Encoder<M> {
     fn default() -> Self {
-        Encoder { memory: None }
+        Encoder { memory: None, is_older: false }
     }
 }
 
 impl<M: Message> Encoder<M> {
-    /// The bytes must be sent, in order, or the connection closed.
+    /// Chooses [`OLDER_VERSION`], or not. It has no effect once anything has been encoded.
+    pub fn speak_older(&mut self, is_older: bool) {
+        if self.memory.is_none() {
+            self.is_older = is_older;
+        }
+    }
+
+    /// The bytes must be sent, in order, or the connection closed. There are none for a message that the peer does not know.
     pub fn encode(&mut self, message: &M) -> Vec<u8> {
-        let mut bytes = if self.memory.is_some() { vec![] } else { vec![VERSION] };
+        if self.is_older && message.is_new() {
+            return Vec::new();
+        }
+        let version = if self.is_older { OLDER_VERSION } else { VERSION };
+        let mut bytes = if self.memory.is_some() { vec![] } else { vec![version] };
         put_frame(&mut bytes, &self.body(message));
         bytes
     }
 
     /// For a message of a few bytes, which may be sent ahead of frames that were encoded before it.
     pub fn aside(&self, message: &M) -> Vec<u8> {
-        let (body, mut bytes) = (postcard::to_stdvec(message).expect("messages can be serialised"), vec![ASIDE]);
+        let body = format::older_if(self.is_older, || postcard::to_stdvec(message));
+        let (body, mut bytes) = (body.expect("messages can be serialised"), vec![ASIDE]);
         assert!(body.len() <= MOST_ASIDE_BYTES && self.memory.is_some(), "an aside is short, and never first");
         put_frame(&mut bytes, &body);
         bytes
@@ -105,8 +125,8 @@ impl<M: Message> Encoder<M> {
 
     fn body(&mut self, message: &M) -> Vec<u8> {
         let Memory { mixer, model } = &mut **self.memory.get_or_insert_default();
-        let mut coder = Coder::writer(mixer);
-        message.clone().code(&mut coder, model);
+        let mut coder = Coder::writer(mixer).of_version(self.is_older);
+        format::older_if(self.is_older, || message.clone().code(&mut coder, model));
         coder.finish()
     }
 }
@@ -134,11 +154,12 @@ pub struct Decoder<M: Message> {
     memory: Option<Box<Memory<M>>>,
     /// The start of a frame.
     buffer: Vec<u8>,
+    is_older: bool,
 }
 
 impl<M: Message> Default for Decoder<M> {
     fn default() -> Self {
-        Decoder { memory: None, buffer: Vec::new() }
+        Decoder { memory: None, buffer: Vec::new(), is_older: false }
     }
 }
 
@@ -148,11 +169,17 @@ impl<M: Message> Decoder<M> {
         self.buffer.len()
     }
 
+    /// Whether the peer has begun to speak [`OLDER_VERSION`].
+    pub fn is_older(&self) -> bool {
+        self.is_older
+    }
+
     /// The messages that `bytes` completes, each with its size. After an error the connection must be closed.
     pub fn decode(&mut self, mut bytes: &[u8]) -> Result<Vec<(M, usize)>, WireError> {
         if self.memory.is_none() {
             match bytes.split_first() {
                 Some((&VERSION, rest)) => bytes = rest,
+                Some((&OLDER_VERSION, rest)) => (bytes, self.is_older) = (rest, true),
                 Some((&version, _)) => return Err(WireError::Version(version)),
                 None => return Ok(Vec::new()),
             }
@@ -177,10 +204,12 @@ impl<M: Message> Decoder<M> {
             let size = rest.len() - tail.len();
             rest = tail;
             if is_aside {
-                messages.push((postcard::from_bytes(body).map_err(|_| WireError::Malformed)?, size));
+                let message = format::older_if(self.is_older, || postcard::from_bytes(body));
+                messages.push((message.map_err(|_| WireError::Malformed)?, size));
             } else {
-                let (mut message, mut coder) = (M::blank(), Coder::reader(mixer, body, M::MOST_ITEMS));
-                message.code(&mut coder, model);
+                let (mut message, mut coder) =
+                    (M::blank(), Coder::reader(mixer, body, M::MOST_ITEMS).of_version(self.is_older));
+                format::older_if(self.is_older, || message.code(&mut coder, model));
                 if coder.has_failed() {
                     return Err(WireError::Malformed);
                 }

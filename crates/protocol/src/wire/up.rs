@@ -60,6 +60,10 @@ impl Format for DepotToHub {
         DepotToHub::Report(DepotReport::default())
     }
 
+    fn is_new(&self) -> bool {
+        false
+    }
+
     fn code(&mut self, coder: &mut Coder, model: &mut FromDepot) {
         let opening = DepotToHub::Opening { session: 0, values: BTreeMap::new(), silent: Silent::default() };
         if !coder.variant([Self::blank(), opening, DepotToHub::Entries(BTreeMap::new())], self) {
@@ -175,6 +179,10 @@ impl Format for HubToRoot {
 
     fn blank() -> Self {
         HubToRoot::Report(HubReport::default())
+    }
+
+    fn is_new(&self) -> bool {
+        false
     }
 
     fn code(&mut self, coder: &mut Coder, model: &mut FromHub) {

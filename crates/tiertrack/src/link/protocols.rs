@@ -1,12 +1,13 @@
 //! How the two ends of a link agree on what to speak.
 //!
 //! The dialler lists every version that it can speak in its TLS hello (ALPN), and the listener picks the newest that it
-//! can speak too. That takes no extra round trip. A release that changes a wire format must go on listing, and speaking,
-//! the one before, so that a network can be upgraded node by node and rolled back.
+//! can speak too. That takes no extra round trip. A release that changes a wire format must go on answering children in
+//! the one before, so that a network can be upgraded node by node, from the top down.
 
 use std::io;
 
 use rustls::AlertDescription;
+use tiertrack_protocol::wire::{OLDER_VERSION, VERSION};
 
 use crate::pki::Role;
 
@@ -17,11 +18,12 @@ pub(crate) const ENROLMENT: &[u8] = b"enrol1";
 /// A depot also lists its release, after this. No listener picks it, but the hub reads it and tells the roots.
 const RELEASE_MARK: &str = "v";
 
-/// What can be spoken between nodes of these roles, newest first.
-pub(crate) fn spoken(one: Role, other: Role) -> Vec<Vec<u8>> {
-    match (one, other) {
+/// What a node of one role can speak to a node of the other, newest first.
+pub(crate) fn spoken(own: Role, other: Role) -> Vec<Vec<u8>> {
+    match (own, other) {
         (Role::Root, Role::Root) => vec![format!("group{}", tiertrack_group::WIRE_VERSION).into()],
-        _ => vec![format!("tt{}", tiertrack_protocol::wire::VERSION).into()],
+        (Role::Depot, _) | (Role::Hub, Role::Root) => vec![format!("tt{VERSION}").into()],
+        _ => vec![format!("tt{VERSION}").into(), format!("tt{OLDER_VERSION}").into()],
     }
 }
 

@@ -186,7 +186,9 @@ impl Hub {
 
     pub(super) fn receive(&mut self, conn: Conn, bytes: &[u8]) {
         let Some(link) = self.links.get_mut(&conn) else { return };
-        let heard = link.decoder.decode(bytes).map_err(|error| error.to_string()).and_then(|messages| {
+        let decoded = link.decoder.decode(bytes);
+        link.encoder.speak_older(link.decoder.is_older());
+        let heard = decoded.map_err(|error| error.to_string()).and_then(|messages| {
             messages.into_iter().try_for_each(|(message, size)| {
                 let (total, earns) = match message {
                     DepotToHub::Report(_) => (&mut self.traffic.report, true),

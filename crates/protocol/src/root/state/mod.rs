@@ -45,7 +45,7 @@ pub(super) mod timeline;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Catalog, Cell, DepotId, Time};
+use tiertrack_query::{Catalog, Cell, DepotId, Time, format};
 
 use self::backlog::Backlog;
 use self::budget::Budget;
@@ -74,7 +74,9 @@ use crate::timing::{ANSWER, TICK};
 use crate::{Cursor, Horizon, Tuning};
 
 /// A change to [`Command`], or to what applying one does, must raise the versions of the group's log and wire as well.
-const SNAPSHOT_VERSION: u8 = 12;
+const SNAPSHOT_VERSION: u8 = 13;
+/// That of release 0.2.0.
+const OLDER_SNAPSHOT_VERSION: u8 = 12;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct State {
@@ -133,6 +135,10 @@ pub struct State {
     edit: Edit,
     #[serde(skip)]
     applied: Applied,
+    /// Whether the command in hand was committed by release 0.2.0. It must then have the effect that it had there, because
+    /// that was served, and because each root replays its own part of that log after the upgrade.
+    #[serde(skip)]
+    is_replaying_older: bool,
 }
 
 /// The leader, as of its last tick.
@@ -157,6 +163,8 @@ pub enum SnapshotError {
 impl State {
     pub fn apply(&mut self, command: Command) -> Applied {
         self.version += 1;
+        self.is_replaying_older = matches!(command, Command::Older(_));
+        let command = if let Command::Older(command) = command { *command } else { command };
         match command {
             Command::Found { catalog, tuning, admin, time } => self.found(*catalog, tuning, admin, time),
             _ if !self.is_founded() => self.applied.outcome = Outcome::NotFound,
@@ -167,9 +175,11 @@ impl State {
             Command::Tick { clock, root, time, is_behind } => self.tick(clock, root, time, is_behind),
             Command::Link { root, clock, event } => self.hear(root, clock, event),
             Command::RootLost(root) => self.lose_root(root),
+            Command::Older(_) => {}
         }
         self.applied.version = self.version;
         self.publish();
+        self.is_replaying_older = false;
         std::mem::take(&mut self.applied)
     }
 
@@ -218,11 +228,11 @@ impl State {
     pub fn restore(snapshot: &[u8]) -> Result<State, SnapshotError> {
         let (format, rest) = postcard::take_from_bytes::<u8>(snapshot)?;
         match format {
-            SNAPSHOT_VERSION => {}
-            import::FORMAT => return State::import(rest),
+            SNAPSHOT_VERSION | OLDER_SNAPSHOT_VERSION => {}
+            import::FORMAT => return format::older(|| State::import(rest)),
             _ => return Err(SnapshotError::Version(format)),
         }
-        let mut state: State = postcard::from_bytes(rest)?;
+        let mut state: State = format::older_if(format == OLDER_SNAPSHOT_VERSION, || postcard::from_bytes(rest))?;
         state.index = Index::new(&state.catalog, state.access.tokens(), state.access.revoked()).into();
         state.recount();
         Ok(state)

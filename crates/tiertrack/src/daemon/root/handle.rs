@@ -39,6 +39,10 @@ impl Machine for Replicated {
         self.0.apply(command)
     }
 
+    fn older_commands(list: &[u8]) -> io::Result<Vec<Command>> {
+        Command::list_from_older(list).map_err(io::Error::other)
+    }
+
     fn snapshot(&self) -> impl FnOnce() -> Vec<u8> + Send + Sync + 'static {
         self.0.capture()
     }
