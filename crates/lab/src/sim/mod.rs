@@ -21,6 +21,8 @@ mod gap;
 pub mod hostile;
 mod ingress;
 mod net;
+#[cfg(test)]
+mod older_logs;
 mod oracle;
 mod plan;
 mod progress;
