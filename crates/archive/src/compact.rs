@@ -12,7 +12,7 @@ use object_store::ObjectMeta;
 use object_store::path::Path;
 
 use crate::merge::merge;
-use crate::names::{DAYS, HOURS, INCOMING, Name, folder, marker, owner, segment};
+use crate::names::{ASIDE, DAYS, HOURS, INCOMING, Name, folder, marker, owner, segment};
 use crate::object::Object;
 use crate::store::{REQUESTS, unless_gone};
 use crate::{Archive, Error, Result, compute};
@@ -43,7 +43,8 @@ impl Compactor {
         Ok(self.archive.objects(folder(INCOMING, &self.hub)).await?.len())
     }
 
-    /// Merges this hub's incoming objects, and any that are abandoned. Returns how many damaged ones it had to leave alone.
+    /// Merges this hub's incoming objects, and any that are abandoned. Returns how many damaged ones it had to leave alone
+    /// or set aside.
     pub async fn run(&mut self, now: SystemTime) -> Result<usize> {
         self.archive.check_folder()?;
         let (mut incoming, hub) = (self.archive.objects(INCOMING).await?, segment(&self.hub));
@@ -54,7 +55,7 @@ impl Compactor {
             let objects = self.fetch(group, &mut damaged).await?;
             self.mark(&objects).await?;
             let depots = depots_in(&objects);
-            self.replace(objects, &depots, HOURS).await?;
+            damaged += self.replace(objects, &depots, HOURS).await?;
             all_depots.extend(depots);
         }
         for depot in all_depots {
@@ -78,7 +79,7 @@ impl Compactor {
                 // Otherwise one damaged old object would make every later hour a lasting object of its own.
                 let names: Vec<_> = objects.iter().filter_map(|object| Name::parse(&object.path)).collect();
                 if is_full || is_due(&names.iter().collect::<Vec<_>>()) {
-                    self.replace(objects.clone(), &depots_in(&objects), DAYS).await?;
+                    *damaged += self.replace(objects.clone(), &depots_in(&objects), DAYS).await?;
                 }
             }
         }
@@ -114,17 +115,30 @@ impl Compactor {
         Ok(())
     }
 
-    /// Writes one object at `level` for each depot, and then deletes those that they were made from.
-    async fn replace(&self, objects: Arc<[Object]>, depots: &BTreeSet<String>, level: &'static str) -> Result<()> {
+    /// Writes one object at `level` for each depot, and then deletes those that they were made from. One in which a depot's
+    /// part is forged is kept aside, while its other depots' parts go on. Returns how many those were.
+    async fn replace(&self, objects: Arc<[Object]>, depots: &BTreeSet<String>, level: &'static str) -> Result<usize> {
+        let mut aside = HashSet::new();
         for depot in depots {
             let (objects, depot) = (objects.clone(), depot.clone());
-            let merged = compute(move || merge(&objects, &depot).map(|it| it.finish(folder(level, &depot))));
-            let (path, bytes) = merged.await?;
-            self.archive.check_folder()?;
-            self.archive.put(&path, bytes).await?;
+            let (mut writes, unreadable) = compute(move || {
+                let (merged, unreadable) = merge(&objects, &depot);
+                (Vec::from_iter(merged.into_iter().map(|it| it.finish(folder(level, &depot)))), unreadable)
+            })
+            .await;
+            for (Object { path, bytes, .. }, error) in unreadable {
+                tracing::error!("{error}; setting it aside");
+                writes.push((Path::from(format!("{ASIDE}/{path}")), bytes));
+                aside.insert(path);
+            }
+            for (path, bytes) in writes {
+                self.archive.check_folder()?;
+                self.archive.put(&path, bytes).await?;
+            }
         }
         let deletions = stream::iter(&*objects).map(|object| self.archive.delete(&object.path));
-        deletions.buffer_unordered(REQUESTS / 4).try_collect().await
+        deletions.buffer_unordered(REQUESTS / 4).try_collect::<()>().await?;
+        Ok(aside.len())
     }
 }
 

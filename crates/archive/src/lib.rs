@@ -5,6 +5,7 @@
 //! hours/DEPOT/…          an hour of one depot                     merged after a day into
 //! days/DEPOT/…           a day of one depot                       never changed or deleted
 //! sensors/SENSOR/DEPOT   says where to look for a sensor
+//! aside/…                objects with a forged part               kept for the operator
 //! ```
 //!
 //! **The archive is the union of its objects.** An object is written once, under a name that comes from its content, and
@@ -16,6 +17,8 @@
 //! object is found. `docs/formats/archive.md` draws the bytes.
 
 mod compact;
+#[cfg(test)]
+mod forgeries;
 mod merge;
 mod names;
 mod object;

@@ -4,8 +4,11 @@ use std::iter::Peekable;
 
 use tiertrack_series::{LONGEST_RUN, Point};
 
-use crate::Result;
 use crate::object::{Builder, Coverage, Object, Section};
+use crate::{Error, Result};
+
+/// The readings in one run of each section that is being merged: 64 MB, and enough for the hours of any day.
+const MOST_HELD: u64 = 32 * LONGEST_RUN as u64;
 
 /// One sensor's readings from runs that may overlap, given out in order and each once.
 #[derive(Default)]
@@ -25,19 +28,41 @@ impl Union {
     }
 }
 
-/// One section with all that these objects have of a depot. It holds one run of each at a time.
-pub(crate) fn merge(objects: &[Object], depot: &str) -> Result<Builder> {
-    let (mut coverage, mut inputs) = (Coverage::default(), Vec::new());
-    for object in objects {
-        for section in object.sections.iter().filter(|section: &&Section| section.depot == depot) {
-            coverage.add(&section.coverage);
-            inputs.push(object.runs(section).peekable());
+/// Sections that have all that these objects have of a depot, and the objects whose part cannot be read and is left out.
+/// There is one section, unless that would take too much memory.
+pub(crate) fn merge(objects: &[Object], depot: &str) -> (Vec<Builder>, Vec<(Object, Error)>) {
+    let sections = objects.iter().flat_map(|object| object.sections.iter().map(move |section| (object, section)));
+    let mut sections: Vec<_> = sections.filter(|(_, section)| section.depot == depot).collect();
+    let (mut merged, mut unreadable) = (Vec::new(), Vec::new());
+    while !sections.is_empty() {
+        let mut held = 0;
+        let fitting = sections.iter().take_while(|(_, section)| {
+            held += section.blocks.iter().map(|block| block.readings).max().unwrap_or(0).min(LONGEST_RUN as u64);
+            held <= MOST_HELD
+        });
+        let count = fitting.count();
+        match merge_sections(&sections[..count], depot) {
+            Ok(builder) => {
+                merged.push(builder);
+                sections.drain(..count);
+            }
+            Err((place, error)) => unreadable.push((sections.remove(place).0.clone(), error)),
         }
     }
+    (merged, unreadable)
+}
+
+/// It holds one run of each at a time. An error comes with the place of the section that has it.
+fn merge_sections(sections: &[(&Object, &Section)], depot: &str) -> std::result::Result<Builder, (usize, Error)> {
+    let (mut coverage, mut inputs) = (Coverage::default(), Vec::new());
+    for (object, section) in sections {
+        coverage.add(&section.coverage);
+        inputs.push(object.runs(section).peekable());
+    }
     let (mut builder, mut union) = (Builder::default(), Union::default());
-    builder.begin_section(depot, coverage);
+    builder.begin_section(depot, coverage.bounded());
     while let Some((input, _)) = earliest(&mut inputs) {
-        let (sensor, points) = inputs[input].next().expect("it has a run")?;
+        let (sensor, points) = inputs[input].next().expect("it has a run").map_err(|error| (input, error))?;
         union.add(points);
         match earliest(&mut inputs).and_then(|(_, next)| next).filter(|(next, _)| *next == sensor) {
             Some((_, time)) if union.0.len() >= LONGEST_RUN => builder.push(&sensor, &union.take_before(time)),

@@ -12,7 +12,7 @@ use flate2::read::DeflateDecoder;
 use flate2::write::DeflateEncoder;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
-use tiertrack_series::{Decoder, Encoder, LONGEST_RUN, Point, Ranges};
+use tiertrack_series::{Decoder, Encoder, LONGEST_RUN, MOST_STRETCHES, Point, Ranges};
 
 use crate::names::{Name, hex};
 use crate::{Error, Result};
@@ -52,6 +52,19 @@ impl Coverage {
         self.kept.union(&self.lost)
     }
 
+    /// Few enough stretches for one section. Too many become one that is lost, which claims less and never more.
+    pub(crate) fn bounded(self) -> Coverage {
+        if self.is_bounded() {
+            self
+        } else {
+            Coverage { lost: Ranges::from_iter(self.all().span()), ..Self::default() }
+        }
+    }
+
+    fn is_bounded(&self) -> bool {
+        self.lost.len() <= MOST_STRETCHES && self.kept.len() <= MOST_STRETCHES + 1
+    }
+
     /// What lies between its first time and its last, and is not accounted for.
     pub fn holes(&self) -> Ranges {
         let all = self.all();
@@ -65,6 +78,9 @@ pub(crate) struct Section {
     pub depot: String,
     pub coverage: Coverage,
     pub blocks: Vec<Block>,
+    /// It lists more stretches than any depot has, so its coverage has been dropped. Release 0.2.0 stored such pieces.
+    #[serde(skip)]
+    pub is_forged: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -104,7 +120,12 @@ impl Block {
         }
         Ok(Decoder::new(bytes.to_vec()).map(move |run| {
             let named = run.ok().and_then(|run| Some((self.sensors.get(run.key as usize)?.clone(), run.points)));
-            named.ok_or_else(|| damaged(&path, "a block cannot be decoded"))
+            let (sensor, points) = named.ok_or_else(|| damaged(&path, "a block cannot be decoded"))?;
+            // Readings are put in order one time after another, so all those of one time must fit in memory.
+            if points.len() == LONGEST_RUN && points[0].time == points[LONGEST_RUN - 1].time {
+                return Err(damaged(&path, "it has too many readings with one time"));
+            }
+            Ok((sensor, points))
         }))
     }
 }
@@ -141,6 +162,9 @@ pub(crate) fn read_index(path: &Path, start: &[u8], size: u64) -> Result<Vec<Sec
     if path.filename() != Some(&name(&sections, index).text()) {
         return Err(damaged(path, "it has been renamed"));
     }
+    for section in sections.iter_mut().filter(|section| !section.coverage.is_bounded()) {
+        (section.coverage, section.is_forged) = (Coverage::default(), true);
+    }
     if offset == size { Ok(sections) } else { Err(damaged(path, "it is not as long as its index says")) }
 }
 
@@ -165,7 +189,7 @@ pub(crate) struct Builder {
 impl Builder {
     pub fn begin_section(&mut self, depot: &str, coverage: Coverage) {
         self.close_block();
-        self.sections.push(Section { depot: depot.into(), coverage, blocks: Vec::new() });
+        self.sections.push(Section { depot: depot.into(), coverage, blocks: Vec::new(), is_forged: false });
     }
 
     /// Within a section, calls must be in order of name and then of time.
@@ -224,10 +248,11 @@ impl Object {
 
     /// The runs of one of its sections, decoded as they are asked for.
     pub fn runs<'a>(&'a self, section: &'a Section) -> impl Iterator<Item = Result<(String, Vec<Point>)>> + 'a {
-        section.blocks.iter().flat_map(|block| {
+        let refusal = section.is_forged.then(|| Err(damaged(&self.path, "it lists too many lost stretches")));
+        refusal.into_iter().chain(section.blocks.iter().flat_map(|block| {
             let runs = block.clone().decode(self.path.clone(), &block.within(&self.bytes).unwrap_or_default());
             let (runs, error) = runs.map_or_else(|error| (None, Some(Err(error))), |runs| (Some(runs), None));
             runs.into_iter().flatten().chain(error)
-        })
+        }))
     }
 }

@@ -126,6 +126,12 @@ impl Selection {
         })
     }
 
+    /// The same readings in any order and perhaps repeated, which takes little memory whatever the objects hold.
+    pub fn unsorted<'a>(&'a self, sensor: &'a str) -> impl Stream<Item = Result<Vec<Point>>> + 'a {
+        let sources = stream::iter(self.sources.get(sensor).map_or(&[][..], Vec::as_slice));
+        sources.map(move |source| self.decode(source.clone(), sensor.into())).buffer_unordered(BLOCKS_AHEAD)
+    }
+
     async fn decode(&self, source: Arc<Source>, sensor: String) -> Result<Vec<Point>> {
         let bytes = match &source.bytes {
             Some(bytes) => bytes.clone(),
@@ -176,7 +182,9 @@ impl Selection {
     async fn open(&self, meta: &ObjectMeta, fetch_now: bool) -> Result<(Vec<Source>, Vec<(String, Coverage)>)> {
         let (sections, start) = self.archive.get_index(meta).await?;
         let (mut sources, mut coverage) = (Vec::new(), Vec::new());
-        for section in sections.into_iter().filter(|section| self.wanted.has_depot(&section.depot)) {
+        for section in
+            sections.into_iter().filter(|section| self.wanted.has_depot(&section.depot) && !section.is_forged)
+        {
             for block in section.blocks {
                 if self.touches(block.first, block.last) && block.sensors.iter().any(|it| self.wanted.has_sensor(it)) {
                     let bytes = match block.within(&start) {

@@ -10,7 +10,7 @@ use futures_util::{StreamExt, stream};
 use object_store::path::Path;
 use tiertrack_series::Ranges;
 
-use crate::names::{DAYS, HOURS, INCOMING, SENSORS, folder, marker, owner, segment};
+use crate::names::{ASIDE, DAYS, HOURS, INCOMING, SENSORS, folder, marker, owner, segment};
 use crate::object::{Coverage, Object, damaged};
 use crate::store::unless_gone;
 use crate::{Archive, Error, Result, compute};
@@ -38,6 +38,8 @@ pub enum Problem {
     Unmarked(String),
     /// A marker points to this folder of a depot, which has nothing in it.
     Empty(String),
+    /// A hub has moved this object here, because one depot's part of it is forged. The other parts were merged.
+    SetAside(String),
 }
 
 impl Archive {
@@ -64,6 +66,8 @@ impl Archive {
             }));
         }
 
+        let aside = self.list(ASIDE).await?;
+        findings.problems.extend(aside.iter().map(|meta| Problem::SetAside(meta.location.to_string())));
         let markers: BTreeSet<Path> = self.list(SENSORS).await?.into_iter().map(|meta| meta.location).collect();
         findings.objects += markers.len() as u64;
         findings.problems.extend(needed.difference(&markers).map(|marker| Problem::Unmarked(marker.to_string())));

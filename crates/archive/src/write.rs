@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tiertrack_series::{Decoder, Point, Ranges, Upload};
+use tiertrack_series::{Decoder, MOST_STRETCHES, Point, Ranges, Upload};
 
 use crate::names::{INCOMING, folder};
 use crate::object::{Builder, Coverage};
@@ -11,6 +11,8 @@ use crate::{Archive, Result, compute};
 
 /// Several times what a depot puts in one piece, with the largest batch that it can log.
 const MOST_READINGS: usize = 2 << 20;
+/// A sensor's times rise. Only a relabel or a reset lets it repeat one.
+const MOST_AT_ONE_TIME: usize = 64;
 /// The year 10889, beyond which no node accepts a time.
 const END_OF_TIME: i64 = 1 << 48;
 
@@ -54,6 +56,10 @@ fn add(builder: &mut Builder, Upload { depot, sensors, piece }: &Upload) -> Opti
         series.entry(sensors.get(run.key as usize)?).or_default().extend(run.points);
     }
     series.values_mut().for_each(|points| points.sort());
+    let is_stuck = |points: &Vec<Point>| points.chunk_by(|a, b| a.time == b.time).any(|it| it.len() > MOST_AT_ONE_TIME);
+    if piece.lost.len() > MOST_STRETCHES || series.values().any(is_stuck) {
+        return None;
+    }
     let is_dated = |point: &Point| (0..END_OF_TIME).contains(&point.time);
     let whole = Ranges::of(piece.after, piece.to);
     let is_placed = piece.after >= -1 && piece.to < END_OF_TIME && !whole.is_empty();

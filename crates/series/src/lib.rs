@@ -22,6 +22,9 @@ use self::values::Values;
 /// The most readings in one run, which bounds a decoder's memory. A day at one a second fits.
 pub const LONGEST_RUN: usize = 1 << 17;
 
+/// The most lost stretches in one piece, which bounds the memory of whoever merges or reads it.
+pub const MOST_STRETCHES: usize = 1024;
+
 /// A reading, in Unix milliseconds and thousandths.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Point {

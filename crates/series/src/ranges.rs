@@ -17,6 +17,10 @@ impl Ranges {
         self.0.is_empty()
     }
 
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (i64, i64)> + '_ {
         self.0.iter().copied()
     }
@@ -35,9 +39,11 @@ impl Ranges {
     }
 
     pub fn without(&self, other: &Ranges) -> Ranges {
-        let mut rest = Vec::new();
+        let (mut rest, mut cuts) = (Vec::new(), &other.0[..]);
         for (mut after, to) in self.iter() {
-            for cut in other.iter().filter(|cut| cut.0 < to) {
+            // Both lists are in order, so a cut that ends before this stretch is never needed again.
+            cuts = &cuts[cuts.partition_point(|cut| cut.1 <= after)..];
+            for cut in cuts.iter().take_while(|cut| cut.0 < to) {
                 rest.push((after, cut.0));
                 after = after.max(cut.1);
             }
@@ -63,5 +69,18 @@ impl From<Vec<(i64, i64)>> for Ranges {
 impl FromIterator<(i64, i64)> for Ranges {
     fn from_iter<I: IntoIterator<Item = (i64, i64)>>(stretches: I) -> Ranges {
         Vec::from_iter(stretches).into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_difference_has_just_the_times_that_are_in_one_set_and_not_the_other() {
+        let set = |bits: u32| (0..7).filter(|bit| bits >> bit & 1 == 1).map(|bit| (bit, bit + 1)).collect::<Ranges>();
+        for (a, b) in (0..128).flat_map(|a| (0..128).map(move |b| (a, b))) {
+            assert_eq!(set(a).without(&set(b)), set(a & !b));
+        }
     }
 }

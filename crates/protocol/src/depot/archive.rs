@@ -9,7 +9,7 @@ use std::io;
 use std::ops::ControlFlow;
 
 use tiertrack_query::{Log, Millis, Time};
-use tiertrack_series::{Encoder, Piece, Point, Ranges};
+use tiertrack_series::{Encoder, MOST_STRETCHES, Piece, Point, Ranges};
 
 use super::counted::Counted;
 use super::counting_history::CountingHistory;
@@ -135,6 +135,7 @@ impl Archiver {
         let (after, mut to, gone) = (self.stored, self.goal(cursor), gone(log, history, cursor));
         let counts = |logged_at, time| history.floor_at(logged_at, cursor).admits(logged_at, time);
         let (mut series, mut count, mut last) = (BTreeMap::<u32, Vec<Point>>::new(), 0, after);
+        to = gone.within(&Ranges::of(after, to)).iter().nth(MOST_STRETCHES).map_or(to, |excess| excess.0);
         Counted::new(log, &numbering.layout, cursor, history).replay_readings(after, to, &mut |logged_at, batch| {
             if count >= PIECE_READINGS && logged_at > last {
                 to = last;

@@ -93,7 +93,7 @@ impl Worker {
 
     async fn history(&self, sensor: &str, mut stretches: Stretches) -> tiertrack_archive::Result<Vec<Sample>> {
         let selection = self.archive.select(Wanted::Sensors([sensor.into()].into()), stretches.period()).await?;
-        let mut readings = pin!(selection.readings(sensor));
+        let mut readings = pin!(selection.unsorted(sensor));
         while let Some(points) = readings.try_next().await? {
             points.into_iter().for_each(|point| stretches.add(point.time, point.value));
         }

@@ -37,6 +37,9 @@ pub fn run(Args { archive, client }: Args) -> anyhow::Result<()> {
             }
             Problem::Unmarked(marker) => writeln!(out, "Missing: {marker}. An empty object of that name restores it"),
             Problem::Empty(folder) => writeln!(out, "Missing: every object in {folder}"),
+            Problem::SetAside(name) => {
+                writeln!(out, "Set aside: {name} has a part that no honest depot sent. Revoke that key, and delete it")
+            }
         }?;
     }
     for (depot, coverage) in &findings.depots {
