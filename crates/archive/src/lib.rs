@@ -5,6 +5,7 @@
 //! hours/DEPOT/…          an hour of one depot                     merged after a day into
 //! days/DEPOT/…           a day of one depot                       never changed or deleted
 //! sensors/SENSOR/DEPOT   says where to look for a sensor
+//! id/ID                  says which archive this is
 //! aside/…                objects with a forged part               kept for the operator
 //! ```
 //!
@@ -19,6 +20,7 @@
 mod compact;
 #[cfg(test)]
 mod forgeries;
+mod identity;
 mod merge;
 mod names;
 mod object;
@@ -42,6 +44,11 @@ pub enum Error {
     Location(String),
     #[error("cannot use the archive: {0}")]
     Store(object_store::Error),
+    #[error(
+        "this is not the network's archive, which has the object {0}. Check --archive, and that a share is mounted. \
+         Only if that archive is lost for good, make an empty object of that name here"
+    )]
+    Other(String),
     #[error("the object {name} is damaged: {why}")]
     Damaged { name: String, why: &'static str },
     #[error("the object {name} has format {version}, which is from a later release")]

@@ -11,6 +11,7 @@ pub(crate) const INCOMING: &str = "incoming";
 pub(crate) const HOURS: &str = "hours";
 pub(crate) const DAYS: &str = "days";
 pub(crate) const SENSORS: &str = "sensors";
+pub(crate) const IDS: &str = "id";
 pub(crate) const ASIDE: &str = "aside";
 
 /// File systems allow 255 bytes.

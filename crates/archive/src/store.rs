@@ -63,7 +63,6 @@ impl fmt::Display for Location {
 pub struct Archive {
     store: Arc<dyn ObjectStore>,
     folder: Option<PathBuf>,
-    pub(crate) has_written: Arc<AtomicBool>,
     lacks_ranges: Arc<AtomicBool>,
 }
 
@@ -95,12 +94,12 @@ impl Archive {
             let bucket = s3.with_bucket_name(location.0.host_str().unwrap_or_default()).with_retry(retry).build()?;
             Arc::new(PrefixStore::new(bucket, prefix))
         };
-        Ok(Archive { store, folder, has_written: Arc::default(), lacks_ranges: Arc::default() })
+        Ok(Archive { store, folder, lacks_ranges: Arc::default() })
     }
 
     /// An archive in any store.
     pub fn in_store(store: Arc<dyn ObjectStore>) -> Archive {
-        Archive { store, folder: None, has_written: Arc::default(), lacks_ranges: Arc::default() }
+        Archive { store, folder: None, lacks_ranges: Arc::default() }
     }
 
     /// A folder that is not there, perhaps because it is not mounted, must not pass for an empty archive.
@@ -114,6 +113,10 @@ impl Archive {
     /// Durable when it returns.
     pub(crate) async fn put(&self, path: &Path, bytes: Bytes) -> Result<()> {
         Ok(self.store.put(path, bytes.into()).await.map(drop)?)
+    }
+
+    pub(crate) async fn has(&self, path: &Path) -> Result<bool> {
+        Ok(unless_gone(self.store.head(path).await.map_err(Error::from))?.is_some())
     }
 
     pub(crate) async fn delete(&self, path: &Path) -> Result<()> {

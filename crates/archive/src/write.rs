@@ -1,7 +1,6 @@
 //! Storing what a hub's depots have sent. It all goes in one object, since a store charges for each write.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering::Relaxed;
 
 use tiertrack_series::{Decoder, MOST_STRETCHES, Point, Ranges, Upload};
 
@@ -26,10 +25,8 @@ pub struct Stored {
 impl Archive {
     /// Durable when it returns. Repeating it does no harm.
     pub async fn store(&self, hub: &str, uploads: Vec<Upload>) -> Result<Stored> {
-        // A folder that has been written to before must not be made again: it may only be unmounted.
-        if self.has_written.load(Relaxed) || uploads.iter().any(|upload| upload.piece.after >= 0) {
-            self.check_folder()?;
-        }
+        // A folder that is not there must not be made: it may only be unmounted.
+        self.check_folder()?;
         let (folder, count) = (folder(INCOMING, hub), uploads.len());
         let ((path, bytes), refused) = compute(move || {
             let mut builder = Builder::default();
@@ -42,7 +39,6 @@ impl Archive {
         }
         let stored = Stored { bytes: bytes.len() as u64, refused };
         self.put(&path, bytes).await?;
-        self.has_written.store(true, Relaxed);
         Ok(stored)
     }
 }

@@ -224,6 +224,8 @@ pub enum HubToRoot {
     Facts(Vec<(String, NodeFacts)>),
     /// The answer to [`RootToHub::CheckLinks`], if the processes that reported for these members have hung up.
     Gone(Vec<DepotId>),
+    /// The id of this hub's archive, for roots that know of none. Answered with the one that they keep.
+    OfferArchive(u64),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -377,6 +379,8 @@ pub enum RootToHub {
     Enrolled(Vec<(RequestId, enrolment::Reply)>),
     /// The hub's last facts are in the state.
     FactsTaken,
+    /// The id of the network's archive.
+    Archive(u64),
 }
 
 /// What an operator's change means for one hub. It voids nothing, and the hub takes it up when it likes, but in order.
@@ -431,6 +435,9 @@ pub struct Sync {
     pub share: u64,
     /// Serial numbers of revoked certificates.
     pub revoked: Vec<u64>,
+    /// The id of the network's archive, once a hub has offered one.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub archive: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 mod damage;
 mod format;
+mod identity;
 mod merging;
 
 use std::collections::BTreeMap;

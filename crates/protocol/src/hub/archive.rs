@@ -2,13 +2,16 @@
 //!
 //! A depot sends nothing more until it is told, so a hub holds one piece for each link and one batch that is being stored,
 //! however long the archive is down. None of that is the only copy, so the hub stays disposable.
+//!
+//! The roots say which archive is the network's. The driver stores in no other, so a hub that has the wrong one, or was
+//! given none by mistake, is to its depots one whose archive is down.
 
 use tiertrack_query::Time;
 use tiertrack_series::{Piece, Upload};
 
 use super::Hub;
 use crate::inquiry::{Sample, Stretches};
-use crate::message::{Chunk, HubToDepot};
+use crate::message::{Chunk, HubToDepot, HubToRoot};
 use crate::time::Mono;
 use crate::timing::{ARCHIVE_EVERY, GATHER_BACKLOG};
 use crate::validate::Fault;
@@ -32,6 +35,8 @@ pub enum ArchiveReply {
     Stored { refused: Vec<usize> },
     /// `None` if the archive could not be read.
     History { id: u64, samples: Option<Vec<Sample>> },
+    /// Not the end of a request: the roots know of no archive, and the driver's has this id.
+    Offer(u64),
 }
 
 #[derive(Default)]
@@ -39,6 +44,16 @@ pub(super) struct Archiving {
     pub requests: Vec<ArchiveRequest>,
     /// The link and the end of each piece that is being stored.
     storing: Option<Vec<(Conn, Time)>>,
+}
+
+#[derive(Default)]
+pub(super) struct ArchiveId {
+    /// As the roots last said.
+    known: Option<u64>,
+    /// For roots that know of none.
+    to_offer: Option<u64>,
+    /// If the network has an archive, so should this hub.
+    is_expected: bool,
 }
 
 /// What one link has brought for the archive.
@@ -92,6 +107,33 @@ impl Hub {
         self.archive.is_some() && covered > known + self.tuning.archive_every.max(ARCHIVE_EVERY) / 2
     }
 
+    /// The id of the network's archive. The driver must use no other.
+    pub fn archive_id(&self) -> Option<u64> {
+        self.archive_id.known
+    }
+
+    /// For a hub that has no archive, and was not told to do without. It will make requests if the network has one.
+    pub fn expect_archive(&mut self) {
+        self.archive_id.is_expected = true;
+    }
+
+    pub(super) fn hear_archive_id(&mut self, id: Option<u64>) {
+        // Restored roots may have forgotten it.
+        self.archive_id.to_offer = self.archive_id.known.or(self.archive_id.to_offer).filter(|_| id.is_none());
+        self.archive_id.known = id.or(self.archive_id.known);
+        if id.is_some() && self.archive_id.is_expected && self.archive.is_none() {
+            self.archive = Some(Archiving::default());
+            // They were told that there is none, and would trim what is not archived.
+            self.hang_up_on(|_, link| link.was_welcomed());
+        }
+    }
+
+    pub(super) fn send_archive_news(&mut self) {
+        if let Some(id) = self.archive_id.to_offer.take_if(|_| self.stream.is_some() && self.uplink.is_free()) {
+            self.uplink.send(&HubToRoot::OfferArchive(id), &mut self.out);
+        }
+    }
+
     /// Call after each step.
     pub fn archive_requests(&mut self) -> Vec<ArchiveRequest> {
         self.archive.as_mut().map(|archive| std::mem::take(&mut archive.requests)).unwrap_or_default()
@@ -100,6 +142,7 @@ impl Hub {
     pub fn archive_replied(&mut self, now: Now, reply: ArchiveReply) -> Effects {
         match reply {
             ArchiveReply::History { id, samples } => self.hear_archive(id, samples),
+            ArchiveReply::Offer(id) => self.archive_id.to_offer = self.archive_id.known.or(Some(id)),
             ArchiveReply::Stored { refused } => {
                 let stored = self.archive.as_mut().and_then(|archive| archive.storing.take()).unwrap_or_default();
                 for (place, (conn, to)) in stored.into_iter().enumerate() {

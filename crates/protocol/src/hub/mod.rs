@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tiertrack_query::{DepotId, Time};
 
 use self::allowance::Allowances;
-use self::archive::Archiving;
+use self::archive::{ArchiveId, Archiving};
 pub use self::archive::{ArchiveReply, ArchiveRequest};
 use self::cohort::adoption::Arrivals;
 use self::cohort::member::Member;
@@ -100,6 +100,7 @@ pub struct Hub {
     inquiries: Vec<PendingInquiry>,
     enrolment: Enrolment,
     archive: Option<Archiving>,
+    archive_id: ArchiveId,
     traffic: Traffic,
     out: Outbox,
 }
@@ -133,6 +134,7 @@ impl Hub {
             inquiries: Vec::new(),
             enrolment: Enrolment::default(),
             archive: config.has_archive.then(Archiving::default),
+            archive_id: ArchiveId::default(),
             traffic: Traffic::default(),
             out: Outbox::default(),
         }
@@ -214,6 +216,7 @@ impl Hub {
         self.fetch_configs();
         self.resume_members();
         self.send_enrolment();
+        self.send_archive_news();
         let (suspects, watch_at) = self.watch.tend(self.clock, &mut self.out);
         for name in suspects {
             if self.uplink.is_free() && !self.uplink.is_blocked() {
@@ -246,6 +249,7 @@ impl Hub {
             RootToHub::Refused => {}
             RootToHub::Enrolled(replies) => self.enrolment.hear_replies(replies),
             RootToHub::FactsTaken => self.enrolment.facts_taken(),
+            RootToHub::Archive(id) => self.hear_archive_id(Some(id)),
             RootToHub::Heartbeat(heartbeat) => self.hear_heartbeat(heartbeat),
             RootToHub::Sync(sync) => self.sync(conn, *sync),
             RootToHub::Places(places) => places.into_iter().for_each(|(name, place)| self.place(&name, place)),
@@ -361,6 +365,7 @@ impl Hub {
             self.announcer.requests.note(self.clock);
         }
         self.revoked = sync.revoked.into_iter().collect();
+        self.hear_archive_id(sync.archive);
         self.review_links();
     }
 

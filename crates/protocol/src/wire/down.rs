@@ -112,7 +112,7 @@ impl Format for RootToHub {
     }
 
     fn is_new(&self) -> bool {
-        false
+        matches!(self, RootToHub::Archive(_))
     }
 
     fn code(&mut self, coder: &mut Coder, model: &mut ToHub) {

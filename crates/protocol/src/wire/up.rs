@@ -182,7 +182,7 @@ impl Format for HubToRoot {
     }
 
     fn is_new(&self) -> bool {
-        false
+        matches!(self, HubToRoot::OfferArchive(_))
     }
 
     fn code(&mut self, coder: &mut Coder, model: &mut FromHub) {

@@ -10,7 +10,7 @@ use crate::common::{DEPOTS, Flow, Network, PROGRAM, S3, SENSORS, eventually, now
 use crate::corrections::{applied, await_fleet, send};
 use crate::fleet_changes::without;
 
-const QUICK: [&str; 3] = ["--no-sensors", "--tune", "archive=1"];
+pub const QUICK: [&str; 3] = ["--no-sensors", "--tune", "archive=1"];
 const DAY: i64 = 86_400_000;
 
 /// Logs a reading every `step` from `start`, with values that hardly compress. Returns `logged_at`, and their record.
@@ -23,7 +23,7 @@ fn log_noise(network: &Network, sensor: &str, start: i64, step: i64, count: i64)
     (receipt["logged_at"].as_i64().unwrap(), record)
 }
 
-fn await_past(network: &Network, depot: &str, field: &str, time: i64) -> Value {
+pub fn await_past(network: &Network, depot: &str, field: &str, time: i64) -> Value {
     network.await_source(depot, &format!("has {field} past {time}"), |source| source[field].as_i64() >= Some(time))
 }
 

@@ -36,6 +36,7 @@ fn fill(archive: &Archive) {
 }
 
 fn filled(folder: &Path) -> String {
+    fs::create_dir(folder.join("archive")).unwrap();
     let location = Location::of_folder(&folder.join("archive")).unwrap();
     fill(&Archive::open(&location).unwrap());
     location.to_string()

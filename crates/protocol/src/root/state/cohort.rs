@@ -140,6 +140,7 @@ impl State {
             staged: cohort.staged.as_ref().map(|staged| staged.progress()),
             share: self.limit().share(),
             revoked: self.revoked().collect(),
+            archive: self.registry.archive,
         };
         self.tell(hub, RootToHub::Sync(Box::new(sync)));
     }

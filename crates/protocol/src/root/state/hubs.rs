@@ -219,6 +219,7 @@ impl State {
                 self.hear_facts(hub, nodes);
                 self.tell(hub, RootToHub::FactsTaken);
             }
+            HubToRoot::OfferArchive(id) => self.hear_archive_offer(hub, id),
             HubToRoot::Enrol(_) => {}
             HubToRoot::Hello { .. } | HubToRoot::Ping { .. } | HubToRoot::Want(_) | HubToRoot::Idle(_) => {}
         }

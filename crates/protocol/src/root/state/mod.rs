@@ -15,6 +15,7 @@ pub(super) mod access;
 mod admin;
 pub(super) mod alarms;
 mod allowance;
+mod archive;
 pub(super) mod backlog;
 mod budget;
 pub(super) mod cohort;

@@ -22,6 +22,9 @@ pub(super) struct Registry {
     depots: BTreeMap<DepotId, NodeFacts>,
     hubs: BTreeMap<HubId, NodeFacts>,
     roots: BTreeMap<String, NodeFacts>,
+    /// The id of the network's archive, which never changes.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub archive: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -160,6 +160,9 @@ impl Plan {
                     ring.take(MAX_HUBS).for_each(|hub| option("--hub", &hub.remote(1)));
                 }
             }
+            if site.role == Role::Hub && self.archive.is_none() {
+                command.push("--no-archive".into());
+            }
             let api = match site.http_bind.is_loopback() {
                 true => SocketAddr::new(site.http_bind, site.port).to_string(),
                 false => site.address(0),

@@ -8,16 +8,18 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use tiertrack_archive::{Archive, Compactor, Location, Upload, Wanted};
+use tiertrack_archive::{Archive, Compactor, Error, Location, Stored, Upload, Wanted};
 use tiertrack_protocol::hub::{ArchiveReply, ArchiveRequest};
 use tiertrack_protocol::inquiry::{Sample, Stretches};
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, mpsc, watch};
 
 use crate::node;
 
 /// A hub stores about one object a minute, so it merges about once an hour.
 const MERGE_AFTER: usize = 60;
 const RETRY: Duration = Duration::from_secs(2);
+/// An offer is made again after this, since the link that carried it may have ended.
+const OFFER_ANSWERED_WITHIN: Duration = Duration::from_secs(5);
 /// The root has stopped waiting for a history by then.
 const HISTORY_WITHIN: Duration = Duration::from_secs(7);
 
@@ -25,10 +27,16 @@ const HISTORY_WITHIN: Duration = Duration::from_secs(7);
 pub struct Archiver {
     pub requests: mpsc::UnboundedSender<ArchiveRequest>,
     pub replies: mpsc::UnboundedReceiver<ArchiveReply>,
+    /// Of the network's archive, once the roots have one.
+    pub id: watch::Sender<Option<u64>>,
 }
 
 struct Worker {
-    archive: Archive,
+    archive: Option<Archive>,
+    id: watch::Receiver<Option<u64>>,
+    /// For an archive that has none yet.
+    new_id: u64,
+    outbox: mpsc::UnboundedSender<ArchiveReply>,
     hub: String,
     /// Objects stored since the last merge.
     unmerged: Cell<usize>,
@@ -40,26 +48,28 @@ struct Worker {
 
 impl Archiver {
     /// It succeeds while the store is down.
-    pub fn start(location: &Location, hub: &str, registry: &mut Registry) -> anyhow::Result<Archiver> {
+    pub fn start(location: Option<&Location>, hub: &str, registry: &mut Registry) -> anyhow::Result<Archiver> {
         let (bytes, failures, damaged) = <(Counter, Counter, Gauge)>::default();
         registry.register("archive_stored_bytes", "Readings that this hub has put in the archive", bytes.clone());
         registry.register("archive_failures", "Attempts to use the archive that failed", failures.clone());
         registry.register("archive_damaged_objects", "Objects that the last merge had to leave alone", damaged.clone());
-        let (archive, hub, (unmerged, merge_is_due)) = (Archive::open(location)?, hub.into(), Default::default());
-        let worker = Worker { archive, hub, unmerged, merge_is_due, bytes, failures, damaged };
-
         let ((requests, mut inbox), (outbox, replies)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let (archive, (id, known)) = (location.map(Archive::open).transpose()?, watch::channel(None));
+        let (hub, new_id, (unmerged, merge_is_due)) = (hub.into(), rand::random(), Default::default());
+        let worker =
+            Worker { archive, id: known, new_id, outbox, hub, unmerged, merge_is_due, bytes, failures, damaged };
+
         std::thread::Builder::new().name("archive".into()).spawn(move || {
             node::block_on(async {
                 let serve = stream::poll_fn(|context| inbox.poll_recv(context))
-                    .for_each_concurrent(None, async |request| drop(outbox.send(worker.serve(request).await)));
+                    .for_each_concurrent(None, async |request| drop(worker.outbox.send(worker.serve(request).await)));
                 tokio::select! {
                     () = serve => Ok(()),
                     () = worker.merge() => Ok(()),
                 }
             })
         })?;
-        Ok(Archiver { requests, replies })
+        Ok(Archiver { requests, replies, id })
     }
 }
 
@@ -78,7 +88,7 @@ impl Worker {
     /// Tries until it works. Meanwhile the depots wait, with their readings on their own disks.
     async fn store(&self, uploads: Vec<Upload>) -> Vec<usize> {
         loop {
-            match self.archive.store(&self.hub, uploads.clone()).await {
+            match self.try_to_store(&uploads).await {
                 Ok(stored) => {
                     self.bytes.inc_by(stored.bytes);
                     self.unmerged.update(|count| count + 1);
@@ -91,8 +101,39 @@ impl Worker {
         }
     }
 
+    async fn try_to_store(&self, uploads: &[Upload]) -> tiertrack_archive::Result<Stored> {
+        if self.id.borrow().is_none() {
+            let has_archived = uploads.iter().any(|upload| upload.piece.after >= 0);
+            let offer = self.given()?.id_to_offer(self.new_id, has_archived).await?;
+            self.outbox.send(ArchiveReply::Offer(offer)).ok();
+            if tokio::time::timeout(OFFER_ANSWERED_WITHIN, self.id.clone().wait_for(Option::is_some)).await.is_err() {
+                return Err(Error::Location("the roots have not said which archive is the network's".into()));
+            }
+        }
+        let stored = self.checked().await?.store(&self.hub, uploads.to_vec()).await?;
+        // A share that went away meanwhile may have left the object on this machine's own disk.
+        self.checked().await?;
+        Ok(stored)
+    }
+
+    fn given(&self) -> tiertrack_archive::Result<&Archive> {
+        self.archive
+            .as_ref()
+            .ok_or_else(|| Error::Location("the network has one, but this hub has no --archive".into()))
+    }
+
+    /// This hub's archive, unless the network's is another.
+    async fn checked(&self) -> tiertrack_archive::Result<&Archive> {
+        let (archive, id) = (self.given()?, *self.id.borrow());
+        if let Some(id) = id {
+            archive.check_id(id).await?;
+        }
+        Ok(archive)
+    }
+
     async fn history(&self, sensor: &str, mut stretches: Stretches) -> tiertrack_archive::Result<Vec<Sample>> {
-        let selection = self.archive.select(Wanted::Sensors([sensor.into()].into()), stretches.period()).await?;
+        let selection =
+            self.checked().await?.select(Wanted::Sensors([sensor.into()].into()), stretches.period()).await?;
         let mut readings = pin!(selection.unsorted(sensor));
         while let Some(points) = readings.try_next().await? {
             points.into_iter().for_each(|point| stretches.add(point.time, point.value));
@@ -102,8 +143,8 @@ impl Worker {
 
     /// Never ends. It starts by counting what earlier runs left, or a hub that restarts often would never merge.
     async fn merge(&self) {
-        let mut compactor = Compactor::new(self.archive.clone(), &self.hub);
         self.merge_is_due.notified().await;
+        let mut compactor = Compactor::new(self.archive.clone().expect("it has stored something"), &self.hub);
         self.unmerged.set(compactor.waiting().await.unwrap_or(MERGE_AFTER));
         loop {
             if self.unmerged.get() >= MERGE_AFTER {

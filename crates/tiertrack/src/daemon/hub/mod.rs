@@ -51,10 +51,13 @@ pub struct Args {
     /// address and keys are taken from the usual AWS_ variables.
     #[arg(long, value_name = "URL")]
     archive: Option<Location>,
+    /// Keep no archive, even if the network has had one. Without this, a missing --archive is then an outage of it.
+    #[arg(long)]
+    no_archive: bool,
 }
 
 /// Runs `tiertrack hub`.
-pub fn run(Args { node, listen, advertise, roots, watched, archive }: Args) -> anyhow::Result<()> {
+pub fn run(Args { node, listen, advertise, roots, watched, archive, no_archive }: Args) -> anyhow::Result<()> {
     crate::heap::keep_small(4);
     node::block_on(async {
         let stop = node::stop_signal()?;
@@ -72,17 +75,21 @@ pub fn run(Args { node, listen, advertise, roots, watched, archive }: Args) -> a
         let links = Links::new(Some((dialer, Role::Root)), Some(depots)).watching(watched.clone());
         links.register(&mut registry);
         let meters = Meters::register(&mut registry);
-        let archiver = archive.map(|location| Archiver::start(&location, &node.name, &mut registry)).transpose()?;
+        let archiver = Archiver::start(archive.as_ref(), &node.name, &mut registry)?;
 
         let server = Server::bind(&node.http)?;
         tracing::info!("hub {} takes depots on {listen} and serves its API on {}", node.name, server.address());
         tokio::spawn(server.serve(http::operations(registry, readiness::watch(meters.rooted.clone()))));
 
         let roots = roots.into_iter().map(Into::into).collect();
-        let config = Config { roots, watched, run: rand::random(), has_archive: archiver.is_some() };
+        let config = Config { roots, watched, run: rand::random(), has_archive: archive.is_some() };
+        let mut hub = Hub::new(config, clock::now());
+        if !no_archive {
+            hub.expect_archive();
+        }
         tokio::select! {
             () = stop => Ok(()),
-            () = drive(Hub::new(config, clock::now()), links, (relay, visits), archiver, meters, &root_time) => Ok(()),
+            () = drive(hub, links, (relay, visits), archiver, meters, &root_time) => Ok(()),
             () = renewing => Ok(()),
         }
     })
@@ -92,7 +99,7 @@ async fn drive(
     mut hub: Hub,
     mut links: Links,
     (mut relay, mut visits): (Relay, mpsc::Receiver<Visit>),
-    mut archiver: Option<Archiver>,
+    mut archiver: Archiver,
     meters: Meters,
     root_time: &Mutex<Option<Time>>,
 ) {
@@ -104,10 +111,11 @@ async fn drive(
                 relay.receive(&mut hub, visit);
                 continue;
             }
-            Some(reply) = async { archiver.as_mut()?.replies.recv().await } => hub.archive_replied(clock::now(), reply),
+            Some(reply) = archiver.replies.recv() => hub.archive_replied(clock::now(), reply),
         };
         links.apply(effects);
-        for (request, archiver) in hub.archive_requests().into_iter().zip(archiver.iter().cycle()) {
+        archiver.id.send_if_modified(|id| std::mem::replace(id, hub.archive_id()) != *id);
+        for request in hub.archive_requests() {
             archiver.requests.send(request).expect("the archive's thread runs as long as the hub");
         }
         links.shun(hub.revoked());

@@ -1,0 +1,51 @@
+//! Hubs store only in the network's one archive.
+
+use std::fs;
+use std::path::Path;
+
+use crate::archive::{QUICK, await_past};
+use crate::common::{Network, now, succeeded, tiertrack, write_fleet};
+
+fn url(folder: &Path) -> String {
+    format!("file://{}", folder.display())
+}
+
+/// Restarts both hubs, so that no depot has a better one to go to.
+fn restart_hubs(network: &mut Network, archive: Option<&Path>) {
+    ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
+    for hub in ["h1", "h2"] {
+        let command = &mut network.node_mut(hub).command;
+        if let Some(place) = command.iter().position(|word| word == "--archive") {
+            command.drain(place..place + 2);
+        }
+        command.extend(archive.into_iter().flat_map(|folder| ["--archive".into(), url(folder)]));
+        network.restart(hub);
+    }
+}
+
+/// Logs a reading, and checks that it is still waiting for the archive after several pieces would have been stored.
+fn assert_outage(network: &Network) -> i64 {
+    let logged_at = network.log("d1", "t1", 1.0);
+    await_past(network, "d1", "covered_to", logged_at);
+    let source = await_past(network, "d1", "covered_to", now() + 5000);
+    assert!(source["archived_to"].as_i64() < Some(logged_at) && source["archiving"] == true, "{source}");
+    logged_at
+}
+
+#[test]
+fn another_archive_or_none_is_an_outage_and_a_moved_one_is_not() {
+    let mut network = Network::start_with(write_fleet, &QUICK);
+    await_past(&network, "d1", "archived_to", network.log("d1", "t1", 1.0));
+    let (other, moved) = (network.path("other"), network.path("moved"));
+    fs::create_dir(&other).unwrap();
+    restart_hubs(&mut network, Some(&other));
+    assert_outage(&network);
+    assert_eq!(fs::read_dir(&other).unwrap().count(), 0);
+    restart_hubs(&mut network, None);
+    let logged_at = assert_outage(&network);
+
+    fs::rename(network.path("network/archive"), &moved).unwrap();
+    restart_hubs(&mut network, Some(&moved));
+    await_past(&network, "d1", "archived_to", logged_at);
+    assert_eq!(succeeded(tiertrack(["record", "t1", "--archive", &url(&moved)])).lines().count(), 1 + 3);
+}
