@@ -70,7 +70,8 @@ At first, when the root did come to believe a step forward, every depot was stal
 told 30 s before answers show the step. Coverage from the future is still fresh by the monotonic clocks, so no depot
 turns stale.
 
-The root forgets old windows by the median of the depots' covered times, and never by a single clock.
+The root forgets old windows by the median of the depots' covered times, and [never faster than it has seen time pass](bugs/clock-ahead-erases-windows.md).
+Since then, too, [followers go by the leader's time, and a lasting step needs other machines' support](bugs/one-roots-wrong-clock.md).
 
 ## A restart hides time
 

@@ -11,6 +11,7 @@
 
 pub mod answers;
 mod archival;
+mod calendar;
 mod clock;
 mod credit;
 mod cursor;

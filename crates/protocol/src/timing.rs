@@ -225,6 +225,8 @@ pub(crate) const SUSPICION_LAPSES: Duration = secs(45);
 pub(crate) const LONGEST_LEAP: Duration = hours(25);
 /// A clock that says that its machine was off for longer than this is not believed without a second opinion.
 pub(crate) const LONGEST_DOWNTIME: Duration = hours(7 * 24);
+/// Nothing is forgotten by a clock's lead on the time that has been seen to pass, until that lead has lasted this long.
+pub(crate) const LEAD_BELIEVED_AFTER: Duration = hours(7 * 24);
 /// A depot's clock and the root's agree if they are this close, given the time that the root's took to arrive.
 pub(crate) const CLOCKS_AGREE: Duration = secs(2);
 /// Word from the root can be this old, so a wall clock that is ahead of it by less may well be right.
@@ -247,6 +249,12 @@ pub(crate) const CLOCK_STEP_NOTICE: Duration = DEPOT_CLOCK_WAIT.plus(secs(18));
 pub(crate) const WAIT_FOR_VOTERS: Duration = secs(10);
 /// How long after the first answer the others are waited for. Hubs redial a root that is back at about this pace.
 pub(crate) const GATHER_VOTES: Duration = secs(2);
+/// A clock this close to a root's seconds it. That allows for a slow link, and a commit.
+pub(crate) const CLOCKS_SECOND: Duration = secs(5);
+/// How long changes wait for some machine to second a clock that fits the recorded time, or to object. Hubs have redialled by then.
+pub const WAIT_FOR_SECOND: Duration = secs(4);
+/// How often a leader asks again, while no other clock has agreed with its own. It costs each hub three packets.
+pub(crate) const POLL_EVERY: Duration = secs(30);
 /// Two clocks this close are not both wrong by chance.
 pub(crate) const VOTES_AGREE: Duration = secs(60);
 

@@ -401,6 +401,9 @@ impl World {
                 (Change::ApplyFleet(Box::new(roster.fleet())), Some(Edit::Fleet(roster)))
             }
         };
+        if change.needs_true_time() && self.control.confirmed_time(self.now).is_none() {
+            return;
+        }
         let time = self.control.time(self.now);
         self.control.administer(self.now, Command::Admin { who: "operator".to_owned(), time, change }, edit);
     }

@@ -10,9 +10,9 @@ use anyhow::{Result, ensure};
 use fastrand::Rng;
 use tiertrack_protocol::answers::Answers;
 use tiertrack_protocol::root::{Applied, Command, Forward, Selection, Sequencer, Sessions, State};
-use tiertrack_protocol::time::Wall;
+use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::timing::ROOT_TO_LEADER_HEARTBEAT;
-use tiertrack_protocol::{Effects, Now, SteadyClock, Voter};
+use tiertrack_protocol::{Effects, Now, SteadyClock};
 use tiertrack_query::{Millis, Time};
 
 use super::clock::{Clock, Instant, NEVER};
@@ -50,7 +50,7 @@ impl Root {
         self.steady.read(self.clock.now(at))
     }
 
-    fn time(&mut self, at: Instant) -> Time {
+    pub fn time(&mut self, at: Instant) -> Time {
         self.steady.shown(self.clock.now(at))
     }
 }
@@ -118,7 +118,7 @@ impl ControlRoom {
         let (now, is_in_touch) = (root.clock.now(at), root.is_in_touch(at));
         let Some(sessions) = root.sessions.as_mut().filter(|_| is_in_touch) else { return };
         let mut commands = Vec::new();
-        let mut next = is_heartbeat.then(|| Forward::heartbeat(sessions.id()));
+        let mut next = is_heartbeat.then(|| Forward::heartbeat(sessions.id()).with_wall_clock(now.wall));
         while let Some(forward) = next.take().or_else(|| sessions.forward(now)) {
             let (more, receipt) = sequencer.take(leaders_now, forward);
             commands.extend(more);
@@ -149,6 +149,12 @@ impl ControlRoom {
         let is_busy = self.proposed.iter().any(|proposal| matches!(proposal.command, Command::Admin { .. }));
         let Some(root) = self.leader.map(|leader| &mut self.roots[leader]) else { return false };
         !is_busy && root.steady.can_answer(root.clock.now(at)) && self.sequencer.is_some()
+    }
+
+    /// The time to date a change by, if the leader is sure of it.
+    pub fn confirmed_time(&mut self, at: Instant) -> Option<Time> {
+        let root = &mut self.roots[self.leader?];
+        root.steady.confirmed(root.clock.now(at))
     }
 
     /// Call only if it [`ControlRoom::takes_changes`].
@@ -200,11 +206,11 @@ impl ControlRoom {
     fn pass_barriers(&mut self, at: Instant) {
         let Some(leader) = self.leader else { return };
         let Root { clock, steady, .. } = &mut self.roots[leader];
-        let time = steady.known(clock.now(at));
+        let time = steady.confirmed(clock.now(at));
         for (_, Root { clock, steady, .. }) in self.roots.iter_mut().enumerate().filter(|(number, _)| *number != leader)
         {
             steady.check(clock.now(at), self.state.recorded_time());
-            time.into_iter().for_each(|time| steady.hear(clock.now(at), Voter::Leader, Wall::from_millis(time)));
+            steady.follow(clock.now(at), time, Duration::ZERO);
         }
     }
 
@@ -224,13 +230,17 @@ impl ControlRoom {
 
     /// Call once every earlier command has been applied.
     pub fn elect(&mut self, at: Instant, number: usize) -> Result<()> {
+        // A lone root believes the clock that it founds the network by.
+        if let ([root], 1) = (&mut self.roots[..], self.state.version()) {
+            root.steady.check(root.clock.now(at), None);
+        }
         self.doubts_its_clock(at, number);
         self.recover(at)?;
         let root = &mut self.roots[number];
         let now = root.now(at);
         let own = root.sessions.as_ref().expect("only a running root is elected").id();
         let sequencer = self.sequencer.insert(Sequencer::new(self.rng.u64(1..), own, now, &self.state));
-        sequencer.consult(now, &mut root.steady);
+        sequencer.consult(root.clock.now(at), &mut root.steady);
         (self.leader, self.heartbeat_at) = (Some(number), at);
         Ok(())
     }

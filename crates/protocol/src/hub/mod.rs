@@ -37,7 +37,7 @@ pub use self::watch::to_watch;
 use crate::io::Outbox;
 use crate::message::{HubToRoot, Membership, Revision, RootHeartbeat, RootToHub, Sync};
 use crate::time::{ClockOffset, Duration, Mono, Wall};
-use crate::timing::{CLOCK_GRAIN, LEADERLESS};
+use crate::timing::{CLOCK_GRAIN, CLOCKS_AGREE, CLOCKS_SECOND, LEADERLESS};
 use crate::{Conn, Effects, Event, Horizon, Now, Route, Traffic, Tuning};
 
 #[derive(Clone, Debug)]
@@ -278,6 +278,11 @@ impl Hub {
                 .root_clock()
                 .map_or(Duration::ZERO, |root| root.at(self.clock).saturating_since(heartbeat.clock));
             let offset = ClockOffset::new(heartbeat.wall + delay, self.clock);
+            // A root that has started with a wrong clock is told so, once.
+            let is_new = self.wall_offset.is_none_or(|old| (old - offset).abs() > CLOCKS_AGREE);
+            if is_new && Duration::between(offset.at(self.clock), self.wall.to_time()).abs() > CLOCKS_SECOND {
+                self.uplink.say(&HubToRoot::WallClock(self.wall), &mut self.out);
+            }
             self.wall_offset = self.wall_offset.filter(|&old| (old - offset).abs() <= CLOCK_GRAIN).or(Some(offset));
         }
 

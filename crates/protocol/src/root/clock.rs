@@ -1,39 +1,39 @@
 //! The root's idea of wall time.
 //!
-//! Every depot's log follows it and can never go back, so it does not take its own machine's word for a large change:
+//! A follower goes by the leader's time, whatever its own clock says, so the group has one time. Every depot's log follows
+//! that and can never go back, so the leader does not take its own machine's word for it:
 //!
-//! - A step of up to a day is believed once it has lasted. Depots hear of a step forward before answers show it, or all
-//!   would be stale until they had followed.
-//! - A greater step, or a clock at boot that is over a day from the time last recorded in the replicated state, is put
-//!   to a vote. The leader asks the hubs for their wall clocks, and a follower asks the leader. Depots have no vote,
-//!   since their log times came from the root in the first place.
-//!
-//! Until the vote is counted the clock carries on from the last time that was known, and depots are not steered.
-//!
-//! A clock at boot that is over a minute from the recorded time, but under a day, is usually right, since the roots may
-//! have been down that long. So answers go by it at once, but depots are not steered until another machine has seconded
-//! it, or the leader or several hubs have overruled it.
-//!
-//! A clock at boot that is less far out is believed, and NTP usually steps it soon after. So an early step of that size
-//! need not last, if the leader or several hubs agree with it.
+//! - A clock at boot that is over a day from the time last recorded in the replicated state is put to a *vote* of the
+//!   hubs' wall clocks. Depots have no vote, since their log times came from the root in the first place. Until the vote
+//!   is counted the clock carries on from the last time that was known.
+//! - Any other clock at boot is usually right, so answers go by it at once. But it dates no change until a *poll* of the
+//!   hubs and the other roots has seconded or overruled it, and steers no depot meanwhile. One that is within a minute of
+//!   the recorded time is polled at once only if some machine objects, which saves traffic when there is least to spare.
+//! - Until another machine has agreed with this one's clock, the poll is repeated, and the time that most agree on is
+//!   taken. So a wrong time does not outlast the clock that it came from, even if it was passed from leader to leader.
+//! - After that, a step is believed once it has lasted, and only if the others have made it too. One of over a day is put
+//!   to a vote. Depots hear of a step forward before answers show it, or all would be stale until they had followed.
+//! - NTP usually steps a clock soon after boot. So an early step need not last if it is small or backward, and the others
+//!   agree with it.
 
 use std::collections::BTreeMap;
 
 use tiertrack_query::{HubId, Time};
 
+use super::command::RootId;
 use crate::Now;
 use crate::clock::YEAR_2000;
 use crate::time::{ClockOffset, Duration, Mono, Wall};
 use crate::timing::{
-    CLOCK_STEP_NOTICE, GATHER_VOTES, LONGEST_DOWNTIME, LONGEST_LEAP, ROOT_CLOCK_WAIT, SMALL_CLOCK_STEP, VOTES_AGREE,
-    WAIT_FOR_VOTERS,
+    CLOCK_GRAIN, CLOCK_STEP_NOTICE, CLOCKS_SECOND, GATHER_VOTES, LONGEST_DOWNTIME, LONGEST_LEAP, POLL_EVERY,
+    ROOT_CLOCK_WAIT, SMALL_CLOCK_STEP, VOTES_AGREE, WAIT_FOR_SECOND, WAIT_FOR_VOTERS,
 };
 
 /// Another machine whose clock has been read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Voter {
     Hub(HubId),
-    Leader,
+    Root(RootId),
 }
 
 #[derive(Clone, Debug)]
@@ -46,11 +46,16 @@ pub struct SteadyClock {
     /// Whether the clock at boot has been compared with the recorded time.
     is_checked: bool,
     vote: Option<Vote>,
-    /// The other machines' clocks, for as long as none has agreed with a clock at boot that is in use meanwhile.
-    unseconded: Option<Vote>,
+    poll: Option<Vote>,
+    /// When the last poll closed, and this machine's clock then.
+    polled: Option<(Mono, ClockOffset)>,
+    /// If the clock at boot was within a minute of the recorded time, until when an objection to it is waited for.
+    objections_until: Option<Mono>,
+    /// This machine's clock and another's have agreed on the time that is in use.
+    is_confirmed: bool,
+    /// While it follows a leader, whether that was sure of the time when last heard.
+    led: Option<bool>,
     started: Mono,
-    /// The hubs' clocks, just after a step that may have corrected the clock at boot.
-    correction: Option<Vote>,
 }
 
 #[derive(Clone, Debug)]
@@ -71,14 +76,17 @@ impl SteadyClock {
             leap: (Duration::ZERO, now.mono),
             is_checked: false,
             vote: None,
-            unseconded: None,
+            poll: None,
+            polled: None,
+            objections_until: None,
+            is_confirmed: true,
+            led: None,
             started: now.mono,
-            correction: None,
         }
     }
 
     /// Call with [`super::State::recorded_time`] once the state is up to date, before leading or answering. Only the
-    /// first call does anything.
+    /// first call does anything. With no recorded time the clock is believed.
     pub fn check(&mut self, now: Now, recorded: Option<Time>) {
         if std::mem::replace(&mut self.is_checked, true) {
             return;
@@ -91,49 +99,101 @@ impl SteadyClock {
                 "this root's clock is far from the last recorded time; asking other machines"
             );
             self.offset = ClockOffset::new(recorded.unwrap_or(0), now.mono);
-            self.vote = Some(Vote::open(now, true));
-        } else if recorded.is_some_and(|recorded| Duration::between(recorded, own).abs() > VOTES_AGREE) {
-            self.unseconded = Some(Vote::open(now, true));
+            (self.vote, self.poll, self.is_confirmed) = (Some(Vote::open(now, true)), None, false);
+        } else if let Some(recorded) = recorded {
+            let fits = Duration::between(recorded, own).abs() <= VOTES_AGREE;
+            self.objections_until = fits.then_some(now.mono + WAIT_FOR_SECOND);
+            (self.poll, self.is_confirmed) = ((!fits).then(|| Vote::open(now, true)), false);
+            self.polled = Some((now.mono, now.wall_offset()));
         }
     }
 
     /// Whether it wants to [`SteadyClock::hear`] other machines' clocks.
     pub fn is_asking(&self) -> bool {
-        self.vote.is_some() || self.unseconded.is_some() || self.correction.is_some()
+        self.vote.is_some() || self.poll.is_some()
     }
 
     /// `wall` is that machine's time, less however long it took to arrive.
     pub fn hear(&mut self, now: Now, voter: Voter, wall: Wall) {
         let offset = ClockOffset::new(wall.to_time().clamp(0, crate::cursor::END_OF_TIME), now.mono);
-        self.unseconded.take_if(|_| (offset - self.offset).abs() <= VOTES_AGREE);
-        if voter == Voter::Leader {
-            self.follow_correction(now, offset);
+        // The roots are likely to share a time server, so the hubs have the first say.
+        let is_hub = matches!(voter, Voter::Hub(_));
+        let (agrees, fits) = ((offset - self.offset).abs() <= CLOCKS_SECOND, self.objections_until.is_some());
+        if self.vote.is_none() && agrees && self.is_own(now) && (is_hub || fits) {
+            (self.poll, self.is_confirmed) = (None, true);
+        } else if !agrees && !self.is_confirmed && self.objections_until.take().is_some() {
+            self.poll = Some(Vote::open(now, true));
         }
-        if let Some(vote) = self.vote.as_mut().or(self.unseconded.as_mut()).or(self.correction.as_mut()) {
-            vote.closes_at.get_or_insert(now.mono + GATHER_VOTES);
+        if let Some(vote) = self.vote.as_mut().filter(|_| is_hub).or(self.poll.as_mut()) {
+            vote.closes_at = vote.closes_at.or(is_hub.then_some(now.mono + GATHER_VOTES));
             vote.clocks.entry(voter).and_modify(|old| *old = offset.max(*old)).or_insert(offset);
         }
     }
 
+    /// Takes the leader's [`SteadyClock::confirmed`], which was read at some moment in the last `took`.
+    pub fn follow(&mut self, now: Now, leaders: Option<Time>, took: Duration) {
+        let Some(time) = leaders else { return self.led = self.led.and(Some(false)) };
+        let earliest = ClockOffset::new(time.clamp(0, crate::cursor::END_OF_TIME), now.mono);
+        if !(earliest - CLOCK_GRAIN..=earliest + took + CLOCK_GRAIN).contains(&self.offset) {
+            self.offset = earliest;
+        }
+        if self.led.is_none() && !self.is_own(now) {
+            tracing::warn!(own = now.wall.to_time(), used = time, "this root's clock differs from the leader's");
+        }
+        (self.vote, self.poll, self.polled, self.doubt_since) = (None, None, None, None);
+        self.objections_until = None;
+        (self.leap.0, self.is_confirmed, self.led) = (Duration::ZERO, self.is_own(now), Some(true));
+    }
+
+    /// Call while this root leads.
+    pub(super) fn lead(&mut self, now: Now) {
+        self.led = None;
+        self.read(now);
+    }
+
     /// `now`, with its wall time steadied.
     pub fn read(&mut self, now: Now) -> Now {
+        if self.led.is_none() {
+            self.close_poll_if_due(now);
+            self.weigh_step(now);
+            self.open_poll_if_due(now);
+        }
+        Now { mono: now.mono, wall: Wall::from_millis(self.offset.at(now.mono)) }
+    }
+
+    fn open_poll_if_due(&mut self, now: Now) {
+        if self.is_asking() || (self.is_confirmed && self.is_own(now)) {
+            return;
+        }
+        let is_news = self.polled.is_none_or(|(_, own)| (own - now.wall_offset()).abs() > SMALL_CLOCK_STEP);
+        let last = self.polled.map(|(at, _)| at).max(self.doubt_since.filter(|_| self.is_confirmed));
+        if (is_news && self.may_be_corrected(now)) || last.is_none_or(|at| now.mono - at >= POLL_EVERY) {
+            self.poll = Some(Vote::open(now, false));
+        }
+    }
+
+    fn close_poll_if_due(&mut self, now: Now) {
+        let (own, current) = (now.wall_offset(), self.offset);
+        let Some(poll) = self.poll.take_if(|poll| poll.is_over(now, current)) else { return };
+        let agreed = poll.agreed(own, current);
+        if let Some(chosen) = agreed.filter(|&chosen| chosen != current && self.may_be_corrected(now)) {
+            let is_leap = !poll.at_boot && chosen - current > VOTES_AGREE;
+            self.move_to(now, chosen, if is_leap { CLOCK_STEP_NOTICE } else { Duration::ZERO });
+            self.is_confirmed = chosen == own;
+        }
+        let is_backed = poll.clocks.values().any(|&other| (other - self.offset).abs() <= CLOCKS_SECOND);
+        if self.is_own(now) {
+            self.is_confirmed |= agreed.is_some() && poll.closes_at.is_some();
+        } else if agreed.map_or(is_backed, |chosen| chosen != own) {
+            let (own, used) = (now.wall.to_time(), self.offset.at(now.mono));
+            tracing::error!(own, used, "this root's clock is wrong; correct it");
+            self.doubt_since = Some(now.mono);
+        }
+        self.polled = Some((now.mono, own));
+    }
+
+    fn weigh_step(&mut self, now: Now) {
         let own = now.wall_offset();
-        // Hubs come back one by one, so a vote that has decided nothing stays open for the slower ones.
-        let patience = |vote: &Vote| vote.overruling(self.offset).map_or(WAIT_FOR_VOTERS, |_| Duration::ZERO);
-        let closed = self.unseconded.take_if(|vote| vote.closes_at.is_some_and(|at| at + patience(vote) <= now.mono));
-        if let Some(chosen) = closed.and_then(|vote| vote.overruling(self.offset)) {
-            let (own, used) = (self.offset.at(now.mono), chosen.at(now.mono));
-            tracing::error!(own, used, "this root started with a wrong clock; correct it");
-            self.move_to(now, chosen, Duration::ZERO);
-        }
-        if self.doubt_since.is_none() && self.may_be_corrected(now) {
-            self.correction = Some(Vote::open(now, false));
-        }
-        let closed =
-            self.correction.take_if(|vote| vote.closes_at.unwrap_or(vote.opened_at + WAIT_FOR_VOTERS) <= now.mono);
-        if let Some(others) = closed.and_then(|vote| vote.overruling(self.offset)) {
-            self.follow_correction(now, others);
-        }
         let step = own - self.offset;
         if step.abs() <= SMALL_CLOCK_STEP && (self.vote.is_none() || now.wall.to_time() >= YEAR_2000) {
             (self.offset, self.doubt_since, self.vote) = (own, None, None);
@@ -147,26 +207,33 @@ impl SteadyClock {
                 );
             }
             self.move_to(now, chosen, if vote.at_boot { Duration::ZERO } else { CLOCK_STEP_NOTICE });
+            (self.is_confirmed, self.polled) = (chosen == own, Some((now.mono, own)));
         } else if self.vote.is_none() && now.mono - *self.doubt_since.get_or_insert(now.mono) >= ROOT_CLOCK_WAIT {
             match step.abs() <= LONGEST_LEAP {
                 true => self.move_to(now, own, CLOCK_STEP_NOTICE),
-                false => (self.vote, self.unseconded) = (Some(Vote::open(now, false)), None),
+                false => (self.vote, self.poll) = (Some(Vote::open(now, false)), None),
             }
         }
-        Now { mono: now.mono, wall: Wall::from_millis(self.offset.at(now.mono)) }
     }
 
-    /// The time to give other roots, if it is known.
-    pub fn known(&mut self, now: Now) -> Option<Time> {
+    /// The time that answers are given at, if it is sure enough to date a change by, or to give to other roots.
+    pub fn confirmed(&mut self, now: Now) -> Option<Time> {
         let time = self.read(now).wall.to_time();
-        (self.is_usable() && self.unseconded.is_none()).then_some(time)
+        let may_move = self.poll.as_ref().is_some_and(|poll| {
+            let is_unanswered = poll.clocks.is_empty() && now.mono - poll.opened_at >= WAIT_FOR_SECOND;
+            self.may_be_corrected(now) && (poll.at_boot || !is_unanswered)
+        }) || (!self.is_confirmed && Some(now.mono) < self.objections_until);
+        let is_shown = now.mono >= self.leap.1 || self.leap.0 == Duration::ZERO;
+        (self.is_usable() && self.led != Some(false) && !may_move && is_shown).then_some(time)
     }
 
     /// Whether answers may be given.
     pub fn can_answer(&mut self, now: Now) -> bool {
         self.read(now);
         // A clock that is about to be overruled would show every depot as stale.
-        let is_losing = self.unseconded.as_ref().is_some_and(|vote| vote.overruling(self.offset).is_some());
+        let agreed =
+            self.poll.as_ref().filter(|it| it.at_boot).and_then(|it| it.agreed(now.wall_offset(), self.offset));
+        let is_losing = agreed.is_some_and(|chosen| chosen != self.offset);
         self.is_usable() && !is_losing || self.is_alone(now)
     }
 
@@ -180,16 +247,15 @@ impl SteadyClock {
         time - if now.mono < self.leap.1 { self.leap.0 } else { Duration::ZERO }
     }
 
-    fn may_be_corrected(&self, now: Now) -> bool {
-        let step = (now.wall_offset() - self.offset).abs();
-        let is_early = now.mono - self.started < ROOT_CLOCK_WAIT;
-        is_early && self.vote.is_none() && SMALL_CLOCK_STEP < step && step <= VOTES_AGREE
+    /// Whether the time in use is this machine's.
+    fn is_own(&self, now: Now) -> bool {
+        (now.wall_offset() - self.offset).abs() <= SMALL_CLOCK_STEP
     }
 
-    fn follow_correction(&mut self, now: Now, others: ClockOffset) {
-        if self.may_be_corrected(now) && (others - now.wall_offset()).abs() <= SMALL_CLOCK_STEP / 2 {
-            self.move_to(now, now.wall_offset(), Duration::ZERO);
-        }
+    /// Whether a poll may change the time at once.
+    fn may_be_corrected(&self, now: Now) -> bool {
+        let is_early = now.mono - self.started < ROOT_CLOCK_WAIT;
+        !self.is_confirmed || (is_early && now.wall_offset() - self.offset <= VOTES_AGREE)
     }
 
     fn is_usable(&self) -> bool {
@@ -212,16 +278,37 @@ impl Vote {
         Vote { at_boot, opened_at: now.mono, closes_at: None, clocks: BTreeMap::new() }
     }
 
-    /// The leader's time, or one that most of the hubs and at least two agree on. It must be within a day of `current`,
-    /// which fits the recorded time.
-    fn overruling(&self, current: ClockOffset) -> Option<ClockOffset> {
-        let mut clocks: Vec<ClockOffset> = self.clocks.values().copied().collect();
-        clocks.sort_unstable();
-        let median = *clocks.get(clocks.len() / 2)?;
-        let agreeing = clocks.iter().filter(|&&offset| (offset - median).abs() <= VOTES_AGREE).count();
-        let of_hubs = (agreeing >= 2 && 2 * agreeing > clocks.len()).then_some(median);
-        let chosen = self.clocks.get(&Voter::Leader).copied().or(of_hubs);
-        chosen.filter(|&offset| (offset - current).abs() <= LONGEST_LEAP)
+    /// Whether a poll has waited long enough.
+    fn is_over(&self, now: Now, current: ClockOffset) -> bool {
+        let Some(closes_at) = self.closes_at else {
+            return now.mono - self.opened_at >= WAIT_FOR_VOTERS && !(self.at_boot && self.clocks.is_empty());
+        };
+        // Hubs come back one by one, so a poll at boot that has decided nothing stays open for the slower ones.
+        let is_undecided = self.at_boot && self.agreed(now.wall_offset(), current).is_none();
+        now.mono >= closes_at + if is_undecided { WAIT_FOR_VOTERS } else { Duration::ZERO }
+    }
+
+    /// The time that most of the hubs agree on, or failing that most machines, and at least two. It is `own` or `current`
+    /// if it is close to one of those. Otherwise it must be within a day of `current`, which fits the recorded time.
+    fn agreed(&self, own: ClockOffset, current: ClockOffset) -> Option<ClockOffset> {
+        let among = |mut clocks: Vec<ClockOffset>| {
+            clocks.sort_unstable();
+            let median = *clocks.get(clocks.len() / 2)?;
+            let (error, own_error) = ((median - current).abs(), (median - own).abs());
+            let spread = if error <= SMALL_CLOCK_STEP { CLOCKS_SECOND } else { VOTES_AGREE.min(error / 2) };
+            let agreeing = clocks.iter().filter(|&&offset| (offset - median).abs() <= spread).count();
+            if agreeing < 2 || 2 * agreeing <= clocks.len() {
+                None
+            } else if own_error <= CLOCKS_SECOND.min(error / 2) && own.at(self.opened_at) >= YEAR_2000 {
+                Some(own)
+            } else {
+                (error <= LONGEST_LEAP).then_some(if error <= CLOCKS_SECOND { current } else { median })
+            }
+        };
+        let hubs = self.clocks.iter().filter(|(voter, _)| matches!(voter, Voter::Hub(_))).map(|(_, &offset)| offset);
+        // A clock that is in use is what is being judged, and has no say.
+        let stepped = ((own - current).abs() > SMALL_CLOCK_STEP).then_some(own);
+        among(hubs.collect()).or_else(|| among(self.clocks.values().copied().chain(stepped).collect()))
     }
 
     /// The time that most clocks agree on. A clock that stands alone counts only at boot, and only if an ordinary
@@ -289,14 +376,14 @@ mod tests {
             clock.read(at(20_000));
             voters.iter().for_each(|&voter| clock.hear(at(20_100), voter, Wall::from_millis(T + 20_000)));
             let shown = clock.shown(at(23_000));
-            assert!(!clock.is_asking());
+            assert_eq!(clock.is_asking(), voters.is_empty());
             shown - (T + 23_000)
         };
         for error in [5000, -5000] {
-            for voters in [&hubs[..], &[Voter::Leader]] {
+            for voters in [&hubs[..], &hubs[..1]] {
                 assert_eq!([error_after_step(error, 0, voters), error_after_step(0, error, voters)], [0, 0]);
             }
-            assert_eq!(error_after_step(error, 0, &hubs[..1]), error);
+            assert_eq!(error_after_step(error, 0, &[]), error);
         }
     }
 
@@ -313,10 +400,10 @@ mod tests {
         let at = |mono| Now::from_millis(mono, T + mono + own);
         let mut clock = SteadyClock::new(at(0));
         clock.check(at(0), Some(T - 120_000));
-        assert!(clock.can_answer(at(0)) && clock.is_asking() && clock.known(at(0)).is_none());
+        assert!(clock.can_answer(at(0)) && clock.is_asking() && clock.confirmed(at(0)).is_none());
         others.iter().for_each(|&(voter, error)| clock.hear(at(100), voter, Wall::from_millis(T + 100 + error)));
         assert_eq!(clock.can_answer(at(200)), own == 0);
-        let known = clock.known(at(13_000)).expect("the vote is over");
+        let known = clock.confirmed(at(13_000)).expect("the vote is over");
         assert!(!clock.is_asking() && clock.shown(at(13_000)) == known);
         known - (T + 13_000)
     }
@@ -326,7 +413,7 @@ mod tests {
         let hub = Voter::Hub;
         for own in [90_000, HOUR, -HOUR, -24 * HOUR] {
             assert_eq!(error_after_short_outage(own, &[(hub(0), 0), (hub(1), 0), (hub(2), -YEAR)]), 0);
-            assert_eq!(error_after_short_outage(own, &[(Voter::Leader, 0)]), 0);
+            assert_eq!(error_after_short_outage(own, &[(Voter::Root(1), 0), (Voter::Root(2), 0)]), 0);
         }
     }
 
@@ -357,7 +444,7 @@ mod tests {
         let mut clock = SteadyClock::new(at(0));
         clock.check(at(0), Some(T - YEAR));
         assert!(clock.can_answer(at(10_000)) && clock.is_asking());
-        assert_eq!((clock.shown(at(10_000)), clock.known(at(10_000))), (T + 10_000, None));
+        assert_eq!((clock.shown(at(10_000)), clock.confirmed(at(10_000))), (T + 10_000, None));
     }
 
     #[test]

@@ -155,6 +155,16 @@ pub enum Change {
     },
 }
 
+impl Change {
+    /// Whether its time decides, for good, which readings are counted or watched.
+    pub fn needs_true_time(&self) -> bool {
+        match self {
+            Change::PutQuery { text, .. } => text.every.is_some(),
+            change => matches!(change, Change::PutRule { .. } | Change::DeleteRule { .. }),
+        }
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Outcome {
     #[default]

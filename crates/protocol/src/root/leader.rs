@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{HubId, Time};
+use tiertrack_query::Time;
 
 use super::command::{Forwarded, RootId};
 use super::{Applied, Command, State};
@@ -28,11 +28,18 @@ pub struct Forward {
     pub root: RootId,
     /// Each with a lower bound on the leader's clock when it happened. Those meant for another leader are dropped.
     pub(super) events: Vec<(LeaderClock, Forwarded)>,
+    /// In a heartbeat, its machine's wall clock.
+    pub(super) wall: Option<Wall>,
 }
 
 impl Forward {
     pub fn heartbeat(root: RootId) -> Forward {
-        Forward { root, events: Vec::new() }
+        Forward { root, events: Vec::new(), wall: None }
+    }
+
+    /// Adds the sender's own clock, as a second opinion for a leader that doubts the time.
+    pub fn with_wall_clock(self, wall: Wall) -> Forward {
+        Forward { wall: Some(wall), ..self }
     }
 }
 
@@ -56,8 +63,9 @@ pub struct Sequencer {
     deadlines: BTreeMap<RootId, Mono>,
     tick_at: Mono,
     applied: Mono,
-    /// While the leader doubts its clock, the hubs' answers that it has yet to be given.
-    wall_clocks: Option<BTreeMap<HubId, Wall>>,
+    /// Other machines' clocks that the leader's has yet to be given, and whether that wants the hubs asked.
+    wall_clocks: BTreeMap<Voter, Wall>,
+    is_asking: bool,
 }
 
 impl Sequencer {
@@ -66,14 +74,23 @@ impl Sequencer {
         // The last leader has been silent for a whole election already.
         let patience = |root| if root == state.leader.root { 2 * ROOT_TO_LEADER_HEARTBEAT } else { ROOT_SILENCE };
         let deadlines = state.forwarding_roots().map(|root| (root, now.mono + patience(root))).collect();
-        Sequencer { epoch, own, deadlines, tick_at: now.mono, applied: now.mono, wall_clocks: None }
+        Sequencer {
+            epoch,
+            own,
+            deadlines,
+            tick_at: now.mono,
+            applied: now.mono,
+            wall_clocks: BTreeMap::new(),
+            is_asking: false,
+        }
     }
 
     pub fn clock(&self, now: Now) -> LeaderClock {
         LeaderClock { epoch: self.epoch, mono: now.mono }
     }
 
-    pub fn take(&mut self, now: Now, Forward { root, events }: Forward) -> (Vec<Command>, Receipt) {
+    pub fn take(&mut self, now: Now, Forward { root, events, wall }: Forward) -> (Vec<Command>, Receipt) {
+        self.wall_clocks.extend(wall.filter(|_| root != self.own).map(|wall| (Voter::Root(root), wall)));
         self.deadlines.insert(root, now.mono + ROOT_SILENCE);
         let ours = events.into_iter().filter(|(clock, _)| clock.epoch == self.epoch);
         let commands = ours.map(|(clock, event)| Command::Link { root, clock, event }).collect();
@@ -82,17 +99,18 @@ impl Sequencer {
             Receipt {
                 clock: self.clock(now),
                 applied: self.applied,
-                wall: self.wall_clocks.is_none().then_some(now.wall.to_time()),
+                wall: (!self.is_asking).then_some(now.wall.to_time()),
             },
         )
     }
 
     /// Asks the hubs for the time for as long as `clock` wants it. Call before anything else, and after each command.
     pub fn consult(&mut self, now: Now, clock: &mut SteadyClock) {
-        for (hub, wall) in self.wall_clocks.take().into_iter().flatten() {
-            clock.hear(now, Voter::Hub(hub), wall);
+        clock.lead(now);
+        for (voter, wall) in std::mem::take(&mut self.wall_clocks) {
+            clock.hear(now, voter, wall);
         }
-        self.wall_clocks = clock.is_asking().then(BTreeMap::new);
+        self.is_asking = clock.is_asking();
     }
 
     pub fn due_at(&self) -> Mono {
@@ -124,6 +142,6 @@ impl Sequencer {
     /// Call with the result of each of its commands.
     pub fn applied(&mut self, applied: &Applied) {
         self.applied = applied.ticked.map_or(self.applied, |clock| clock.mono);
-        self.wall_clocks.iter_mut().for_each(|all| all.extend(applied.wall_clock));
+        self.wall_clocks.extend(applied.wall_clock.map(|(hub, wall)| (Voter::Hub(hub), wall)));
     }
 }

@@ -149,6 +149,7 @@ fn a_wide_maximum_still_falls_after_a_change_of_queries() {
 fn no_windowed_query_starts_in_a_past_that_depots_have_trimmed() {
     let mut world = World::new(Plan { true_clocks: false, retention: 0, ..calm(1, 2) }, false).unwrap();
     world.run_for(130_000).unwrap();
+    after(&mut world, Action::SetClock { node: Node::Hub(0), error: -DAY }, 0);
     after(&mut world, Action::SetClock { node: Node::Root(0), error: -DAY }, 610_000);
     let seed = seed_of(|it| it.every == Some(60_000) && it.condition.is_none());
     let change = Change::PutQuery { name: "late".into(), text: Question::random(&mut Rng::with_seed(seed)).text() };

@@ -137,3 +137,27 @@ fn every_window_that_a_lost_disk_makes_unknowable_stays_held() {
     assert!(rows.iter().all(|row| !(row.held && row.settled)));
     assert!(rows.iter().filter(|row| row.window > Some(lost_at)).all(|row| !row.held));
 }
+
+/// As when they share a time server. The sensors keep true time.
+#[test]
+fn minutes_with_every_clock_ahead_erase_no_window() {
+    let mut world = network(1);
+    let now = EPOCH + world.now;
+    put_windowed_query(&mut world, now);
+    world.run_for(90_000).unwrap();
+    let settled = |world: &mut World| {
+        let mut rows = world.control.answers(world.now, Some(0)).unwrap().answers.remove(1).rows;
+        rows.retain(|row| row.window < Some(now + 60_000) && row.settled);
+        Vec::from_iter(rows.into_iter().map(|row| (row.window, row.group, row.value)))
+    };
+    let before = settled(&mut world);
+    for error in [40 * HOUR, 0] {
+        world.nodes().into_iter().for_each(|node| after(&mut world, Action::Unplug { node }, 0));
+        world.nodes().into_iter().for_each(|node| after(&mut world, Action::SetClock { node, error }, 0));
+        world.nodes().into_iter().for_each(|node| after(&mut world, Action::Start { node }, 0));
+        world.run_for(130_000).unwrap();
+        assert!((world.control.time(world.now) - (EPOCH + world.now + error)).abs() < 2000);
+    }
+    assert!(!before.is_empty() && settled(&mut world) == before);
+    assert!(world.shown.0.answers[1].rows.iter().any(|row| row.window > Some(EPOCH + world.now - 20_000)));
+}

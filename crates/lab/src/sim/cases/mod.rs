@@ -10,6 +10,7 @@ mod coincidences;
 mod corrections;
 mod restarts;
 mod richer_queries;
+mod root_clocks;
 mod storage;
 mod traces;
 
@@ -524,11 +525,12 @@ fn a_hub_in_a_crash_loop_keeps_to_the_limit_unless_it_is_nearly_the_only_hub() {
     assert!(format!("{:#}", crash_loop(1).unwrap_err()).contains("a minute is over the limit"));
 }
 
-/// This needs a step that outlasts the ten minutes for which the root doubts it.
+/// This needs a step that outlasts the ten minutes for which the root doubts it, and that its hub makes too.
 #[test]
 fn depots_stay_fresh_when_the_root_comes_to_believe_a_step() {
     let mut world = World::new(Plan { true_clocks: false, ..calm(1, 2) }, false).unwrap();
     world.run_for(40_000).unwrap();
+    after(&mut world, Action::SetClock { node: HOME, error: HOUR }, 0);
     after(&mut world, Action::SetClock { node: Node::Root(0), error: HOUR }, 700_000);
     assert_all_fresh_through(&world, HOME);
     assert!(world.shown.0.time > EPOCH + HOUR && world.oracle.gaps.is_empty());

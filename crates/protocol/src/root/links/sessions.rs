@@ -231,7 +231,7 @@ impl Sessions {
         };
         let events = self.unapplied.range(self.forwarded..).map(stamp).collect();
         self.forwarded = self.unapplied.len();
-        Some(Forward { root: self.id, events })
+        Some(Forward { root: self.id, events, wall: None })
     }
 
     /// Takes the leader's answer to events or to a heartbeat, or `None` if there was none.

@@ -13,7 +13,7 @@ use crate::root::state::rows::Holds;
 use crate::root::state::timeline::Timeline;
 use crate::root::{LeaderClock, State};
 use crate::time::Duration;
-use crate::timing::COVERAGE_SKEW;
+use crate::timing::{COVERAGE_SKEW, TICK};
 use crate::{Cursor, Silent};
 
 /// About 300 MB of JSON.
@@ -173,12 +173,16 @@ impl State {
     pub fn can_judge(&self, time: Time, leaders: &[LeaderClock]) -> bool {
         !self.depots.iter().filter(|depot| !depot.released).any(|depot| {
             let cursor = depot.reported.cursor;
-            cursor.covered_to().is_some_and(|covered| {
-                (-COVERAGE_SKEW..=cursor.freshness.fresh_for()).contains(&Duration::between(covered, time))
-            }) && depot
-                .liveness
-                .confirmed()
-                .is_some_and(|LeaderClock { epoch, .. }| leaders.iter().all(|leader| leader.epoch != epoch))
+            // Coverage by a clock that was ahead looks recent long after the depot has gone.
+            let is_long_gone = depot.liveness.is_older(self.now, cursor.freshness.fresh_for() + TICK);
+            !is_long_gone
+                && cursor.covered_to().is_some_and(|covered| {
+                    (-COVERAGE_SKEW..=cursor.freshness.fresh_for()).contains(&Duration::between(covered, time))
+                })
+                && depot
+                    .liveness
+                    .confirmed()
+                    .is_some_and(|LeaderClock { epoch, .. }| leaders.iter().all(|leader| leader.epoch != epoch))
         })
     }
 

@@ -66,7 +66,7 @@ impl State {
         let what = match change {
             Change::PutQuery { name, text } => {
                 // Its windows would start in the past, and depots need keep only a day of that.
-                if text.every.is_some() && time < self.ledger.today() - LONGEST_FOR / 2 {
+                if text.every.is_some() && time < self.depots_today() - LONGEST_FOR / 2 {
                     return refuse("the root's clock has gone back by over 12 hours; correct it first".to_owned());
                 }
                 self.note_retirements_heard();

@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{Cell, Fold, Key, MAX_SLIDING_WINDOWS, Millis, QueryId, Span, Time};
 
 use super::State;
-use crate::Shared;
+use crate::calendar::Calendar;
+use crate::time::Mono;
+use crate::{Shared, YEAR_2000};
 
 pub(crate) const KEPT_WINDOWS: i64 = 10_000;
 const KEPT_TIME: Millis = 400 * 86_400_000;
@@ -31,6 +33,9 @@ pub(crate) struct Ledger {
     pages: BTreeMap<(QueryId, Time), Shared<Page>>,
     /// A time that has certainly passed. Retention is counted back from it.
     today: Time,
+    /// It keeps `today` from following clocks that leap. With it, the state's clock when it was last advanced.
+    #[serde(with = "tiertrack_query::format::added")]
+    calendar: Option<(Calendar, Mono)>,
 }
 
 /// One window of one query, by group.
@@ -113,14 +118,38 @@ impl State {
         self.ledger.today
     }
 
+    /// How far half of the depots are covered, and the time that half of those with readings have one as new as.
+    fn medians(&self) -> [Time; 2] {
+        let cursors = || self.depots.iter().filter(|depot| !depot.released).map(|depot| depot.reported.cursor);
+        let newest = cursors().map(|cursor| cursor.newest).filter(|&time| time >= YEAR_2000);
+        [Vec::from_iter(cursors().map(|cursor| cursor.time)), Vec::from_iter(newest)].map(|mut times| {
+            times.sort_unstable();
+            times.get(times.len() / 2).copied().unwrap_or(0)
+        })
+    }
+
+    /// The time by which depots are likely to have trimmed their logs. The ledger's lags that after the roots were away.
+    pub(super) fn depots_today(&self) -> Time {
+        let [covered, newest] = self.medians();
+        if self.is_replaying_older { self.ledger.today } else { self.ledger.today.max(covered.min(newest)) }
+    }
+
     /// Packs the windows that are no longer shown, and forgets those past keeping.
     pub(super) fn tidy_ledger(&mut self, time: Time) {
-        // One wrong clock must not erase the record, so half of the depots have to agree with the root's.
-        let working = self.depots.iter().filter(|depot| !depot.released);
-        let mut covered: Vec<Time> = working.map(|depot| depot.reported.cursor.time).collect();
-        covered.sort_unstable();
-        let today = covered.get(covered.len() / 2).map_or(0, |&median| median.min(time)).max(self.ledger.today);
-        self.ledger.today = today;
+        // No clock may erase the record. Half of the depots have to agree with the root's, and so does the calendar.
+        let [covered, newest] = self.medians();
+        let today = covered.min(time).max(self.ledger.today);
+        self.ledger.today = if self.is_replaying_older {
+            today
+        } else {
+            let (calendar, advanced_at) = self.ledger.calendar.get_or_insert((Calendar::default(), self.now));
+            calendar.start_from(self.ledger.today);
+            // It starts no later than the network's age allows.
+            let latest = self.founded_at.filter(|_| calendar.passed() == 0).map(|at| at + (self.now - Mono::ZERO));
+            let time = latest.map_or(time, |latest| latest.min(time));
+            calendar.advance(self.now - std::mem::replace(advanced_at, self.now), time, newest);
+            today.min(calendar.passed()).max(self.ledger.today)
+        };
 
         let every = |query| self.catalog.queries.get(&query).and_then(|query| query.rule.every);
         let queries = self.catalog.queries.keys();

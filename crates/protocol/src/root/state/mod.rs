@@ -85,7 +85,7 @@ pub struct State {
     pub(super) version: u64,
     ticks: u64,
     /// The time that leaders have measured between their ticks. It stands still while there is no leader.
-    now: Mono,
+    pub(super) now: Mono,
     pub(super) leader: Leader,
     /// Whether commands are queueing, at the leader or at a root that forwards them.
     is_behind: bool,

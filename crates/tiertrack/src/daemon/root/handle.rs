@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use tiertrack_group::{Group, Machine, Unavailable};
 use tiertrack_protocol::inquiry::{Inquiry, InquiryError, InquiryResult};
 use tiertrack_protocol::root::{Applied, Change, Command, Forward, LeaderClock, Outcome, State};
-use tiertrack_protocol::time::Wall;
-use tiertrack_protocol::{Now, SteadyClock, Voter};
+use tiertrack_protocol::timing::WAIT_FOR_SECOND;
+use tiertrack_protocol::{Now, SteadyClock, time};
 use tiertrack_query::Time;
 use tokio::sync::{mpsc, oneshot};
 
@@ -130,7 +130,7 @@ impl Root {
         let barrier = self.group.barrier(PATIENCE).await.map_err(unavailable)?;
         let (clock, wall) = postcard::from_bytes(&barrier.stamp).map_err(ApiError::internal)?;
         self.leaders.lock().hear(clock, barrier.asked, Instant::now());
-        self.check_clock(wall).await?;
+        self.check_clock(wall, barrier.asked).await?;
         let (time, leaders) = (self.time(), self.leader_clocks());
         match self.glance(move |state| (state.is_founded(), state.can_judge(time, &leaders))).await {
             (false, _) => Err(ApiError::unavailable("the network has not been founded yet")),
@@ -139,8 +139,8 @@ impl Root {
         }
     }
 
-    /// Fails while this root does not know the time. `leaders` is the leader's time, if that knows it.
-    async fn check_clock(&self, leaders: Option<Time>) -> Result<(), ApiError> {
+    /// Fails while this root does not know the time. `leaders` is the leader's time, if that knows it, read since `asked`.
+    async fn check_clock(&self, leaders: Option<Time>, asked: Instant) -> Result<(), ApiError> {
         // A state that has yet to be founded has nothing to check the clock against.
         let Some(recorded) = self.glance(|state| state.is_founded().then(|| state.recorded_time())).await else {
             return Ok(());
@@ -148,7 +148,9 @@ impl Root {
         let (leads, now) = (self.leads(), clock::now());
         let mut clock = self.clock.lock();
         clock.check(now, recorded);
-        leaders.filter(|_| !leads).into_iter().for_each(|wall| clock.hear(now, Voter::Leader, Wall::from_millis(wall)));
+        if !leads {
+            clock.follow(now, leaders, time::Duration::from_millis(asked.elapsed().as_millis() as i64));
+        }
         match clock.can_answer(now) {
             true => Ok(()),
             false => {
@@ -179,7 +181,21 @@ impl Root {
 
     /// Has the leader commit a change in `who`'s name. After a 503 it may or may not have been made.
     pub async fn change(&self, who: &str, change: Change) -> Result<Outcome, ApiError> {
-        self.commit(Command::Admin { who: who.into(), time: self.time(), change }).await
+        let time = if change.needs_true_time() { self.confirmed_time().await? } else { self.time() };
+        self.commit(Command::Admin { who: who.into(), time, change }).await
+    }
+
+    /// The group's time, once other machines have confirmed it. After a start that takes a moment, which is waited for.
+    async fn confirmed_time(&self) -> Result<Time, ApiError> {
+        let deadline = Instant::now() + WAIT_FOR_SECOND.to_std() + PATIENCE;
+        while Instant::now() < deadline {
+            self.be_sure().await?;
+            if let Some(time) = self.clock.lock().confirmed(clock::now()) {
+                return Ok(time);
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        Err(ApiError::unavailable("this change needs the true time, and no hub has confirmed the roots' clock yet"))
     }
 
     pub(super) async fn commit(&self, command: Command) -> Result<Outcome, ApiError> {

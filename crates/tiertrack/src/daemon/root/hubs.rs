@@ -141,7 +141,8 @@ pub(super) async fn send_heartbeats(
     let mut leaders = root.group.leader();
     loop {
         leaders.mark_unchanged();
-        if let Some(receipt) = send(root.clone(), Forward::heartbeat(shared_status.id.load(Ordering::Relaxed))).await {
+        let heartbeat = Forward::heartbeat(shared_status.id.load(Ordering::Relaxed));
+        if let Some(receipt) = send(root.clone(), heartbeat.with_wall_clock(clock::now().wall)).await {
             receipts.send_replace(Some(receipt));
         }
         tokio::select! {

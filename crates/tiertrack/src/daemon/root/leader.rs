@@ -58,7 +58,7 @@ impl SharedStatus {
     pub fn stamp(&self, wall: &Mutex<SteadyClock>) -> Vec<u8> {
         let now = clock::now();
         let clock = LeaderClock { epoch: *self.epoch.lock(), mono: now.mono };
-        postcard::to_stdvec(&(clock, wall.lock().known(now))).expect("numbers can be serialised")
+        postcard::to_stdvec(&(clock, wall.lock().confirmed(now))).expect("numbers can be serialised")
     }
 }
 
@@ -87,6 +87,8 @@ pub(super) struct Leadership {
     pub questions: mpsc::Receiver<Question>,
     pub shared_status: Arc<SharedStatus>,
     pub founding: Option<Founding>,
+    /// It was given no peers.
+    pub is_alone: bool,
 }
 
 impl Leadership {
@@ -97,6 +99,10 @@ impl Leadership {
             if !self.root.read(|state| state.is_founded()).await {
                 let founding = self.founding.as_ref().context("the network is new: give --fleet and --token-file")?;
                 let command = founding.command(self.root.now().wall.to_time()).context("cannot found the network")?;
+                // A lone root has nobody to ask yet.
+                if self.is_alone {
+                    self.root.clock.lock().check(clock::now(), None);
+                }
                 // Whether it worked otherwise shows on the next turn.
                 let outcome = timeout(COMMIT_PATIENCE, self.root.group.propose(&leader, &[command])).await;
                 ensure!(!matches!(outcome, Ok(Err(Unavailable::TooLarge))), "the fleet is too large to replicate");

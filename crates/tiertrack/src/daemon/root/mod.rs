@@ -165,7 +165,7 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
 
     let (peers, shared_status) = (Arc::new(Peers::new(dialer.clone())), Arc::new(SharedStatus::new()));
     let clock = Arc::new(parking_lot::Mutex::new(SteadyClock::new(crate::clock::now())));
-    let (stamper, wall) = (shared_status.clone(), clock.clone());
+    let (stamper, wall, is_alone) = (shared_status.clone(), clock.clone(), others.is_empty());
     let (group, questions, member) = Group::new(Config {
         name: args.node.name.clone(),
         peers: others,
@@ -195,8 +195,9 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
     let mut duties = JoinSet::new();
     duties.spawn_on(peers.serve(peer_port, root.clone()), consensus.handle());
     duties.spawn_on(hubs::send_heartbeats(root.clone(), shared_status.clone(), receive), consensus.handle());
-    let leadership = consensus
-        .spawn(Leadership { root: root.clone(), questions, shared_status: shared_status.clone(), founding }.run());
+    let leadership = consensus.spawn(
+        Leadership { root: root.clone(), questions, shared_status: shared_status.clone(), founding, is_alone }.run(),
+    );
     duties.spawn(server.serve(api::router(root.clone(), registry).merge(page::router())));
     duties.spawn(root.clone().log_trouble());
     duties.spawn(root.clone().serve_visits(visits));

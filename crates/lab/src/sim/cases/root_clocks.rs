@@ -1,0 +1,118 @@
+//! Plans in which one root's clock is wrong, and every other machine's is true.
+
+use tiertrack_query::Millis;
+
+use super::{after, calm};
+use crate::sim::action::Action;
+use crate::sim::clock::{DAY, EPOCH, HOUR, YEAR};
+use crate::sim::plan::Plan;
+use crate::sim::roster::Node;
+use crate::sim::world::World;
+
+fn network(roots: usize, hubs: usize) -> World {
+    let mut world = World::new(Plan { roots, true_clocks: false, ..calm(hubs, 2) }, false).unwrap();
+    world.run_for(40_000).unwrap();
+    world
+}
+
+fn reboot(world: &mut World, node: Node, error: Millis, millis: Millis) {
+    after(world, Action::Kill { node }, 0);
+    after(world, Action::SetClock { node, error }, 0);
+    after(world, Action::Start { node }, millis);
+}
+
+fn make_lead(world: &mut World, root: usize) {
+    while world.control.leader != Some(root) {
+        after(world, Action::Depose, 3000);
+    }
+}
+
+/// At every root, and in every depot's log.
+#[track_caller]
+fn assert_true_time(world: &mut World) {
+    world.look(true).unwrap();
+    let (at, now) = (world.now, EPOCH + world.now);
+    let errors = Vec::from_iter(world.control.roots.iter_mut().map(|root| root.time(at) - now));
+    assert!(errors.iter().all(|error| error.abs() < 2000), "{errors:?}");
+    for source in &world.shown.0.sources {
+        assert!(!source.stale && (-5000..2000).contains(&(source.covered_to.unwrap() - now)), "{source:?} at {now}");
+    }
+}
+
+#[test]
+fn a_root_with_a_wrong_clock_shows_the_true_time_whether_it_follows_or_leads() {
+    for (error, hubs) in [(15_000, 1), (-15_000, 2), (HOUR, 2), (-DAY, 1)] {
+        let mut world = network(3, hubs);
+        make_lead(&mut world, 0);
+        reboot(&mut world, Node::Root(1), error, 5000);
+        assert_true_time(&mut world);
+        // Each is longer than a root takes to believe a step.
+        world.run_for(700_000).unwrap();
+        assert_true_time(&mut world);
+        make_lead(&mut world, 1);
+        world.run_for(700_000).unwrap();
+        assert_true_time(&mut world);
+    }
+}
+
+#[test]
+fn a_lone_roots_wrong_clock_is_overruled_by_its_hubs_for_as_long_as_it_is_wrong() {
+    for (error, is_at_boot) in [(15_000, true), (-40_000, true), (HOUR, true), (HOUR, false)] {
+        let (mut world, node) = (network(1, 2), Node::Root(0));
+        match is_at_boot {
+            true => reboot(&mut world, node, error, 40_000),
+            false => after(&mut world, Action::SetClock { node, error }, 40_000),
+        }
+        assert_true_time(&mut world);
+        world.run_for(700_000).unwrap();
+        assert_true_time(&mut world);
+    }
+}
+
+/// A root that is a day behind leads while no hub can overrule it, and passes its time to one that is years out. That one
+/// leads next, and the first comes back with a true clock.
+#[test]
+fn a_wrong_time_that_was_passed_from_leader_to_leader_ends_when_the_clocks_are_true() {
+    let mut world = network(3, 2);
+    let [first, second, third] = [0, 1, 2].map(Node::Root);
+    for node in [Node::Hub(1), first, second, third] {
+        after(&mut world, Action::Unplug { node }, 0);
+    }
+    reboot(&mut world, first, -DAY + HOUR, 0);
+    reboot(&mut world, second, 10 * YEAR, 0);
+    make_lead(&mut world, 0);
+    world.run_for(30_000).unwrap();
+    assert!(world.control.roots[1].time(world.now) < EPOCH - HOUR, "the wrong time was not passed on");
+    make_lead(&mut world, 1);
+    reboot(&mut world, first, 0, 0);
+    after(&mut world, Action::Heal, 70_000);
+    assert_true_time(&mut world);
+}
+
+#[test]
+fn no_rule_is_dated_by_a_clock_that_is_about_to_be_overruled() {
+    for error in [40_000, HOUR] {
+        let mut world = network(1, 2);
+        reboot(&mut world, Node::Root(0), error, 0);
+        let since = loop {
+            after(&mut world, Action::PutRule { number: 9, seed: 1 }, 50);
+            if let Some((_, rule)) = world.control.state.catalog().rules.named("x9") {
+                break rule.terms.since.unwrap();
+            }
+        };
+        assert!((since - (EPOCH + world.now)).abs() < 3000, "{since} at {}", EPOCH + world.now);
+    }
+}
+
+#[test]
+fn a_restarted_root_does_not_fall_silent_as_its_time_passes_a_depot_that_left_with_its_clock_ahead() {
+    let mut world = network(1, 2);
+    after(&mut world, Action::Reboot { depot: 0, error: 70_000 }, 15_000);
+    after(&mut world, Action::Kill { node: Node::Depot(0) }, 20_000);
+    reboot(&mut world, Node::Root(0), 0, 20_000);
+    assert!(world.shown.0.sources[0].covered_to > Some(EPOCH + world.now + 10_000));
+    for _ in 0..60 {
+        world.run_for(1000).unwrap();
+        assert!(world.control.can_judge(world.now));
+    }
+}

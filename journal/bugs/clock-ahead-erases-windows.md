@@ -1,0 +1,21 @@
+# A minute with clocks ahead erased settled windows
+
+**How it showed.** Every node ran for 65 s with its clock 30 days ahead, and was then corrected. The settled windows of 10 s and of a minute were
+gone, those queries had no rows for weeks, and every new windowed query was refused.
+
+**Cause.** Retention was counted back from the median of the depots' covered times. Those come from the root's clock, so they were no second
+opinion, and the date could never go back.
+
+**Fix.** The date is also bounded by a calendar (`calendar.rs`) that runs on monotonic time. It starts from a time on which the founding, the
+clock and the sensors' own times agree. What it misses while the roots are off is made up only by a lead that clock and sensors have both shown
+for a whole week.
+
+Letting the date go back was rejected: windows that were really forgotten would then be shown as settled and empty. So was catching up at some
+slow rate, under which a clock that stays wrong still erases windows early.
+
+**Tests.** `minutes_with_every_clock_ahead_erase_no_window`, and those in `calendar.rs`.
+
+**Cost.** One field in the snapshot. After the roots have been off, they keep that much more of the ledger for up to two weeks.
+
+**What is left.** A date that every machine and most sensors show for a week, or from the founding on, is believed. A state that release 0.2.0
+has already carried ahead stays there, since its windows are gone.
