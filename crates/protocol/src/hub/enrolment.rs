@@ -17,6 +17,8 @@ use crate::timing::{
 const MOST_WAITING: usize = 256;
 /// Anyone can ask to join, and only the root can tell a stranger. After this many at once, one goes up each [`JOIN_GAP`].
 const JOIN_BURST: i64 = 20;
+/// A join takes 130 bytes beside its name. One with a longer name than this counts as several.
+const NAME_BYTES_A_GAP: usize = 40;
 /// Requests in a message for which there is no spare budget: about 600 bytes.
 const PACED_AT_ONCE: usize = 4;
 /// The pace then. It is a third of the least that a hub is allowed, and renews a depot a second.
@@ -68,8 +70,9 @@ impl Hub {
         if (enrolment.waiting.len() >= MOST_WAITING && !is_own) || !request.is_bounded() {
             return false;
         }
-        if let Request::Join(_) = request {
-            let paid_until = enrolment.joins_paid_until.max(self.clock) + JOIN_GAP;
+        if let Request::Join(join) = &request {
+            let gaps = join.depot.len().div_ceil(NAME_BYTES_A_GAP).max(1) as i64;
+            let paid_until = enrolment.joins_paid_until.max(self.clock) + gaps * JOIN_GAP;
             if paid_until > self.clock + JOIN_BURST * JOIN_GAP {
                 return false;
             }
@@ -126,5 +129,27 @@ impl Hub {
         let cost = self.uplink.send(&message, &mut self.out);
         let paid_for = Duration::from_millis((1000 * cost / PACED_BYTES_PER_S) as i64);
         enrolment.next_at = (clock + ENROLMENT_GATHER, clock + paid_for.max(ENROLMENT_GATHER));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::enrolment::Join;
+    use crate::hub::Config;
+    use crate::time::Wall;
+    use crate::{Now, Route};
+
+    #[test]
+    fn strangers_joins_are_rationed_by_their_size() {
+        let relayed = |name_bytes| {
+            let roots = vec![Route { name: "r1".into(), address: String::new() }];
+            let config = Config { roots, watched: Vec::new(), run: 1, has_archive: false };
+            let mut hub = Hub::new(config, Now { mono: Mono::ZERO, wall: Wall::from_millis(0) });
+            let join =
+                Join { depot: "d".repeat(name_bytes), key: [0; 32], invitation: [0; 32], signature: [[0; 32]; 2] };
+            (0..100).filter(|&id| hub.relay(id, Request::Join(join.clone()), false)).count()
+        };
+        assert_eq!([5, 200, 1024].map(relayed), [20, 4, 0]);
     }
 }

@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use tiertrack_protocol::Tuning;
+use tiertrack_protocol::inquiry::Inquiry;
 
 use super::{HOME, after, assert_all_fresh_through, calm};
 use crate::sim::action::Action;
@@ -59,6 +60,22 @@ fn has_held_row(world: &World) -> bool {
 }
 
 /// The dead hub's width stays with the absent depot, while the number of open doors, and so each bound, comes and goes.
+#[test]
+fn a_flood_of_drill_downs_stays_within_the_limit_and_makes_nobody_stale() {
+    let hottest = latest(Aggregate::Max, None, Bound::Absolute(0.5));
+    let mut world = network(4, Tuning::default().limit_ppm, Temper::Walk, [hottest]);
+    let (inquiry, mut ids) = (Inquiry::Units { query: "q0".into(), group: BTreeMap::new() }, 0..);
+    for _ in 0..1500 {
+        for root in &mut world.control.roots {
+            let (now, sessions) = (root.clock.now(world.now), root.sessions.as_mut().unwrap());
+            sessions.inquiry_results(now, &world.control.state);
+            sessions.inquire(now, &world.control.state, ids.next().unwrap(), &inquiry).ok();
+        }
+        world.run_for(100).unwrap();
+        assert!(world.shown.0.sources.iter().all(|source| !source.stale));
+    }
+}
+
 #[test]
 fn a_row_whose_bound_shrinks_is_not_held_by_a_depot_that_was_away_when_its_hub_died() {
     for phase in (0..16_000).step_by(2000) {

@@ -20,6 +20,8 @@ const LEAST_UNITS_A_HUB: u16 = 20;
 pub(crate) struct PendingInquiry {
     pub question: Question,
     pub deadline: Mono,
+    /// Whether it has gone to the hubs.
+    pub is_asked: bool,
     /// The depots asked through each hub that has yet to answer.
     pub awaited: BTreeMap<HubId, Vec<DepotId>>,
     /// The depot, where only one is asked.
@@ -47,7 +49,7 @@ impl PendingInquiry {
                 None => responses.missing.push(depot),
             }
         }
-        Ok(PendingInquiry { question, deadline, awaited, subject, responses })
+        Ok(PendingInquiry { question, deadline, is_asked: false, awaited, subject, responses })
     }
 
     /// Each hub is asked for its share of the units, so that a national question costs about what a regional one does.

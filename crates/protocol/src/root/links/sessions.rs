@@ -38,6 +38,9 @@ const OVERDRAFT: u64 = 1000;
 const MOST_UNAPPLIED: usize = 50_000;
 /// Inquiries that may wait for depots at once.
 const MOST_INQUIRIES: usize = 32;
+/// After this many at once, one goes to the hubs in each gap.
+const ASK_BURST: i64 = 8;
+const ASK_GAP: Duration = Duration::from_millis(100);
 /// Batches of joins and renewals that may wait for the driver. Beyond that they are dropped, and asked for again.
 const MOST_ENROLMENTS: usize = 256;
 
@@ -104,6 +107,8 @@ pub struct Sessions {
     beat: Duration,
     overdue: Duration,
     inquiries: BTreeMap<u64, PendingInquiry>,
+    /// The inquiries that have gone to the hubs have used up their gaps until this time.
+    asked_until: Mono,
     enrolments: VecDeque<(Conn, Vec<(RequestId, Request)>)>,
     encoder: EncodeQueue,
 }
@@ -127,6 +132,7 @@ impl Sessions {
             beat: Duration::ZERO,
             overdue: Duration::ZERO,
             inquiries: BTreeMap::new(),
+            asked_until: now.mono,
             enrolments: VecDeque::new(),
             encoder: EncodeQueue::default(),
         }
@@ -346,16 +352,30 @@ impl Sessions {
             return Err(InquiryError::Busy);
         }
         let pending = PendingInquiry::new(state, inquiry, now.mono + INQUIRY_TIMEOUT + ANSWER)?;
-        for (&hub, depots) in &pending.awaited {
-            let event = LinkEvent::Ask { id, question: pending.question_for_hubs(), depots: depots.clone() };
-            self.push(now, hub, 0, (0, 0), event);
-        }
         self.inquiries.insert(id, pending);
+        self.ask_hubs(now, state);
         Ok(())
+    }
+
+    /// A hub acknowledges each question in a packet that needs no credit. So questions wait here while there is no budget to
+    /// spare, and are spaced so that the budget shows what some have cost before many more go.
+    fn ask_hubs(&mut self, now: Now, state: &State) {
+        while self.asked_until <= now.mono + ASK_BURST * ASK_GAP {
+            let waiting = self.inquiries.iter_mut().filter(|(_, it)| !it.is_asked && it.deadline > now.mono + ANSWER);
+            let next = waiting.min_by_key(|(_, it)| it.deadline).filter(|_| state.has_spare_budget());
+            let Some((&id, pending)) = next else { return };
+            pending.is_asked = true;
+            let question = pending.question_for_hubs();
+            for (hub, depots) in pending.awaited.clone() {
+                self.push(now, hub, 0, (0, 0), LinkEvent::Ask { id, question, depots });
+            }
+            self.asked_until = self.asked_until.max(now.mono) + ASK_GAP;
+        }
     }
 
     /// The inquiries that have been answered, or have waited long enough. Call after each step.
     pub fn inquiry_results(&mut self, now: Now, state: &State) -> Vec<(u64, InquiryResult)> {
+        self.ask_hubs(now, state);
         let over =
             self.inquiries.extract_if(.., |_, pending| pending.awaited.is_empty() || now.mono >= pending.deadline);
         over.map(|(id, pending)| (id, pending.close(state))).collect()

@@ -71,16 +71,16 @@ impl Hubs {
             self.shared_status.id.store(sessions.id(), Ordering::Relaxed);
             *self.shared_status.traffic.lock() = sessions.traffic();
             jobs.extend(std::iter::from_fn(|| sessions.next_job()).map(|job| blocking(|| job.run())));
-            if in_flight.is_terminated()
-                && let Some(forward) = sessions.forward(clock::now())
-            {
-                in_flight.set(send(self.root.clone(), forward).fuse());
-            }
             if !waiting.is_empty() {
                 for (id, findings) in self.read(|state| sessions.inquiry_results(clock::now(), state)) {
                     // The asker may have given up.
                     waiting.remove(&id).map(|asker| asker.send(Ok(findings)));
                 }
+            }
+            if in_flight.is_terminated()
+                && let Some(forward) = sessions.forward(clock::now())
+            {
+                in_flight.set(send(self.root.clone(), forward).fuse());
             }
             tokio::select! {
                 arrival = self.links.next() => self.take_arrivals(&mut sessions, arrival),
