@@ -27,6 +27,8 @@ use self::cohort::adoption::Arrivals;
 use self::cohort::member::Member;
 use self::cohort::report::ReportStream;
 use self::depots::DepotLink;
+use self::depots::heavy_frames::HeavyFrames;
+pub use self::depots::heavy_frames::{DecodedFrame, HeavyFrame};
 use self::depots::presence::Announcer;
 use self::enrolment::Enrolment;
 use self::inquiries::PendingInquiry;
@@ -92,6 +94,7 @@ pub struct Hub {
     links: BTreeMap<Conn, DepotLink>,
     members: BTreeMap<DepotId, Member>,
     announcer: Announcer,
+    heavy_frames: Option<HeavyFrames>,
     arrivals: Arrivals,
     /// When a member was last parked, or all of them were away.
     parked_at: Mono,
@@ -127,6 +130,7 @@ impl Hub {
             links: BTreeMap::new(),
             members: BTreeMap::new(),
             announcer: Announcer::default(),
+            heavy_frames: None,
             arrivals: Arrivals::default(),
             parked_at: Mono::ZERO,
             allowances: Allowances::default(),

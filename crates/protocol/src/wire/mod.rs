@@ -155,11 +155,15 @@ pub struct Decoder<M: Message> {
     /// The start of a frame.
     buffer: Vec<u8>,
     is_older: bool,
+    /// The size of the whole frame at the start of `buffer`, if that was left undecoded.
+    left_over: Option<usize>,
+    /// Its memory is with another decoder: see [`Decoder::lend`].
+    is_lent: bool,
 }
 
 impl<M: Message> Default for Decoder<M> {
     fn default() -> Self {
-        Decoder { memory: None, buffer: Vec::new(), is_older: false }
+        Decoder { memory: None, buffer: Vec::new(), is_older: false, left_over: None, is_lent: false }
     }
 }
 
@@ -175,7 +179,40 @@ impl<M: Message> Decoder<M> {
     }
 
     /// The messages that `bytes` completes, each with its size. After an error the connection must be closed.
-    pub fn decode(&mut self, mut bytes: &[u8]) -> Result<Vec<(M, usize)>, WireError> {
+    pub fn decode(&mut self, bytes: &[u8]) -> Result<Vec<(M, usize)>, WireError> {
+        self.decode_within(bytes, &mut { usize::MAX })
+    }
+
+    /// Whether a whole frame waits that [`Decoder::decode_within`] had no allowance for.
+    pub(crate) fn has_left_over(&self) -> bool {
+        self.left_over.is_some()
+    }
+
+    /// A decoder that holds just that frame, to decode it elsewhere. This one only keeps bytes until it is given back.
+    pub(crate) fn lend(&mut self) -> Option<Decoder<M>> {
+        let rest = self.buffer.split_off(self.left_over.take()?);
+        let (memory, buffer) = (self.memory.take(), std::mem::replace(&mut self.buffer, rest));
+        self.is_lent = true;
+        Some(Decoder { memory, buffer, is_older: self.is_older, ..Decoder::default() })
+    }
+
+    pub(crate) fn take_back(&mut self, lent: Decoder<M>) {
+        (self.memory, self.is_lent) = (lent.memory, false);
+    }
+
+    /// Takes each frame's size out of `allowance`, and stops before one that it does not cover.
+    pub(crate) fn decode_within(
+        &mut self,
+        mut bytes: &[u8],
+        allowance: &mut usize,
+    ) -> Result<Vec<(M, usize)>, WireError> {
+        if self.buffer.len() > 2 * M::MOST_BYTES {
+            return Err(WireError::TooLarge(self.buffer.len()));
+        }
+        if self.is_lent {
+            self.buffer.extend(bytes);
+            return Ok(Vec::new());
+        }
         if self.memory.is_none() {
             match bytes.split_first() {
                 Some((&VERSION, rest)) => bytes = rest,
@@ -202,7 +239,11 @@ impl<M: Message> Decoder<M> {
             }
             let Some((body, tail)) = tail.split_at_checked(length) else { break };
             let size = rest.len() - tail.len();
-            rest = tail;
+            self.left_over = (size > *allowance).then_some(size);
+            if self.left_over.is_some() {
+                break;
+            }
+            (rest, *allowance) = (tail, *allowance - size);
             if is_aside {
                 let message = format::older_if(self.is_older, || postcard::from_bytes(body));
                 messages.push((message.map_err(|_| WireError::Malformed)?, size));

@@ -3,6 +3,7 @@
 //! A welcome starts a numbered session on a link. Reports count only after that session's opening, so nothing from an
 //! older link or an older welcome can be added to a newer one.
 
+pub mod heavy_frames;
 pub mod presence;
 
 use std::collections::BTreeMap;
@@ -22,7 +23,7 @@ use crate::timing::{
     REDIAL_EVERY,
 };
 use crate::validate::Fault;
-use crate::wire::{Decoder, Encoder};
+use crate::wire::{Decoder, Encoder, WireError};
 use crate::{Conn, DepotConfig, Digest, Peer};
 
 /// Enough for a whole country to fall back on one hub.
@@ -83,6 +84,8 @@ pub(crate) struct DepotLink {
     unsent: Vec<u8>,
     encoder: Encoder<HubToDepot>,
     decoder: Decoder<DepotToHub>,
+    /// A beat, and how many more bytes the hub's own thread will decode in it.
+    decoding_left: (i64, usize),
 }
 
 /// What a depot is told at once when it changes.
@@ -180,13 +183,19 @@ impl Hub {
             unsent: Vec::new(),
             encoder: Encoder::default(),
             decoder: Decoder::default(),
+            decoding_left: (-1, 0),
         };
         self.links.insert(conn, link);
     }
 
     pub(super) fn receive(&mut self, conn: Conn, bytes: &[u8]) {
+        if let Some(decoded) = self.decode_light_frames(conn, bytes) {
+            self.hear_decoded(conn, decoded);
+        }
+    }
+
+    fn hear_decoded(&mut self, conn: Conn, decoded: Result<Vec<(DepotToHub, usize)>, WireError>) {
         let Some(link) = self.links.get_mut(&conn) else { return };
-        let decoded = link.decoder.decode(bytes);
         link.encoder.speak_older(link.decoder.is_older());
         let heard = decoded.map_err(|error| error.to_string()).and_then(|messages| {
             messages.into_iter().try_for_each(|(message, size)| {
