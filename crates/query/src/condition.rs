@@ -8,6 +8,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
+use crate::parts::Parts;
 use crate::predicate::Number;
 use crate::{MAX_VALUE, Predicate};
 
@@ -80,8 +81,8 @@ pub(crate) fn as_number(text: &str) -> Option<f64> {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Condition {
-    All(Vec<Condition>),
-    Any(Vec<Condition>),
+    All(Parts),
+    Any(Parts),
     /// Text compares byte by byte, as under SQLite's default collation.
     Text(Label, Comparison, String),
     Numbers(Predicate),
@@ -107,8 +108,9 @@ impl Condition {
                 return comparison.against(*column, as_number(text(*label)).unwrap_or(f64::INFINITY));
             }
         };
+        let Some(parts) = parts.unless_listed(all, text) else { return Predicate::constant(!all) };
         let mut whole = Predicate::constant(all);
-        for part in parts.iter().map(|part| part.residue(text)) {
+        for part in parts.map(|part| part.residue(text)) {
             if part.is_constant(!all) {
                 return part;
             } else if !part.is_constant(all) {
@@ -163,7 +165,8 @@ impl Condition {
             }
             Condition::Numbers(_) | Condition::Limit(..) => return None,
         };
-        let outcomes: Vec<_> = parts.iter().map(|part| part.decided_by_text(text)).collect();
+        let Some(parts) = parts.unless_listed(all, text) else { return Some(!all) };
+        let outcomes: Vec<_> = parts.map(|part| part.decided_by_text(text)).collect();
         if outcomes.contains(&Some(!all)) { Some(!all) } else { (!outcomes.contains(&None)).then_some(all) }
     }
 
@@ -171,7 +174,8 @@ impl Condition {
     pub fn limits_that_are_text<'a>(&self, text: &impl Fn(Label) -> &'a str, found: &mut Vec<Label>) {
         match self {
             Condition::All(parts) | Condition::Any(parts) if self.decided_by_text(text).is_none() => {
-                parts.iter().for_each(|part| part.limits_that_are_text(text, found));
+                let parts = parts.unless_listed(matches!(self, Condition::All(_)), text).into_iter().flatten();
+                parts.for_each(|part| part.limits_that_are_text(text, found));
             }
             Condition::Limit(.., label) if as_number(text(*label)).is_none() => found.push(*label),
             _ => {}

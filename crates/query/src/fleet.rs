@@ -10,7 +10,7 @@ use crate::{Profile, SensorNo};
 /// The most sensors that a depot can ever have had.
 pub(crate) const MAX_SENSORS: usize = SensorNo::MAX as usize;
 /// The longest name of a node, sensor or query, in bytes. A node's name is also a folder's.
-const MAX_NAME: usize = 200;
+pub const MAX_NAME: usize = 200;
 /// One mistake can spoil every row of a file, so only this many problems are listed.
 const MAX_PROBLEMS: usize = 50;
 

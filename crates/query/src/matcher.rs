@@ -9,7 +9,7 @@ use foldhash::{HashMap, HashSet};
 use indexmap::{IndexMap, IndexSet};
 
 use crate::condition::Label;
-use crate::{Catalog, DepotEntry, MAX_BUCKETS, Predicate, Query, SensorNo};
+use crate::{Catalog, DepotEntry, MAX_BUCKETS, Predicate, Query, SensorNo, effort};
 
 /// The number of the predicate that never holds.
 const NEVER: u32 = 0;
@@ -52,6 +52,8 @@ struct Memo<'a> {
     groups: Vec<Option<u32>>,
     /// The rows of the groups that it does not have yet.
     new_groups: Vec<usize>,
+    /// Its groups by their labels, once one has not been found by halving.
+    numbers: Option<HashMap<Vec<&'a str>, usize>>,
 }
 
 impl<'a> Matcher<'a> {
@@ -72,6 +74,7 @@ impl<'a> Matcher<'a> {
                 grouped_by,
                 groups: Vec::new(),
                 new_groups: Vec::new(),
+                numbers: None,
             }
         });
         let memos = memos.collect();
@@ -97,19 +100,23 @@ impl<'a> Matcher<'a> {
         }
 
         let mut matches = Vec::new();
-        for Memo { query, filtered_by, predicates, by_cell, grouped_by, groups, new_groups } in &mut self.memos {
+        for Memo { query, filtered_by, predicates, by_cell, grouped_by, groups, new_groups, numbers } in &mut self.memos
+        {
+            effort::check();
             matches.clear();
             let cells = query.cells_per_group() as u32;
             let group_rows = &self.projections[*grouped_by].of_sensor;
             for (number, &row) in self.projections[*filtered_by].of_sensor.iter().enumerate() {
                 let predicate = *slot(predicates, row).get_or_insert_with(|| {
+                    effort::check();
                     self.predicates.insert_full(query.predicate(&|label| text(number, label))).0 as u32
                 });
                 if predicate == NEVER || depot.retirements.leave_out(&depot.sensors[number], query.born, query.since) {
                     continue;
                 }
                 let group = *slot(groups, group_rows[number]).get_or_insert_with(|| {
-                    find_group(query, &self.projections[*grouped_by].rows[group_rows[number]]).unwrap_or_else(|| {
+                    let labels = &self.projections[*grouped_by].rows[group_rows[number]];
+                    find_group(query, labels, numbers).unwrap_or_else(|| {
                         new_groups.push(group_rows[number]);
                         query.groups.len() + new_groups.len() - 1
                     }) as u32
@@ -119,6 +126,7 @@ impl<'a> Matcher<'a> {
                     matches.push(Match { group, sensor, predicate });
                     continue;
                 }
+                effort::check();
                 let in_cells = by_cell.entry(predicate).or_insert_with(|| {
                     let each = query.by_cell(&self.predicates[predicate as usize]).into_iter();
                     each.map(|predicate| self.predicates.insert_full(predicate).0 as u32).collect()
@@ -158,10 +166,15 @@ impl<'a> Matcher<'a> {
     }
 }
 
-/// Each change of fleet appends its groups in order, so all but a few are found by halving.
-fn find_group(query: &Query, labels: &[&str]) -> Option<usize> {
+/// Each change of fleet appends its groups in order, so most are found by halving.
+fn find_group<'a>(
+    query: &'a Query,
+    labels: &[&'a str],
+    numbers: &mut Option<HashMap<Vec<&'a str>, usize>>,
+) -> Option<usize> {
     let compare = |group: &Vec<String>| group.iter().map(String::as_str).cmp(labels.iter().copied());
-    query.groups.binary_search_by(compare).ok().or_else(|| query.groups.iter().rposition(|it| compare(it).is_eq()))
+    let number_all = || query.groups.iter().map(|group| group.iter().map(String::as_str).collect()).zip(0..).collect();
+    query.groups.binary_search_by(compare).ok().or_else(|| numbers.get_or_insert_with(number_all).get(labels).copied())
 }
 
 fn slot(memo: &mut Vec<Option<u32>>, row: usize) -> &mut Option<u32> {

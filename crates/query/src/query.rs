@@ -253,13 +253,14 @@ impl Query {
     }
 }
 
+/// Reads a length of time such as `1h 30m`, from text that anybody may have written.
+pub fn parse_duration(text: &str) -> Option<std::time::Duration> {
+    // The parser panics when a fraction of a second carries into the greatest number of seconds.
+    std::panic::catch_unwind(|| humantime::parse_duration(text)).ok()?.ok()
+}
+
 pub(crate) fn duration(text: &str) -> Option<Millis> {
-    humantime::parse_duration(text)
-        .ok()
-        .filter(|length| length.subsec_nanos() % 1_000_000 == 0)?
-        .as_millis()
-        .try_into()
-        .ok()
+    parse_duration(text).filter(|length| length.subsec_nanos() % 1_000_000 == 0)?.as_millis().try_into().ok()
 }
 
 fn window(windowed: bool, every: Option<&str>) -> Result<Option<Millis>, String> {

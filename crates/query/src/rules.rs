@@ -9,9 +9,10 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::condition::{Condition, Label};
+use crate::pinned::Pinned;
 use crate::query::{Flaw, duration};
 use crate::sql::{self, Schema};
-use crate::{Catalog, DepotEntry, DepotId, LONGEST_FOR, Millis, Predicate, Problems, SensorNo, Time, Version};
+use crate::{Catalog, DepotEntry, DepotId, LONGEST_FOR, Millis, Predicate, Problems, SensorNo, Shared, Time, Version};
 
 /// Never reused: a changed rule gets a new id.
 pub type RuleId = u32;
@@ -44,6 +45,9 @@ pub struct ExcursionRule {
     pub text: RuleText,
     pub terms: RuleTerms,
     pub(crate) condition: Condition,
+    /// Stands in for the condition of an ended rule, once a column that it reads has been dropped.
+    #[serde(with = "crate::format::added")]
+    pub(crate) pinned: Option<Shared<Pinned>>,
 }
 
 /// All that a depot needs to know of a rule, apart from its condition.
@@ -93,7 +97,7 @@ impl ExcursionRule {
             return Err(blame("unit")(format!("`unit` is not a short symbol; use up to {LONGEST_UNIT} bytes")));
         }
         let terms = RuleTerms { held_for, ..RuleTerms::default() };
-        Ok(ExcursionRule { name: name.into(), text: text.clone(), terms, condition })
+        Ok(ExcursionRule { name: name.into(), text: text.clone(), terms, condition, pinned: None })
     }
 
     pub fn is_in_force(&self) -> bool {
@@ -198,6 +202,9 @@ impl Catalog {
 
     /// What a rule's condition comes to for one sensor.
     pub fn predicate_of(&self, rule: &ExcursionRule, depot: DepotId, sensor: SensorNo) -> Predicate {
+        if let Some(pinned) = &rule.pinned {
+            return pinned.of(depot, sensor);
+        }
         rule.condition.residue(&|label| self.label(&self.depots[depot as usize], sensor.into(), label))
     }
 }
@@ -214,11 +221,13 @@ impl<'a> MonitorCompiler<'a> {
         MonitorCompiler { catalog, rules: rules.collect() }
     }
 
-    pub fn monitors(&mut self, depot: DepotId) -> Vec<Monitor> {
-        let (depot, mut monitors) = (&self.catalog.depots[depot as usize], Vec::<Monitor>::new());
+    pub fn monitors(&mut self, id: DepotId) -> Vec<Monitor> {
+        let (depot, mut monitors) = (&self.catalog.depots[id as usize], Vec::<Monitor>::new());
         for &mut (rule, terms, ref mut residues) in &mut self.rules {
             let first = monitors.len();
-            for (sensor, predicate) in residues.at(depot) {
+            let pinned = self.catalog.rules.by_id[&rule].pinned.as_deref();
+            let by_labels = pinned.is_none().then(|| residues.at(depot)).into_iter().flatten();
+            for (sensor, predicate) in by_labels.chain(pinned.into_iter().flat_map(|pinned| pinned.at(id))) {
                 let entry = &depot.sensors[usize::from(sensor)];
                 if depot.retirements.leave_out(entry, terms.born, None) {
                     continue;
@@ -261,6 +270,7 @@ impl<'a> Residues<'a> {
     pub fn at(&mut self, depot: &'a DepotEntry) -> impl Iterator<Item = (SensorNo, Predicate)> {
         let Residues { catalog, condition, labels, by_texts, by_label_set } = self;
         (0..depot.sensors.len()).filter_map(move |number| {
+            crate::effort::check();
             let text = |label| catalog.label(depot, number, label);
             let predicate = match by_label_set {
                 Some(known) => {

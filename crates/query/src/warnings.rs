@@ -44,6 +44,7 @@ impl Catalog {
         let mut found = BTreeMap::<(Label, &str), (&str, usize)>::new();
         for depot in &self.depots {
             for (number, sensor) in depot.sensors.iter().enumerate().filter(|(_, sensor)| sensor.retired.is_none()) {
+                crate::effort::check();
                 let (text, mut labels) = (|label| self.label(depot, number, label), Vec::new());
                 if filter.decided_by_text(&text) != Some(false) {
                     inner.iter().chain([&filter]).for_each(|it| it.limits_that_are_text(&text, &mut labels));

@@ -66,7 +66,7 @@ impl<'a> Counted<'a> {
     pub fn trimmable(&self, mut time: Time) -> io::Result<Time> {
         for &(from, to) in self.left_out.iter().rev().filter(|range| range.0 - 1 > self.cursor.floor.logged_at) {
             if time >= from {
-                let lasts = self.log.tip_at((time - 1).max(to))?.last.into_iter().zip(0..);
+                let lasts = self.log.tip_at((time - 1).max(to))?.last.into_iter().zip(0..=SensorNo::MAX);
                 let mut working = lasts.filter(|&(_, sensor)| !self.is_retired(sensor)).filter_map(|(last, _)| last);
                 if time <= to || working.any(|last| (from..=to).contains(&last.logged_at)) {
                     time = from - 1;

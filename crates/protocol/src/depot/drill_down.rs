@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::ops::ControlFlow;
 
-use tiertrack_query::{Evaluator, Floor, Log, Time};
+use tiertrack_query::{Evaluator, Floor, Log, SensorNo, Time};
 
 use super::numbering::Numbering;
 use crate::inquiry::{Question, Sample, Stretches};
@@ -60,7 +60,7 @@ impl DrillDown {
                 sensors.into_iter().filter_map(last_of).collect()
             }
             Question::Latest => {
-                let working = (0..).zip(&layout.sensors).filter(|(_, sensor)| sensor.retired.is_none());
+                let working = (0..=SensorNo::MAX).zip(&layout.sensors).filter(|(_, sensor)| sensor.retired.is_none());
                 working.filter_map(|(no, _)| last_of(no)).collect()
             }
             Question::Rejections => return Ok(Some(DepotToHub::Rejections { id: task.id, rejections: rejections() })),

@@ -17,7 +17,8 @@ struct Quiet {
 }
 
 fn working(numbering: &Numbering, evaluator: &Evaluator, fleet: Version) -> impl Iterator<Item = Quiet> {
-    let sensors = numbering.layout.sensors.iter().zip(0..).filter(move |(sensor, _)| sensor.is_working_in(fleet));
+    let sensors =
+        numbering.layout.sensors.iter().zip(0..=SensorNo::MAX).filter(move |(sensor, _)| sensor.is_working_in(fleet));
     sensors.filter_map(|(sensor, no)| {
         let since = evaluator.last(no).map(|last| last.logged_at);
         let quiet = since.map(|since| Duration::between(since, evaluator.time()));

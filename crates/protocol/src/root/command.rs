@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{
-    Catalog, DepotId, Fleet, FleetDiff, HubId, Problems, QueryId, QueryText, RuleId, RuleText, Time,
+    Catalog, DepotId, Fleet, FleetDiff, HubId, Problems, QueryId, QueryText, RuleId, RuleText, Time, Version,
 };
 
 use super::state::configs::Draft;
@@ -57,6 +57,13 @@ pub enum Command {
     Delivered(super::Delivered),
     /// One that release 0.2.0 committed, as it is read from that release's log. It is never proposed.
     Older(Box<Command>),
+    /// What an operator asked for. It is made only if its token is still good, and, if it was tried out first, only if the
+    /// catalog still has the version that it was tried on.
+    Vetted {
+        token: crate::TokenHash,
+        tried_on: Option<Version>,
+        command: Box<Command>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -101,6 +108,15 @@ impl Command {
     pub fn list_from_older(bytes: &[u8]) -> postcard::Result<Vec<Command>> {
         let commands: Vec<Command> = tiertrack_query::format::older(|| postcard::from_bytes(bytes))?;
         Ok(commands.into_iter().map(|command| Command::Older(command.into())).collect())
+    }
+
+    /// This command, without the conditions that [`Command::Vetted`] puts on it.
+    pub fn inner(&self) -> &Command {
+        if let Command::Vetted { command, .. } = self { command } else { self }
+    }
+
+    pub fn inner_mut(&mut self) -> &mut Command {
+        if let Command::Vetted { command, .. } = self { command } else { self }
     }
 
     /// The message from a hub, if this is one.
@@ -184,6 +200,10 @@ pub enum Outcome {
     },
     /// That of the first excursion that was named.
     Acknowledged(Acknowledgement),
+    /// Its token has been revoked since the request began.
+    Unauthorized,
+    /// Another change has been made since it was tried out.
+    Overtaken,
 }
 
 /// Every root hands each one to [`super::Sessions::applied`], in order.

@@ -26,7 +26,8 @@ struct Filter<'a> {
 
 impl Filter<'_> {
     fn condition(&mut self, expr: &Expr, not: bool) -> Result<Condition, String> {
-        let join = |all: bool, parts| if all { Condition::All(parts) } else { Condition::Any(parts) };
+        let join =
+            |all: bool, parts: Vec<_>| if all { Condition::All(parts.into()) } else { Condition::Any(parts.into()) };
         match bare(expr) {
             Expr::UnaryOp { op: UnaryOperator::Not, expr } => self.condition(expr, !not),
             Expr::BinaryOp { op: joiner @ (BinaryOperator::And | BinaryOperator::Or), .. } => {

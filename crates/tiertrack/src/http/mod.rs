@@ -8,7 +8,9 @@ use std::future;
 use std::sync::Arc;
 
 use axum::Router;
+use axum::extract::Request;
 use axum::http::header::CONTENT_TYPE;
+use axum::middleware::map_request;
 use axum::routing::get;
 pub use bearer::{Bearer, hash_token, new_token};
 pub use error::ApiError;
@@ -45,4 +47,12 @@ pub fn operations(registry: Registry, is_ready: impl Fn() -> bool + Clone + Send
         .route("/-/healthy", get(async || "healthy\n"))
         .route("/-/ready", get(ready))
         .route("/metrics", get(metrics))
+}
+
+/// Makes `/-/ready` fail, and say why, while a file in the node's `--tls` folder is damaged. A depot still takes readings.
+pub fn unready_if_damaged(routes: Router, identity: crate::pki::Identity) -> Router {
+    routes.layer(map_request(move |request: Request| {
+        let damage = (request.uri().path() == "/-/ready").then(|| identity.damage()).flatten();
+        future::ready(damage.map_or(Ok(request), |damage| Err(ApiError::unavailable(damage))))
+    }))
 }

@@ -23,8 +23,8 @@ use tiertrack_query::Time;
 use super::authority::{read_text, write};
 use super::verify::{Expect, Leniency};
 use super::{
-    CA_FILE, CERT_FILE, Error, ISSUER_FILE, Issuer, KEY_FILE, Peer, Role, parse_certificates, public_key,
-    read_authorities, read_certificates, read_pem,
+    CA_FILE, CERT_FILE, Error, ISSUER_FILE, ISSUER_KEY_FILE, Issuer, KEY_FILE, Peer, Role, parse_certificates,
+    public_key, read_authorities, read_certificates, read_pem,
 };
 use crate::files::Readers;
 use crate::link::protocols;
@@ -43,7 +43,7 @@ struct Shared {
 }
 
 /// Tells whether any of the files has been replaced or rewritten.
-type Stamps = [Option<(u64, SystemTime)>; 4];
+type Stamps = [Option<(u64, SystemTime)>; 5];
 
 #[derive(Clone)]
 struct Loaded {
@@ -54,6 +54,7 @@ struct Loaded {
     authorities: Arc<RootCertStore>,
     /// Only a root has any.
     issuers: Arc<[CertificateDer<'static>]>,
+    damage: Option<Arc<str>>,
 }
 
 impl Identity {
@@ -73,6 +74,11 @@ impl Identity {
     /// What this node's current certificate says.
     pub fn holder(&self) -> Peer {
         self.current().holder
+    }
+
+    /// What is wrong with its files, if they can be read but do not fit together.
+    pub fn damage(&self) -> Option<Arc<str>> {
+        self.current().damage
     }
 
     /// Its current certificate, in DER.
@@ -225,7 +231,7 @@ pub(super) fn write_chain(folder: &Path, pem: &str, time: Time) -> Result<(), Er
 }
 
 fn stamps(folder: &Path) -> Stamps {
-    [CA_FILE, CERT_FILE, KEY_FILE, ISSUER_FILE].map(|file| {
+    [CA_FILE, CERT_FILE, KEY_FILE, ISSUER_FILE, ISSUER_KEY_FILE].map(|file| {
         let metadata = fs::metadata(folder.join(file)).ok()?;
         Some((metadata.ino(), metadata.modified().ok()?))
     })
@@ -241,7 +247,28 @@ fn read(folder: &Path, role: Role, name: &str, provider: &CryptoProvider) -> Res
     let authorities = read_authorities(&folder.join(CA_FILE))?;
     let installed = fs::metadata(folder.join(CERT_FILE)).map_or(u64::MAX, |file| file.mtime().try_into().unwrap_or(0));
     let issuers = read_certificates(&folder.join(ISSUER_FILE)).unwrap_or_default().into();
-    Ok(Loaded { holder, installed, key, authorities: Arc::new(authorities), issuers })
+    let mut loaded = Loaded { holder, installed, key, authorities: Arc::new(authorities), issuers, damage: None };
+    if let Err(why) = check_fit(folder, &loaded) {
+        let damage = format!("a file in the --tls folder is damaged: {why}; restore it, or issue the node anew");
+        tracing::error!("{damage}");
+        loaded.damage = Some(damage.into());
+    }
+    Ok(loaded)
+}
+
+/// A flipped bit can leave a file readable, and show only as handshakes that fail. Dates are not judged here.
+fn check_fit(folder: &Path, Loaded { holder, key, authorities, .. }: &Loaded) -> Result<(), String> {
+    let expect = Expect::node(authorities.clone(), holder.role, &holder.name);
+    expect.check_chain(&key.cert, 0).map_err(|error| format!("{CA_FILE} does not vouch for {CERT_FILE} ({error})"))?;
+    if !folder.join(ISSUER_KEY_FILE).exists() {
+        return Ok(());
+    }
+    let sign_and_check = || {
+        let chain = Issuer::open(folder)?.sign(holder, public_key(&key.cert[0]).ok_or(Error::Unfit)?)?;
+        Ok(expect.check_chain(&parse_certificates(&chain)?, 0)?)
+    };
+    let describe = |error: Error| format!("{ISSUER_FILE} and {ISSUER_KEY_FILE} cannot sign for {CA_FILE} ({error})");
+    sign_and_check().map_err(describe)
 }
 
 /// The metric that shows when a node's own certificate ends.

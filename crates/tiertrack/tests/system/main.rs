@@ -20,6 +20,7 @@ mod documents;
 mod drill_down;
 mod excursions;
 mod fleet_changes;
+mod hostile_clients;
 mod http;
 mod intruders;
 mod joining;

@@ -42,6 +42,26 @@ async fn a_listener_learns_the_name_role_and_serial_in_the_certificate() {
     assert_ne!(peer.serial, keys.dialer(Role::Depot, "d2").identity.holder().serial);
 }
 
+#[test]
+fn a_node_with_a_damaged_file_says_so_and_is_not_ready_until_it_is_mended() {
+    let mut network = Network::start();
+    for (node, file) in [("d1", "cert.pem"), ("r1", "issuer.pem")] {
+        let path = network.node(node).tls.join(file);
+        let intact = fs::read_to_string(&path).unwrap();
+        // This falls in the signature, so the file can still be read.
+        let (mut damaged, at) = (intact.clone().into_bytes(), intact.find("\n-----END").unwrap() - 20);
+        let at = at - usize::from(damaged[at] == b'\n');
+        damaged[at] = if damaged[at] == b'A' { b'B' } else { b'A' };
+        fs::write(&path, damaged).unwrap();
+        network.restart(node);
+        until("it names the file", || {
+            network.api(node).stream("/-/ready").is_err_and(|refusal| refusal.to_string().contains(file))
+        });
+        fs::write(&path, intact).unwrap();
+        network.await_ready(node);
+    }
+}
+
 #[tokio::test]
 async fn a_port_admits_only_its_role() {
     let keys = Keys::default();

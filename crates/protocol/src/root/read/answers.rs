@@ -150,7 +150,7 @@ impl ReadSnapshot {
             if fleet < self.catalog.fleet_version { all.partition_point(|it| it.added <= fleet) } else { all.len() };
         let outgoing = all.iter().take(if known < all.len() { known } else { 0 }).filter(|it| it.retired > Some(fleet));
         let outgoing: HashSet<_> = outgoing.map(|sensor| &sensor.name).collect();
-        let unknown = (known as SensorNo..).zip(&all[known..]);
+        let unknown = (known as SensorNo..=SensorNo::MAX).zip(&all[known..]);
         let unknown = unknown.filter(move |(_, sensor)| sensor.retired.is_none() && !outgoing.contains(&sensor.name));
         depot.silent.0.iter().map(|(&no, quiet)| (no, quiet.since)).chain(unknown.map(|(no, _)| (no, None)))
     }

@@ -6,11 +6,16 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::Time;
 
 use super::State;
+use super::fair_shares::over_fair_shares;
 use crate::answers::AuditEntry;
 use crate::{Role, Token, TokenHash};
 
-/// Years of changes at any human rate.
+/// Years of changes at any human rate. Acknowledgements do not count towards it, since a lesser token makes them.
 const AUDIT_ENTRIES: usize = 100_000;
+/// The room for acknowledgements: over 100,000 with a sentence each.
+const ACKNOWLEDGEMENT_BYTES: usize = 32 << 20;
+/// What an entry takes beside its text.
+const ENTRY_BYTES: usize = 100;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TokenEntry {
@@ -53,11 +58,45 @@ impl Access {
     }
 
     pub(super) fn record(&mut self, entry: AuditEntry) {
-        if self.audit.len() == AUDIT_ENTRIES {
-            self.audit.pop_front();
-        }
         self.audit.push_back(entry);
     }
+
+    /// Call after a command that has recorded something. Release 0.2.0 kept the last entries, whoever had made them.
+    pub(super) fn trim_audit(&mut self, is_replaying_older: bool) {
+        if is_replaying_older {
+            self.audit.drain(..self.audit.len().saturating_sub(AUDIT_ENTRIES));
+        } else if self.audit.back().is_some_and(is_acknowledgement) {
+            self.bound_acknowledgements();
+        } else {
+            let changes = self.audit.iter().filter(|it| !is_acknowledgement(it)).count();
+            let mut excess = 0..changes.saturating_sub(AUDIT_ENTRIES);
+            self.audit.retain(|entry| is_acknowledgement(entry) || excess.next().is_none());
+        }
+    }
+
+    /// Drops the oldest of whoever takes the most room, so that no token can push out what another did.
+    fn bound_acknowledgements(&mut self) {
+        let size = |entry: &AuditEntry| ENTRY_BYTES + entry.what.len();
+        let all = || self.audit.iter().filter(|it| is_acknowledgement(it));
+        if all().map(size).sum::<usize>() <= ACKNOWLEDGEMENT_BYTES {
+            return;
+        }
+        let mut held = BTreeMap::<&str, usize>::new();
+        all().for_each(|entry| *held.entry(&entry.who).or_default() += size(entry));
+        let mut excess =
+            over_fair_shares(held.into_iter().map(|(who, bytes)| (who.to_owned(), bytes)), ACKNOWLEDGEMENT_BYTES);
+        self.audit.retain(|entry| match excess.get_mut(&entry.who) {
+            Some(excess @ 1..) if is_acknowledgement(entry) => {
+                *excess = excess.saturating_sub(size(entry));
+                false
+            }
+            _ => true,
+        });
+    }
+}
+
+fn is_acknowledgement(entry: &AuditEntry) -> bool {
+    entry.what.starts_with("acknowledged ")
 }
 
 impl State {
@@ -80,7 +119,27 @@ impl State {
     }
 
     /// Oldest first.
-    pub fn audit(&self) -> impl DoubleEndedIterator<Item = &AuditEntry> {
+    pub fn audit(&self) -> impl DoubleEndedIterator<Item = &AuditEntry> + ExactSizeIterator {
         self.access.audit.iter()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_of_acknowledgements_takes_bounded_room_and_pushes_out_only_its_own() {
+        let entry = |time, who: &str, what: String| AuditEntry { time, who: who.into(), what };
+        let mut access = Access::default();
+        access.audit.extend((0..AUDIT_ENTRIES).map(|_| entry(0, "admin", "deleted query q".into())));
+        access.record(entry(0, "ann", "acknowledged 1-0-0-0 (warm of t1): stock destroyed".into()));
+        for time in 1..=80 {
+            access.record(entry(time, "thief", format!("acknowledged {}", "x".repeat(1 << 20))));
+            access.trim_audit(false);
+        }
+        let times = |who| Vec::from_iter(access.audit.iter().filter(|it| it.who == who).map(|it| it.time));
+        assert_eq!((times("admin").len(), times("ann").len()), (AUDIT_ENTRIES, 1));
+        assert_eq!(times("thief"), Vec::from_iter(50..=80));
     }
 }

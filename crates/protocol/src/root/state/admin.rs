@@ -42,6 +42,9 @@ impl State {
         self.access.record(AuditEntry { time, who, what });
 
         let is_new_fleet = matches!(outcome, Outcome::Fleet(_));
+        if is_new_fleet && !self.is_replaying_older {
+            self.catalog.pin_ended_rules(&before);
+        }
         self.revise(&before, is_new_fleet);
         if self.catalog.version != version {
             (0..self.depots.len() as DepotId).for_each(|depot| self.hold_forgotten_windows(depot, version + 1));

@@ -13,12 +13,13 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{DepotId, ExcursionEvent, Extremes, Limit, Millis, RuleId, SensorNo, Shared, Stage, Time};
 
+use super::fair_shares::Excess;
 use super::paging::Outbox;
 use crate::Cursor;
 use crate::answers::AuditEntry;
 use crate::root::{Outcome, State};
 
-/// Beyond this many, the oldest that have ended are dropped. They take about 150 MB.
+/// Beyond this many, the depots that have the most lose their oldest that have ended. They take about 150 MB.
 const MOST_KEPT: usize = 1_000_000;
 /// Excursions are kept in pages by their starts, so that a report copies only one while a snapshot holds the record.
 const PAGE: Millis = 600_000;
@@ -175,9 +176,11 @@ impl ExcursionRecord {
         changed
     }
 
-    fn keep_newest(&mut self, most: usize) {
-        let all = self.pages.values().flat_map(|page| &page.excursions).take(self.count.saturating_sub(most));
-        for id in Vec::from_iter(all.filter(|(_, it)| it.end.is_some()).map(|(&id, _)| id)) {
+    fn keep_newest(&mut self, most: usize, is_fair: bool) {
+        let all = || self.pages.values().flat_map(|page| &page.excursions);
+        let mut excess = Excess::by_depot(all().map(|(id, _)| id.depot), most, is_fair);
+        let oldest = all().filter(|(id, _)| excess.take_one(id.depot));
+        for id in Vec::from_iter(oldest.filter(|(_, it)| it.end.is_some()).map(|(&id, _)| id)) {
             let page = self.page(id);
             page.unacknowledged -= usize::from(page.excursions.remove(&id).is_some_and(|it| it.acknowledged.is_none()));
             self.outbox.forget(id);
@@ -296,15 +299,32 @@ impl State {
 
     pub(super) fn tidy_excursions(&mut self, now: Time) {
         if self.excursions.count > MOST_KEPT {
-            self.excursions.keep_newest(MOST_KEPT);
+            self.excursions.keep_newest(MOST_KEPT, !self.is_replaying_older);
         }
-        self.excursions.outbox.tidy(now);
+        self.excursions.outbox.tidy(now, !self.is_replaying_older);
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_depot_that_makes_up_excursions_pushes_out_only_its_own() {
+        let mut record = ExcursionRecord::default();
+        let (honest, forged) = ((0..3).map(|start| (2, start)), (0..100).map(|no| (1, 1000 * PAGE + no)));
+        for (depot, start) in honest.chain(forged) {
+            let (id, extremes) = (ExcursionId { start, depot, sensor: 0, rule: 0 }, Extremes::of(9));
+            record.begin(
+                id,
+                Excursion { end: None, is_cut: false, extremes, limit: None, listed_at: 0, acknowledged: None },
+            );
+            record.end(id, start, false, 0);
+        }
+        record.keep_newest(10, true);
+        let kept = |depot| record.newest_first(None, false).filter(|(id, _)| id.depot == depot).count();
+        assert_eq!((kept(2), kept(1)), (3, 7));
+    }
 
     #[test]
     fn only_the_oldest_that_have_ended_are_dropped_and_pages_follow_one_another() {
@@ -323,7 +343,7 @@ mod tests {
         }
         (1..6).for_each(|no| record.end(id(no), no * PAGE, false, 0));
         record.acknowledge(&[id(1), id(4)], Acknowledgement { by: "ann".into(), at: 0, note: "seen".into() });
-        record.keep_newest(3);
+        record.keep_newest(3, true);
         let listed = |before, only| Vec::from_iter(record.newest_first(before, only).map(|(id, _)| id.sensor));
         assert_eq!((listed(None, false), listed(None, true)), (vec![5, 4, 3, 0], vec![5, 3, 0]));
         assert_eq!((listed(Some(id(5)), false), record.unacknowledged()), (vec![4, 3, 0], 3));

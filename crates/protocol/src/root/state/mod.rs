@@ -5,6 +5,7 @@
 //! | Whether answers are right | `admin`, `cohort`, `report`, `handover`, `ownership`, `loss_history`, `ledger`, `rows` |
 //! | Whether they are on time | `hubs`, `liveness`, `placement`, `allowance`, `review_queue`, `budget`, `meter` |
 //! | Tokens, revocations and the audit log; invitations and releases | `access`, `registry` |
+//! | Whether an operator's change is safe to make | `vetting` |
 //! | Alarms, and which windows they have judged | `alarms`, `backlog`, `timeline` |
 //! | What is worked out from the rest, and not saved | `derived`, `digest` |
 //! | What holds between any two commands | `invariants` |
@@ -24,6 +25,7 @@ pub(super) mod derived;
 mod digest;
 mod estimate;
 pub(super) mod excursions;
+mod fair_shares;
 mod handover;
 mod hubs;
 mod import;
@@ -42,6 +44,7 @@ pub(super) mod revisions;
 pub(super) mod rows;
 mod staged;
 pub(super) mod timeline;
+mod vetting;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -166,6 +169,18 @@ impl State {
         self.version += 1;
         self.is_replaying_older = matches!(command, Command::Older(_));
         let command = if let Command::Older(command) = command { *command } else { command };
+        let audited = self.audit().len();
+        self.obey(command);
+        if self.audit().len() > audited {
+            self.access.trim_audit(self.is_replaying_older);
+        }
+        self.applied.version = self.version;
+        self.publish();
+        self.is_replaying_older = false;
+        std::mem::take(&mut self.applied)
+    }
+
+    fn obey(&mut self, command: Command) {
         match command {
             Command::Found { catalog, tuning, admin, time } => self.found(*catalog, tuning, admin, time),
             _ if !self.is_founded() => self.applied.outcome = Outcome::NotFound,
@@ -177,11 +192,11 @@ impl State {
             Command::Link { root, clock, event } => self.hear(root, clock, event),
             Command::RootLost(root) => self.lose_root(root),
             Command::Older(_) => {}
+            Command::Vetted { token, tried_on, command } => match self.objection(&token, tried_on) {
+                Some(outcome) => self.applied.outcome = outcome,
+                None => self.obey(*command),
+            },
         }
-        self.applied.version = self.version;
-        self.publish();
-        self.is_replaying_older = false;
-        std::mem::take(&mut self.applied)
     }
 
     pub fn snapshot(&self) -> Vec<u8> {

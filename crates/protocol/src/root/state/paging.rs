@@ -9,11 +9,13 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::Time;
 
+use super::fair_shares::Excess;
 use crate::timing::{ALERT_WAITS, REPEAT_RESOLVED};
 
 use crate::root::{ExcursionId, ExcursionRecord, State};
 
-/// With no Alertmanager, or none that answers, this many excursions that have ended wait at most.
+/// With no Alertmanager, or none that answers, this many excursions that have ended wait at most. The depots that have the
+/// most lose theirs first.
 const MOST_WAITING: usize = 100_000;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -52,13 +54,12 @@ impl Outbox {
         self.0.remove(&id);
     }
 
-    pub fn tidy(&mut self, now: Time) {
-        let mut excess = self.0.len().saturating_sub(MOST_WAITING);
-        self.0.retain(|_, notice| {
+    pub fn tidy(&mut self, now: Time, is_fair: bool) {
+        let mut excess = Excess::by_depot(self.0.keys().map(|id| id.depot), MOST_WAITING, is_fair);
+        self.0.retain(|id, notice| {
             let is_done = notice.resolved_at.is_some_and(|at| (now - at).abs() >= REPEAT_RESOLVED.as_millis());
-            let goes = is_done || notice.ended_at.is_some_and(|at| excess > 0 || now >= at + ALERT_WAITS);
-            excess = excess.saturating_sub(goes.into());
-            !goes
+            let is_crowded = (is_done || notice.ended_at.is_some()) && excess.take_one(id.depot);
+            !(is_done || is_crowded || notice.ended_at.is_some_and(|at| now >= at + ALERT_WAITS))
         });
     }
 }

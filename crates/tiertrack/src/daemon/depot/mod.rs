@@ -91,13 +91,15 @@ pub fn run(Args { node, hubs, retention, mqtt }: Args) -> anyhow::Result<()> {
             node::block_on(async {
                 let server = Server::bind(&node.http)?;
                 tracing::info!("depot {} serves its API on {}", node.name, server.address());
+                let identity = dialer.identity.clone();
                 tokio::spawn(renew_own(dialer, hubs));
                 let dead_letters = DeadLetters::new(&node.data);
                 let routes = api::router(handle.clone(), dead_letters.clone());
                 if let Some(broker) = broker {
                     tokio::spawn(mqtt::subscribe(broker, handle.clone(), dead_letters, Spool::open(&node.data)?));
                 }
-                server.serve(routes.merge(http::operations(registry, move || handle.is_working()))).await;
+                let operations = http::operations(registry, move || handle.is_working());
+                server.serve(routes.merge(http::unready_if_damaged(operations, identity))).await;
                 Ok(())
             })
         })?;

@@ -62,7 +62,7 @@ pub fn run(Args { node, listen, advertise, roots, watched, archive, no_archive }
     node::block_on(async {
         let stop = node::stop_signal()?;
         let dialer = node.dialer(Role::Hub)?;
-        let mut registry = http::node_registry(&dialer.identity);
+        let (mut registry, identity) = (http::node_registry(&dialer.identity), dialer.identity.clone());
         let root_time = Arc::<Mutex<Option<Time>>>::default();
         let heard = root_time.clone();
         dialer.identity.set_network_time(move || *heard.lock());
@@ -79,7 +79,8 @@ pub fn run(Args { node, listen, advertise, roots, watched, archive, no_archive }
 
         let server = Server::bind(&node.http)?;
         tracing::info!("hub {} takes depots on {listen} and serves its API on {}", node.name, server.address());
-        tokio::spawn(server.serve(http::operations(registry, readiness::watch(meters.rooted.clone()))));
+        let routes = http::operations(registry, readiness::watch(meters.rooted.clone()));
+        tokio::spawn(server.serve(http::unready_if_damaged(routes, identity)));
 
         let roots = roots.into_iter().map(Into::into).collect();
         let config = Config { roots, watched, run: rand::random(), has_archive: archive.is_some() };
@@ -104,9 +105,12 @@ async fn drive(
     root_time: &Mutex<Option<Time>>,
 ) {
     let mut root = None;
+    let (done, mut decoded) = mpsc::unbounded_channel();
+    hub.hand_out_heavy_frames();
     loop {
         let effects = tokio::select! {
             arrival = links.next() => hub.step(clock::now(), arrival.event()),
+            Some(frame) = decoded.recv() => hub.frame_decoded(clock::now(), frame),
             Some(visit) = visits.recv() => {
                 relay.receive(&mut hub, visit);
                 continue;
@@ -114,6 +118,11 @@ async fn drive(
             Some(reply) = archiver.replies.recv() => hub.archive_replied(clock::now(), reply),
         };
         links.apply(effects);
+        // Each has a thread of its own, so that no depot's frame waits for another's.
+        while let Some(frame) = hub.next_heavy_frame() {
+            let done = done.clone();
+            std::thread::spawn(move || done.send(frame.decode()).ok());
+        }
         archiver.id.send_if_modified(|id| std::mem::replace(id, hub.archive_id()) != *id);
         for request in hub.archive_requests() {
             archiver.requests.send(request).expect("the archive's thread runs as long as the hub");

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tiertrack_group::{Group, Machine, Unavailable};
 use tiertrack_protocol::inquiry::{Inquiry, InquiryError, InquiryResult};
-use tiertrack_protocol::root::{Applied, Change, Command, Forward, LeaderClock, Outcome, State};
+use tiertrack_protocol::root::{Applied, Command, Forward, LeaderClock, Outcome, State};
 use tiertrack_protocol::timing::WAIT_FOR_SECOND;
 use tiertrack_protocol::{Now, SteadyClock, time};
 use tiertrack_query::Time;
@@ -22,6 +22,7 @@ use super::hubs::Inquirer;
 use super::leaders::Leaders;
 use super::registrar::Registrar;
 use super::trends::Trends;
+use super::vetting::Turns;
 use crate::clock;
 use crate::http::ApiError;
 
@@ -80,6 +81,7 @@ pub struct Root {
     pub(super) alarm_health: Arc<Health>,
     pub(super) clock: Arc<Mutex<SteadyClock>>,
     pub(super) registrar: Arc<Registrar>,
+    pub(super) turns: Arc<Turns>,
     leaders: Arc<Mutex<Leaders>>,
     inquirers: mpsc::Sender<Inquirer>,
 }
@@ -99,6 +101,7 @@ impl Root {
             trends: Arc::default(),
             alarm_health: Arc::default(),
             clock,
+            turns: Arc::default(),
             leaders: Arc::default(),
             inquirers,
             registrar: registrar.into(),
@@ -179,14 +182,8 @@ impl Root {
         }
     }
 
-    /// Has the leader commit a change in `who`'s name. After a 503 it may or may not have been made.
-    pub async fn change(&self, who: &str, change: Change) -> Result<Outcome, ApiError> {
-        let time = if change.needs_true_time() { self.confirmed_time().await? } else { self.time() };
-        self.commit(Command::Admin { who: who.into(), time, change }).await
-    }
-
     /// The group's time, once other machines have confirmed it. After a start that takes a moment, which is waited for.
-    async fn confirmed_time(&self) -> Result<Time, ApiError> {
+    pub(super) async fn confirmed_time(&self) -> Result<Time, ApiError> {
         let deadline = Instant::now() + WAIT_FOR_SECOND.to_std() + PATIENCE;
         while Instant::now() < deadline {
             self.be_sure().await?;
@@ -202,6 +199,7 @@ impl Root {
         match self.ask_leader(&LeaderRequest::Commit(command)).await? {
             Outcome::NotFound => Err(ApiError::not_found("there is nothing by that name")),
             Outcome::Refused(problems) => Err(ApiError::bad_request(problems)),
+            Outcome::Unauthorized => Err(ApiError::unauthorized()),
             outcome => Ok(outcome),
         }
     }

@@ -75,6 +75,7 @@ impl Founding {
         let token = std::fs::read_to_string(&self.token_file).with_context(|| format!("cannot read {path}"))?;
         ensure!(token.trim().len() >= SHORTEST_TOKEN, "the token in {path} needs {SHORTEST_TOKEN} characters or more");
         let catalog = Box::new(tiertrack_query::load_catalog(&self.fleet)?);
+        tiertrack_protocol::root::State::check_founding(&catalog)?;
         Ok(Command::Found { catalog, tuning: self.tuning, admin: hash_token(token.trim()), time })
     }
 }
@@ -213,7 +214,7 @@ impl Leadership {
                 queue.extend(commands.into_iter().map(|command| (command, None)));
                 reply(question.reply, &receipt);
             }
-            Ok(LeaderRequest::Commit(command @ Command::Admin { .. })) if changes.len() < MOST_CHANGES => {
+            Ok(LeaderRequest::Commit(command @ Command::Vetted { .. })) if changes.len() < MOST_CHANGES => {
                 changes.push_back((command, Some(question.reply)));
             }
             Ok(LeaderRequest::Commit(command @ (Command::Alarms(_) | Command::Registry(_)))) => {

@@ -9,10 +9,12 @@
 //! of requests causes no election; the hubs' links are driven from the main thread; and operators'
 //! requests share another runtime, with their heavy work on its blocking threads.
 
+mod acknowledging;
 mod alarms;
 pub mod api;
 pub mod backup;
 mod change;
+mod effort;
 mod events;
 mod feed;
 mod handle;
@@ -26,6 +28,7 @@ mod page;
 mod peers;
 mod registrar;
 mod trends;
+mod vetting;
 
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
@@ -198,7 +201,8 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
     let leadership = consensus.spawn(
         Leadership { root: root.clone(), questions, shared_status: shared_status.clone(), founding, is_alone }.run(),
     );
-    duties.spawn(server.serve(api::router(root.clone(), registry).merge(page::router())));
+    let routes = api::router(root.clone(), registry).merge(page::router());
+    duties.spawn(server.serve(http::unready_if_damaged(routes, dialer.identity.clone())));
     duties.spawn(root.clone().log_trouble());
     duties.spawn(root.clone().serve_visits(visits));
     duties.spawn(root.clone().renew_own(dialer, args.peers));

@@ -125,6 +125,14 @@ mod tests {
     }
 
     #[test]
+    fn a_long_measurement_is_not_copied_for_each_of_its_fields() {
+        let body = format!("{} {}", "é".repeat(28_000), ["value=1"; 1000].join(","));
+        let batch = line_protocol(body.as_bytes(), Precision::Ns, 5, &|_| false).unwrap();
+        assert_eq!(batch.iter().len(), 1000);
+        assert!(batch.bytes() < 300_000, "{}", batch.bytes());
+    }
+
+    #[test]
     fn extra_fields_are_left_out_unless_the_line_has_nothing_else() {
         let body = b"s1 value=1,battery=90,state=\"ok\"\nmodbus rssi=-70,s2=2\nmodbus typo=3";
         let batch = line_protocol(body, Precision::Ns, 5, &|name| name == "s2").unwrap();

@@ -18,7 +18,7 @@ pub use mapped::mapped;
 use tiertrack_log::MAX_BATCH;
 use tiertrack_mapping::{BadReading, Unusable};
 use tiertrack_protocol::depot::{Incoming, Malformed};
-use tiertrack_query::Time;
+use tiertrack_query::{MAX_NAME, Time};
 
 /// A batch remembers the names of this many fields that are not sensors.
 const MOST_EXTRAS: usize = 64;
@@ -132,7 +132,8 @@ impl Batch {
         self.flaws += usize::from(item.is_err());
         self.items.push(item.map(|Incoming { sensor, time, value }| {
             let start = self.names.len();
-            self.names.push_str(sensor);
+            // One long name can stand for thousands of readings. What is kept of it is still too long to be any sensor's.
+            self.names.push_str(&sensor[..sensor.ceil_char_boundary(MAX_NAME + 1)]);
             Item { sensor: start..self.names.len(), time, value, is_undated: false }
         }));
         Ok(())

@@ -6,6 +6,7 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use tiertrack_protocol::{Role, TokenHash};
 
+use crate::daemon::root::vetting::Author;
 use crate::daemon::root::{Root, Sure};
 use crate::http::{ApiError, Bearer, hash_token};
 
@@ -30,6 +31,10 @@ impl Viewer {
         }
     }
 
+    fn into_author(self) -> Author {
+        Author { name: self.who, is_admin: self.role == Role::Admin, token: self.hash }
+    }
+
     /// Waits until `at`, and asks again with the same token.
     pub(super) async fn renew(&self, root: &Root, at: Instant) -> Result<Self, ApiError> {
         tokio::time::sleep_until(at.into()).await;
@@ -46,8 +51,8 @@ impl FromRequestParts<Root> for Viewer {
     }
 }
 
-/// A request that may do anything, with its token's name.
-pub struct Admin(pub String);
+/// A request that may do anything.
+pub struct Admin(pub Author);
 
 impl FromRequestParts<Root> for Admin {
     type Rejection = ApiError;
@@ -55,15 +60,15 @@ impl FromRequestParts<Root> for Admin {
     async fn from_request_parts(parts: &mut Parts, root: &Root) -> Result<Self, ApiError> {
         let viewer = Viewer::from_request_parts(parts, root).await?;
         match viewer.role {
-            Role::Admin => Ok(Self(viewer.who)),
+            Role::Admin => Ok(Self(viewer.into_author())),
             Role::Acknowledge => Err(ApiError::forbidden("this token can only view and acknowledge")),
             _ => Err(ApiError::forbidden("this token can only view")),
         }
     }
 }
 
-/// A request that may acknowledge excursions, with its token's name.
-pub struct Responder(pub String);
+/// A request that may acknowledge excursions.
+pub struct Responder(pub Author);
 
 impl FromRequestParts<Root> for Responder {
     type Rejection = ApiError;
@@ -71,7 +76,7 @@ impl FromRequestParts<Root> for Responder {
     async fn from_request_parts(parts: &mut Parts, root: &Root) -> Result<Self, ApiError> {
         let viewer = Viewer::from_request_parts(parts, root).await?;
         match viewer.role {
-            Role::Admin | Role::Acknowledge => Ok(Self(viewer.who)),
+            Role::Admin | Role::Acknowledge => Ok(Self(viewer.into_author())),
             _ => Err(ApiError::forbidden("this token can only view; sign in with one that may acknowledge")),
         }
     }

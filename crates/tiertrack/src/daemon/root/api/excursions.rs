@@ -8,13 +8,13 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tiertrack_protocol::root::{Acknowledgement, Change, Excursion, ExcursionId, ExcursionRecord, Outcome};
+use tiertrack_protocol::root::{Acknowledgement, Excursion, ExcursionId, ExcursionRecord, Outcome};
 use tiertrack_query::Catalog;
 use utoipa::{IntoParams, ToSchema};
 
 use super::{Refusal, Responder, Viewer, parse};
 use crate::daemon::root::Root;
-use crate::daemon::root::handle::blocking;
+use crate::daemon::root::vetting::Author;
 use crate::http::ApiError;
 
 /// About 350 kB of JSON.
@@ -151,7 +151,7 @@ pub(super) async fn list(
     Query(filter): Query<Filter>,
 ) -> Result<Json<ExcursionList>, ApiError> {
     let (catalog, record) = root.glance(|state| (state.shared_catalog(), state.excursions())).await;
-    blocking(move || select(&catalog, &record, &filter)).await.map(Json)
+    root.scan(move || select(&catalog, &record, &filter)).await.map(Json)
 }
 
 #[derive(Default, Serialize, ToSchema)]
@@ -179,7 +179,7 @@ pub(super) async fn counts(State(root): State<Root>, _: Viewer) -> Json<Excursio
         let ended_unacknowledged = record.unacknowledged() - counts.open_unacknowledged;
         ExcursionCounts { ended_unacknowledged, open_by_rule, ..counts }
     };
-    Json(blocking(count).await)
+    Json(root.scan(count).await)
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -226,12 +226,12 @@ pub(super) async fn acknowledge_many(
     commit(&root, &who, &ids, note).await.map(|_| StatusCode::NO_CONTENT)
 }
 
-async fn commit(root: &Root, who: &str, ids: &[String], note: String) -> Result<Acknowledgement, ApiError> {
+async fn commit(root: &Root, who: &Author, ids: &[String], note: String) -> Result<Acknowledgement, ApiError> {
     let ids = ids.iter().map(|id| id.parse()).collect::<Result<_, String>>().map_err(ApiError::not_found)?;
     if note.trim().is_empty() || note.chars().count() > LONGEST_NOTE {
         return Err(ApiError::bad_request(format!("say in `note` what was done, in up to {LONGEST_NOTE} characters")));
     }
-    match root.change(who, Change::Acknowledge { ids, note }).await? {
+    match root.acknowledge(who, ids, note).await? {
         Outcome::Acknowledged(acknowledgement) => Ok(acknowledgement),
         other => Err(ApiError::internal(format!("the leader answered {other:?}"))),
     }

@@ -24,8 +24,8 @@ pub(super) fn routes() -> OpenApiRouter<Root> {
 #[utoipa::path(post, path = "/api/v1/fleet/diff", operation_id = "diff_fleet", request_body = Fleet,
     responses((status = 200, body = FleetDiff), (status = "default", body = Refusal)))]
 async fn diff(State(root): State<Root>, _: Admin, body: Bytes) -> Result<Json<FleetDiff>, ApiError> {
-    let catalog = root.read(|state| state.catalog().clone()).await;
-    blocking(move || catalog.diff(&parse(&body)?).map(Json).map_err(ApiError::bad_request)).await
+    let fleet = blocking(move || parse(&body)).await?;
+    root.try_out(move |state| state.catalog().diff(&fleet)).await?.map(Json).map_err(ApiError::bad_request)
 }
 
 /// Make this the fleet.

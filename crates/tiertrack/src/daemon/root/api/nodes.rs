@@ -98,8 +98,8 @@ pub(super) async fn invite(
     body: Bytes,
 ) -> Result<(StatusCode, Json<Invited>), ApiError> {
     let NewInvitation { depot, valid_for } = parse(&body)?;
-    let validity = valid_for.map_or(Ok(USUAL_VALIDITY), |text| humantime::parse_duration(&text));
-    let validity = validity.ok().filter(|validity| *validity <= LONGEST_VALIDITY);
+    let validity = valid_for.map_or(Some(USUAL_VALIDITY), |text| tiertrack_query::parse_duration(&text));
+    let validity = validity.filter(|validity| *validity <= LONGEST_VALIDITY);
     let validity = validity.ok_or_else(|| ApiError::bad_request("`valid_for` must be a duration of at most 90d"))?;
     let name = depot.clone();
     let hubs = root.read(move |state| {
@@ -112,6 +112,7 @@ pub(super) async fn invite(
 
     let (time, key) = (root.time(), invitation.public_key());
     let expires_at = time + validity.as_millis() as Time;
-    root.commit(Command::Registry(RegistryChange::Invite { who, time, depot, key, expires_at })).await?;
+    let invite = RegistryChange::Invite { who: who.name.clone(), time, depot, key, expires_at };
+    root.commit(who.asks(Command::Registry(invite), None)).await?;
     Ok((StatusCode::CREATED, Json(Invited { invitation: invitation.to_string(), expires_at })))
 }

@@ -12,6 +12,7 @@ use utoipa::ToSchema;
 
 use super::{Admin, Refusal, Viewer, parse};
 use crate::daemon::root::Root;
+use crate::daemon::root::handle::blocking;
 use crate::http::ApiError;
 
 #[derive(Serialize, ToSchema)]
@@ -61,9 +62,10 @@ pub(super) async fn get(
     Path(name): Path<String>,
 ) -> Result<Json<SavedQuery>, ApiError> {
     let missing = ApiError::not_found(format!("there is no query named {name}"));
-    let found = root.read(move |state| {
-        let query = describe(state.catalog().query(&name)?);
-        Some(SavedQuery { warnings: state.catalog().warnings(&query.text), query })
+    let catalog = root.glance(|state| state.shared_catalog()).await;
+    let found = root.scan(move || {
+        let query = describe(catalog.query(&name)?);
+        Some(SavedQuery { warnings: catalog.warnings(&query.text), query })
     });
     found.await.map(Json).ok_or(missing)
 }
@@ -80,14 +82,11 @@ pub(super) async fn put(
     body: Bytes,
 ) -> Result<Json<SavedQuery>, ApiError> {
     let text: QueryText = parse(&body)?;
-    let warnings = root.read({
-        let text = text.clone();
-        move |state| state.catalog().warnings(&text)
-    });
-    let warnings = warnings.await;
+    let catalog = root.glance(|state| state.shared_catalog()).await;
     // The reply comes from the outcome. Looking the query up again could fail, or give 404, after the change was made.
     match root.change(&who, Change::PutQuery { name: name.clone(), text: text.clone() }).await? {
         Outcome::Query { id, since } => {
+            let (warnings, text) = blocking(move || (catalog.warnings(&text), text)).await;
             Ok(Json(SavedQuery { query: StandingQuery { name, id, since, text }, warnings }))
         }
         other => Err(ApiError::internal(format!("the leader answered {other:?}"))),
@@ -107,7 +106,7 @@ pub(super) async fn estimate(
     body: Bytes,
 ) -> Result<Json<CostEstimate>, ApiError> {
     let text: QueryText = parse(&body)?;
-    let estimate = root.read(move |state| state.estimate_cost(&name, &text)).await;
+    let estimate = root.try_out(move |state| state.estimate_cost(&name, &text)).await?;
     estimate.map(Json).map_err(ApiError::bad_request)
 }
 

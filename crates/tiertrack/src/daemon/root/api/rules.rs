@@ -45,7 +45,8 @@ fn describe(catalog: &Catalog, (id, rule): (RuleId, &ExcursionRule)) -> Standing
     responses((status = 200, body = RuleList), (status = "default", body = Refusal)))]
 pub(super) async fn list(State(root): State<Root>, _: Viewer) -> Json<RuleList> {
     let catalog = root.glance(|state| state.shared_catalog()).await;
-    let mut rules: Vec<_> = blocking(move || catalog.rules.in_force().map(|it| describe(&catalog, it)).collect()).await;
+    let mut rules: Vec<_> =
+        root.scan(move || catalog.rules.in_force().map(|it| describe(&catalog, it)).collect()).await;
     rules.sort_by(|a, b| a.name.cmp(&b.name));
     Json(RuleList { rules })
 }
@@ -60,7 +61,7 @@ pub(super) async fn get(
 ) -> Result<Json<StandingRule>, ApiError> {
     let missing = ApiError::not_found(format!("there is no rule named {name}"));
     let catalog = root.glance(|state| state.shared_catalog()).await;
-    blocking(move || catalog.rules.named(&name).map(|it| describe(&catalog, it))).await.map(Json).ok_or(missing)
+    root.scan(move || catalog.rules.named(&name).map(|it| describe(&catalog, it))).await.map(Json).ok_or(missing)
 }
 
 /// Add or replace a rule.
@@ -75,9 +76,9 @@ pub(super) async fn put(
     body: Bytes,
 ) -> Result<Json<StandingRule>, ApiError> {
     let (text, catalog): (RuleText, _) = (parse(&body)?, root.glance(|state| state.shared_catalog()).await);
-    let (warnings, text) = blocking(move || (catalog.rule_warnings(&text), text)).await;
     match root.change(&who, Change::PutRule { name: name.clone(), text: text.clone() }).await? {
         Outcome::Rule { id, since } => {
+            let (warnings, text) = blocking(move || (catalog.rule_warnings(&text), text)).await;
             // So the rule covers whatever is logged after the reply.
             let wait = since.map_or(0, |since| since + 1 - root.time()).clamp(0, RULE_NOTICE.as_millis());
             tokio::time::sleep(Duration::from_millis(wait as u64)).await;

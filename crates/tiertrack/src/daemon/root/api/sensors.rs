@@ -11,14 +11,16 @@ use utoipa::{IntoParams, ToSchema};
 use super::excursions::units;
 use super::{Refusal, Viewer};
 use crate::daemon::root::Root;
-use crate::daemon::root::handle::blocking;
+use crate::http::ApiError;
 
 const MOST_LISTED: usize = 500;
+/// Each is looked for in every label of every sensor.
+const MOST_WORDS: usize = 16;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct Search {
-    /// Words that must each occur in a sensor's name, its depot's, or one of its labels. Case is ignored.
+    /// Up to 16 words that must each occur in a sensor's name, its depot's, or one of its labels. Case is ignored.
     search: Option<String>,
     /// Only the sensors of this depot.
     depot: Option<String>,
@@ -92,7 +94,14 @@ fn find(catalog: &Catalog, Search { search, depot: of_depot, sensor: named }: &S
 /// The sensors in the fleet, with their labels.
 #[utoipa::path(get, path = "/api/v1/sensors", operation_id = "list_sensors", params(Search),
     responses((status = 200, body = SensorList), (status = "default", body = Refusal)))]
-pub(super) async fn list(State(root): State<Root>, _: Viewer, Query(search): Query<Search>) -> Json<SensorList> {
+pub(super) async fn list(
+    State(root): State<Root>,
+    _: Viewer,
+    Query(search): Query<Search>,
+) -> Result<Json<SensorList>, ApiError> {
+    if search.search.as_ref().is_some_and(|words| words.split_whitespace().count() > MOST_WORDS) {
+        return Err(ApiError::bad_request(format!("search for up to {MOST_WORDS} words")));
+    }
     let catalog = root.glance(|state| state.shared_catalog()).await;
-    Json(blocking(move || find(&catalog, &search)).await)
+    Ok(Json(root.scan(move || find(&catalog, &search)).await))
 }

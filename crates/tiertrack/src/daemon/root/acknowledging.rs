@@ -1,0 +1,66 @@
+//! How fast a token that may only acknowledge can add to the replicated state.
+//!
+//! Each excursion that it names takes a line of the audit log, and a copy of the note in every snapshot. Each root keeps its own
+//! count, in memory.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use axum::http::StatusCode;
+use tiertrack_protocol::TokenHash;
+use tiertrack_protocol::root::{Change, ExcursionId, Outcome};
+
+use super::Root;
+use super::vetting::Author;
+use crate::http::ApiError;
+
+/// A token may use this at once, and gets it back over [`PERIOD`]. It is 100,000 excursions, with a sentence for each thousand.
+const BYTES: usize = 16 << 20;
+const PERIOD: Duration = Duration::from_secs(24 * 3600);
+/// What an entry of the audit log takes, and each excursion in it.
+const ENTRY_BYTES: usize = 200;
+const ID_BYTES: usize = 80;
+
+/// For each token, when all that it has used will have come back.
+#[derive(Default)]
+pub(super) struct Allowances(HashMap<TokenHash, Instant>);
+
+impl Allowances {
+    fn spend(&mut self, token: TokenHash, bytes: usize, now: Instant) -> bool {
+        self.0.retain(|_, whole_at| *whole_at > now);
+        let whole_at = self.0.get(&token).copied().unwrap_or(now) + PERIOD.mul_f64(bytes as f64 / BYTES as f64);
+        let fits = whole_at <= now + PERIOD;
+        self.0.extend(fits.then_some((token, whole_at)));
+        fits
+    }
+}
+
+impl Root {
+    pub(super) async fn acknowledge(
+        &self,
+        who: &Author,
+        ids: Vec<ExcursionId>,
+        note: String,
+    ) -> Result<Outcome, ApiError> {
+        let mut allowances = self.turns.acknowledgement.lock().await;
+        let bytes = ENTRY_BYTES + ids.len() * (ID_BYTES + note.len());
+        if !who.is_admin && !allowances.spend(who.token, bytes, Instant::now()) {
+            let why = "this token has acknowledged more in a day than a person could; wait, or use another token";
+            return Err(ApiError::new(StatusCode::TOO_MANY_REQUESTS, why));
+        }
+        self.change(who, Change::Acknowledge { ids, note }).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_token_that_has_used_its_allowance_waits_and_others_do_not() {
+        let (mut allowances, now) = (Allowances::default(), Instant::now());
+        assert_eq!((0..100).filter(|_| allowances.spend([1; 32], BYTES / 16, now)).count(), 16);
+        assert!(allowances.spend([2; 32], BYTES / 16, now));
+        assert!(allowances.spend([1; 32], BYTES / 16, now + PERIOD / 16));
+    }
+}

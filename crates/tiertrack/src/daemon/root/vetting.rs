@@ -1,0 +1,118 @@
+//! What stands between an operator's request and the replicated log, and whose turn it is to use a root's processors.
+//!
+//! A change is tried on a copy of the state first, and refused if it panics there, is slow, or is more than a depot can take. It
+//! is then committed with the hash of its token, which is judged again when it is applied, since a request can stay open for as long
+//! as its sender likes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tiertrack_protocol::TokenHash;
+use tiertrack_protocol::root::{Change, Command, Outcome, State};
+use tiertrack_query::Version;
+use tokio::sync::Mutex;
+
+use super::acknowledging::Allowances;
+use super::memory::Pool;
+use super::{Root, effort};
+use crate::http::ApiError;
+
+/// Answers wait while a change is applied. Depots that report every 2 s are stale after 7 s at the soonest.
+const LONGEST_CHANGE: Duration = Duration::from_secs(4);
+/// How often a change is tried again because one from another root came first.
+const ATTEMPTS: usize = 20;
+/// Viewers' searches leave the other threads to answers and to hubs.
+const SCANS_AT_ONCE: usize = 2;
+
+/// Who asks for a change.
+pub struct Author {
+    /// The token's name.
+    pub name: String,
+    pub(super) is_admin: bool,
+    pub(super) token: TokenHash,
+}
+
+impl Author {
+    pub(super) fn asks(&self, command: Command, tried_on: Option<Version>) -> Command {
+        Command::Vetted { token: self.token, tried_on, command: Box::new(command) }
+    }
+}
+
+/// A request that is dropped while it waits for its turn costs nothing.
+pub(super) struct Turns {
+    /// Held from a change's trial until it is committed, so that changes at one root do not overtake each other.
+    change: Mutex<()>,
+    /// There is one copy of the state at a time.
+    trial: Arc<Mutex<()>>,
+    scans: Pool,
+    /// Held until an acknowledgement is committed, so that a flood of them leaves the leader room for a revocation.
+    pub acknowledgement: Mutex<Allowances>,
+}
+
+impl Default for Turns {
+    fn default() -> Turns {
+        let scans = Pool::new(0, SCANS_AT_ONCE);
+        Turns { change: Mutex::default(), trial: Arc::default(), scans, acknowledgement: Mutex::default() }
+    }
+}
+
+impl Root {
+    /// Has the leader commit a change in `who`'s name. After a 503 it may or may not have been made.
+    pub async fn change(&self, who: &Author, change: Change) -> Result<Outcome, ApiError> {
+        let limit = match change {
+            // These compile nothing, and a revocation must not wait for the thief's own changes.
+            Change::CreateToken { .. }
+            | Change::RevokeToken { .. }
+            | Change::RevokeCertificate { .. }
+            | Change::Acknowledge { .. } => return self.commit(who.asks(self.dated(who, change).await?, None)).await,
+            // Whatever was only just quick enough to add can be deleted again.
+            Change::DeleteQuery { .. } | Change::DeleteRule { .. } => 2 * LONGEST_CHANGE,
+            Change::PutQuery { .. } | Change::PutRule { .. } | Change::ApplyFleet(_) => LONGEST_CHANGE,
+        };
+        let _turn = self.turns.change.lock().await;
+        for _ in 0..ATTEMPTS {
+            self.be_sure().await?;
+            let token = who.token;
+            if self.glance(move |state| state.authorize(&token).is_none()).await {
+                return Err(ApiError::unauthorized());
+            }
+            let trial = self.dated(who, change.clone()).await?;
+            let tried = self.try_within(limit, |state| (state.catalog().version, state.rehearse(trial)));
+            let (version, verdict) = tried.await?;
+            verdict.map_err(ApiError::bad_request)?;
+            match self.commit(who.asks(self.dated(who, change.clone()).await?, Some(version))).await? {
+                Outcome::Overtaken => {}
+                outcome => return Ok(outcome),
+            }
+        }
+        Err(ApiError::unavailable("changes at other roots keep coming first, so this one was not made; ask again"))
+    }
+
+    async fn dated(&self, who: &Author, change: Change) -> Result<Command, ApiError> {
+        let time = if change.needs_true_time() { self.confirmed_time().await? } else { self.time() };
+        Ok(Command::Admin { who: who.name.clone(), time, change })
+    }
+
+    /// Works on a copy of the state, for no longer than a change may take.
+    pub(super) async fn try_out<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(State) -> T + Send + 'static,
+    ) -> Result<T, ApiError> {
+        self.try_within(LONGEST_CHANGE, work).await
+    }
+
+    async fn try_within<T: Send + 'static>(
+        &self,
+        limit: Duration,
+        work: impl FnOnce(State) -> T + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let turn = self.turns.trial.clone().lock_owned().await;
+        let copy = self.read(State::duplicate).await;
+        effort::within(limit, turn, || work(copy)).await
+    }
+
+    /// Runs a viewer's pass over the fleet or the excursions, in its turn.
+    pub(super) async fn scan<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.turns.scans.in_turn(work).await
+    }
+}
