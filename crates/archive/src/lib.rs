@@ -18,6 +18,7 @@
 //! object is found. `docs/formats/archive.md` draws the bytes.
 
 mod compact;
+mod doubts;
 #[cfg(test)]
 mod forgeries;
 mod identity;
@@ -32,6 +33,7 @@ mod write;
 pub use tiertrack_series::{Encoder, Piece, Point, Ranges, Upload};
 
 pub use self::compact::Compactor;
+pub use self::doubts::Doubts;
 pub use self::object::Coverage;
 pub use self::read::{Selection, Wanted};
 pub use self::store::{Archive, Location};

@@ -52,6 +52,11 @@ impl Coverage {
         self.kept.union(&self.lost)
     }
 
+    /// The last time that it accounts for, or -1.
+    pub fn known_to(&self) -> i64 {
+        self.all().span().map_or(-1, |span| span.1)
+    }
+
     /// Few enough stretches for one section. Too many become one that is lost, which claims less and never more.
     pub(crate) fn bounded(self) -> Coverage {
         if self.is_bounded() {
@@ -63,12 +68,6 @@ impl Coverage {
 
     fn is_bounded(&self) -> bool {
         self.lost.len() <= MOST_STRETCHES && self.kept.len() <= MOST_STRETCHES + 1
-    }
-
-    /// What lies between its first time and its last, and is not accounted for.
-    pub fn holes(&self) -> Ranges {
-        let all = self.all();
-        Ranges::from_iter(all.span()).without(&all)
     }
 }
 

@@ -34,7 +34,7 @@ pub enum Wanted {
 pub struct Selection {
     archive: Archive,
     wanted: Wanted,
-    period: Range<i64>,
+    pub(crate) period: Range<i64>,
     /// The depots that each wanted sensor is known to have been at. Both are named by their segments.
     depots: BTreeMap<String, BTreeSet<String>>,
     sources: BTreeMap<String, Vec<Arc<Source>>>,
@@ -48,13 +48,21 @@ struct Source {
     bytes: Option<Bytes>,
 }
 
+/// What one object has.
+struct Opened {
+    found: Vec<Source>,
+    covered: Vec<(String, Coverage)>,
+    /// The wanted sensors that it has at any time, each with its depot, as segments.
+    named: Vec<(String, String)>,
+}
+
 impl Archive {
     /// It fails if an object that might hold such readings is damaged.
     pub async fn select(&self, wanted: Wanted, period: Range<i64>) -> Result<Selection> {
         self.check_folder()?;
         let (depots, sources, coverage) = Default::default();
         let mut selection = Selection { archive: self.clone(), wanted, period, depots, sources, coverage };
-        selection.search(vec![INCOMING.into()], true).await?;
+        selection.search(vec![INCOMING.into()], true, true).await?;
         let depots: BTreeSet<String> = match &selection.wanted {
             Wanted::Depot(depot) => [segment(depot)].into(),
             Wanted::Sensors(sensors) => {
@@ -67,13 +75,20 @@ impl Archive {
                         .or_default()
                         .extend(location.filename().map(Into::into));
                 }
+                // A new sensor has no marker yet, so only the newest objects can say whose log to account for.
+                if sensors.iter().any(|sensor| !selection.depots.contains_key(&segment(sensor))) {
+                    selection.search(vec![INCOMING.into()], true, false).await?;
+                }
                 selection.depots.values().flatten().cloned().collect()
             }
         };
         for level in [HOURS, DAYS] {
             let folders = depots.iter().map(|depot| Path::from_iter([level, depot])).collect();
-            selection.search(folders, level != DAYS).await?;
+            selection.search(folders, level != DAYS, true).await?;
         }
+        // A depot of which nothing was found accounts for nothing, and must still be named.
+        let found: BTreeSet<_> = selection.coverage.keys().map(|depot| segment(depot)).collect();
+        selection.coverage.extend(depots.difference(&found).filter_map(|it| Some((name_of(it)?, Coverage::default()))));
         selection.sources.values_mut().for_each(|sources| sources.sort_by_key(|source| source.block.first));
         Ok(selection)
     }
@@ -99,6 +114,16 @@ impl Selection {
 
     pub fn depots_of(&self, sensor: &str) -> BTreeSet<&str> {
         self.sources.get(sensor).into_iter().flatten().map(|source| source.depot.as_str()).collect()
+    }
+
+    /// By depot, the first and last time in the blocks that hold a sensor.
+    pub(crate) fn stays(&self, sensor: &str) -> BTreeMap<&str, (i64, i64)> {
+        let mut stays = BTreeMap::new();
+        for source in self.sources.get(sensor).into_iter().flatten() {
+            let stay = stays.entry(source.depot.as_str()).or_insert((source.block.first, source.block.last));
+            stay.1 = stay.1.max(source.block.last);
+        }
+        stays
     }
 
     /// By depot, what the objects that touch the period account for.
@@ -152,40 +177,48 @@ impl Selection {
         .await
     }
 
-    async fn search(&mut self, folders: Vec<Path>, may_vanish: bool) -> Result<()> {
+    /// Opens the objects that touch the period, or else just the others.
+    async fn search(&mut self, folders: Vec<Path>, may_vanish: bool, in_period: bool) -> Result<()> {
         let lists = stream::iter(folders).map(|folder| self.archive.objects(folder));
         let mut objects: Vec<(ObjectMeta, Name)> = lists.buffer_unordered(REQUESTS).try_concat().await?;
         let touches = |times: &std::ops::RangeInclusive<i64>| self.touches(*times.start(), *times.end());
-        objects.retain(|(_, name)| touches(&name.read) || touches(&name.logged));
+        objects.retain(|(_, name)| (touches(&name.read) || touches(&name.logged)) == in_period);
 
         let (mut sources, mut coverage) = (Vec::new(), BTreeMap::<String, Coverage>::new());
+        let mut homes = BTreeSet::new();
         let mut opened = stream::iter(&objects).map(|(meta, _)| self.open(meta, may_vanish)).buffered(REQUESTS);
         while let Some(outcome) = opened.next().await {
-            let Some((found, covered)) = (if may_vanish { unless_gone(outcome)? } else { Some(outcome?) }) else {
+            let Some(Opened { found, covered, named }) =
+                (if may_vanish { unless_gone(outcome)? } else { Some(outcome?) })
+            else {
                 continue;
             };
+            homes.extend(named);
             sources.extend(found.into_iter().map(Arc::new));
             covered.into_iter().for_each(|(depot, covered)| coverage.entry(depot).or_default().add(&covered));
         }
         drop(opened);
         coverage.into_iter().for_each(|(depot, covered)| self.coverage.entry(depot).or_default().add(&covered));
+        for (sensor, depot) in homes {
+            self.depots.entry(sensor).or_default().insert(depot);
+        }
         for source in sources {
             for sensor in source.block.sensors.iter().filter(|sensor| self.wanted.has_sensor(sensor)) {
-                self.depots.entry(segment(sensor)).or_default().insert(segment(&source.depot));
                 self.sources.entry(sensor.clone()).or_default().push(source.clone());
             }
         }
         Ok(())
     }
 
-    /// An object's wanted blocks, and what it accounts for.
-    async fn open(&self, meta: &ObjectMeta, fetch_now: bool) -> Result<(Vec<Source>, Vec<(String, Coverage)>)> {
+    async fn open(&self, meta: &ObjectMeta, fetch_now: bool) -> Result<Opened> {
         let (sections, start) = self.archive.get_index(meta).await?;
-        let (mut sources, mut coverage) = (Vec::new(), Vec::new());
+        let (mut sources, mut coverage, mut named) = (Vec::new(), Vec::new(), Vec::new());
         for section in
             sections.into_iter().filter(|section| self.wanted.has_depot(&section.depot) && !section.is_forged)
         {
             for block in section.blocks {
+                let wanted = block.sensors.iter().filter(|sensor| self.wanted.has_sensor(sensor));
+                named.extend(wanted.map(|sensor| (segment(sensor), segment(&section.depot))));
                 if self.touches(block.first, block.last) && block.sensors.iter().any(|it| self.wanted.has_sensor(it)) {
                     let bytes = match block.within(&start) {
                         // A copy, so that the rest of what was fetched is freed.
@@ -198,7 +231,7 @@ impl Selection {
             }
             coverage.push((section.depot, section.coverage));
         }
-        Ok((sources, coverage))
+        Ok(Opened { found: sources, covered: coverage, named })
     }
 
     fn touches(&self, first: i64, last: i64) -> bool {

@@ -1,6 +1,7 @@
 //! The archive against a plain list of what was put in it.
 
 mod damage;
+mod doubts;
 mod format;
 mod identity;
 mod merging;

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::ControlFlow;
 
-use tiertrack_query::{Log, Millis, Time};
+use tiertrack_query::{Log, Millis, Time, Tip};
 use tiertrack_series::{Encoder, MOST_STRETCHES, Piece, Point, Ranges};
 
 use super::counted::Counted;
@@ -135,6 +135,7 @@ impl Archiver {
         let (after, mut to, gone) = (self.stored, self.goal(cursor), gone(log, history, cursor));
         let counts = |logged_at, time| history.floor_at(logged_at, cursor).admits(logged_at, time);
         let (mut series, mut count, mut last) = (BTreeMap::<u32, Vec<Point>>::new(), 0, after);
+        let gone = gone.union(&blind_stretch(log, history.floor_at(-1, cursor).logged_at, after, to)?);
         to = gone.within(&Ranges::of(after, to)).iter().nth(MOST_STRETCHES).map_or(to, |excess| excess.0);
         Counted::new(log, &numbering.layout, cursor, history).replay_readings(after, to, &mut |logged_at, batch| {
             if count >= PIECE_READINGS && logged_at > last {
@@ -165,4 +166,24 @@ fn gone(log: &dyn Log, history: &CountingHistory, cursor: Cursor) -> Ranges {
     let floor = history.floor_at(-1, cursor);
     let left_out = cursor.losses.ranges().map(|(from, to)| (from - 1, to));
     log.gaps().iter().map(|gap| (gap.after, gap.to)).chain(left_out).chain([(-1, floor.logged_at)]).collect()
+}
+
+/// Whether this disk has no reading from a reset until `time`. The disk that was lost may then still have been logging, since
+/// a reset is dated by the last report and not by the loss.
+pub(super) fn is_blind_at(log: &dyn Log, reset_at: Time, time: Time) -> bool {
+    let has_read = |tip: Tip| tip.last.iter().flatten().any(|last| last.logged_at > reset_at);
+    reset_at >= 0 && !log.tip_at(time).is_ok_and(has_read)
+}
+
+/// The log times from `after` to `to` at which that is so.
+fn blind_stretch(log: &dyn Log, reset_at: Time, after: Time, to: Time) -> io::Result<Ranges> {
+    if reset_at >= to || !is_blind_at(log, reset_at, after) {
+        return Ok(Ranges::default());
+    }
+    let (after, mut until) = (after.max(reset_at), to);
+    log.replay(after, to, &mut |logged_at, _| {
+        until = logged_at - 1;
+        ControlFlow::Break(())
+    })?;
+    Ok(Ranges::of(after, until))
 }

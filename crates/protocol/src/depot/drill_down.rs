@@ -6,6 +6,7 @@ use std::ops::ControlFlow;
 
 use tiertrack_query::{Evaluator, Floor, Log, SensorNo, Time};
 
+use super::archive::is_blind_at;
 use super::numbering::Numbering;
 use crate::inquiry::{Question, Sample, Stretches};
 use crate::message::DepotToHub;
@@ -73,7 +74,8 @@ impl DrillDown {
             }
         };
         let newest_gone = log.gaps().iter().map(|gap| gap.newest).fold(floor.time, Time::max);
-        let lacks_some = matches!(question, Question::History { from, .. } if from <= newest_gone);
+        let lacks_some = matches!(question, Question::History { from, to, .. }
+            if from <= newest_gone || (to > floor.logged_at && is_blind_at(log, floor.logged_at, from)));
         let truncated = question.select(&mut samples, |sample| *sample) || lacks_some;
         Ok(Some(DepotToHub::Tell { id: task.id, samples, truncated }))
     }

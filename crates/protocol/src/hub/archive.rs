@@ -34,9 +34,19 @@ pub enum ArchiveReply {
     /// All but those at these places, which were malformed.
     Stored { refused: Vec<usize> },
     /// `None` if the archive could not be read.
-    History { id: u64, samples: Option<Vec<Sample>> },
+    History { id: u64, recorded: Option<Recorded> },
     /// Not the end of a request: the roots know of no archive, and the driver's has this id.
     Offer(u64),
+}
+
+/// What the archive has of a history.
+#[derive(Clone, Debug)]
+pub struct Recorded {
+    pub samples: Vec<Sample>,
+    /// Some of what was logged in the period, up to `reach`, is lost or missing.
+    pub lacks_some: bool,
+    /// It has nothing that was logged in the period after this.
+    pub reach: Time,
 }
 
 #[derive(Default)]
@@ -141,7 +151,7 @@ impl Hub {
 
     pub fn archive_replied(&mut self, now: Now, reply: ArchiveReply) -> Effects {
         match reply {
-            ArchiveReply::History { id, samples } => self.hear_archive(id, samples),
+            ArchiveReply::History { id, recorded } => self.hear_archive(id, recorded),
             ArchiveReply::Offer(id) => self.archive_id.to_offer = self.archive_id.known.or(Some(id)),
             ArchiveReply::Stored { refused } => {
                 let stored = self.archive.as_mut().and_then(|archive| archive.storing.take()).unwrap_or_default();

@@ -6,10 +6,10 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use tiertrack_query::{DepotId, Feed, Fold, Key, Predicate, Span};
+use tiertrack_query::{DepotId, Feed, Fold, Key, Predicate, Span, Time};
 
 use super::cohort::member::Member;
-use super::{ArchiveRequest, Hub};
+use super::{ArchiveRequest, Hub, Recorded};
 use crate::inquiry::{LEADING_DEPOTS, Question, Responses, Sample, Stretches};
 use crate::message::{HubToDepot, HubToRoot};
 use crate::rejections::Rejections;
@@ -34,7 +34,26 @@ struct History {
     /// The sensor was added after the fleet began, so it may have been at another depot.
     may_have_moved: bool,
     is_awaiting_archive: bool,
-    has_archive_answered: bool,
+    /// The depot may not have what it logged up to this time.
+    left_to_archive: Time,
+    recorded: Option<Recorded>,
+}
+
+impl History {
+    /// Whether some of the period may be in neither the depot's answer nor the archive's.
+    fn is_incomplete(&self, has_depot_answered: bool, depot_lacks_some: bool) -> bool {
+        let (period, was_archive_asked) = (self.stretches.period(), self.sensor.is_none());
+        let last = period.end - 1;
+        match &self.recorded {
+            _ if has_depot_answered && !depot_lacks_some && !self.may_have_moved => false,
+            None => depot_lacks_some || was_archive_asked,
+            Some(Recorded { lacks_some: true, .. }) => true,
+            Some(it) if !has_depot_answered => it.reach < last,
+            Some(it) if depot_lacks_some => it.reach < self.left_to_archive.max(period.start).min(last),
+            // Only an earlier depot's part is in question.
+            Some(it) => it.reach < self.left_to_archive.min(last) && self.left_to_archive >= period.start,
+        }
+    }
 }
 
 impl Hub {
@@ -42,13 +61,16 @@ impl Hub {
         let history = Stretches::of(question).zip(depots.first()).map(|(stretches, &depot)| {
             let mut sensors = self.members.get(&depot).into_iter().flat_map(|member| &member.config().layout.sensors);
             let may_have_moved = sensors.any(|it| Some(&it.name) == sensor.as_ref() && it.added > 0);
+            let archival = self.members.get(&depot).map(|member| member.cursor().archival);
+            let left_to_archive = archival.map_or(-1, |it| it.missed.map_or(it.to, |lost| it.to.max(lost.to + 1)));
             History {
                 depot,
                 stretches,
                 sensor,
                 may_have_moved,
                 is_awaiting_archive: false,
-                has_archive_answered: false,
+                left_to_archive,
+                recorded: None,
             }
         });
         let (awaited, responses) = Default::default();
@@ -101,11 +123,11 @@ impl Hub {
         }
     }
 
-    pub(super) fn hear_archive(&mut self, id: u64, samples: Option<Vec<Sample>>) {
+    pub(super) fn hear_archive(&mut self, id: u64, recorded: Option<Recorded>) {
         for history in self.inquiries.iter_mut().filter(|inquiry| inquiry.id == id).filter_map(|it| it.history.as_mut())
         {
-            (history.is_awaiting_archive, history.has_archive_answered) = (false, samples.is_some());
-            history.stretches.merge(samples.clone().unwrap_or_default());
+            (history.is_awaiting_archive, history.recorded) = (false, recorded.clone());
+            history.stretches.merge(recorded.as_ref().map(|it| it.samples.clone()).unwrap_or_default());
         }
     }
 
@@ -139,9 +161,10 @@ impl Hub {
             && self.has_spare_budget()
         {
             let PendingInquiry { id, awaited, mut responses, history, .. } = self.inquiries.remove(index);
-            if let Some(History { depot, stretches, sensor, has_archive_answered, .. }) = history {
-                responses.samples.extend(stretches.samples().map(|sample| (depot, sample)));
-                responses.truncated = (responses.truncated || sensor.is_none()) && !has_archive_answered;
+            if let Some(history) = history {
+                responses.samples.extend(history.stretches.samples().map(|sample| (history.depot, sample)));
+                let has_answered = awaited.is_empty() && responses.missing.is_empty();
+                responses.truncated = history.is_incomplete(has_answered, responses.truncated);
             }
             responses.missing.extend(awaited);
             self.uplink.send(&HubToRoot::Tell { id, responses }, &mut self.out);

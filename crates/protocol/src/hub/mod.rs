@@ -22,7 +22,7 @@ use tiertrack_query::{DepotId, Time};
 
 use self::allowance::Allowances;
 use self::archive::{ArchiveId, Archiving};
-pub use self::archive::{ArchiveReply, ArchiveRequest};
+pub use self::archive::{ArchiveReply, ArchiveRequest, Recorded};
 use self::cohort::adoption::Arrivals;
 use self::cohort::member::Member;
 use self::cohort::report::ReportStream;

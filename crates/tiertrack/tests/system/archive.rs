@@ -34,7 +34,7 @@ fn await_alarm(network: &Network, kind: &str) -> String {
     })
 }
 
-fn with_archive(network: &Network, args: &[&str]) -> Output {
+pub fn with_archive(network: &Network, args: &[&str]) -> Output {
     let url = network.folder().network().unwrap().unwrap().archive.unwrap();
     network.cli("r1", &[args, &["--archive", &url]].concat())
 }

@@ -6,6 +6,7 @@ mod common;
 mod alarms;
 mod archive;
 mod archive_commands;
+mod archive_gaps;
 mod archive_identity;
 mod command_line;
 mod contract;

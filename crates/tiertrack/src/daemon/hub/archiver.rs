@@ -8,9 +8,9 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use tiertrack_archive::{Archive, Compactor, Error, Location, Stored, Upload, Wanted};
-use tiertrack_protocol::hub::{ArchiveReply, ArchiveRequest};
-use tiertrack_protocol::inquiry::{Sample, Stretches};
+use tiertrack_archive::{Archive, Compactor, Doubts, Error, Location, Stored, Upload, Wanted};
+use tiertrack_protocol::hub::{ArchiveReply, ArchiveRequest, Recorded};
+use tiertrack_protocol::inquiry::Stretches;
 use tokio::sync::{Notify, mpsc, watch};
 
 use crate::node;
@@ -79,8 +79,9 @@ impl Worker {
             ArchiveRequest::Store(uploads) => ArchiveReply::Stored { refused: self.store(uploads).await },
             ArchiveRequest::History { id, sensor, stretches } => {
                 let found = tokio::time::timeout(HISTORY_WITHIN, self.history(&sensor, stretches)).await.ok();
-                let samples = found.and_then(|it| it.map_err(|error| self.note_failure(&error, "read a history")).ok());
-                ArchiveReply::History { id, samples }
+                let recorded =
+                    found.and_then(|it| it.map_err(|error| self.note_failure(&error, "read a history")).ok());
+                ArchiveReply::History { id, recorded }
             }
         }
     }
@@ -131,14 +132,15 @@ impl Worker {
         Ok(archive)
     }
 
-    async fn history(&self, sensor: &str, mut stretches: Stretches) -> tiertrack_archive::Result<Vec<Sample>> {
+    async fn history(&self, sensor: &str, mut stretches: Stretches) -> tiertrack_archive::Result<Recorded> {
         let selection =
             self.checked().await?.select(Wanted::Sensors([sensor.into()].into()), stretches.period()).await?;
         let mut readings = pin!(selection.unsorted(sensor));
         while let Some(points) = readings.try_next().await? {
             points.into_iter().for_each(|point| stretches.add(point.time, point.value));
         }
-        Ok(stretches.samples().collect())
+        let Doubts { lost, missing, reach } = selection.doubts(sensor);
+        Ok(Recorded { samples: stretches.samples().collect(), lacks_some: !lost.union(&missing).is_empty(), reach })
     }
 
     /// Never ends. It starts by counting what earlier runs left, or a hub that restarts often would never merge.

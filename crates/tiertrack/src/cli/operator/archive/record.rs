@@ -20,7 +20,7 @@ pub struct Args {
 }
 
 pub fn run(Args { sensor, archive, period }: Args) -> anyhow::Result<()> {
-    let period = period.range()?;
+    let (has_end, period) = (period.to.is_some(), period.range()?);
     block_on(async {
         let wanted = Wanted::Sensors([sensor.clone()].into());
         let selection = Archive::open(&archive.archive)?.select(wanted, period.clone()).await?;
@@ -38,13 +38,25 @@ pub fn run(Args { sensor, archive, period }: Args) -> anyhow::Result<()> {
         if is_empty {
             eprintln!("The archive has no readings of {sensor} in that period.");
         }
+        if selection.coverage_of(&sensor).next().is_none() {
+            eprintln!("It has none at any other time either, so it cannot tell whether some were lost.");
+        }
         let period = Ranges::of(period.start - 1, period.end - 1);
         for (depot, coverage) in selection.coverage_of(&sensor) {
             for lost in coverage.lost.within(&period).iter() {
                 eprintln!("What {depot} logged {} was lost before it could be archived.", stretch(lost));
             }
-            for hole in coverage.holes().within(&period).iter() {
+            let (all, known_to) = (coverage.all(), coverage.known_to());
+            for hole in Ranges::of(-1, known_to).without(&all).within(&period).iter() {
                 eprintln!("What {depot} logged {} was not found. Run `tiertrack archive verify`.", stretch(hole));
+            }
+            // A record with no end ends where the archive does.
+            match period.without(&Ranges::of(-1, known_to)).span() {
+                Some(rest) if has_end => {
+                    eprintln!("What {depot} logged {} is not archived yet, or is missing.", stretch(rest))
+                }
+                Some(_) if all.is_empty() => eprintln!("What {depot} logged then is not archived yet, or is missing."),
+                _ => {}
             }
         }
         Ok(())

@@ -1,11 +1,12 @@
 //! What a report says of one sensor, worked out in one pass over its readings.
 //!
 //! Samples may be uneven, so each reading is weighted by how long it stood: until the next one. A longer wait than the
-//! sensor should ever make is a *gap*. Nothing is assumed about a gap, so it counts neither in range nor out of it.
+//! sensor should ever make is a *gap*. So is the time from where the archive may lack a reading until the next one that it has.
+//! Nothing is assumed about a gap, so it counts neither in range nor out of it.
 
 use std::ops::Range;
 
-use tiertrack_archive::Point;
+use tiertrack_archive::{Point, Ranges};
 use tiertrack_query::{Millis, Time};
 
 /// The activation energy of 83.144 kJ/mol that pharmacopoeias assume, over the gas constant.
@@ -13,6 +14,9 @@ const ACTIVATION_KELVIN: f64 = 10_000.0;
 const FREEZING_KELVIN: f64 = 273.15;
 /// The chart's resolution, which is about that of a printed page.
 pub const COLUMNS: usize = 720;
+/// The longest period that is guessed. Vaccine stores must read this often. Without a cap, two readings a month apart
+/// would leave no gap.
+pub const SLOWEST: Millis = 30 * 60_000;
 
 /// In thousandths. A value on a limit is in range.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -56,10 +60,12 @@ pub struct Figures {
     value_sum: f64,
     rate_sum: f64,
     last: Option<Point>,
+    /// The stretches `(after, to)` in which the archive may lack readings, in order.
+    unknown: Vec<(Time, Time)>,
 }
 
 impl Figures {
-    pub fn new(period: Range<Time>, limits: Limits, longest_wait: Millis) -> Figures {
+    pub fn new(period: Range<Time>, limits: Limits, longest_wait: Millis, unknown: &Ranges) -> Figures {
         Figures {
             period,
             limits,
@@ -75,31 +81,41 @@ impl Figures {
             value_sum: 0.0,
             rate_sum: 0.0,
             last: None,
+            unknown: unknown.iter().collect(),
         }
     }
 
-    /// Readings must be in the period, and in order of time.
+    /// Readings must be in order of time, and not after the period. The last one before it stands as it starts.
     pub fn add(&mut self, point: Point) {
-        let follows_gap = self.reach(point.time);
-        self.readings += 1;
-        self.least = self.least.filter(|least| least.value <= point.value).or(Some(point));
-        self.greatest = self.greatest.filter(|greatest| greatest.value >= point.value).or(Some(point));
-        if let Some(outside) = self.outside(point.value) {
-            outside.readings += 1;
+        if point.time >= self.period.start {
+            let follows_gap = self.reach(point.time, true);
+            self.readings += 1;
+            if let Some(outside) = self.outside(point.value) {
+                outside.readings += 1;
+            }
+            self.show(point, follows_gap);
         }
-        let place = ((self.share_of_period(point.time) * COLUMNS as f64) as usize).min(COLUMNS - 1);
-        let Point { value, .. } = point;
-        let column = self.columns[place].get_or_insert(Column { least: value, greatest: value, follows_gap });
-        (column.least, column.greatest) = (column.least.min(value), column.greatest.max(value));
         self.last = Some(point);
     }
 
     pub fn finish(mut self) -> Figures {
         // However short the period is, one with no readings at all must not look complete.
-        if !self.reach(self.period.end - 1) && self.readings == 0 {
+        if self.readings == 0 {
             self.gaps.push(self.period.start..self.period.end - 1);
+        } else {
+            self.reach(self.period.end - 1, false);
         }
         self
+    }
+
+    /// Puts a reading among the extremes and in the chart.
+    fn show(&mut self, point: Point, follows_gap: bool) {
+        self.least = self.least.filter(|least| least.value <= point.value).or(Some(point));
+        self.greatest = self.greatest.filter(|greatest| greatest.value >= point.value).or(Some(point));
+        let place = ((self.share_of_period(point.time) * COLUMNS as f64) as usize).min(COLUMNS - 1);
+        let Point { value, .. } = point;
+        let column = self.columns[place].get_or_insert(Column { least: value, greatest: value, follows_gap });
+        (column.least, column.greatest) = (column.least.min(value), column.greatest.max(value));
     }
 
     /// From 0 at the period's start to 1 at its end.
@@ -121,25 +137,37 @@ impl Figures {
         is_physical.then(|| ACTIVATION_KELVIN / -(self.rate_sum / self.watched as f64).ln() - FREEZING_KELVIN)
     }
 
-    /// Accounts for the time since the last reading. Returns whether it was a gap.
-    fn reach(&mut self, time: Time) -> bool {
-        let since = self.last.map_or(self.period.start, |last| last.time);
-        let wait = time - since;
-        let is_gap = wait > self.longest_wait;
-        match self.last {
-            _ if is_gap => self.gaps.push(since..time),
-            Some(Point { value, .. }) => {
-                let degrees = value as f64 / 1000.0;
-                self.watched += wait;
-                self.value_sum += degrees * wait as f64;
-                self.rate_sum += (-ACTIVATION_KELVIN / (degrees + FREEZING_KELVIN)).exp() * wait as f64;
-                if let Some(outside) = self.outside(value) {
-                    outside.time += wait;
-                }
+    /// Accounts for the time since the last reading, up to the next or to the period's end. Returns whether any was a gap.
+    fn reach(&mut self, time: Time, is_reading: bool) -> bool {
+        let since = self.last.map_or(self.period.start, |last| last.time.max(self.period.start));
+        let until = self.last.map_or(since, |last| self.stood_until(last.time, time, is_reading).max(since));
+        if let Some(last) = self.last.filter(|_| until > since) {
+            let (wait, degrees) = (until - since, last.value as f64 / 1000.0);
+            self.watched += wait;
+            self.value_sum += degrees * wait as f64;
+            self.rate_sum += (-ACTIVATION_KELVIN / (degrees + FREEZING_KELVIN)).exp() * wait as f64;
+            if let Some(outside) = self.outside(last.value) {
+                outside.time += wait;
             }
-            None => {}
+            if last.time < self.period.start {
+                self.show(last, false);
+            }
         }
-        is_gap
+        if until < time {
+            self.gaps.push(until..time);
+        }
+        until < time
+    }
+
+    /// For how much of the wait from `last` to `next` it is known that there was no other reading.
+    fn stood_until(&self, last: Time, next: Time, is_reading: bool) -> Time {
+        match self.unknown.get(self.unknown.partition_point(|&(_, to)| to <= last)) {
+            _ if next - last > self.longest_wait => last,
+            // Both were logged at another time than their own, so what became of this stretch of the log says nothing.
+            Some(&(after, to)) if is_reading && after < last && next <= to => next,
+            Some(&(after, _)) => after.clamp(last, next),
+            None => next,
+        }
     }
 
     fn outside(&mut self, value: i64) -> Option<&mut Outside> {
@@ -156,8 +184,6 @@ pub fn longest_wait(period: Option<Millis>) -> Millis {
 
 /// A guess at a sensor's period from some of its readings. `None` for one that reads about every second.
 pub fn usual_wait(points: &[Point]) -> Option<Millis> {
-    /// Vaccine stores must read this often. Without a cap, two readings a month apart would leave no gap.
-    const SLOWEST: Millis = 30 * 60_000;
     let mut waits: Vec<_> = points.windows(2).map(|pair| pair[1].time - pair[0].time).collect();
     waits.sort_unstable();
     let median = *waits.get(waits.len().checked_sub(1)? / 2)?;
@@ -171,7 +197,11 @@ mod tests {
     const HOUR: Millis = 3_600_000;
 
     fn figures(period: Range<Time>, wait: Millis, readings: &[(Time, i64)]) -> Figures {
-        let mut figures = Figures::new(period, Limits { low: Some(2000), high: Some(8000) }, wait);
+        with_unknown(period, wait, readings, &Ranges::default())
+    }
+
+    fn with_unknown(period: Range<Time>, wait: Millis, readings: &[(Time, i64)], unknown: &Ranges) -> Figures {
+        let mut figures = Figures::new(period, Limits { low: Some(2000), high: Some(8000) }, wait, unknown);
         readings.iter().for_each(|&(time, degrees)| figures.add(Point { time, value: degrees * 1000 }));
         figures.finish()
     }
@@ -197,6 +227,23 @@ mod tests {
         assert_eq!(found.gaps, [0..20, 30..41, 51..100]);
         assert_eq!((found.watched, found.time_in_gaps(), found.mean()), (20, 80, Some(5.0)));
         assert_eq!([found.below, found.above], [Outside { readings: 1, time: 0 }; 2]);
+    }
+
+    #[test]
+    fn the_start_of_a_period_has_the_reading_that_stood_then_or_is_a_gap() {
+        let warm = figures(100..201, 90, &[(10, 4), (95, 14), (150, 4)]);
+        assert_eq!((warm.above.time, warm.greatest.map(|it| it.value), warm.watched), (50, Some(14_000), 100));
+        for earlier in [&[(10, 4), (150, 4)][..], &[(150, 4)]] {
+            let found = figures(100..201, 90, earlier);
+            assert_eq!((found.time_in_gaps(), found.watched), (50, 50));
+        }
+    }
+
+    #[test]
+    fn no_reading_stands_through_a_stretch_that_the_archive_may_lack() {
+        let unknown = Ranges::from(vec![(10, 20), (42, 70), (90, Time::MAX)]);
+        let found = with_unknown(0..101, 1000, &[(0, 4), (40, 4), (50, 4), (60, 4), (80, 4)], &unknown);
+        assert_eq!((found.gaps, found.watched), (vec![10..40, 42..50, 60..80, 90..100], 32));
     }
 
     #[test]

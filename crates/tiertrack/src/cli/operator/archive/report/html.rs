@@ -54,7 +54,7 @@ fn summary(sections: &[Section]) -> Markup {
                     td { (value(figures.greatest)) }
                     td { (decimal(figures.mean())) }
                     td { (decimal(kinetic(section))) }
-                    td.flag[figures.below.readings + figures.above.readings > 0] { (out_of_range(figures)) }
+                    td.flag[[figures.below, figures.above] != [Outside::default(); 2]] { (out_of_range(figures)) }
                     td.flag[!figures.gaps.is_empty()] { (span(figures.time_in_gaps())) }
                     td.flag[excursions.as_ref().is_some_and(|found| !found.is_empty())] {
                         @match excursions {
@@ -89,7 +89,7 @@ fn section(section: &Section) -> Markup {
                     (facts(section))
                 }
             }
-            h3 { "Gaps of over " (span(figures.longest_wait)) ": " (figures.gaps.len()) }
+            h3 { "Gaps, where readings are missing or over " (span(figures.longest_wait)) " apart: " (figures.gaps.len()) }
             @if !figures.gaps.is_empty() {
                 table {
                     thead { tr { th { "From" } th { "To" } th { "Length" } th { "What the archive shows" } } }
@@ -99,7 +99,7 @@ fn section(section: &Section) -> Markup {
                             td.time { (when(gap.end)) }
                             td.time { (span(gap.end - gap.start)) }
                             td { @match cause {
-                                Cause::NothingLogged => "The depot logged nothing from it.",
+                                Cause::NothingLogged => "The depot logged nothing from it at that time.",
                                 Cause::Lost => "The depot's log was lost for some or all of it.",
                                 Cause::NotArchived => "Some or all of it is not archived yet, or is missing.",
                             } }
@@ -129,7 +129,7 @@ fn facts(section: &Section) -> Markup {
             div {
                 dt { (name) " " @if let Some(limit) = limit { (Thousandths(limit)) } @else { "the limit" } }
                 @if limit.is_some() {
-                    dd.flag[outside.readings > 0] { (span(outside.time)) }
+                    dd.flag[outside != Outside::default()] { (span(outside.time)) }
                     dd.note { (grouped(outside.readings)) " readings" }
                 } @else {
                     dd { "no limit given" }
@@ -183,7 +183,8 @@ fn method() -> Markup {
     html! {
         footer.together {
             p.note {
-                "Times are the sensors' own, in UTC. Each reading is weighted by the time until the next. Nothing is assumed "
+                "Times are the sensors' own, in UTC. Each reading is weighted by the time until the next. The last one before "
+                "the period stands as it starts, and is then among the extremes. Nothing is assumed "
                 "about a gap: it is shaded in the chart, and left out of the means and of the time out of range. A value on "
                 "a limit is in range. The chart spans each moment's least and greatest value. Mean kinetic temperature "
                 "(MKT) takes the values as °C, with an activation energy of 83.144 kJ/mol. Labels are as the fleet has "
@@ -202,7 +203,7 @@ fn kinetic(section: &Section) -> Option<f64> {
 fn out_of_range(figures: &Figures) -> String {
     match figures.limits.low.or(figures.limits.high) {
         None => "no limits".into(),
-        Some(_) if figures.readings == 0 => "unknown".into(),
+        Some(_) if figures.watched == 0 => "unknown".into(),
         Some(_) => span(figures.below.time + figures.above.time),
     }
 }

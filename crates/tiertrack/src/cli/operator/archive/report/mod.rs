@@ -18,7 +18,7 @@ use std::time::Duration;
 use anyhow::Context;
 use futures_util::TryStreamExt;
 use serde::Deserialize;
-use tiertrack_archive::{Archive, Ranges, Selection};
+use tiertrack_archive::{Archive, Doubts, Ranges, Selection};
 use tiertrack_query::{Millis, Time};
 
 use self::figures::{Figures, longest_wait, usual_wait};
@@ -98,14 +98,15 @@ struct Acknowledgement {
 pub fn run(Args { subject, archive, period, gap, output, client }: Args) -> anyhow::Result<()> {
     let (root, made_at) = (client.connect_if_named()?, clock::now().wall.to_time());
     let asked = Period { to: period.to.or(Some(made_at)), ..period }.range()?;
+    let gap = gap.map(|gap| gap.as_millis() as Millis);
     let waiting = spinner("Reading the archive");
     let mut report = block_on(async {
-        let (selection, sensors) = subject.select(&Archive::open(&archive.archive)?, asked.clone()).await?;
+        let (selection, sensors) = subject.select(&Archive::open(&archive.archive)?, asked.clone(), gap).await?;
         let start = period.from.or(selection.first_time());
         let period = start.context("the archive has no such readings; give --from to report that as a gap")?..asked.end;
         let mut sections = Vec::new();
         for sensor in sensors {
-            sections.push(section(&selection, sensor, period.clone(), gap.map(|gap| gap.as_millis() as Millis)).await?);
+            sections.push(section(&selection, sensor, period.clone(), gap).await?);
         }
         Ok(Report { title: subject.to_string(), archive: archive.archive.to_string(), period, made_at, sections })
     })?;
@@ -137,20 +138,18 @@ async fn section(
         first.extend(points);
     }
     let usual = sensor.period.or_else(|| usual_wait(&first[..first.len().min(READINGS_TO_GUESS_FROM)]));
-    let mut figures = Figures::new(period, sensor.limits, gap.unwrap_or(longest_wait(usual)));
+    let Doubts { lost, missing, reach } = selection.doubts(&name);
+    let missing = missing.union(&Ranges::of(reach, Time::MAX));
+    let mut figures = Figures::new(period, sensor.limits, gap.unwrap_or(longest_wait(usual)), &lost.union(&missing));
     first.into_iter().for_each(|point| figures.add(point));
     while let Some(points) = readings.try_next().await? {
         points.into_iter().for_each(|point| figures.add(point));
     }
     let figures = figures.finish();
 
-    let (mut lost, mut known) = (Ranges::default(), Ranges::default());
-    for (_, coverage) in selection.coverage_of(&name) {
-        (lost, known) = (lost.union(&coverage.lost), known.union(&coverage.all()));
-    }
     let cause = |gap: &Range<Time>| match Ranges::of(gap.start, gap.end) {
         gap if !gap.within(&lost).is_empty() => Cause::Lost,
-        gap if !gap.without(&known).is_empty() => Cause::NotArchived,
+        gap if !gap.within(&missing).is_empty() => Cause::NotArchived,
         _ => Cause::NothingLogged,
     };
     let depots = selection.depots_of(&name).into_iter().map(String::from).collect();

@@ -12,7 +12,7 @@ use anyhow::{Context, ensure};
 use tiertrack_archive::{Archive, Selection, Wanted};
 use tiertrack_query::{Fleet, Millis, Time};
 
-use super::figures::Limits;
+use super::figures::{Limits, SLOWEST, longest_wait};
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -55,8 +55,13 @@ impl Sensor {
 }
 
 impl Subject {
-    /// The readings, and every sensor that should have some.
-    pub async fn select(&self, archive: &Archive, period: Range<Time>) -> anyhow::Result<(Selection, Vec<Sensor>)> {
+    /// The readings, with any that may still stand as the period starts, and every sensor that should have some.
+    pub async fn select(
+        &self,
+        archive: &Archive,
+        period: Range<Time>,
+        gap: Option<Millis>,
+    ) -> anyhow::Result<(Selection, Vec<Sensor>)> {
         let fleet = self.fleet.as_deref().map(tiertrack_query::load).transpose()?.map(|loaded| sensors_of(&loaded.0));
         let known = |name: &str| fleet.as_ref().and_then(|fleet| fleet.get(name));
         let has_labels = |sensor: &Sensor| self.labels.iter().all(|(key, value)| sensor.labels.get(key) == Some(value));
@@ -69,7 +74,9 @@ impl Subject {
             (None, depot) => archive.sensors_at(depot.as_deref().unwrap_or_default()).await?,
         };
         let wanted = self.depot.clone().map_or_else(|| Wanted::Sensors(names.clone()), Wanted::Depot);
-        let selection = archive.select(wanted, period).await?;
+        let slowest = names.iter().filter_map(|name| known(name)?.period).fold(SLOWEST, Millis::max);
+        let start = (period.start - gap.unwrap_or(longest_wait(Some(slowest)))).max(0);
+        let selection = archive.select(wanted, start..period.end).await?;
         // A depot may have had sensors that have since left it.
         let is_meant = |name: &&str| self.labels.is_empty() || known(name).is_some_and(has_labels);
         names.extend(selection.sensors().filter(is_meant).map(String::from));

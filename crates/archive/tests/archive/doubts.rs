@@ -1,0 +1,41 @@
+//! A reader is told of every stretch of its period for which the archive cannot vouch.
+
+use std::ops::Range;
+
+use tiertrack_archive::{Archive, Doubts, Ranges, Wanted};
+
+use crate::{HOUR, START, in_folder, upload};
+
+fn hours(after: i64, to: i64) -> Ranges {
+    Ranges::of(START + after * HOUR, START + to * HOUR)
+}
+
+async fn doubts(archive: &Archive, period: Range<i64>) -> Doubts {
+    let period = START + period.start * HOUR + 1..START + period.end * HOUR + 1;
+    archive.select(Wanted::Sensors(["a".into()].into()), period).await.unwrap().doubts("a")
+}
+
+#[tokio::test]
+async fn a_missing_object_is_a_doubt_at_either_end_of_a_period_and_throughout_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = in_folder(folder.path());
+    for stored in [0..2, 4..6] {
+        archive.store("h1", vec![upload("d1", &["a"], stored)]).await.unwrap();
+    }
+    assert_eq!(doubts(&archive, 3..5).await.missing, hours(3, 4));
+    assert_eq!(doubts(&archive, 1..3).await.reach, START + 2 * HOUR);
+    assert_eq!(doubts(&archive, 2..4).await.missing, hours(2, 4));
+}
+
+#[tokio::test]
+async fn a_depot_casts_no_doubt_on_a_sensor_that_is_reading_at_another() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = in_folder(folder.path());
+    let mut before_it_came = upload("d2", &[], 0..3);
+    before_it_came.piece.lost = hours(0, 1);
+    let uploads = vec![upload("d1", &["a"], 0..2), before_it_came, upload("d2", &["a"], 3..6)];
+    archive.store("h1", uploads).await.unwrap();
+    // Its first depot has not archived the hour before the move.
+    let missing = Ranges::of(START + 2 * HOUR, START + 3 * HOUR + 60_000);
+    assert_eq!(doubts(&archive, 0..6).await, Doubts { lost: Ranges::default(), missing, reach: START + 6 * HOUR });
+}

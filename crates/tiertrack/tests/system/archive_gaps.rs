@@ -1,0 +1,89 @@
+//! `report`, `record` and a history claim no more than a real network's archive has.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::archive::{QUICK, await_past, with_archive};
+use crate::common::{Flow, Network, eventually, now, succeeded, write_fleet};
+use crate::corrections::send;
+
+const MINUTE: i64 = 60_000;
+
+/// Logs 4 °C now, and waits until that is archived. Returns its time and its log time.
+fn archived(network: &Network, depot: &str, sensor: &str) -> (i64, i64) {
+    let time = now();
+    let logged_at = send(network, depot, sensor, time, 4.0)["logged_at"].as_i64().unwrap();
+    await_past(network, depot, "archived_to", logged_at.max(time));
+    (time, logged_at)
+}
+
+/// The report's words, without its markup. Readings may be an hour apart.
+fn report(network: &Network, sensor: &str, from: i64, to: i64) -> String {
+    let (from, to) = (from.to_string(), to.to_string());
+    let args = ["report", "--sensor", sensor, "--max", "8", "--gap", "1h", "--from", &from, "--to", &to];
+    let page = succeeded(with_archive(network, &args));
+    let words = page.split('<').filter_map(|part| part.split_once('>')).flat_map(|it| it.1.split_whitespace());
+    words.collect::<Vec<_>>().join(" ")
+}
+
+/// What `record` says on standard error.
+fn remarks(network: &Network, sensor: &str, from: i64, to: i64) -> String {
+    let output = with_archive(network, &["record", sensor, "--from", &from.to_string(), "--to", &to.to_string()]);
+    String::from_utf8(output.stderr).unwrap()
+}
+
+fn history(network: &Network, sensor: &str, from: i64, to: i64) -> Value {
+    let path = format!("/api/v1/history?sensor={sensor}&from={from}&to={to}");
+    eventually("the depot answers", || network.api("r1").get(&path).ok().filter(|it| it["unreachable"] == json!([])))
+}
+
+#[test]
+fn a_report_counts_the_reading_that_stood_as_its_period_began() {
+    let network = Network::start_with(write_fleet, &QUICK);
+    let start = now() - 120 * MINUTE;
+    send(&network, "d1", "t1", start - 1000, 14.0);
+    let logged_at = send(&network, "d1", "t1", start + 50 * MINUTE, 4.0)["logged_at"].as_i64().unwrap();
+    await_past(&network, "d1", "archived_to", logged_at);
+    let text = report(&network, "t1", start, start + 60 * MINUTE);
+    assert!(text.contains("Time above 8 50 min") && text.contains("Greatest 14") && text.contains("100.00%"), "{text}");
+}
+
+#[test]
+fn what_a_lost_disk_logged_during_an_outage_is_shown_as_lost() {
+    let mut network = Network::start_with(write_fleet, &QUICK);
+    let relays = network.relay("d1", ["h1", "h2"]);
+    let (first, _) = archived(&network, "d1", "t1");
+    relays.iter().for_each(|relay| relay.set(Flow::Cut));
+    // By then its last report is well before the reading.
+    network.await_source("d1", "is stale", |source| source["stale"] == true);
+    let warm = now();
+    assert_eq!(send(&network, "d1", "t1", warm, 25.0)["accepted"], 1);
+    network.wipe("d1");
+    relays.iter().for_each(|relay| relay.set(Flow::Open));
+    network.restart("d1");
+    network.await_ready("d1");
+    await_past(&network, "d1", "covered_to", warm + 1000);
+    let (last, _) = archived(&network, "d1", "t1");
+
+    let text = report(&network, "t1", first, last);
+    assert!(text.contains("log was lost") && !text.contains("100.00%") && !text.contains("logged nothing"), "{text}");
+    assert!(remarks(&network, "t1", warm, warm).contains("was lost"));
+    assert_eq!(history(&network, "t1", warm, warm + 1)["incomplete"], true);
+    assert_eq!(history(&network, "t1", first, last)["incomplete"], true);
+    assert_eq!(history(&network, "t1", first - MINUTE, first)["incomplete"], Value::Null);
+}
+
+#[test]
+fn an_object_that_is_missing_at_the_start_of_a_period_is_named() {
+    let mut network = Network::start_with(write_fleet, &QUICK);
+    let [(first, _), (time, logged_at), (last, _)] = [(); 3].map(|()| archived(&network, "d3", "t3"));
+    ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
+    assert_eq!(remarks(&network, "t3", logged_at, last), "");
+    let hubs = fs::read_dir(network.path("network/archive/incoming")).unwrap();
+    let objects = hubs.flat_map(|hub| fs::read_dir(hub.unwrap().path()).unwrap()).map(|it| it.unwrap().path());
+    let name = format!("_{time}_{time}_");
+    objects.filter(|path| path.to_string_lossy().contains(&name)).for_each(|path| fs::remove_file(path).unwrap());
+    assert!(remarks(&network, "t3", logged_at, last).contains("was not found"));
+    assert!(report(&network, "t3", first, last).contains("or is missing"));
+}
