@@ -138,6 +138,11 @@ pub enum HubToDepot {
     NextChunk,
     /// The piece that ends at this log time is durable in the archive.
     Archived(Time),
+    /// Follows [`HubToDepot::Retired`]: send the archive what it lacks, up to the root's last cursor.
+    Drain {
+        cursor: Box<Cursor>,
+        restore_id: u64,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -226,6 +231,12 @@ pub enum HubToRoot {
     Gone(Vec<DepotId>),
     /// The id of this hub's archive, for roots that know of none. Answered with the one that they keep.
     OfferArchive(u64),
+    /// A retired depot is archived to this time, but for anything that it has lost between those two.
+    Drained {
+        depot: DepotId,
+        to: Time,
+        lost: Option<(Time, Time)>,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -381,6 +392,18 @@ pub enum RootToHub {
     FactsTaken,
     /// The id of the network's archive.
     Archive(u64),
+    /// Follows the place of a retired depot that is covered further than it is archived.
+    Drain(Box<Drain>),
+}
+
+/// What a hub needs to take a retired depot's last pieces for the archive.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Drain {
+    pub name: String,
+    pub depot: DepotId,
+    pub cursor: Cursor,
+    /// By number.
+    pub sensors: Arc<[String]>,
 }
 
 /// What an operator's change means for one hub. It voids nothing, and the hub takes it up when it likes, but in order.

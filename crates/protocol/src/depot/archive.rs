@@ -44,13 +44,24 @@ pub(super) struct Archiver {
     offered: Time,
     /// How far this session's hub says that the root covers the depot.
     confirmed: Time,
+    /// The depot is retired, and the hub on this link will take its log up to the root's last cursor.
+    pub draining: Option<(Conn, Cursor)>,
     transfer: Option<Transfer>,
     next_at: Mono,
 }
 
 impl Archiver {
     pub fn new(mono: Mono) -> Archiver {
-        Archiver { restore_id: 0, every: None, stored: -1, offered: -1, confirmed: -1, transfer: None, next_at: mono }
+        Archiver {
+            restore_id: 0,
+            every: None,
+            stored: -1,
+            offered: -1,
+            confirmed: -1,
+            draining: None,
+            transfer: None,
+            next_at: mono,
+        }
     }
 
     pub fn welcomed(&mut self, mono: Mono, conn: Conn, welcome: &Welcome) {
@@ -58,9 +69,17 @@ impl Archiver {
         if welcome.restore_id != self.restore_id {
             *self = Archiver { restore_id: welcome.restore_id, ..Archiver::new(mono) };
         }
+        self.draining = None;
         self.every = welcome.has_archive.then_some(welcome.tuning.archive_every.as_millis());
         (self.stored, self.confirmed) = (self.stored.max(welcome.cursor.archival.to), -1);
         self.transfer.take_if(|transfer| transfer.conn != conn || transfer.to <= self.stored);
+    }
+
+    pub fn drain(&mut self, conn: Conn, cursor: Cursor) {
+        // If it is all stored and the root does not know, a last small piece will tell it.
+        self.stored = self.stored.max(cursor.archival.to).min(cursor.time - 1);
+        (self.draining, self.every, self.confirmed) = (Some((conn, cursor)), Some(1), cursor.time);
+        self.transfer.take_if(|transfer| transfer.conn != conn);
     }
 
     pub fn confirm(&mut self, time: Time) {

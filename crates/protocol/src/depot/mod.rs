@@ -315,6 +315,7 @@ impl<L: Log> Depot<L> {
                 self.session = None;
             }
             HubToDepot::Released => {}
+            HubToDepot::Drain { cursor, restore_id } => self.drain(conn, *cursor, restore_id),
             HubToDepot::NextChunk => self.archiver.chunk_taken(conn),
             HubToDepot::Archived(to) => self.archiver.piece_stored(to),
         }
@@ -560,7 +561,8 @@ impl<L: Log> Depot<L> {
 
     /// Returns when to call again.
     fn archive_if_due(&mut self, mono: Mono) -> Mono {
-        let Some(&Session { conn, cursor, .. }) = self.session.as_ref().filter(|session| session.is_current()) else {
+        let reporting = self.session.as_ref().filter(|session| session.is_current()).map(|it| (it.conn, it.cursor));
+        let Some((conn, cursor)) = reporting.or(self.archiver.draining.filter(|it| self.parents.has(it.0))) else {
             return Mono::NEVER;
         };
         if self.archiver.due_at(cursor).is_some_and(|at| at <= mono) {

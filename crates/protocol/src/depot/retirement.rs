@@ -1,5 +1,5 @@
 //! A depot that has been retired gets no more configs, so it would never hear that a token was revoked. It therefore
-//! gives up all of them, and takes no more readings. Its log stays as it is.
+//! gives up all of them, and takes no more readings. Its log stays as it is, and what counts of it is still archived.
 //!
 //! Only the root's word that it was *retired* does this. Roots that were restored from an old backup may not know a depot
 //! at all, and that one must go on logging. Any later welcome brings a config, and so undoes it.
@@ -28,6 +28,14 @@ impl<L: Log> Depot<L> {
         // It holds for this run even if the disk is full, and the next run is told again.
         self.note.iter_mut().for_each(|note| note.config = config.clone());
         saved
+    }
+
+    /// Only the disk that the cursor was made from knows which readings counted.
+    pub(super) fn drain(&mut self, conn: Conn, cursor: Cursor, restore_id: u64) {
+        let is_known = self.note.as_ref().is_some_and(|note| note.restore_id == restore_id);
+        if self.session.is_none() && is_known && cursor.time >= 0 && self.has_place(cursor).unwrap_or(false) {
+            self.archiver.drain(conn, cursor);
+        }
     }
 
     /// A depot that is brought back starts afresh above a floor, but the archive may still lack what lies below that. This is

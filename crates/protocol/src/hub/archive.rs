@@ -6,12 +6,14 @@
 //! The roots say which archive is the network's. The driver stores in no other, so a hub that has the wrong one, or was
 //! given none by mistake, is to its depots one whose archive is down.
 
-use tiertrack_query::Time;
+use std::collections::BTreeMap;
+
+use tiertrack_query::{DepotId, Time};
 use tiertrack_series::{Piece, Upload};
 
 use super::Hub;
 use crate::inquiry::{Sample, Stretches};
-use crate::message::{Chunk, HubToDepot, HubToRoot};
+use crate::message::{Chunk, Drain, HubToDepot, HubToRoot};
 use crate::time::Mono;
 use crate::timing::{ARCHIVE_EVERY, GATHER_BACKLOG};
 use crate::validate::Fault;
@@ -52,8 +54,17 @@ pub struct Recorded {
 #[derive(Default)]
 pub(super) struct Archiving {
     pub requests: Vec<ArchiveRequest>,
-    /// The link and the end of each piece that is being stored.
-    storing: Option<Vec<(Conn, Time)>>,
+    /// The link of each piece that is being stored.
+    storing: Option<Vec<(Conn, Progress)>>,
+    /// What the root has yet to hear of retired depots.
+    drained: BTreeMap<DepotId, Progress>,
+}
+
+#[derive(Clone, Copy)]
+struct Progress {
+    to: Time,
+    /// From the start of the first lost stretch to the end of the last.
+    lost: Option<(Time, Time)>,
 }
 
 #[derive(Default)]
@@ -71,22 +82,32 @@ pub(super) struct ArchiveId {
 pub(crate) struct Inbox {
     /// The most that the depot has been told that the root covers. Only that much is sure to count.
     pub confirmed: Option<Time>,
+    /// The root's last word of a retired depot, until the archive has all that it covers.
+    drain: Option<Drain>,
     partial: Vec<u8>,
     /// A whole piece, and when it must be stored.
     waiting: Option<(Upload, Mono)>,
 }
 
 impl Inbox {
+    /// Call when its depot is welcomed, and so is in the fleet.
+    pub fn end_drain(&mut self) {
+        self.drain = None;
+    }
+
     /// Returns whether more chunks are to come. `reported` is how far the depot has reported to this hub.
     pub fn take(
         &mut self,
         chunk: Chunk,
         depot: &str,
-        config: &DepotConfig,
+        config: Option<&DepotConfig>,
         reported: Option<Time>,
         tuning: Tuning,
         clock: Mono,
     ) -> Result<bool, Fault> {
+        if config.is_none() && self.drain.is_none() {
+            return Err("it was offered no archive");
+        }
         if chunk.is_first {
             self.partial.clear();
         }
@@ -104,7 +125,8 @@ impl Inbox {
         let is_backlog = confirmed.max(reported.unwrap_or(-1)).saturating_sub(piece.after)
             > tuning.archive_every.as_millis() * 3 / 2;
         let due = clock + if is_backlog { GATHER_BACKLOG } else { tuning.gather_pieces() };
-        let sensors = config.layout.sensors.iter().map(|sensor| sensor.name.clone()).collect();
+        let names = config.iter().flat_map(|config| &config.layout.sensors).map(|sensor| sensor.name.clone());
+        let sensors = self.drain.as_ref().map_or_else(|| names.collect(), |drain| drain.sensors.clone());
         self.waiting = Some((Upload { depot: depot.into(), sensors, piece }, due));
         Ok(false)
     }
@@ -142,6 +164,28 @@ impl Hub {
         if let Some(id) = self.archive_id.to_offer.take_if(|_| self.stream.is_some() && self.uplink.is_free()) {
             self.uplink.send(&HubToRoot::OfferArchive(id), &mut self.out);
         }
+        let archive = self.archive.as_mut().filter(|_| self.stream.is_some() && self.uplink.is_free());
+        if let Some((depot, Progress { to, lost })) = archive.and_then(|archive| archive.drained.pop_first()) {
+            self.uplink.send(&HubToRoot::Drained { depot, to, lost }, &mut self.out);
+        }
+    }
+
+    /// A retired depot has no session, and is asked for its last pieces without one.
+    pub(super) fn drain(&mut self, drain: Drain) {
+        for conn in self.conns(|link| self.archive.is_some() && link.name() == drain.name && link.is_unknown()) {
+            let inbox = self.links.get_mut(&conn).expect("it was there a moment ago").inbox_mut();
+            (inbox.confirmed, inbox.drain) = (inbox.confirmed.max(Some(drain.cursor.time)), Some(drain.clone()));
+            self.send(conn, &HubToDepot::Drain { cursor: drain.cursor.into(), restore_id: self.restore_id });
+        }
+    }
+
+    fn note_drained(&mut self, conn: Conn, progress: Progress) {
+        let Some((link, archive)) = self.links.get_mut(&conn).zip(self.archive.as_mut()) else { return };
+        if let Some(drain) = &link.inbox().drain {
+            let lost = progress.lost.or(archive.drained.get(&drain.depot).and_then(|earlier| earlier.lost));
+            archive.drained.insert(drain.depot, Progress { lost, ..progress });
+        }
+        link.inbox_mut().drain.take_if(|drain| drain.cursor.time <= progress.to);
     }
 
     /// Call after each step.
@@ -155,12 +199,13 @@ impl Hub {
             ArchiveReply::Offer(id) => self.archive_id.to_offer = self.archive_id.known.or(Some(id)),
             ArchiveReply::Stored { refused } => {
                 let stored = self.archive.as_mut().and_then(|archive| archive.storing.take()).unwrap_or_default();
-                for (place, (conn, to)) in stored.into_iter().enumerate() {
+                for (place, (conn, progress)) in stored.into_iter().enumerate() {
                     if refused.contains(&place) {
                         tracing::warn!("closing a link whose piece for the archive is malformed");
                         self.hang_up_on(|other, _| other == conn);
                     } else {
-                        self.send(conn, &HubToDepot::Archived(to));
+                        self.send(conn, &HubToDepot::Archived(progress.to));
+                        self.note_drained(conn, progress);
                     }
                 }
             }
@@ -180,7 +225,8 @@ impl Hub {
             return due;
         }
         let pieces = self.links.iter_mut().filter_map(|(&conn, link)| Some((conn, link.inbox_mut().waiting.take()?.0)));
-        let (storing, uploads) = pieces.map(|(conn, upload)| ((conn, upload.piece.to), upload)).unzip();
+        let progress = |piece: &Piece| Progress { to: piece.to, lost: piece.lost.span() };
+        let (storing, uploads) = pieces.map(|(conn, upload)| ((conn, progress(&upload.piece)), upload)).unzip();
         archive.storing = Some(storing);
         archive.requests.push(ArchiveRequest::Store(uploads));
         Mono::NEVER

@@ -253,6 +253,7 @@ impl Hub {
             RootToHub::Refused => {}
             RootToHub::Enrolled(replies) => self.enrolment.hear_replies(replies),
             RootToHub::FactsTaken => self.enrolment.facts_taken(),
+            RootToHub::Drain(drain) => self.drain(*drain),
             RootToHub::Archive(id) => self.hear_archive_id(Some(id)),
             RootToHub::Heartbeat(heartbeat) => self.hear_heartbeat(heartbeat),
             RootToHub::Sync(sync) => self.sync(conn, *sync),

@@ -3,6 +3,7 @@
 use tiertrack_query::Span;
 
 use super::{Fault, Horizon, LONGEST_NAME, has_sane_losses, is_time, require};
+use crate::Cursor;
 use crate::DepotConfig;
 use crate::message::{Home, HubHeartbeat, HubToDepot, Welcome};
 
@@ -12,6 +13,7 @@ pub(crate) fn from_hub_to_depot(message: &HubToDepot, horizon: Horizon) -> Resul
     match message {
         HubToDepot::Welcome(welcome) => check_welcome(welcome, horizon),
         HubToDepot::Heartbeat(heartbeat) => check_heartbeat(heartbeat, horizon),
+        HubToDepot::Drain { cursor, .. } => check_cursor(cursor, horizon),
         HubToDepot::CheckLinks(Some(home)) => check_home(home),
         _ => Ok(()),
     }
@@ -19,18 +21,22 @@ pub(crate) fn from_hub_to_depot(message: &HubToDepot, horizon: Horizon) -> Resul
 
 fn check_welcome(welcome: &Welcome, horizon: Horizon) -> Result<(), Fault> {
     let Welcome { cursor, per_depot, config, home, tuning, heartbeat, .. } = welcome;
-    let is_logged = |time| time >= -1 && horizon.admits_log_time(time);
     let is_span = |span: &Span| -Span::LIMIT <= span.low && span.low <= span.high && span.high <= Span::LIMIT;
     require(tuning.is_valid(), "its tuning is not one that a root can have")?;
-    require([cursor.time, cursor.newest].into_iter().all(is_logged), "its cursor is at no time")?;
-    require((-1..=cursor.time).contains(&cursor.floor.logged_at), "its floor is past its cursor")?;
-    require((-1..=cursor.newest).contains(&cursor.floor.time), "its floor is past its newest reading")?;
-    require(has_sane_losses(*cursor), "its losses are at no time")?;
-    require(cursor.archival.fits(cursor.time), "its archive is past its cursor")?;
+    check_cursor(cursor, horizon)?;
     require(per_depot.iter().all(|(key, span)| key.window.is_none() && is_span(span)), "its intervals are malformed")?;
     config.as_deref().map_or(Ok(()), check_config)?;
     check_home(home)?;
     check_heartbeat(heartbeat, horizon)
+}
+
+fn check_cursor(cursor: &Cursor, horizon: Horizon) -> Result<(), Fault> {
+    let is_logged = |time| time >= -1 && horizon.admits_log_time(time);
+    require([cursor.time, cursor.newest].into_iter().all(is_logged), "its cursor is at no time")?;
+    require((-1..=cursor.time).contains(&cursor.floor.logged_at), "its floor is past its cursor")?;
+    require((-1..=cursor.newest).contains(&cursor.floor.time), "its floor is past its newest reading")?;
+    require(has_sane_losses(*cursor), "its losses are at no time")?;
+    require(cursor.archival.fits(cursor.time), "its archive is past its cursor")
 }
 
 /// Hubs send no config to a depot that has its digest. So a false one under a true digest would never be replaced.

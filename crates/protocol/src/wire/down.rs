@@ -39,7 +39,7 @@ impl Format for HubToDepot {
     }
 
     fn is_new(&self) -> bool {
-        false
+        matches!(self, HubToDepot::Drain { .. })
     }
 
     fn code(&mut self, coder: &mut Coder, model: &mut ToDepot) {
@@ -112,7 +112,7 @@ impl Format for RootToHub {
     }
 
     fn is_new(&self) -> bool {
-        matches!(self, RootToHub::Archive(_))
+        matches!(self, RootToHub::Archive(_) | RootToHub::Drain(_))
     }
 
     fn code(&mut self, coder: &mut Coder, model: &mut ToHub) {

@@ -182,7 +182,7 @@ impl Format for HubToRoot {
     }
 
     fn is_new(&self) -> bool {
-        matches!(self, HubToRoot::OfferArchive(_))
+        matches!(self, HubToRoot::OfferArchive(_) | HubToRoot::Drained { .. })
     }
 
     fn code(&mut self, coder: &mut Coder, model: &mut FromHub) {

@@ -99,3 +99,21 @@ fn a_depot_that_is_brought_back_twice_and_restarted_archives_all_that_was_covere
     let source = &world.shown.0.sources[1];
     assert_eq!((world.oracle.truths[1].resets.len(), source.unarchived, world.store.excused), (2, None, 0));
 }
+
+#[test]
+fn a_retired_depot_archives_all_that_was_covered() {
+    let node = Node::Depot(1);
+    for is_restarted in [false, true] {
+        let mut world = in_an_outage();
+        after(&mut world, Action::Retire { node }, 60_000);
+        if is_restarted {
+            for node in [node, Node::Hub(0)] {
+                after(&mut world, Action::Kill { node }, 0);
+                after(&mut world, Action::Start { node }, 30_000);
+            }
+        }
+        heal(&mut world);
+        let source = &world.shown.0.retired[0];
+        assert_eq!((source.archived_to, source.unarchived, world.store.excused), (source.covered_to, None, 0));
+    }
+}

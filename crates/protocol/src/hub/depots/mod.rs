@@ -110,6 +110,10 @@ impl DepotLink {
         self.place.is_some() || is_unadopted || self.stage == Stage::Unknown
     }
 
+    pub fn is_unknown(&self) -> bool {
+        self.stage == Stage::Unknown
+    }
+
     pub fn inbox(&self) -> &Inbox {
         &self.inbox
     }
@@ -322,8 +326,7 @@ impl Hub {
                 link.depot.into_iter().for_each(|depot| self.hear_rejections(depot, id, &rejections));
             }
             (DepotToHub::Archive(chunk), _) => {
-                let config =
-                    link.config.as_ref().filter(|_| self.archive.is_some()).ok_or("it was offered no archive")?;
+                let config = link.config.as_deref().filter(|_| self.archive.is_some());
                 let reported = link.depot.and_then(|depot| Some(self.members.get(&depot)?.cursor().time));
                 if link.inbox.take(chunk, &link.peer.name, config, reported, self.tuning, clock)? {
                     self.send(conn, &HubToDepot::NextChunk);
@@ -405,6 +408,7 @@ impl Hub {
     pub(super) fn welcome(&mut self, conn: Conn, depot: Option<DepotId>) {
         let link = self.links.get_mut(&conn).expect("the caller found it");
         let has = link.has();
+        link.inbox.end_drain();
         // One that has never had a config, or only needs a new one, is not recovering from anything.
         if has.is_some() && (depot.is_none() || matches!(link.need, Need::Seeking(_))) {
             self.out.send_tail_probe(conn);

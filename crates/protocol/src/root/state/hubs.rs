@@ -220,6 +220,7 @@ impl State {
                 self.tell(hub, RootToHub::FactsTaken);
             }
             HubToRoot::OfferArchive(id) => self.hear_archive_offer(hub, id),
+            HubToRoot::Drained { depot, to, lost } => self.hear_drained(depot, to, lost),
             HubToRoot::Enrol(_) => {}
             HubToRoot::Hello { .. } | HubToRoot::Ping { .. } | HubToRoot::Want(_) | HubToRoot::Idle(_) => {}
         }

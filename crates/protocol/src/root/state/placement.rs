@@ -177,7 +177,9 @@ impl State {
             }
         }
         if !unknown.is_empty() {
+            let retired = Vec::from_iter(unknown.iter().filter_map(|(_, place)| Some(place.as_ref()?.depot)));
             self.tell(hub, RootToHub::Places(unknown));
+            retired.into_iter().for_each(|depot| self.ask_to_drain(hub, depot));
         }
         // When not all can move, the next tick chooses among them.
         if !self.is_behind && self.placement.short_at != Some(self.now) {
