@@ -30,6 +30,7 @@ mod ranking;
 mod refleet;
 mod retirements;
 mod revision;
+mod rewording;
 mod rules;
 mod shared;
 mod span;

@@ -92,12 +92,12 @@ pub struct Query {
     histogram: Option<Histogram>,
     pub(crate) condition: Condition,
     pub(crate) group_by: Vec<Label>,
-    source: Source,
+    pub(crate) source: Source,
 }
 
 /// The author's own words, for giving back.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Source {
+pub(crate) struct Source {
     sql: String,
     within: Bound,
     every: Option<String>,

@@ -71,6 +71,25 @@ fn a_changed_query_gets_a_new_id_unless_only_its_alarm_changed() {
 }
 
 #[test]
+fn only_a_change_of_meaning_is_more_than_a_rewording() {
+    let sql = "SELECT max(value) FROM latest WHERE kind IN ('a', 'b') AND value BETWEEN 1 AND 8 GROUP BY line, depot";
+    let reordered = "select MAX(value) from latest where (value <= 8.0 and (kind = 'b' or kind = 'a')) and value >= 1 \
+                     group by depot, line -- as before\n";
+    let changes = [("max", "min"), ("'b'", "'B'"), ("'b'", "'b '"), ("8", "8.001"), (", depot", ""), (") AND", ") OR")];
+    let changed = changes.map(|(old, new)| (sql.replace(old, new), None));
+    for (sql_now, kept) in [(format!("{sql}\n"), Some(0)), (reordered.into(), Some(0))].into_iter().chain(changed) {
+        let mut catalog = catalog(&[sql]);
+        let old = catalog.queries[&0].text();
+        let mut new = old.clone();
+        new.sql = sql_now;
+        assert_eq!(catalog.reword_query("0", &new), kept, "{}", new.sql);
+        assert_eq!(catalog.queries[&0].text(), if kept.is_some() { new.clone() } else { old });
+        new.within = Within::Absolute(0.0001);
+        assert_eq!(catalog.reword_query("0", &new), None);
+    }
+}
+
+#[test]
 fn a_changed_fleet_keeps_every_number() {
     let mut catalog = catalog(&["SELECT count(*) FROM latest GROUP BY line"]);
     let mut changed = fleet(&["d3 h2 west", "d1 h2 north"], &["s4 d1 door bread", SENSORS[1]]);

@@ -128,6 +128,30 @@ fn a_change_of_rule_a_retirement_and_a_lost_disk_each_cut_a_run() {
 }
 
 #[test]
+fn rewording_a_query_or_a_rule_keeps_its_past() {
+    let sql = "SELECT max(value) FROM readings";
+    let fleet = |folder: &Path| {
+        fleet_with_rule(folder);
+        let query = format!("[peak]\nsql = \"\"\"\n{sql}\n\"\"\"\nevery = \"1m\"\nwithin = 0\n");
+        fs::write(folder.join("queries.toml"), query).unwrap();
+    };
+    let network = Network::start_with(fleet, &["--no-sensors"]);
+    let (root, start) = (network.api("r1"), now() / 60_000 * 60_000 - 600_000);
+    log_series(&network, "t1", start, &[12.0; 8]);
+    let open = await_list(&root, "open=true", 1);
+
+    let query = json!({"sql": sql, "every": "60s", "within": 0, "alarm": {"above": 20}});
+    assert_eq!(root.put("/api/v1/queries/peak", &query).unwrap()["since"], Value::Null);
+    assert_eq!(root.get("/api/v1/queries/peak").unwrap()["every"], "60s");
+    let rows = root.get(&format!("/api/v1/answers?from={start}")).unwrap()["answers"][0]["rows"].take();
+    assert_eq!((&rows[0]["window"], &rows[0]["value"]), (&json!(start), &json!(12)));
+
+    let rule = json!({"when": "value > 8.0 and kind = 'temperature' ", "for": "5000ms", "unit": "°C"});
+    assert_eq!(root.put("/api/v1/rules/warm", &rule).unwrap()["since"], Value::Null);
+    assert_eq!(list(&root, "open=true").unwrap(), open);
+}
+
+#[test]
 fn an_acknowledgement_needs_its_role_and_outlasts_a_failover_and_a_restore() {
     let mut network = Network::start_with(fleet_with_rule, &["--no-sensors", "--roots", "3"]);
     log_series(&network, "t1", now() - 20_000, &[12.0; 8]);

@@ -73,7 +73,9 @@ impl State {
                     return refuse("the root's clock has gone back by over 12 hours; correct it first".to_owned());
                 }
                 self.note_retirements_heard();
-                let id = self.catalog.put_query(&name, &text, time).map_err(Outcome::Refused)?;
+                let kept = (!self.is_replaying_older).then(|| self.catalog.reword_query(&name, &text)).flatten();
+                let id =
+                    kept.map_or_else(|| self.catalog.put_query(&name, &text, time), Ok).map_err(Outcome::Refused)?;
                 let text = serde_json::to_string(&text).expect("a query can be serialised");
                 let since = self.catalog.queries[&id].since;
                 return Ok((format!("put query {name}: {text}"), Outcome::Query { id, since }));
@@ -85,7 +87,9 @@ impl State {
             Change::PutRule { name, text } => {
                 let version = self.catalog.version;
                 self.note_retirements_heard();
-                let id = self.catalog.put_rule(&name, &text, time + RULE_NOTICE).map_err(Outcome::Refused)?;
+                let kept = (!self.is_replaying_older).then(|| self.catalog.reword_rule(&name, &text)).flatten();
+                let put = || self.catalog.put_rule(&name, &text, time + RULE_NOTICE);
+                let id = kept.map_or_else(put, Ok).map_err(Outcome::Refused)?;
                 if self.catalog.version != version {
                     self.follow_rules();
                 }

@@ -1,0 +1,14 @@
+# Changing an alarm's limit on the page erased the query's windows
+
+**How it showed.** A query whose SQL ended in a newline, as a TOML multi-line string does, lost all its settled windows when only its
+limit was changed on the page. A rule that was saved with other spacing cut its open excursions, and they paged again.
+
+**Cause.** The editor trims the SQL, and the root compared texts to tell whether a query or rule had changed.
+
+**Fix.** The root compares what the two compile to, with conditions in a normal form (`query/src/rewording.rs`). If they agree it keeps the
+old one and takes the new words. The form does not apply the distributive law, so `a AND (b OR c)` and `(a AND b) OR (a AND c)` still differ
+where they test labels.
+
+**Tests.** `rewording_a_query_or_a_rule_keeps_its_past`, `only_a_change_of_meaning_is_more_than_a_rewording`.
+
+**Cost.** None. A log of 0.2.0 is replayed by the old rule.
