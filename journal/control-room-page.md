@@ -8,7 +8,7 @@ zero, and calls itself live only while the newest event is under 2.5 s old by th
 twice a second, so it goes grey without any event to prompt it.
 
 **What decided it.** One rule covers all three cases. With the root paused at full size, the warning appeared after
-3.0 s. The late case has no test, and a link that is already slow for its first event hides that much delay.
+3.0 s. The rule has [since been changed](bugs/page-not-live.md), since it hid the delay of a link that was slow from the start.
 
 ## Drawing 1,500 depots
 

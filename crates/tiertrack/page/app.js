@@ -94,5 +94,9 @@ function redraw() {
 redraw();
 connect();
 setInterval(redraw, REDRAW_MS);
-addEventListener("hashchange", redraw);
+addEventListener("redraw", redraw);
+addEventListener("hashchange", () => {
+  store.drafts.clear();
+  redraw();
+});
 document.addEventListener("visibilitychange", redraw);

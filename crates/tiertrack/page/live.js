@@ -1,8 +1,9 @@
 // Keeps the store fed, and knows when it no longer is.
 //
 // Nothing on the page is current unless the stream proves it. The root sends five events a second, each with its own
-// clock. The least delay seen on a connection stands for none, so a stream that has stopped and one that has fallen
-// behind both show as a growing age, whatever this machine's clock says.
+// clock. The first was made no earlier than it was asked for, which ties that clock to this machine's. So a stream that
+// is slow, has stopped or has fallen behind shows as an age, whatever this machine's clock says. So does a root's clock
+// that loses time, and connecting again tells the two apart.
 
 import { events, get, token } from "./api.js";
 import { route } from "./route.js";
@@ -12,6 +13,8 @@ import { store } from "./store.js";
 const LOST_MS = 2500;
 /** The first event is the whole snapshot, some megabytes, and the page is grey until it comes. */
 const ABANDON_MS = 15_000;
+/** A stream whose events come this late is given up, unless it gains this much in this time. */
+const [LATE_MS, GAIN_MS, CATCH_UP_MS] = [2000, 500, 3000];
 const RETRY_MS = 1000;
 const POLL_MS = 1000;
 const NODES_POLL_MS = 15000;
@@ -61,17 +64,22 @@ function note(error) {
 
 async function follow() {
   const [attempt, started] = [new AbortController(), performance.now()];
-  const isStuck = () => Math.min(link.age(), performance.now() - started) > ABANDON_MS;
-  const watchdog = setInterval(() => isStuck() && attempt.abort(), RETRY_MS);
-  let leastDelay = Infinity;
+  let [heardAt, offset, behind] = [started, null, null];
+  const watchdog = setInterval(() => performance.now() - heardAt > ABANDON_MS && attempt.abort(), RETRY_MS);
   try {
     for await (const event of events("answers/stream", attempt.signal)) {
-      store.apply(event, leastDelay === Infinity);
-      leastDelay = Math.min(leastDelay, performance.now() - event.time);
-      Object.assign(link, { currentAt: event.time + leastDelay, trouble: null, refused: false });
+      store.apply(event, offset === null);
+      heardAt = performance.now();
+      offset = Math.min(offset ?? started - event.time, heardAt - event.time);
+      Object.assign(link, { currentAt: event.time + offset, trouble: null, refused: false });
+      const age = link.age();
+      if (age < LATE_MS) behind = null;
+      else if (behind === null || age < behind.age - GAIN_MS) behind = { age, since: heardAt };
+      else if (heardAt - behind.since > CATCH_UP_MS) return;
     }
   } finally {
     clearInterval(watchdog);
+    attempt.abort();
   }
 }
 
@@ -85,14 +93,14 @@ async function pollNodes() {
   store.nodes = new Map(nodes.map((node) => [node.name, node]));
 }
 
-export async function pollExcursions(isSaved = false) {
+export async function pollExcursions() {
   const [{ view, rule }, signal] = [route(), AbortSignal.timeout(ABANDON_MS)];
   const list = (open, acknowledged) =>
     get("excursions", { open, acknowledged, limit: MOST_EXCURSIONS, ...(rule && { rule }) }, signal);
   const lists = view === "excursions" ? [list(true, false), list(false, false), list(true, true)] : [];
   const [counts, open, over, answered] = await Promise.all([get("excursions/counts", null, signal), ...lists]);
   store.counts = counts;
-  if (isSaved || store.drafts === 0) store.excursions = { open, over, answered };
+  store.excursions = { open, over, answered };
   link.excursionsAt = performance.now();
 }
 

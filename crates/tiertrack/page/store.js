@@ -57,8 +57,8 @@ class Store {
   /** How many excursions need attention, and the newest of each sort while they are on show. */
   counts = null;
   excursions = null;
-  /** How many notes are being written. The lists hold still meanwhile, though the counts do not. */
-  drafts = 0;
+  /** The notes that are being written, by excursion or by list. They outlast a row's move from one list to another. */
+  drafts = new Map();
   share = new Trace();
   lag = new Trace();
   #textsAt = -Infinity;

@@ -58,8 +58,18 @@ function Headline({ rule: chosen }) {
 
 function Now() {
   const { open, over, answered } = store.excursions ?? {};
-  const section = (title, list) => list?.excursions.length > 0 && html`<${List} key=${title} title=${title} list=${list} />`;
+  if (!open) return null;
+  const section = (title, list) =>
+    (list.excursions.length > 0 || store.drafts.has(title)) && html`<${List} key=${title} title=${title} list=${list} />`;
+  const listed = new Set([open, over, answered].flatMap((list) => list.excursions.map(({ id }) => id)));
+  const unlisted = [...store.drafts].filter(([id, draft]) => draft.subject && !listed.has(id));
+  const stray = ([id, { subject }]) => html`
+    <${Card} key=${id} title="Your note for ${subject}, which is not in these lists now" class="excursions">
+      <${NoteForm} of=${id} />
+    <//>
+  `;
   return [
+    unlisted.map(stray),
     section("Out of range, and nobody has it", open),
     section("Over, but not yet acknowledged", over),
     section("Out of range, and in hand", answered),
@@ -77,12 +87,12 @@ function Past({ at: { rule, after } }) {
 /** `chosen` is the id of one to pick out. */
 export function List({ title, list: { excursions, next }, aside, chosen }) {
   // Those that arrive while a note is being written must not be acknowledged unseen, so the ids are fixed first.
-  const [ids, setIds] = useState(null);
+  const ids = store.drafts.get(title)?.ids;
   const waiting = excursions.filter((it) => !it.acknowledged).map(({ id }) => id);
-  const all = html`<button onClick=${() => setIds(waiting)}>Acknowledge these ${waiting.length}</button>`;
+  const all = html`<button onClick=${() => setDraft(title, { ids: waiting })}>Acknowledge these ${waiting.length}</button>`;
   return html`
     <${Card} title=${title} class="excursions" aside=${aside || (!ids && waiting.length > 1 && all)}>
-      ${ids && html`<${NoteForm} ids=${ids} close=${() => setIds(null)} />`}
+      ${ids && html`<${NoteForm} of=${title} />`}
       ${excursions.map((it) => html`<${Line} key=${it.id} it=${it} isChosen=${it.id === chosen} />`)}
       ${excursions.length === 0 && html`<p class="empty">None.</p>`}
       ${next && !aside && html`<p class="note">These are the newest ${excursions.length}. There are more.</p>`}
@@ -91,7 +101,8 @@ export function List({ title, list: { excursions, next }, aside, chosen }) {
 }
 
 function Line({ it, isChosen }) {
-  const [isAnswering, setAnswering] = useState(false);
+  const isAnswering = store.drafts.has(it.id);
+  const answer = () => setDraft(it.id, { ids: [it.id], subject: `${it.sensor} at ${it.depot}` });
   const [worst, limit] = it.below === null ? [it.max, it.above] : [it.min, it.below];
   const excess = limit !== null && `${number(Math.abs(worst - limit))} ${it.below === null ? "above" : "below"}`;
   const isBlind = it.end === null && (store.sources.get(it.depot)?.stale || it.sensor in (store.sources.get(it.depot)?.silent ?? {}));
@@ -114,27 +125,33 @@ function Line({ it, isChosen }) {
       <div class="owner">
         ${acknowledged && html`<b>${acknowledged.by} <small>${duration(store.time - acknowledged.at)} ago</small></b>`}
         ${acknowledged && html`<span class="dim">${acknowledged.note}</span>`}
-        ${!acknowledged && !isAnswering && html`<button onClick=${() => setAnswering(true)}>Acknowledge</button>`}
+        ${!acknowledged && !isAnswering && html`<button onClick=${answer}>Acknowledge</button>`}
       </div>
-      ${isAnswering && html`<${NoteForm} ids=${[it.id]} close=${() => setAnswering(false)} />`}
+      ${isAnswering && html`<${NoteForm} of=${it.id} />`}
     </div>
   `;
 }
 
-function NoteForm({ ids, close }) {
+function setDraft(key, draft) {
+  if (draft) store.drafts.set(key, { note: "", ...draft });
+  else store.drafts.delete(key);
+  dispatchEvent(new Event("redraw"));
+}
+
+function NoteForm({ of }) {
+  const [draft, close] = [store.drafts.get(of), () => setDraft(of, null)];
   const [{ problem, isBusy }, setProgress] = useState({});
   const input = useRef();
-  useEffect(() => {
-    input.current.focus();
-    store.drafts += 1;
-    return () => (store.drafts -= 1);
-  }, []);
+  // A form that moves with its row must not take the keys from another note.
+  useEffect(() => void (document.activeElement?.name === "note" || input.current?.focus()), []);
+  if (!draft) return null;
+  const { ids } = draft;
   const submit = async (event) => {
     event.preventDefault();
     setProgress({ isBusy: true });
     try {
       await request("excursions/acknowledge", { method: "POST", body: { ids, note: event.target.elements.note.value } });
-      await pollExcursions(true);
+      await pollExcursions();
       close();
     } catch ({ message }) {
       setProgress({ problem: message });
@@ -143,7 +160,7 @@ function NoteForm({ ids, close }) {
   return html`
     <form class="controls answer" onSubmit=${submit}>
       <input name="note" required maxlength="1000" placeholder="What was found, and what was done?" aria-label="Note"
-        ref=${input} />
+        ref=${input} value=${draft.note} onInput=${({ target }) => (draft.note = target.value)} />
       <button class="primary" disabled=${isBusy}>Save${ids.length > 1 && ` for ${ids.length}`}</button>
       <button type="button" onClick=${close}>Cancel</button>
       ${problem && html`<p class="problem" role="alert">${problem}</p>`}

@@ -268,3 +268,66 @@ fn it_shows_what_a_depot_rejected() {
     page.see(".rejections .note", "not in the fleet here: frige");
     page.check_layout("rejections");
 }
+
+/// Makes the page's stream end, and passes each later chunk of it through `change`, which is an async function.
+fn tamper_with_stream(network: &mut Network, page: &mut Browser, change: &str) {
+    page.evaluate(&format!(
+        "const [plain, change] = [fetch, {change}];
+         window.fetch = async (url, options) => {{
+           const response = await plain(url, options);
+           if (!url.endsWith('stream') || !response.ok) return response;
+           let queue = Promise.resolve();
+           const transform = (chunk, out) => {{
+             const changed = change(chunk);
+             queue = queue.then(async () => out.enqueue(await changed)).catch(() => {{}});
+           }};
+           return new Response(response.body.pipeThrough(new TransformStream({{ transform }})));
+         }};"
+    ));
+    network.kill("r1");
+    page.see(".banner", "Not live");
+    network.restart("r1");
+}
+
+#[test]
+fn it_is_not_live_on_a_link_that_is_slow_from_the_start() {
+    let (mut network, _sensors, mut page) = open();
+    let delay = "(chunk) => new Promise((pass) => setTimeout(() => {
+        window.late = (window.late ?? 0) + 1;
+        window.wasLive ||= document.querySelector('.live') !== null;
+        pass(chunk);
+    }, window.delay ?? 4000))";
+    tamper_with_stream(&mut network, &mut page, delay);
+    until("late events have come", || page.evaluate("window.late").as_u64() > Some(10));
+    assert_eq!(page.evaluate("window.wasLive"), false);
+    page.evaluate("window.delay = 0");
+    page.see(".live", "Live");
+}
+
+#[test]
+fn it_comes_back_when_its_own_clock_has_gained_on_the_roots() {
+    let (_network, _sensors, mut page) = open();
+    page.evaluate("const real = performance.now.bind(performance); performance.now = () => real() + 3200");
+    page.see(".banner", "Not live");
+    page.see(".live", "Live");
+}
+
+#[test]
+fn the_lists_stay_current_while_a_note_is_written_and_the_note_follows_its_row() {
+    let network = Network::start_with(crate::excursions::fleet_with_rule, &["--no-sensors"]);
+    let (sensors, mut page) = (Sensors::start(&network), Browser::start());
+    sensors.set("t1", 12.0);
+    page.open(&format!("{}/#token={}", network.node("r1").http, network.token));
+    page.see(".excursion.open", "t1");
+    page.click("button", "Acknowledge");
+    page.fill("[name=note]", "the door was ajar");
+    sensors.set("t1", 4.0);
+    sensors.set("t2", 25.0);
+    page.see(".excursion.open", "t2");
+    page.see(".excursion:not(.open)", "t1");
+    page.click(".excursion:not(.open) button", "Save");
+    page.see_none("form.answer");
+    let listed = network.api("r1").get("/api/v1/excursions?sensor=t1").unwrap();
+    assert_eq!(listed["excursions"][0]["acknowledged"]["note"], "the door was ajar");
+    assert_eq!(page.errors, [""; 0]);
+}
