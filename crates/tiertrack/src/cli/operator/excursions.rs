@@ -77,6 +77,19 @@ struct Filter {
 }
 
 impl Filter {
+    /// Options may come before `export` as well as after it.
+    fn or(self, other: Filter) -> Filter {
+        Filter {
+            open: self.open || other.open,
+            unacknowledged: self.unacknowledged || other.unacknowledged,
+            sensor: self.sensor.or(other.sensor),
+            depot: self.depot.or(other.depot),
+            rule: self.rule.or(other.rule),
+            from: self.from.or(other.from),
+            to: self.to.or(other.to),
+        }
+    }
+
     fn page(&self, client: &Client, after: Option<String>) -> anyhow::Result<Value> {
         let parameters = [
             ("open", self.open.then(|| "true".into())),
@@ -97,7 +110,7 @@ pub fn run(Args { action, filter, output }: Args) -> anyhow::Result<()> {
     let client = output.client.connect()?;
     match action {
         None => output.print(filter.page(&client, None)?, describe),
-        Some(Action::Export(filter)) => export(&client, &filter),
+        Some(Action::Export(after)) => export(&client, &after.or(filter)),
         Some(Action::Acknowledge { ids, note }) => {
             client.post("/api/v1/excursions/acknowledge", &json!({"ids": ids, "note": note}))?;
             output.print(json!({"acknowledged": ids}), |_: Value| format!("Acknowledged {}.\n", ids.join(", ")))
