@@ -292,5 +292,5 @@ pub(crate) const FACTS_REFRESH: Duration = hours(1);
 
 /// An alert's end is repeated for this long, in case a deposed leader's last delivery lands after it.
 pub(crate) const REPEAT_RESOLVED: Duration = secs(300);
-/// An excursion that has ended waits this long for an Alertmanager to take its alert.
+/// An excursion that has ended waits this long for the roots to be given an Alertmanager.
 pub(crate) const ALERT_WAITS: Duration = hours(24);

@@ -148,6 +148,15 @@ impl Condition {
         least..=greatest
     }
 
+    pub fn tests_readings(&self) -> bool {
+        match self {
+            Condition::All(parts) | Condition::Any(parts) => parts.iter().any(Condition::tests_readings),
+            Condition::Numbers(predicate) => predicate.can_hold() && !predicate.is_constant(true),
+            Condition::Limit(..) => true,
+            Condition::Text(..) => false,
+        }
+    }
+
     pub fn has_limits(&self) -> bool {
         match self {
             Condition::All(parts) | Condition::Any(parts) => parts.iter().any(Condition::has_limits),

@@ -210,6 +210,11 @@ impl Query {
         if self.histogram.is_some() { Fold::Mean } else { self.aggregate.fold() }
     }
 
+    /// Whether its `WHERE` can hold for some of a sensor's readings, and not for others.
+    pub fn tests_readings(&self) -> bool {
+        self.condition.tests_readings()
+    }
+
     /// The length of its windows, if each window has rows of its own.
     pub fn tumbles_every(&self) -> Option<Millis> {
         self.rule.every.filter(|_| self.over.is_none())

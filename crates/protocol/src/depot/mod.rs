@@ -509,6 +509,8 @@ impl<L: Log> Depot<L> {
             return Ok(());
         }
         let fleets = &self.note.as_ref().expect("a session follows a note").fleets;
+        let longest_period = || self.numbering.layout.sensors.iter().filter_map(|it| it.profile().period).max();
+        self.rejections.inherit(from.rejecting, longest_period);
         let rejecting = self.rejections.report(to, self.confirmed);
         let report =
             session.report(now.mono, (&self.log, &self.history), &self.archiver, (to, limit), fleets, rejecting);

@@ -1,4 +1,4 @@
-//! Remembers what the depot has refused, in bounded memory. A restart forgets it.
+//! Remembers what the depot has refused, in bounded memory. A restart forgets all but the reasons that the root holds.
 
 use std::collections::BTreeMap;
 
@@ -49,6 +49,20 @@ impl RejectionLog {
         count_name(&mut self.unused_fields, at, name);
     }
 
+    /// Takes up the reasons that an earlier run reported, so that a restart clears no alarm. When they were last seen is
+    /// not known, nor for which sensor, so they count from now and with the `longest` period of any.
+    pub fn inherit(&mut self, reasons: Reasons, longest: impl Fn() -> Option<Millis>) {
+        for reason in reasons.iter() {
+            self.entries.entry(reason).or_insert_with(|| {
+                let is_of_a_sensor =
+                    !matches!(reason, Reason::Malformed | Reason::UnknownSensor | Reason::RetiredSensor);
+                let period = longest().filter(|_| is_of_a_sensor).unwrap_or(0);
+                let unreported = Some(REJECTION_CURRENT.as_millis() + 2 * period);
+                Entry { tally: ReasonTally { reason, count: 0, samples: Vec::new() }, until: -1, unreported }
+            });
+        }
+    }
+
     /// The reasons for a cursor at `time` to carry.
     pub fn report(&mut self, time: Time, confirmed: Time) -> Reasons {
         for entry in self.entries.values_mut() {
@@ -61,7 +75,7 @@ impl RejectionLog {
     pub fn summary(&self, is_sensor: impl Fn(&str) -> bool) -> Rejections {
         let unknown = |names: &[NameTally]| names.iter().filter(|it| !is_sensor(&it.name)).cloned().collect();
         Rejections {
-            reasons: self.entries.values().map(|entry| entry.tally.clone()).collect(),
+            reasons: self.entries.values().map(|entry| entry.tally.clone()).filter(|it| it.count > 0).collect(),
             unknown_sensors: unknown(&self.unknown_sensors),
             unused_fields: unknown(&self.unused_fields),
         }
@@ -95,6 +109,18 @@ mod tests {
         assert_eq!([86_400_000, 172_800_000].map(|time| log.report(time, 0)), [current; 2]);
         let expires = 86_400_000 + REJECTION_CURRENT.as_millis() + 2000;
         assert_eq!([expires - 1, expires].map(|confirmed| log.report(172_802_000, confirmed)), [current, Reasons(0)]);
+    }
+
+    #[test]
+    fn a_reason_outlasts_a_restart_and_then_expires() {
+        let (mut log, current) = (RejectionLog::default(), Reasons::from_iter([Reason::InvalidValue]));
+        let expires = REJECTION_CURRENT.as_millis() + 2000;
+        let reports = [0, expires - 1, expires].map(|time| {
+            log.inherit(current, || Some(1000));
+            log.report(time, time)
+        });
+        assert_eq!(reports, [current, current, Reasons(0)]);
+        assert!(log.summary(|_| false).reasons.is_empty());
     }
 
     #[test]

@@ -39,6 +39,7 @@ pub use self::state::access::TokenEntry;
 pub use self::state::alarms::{
     ALARM_MEMORY, AlarmRecord, Alarms, Breach, Description, Episode, RowName, Subject, Trouble, Verdicts,
 };
+pub use self::state::alerts::{Account, AlertId, Cause};
 pub use self::state::backlog::WindowRun;
 pub use self::state::excursions::{Acknowledgement, Excursion, ExcursionId, ExcursionRecord, RuleCaption};
 pub use self::state::ledger::kept_for;

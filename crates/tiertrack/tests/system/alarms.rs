@@ -96,7 +96,8 @@ fn neither_a_silent_sensor_nor_a_stale_depot_nor_a_restart_clears_an_alarm() {
 
 pub fn start_alertmanager(folder: &Path, port: u16) -> Group {
     let config = folder.join("alertmanager.yml");
-    fs::write(&config, "route: {receiver: nobody}\nreceivers: [{name: nobody}]\n").unwrap();
+    fs::write(&config, "route: {receiver: nobody, group_wait: 1s, group_interval: 5s}\nreceivers: [{name: nobody}]\n")
+        .unwrap();
     let mut command = outside(&["prometheus-alertmanager", "alertmanager"]);
     command.arg("--config.file").arg(config).arg("--storage.path").arg(folder).stderr(Stdio::null());
     Group::spawn(command.arg("--cluster.listen-address=").arg(format!("--web.listen-address=127.0.0.1:{port}")))

@@ -69,6 +69,9 @@ fn an_excursion_is_listed_as_soon_as_it_is_covered_and_pages_follow_one_another(
     assert_eq!(list(&root, &format!("from={}&to={}", start + 7000, start + 8000)).unwrap(), all[1..]);
     assert_eq!(list(&root, &format!("from={}", start + 12_500)).unwrap(), all[..1]);
     assert!(list(&root, "sensor=t2").unwrap().is_empty());
+    for arguments in [["excursions", "--sensor", "t2", "export"], ["excursions", "export", "--sensor", "t2"]] {
+        assert_eq!(succeeded(network.cli("r1", &arguments)).lines().count(), 1, "{arguments:?}");
+    }
 }
 
 #[test]
@@ -225,7 +228,15 @@ fn each_excursion_pages_once_even_if_it_was_over_before_the_uplink_came_back_wit
     sensors.set("t1", 9.5);
     until("both are firing", || firing().len() == 2);
     std::thread::sleep(std::time::Duration::from_secs(15));
-    until("only the second is firing", || firing().iter().map(|it| &it["annotations"]["value"]).eq([&json!("9.5")]));
+    let is_only_second = || firing().iter().map(|it| &it["annotations"]["value"]).eq([&json!("9.5")]);
+    until("only the second is firing", is_only_second);
+
+    // Whichever root leads next knows that the first has paged.
+    ["r1", "r2", "r3"].into_iter().filter(|root| *root != leader).for_each(|root| network.kill(root));
+    ["r1", "r2", "r3"].into_iter().for_each(|root| network.restart(root));
+    sensors.set("t1", 10.5);
+    until("the new leader has spoken", || firing().iter().any(|it| it["annotations"]["value"] == "10.5"));
+    assert_eq!(firing().len(), 1);
 }
 
 #[test]

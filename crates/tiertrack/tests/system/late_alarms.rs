@@ -2,7 +2,10 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::mpsc;
+use std::time::{Duration, SystemTime};
 
+use bytes::Bytes;
 use serde_json::{Value, json};
 use tiertrack::client::Client;
 
@@ -132,6 +135,57 @@ fn an_alertmanager_that_cannot_be_reached_raises_an_alarm() {
     let url = format!("http://127.0.0.1:{}", tiertrack::cli::launch::Ports::default().take(1).unwrap());
     let network = Network::start_with(write_fleet, &["--no-sensors", "--alertmanager", &url]);
     await_alarm(&network.api("r1"), json!({"kind": "undelivered", "root": "r1"}));
+}
+
+#[test]
+fn a_failover_does_not_clear_the_alarm_for_an_alertmanager_that_cannot_be_reached() {
+    let mut ports = tiertrack::cli::launch::Ports::default();
+    let url = format!("http://127.0.0.1:{}", ports.take(1).unwrap());
+    let mut network = Network::start_with(write_fleet, &["--no-sensors", "--roots", "3", "--alertmanager", &url]);
+    let undelivered = json!({"kind": "undelivered"});
+    let first = await_alarm(&network.api("r1"), undelivered.clone());
+    let gone = first["root"].as_str().unwrap();
+    network.kill(gone);
+    let root = network.api(if gone == "r1" { "r2" } else { "r1" });
+    await_alarm(&root, json!({"kind": "root_fault", "root": gone}));
+    assert_eq!(await_alarm(&root, undelivered.clone())["raised_at"], first["raised_at"]);
+    assert!(listed(&root, "cleared", &undelivered).is_empty());
+}
+
+#[test]
+fn what_was_over_still_fires_when_alertmanager_is_back_whatever_the_clocks_say() {
+    const AHEAD: Duration = Duration::from_secs(30 * 86_400);
+    let mut ports = tiertrack::cli::launch::Ports::default();
+    let address = format!("127.0.0.1:{}", ports.take(1).unwrap());
+    let fleet = |folder: &Path| {
+        crate::excursions::fleet_with_rule(folder);
+        fleet_watching("SELECT max(value) FROM readings", "above = 8")(folder);
+    };
+    let network = Network::start_with(fleet, &["--no-sensors", "--alertmanager", &format!("http://{address}")]);
+    let (root, start) = (network.api("r1"), now() / WINDOW * WINDOW - 600_000);
+    log_at(&network, "d1", "t1", &[(start, 25.0), (start + 5000, 25.0), (start + 6000, 4.0)]);
+    await_alarm(&root, json!({"kind": "breached"}));
+    root.delete("/api/v1/queries/watched").unwrap();
+    until("the alarm has cleared", || !listed(&root, "cleared", &json!({"kind": "breached"})).is_empty());
+
+    // It stands in for an Alertmanager whose clock is a month ahead of the root's.
+    let (heard, alerts) = mpsc::channel();
+    let take = async move |body: Bytes| {
+        serde_json::from_slice::<Vec<Value>>(&body).into_iter().flatten().for_each(|alert| _ = heard.send(alert));
+        [("date", httpdate::fmt_http_date(SystemTime::now() + AHEAD))]
+    };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let listener = runtime.block_on(tokio::net::TcpListener::bind(address)).unwrap();
+    runtime.spawn(axum::serve(listener, axum::Router::new().fallback(take)).into_future());
+    let mut unheard = vec!["TiertrackExcursion", "TiertrackBreached"];
+    until("both are set to fire for longer than a group's interval", || {
+        for alert in alerts.try_iter() {
+            let ends = tiertrack::utc::parse(alert["endsAt"].as_str().unwrap()).unwrap();
+            let is_firing = ends > now() + AHEAD.as_millis() as i64 + 300_000;
+            unheard.retain(|name| !(is_firing && alert["labels"]["alertname"] == *name));
+        }
+        unheard.is_empty()
+    });
 }
 
 #[test]

@@ -1,13 +1,14 @@
 //! Which alarms stand. They are part of the replicated state because the answers alone cannot say: a row that was
 //! breached and then lost its data looks like one that never was. So no restart or change of leader forgets one.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Millis, Time};
 
+use super::alerts::{Account, Alert, AlertId, Cause, Replaced};
 use super::ledger::kept_for;
 use crate::Shared;
 use crate::root::{State, WindowRun};
@@ -121,16 +122,20 @@ impl Trouble {
 }
 
 /// One time that a trouble raised an alarm.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Episode {
     pub raised_at: Time,
     pub cleared_at: Option<Time>,
-    /// What was seen when it was raised.
+    /// What was seen when it was raised, or when its causes last changed.
     pub reason: String,
     /// It was raised for a window that had already ended, so the trouble may have been over by then.
     pub is_late: bool,
     /// From the start of the first window that was found past the limit while it stood, to the end of the last.
     pub windows: Option<Range<Time>>,
+    #[serde(with = "tiertrack_query::format::added")]
+    pub causes: BTreeSet<Cause>,
+    #[serde(with = "tiertrack_query::format::added")]
+    pub alert: Alert,
 }
 
 /// The latest episode of each trouble that is present, or has gone within [`ALARM_MEMORY`].
@@ -145,6 +150,11 @@ pub struct AlarmRecord {
     /// Ended episodes in the order that they ended, and how many older ones have been dropped.
     history: Shared<VecDeque<(Trouble, Episode)>>,
     dropped: u64,
+    #[serde(with = "tiertrack_query::format::added")]
+    pub(super) replaced: Replaced,
+    /// How long each trouble has been seen that is not yet worth an alarm. A new leader carries on from there.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub waits: BTreeMap<Trouble, Millis>,
 }
 
 /// Changes to the alarms. Applying them twice is the same as once.
@@ -158,6 +168,18 @@ pub struct Verdicts {
     pub breaches: Vec<Breach>,
     /// Windows all of whose breaches have now been reported.
     pub judged: Vec<WindowRun>,
+    /// For alarms that stand, or that these verdicts raise.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub accounts: Vec<Account>,
+    /// All of them, if they have changed.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub waits: Option<BTreeMap<Trouble, Millis>>,
+    /// Alerts that have fired for long enough to page.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub paged: Vec<AlertId>,
+    /// False only in the log of release 0.2.0, where no alert was owed or replaced.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub has_alerts: bool,
 }
 
 /// Windows in which one row is past its limit.
@@ -176,7 +198,7 @@ impl Episode {
 
 impl Verdicts {
     pub fn is_empty(&self) -> bool {
-        self.raise.is_empty() && self.clear.is_empty() && self.breaches.is_empty() && self.judged.is_empty()
+        *self == Verdicts { time: self.time, has_alerts: self.has_alerts, ..Verdicts::default() }
     }
 }
 
@@ -192,9 +214,19 @@ impl AlarmRecord {
         numbered.map(|(at, (trouble, episode))| (self.dropped + at as u64, trouble, episode))
     }
 
-    pub fn apply(&mut self, Verdicts { time, raise, clear, breaches, .. }: Verdicts) {
+    pub fn apply(&mut self, verdicts: Verdicts) {
+        let Verdicts { time, raise, clear, breaches, accounts, waits, paged, has_alerts, .. } = verdicts;
+        // The troubles that need a new alert, each with the episode as it was.
+        let mut news = BTreeMap::new();
         for (trouble, reason) in raise {
-            self.raise(trouble, reason, time, false);
+            self.raise(&trouble, reason, time, false, &mut news);
+        }
+        for Account { trouble, reason, causes, is_news } in accounts {
+            let Some(episode) = self.latest.get_mut(&trouble).filter(|episode| episode.stands()) else { continue };
+            if is_news && episode.causes != causes {
+                news.entry(trouble).or_insert_with(|| Some(episode.clone()));
+            }
+            (episode.reason, episode.causes) = (reason, causes);
         }
         for Breach { trouble, reason, windows } in breaches {
             let Some((first, last)) = windows.first().zip(windows.last()) else { continue };
@@ -203,28 +235,50 @@ impl AlarmRecord {
                 continue;
             }
             reported.extend(windows.iter().cloned());
-            let known = self.raise(trouble, reason, time, true).windows.get_or_insert(first.start..last.end);
+            let episode = self.raise(&trouble, reason.clone(), time, true, &mut news);
+            // Windows that follow on from those it stands for are the same trouble going on.
+            let is_apart = |known: &Range<Time>| windows.iter().any(|it| it.end < known.start || known.end < it.start);
+            if has_alerts && !news.contains_key(&trouble) && episode.windows.as_ref().is_none_or(is_apart) {
+                news.insert(trouble, Some(episode.clone()));
+                episode.reason = reason;
+            }
+            let known = episode.windows.get_or_insert(first.start..last.end);
             *known = known.start.min(first.start)..known.end.max(last.end);
+        }
+        for (trouble, before) in news.into_iter().filter(|_| has_alerts) {
+            self.renew_alert(&trouble, before, time);
+        }
+        self.take_paged(paged, time);
+        if let Some(waits) = waits {
+            self.waits = waits;
         }
         for trouble in clear {
             let Some(episode) = self.latest.get_mut(&trouble).filter(|episode| episode.stands()) else { continue };
             // The leader that raised it may have had a faster clock.
             episode.cleared_at = Some(time.max(episode.raised_at + 1));
+            episode.causes.clear();
             if self.history.len() == HISTORY_ENTRIES {
                 self.history.pop_front();
                 self.dropped += 1;
             }
             self.history.push_back((trouble, episode.clone()));
         }
-        self.latest.retain(|_, episode| episode.cleared_at.is_none_or(|cleared| time - cleared < ALARM_MEMORY));
+        self.latest.retain(|_, episode| episode.resolved_at().is_none_or(|resolved| time - resolved < ALARM_MEMORY));
     }
 
-    fn raise(&mut self, trouble: Trouble, reason: String, time: Time, is_late: bool) -> &mut Episode {
-        if self.latest.get(&trouble).is_some_and(|episode| !episode.stands()) {
-            self.latest.remove(&trouble);
+    fn raise(
+        &mut self,
+        trouble: &Trouble,
+        reason: String,
+        time: Time,
+        is_late: bool,
+        news: &mut BTreeMap<Trouble, Option<Episode>>,
+    ) -> &mut Episode {
+        if !self.latest.get(trouble).is_some_and(Episode::stands) {
+            news.insert(trouble.clone(), self.latest.remove(trouble));
         }
-        let episode = Episode { raised_at: time, cleared_at: None, reason, is_late, windows: None };
-        self.latest.entry(trouble).or_insert(episode)
+        let episode = Episode { raised_at: time, reason, is_late, ..Episode::default() };
+        self.latest.entry(trouble.clone()).or_insert(episode)
     }
 }
 

@@ -6,7 +6,7 @@
 //! | Whether they are on time | `hubs`, `liveness`, `placement`, `allowance`, `review_queue`, `budget`, `meter` |
 //! | Tokens, revocations and the audit log; invitations and releases | `access`, `registry` |
 //! | Whether an operator's change is safe to make | `vetting` |
-//! | Alarms, and which windows they have judged | `alarms`, `backlog`, `timeline` |
+//! | Alarms, and which windows they have judged | `alarms`, `alerts`, `backlog`, `timeline` |
 //! | What is worked out from the rest, and not saved | `derived`, `digest` |
 //! | What holds between any two commands | `invariants` |
 //!
@@ -15,6 +15,7 @@
 pub(super) mod access;
 mod admin;
 pub(super) mod alarms;
+pub(super) mod alerts;
 mod allowance;
 mod archive;
 pub(super) mod backlog;

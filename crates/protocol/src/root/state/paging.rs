@@ -1,7 +1,8 @@
 //! Which excursions Alertmanager has yet to hear of.
 //!
 //! An excursion can begin and end while Alertmanager is down and the leader changes, and it must still page. So it stays
-//! here, in the replicated state, until a leader has committed that its start and then its end were delivered.
+//! here, in the replicated state, until a leader has committed that it fired for long enough to page, and then that its end
+//! was delivered.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,20 +20,27 @@ use crate::root::{ExcursionId, ExcursionRecord, State};
 const MOST_WAITING: usize = 100_000;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Outbox(BTreeMap<ExcursionId, Notice>);
+pub(super) struct Outbox(
+    BTreeMap<ExcursionId, Notice>,
+    /// Whether the roots have an Alertmanager. If not, nobody is waiting, and an excursion is kept here only for a day.
+    #[serde(with = "tiertrack_query::format::added")]
+    bool,
+);
 
 /// How far one excursion's alert has got. The times are the root's.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Notice {
     /// The sensor's when it was listed. They identify the alert, so they must not follow the fleet.
     pub labels: Arc<[(String, String)]>,
+    /// When it had fired for long enough to page. Until then it fires, even if it is over.
     pub fired_at: Option<Time>,
     /// When the roots learned that it was over.
     pub ended_at: Option<Time>,
     pub resolved_at: Option<Time>,
 }
 
-/// Alerts that an Alertmanager has accepted. Applying this twice is the same as once.
+/// Alerts that have paged, and ends that an Alertmanager has accepted. Even an empty one shows that there is an
+/// Alertmanager. Applying this twice is the same as once.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Delivered {
     pub time: Time,
@@ -55,16 +63,26 @@ impl Outbox {
     }
 
     pub fn tidy(&mut self, now: Time, is_fair: bool) {
+        let is_awaited = self.1;
+        if is_awaited && self.0.len() > MOST_WAITING {
+            // Those that have paged make room first.
+            self.0.retain(|_, notice| notice.resolved_at.is_none());
+        }
         let mut excess = Excess::by_depot(self.0.keys().map(|id| id.depot), MOST_WAITING, is_fair);
         self.0.retain(|id, notice| {
             let is_done = notice.resolved_at.is_some_and(|at| (now - at).abs() >= REPEAT_RESOLVED.as_millis());
             let is_crowded = (is_done || notice.ended_at.is_some()) && excess.take_one(id.depot);
-            !(is_done || is_crowded || notice.ended_at.is_some_and(|at| now >= at + ALERT_WAITS))
+            !(is_done || is_crowded || notice.ended_at.is_some_and(|at| !is_awaited && now >= at + ALERT_WAITS))
         });
     }
 }
 
 impl ExcursionRecord {
+    /// Whether alerts are kept until they have paged, however long that takes.
+    pub fn is_awaited(&self) -> bool {
+        self.outbox.1
+    }
+
     pub fn notice(&self, id: ExcursionId) -> Option<&Notice> {
         self.outbox.0.get(&id)
     }
@@ -77,12 +95,32 @@ impl ExcursionRecord {
 
 impl State {
     pub(super) fn take_delivered(&mut self, Delivered { time, fired, resolved }: Delivered) {
+        self.excursions.outbox.1 = true;
         let notices = &mut self.excursions.outbox.0;
         for id in fired {
             notices.entry(id).and_modify(|notice| notice.fired_at = notice.fired_at.or(Some(time)));
         }
         for id in resolved {
             notices.entry(id).and_modify(|notice| notice.resolved_at = notice.resolved_at.or(Some(time)));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_alert_waits_for_its_alertmanager_however_long_that_is_away() {
+        for has_alertmanager in [false, true] {
+            let (mut state, id) = (State::default(), "1-0-0-0".parse().unwrap());
+            if has_alertmanager {
+                state.take_delivered(Delivered::default());
+            }
+            state.excursions.outbox.listed(id, [].into_iter());
+            state.excursions.outbox.ended(id, 0);
+            state.tidy_excursions(30 * 86_400_000);
+            assert_eq!(state.excursions.notice(id).is_some(), has_alertmanager);
         }
     }
 }

@@ -217,9 +217,9 @@ impl Leadership {
             Ok(LeaderRequest::Commit(command @ Command::Vetted { .. })) if changes.len() < MOST_CHANGES => {
                 changes.push_back((command, Some(question.reply)));
             }
-            Ok(LeaderRequest::Commit(command @ (Command::Alarms(_) | Command::Registry(_)))) => {
-                queue.push_back((command, Some(question.reply)))
-            }
+            Ok(LeaderRequest::Commit(
+                command @ (Command::Alarms(_) | Command::Registry(_) | Command::Delivered(_)),
+            )) => queue.push_back((command, Some(question.reply))),
             _ => {}
         }
     }

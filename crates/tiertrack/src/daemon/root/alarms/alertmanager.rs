@@ -4,16 +4,20 @@
 //! room clear every alarm. Ours last a week, and are ended in so many words. What is sent is a function of the
 //! replicated state, with no label that names a root, so a new leader sends the same alerts and nobody is paged twice.
 
-use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use reqwest::Url;
+use parking_lot::Mutex;
+use reqwest::header::DATE;
+use reqwest::{Response, Url};
 use serde_json::{Value, json};
-use tiertrack_protocol::root::{ALARM_MEMORY, Alarms, Description, Episode, Subject, Trouble};
+use tiertrack_protocol::root::{AlarmRecord, AlertId, Command, Description, Episode, Subject, Trouble, Verdicts};
 use tiertrack_query::{Millis, Time};
 use tokio::time::sleep;
 
 use super::ROUND;
+use super::contact::{Contact, period};
 use super::health::FAILING_FOR;
 use crate::daemon::root::Root;
 use crate::daemon::root::metrics::label_name;
@@ -26,13 +30,17 @@ const REPEAT_ENDS_FOR: Millis = 300_000;
 const UNSURE_LEASE: Millis = 30_000;
 const TIMEOUT: Duration = Duration::from_secs(5);
 const ALERTS_A_REQUEST: usize = 500;
+/// In one entry of the group's log.
+const MOST_PAGED: usize = 2000;
 /// Labels that a query's columns must not replace.
-const OUR_LABELS: [&str; 2] = ["alertname", "severity"];
+const OUR_LABELS: [&str; 3] = ["alertname", "severity", "noticed_at"];
 
 #[derive(Clone, Debug)]
 pub struct Alertmanager {
     url: Url,
     client: reqwest::Client,
+    /// Forgotten whenever a request fails.
+    contact: Arc<Mutex<Option<Contact>>>,
 }
 
 impl std::str::FromStr for Alertmanager {
@@ -42,7 +50,7 @@ impl std::str::FromStr for Alertmanager {
         let url = format!("{}/api/v2/alerts", base.trim_end_matches('/')).parse::<Url>().ok();
         let url = url.filter(|url| matches!(url.scheme(), "http" | "https"));
         let client = crate::client::builder().timeout(TIMEOUT).build().expect("these settings are valid");
-        Ok(Self { url: url.ok_or("give a URL such as http://host:9093")?, client })
+        Ok(Self { url: url.ok_or("give a URL such as http://host:9093")?, client, contact: Arc::default() })
     }
 }
 
@@ -50,28 +58,55 @@ impl Alertmanager {
     /// Keeps it up to date while this root leads, and tells it when this root cannot know the alarms.
     pub async fn deliver(self, root: Root) {
         let host = self.host();
-        let (mut delivered, mut sure_at, mut repeated_at) = (Alarms::new(), Instant::now(), Instant::now());
+        let (mut sent, mut sure_at, mut repeated_at) = (Ledger::new(), Instant::now(), None::<Instant>);
         loop {
             sleep(ROUND).await;
-            let (sure, now, repeat) = (root.be_sure().await, root.time(), repeated_at.elapsed() >= REPEAT);
+            let sure = root.be_sure().await;
             if sure.is_ok() {
                 sure_at = Instant::now();
             }
             let leads = sure.is_ok() && root.leads();
-            let alarms = if leads { root.read(|state| state.alarms().clone()).await } else { Alarms::new() };
-            let mut alerts = due(&alarms, &delivered, repeat, now);
+            if !root.leads() {
+                (sent, repeated_at) = (Ledger::new(), None);
+                root.alarm_health.untried(&host);
+            }
             let doubt = sure.err().filter(|_| sure_at.elapsed() >= FAILING_FOR).map(|error| error.message);
-            alerts.extend(doubt.or(root.alarm_health.judging_failure()).map(|why| unsure(&root.name, &why, now)));
-            // With nothing to say it sends an empty list now and then, so that a wrong address shows before it matters.
-            if !alerts.is_empty() || (leads && repeat) {
-                let outcome = self.post(&alerts).await.map_err(|error| format!("{error:#}"));
-                let has_failed = outcome.is_err();
-                root.alarm_health.delivered(&host, outcome);
-                if has_failed {
+            let doubt = doubt.or(root.alarm_health.judging_failure());
+            if !leads && doubt.is_none() {
+                continue;
+            }
+            let repeat = leads && repeated_at.is_none_or(|at| at.elapsed() >= REPEAT);
+            let record = root.glance(|state| state.alarm_record()).await;
+            let outcome = async {
+                let contact = self.contact(root.time()).await?;
+                let due = if leads { due(&record, &sent, repeat, root.time()) } else { Vec::new() };
+                let mut alerts = Vec::from_iter(due.iter().map(|(trouble, it)| alert(trouble, it, contact.now())));
+                alerts.extend(doubt.map(|why| unsure(&root.name, &why, contact.now())));
+                // With nothing to say it sends an empty list now and then, so that a wrong address shows before it matters.
+                if !alerts.is_empty() || repeat {
+                    self.post(&alerts).await?;
+                    root.alarm_health.delivered(&host, Ok(()));
+                }
+                anyhow::Ok(note_sent(&mut sent, due, &contact))
+            };
+            let paged = match outcome.await {
+                Ok(paged) => paged,
+                Err(error) => {
+                    root.alarm_health.delivered(&host, Err(format!("{error:#}")));
+                    repeated_at = None;
                     continue;
                 }
+            };
+            if repeat {
+                let known: BTreeSet<_> = record.alerts().map(|(trouble, it)| (trouble, it.alert.noticed_at)).collect();
+                sent.retain(|(trouble, noticed_at), _| known.contains(&(trouble, *noticed_at)));
+                repeated_at = Some(Instant::now());
             }
-            (delivered, repeated_at) = (alarms, if repeat { Instant::now() } else { repeated_at });
+            if !paged.is_empty() {
+                // If this fails, the next repeat finds the same again.
+                let verdicts = Verdicts { time: root.time(), paged, has_alerts: true, ..Verdicts::default() };
+                root.commit(Command::Alarms(verdicts)).await.ok();
+            }
         }
     }
 
@@ -79,28 +114,70 @@ impl Alertmanager {
         format!("{}:{}", self.url.host_str().unwrap_or(""), self.url.port_or_known_default().unwrap_or(0))
     }
 
+    /// What is known of its clock and its timers. It is asked if that is not recent. `now` is used if it tells no time.
+    pub(super) async fn contact(&self, now: Time) -> anyhow::Result<Contact> {
+        if let Some(contact) = self.contact.lock().clone().filter(|it| it.age() < REPEAT) {
+            return Ok(contact);
+        }
+        let ask = async {
+            let reply = self.client.get(self.url.join("status")?).send().await.map_err(reqwest::Error::without_url)?;
+            let date = reply.headers().get(DATE).and_then(|it| httpdate::parse_http_date(it.to_str().ok()?).ok());
+            let time = date.and_then(|it| it.duration_since(UNIX_EPOCH).ok()).map_or(now, |it| it.as_millis() as Time);
+            // A proxy may let only alerts through.
+            anyhow::Ok((time, reply.json().await.unwrap_or_default()))
+        };
+        let (reply, mut known) = (ask.await, self.contact.lock());
+        let last = known.take();
+        let (time, status) = reply?;
+        Ok(known.insert(Contact::new(time, &status, last)).clone())
+    }
+
     /// An alert that Alertmanager refuses does not keep the later batches from it.
     pub(super) async fn post(&self, alerts: &[Value]) -> anyhow::Result<()> {
         let mut outcome = Ok(());
         for batch in alerts.chunks(ALERTS_A_REQUEST).chain(alerts.is_empty().then_some(alerts)) {
-            // The URL may hold a password.
             let reply = self.client.post(self.url.clone()).json(batch).send().await;
-            let verdict = reply.map_err(reqwest::Error::without_url)?.error_for_status();
+            let is_lost = reply.is_err();
+            // The URL may hold a password.
+            let verdict = reply.and_then(Response::error_for_status);
             outcome = outcome.and(verdict.map(drop).map_err(reqwest::Error::without_url));
+            if is_lost {
+                break;
+            }
         }
-        Ok(outcome?)
+        Ok(outcome.inspect_err(|_| *self.contact.lock() = None)?)
     }
 }
 
-fn due(alarms: &Alarms, delivered: &Alarms, repeat: bool, now: Time) -> Vec<Value> {
-    let is_recent = |episode: &Episode| episode.cleared_at.is_none_or(|time| now - time < REPEAT_ENDS_FOR);
-    let due = alarms.iter().filter(|(trouble, it)| delivered.get(trouble) != Some(it) || repeat && is_recent(it));
-    due.map(|(trouble, episode)| alert(trouble, episode, now)).collect()
+/// What an Alertmanager was last told of each alert, and since when it has had it.
+type Ledger = BTreeMap<AlertId, (Episode, Instant)>;
+
+fn due<'a>(record: &'a AlarmRecord, sent: &Ledger, repeat: bool, now: Time) -> Vec<(&'a Trouble, &'a Episode)> {
+    let is_recent = |episode: &Episode| episode.resolved_at().is_none_or(|time| (now - time).abs() < REPEAT_ENDS_FOR);
+    let last = |trouble: &Trouble, it: &Episode| sent.get(&(trouble.clone(), it.alert.noticed_at)).map(|it| &it.0);
+    record.alerts().filter(|(trouble, it)| last(trouble, it) != Some(it) || repeat && is_recent(it)).collect()
 }
 
+/// Returns those that were owed, and have now paged.
+fn note_sent(sent: &mut Ledger, due: Vec<(&Trouble, &Episode)>, contact: &Contact) -> Vec<AlertId> {
+    let mut paged = Vec::new();
+    for (trouble, episode) in due {
+        let id = (trouble.clone(), episode.alert.noticed_at);
+        let since = contact.firing_since(sent.get(&id).filter(|(last, _)| last.alert.is_owed).map(|it| it.1));
+        if episode.alert.is_owed && contact.has_paged(since) && paged.len() < MOST_PAGED {
+            paged.push(id.clone());
+        }
+        sent.insert(id, (episode.clone(), since));
+    }
+    paged
+}
+
+/// `now` is by the Alertmanager's clock, which is what decides whether an alert has ended.
 fn alert(trouble: &Trouble, episode: &Episode, now: Time) -> Value {
     let Description { alert_name, severity, summary, subject, .. } = trouble.describe();
-    let mut labels: BTreeMap<_, _> = OUR_LABELS.map(String::from).into_iter().zip([alert_name, severity]).collect();
+    let noticed_at = episode.alert.noticed_at.map(rfc3339);
+    let ours = [alert_name, severity].into_iter().chain(noticed_at.as_deref());
+    let mut labels: BTreeMap<_, _> = OUR_LABELS.map(String::from).into_iter().zip(ours).collect();
     let (label, name) = match subject {
         Subject::Row(row) => ("query", row.query.as_str()),
         Subject::Depot(name) => ("depot", name),
@@ -113,11 +190,13 @@ fn alert(trouble: &Trouble, episode: &Episode, now: Time) -> Value {
         labels.extend(row.group.iter().map(|(column, value)| (label_name(column, &OUR_LABELS), value.as_str())));
         name = row.group.values().fold(name, |name, value| format!("{name} {value}"));
     }
+    let state = if episode.is_firing() && !episode.stands() { " (earlier)" } else { "" };
+    let (starts, ends) = period(episode.raised_at, episode.resolved_at(), now);
     json!({
         "labels": labels,
-        "annotations": {"summary": format!("{name} {summary}"), "description": episode.reason},
-        "startsAt": rfc3339(episode.raised_at),
-        "endsAt": rfc3339(episode.cleared_at.unwrap_or(now + ALARM_MEMORY)),
+        "annotations": {"summary": format!("{name} {summary}{state}"), "description": episode.reason},
+        "startsAt": starts,
+        "endsAt": ends,
     })
 }
 

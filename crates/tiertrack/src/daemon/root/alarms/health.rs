@@ -1,12 +1,12 @@
 //! Whether this root's own alarms are working. Their failure would otherwise look just like a quiet night.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tiertrack_query::{Millis, Time};
 
-use super::signs::Sign;
+use super::signs::{Sign, cause};
 
 /// Several elections' time, and longer than an Alertmanager takes to restart.
 pub const FAILING_FOR: Duration = Duration::from_secs(15);
@@ -17,6 +17,8 @@ pub struct Health {
     judging: Mutex<Option<(Instant, String)>>,
     /// Why the last delivery failed, by the Alertmanager's host and port.
     deliveries: Mutex<BTreeMap<String, String>>,
+    /// Those that it has not tried since it began to lead.
+    untried: Mutex<BTreeSet<String>>,
 }
 
 impl Health {
@@ -44,9 +46,15 @@ impl Health {
         failure.map(|(_, why)| format!("this root cannot judge alarms: {why}"))
     }
 
+    /// Notes that this root does not know whether it can reach an Alertmanager.
+    pub(super) fn untried(&self, host: &str) {
+        self.untried.lock().insert(host.into());
+    }
+
     /// Notes how a delivery went, and logs each change.
     pub(super) fn delivered(&self, host: &str, outcome: Result<(), String>) {
         let mut failures = self.deliveries.lock();
+        self.untried.lock().remove(host);
         match (failures.remove(host), outcome) {
             (None, Ok(())) => {}
             (Some(_), Ok(())) => tracing::info!(host, "no longer failing to deliver alarms"),
@@ -59,11 +67,17 @@ impl Health {
         }
     }
 
-    pub(super) fn delivery_sign(&self, now: Time) -> Sign {
-        self.deliveries.lock().first_key_value().map_or(Sign::Absent(now), |(host, why)| Sign::Present {
-            reason: format!("the Alertmanager at {host} took no alarms: {why}"),
-            patience: FAILING_FOR.as_millis() as Millis,
-        })
+    /// `root` is this root's name.
+    pub(super) fn delivery_sign(&self, root: &str, now: Time) -> Sign {
+        let failures = self.deliveries.lock();
+        if !self.untried.lock().is_empty() {
+            return Sign::Unknown;
+        } else if failures.is_empty() {
+            return Sign::Absent(now);
+        }
+        let describe = |(host, why)| format!("the Alertmanager at {host} took no alarms from {root}: {why}");
+        let causes = failures.keys().map(|host| (cause((root, host)), FAILING_FOR.as_millis() as Millis)).collect();
+        Sign::Several { reason: Vec::from_iter(failures.iter().map(describe)).join("; "), causes }
     }
 }
 
@@ -81,5 +95,14 @@ mod tests {
         assert_eq!(health.judging_failure().unwrap(), "this root cannot judge alarms: too large");
         health.judged(Ok(()));
         assert_eq!(health.judging_failure(), None);
+    }
+
+    #[test]
+    fn a_new_leader_does_not_know_that_it_can_deliver_until_it_has() {
+        let health = Health::default();
+        health.untried("a:1");
+        assert_eq!(health.delivery_sign("r2", 7), Sign::Unknown);
+        health.delivered("a:1", Ok(()));
+        assert_eq!(health.delivery_sign("r2", 7), Sign::Absent(7));
     }
 }

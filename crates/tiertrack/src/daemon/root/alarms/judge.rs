@@ -4,38 +4,51 @@
 //! well. So time passing clears nothing. The row must look well without a break until its *coverage* has moved on by
 //! [`PROOF`], which it can only do if every one of its depots and sensors has been heard from since.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tiertrack_protocol::root::{Alarms, Trouble, Verdicts};
+use tiertrack_protocol::root::{Account, AlarmRecord, Subject, Trouble, Verdicts};
 use tiertrack_query::{Millis, Time};
 
 use super::signs::{Sign, Signs};
 
 /// Longer than the 3 s after which a depot lists a sensor as silent. It also keeps an alarm from flapping.
 const PROOF: Millis = 5000;
-/// An alarm for an ended window stands at least this long. Alertmanager waits 30 s by default before it pages, and tells
-/// nobody of an alert that was resolved meanwhile.
+/// An alarm for an ended window stands at least this long, so that it is seen on the page. Its alert may fire for longer.
 const LATE_STANDS_FOR: Millis = 60_000;
+/// Waits are committed in steps of this, which is the most that an election costs them.
+const WAIT_STEP: Millis = 2000;
+/// More than the time between two rounds. A clock that has stepped ahead is no evidence.
+const LONGEST_ROUND: Millis = 10_000;
+/// In one round's verdicts, which are one entry of the group's log. The rest are found again in the next round.
+const MOST_WAITS: usize = 2000;
+const MOST_CAUSES: usize = 50_000;
 
 /// Remembers only the troubles whose sign disagreed with their alarm in the last round.
 #[derive(Default)]
 pub struct Judge {
-    present_since: BTreeMap<Trouble, Time>,
+    /// The last round's time. A judge that has had none takes its waits from the replicated state.
+    time: Option<Time>,
+    /// How long each has been seen, and whether it was in the last round.
+    waits: BTreeMap<Trouble, (Millis, bool)>,
     /// The coverage when each was first seen to be absent, or the time then if that is later.
     absent_since: BTreeMap<Trouble, Time>,
 }
 
 impl Judge {
-    pub fn weigh(&mut self, alarms: &Alarms, Signs { time, mut of, waiting }: Signs) -> Verdicts {
-        let before = std::mem::take(self);
-        let mut verdicts = Verdicts { time, ..Verdicts::default() };
-        for (trouble, episode) in alarms.iter().filter(|(_, episode)| episode.stands()) {
-            match (of.remove(trouble), trouble) {
-                (Some(Sign::Present { .. } | Sign::Unknown), _) => {}
-                (Some(Sign::Absent(covered_to)), _) => {
-                    let since = before.absent_since.get(trouble).copied().unwrap_or(time.max(covered_to));
-                    self.absent_since.insert(trouble.clone(), since);
+    pub fn weigh(&mut self, record: &AlarmRecord, Signs { time, mut of, waiting }: Signs) -> Verdicts {
+        let mut before = std::mem::replace(self, Judge { time: Some(time), ..Judge::default() });
+        if before.time.is_none() {
+            before.waits = record.waits.iter().map(|(trouble, &waited)| (trouble.clone(), (waited, false))).collect();
+        }
+        let passed = before.time.map_or(0, |last| (time - last).clamp(0, LONGEST_ROUND));
+        let mut verdicts = Verdicts { time, has_alerts: true, ..Verdicts::default() };
+        for (trouble, episode) in record.latest.iter().filter(|(_, episode)| episode.stands()) {
+            match (of.get(trouble), trouble) {
+                (Some(Sign::Present { .. } | Sign::Several { .. } | Sign::Unknown), _) => {}
+                (Some(&Sign::Absent(covered_to)), _) => {
                     // A clock that has stepped back must not keep it standing.
+                    let since = time.max(covered_to).min(*before.absent_since.get(trouble).unwrap_or(&Time::MAX));
+                    self.absent_since.insert(trouble.clone(), since);
                     let is_heard = !episode.is_late || (time - episode.raised_at).abs() >= LATE_STANDS_FOR;
                     verdicts.clear.extend((is_heard && covered_to - since >= PROOF).then(|| trouble.clone()));
                 }
@@ -44,19 +57,56 @@ impl Judge {
                 (None, _) => verdicts.clear.push(trouble.clone()),
             }
         }
+        of.retain(|_, sign| !matches!(sign, Sign::Absent(_)));
+        let mut accounted = 0;
         for (trouble, sign) in of {
-            let Sign::Present { reason, patience } = sign else { continue };
-            let since = before.present_since.get(&trouble).copied().unwrap_or(time);
-            self.present_since.insert(trouble.clone(), since);
-            verdicts.raise.extend((time - since >= patience).then_some((trouble, reason)));
+            let (standing, last) = (record.latest.get(&trouble).filter(|it| it.stands()), before.waits.get(&trouble));
+            // The least patience of what is not yet in an alarm.
+            let (reason, causes, patience) = match sign {
+                Sign::Present { reason, patience } => (reason, BTreeSet::new(), standing.is_none().then_some(patience)),
+                Sign::Several { reason, causes } => {
+                    // An alarm that release 0.2.0 raised has only its text.
+                    let is_told = |cause| {
+                        standing
+                            .is_some_and(|it| it.causes.contains(cause) || it.causes.is_empty() && it.reason == reason)
+                    };
+                    let patience = causes.iter().filter(|(cause, _)| !is_told(cause)).map(|it| *it.1).min();
+                    (reason, causes.into_keys().collect(), patience)
+                }
+                // A node that is out of sight has not been seen to recover. A row's wait is for data that could undo it.
+                _ => {
+                    let paused = last.filter(|_| !matches!(trouble.describe().subject, Subject::Row(_)));
+                    self.waits.extend(paused.map(|&(waited, _)| (trouble, (waited, false))));
+                    continue;
+                }
+            };
+            if let Some(patience) = patience {
+                let waited = last.map_or(0, |&(waited, was_seen)| waited + if was_seen { passed } else { 0 });
+                self.waits.insert(trouble.clone(), (waited, true));
+                if waited < patience {
+                    continue;
+                }
+            }
+            if standing.is_none() {
+                verdicts.raise.push((trouble.clone(), reason.clone()));
+            }
+            if !causes.is_empty() && standing.is_none_or(|it| it.causes != causes) && accounted < MOST_CAUSES {
+                // Its text takes about as much room as a hundred.
+                accounted += causes.len() + 100;
+                self.waits.remove(&trouble);
+                verdicts.accounts.push(Account { trouble, reason, causes, is_news: patience.is_some() });
+            }
         }
+        let stepped = self.waits.iter().filter(|(_, (waited, _))| *waited >= WAIT_STEP).take(MOST_WAITS);
+        let waits = stepped.map(|(trouble, (waited, _))| (trouble.clone(), waited - waited % WAIT_STEP)).collect();
+        verdicts.waits = Some(waits).filter(|waits| *waits != record.waits);
         verdicts
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tiertrack_protocol::root::{AlarmRecord, Episode};
+    use tiertrack_protocol::root::Episode;
 
     use super::*;
 
@@ -69,7 +119,7 @@ mod tests {
         let (mut judge, mut alarms, trouble) = (Judge::default(), AlarmRecord::default(), Trouble::Stale("d1".into()));
         rounds.map(|(seconds, sign)| {
             let of = sign.into_iter().map(|sign| (trouble.clone(), sign)).collect();
-            alarms.apply(judge.weigh(&alarms.latest, Signs { time: seconds * 1000, of, waiting: Vec::new() }));
+            alarms.apply(judge.weigh(&alarms, Signs { time: seconds * 1000, of, waiting: Vec::new() }));
             alarms.latest.get(&trouble).is_some_and(|episode| episode.stands())
         })
     }
@@ -78,6 +128,42 @@ mod tests {
     fn patience_starts_again_after_a_break() {
         let rounds = [(0, present(5000)), (4, Some(Sign::Unknown)), (6, present(5000)), (11, present(5000))];
         assert_eq!(standing(rounds), [false, false, false, true]);
+        let well = Some(Sign::Absent(5000));
+        let rounds = [(0, present(5000)), (4, present(5000)), (5, well), (6, present(5000)), (10, present(5000))];
+        assert_eq!(standing(rounds), [false; 5]);
+    }
+
+    #[test]
+    fn a_wait_carries_on_after_an_outage_and_after_an_election() {
+        let unseen = Some(Sign::Unknown);
+        let rounds = [(0, present(5000)), (4, present(5000)), (5, unseen), (20, present(5000)), (21, present(5000))];
+        assert_eq!(standing(rounds), [false, false, false, false, true]);
+
+        let (mut record, trouble) = (AlarmRecord::default(), Trouble::ArchiveBehind("h1".into()));
+        for term in 0..3 {
+            let mut judge = Judge::default();
+            for second in 0..=10 {
+                let of = [(trouble.clone(), present(30_000).unwrap())].into();
+                let time = term * 20_000 + second * 1000;
+                record.apply(judge.weigh(&record, Signs { time, of, waiting: Vec::new() }));
+            }
+            assert_eq!(record.latest.contains_key(&trouble), term == 2);
+        }
+    }
+
+    #[test]
+    fn a_new_cause_under_a_standing_alarm_is_named_and_is_a_new_alert() {
+        let (mut judge, mut record, trouble) = (Judge::default(), AlarmRecord::default(), Trouble::Silent("d".into()));
+        let rounds = [(0, "a"), (5, "a"), (6, "ab"), (11, "ab"), (12, "b"), (13, "ab")].map(|(second, sensors)| {
+            let sign =
+                Sign::Several { reason: sensors.into(), causes: sensors.chars().map(|it| (it.into(), 5000)).collect() };
+            let of = [(trouble.clone(), sign)].into();
+            record.apply(judge.weigh(&record, Signs { time: second * 1000, of, waiting: Vec::new() }));
+            let firing = record.alerts().filter(|(_, it)| it.is_firing());
+            String::from_iter(firing.map(|(_, it)| format!("{} {} {:?}", it.reason, it.raised_at, it.alert.noticed_at)))
+        });
+        let [first, both, second] = ["a 5000 None", "ab 5000 Some(11000)", "b 5000 Some(11000)"];
+        assert_eq!(rounds, ["", first, first, both, second, second]);
     }
 
     #[test]
@@ -91,8 +177,9 @@ mod tests {
     #[test]
     fn an_alarm_for_an_ended_window_stands_until_alertmanager_has_paged() {
         let trouble = Trouble::Stale("d1".into());
-        let late = Episode { raised_at: 0, cleared_at: None, reason: String::new(), is_late: true, windows: None };
-        let (mut judge, alarms) = (Judge::default(), Alarms::from([(trouble.clone(), late)]));
+        let late = Episode { raised_at: 0, is_late: true, ..Episode::default() };
+        let (mut judge, mut alarms) = (Judge::default(), AlarmRecord::default());
+        alarms.latest.insert(trouble.clone(), late);
         let cleared = [1000, 45_000, 60_000].map(|time| {
             let of = [(trouble.clone(), Sign::Absent(time))].into();
             judge.weigh(&alarms, Signs { time, of, waiting: Vec::new() }).clear.len()

@@ -4,10 +4,11 @@
 //! answers -> signs -> judge -> Command::Alarms -> replicated state -> the API, and each Alertmanager
 //! ```
 //!
-//! A new leader inherits every standing alarm and every window that has yet to be judged. It loses only the few seconds
-//! that the judge had spent waiting.
+//! A new leader inherits every standing alarm, every window that has yet to be judged, every alert that has yet to page,
+//! and how long the judge has been waiting.
 
 mod alertmanager;
+mod contact;
 mod health;
 mod judge;
 mod pager;
@@ -38,7 +39,7 @@ pub(super) async fn watch(root: Root) {
     loop {
         sleep(rest).await;
         let started = Instant::now();
-        // The judge waits for unbroken evidence, so a round that fails or is skipped starts it afresh.
+        // A round that fails or is skipped is no evidence, so the next judge starts from what was last committed.
         let last = std::mem::take(&mut judge);
         let outcome = if root.leads() { review(&root, last).await } else { Ok(Judge::default()) };
         root.alarm_health.judged(outcome.map(|next| judge = next).map_err(|error| error.message));

@@ -1,26 +1,28 @@
 //! Sends one alert for each excursion to one Alertmanager.
 //!
-//! Alertmanager tells nobody of an alert that was resolved before it paged. So every alert fires for at least
-//! [`FIRES_FOR`], even if its excursion was over before the roots learned of it, and its text then says so.
+//! Alertmanager tells nobody of an alert that was resolved before it paged. So every alert fires until the replicated
+//! state says that it [has paged](Contact::has_paged), even if its excursion was over before the roots learned of it, and its
+//! text then says so. No root's clock has a part in that, and a new leader fires nothing that an old one has resolved.
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
-use tiertrack_protocol::root::{ALARM_MEMORY, Command, Delivered, Excursion, ExcursionId, ExcursionRecord, Notice};
-use tiertrack_query::{Catalog, Millis, Time};
+use tiertrack_protocol::root::{Command, Delivered, Excursion, ExcursionId, ExcursionRecord, Notice};
+use tiertrack_query::{Catalog, Time};
 use tokio::time::sleep;
 
 use super::ROUND;
 use super::alertmanager::Alertmanager;
+use super::contact::{Contact, period};
 use crate::daemon::root::Root;
 use crate::daemon::root::api::excursions::ListedExcursion;
 use crate::daemon::root::handle::blocking;
 use crate::daemon::root::metrics::label_name;
 use crate::utc::rfc3339;
 
-/// Twice the time that Alertmanager waits by default before it pages.
-const FIRES_FOR: Millis = 60_000;
+/// However soon it has paged, so that it is seen in Alertmanager too.
+const FIRES_AT_LEAST: Duration = Duration::from_secs(60);
 /// Half of this is added to the time from a reading to its alert.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// Alertmanager keeps alerts only in memory, so after its restart it needs them again.
@@ -36,8 +38,9 @@ struct Sent {
     excursion: Excursion,
     is_firing: bool,
     at: Instant,
-    /// When it first fired, until the replicated state says so too.
-    fired_at: Time,
+    /// Since when it has had the alert without a break, and whether that was long enough when this was sent.
+    since: Instant,
+    has_paged: bool,
     /// Enough to resolve it, should it leave the replicated state while this Alertmanager is out of reach.
     labels: Value,
 }
@@ -81,10 +84,22 @@ impl Pager {
             if seen.replace(record.changes()) == Some(record.changes()) && !is_round {
                 continue;
             }
-            let now = root.time();
+            if is_round && !record.is_awaited() {
+                root.commit(Command::Delivered(Delivered::default())).await.ok();
+            }
+            let contact = match self.alertmanager.contact(root.time()).await {
+                Ok(contact) => contact,
+                Err(_) => {
+                    // The delivery of alarms meets the same failure, and reports it.
+                    seen = None;
+                    sleep(ROUND).await;
+                    continue;
+                }
+            };
             let batch;
-            (batch, self) = blocking(move || (self.batch(&catalog, &record, is_round, now), self)).await;
-            let Batch { alerts, sent, withdrawn, delivered } = batch;
+            (batch, self) = blocking(move || (self.batch(&catalog, &record, is_round, &contact), self)).await;
+            let Batch { alerts, sent, withdrawn, mut delivered } = batch;
+            delivered.time = root.time();
             round_at = if is_round { Instant::now() } else { round_at };
             seen = seen.filter(|_| alerts.len() < MOST_NEW);
             if !alerts.is_empty() {
@@ -105,35 +120,34 @@ impl Pager {
         }
     }
 
-    fn batch(&mut self, catalog: &Catalog, record: &ExcursionRecord, is_round: bool, now: Time) -> Batch {
+    fn batch(&mut self, catalog: &Catalog, record: &ExcursionRecord, is_round: bool, contact: &Contact) -> Batch {
         let (mut batch, mut repeats) = (Batch::default(), Vec::new());
-        batch.delivered.time = now;
         for (id, notice) in record.notices() {
             let (Some(excursion), sent) = (record.get(id), self.sent.get(&id)) else { continue };
-            let fired_at = notice.fired_at.or(sent.map(|sent| sent.fired_at)).unwrap_or(now);
-            // A clock that has stepped back must not keep it firing.
-            let is_firing = excursion.end.is_none() || (now - fired_at).abs() < FIRES_FOR;
-            let due = (id, notice, excursion, fired_at, is_firing);
+            let is_firing = excursion.end.is_none() || notice.fired_at.is_none();
+            let due = (id, notice, excursion, is_firing);
             match sent {
                 Some(sent) if (&sent.excursion, sent.is_firing) == (excursion, is_firing) => {
-                    repeats.extend((is_round && sent.at.elapsed() >= REPEAT_AFTER).then_some((sent.at, due)));
+                    let is_ripe = is_firing && !sent.has_paged && has_paged(contact, sent.since);
+                    repeats
+                        .extend((is_round && (is_ripe || sent.at.elapsed() >= REPEAT_AFTER)).then_some((sent.at, due)));
                 }
-                _ if batch.alerts.len() < MOST_NEW => self.add(&mut batch, (catalog, record), due, now),
+                _ if batch.alerts.len() < MOST_NEW => self.add(&mut batch, (catalog, record), due, contact),
                 _ => {}
             }
             if let Some(sent) = sent.filter(|_| is_round) {
-                batch.delivered.fired.extend(notice.fired_at.is_none().then_some(id));
+                batch.delivered.fired.extend((sent.has_paged && notice.fired_at.is_none()).then_some(id));
                 batch.delivered.resolved.extend((!sent.is_firing && notice.resolved_at.is_none()).then_some(id));
             }
         }
         repeats.sort_unstable_by_key(|(at, _)| *at);
         for (_, due) in repeats.into_iter().take(MOST_REPEATED) {
-            self.add(&mut batch, (catalog, record), due, now);
+            self.add(&mut batch, (catalog, record), due, contact);
         }
         if is_round {
             self.sent.retain(|&id, sent| sent.is_firing || record.notice(id).is_some());
             for (&id, sent) in self.sent.iter().filter(|(id, _)| record.notice(**id).is_none()).take(MOST_REPEATED) {
-                let (starts, ends) = (rfc3339(id.start.min(now - 2000)), rfc3339(now - 1000));
+                let (starts, ends) = period(id.start, Some(Time::MAX), contact.now());
                 batch.alerts.push(json!({"labels": sent.labels, "startsAt": starts, "endsAt": ends}));
                 batch.withdrawn.push(id);
             }
@@ -145,22 +159,25 @@ impl Pager {
         &self,
         batch: &mut Batch,
         (catalog, record): (&Catalog, &ExcursionRecord),
-        (id, notice, excursion, fired_at, is_firing): (ExcursionId, &Notice, &Excursion, Time, bool),
-        now: Time,
+        (id, notice, excursion, is_firing): (ExcursionId, &Notice, &Excursion, bool),
+        contact: &Contact,
     ) {
-        let ends_at = match notice.ended_at {
-            None => now + ALARM_MEMORY,
-            Some(_) if is_firing => now + FIRES_FOR,
-            Some(ended_at) => ended_at.max(fired_at + FIRES_FOR).min(now),
-        };
-        let alert = alert(&ListedExcursion::new(catalog, record, id, excursion), notice, ends_at, &self.page);
+        let resolved_at = (!is_firing).then(|| notice.ended_at.max(notice.fired_at).unwrap_or(Time::MAX));
+        let period = period(id.start.min(excursion.listed_at), resolved_at, contact.now());
+        let alert = alert(&ListedExcursion::new(catalog, record, id, excursion), notice, period, &self.page);
+        let since = contact.firing_since(self.sent.get(&id).map(|sent| sent.since));
+        let has_paged = has_paged(contact, since);
         let (excursion, labels) = (excursion.clone(), alert["labels"].clone());
-        batch.sent.push((id, Sent { excursion, is_firing, at: Instant::now(), fired_at, labels }));
+        batch.sent.push((id, Sent { excursion, is_firing, at: Instant::now(), since, has_paged, labels }));
         batch.alerts.push(alert);
     }
 }
 
-fn alert(it: &ListedExcursion, notice: &Notice, ends_at: Time, page: &str) -> Value {
+fn has_paged(contact: &Contact, since: Instant) -> bool {
+    contact.has_paged(since) && since.elapsed() >= FIRES_AT_LEAST
+}
+
+fn alert(it: &ListedExcursion, notice: &Notice, (starts, ends): (String, String), page: &str) -> Value {
     let ListedExcursion { id, rule, sensor, depot, .. } = it;
     let ours = ["TiertrackExcursion", "critical", id, rule, sensor, depot];
     let mut labels: BTreeMap<_, _> = OUR_LABELS.map(String::from).into_iter().zip(ours).collect();
@@ -189,9 +206,8 @@ fn alert(it: &ListedExcursion, notice: &Notice, ends_at: Time, page: &str) -> Va
             "start": start,
             "chart": link,
         },
-        // Alertmanager refuses an alert that ends before it starts, and a sensor's clock may be ahead.
-        "startsAt": rfc3339(it.start.min(it.listed_at).min(ends_at - 1)),
-        "endsAt": rfc3339(ends_at),
+        "startsAt": starts,
+        "endsAt": ends,
         "generatorURL": link,
     })
 }

@@ -35,16 +35,24 @@ pub fn judge(root: &Root, judge: &mut Judge) -> Result<Verdicts, SelectionError>
     let mut signs =
         Signs::read(&nodes?.snapshot.sources(), &status.hubs).with_copies(copied).with_roots(root.group.troubles());
     signs.add_certificates(crate::daemon::root::api::nodes::listed(root), root.registrar.warning());
-    signs.of.insert(Trouble::Undelivered(root.name.to_string()), root.alarm_health.delivery_sign(signs.time));
+    // That an Alertmanager is out of reach is one trouble, whichever root leads. It keeps the name of the first to meet it.
+    let standing = record.latest.iter().filter(|(_, episode)| episode.stands()).map(|(trouble, _)| trouble);
+    let inherited = standing.chain(record.waits.keys()).find(|it| matches!(it, Trouble::Undelivered(_))).cloned();
+    let undelivered = inherited.unwrap_or_else(|| Trouble::Undelivered(root.name.to_string()));
+    signs.of.insert(undelivered, root.alarm_health.delivery_sign(&root.name, signs.time));
     let mut breaches = read_current(root, &record, &queries, &mut signs)?;
 
-    let mut verdicts = judge.weigh(&record.latest, signs);
+    let mut verdicts = judge.weigh(&record, signs);
     verdicts.raise.truncate(MOST_VERDICTS);
     verdicts.clear.truncate(MOST_VERDICTS);
     // A current breach counts as reported only once the judge has raised its alarm.
     let raised: BTreeSet<_> = verdicts.raise.iter().map(|(trouble, _)| trouble).collect();
     breaches.retain(|it| raised.contains(&it.trouble) || record.latest.get(&it.trouble).is_some_and(|it| it.stands()));
     breaches.truncate(MOST_VERDICTS);
+    // A breach in windows that have ended raises its own alarm, which is then a late one.
+    let is_over = |it: &&Breach| it.windows.last().is_some_and(|times| times.end <= verdicts.time);
+    let late: BTreeSet<_> = breaches.iter().filter(is_over).map(|it| &it.trouble).collect();
+    verdicts.raise.retain(|(trouble, _)| !late.contains(trouble));
 
     let (overdue, judged) = read_overdue(root, &record, runs)?;
     let reopened: BTreeSet<_> = overdue.iter().map(|breach| &breach.trouble).collect();
@@ -146,7 +154,8 @@ impl Page {
             let query = &self.snapshot.catalog().queries[&answer.id];
             if let Some(alarm) = query.alarm {
                 let rule = Rule { fold: query.row_fold(), every: query.tumbles_every(), ..query.rule };
-                read(Table { answer, alarm, rule, lifetimes: self.snapshot.lifetimes(answer.id) });
+                let (lifetimes, may_match_none) = (self.snapshot.lifetimes(answer.id), query.tests_readings());
+                read(Table { answer, alarm, rule, may_match_none, lifetimes });
             }
         }
     }

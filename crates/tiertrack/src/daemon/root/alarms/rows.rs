@@ -1,7 +1,8 @@
 //! Which rows are past their limits.
 //!
 //! The truth lies between a row's `low` and `high`, so those are compared with the limit and `value` never is. Whatever
-//! is stale, held, null or not yet covered can show a breach, but never its absence.
+//! is stale, held or not yet covered can show a breach, but never its absence. Nor can a null, unless it may only mean that
+//! no reading satisfies the `WHERE`.
 //!
 //! Rows are judged in two ways. The current ones give each trouble its sign, which raises and clears its alarm. Overdue
 //! windows come from the state's backlog, and can only raise: once for each window, however often it is judged.
@@ -25,6 +26,8 @@ pub struct Table<'a> {
     pub alarm: Alarm,
     /// Its rows' rule. A sliding row has no `every`, since it never ends and is judged as one over `latest` is.
     pub rule: Rule,
+    /// Whether its `WHERE` tests the readings, so that a row can be null although its sensors read.
+    pub may_match_none: bool,
     /// By group.
     pub lifetimes: Vec<Lifetime>,
 }
@@ -71,7 +74,13 @@ impl Table<'_> {
     }
 
     fn tests<'a>(&self, life: &'a Lifetime) -> [Test<'a>; 2] {
-        [true, false].map(|certainly| Test { alarm: self.alarm, rule: self.rule, certainly, life })
+        [true, false].map(|certainly| Test {
+            alarm: self.alarm,
+            rule: self.rule,
+            may_match_none: self.may_match_none,
+            certainly,
+            life,
+        })
     }
 
     fn trouble(&self, test: &Test, row: &Row) -> Trouble {
@@ -106,6 +115,7 @@ impl Table<'_> {
 struct Test<'a> {
     alarm: Alarm,
     rule: Rule,
+    may_match_none: bool,
     certainly: bool,
     life: &'a Lifetime,
 }
@@ -132,7 +142,9 @@ impl Test<'_> {
         }
         let proof = |row: &&Row| row.covered_to.filter(|_| !row.held && row.stale_sources == 0);
         match rows.iter().map(proof).min().flatten() {
-            Some(time) if self.is_complete(rows[0]) && rows[0].value.is_some() => Sign::Absent(time),
+            Some(time) if self.is_complete(rows[0]) && (rows[0].value.is_some() || self.may_match_none) => {
+                Sign::Absent(time)
+            }
             _ => Sign::Unknown,
         }
     }
@@ -221,9 +233,9 @@ mod tests {
     fn signs(alarm: Alarm, rows: &[Row]) -> [&'static str; 2] {
         let rule = Rule { fold: Fold::Count, scale: Scale::Flat, every: rows[0].window.map(|_| 10_000) };
         [true, false].map(|certainly| {
-            match (Test { alarm, rule, certainly, life: &ALWAYS }).sign(&Vec::from_iter(rows)) {
+            match (Test { alarm, rule, may_match_none: false, certainly, life: &ALWAYS }).sign(&Vec::from_iter(rows)) {
                 Sign::Present { patience: 0, .. } => "yes",
-                Sign::Present { .. } => "in time",
+                Sign::Present { .. } | Sign::Several { .. } => "in time",
                 Sign::Absent(_) => "no",
                 Sign::Unknown => "unknown",
             }
@@ -251,7 +263,7 @@ mod tests {
         for (alarm, window, count, is_raised) in
             [(ABOVE, -50_000, 6, true), (BELOW, -50_000, 4, false), (BELOW, 10_000, 4, true)]
         {
-            let sign = Test { alarm, rule, certainly: true, life: &life }.sign(&[&row(
+            let sign = Test { alarm, rule, may_match_none: false, certainly: true, life: &life }.sign(&[&row(
                 count,
                 count,
                 json!({"window": window}),
@@ -272,6 +284,14 @@ mod tests {
     }
 
     #[test]
+    fn a_current_row_that_no_reading_matches_is_well() {
+        let rule = Rule { fold: Fold::Max, scale: Scale::Flat, every: None };
+        let test = Test { alarm: ABOVE, rule, may_match_none: true, certainly: true, life: &ALWAYS };
+        let null = |stale: u32| row(0, 0, json!({"value": null, "low": null, "high": null, "stale_sources": stale}));
+        assert_eq!([0, 1].map(|stale| test.sign(&[&null(stale)])), [Sign::Absent(25_000), Sign::Unknown]);
+    }
+
+    #[test]
     fn a_new_window_neither_clears_an_alarm_nor_raises_one_by_being_empty() {
         let windows =
             |counts: [i64; 3]| [0, 1, 2].map(|at| row(counts[at], counts[at], json!({"window": at * 10_000})));
@@ -287,7 +307,9 @@ mod tests {
     fn overdue(fold: Fold, alarm: Alarm, value: i64, covered_to: Time, life: Lifetime) -> [bool; 2] {
         let rule = Rule { fold, scale: Scale::Flat, every: Some(10_000) };
         let row = row(value, value, json!({"window": 10_000, "covered_to": covered_to, "stale_sources": 1}));
-        [true, false].map(|certainly| Test { alarm, rule, certainly, life: &life }.overdue_breach(&row).is_some())
+        [true, false].map(|certainly| {
+            Test { alarm, rule, may_match_none: false, certainly, life: &life }.overdue_breach(&row).is_some()
+        })
     }
 
     #[test]

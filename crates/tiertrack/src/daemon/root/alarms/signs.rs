@@ -2,11 +2,13 @@
 //!
 //! A trouble is absent only on current data. The signs of nodes are read here, and those of rows in [`super::rows`].
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Debug;
 use std::time::Duration;
 
 use tiertrack_protocol::answers::{Answers, HubStatus, Source, Unarchived};
-use tiertrack_protocol::root::Trouble;
+use tiertrack_protocol::root::{Cause, Trouble};
 use tiertrack_query::{Millis, Time};
 
 use crate::daemon::root::api::nodes::ListedNode;
@@ -31,7 +33,7 @@ const ARCHIVE_LAG: Millis = 120_000;
 const ARCHIVE_BEHIND_FOR: Millis = 30_000;
 /// A loss cannot be undone, so its alarm stands until every shift has seen it.
 const LOSS_STANDS_FOR: Millis = 86_400_000;
-const SENSORS_NAMED: usize = 5;
+const SENSORS_NAMED: usize = 10;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Sign {
@@ -40,9 +42,18 @@ pub enum Sign {
         reason: String,
         patience: Millis,
     },
+    /// It is there for several causes, each with its patience. A new one is news, even while the alarm stands.
+    Several {
+        reason: String,
+        causes: BTreeMap<Cause, Millis>,
+    },
     /// It is not there in current data, which is covered to this time.
     Absent(Time),
     Unknown,
+}
+
+pub fn cause(what: impl Debug) -> Cause {
+    crc32fast::hash(format!("{what:?}").as_bytes())
 }
 
 /// A trouble that has no sign is about something that no longer exists.
@@ -67,20 +78,27 @@ impl Signs {
             of: stale.chain(silent).chain(damaged).chain(rejecting).chain(lost).collect(),
             waiting: Vec::new(),
         };
+        let stranded = |it: &Source| Some((Trouble::ReadingsLost(it.depot.as_str().into()), stranding(it, time)?));
+        signs.of.extend(answers.retired.iter().filter_map(stranded));
         let is_starting = answers.sources.iter().all(|source| source.covered_to.is_none());
         // For each hub that has a current depot of its own, whether any such depot reports through it.
         let mut is_used = BTreeMap::<&str, bool>::new();
         for source in answers.sources.iter().filter(|source| !source.stale) {
             *is_used.entry(&source.home).or_default() |= source.hub == source.home;
         }
-        let mut archiving = BTreeMap::<&str, Vec<&Source>>::new();
-        for source in answers.sources.iter().filter(|source| source.archiving && !source.stale) {
-            archiving.entry(&source.hub).or_default().push(source);
+        let homes: BTreeSet<&str> = answers.sources.iter().map(|source| source.home.as_str()).collect();
+        let has_archive = answers.sources.iter().any(|source| source.archiving && !source.stale);
+        let mut behind = BTreeMap::<&str, Vec<&Source>>::new();
+        for source in answers.sources.iter().filter(|source| is_behind(source, has_archive)) {
+            for hub in BTreeSet::from([&source.hub, &source.home]) {
+                behind.entry(hub).or_default().push(source);
+            }
         }
         for hub in hubs {
-            let sources = archiving.remove(hub.hub.as_str()).unwrap_or_default();
+            let sources = behind.remove(hub.hub.as_str()).unwrap_or_default();
             signs.of.insert(Trouble::ArchiveBehind(hub.hub.clone()), archive_lag(hub, sources, answers.time));
-            let bypass = bypass(hub, is_used.get(hub.hub.as_str()).copied(), answers.time);
+            let bypass =
+                bypass(hub, is_used.get(hub.hub.as_str()).copied(), homes.contains(hub.hub.as_str()), answers.time);
             signs.of.insert(Trouble::HubBypassed(hub.hub.clone()), bypass);
             signs.of.insert(Trouble::HubDown(hub.hub.clone()), disconnection(hub, answers.time, is_starting));
             signs.of.insert(Trouble::HubThrottled(hub.hub.clone()), throttling(hub, answers));
@@ -141,7 +159,8 @@ fn damage(source: &Source) -> Sign {
     }
     let lost = source.lost.last().map(|(from, to)| format!(", and last lost the readings logged from {from} to {to}"));
     let reason = format!("it has set aside {} of its files{}", source.damaged_files, lost.unwrap_or_default());
-    Sign::Present { reason, patience: 0 }
+    let causes = (0..source.damaged_files).map(Cause::from).chain(source.lost.last().map(cause));
+    Sign::Several { reason, causes: causes.map(|it| (it, 0)).collect() }
 }
 
 fn rejection(source: &Source) -> Sign {
@@ -149,15 +168,24 @@ fn rejection(source: &Source) -> Sign {
         return source.covered_to.filter(|_| !source.stale).map_or(Sign::Unknown, Sign::Absent);
     }
     let reasons = Vec::from_iter(source.rejecting.iter().map(|reason| reason.describe())).join("; ");
-    Sign::Present { reason: format!("it refused {reasons}"), patience: 0 }
+    let causes = source.rejecting.iter().map(|reason| (cause(reason), 0)).collect();
+    Sign::Several { reason: format!("it refused {reasons}"), causes }
 }
 
 fn loss(source: &Source) -> Sign {
     let Some(covered_to) = source.covered_to else { return Sign::Unknown };
-    let Some(Unarchived { from, to, .. }) = source.unarchived.filter(|it| covered_to - it.noticed_at < LOSS_STANDS_FOR)
-    else {
-        return Sign::Absent(covered_to);
-    };
+    let unarchived = source.unarchived.filter(|it| covered_to - it.noticed_at < LOSS_STANDS_FOR);
+    // A disk may be lost when all that it had reported is in the archive, and then no stretch is named.
+    let bare_reset =
+        source.reset_at.filter(|&at| covered_to - at < LOSS_STANDS_FOR && unarchived.is_none_or(|it| it.to < at));
+    if let Some(reset_at) = bare_reset {
+        let reason = format!(
+            "its disk was lost or replaced. Anything that only the old disk had, and logged after {}, is gone",
+            rfc3339(reset_at)
+        );
+        return Sign::Several { reason, causes: [(cause(reset_at), 0)].into() };
+    }
+    let Some(Unarchived { from, to, .. }) = unarchived else { return Sign::Absent(covered_to) };
     let stretch = match from {
         0 => format!("up to {}", rfc3339(to)),
         _ => format!("from {} to {}", rfc3339(from), rfc3339(to)),
@@ -174,19 +202,37 @@ fn loss(source: &Source) -> Sign {
         ),
         None => format!("what it logged {stretch} was damaged, or trimmed from a full disk, and {copy}"),
     };
-    Sign::Present { reason, patience: 0 }
+    Sign::Several { reason, causes: [(cause(to), 0)].into() }
+}
+
+/// A depot that has left the fleet, and has not handed over the last of its readings.
+fn stranding(source: &Source, now: Time) -> Option<Sign> {
+    let is_due = |to: &Time| (ARCHIVE_LAG + ARCHIVE_BEHIND_FOR..LOSS_STANDS_FOR).contains(&(now - to));
+    let to = source.covered_to.filter(|to| source.archiving && source.archived_to < Some(*to) && is_due(to))?;
+    let from = source.archived_to.map_or(String::new(), |from| format!("from {} ", rfc3339(from)));
+    let reason =
+        format!("it was retired, and what it logged {from}up to {} is not known to be in the archive", rfc3339(to));
+    Some(Sign::Several { reason, causes: [(cause(to), 0)].into() })
+}
+
+/// If the network `has_archive`, a hub that has none is a mistake.
+fn is_behind(source: &Source, has_archive: bool) -> bool {
+    (source.archiving || has_archive) && source.archived_to < source.covered_to.map(|to| to - ARCHIVE_LAG)
 }
 
 /// It is the hub's alarm, so that a store that is down raises forty of them and not 1,500.
-fn archive_lag(hub: &HubStatus, mut current: Vec<&Source>, now: Time) -> Sign {
-    current.retain(|source| source.archived_to < source.covered_to.map(|to| to - ARCHIVE_LAG));
-    match current.iter().min_by_key(|source| source.archived_to) {
+///
+/// `behind` are those that report through it or are at home there. One that is stale or away raises nothing here, but has
+/// not caught up either.
+fn archive_lag(hub: &HubStatus, behind: Vec<&Source>, now: Time) -> Sign {
+    let current = behind.iter().filter(|source| !source.stale && source.hub == hub.hub);
+    match current.min_by_key(|source| source.archived_to) {
         Some(Source { depot, archived_to, .. }) => {
             let reach = archived_to.map_or("not at all".into(), |to| format!("only to {}", rfc3339(to)));
-            let reason = format!("{} of its depots were behind, and {depot} was archived {reach}", current.len());
-            Sign::Present { reason, patience: ARCHIVE_BEHIND_FOR }
+            let reason = format!("{} of its depots were behind, and {depot} was archived {reach}", behind.len());
+            Sign::Several { reason, causes: behind.iter().map(|it| (cause(&it.depot), ARCHIVE_BEHIND_FOR)).collect() }
         }
-        None if hub.connected => Sign::Absent(now),
+        None if hub.connected && behind.is_empty() => Sign::Absent(now),
         None => Sign::Unknown,
     }
 }
@@ -198,13 +244,16 @@ fn silence(source: &Source, now: Time) -> Sign {
     if source.silent.is_empty() {
         return Sign::Absent(source.covered_to.unwrap_or(now));
     }
-    let names: Vec<&str> = source.silent.keys().take(SENSORS_NAMED).map(String::as_str).collect();
+    // The last to fall silent are the news.
+    let mut names: Vec<&str> = source.silent.keys().map(String::as_str).collect();
+    names.sort_by_cached_key(|&name| Reverse(source.silent[name]));
+    names.truncate(SENSORS_NAMED);
     let mut reason = format!("no readings from {}", names.join(", "));
     if source.silent.len() > SENSORS_NAMED {
         reason += &format!(" and {} more", source.silent.len() - SENSORS_NAMED);
     }
-    let any_heard = source.silent.values().any(Option::is_some);
-    Sign::Present { reason, patience: if any_heard { STALE_FOR } else { STARTING_FOR } }
+    let patience = |last: &Option<Time>| if last.is_some() { STALE_FOR } else { STARTING_FOR };
+    Sign::Several { reason, causes: source.silent.iter().map(|(name, last)| (cause(name), patience(last))).collect() }
 }
 
 /// A hub is down if it has had no link for a while. Its depots have moved by then, so this is the only sign of it.
@@ -217,10 +266,11 @@ fn disconnection(hub: &HubStatus, now: Time, is_starting: bool) -> Sign {
 }
 
 /// A hub that hangs keeps its link, since its kernel still answers.
-fn bypass(hub: &HubStatus, is_used: Option<bool>, now: Time) -> Sign {
+fn bypass(hub: &HubStatus, is_used: Option<bool>, has_depots: bool, now: Time) -> Sign {
     match is_used {
         _ if !hub.connected => Sign::Unknown,
         Some(false) => Sign::Present { reason: "its depots were all using other hubs".into(), patience: BYPASSED_FOR },
+        None if has_depots => Sign::Unknown,
         Some(true) | None => Sign::Absent(now),
     }
 }
@@ -269,12 +319,41 @@ mod tests {
             source("h2", None, true, false),
             source("h3", Some(80_000), true, false),
             source("h3", Some(0), true, true),
-            source("h3", None, false, false),
+            source("h4", None, false, false),
         ];
-        let hubs = ["h1", "h2", "h3"].map(|name| HubStatus { hub: name.into(), ..HubStatus::default() });
+        let hubs = ["h1", "h2", "h3", "h4"].map(|name| HubStatus { hub: name.into(), ..HubStatus::default() });
         let signs = Signs::read(&Answers { sources, ..Answers::default() }, &hubs).of;
-        let is_behind = hubs.map(|hub| matches!(signs[&Trouble::ArchiveBehind(hub.hub)], Sign::Present { .. }));
-        assert_eq!(is_behind, [true, true, false]);
+        let is_behind = hubs.map(|hub| matches!(signs[&Trouble::ArchiveBehind(hub.hub)], Sign::Several { .. }));
+        assert_eq!(is_behind, [true, true, false, true]);
+        let unarchived = signs_of(serde_json::json!({"archiving": false, "archived_to": null}));
+        assert_eq!(unarchived[&Trouble::ArchiveBehind("h1".into())], Sign::Absent(0));
+    }
+
+    /// The signs of one depot, which is at home at `h1`, with some of its fields replaced.
+    fn signs_of(changes: serde_json::Value) -> BTreeMap<Trouble, Sign> {
+        let mut source = serde_json::json!({"depot": "d", "hub": "h1", "home": "h1", "covered_to": 200_000,
+            "readings": 0, "stale": false, "silent": {}, "reset_at": null, "archived_to": 0, "archiving": true});
+        source.as_object_mut().unwrap().extend(changes.as_object().unwrap().clone());
+        let answers = Answers { sources: vec![serde_json::from_value(source).unwrap()], ..Answers::default() };
+        Signs::read(&answers, &[HubStatus { hub: "h1".into(), connected: true, ..HubStatus::default() }]).of
+    }
+
+    #[test]
+    fn a_hub_is_not_seen_to_recover_because_its_depots_are_stale_or_away() {
+        let (stale, away) = (signs_of(serde_json::json!({"stale": true})), signs_of(serde_json::json!({"hub": "h2"})));
+        assert_eq!(stale[&Trouble::ArchiveBehind("h1".into())], Sign::Unknown);
+        assert_eq!(stale[&Trouble::HubBypassed("h1".into())], Sign::Unknown);
+        assert_eq!(away[&Trouble::ArchiveBehind("h1".into())], Sign::Unknown);
+    }
+
+    #[test]
+    fn each_lost_disk_is_a_loss_of_its_own_even_if_all_that_was_covered_is_archived() {
+        let causes = [150_000, 190_000].map(|at| {
+            let signs = signs_of(serde_json::json!({"reset_at": at, "archived_to": at}));
+            let Sign::Several { causes, .. } = &signs[&Trouble::ReadingsLost("d".into())] else { panic!("{signs:?}") };
+            causes.clone()
+        });
+        assert_ne!(causes[0], causes[1]);
     }
 
     #[test]

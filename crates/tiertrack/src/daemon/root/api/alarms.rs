@@ -48,7 +48,7 @@ pub(crate) struct Alarm {
     pub root: Option<String>,
     pub raised_at: i64,
     pub cleared_at: Option<i64>,
-    /// What was seen when it was raised.
+    /// What was seen when it was raised, or when its causes last changed.
     pub reason: String,
     /// The start of the first window that was found past the limit, and the end of the last.
     #[serde(skip_serializing_if = "Option::is_none")]

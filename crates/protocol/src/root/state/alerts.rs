@@ -1,0 +1,142 @@
+//! How alarms become alerts, so that none is hidden by another and none is over before it has paged.
+//!
+//! Alertmanager knows an alert by its labels, and pages once for each. So news under an alarm that stands, such as a second
+//! dead sensor, makes a new alert with a label of its own. And an alert that is *owed* goes on firing, even after its alarm
+//! has cleared, until a leader commits that it has fired for long enough to page.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tiertrack_query::Time;
+
+use super::alarms::{AlarmRecord, Episode, Trouble};
+use crate::timing::REPEAT_RESOLVED;
+
+/// With this many replaced alerts waiting, news is added to its alarm's present alert, which is then owed afresh.
+const MOST_REPLACED: usize = 10_000;
+
+/// A trouble, and its alert's `noticed_at`.
+pub type AlertId = (Trouble, Option<Time>);
+/// A digest of one thing that an alarm stands for: a silent sensor, say, or a loss.
+pub type Cause = u32;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Alert {
+    /// Tells it from its trouble's earlier alerts.
+    pub noticed_at: Option<Time>,
+    pub is_owed: bool,
+    /// When it ceased to be owed.
+    pub paged_at: Option<Time>,
+}
+
+/// What an alarm now stands for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Account {
+    pub trouble: Trouble,
+    pub reason: String,
+    pub causes: BTreeSet<Cause>,
+    /// Some of them are new, and must page.
+    pub is_news: bool,
+}
+
+/// The alerts of episodes that have since had news, or been followed by another.
+pub(super) type Replaced = BTreeMap<AlertId, Episode>;
+
+impl Episode {
+    pub fn is_firing(&self) -> bool {
+        self.stands() || self.alert.is_owed
+    }
+
+    /// When its alert stopped firing.
+    pub fn resolved_at(&self) -> Option<Time> {
+        self.cleared_at.max(self.alert.paged_at).filter(|_| !self.is_firing())
+    }
+
+    /// Whether it must page even if it is brief. That an Alertmanager was out of reach is no news once it is back.
+    fn must_page(&self, trouble: &Trouble) -> bool {
+        self.windows.is_some()
+            || (trouble.describe().severity == "critical" && !matches!(trouble, Trouble::Undelivered(_)))
+    }
+}
+
+impl AlarmRecord {
+    /// Every alert that is firing, or whose end may have yet to be delivered.
+    pub fn alerts(&self) -> impl Iterator<Item = (&Trouble, &Episode)> {
+        self.replaced.iter().map(|((trouble, _), episode)| (trouble, episode)).chain(&self.latest)
+    }
+
+    /// Gives a trouble's latest episode an alert of its own. `before` is the episode as its last alert had it.
+    pub(super) fn renew_alert(&mut self, trouble: &Trouble, before: Option<Episode>, time: Time) {
+        let Some(episode) = self.latest.get_mut(trouble) else { return };
+        let (is_owed, mut noticed_at) = (episode.must_page(trouble), None);
+        if let Some(mut before) = before {
+            noticed_at = before.alert.noticed_at;
+            // A depot that keeps going stale is one trouble, and keeps its labels.
+            if (is_owed || !episode.causes.is_empty()) && self.replaced.len() < MOST_REPLACED {
+                let old = noticed_at.replace(time);
+                if old != noticed_at {
+                    before.cleared_at.get_or_insert(time);
+                    before.causes.clear();
+                    self.replaced.insert((trouble.clone(), old), before);
+                }
+            } else if before.alert.is_owed {
+                return episode.alert = before.alert;
+            }
+        }
+        self.replaced.remove(&(trouble.clone(), noticed_at));
+        episode.alert = Alert { noticed_at, is_owed, paged_at: None };
+    }
+
+    pub(super) fn take_paged(&mut self, paged: Vec<AlertId>, time: Time) {
+        for id in paged {
+            let latest = self.latest.get_mut(&id.0).filter(|it| it.alert.noticed_at == id.1);
+            if let Some(episode) = latest.or(self.replaced.get_mut(&id)).filter(|it| it.alert.is_owed) {
+                (episode.alert.is_owed, episode.alert.paged_at) = (false, Some(time));
+            }
+        }
+        let is_recent = |at: Time| (time - at).abs() < REPEAT_RESOLVED.as_millis();
+        self.replaced.retain(|_, episode| episode.resolved_at().is_none_or(is_recent));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::root::{Breach, RowName, Verdicts};
+
+    fn row() -> Trouble {
+        Trouble::Breached(RowName { query: "q".into(), group: BTreeMap::new() })
+    }
+
+    fn at(time: Time) -> Verdicts {
+        Verdicts { time, has_alerts: true, ..Verdicts::default() }
+    }
+
+    fn breach(time: Time, window: Time) -> Verdicts {
+        let windows = std::iter::once(window..window + 10).collect();
+        Verdicts { breaches: vec![Breach { trouble: row(), reason: String::new(), windows }], ..at(time) }
+    }
+
+    /// Applies the verdicts twice, and says which alerts are firing.
+    fn firing(record: &mut AlarmRecord, verdicts: Verdicts) -> Vec<Option<Time>> {
+        record.apply(verdicts.clone());
+        record.apply(verdicts);
+        record.alerts().filter(|(_, it)| it.is_firing()).map(|(_, it)| it.alert.noticed_at).collect()
+    }
+
+    #[test]
+    fn a_breach_fires_until_it_has_paged_and_the_next_one_is_an_alert_of_its_own() {
+        let record = &mut AlarmRecord::default();
+        assert_eq!(firing(record, breach(100, 0)), [None]);
+        assert_eq!(firing(record, Verdicts { clear: vec![row()], ..at(200) }), [None]);
+        assert_eq!(firing(record, at(Time::MAX / 2)), [None], "a clock that is ahead must not drop it");
+        assert_eq!(firing(record, breach(300, 50)), [None, Some(300)]);
+        // The next window is the same trouble going on. One that is apart from them is not.
+        assert_eq!(firing(record, breach(310, 60)), [None, Some(300)]);
+        assert_eq!(firing(record, breach(320, 20)), [None, Some(300), Some(320)]);
+        let paged = [None, Some(300), Some(320)].map(|it| (row(), it)).into();
+        assert_eq!(firing(record, Verdicts { paged, ..at(400) }), [Some(320)]);
+        assert_eq!(firing(record, Verdicts { clear: vec![row()], ..at(1_000_000) }), []);
+        assert!(record.replaced.is_empty());
+    }
+}
