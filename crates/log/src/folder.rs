@@ -17,6 +17,7 @@ const SEGMENT: &str = ".log";
 const TOMBSTONE: &str = ".trimmed";
 /// An empty file that says which segment's head has a gap, so that opening a log need not read every head.
 const GAP: &str = ".gap";
+const MIRROR: &str = ".mirror";
 const DAMAGED: &str = ".damaged";
 pub const NOTE: &str = "note";
 pub const NOTE_COPY: &str = "note.copy";
@@ -25,6 +26,14 @@ const SCRATCH: &str = "scratch.tmp";
 
 pub fn segment_name(number: u64) -> String {
     format!("{number:010}{SEGMENT}")
+}
+
+pub fn mirror_name(number: u64) -> String {
+    format!("{number:010}{MIRROR}")
+}
+
+pub fn mirrors(disk: &dyn Disk) -> io::Result<Vec<u64>> {
+    Ok(numbered(&disk.list()?, MIRROR))
 }
 
 fn tombstone_name(number: u64) -> String {
@@ -140,6 +149,7 @@ pub fn sweep(disk: &dyn Disk, first: u64) -> io::Result<()> {
         .map(segment_name)
         .chain(older(TOMBSTONE).map(tombstone_name))
         .chain(marks)
+        .chain(numbered(&names, MIRROR).into_iter().filter(|&number| number < first).map(mirror_name))
         .try_for_each(|name| disk.remove(&name))
 }
 

@@ -1,6 +1,6 @@
 //! What is done with a damaged file: it is set aside, and replaced by what can be saved of it.
 //!
-//! Small damage is [repaired](crate::repair). Otherwise the replacement has a [`Gap`] in its head, and keeps the batches
+//! Small damage is [repaired](crate::repair), and so is any in a segment that has a [mirror]. Otherwise the replacement has a [`Gap`] in its head, and keeps the batches
 //! before the damage. The next segment's checkpoint says how the log goes on. The last segment is given a next one, if the
 //! checkpoint that was saved with the totals is past the damage. Failing that, it keeps the batches after the damage too,
 //! and goes on as if those between had never been logged.
@@ -14,7 +14,7 @@ use tiertrack_query::{Gap, Time};
 
 use crate::checkpoint::Checkpoint;
 use crate::segment::{self, Head, Segment};
-use crate::{Batch, Damage, Disk, Fault, folder, frame, repair};
+use crate::{Batch, Damage, Disk, Fault, folder, frame, mirror, repair};
 
 /// Deals with the damage that would keep a log from being opened. Files of another format are left as they are.
 pub fn prepare(disk: &dyn Disk) -> io::Result<()> {
@@ -23,7 +23,9 @@ pub fn prepare(disk: &dyn Disk) -> io::Result<()> {
         refuse_other_formats(&folder::segment_name(last), &bytes_of(disk, last)?)?;
     }
     recover_note(disk)?;
-    let mut end = segments.end;
+    // A last segment that is missing leaves no other trace than its mirror.
+    let is_next = |number: &u64| *number == segments.end && !segments.is_empty();
+    let mut end = folder::mirrors(disk)?.into_iter().find(is_next).map_or(segments.end, |last| last + 1);
     while end > segments.start && !recover_last(disk, segments.start..end)? {
         end -= 1;
     }
@@ -48,13 +50,18 @@ pub fn check(disk: &dyn Disk, number: u64) -> io::Result<Option<Head>> {
 /// Repairs a segment other than the last, if that can be done with no loss. Returns whether it did.
 pub fn repair_sealed(disk: &dyn Disk, number: u64) -> io::Result<bool> {
     let (file, next) = (bytes_of(disk, number)?, head_of(disk, number + 1)?);
-    let fixed = repaired(number, file.clone());
-    let joins_up =
-        |(head, end): (Head, Checkpoint)| head.gap.is_some() || next.is_none_or(|next| next.checkpoint.tip == end.tip);
-    if fixed == file || !read_through(number, &fixed).is_some_and(joins_up) {
-        return Ok(false);
+    let joins_up = |file: &[u8]| {
+        let (Some((head, end)), next) = (read_through(number, file), next.as_ref()) else { return false };
+        head.gap.is_some() || next.is_none_or(|next| next.checkpoint.tip == end.tip)
+    };
+    let fixed = Some(repaired(number, file.clone())).filter(|fixed| *fixed != file && joins_up(fixed));
+    // Only the next checkpoint can show that a mirror is whole.
+    let mirrored =
+        || mirror::merged(disk, number, &file).filter(|it| next.is_some() && joins_up(it) && !joins_up(&file));
+    match fixed.or_else(mirrored) {
+        Some(fixed) => replace(disk, number, &file, &fixed, None).map(|()| true),
+        None => Ok(false),
     }
-    replace(disk, number, &file, &fixed, None).map(|()| true)
 }
 
 /// Repairs a segment other than the last, or gives it a gap. Returns whether it had damage of its own.
@@ -88,7 +95,17 @@ pub fn recover_sealed(disk: &dyn Disk, segments: Range<u64>, number: u64) -> io:
 /// Returns whether the last segment is still there. If nothing in it is readable, the log ends before it, like an old copy.
 fn recover_last(disk: &dyn Disk, segments: Range<u64>) -> io::Result<bool> {
     let number = segments.end - 1;
-    let file = bytes_of(disk, number)?;
+    let mut file = bytes_of(disk, number)?;
+    // Only a copy of a live folder ends in a packed segment, and that segment is whole.
+    let is_packed = read_through(number, &file).is_some_and(|(head, _)| head.packed);
+    if let Some(merged) = mirror::merged(disk, number, &file).filter(|merged| *merged != file && !is_packed) {
+        match merged.starts_with(&file) {
+            // A copy of a live folder may have taken the mirror a moment after the segment.
+            true => folder::replace(disk, &folder::segment_name(number), &merged)?,
+            false => replace(disk, number, &file, &merged, None)?,
+        }
+        file = merged;
+    }
     let opens = |file: &[u8]| Segment::decode(number, file.to_vec()).and_then(|mut it| it.recover()).is_ok();
     // This comes first, since a flipped bit in the last frame would pass for a torn write.
     let fixed = repaired(number, file.clone());

@@ -15,7 +15,9 @@ use tiertrack_query::{Gap, Log, Reading, Time, Tip, Visitor, gone};
 
 use crate::checkpoint::Checkpoint;
 use crate::lookup::{self, Index, Lookup};
+use crate::mirror::{self, Mirror};
 use crate::recent::{Kept, Recent};
+use crate::reserve::Reserve;
 use crate::segment::{Head, Segment};
 use crate::{Batch, Damage, Directory, Disk, DiskFile, Fault, MAX_BATCH, Reader, folder, frame, recovery};
 
@@ -26,7 +28,7 @@ pub const SEGMENT_BYTES: usize = 512 << 10;
 /// The evaluator asks about one reading time for each length of window.
 const MAX_FIRSTS: usize = 64;
 
-/// A [`Log`] on disk. It keeps two files open, and its memory does not grow with its length.
+/// A [`Log`] on disk. It keeps three files open, and its memory does not grow with its length.
 pub struct DiskLog {
     synced: Reader,
     /// The last segment, unless the next append has to start a new one.
@@ -46,6 +48,8 @@ pub struct DiskLog {
     /// A replay passes over gaps in silence, so there is none unless `gaps` is up to date.
     knows_its_gaps: bool,
     damaged_files: u16,
+    /// There is one once the log is [guarded](DiskLog::guarded).
+    reserve: Option<Reserve>,
 }
 
 struct Active {
@@ -56,6 +60,7 @@ struct Active {
     end: usize,
     /// Whether there may be bytes past `end`.
     dirty: bool,
+    mirror: Option<Mirror>,
 }
 
 impl Active {
@@ -68,6 +73,7 @@ impl Active {
             drop(self.clean());
             return Err(error);
         }
+        self.mirror = self.mirror.take().and_then(|mirror| mirror.append(self.end, &frame));
         self.end += frame.len();
         Ok(())
     }
@@ -85,7 +91,27 @@ impl Active {
 impl DiskLog {
     /// Opens or creates the log in a folder, and locks it.
     pub fn open(path: &Path) -> io::Result<DiskLog> {
-        DiskLog::recovering(Arc::new(Directory::lock(path)?), SEGMENT_BYTES)
+        DiskLog::recovering(Arc::new(Directory::lock(path)?), SEGMENT_BYTES).map(DiskLog::guarded)
+    }
+
+    /// From now on keeps a mirror of its newest segments, and some room in reserve.
+    pub fn guarded(mut self) -> DiskLog {
+        let Reader { disk, segments, .. } = &self.synced;
+        if let Some(active) = &mut self.active {
+            let number = segments.end - 1;
+            let contents = crate::segment::read_file(&**disk, number, active.end);
+            active.mirror = contents.and_then(|contents| Mirror::start(&**disk, number, &contents)).ok();
+        }
+        self.reserve = Some(Reserve::find(&**disk));
+        self
+    }
+
+    /// Follows each write that the reserve may have been given up for, whether or not that worked.
+    fn fill_reserve(&mut self) {
+        let note_bytes = self.note.as_ref().map_or(0, Vec::len);
+        if let Some(reserve) = self.reserve.as_mut().filter(|reserve| reserve.is_short(note_bytes)) {
+            reserve.fill(&*self.synced.disk, note_bytes);
+        }
     }
 
     /// Like [`DiskLog::on`], but first repairs or sets aside any damaged file that opening needs.
@@ -130,6 +156,7 @@ impl DiskLog {
             gaps: Vec::new(),
             knows_its_gaps: false,
             damaged_files: 0,
+            reserve: None,
         })
     }
 
@@ -237,7 +264,8 @@ impl DiskLog {
         folder::replace(&**disk, &name, &head)?;
         let file = disk.open(&name)?;
         segments.end += 1;
-        Ok(Active { file, salt, start: head.len(), end: head.len(), dirty: false })
+        let mirror = self.reserve.as_ref().and_then(|_| Mirror::start(&**disk, number, &head).ok());
+        Ok(Active { file, salt, start: head.len(), end: head.len(), dirty: false, mirror })
     }
 
     /// Compresses the segment that just filled, or two older ones if that has been failing. A segment is as safe
@@ -245,7 +273,10 @@ impl DiskLog {
     fn pack_some(&mut self) {
         let Reader { disk, segments, .. } = &self.synced;
         for number in (self.unpacked.max(segments.start)..segments.end - 1).take(2) {
-            let packed = Segment::read(&**disk, number).and_then(Segment::pack);
+            let pack = || Segment::read(&**disk, number).and_then(Segment::pack);
+            // Its mirror may be about to go.
+            let packed =
+                pack().or_else(|error| if recovery::repair_sealed(&**disk, number)? { pack() } else { Err(error) });
             match packed.and_then(|file| folder::replace(&**disk, &folder::segment_name(number), &file)) {
                 Ok(()) => {}
                 Err(error) if Damage::of(&error).is_some() => tracing::error!(%error, "left a segment as it is"),
@@ -275,7 +306,7 @@ fn resume(disk: &dyn Disk, number: u64) -> io::Result<(Option<Active>, Checkpoin
         Err(error) if error.kind() != io::ErrorKind::StorageFull => return Err(error),
         _ => {}
     }
-    let mut active = Active { file: disk.open(&name)?, salt: segment.head.salt, start, end, dirty: true };
+    let mut active = Active { file: disk.open(&name)?, salt: segment.head.salt, start, end, dirty: true, mirror: None };
     active.clean()?;
     Ok((Some(active), checkpoint))
 }
@@ -293,7 +324,9 @@ impl Log for DiskLog {
         end.apply(&batch, |replayed| kept.readings.extend(keep.then_some(replayed)))
             .map_err(|fault: Fault| io::Error::new(io::ErrorKind::InvalidInput, fault))?;
 
-        self.active(logged_at, boot)?.append(&batch.to_plain())?;
+        let written = self.active(logged_at, boot).and_then(|active| active.append(&batch.to_plain()));
+        self.fill_reserve();
+        written?;
 
         self.synced.end = end;
         if !keep {
@@ -396,9 +429,14 @@ impl Log for DiskLog {
     }
 
     fn save_note(&mut self, note: &[u8]) -> io::Result<()> {
-        folder::write_note(&*self.synced.disk, folder::NOTE, note)?;
-        self.note = Some(note.to_vec());
-        Ok(())
+        let written = folder::write_note(&*self.synced.disk, folder::NOTE, note);
+        let written = written.map(|()| self.note = Some(note.to_vec()));
+        self.fill_reserve();
+        written
+    }
+
+    fn release_reserve(&mut self) -> bool {
+        self.reserve.as_mut().is_some_and(|reserve| reserve.release(&*self.synced.disk))
     }
 
     fn note(&self) -> Option<&[u8]> {
@@ -420,7 +458,9 @@ impl Log for DiskLog {
     fn save_totals(&mut self, time: Time, totals: &[u8]) -> io::Result<()> {
         let tip = self.tip_at(time)?;
         let newest = tip.last.iter().flatten().map(|last| last.time).max();
-        folder::write_totals(&*self.synced.disk, &Checkpoint { last_time: Some(time), newest, tip }, totals)
+        folder::write_totals(&*self.synced.disk, &Checkpoint { last_time: Some(time), newest, tip }, totals)?;
+        let needed = self.synced.last_segment_where(|checkpoint| checkpoint.last_time <= Some(time))?;
+        needed.map_or(Ok(()), |head| mirror::forget_before(&*self.synced.disk, head.number))
     }
 
     fn totals(&self) -> Option<Vec<u8>> {

@@ -131,6 +131,11 @@ pub trait Log {
 
     fn note(&self) -> Option<&[u8]>;
 
+    /// Lets the next note or seal use the room that is kept back for a full disk. Returns whether there was any.
+    fn release_reserve(&mut self) -> bool {
+        false
+    }
+
     /// In order of their starts. They may overlap. What was trimmed is the first, and is after -1.
     fn gaps(&self) -> Vec<Gap>;
 

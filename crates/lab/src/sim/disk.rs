@@ -8,6 +8,9 @@ use tiertrack_query::{Gap, Log, MemoryLog, Reading, Time, Tip, Visitor};
 pub struct Disk {
     log: MemoryLog,
     pub full: bool,
+    /// Whether it keeps room in reserve, and whether the next write may use that.
+    pub has_reserve: bool,
+    is_reserve_released: bool,
     /// The power fails in the next write, after it is durable if this is true.
     pub fails_in_write: Option<bool>,
     /// The power has failed, so the process must be killed and what it last did thrown away.
@@ -28,7 +31,7 @@ impl Disk {
     }
 
     fn write(&mut self, write: impl FnOnce(&mut Disk) -> io::Result<()>) -> io::Result<()> {
-        if self.full || self.failed {
+        if (self.full && !std::mem::take(&mut self.is_reserve_released)) || self.failed {
             return Err(io::ErrorKind::StorageFull.into());
         }
         let Some(durable) = self.fails_in_write.take() else { return write(self) };
@@ -50,6 +53,11 @@ impl Log for Disk {
 
     fn save_note(&mut self, note: &[u8]) -> io::Result<()> {
         self.write(|disk| disk.log.save_note(note))
+    }
+
+    fn release_reserve(&mut self) -> bool {
+        self.is_reserve_released = self.has_reserve && !self.failed;
+        self.is_reserve_released
     }
 
     fn trim(&mut self, time: Time) -> io::Result<()> {

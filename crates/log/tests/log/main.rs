@@ -4,6 +4,7 @@ mod compression;
 mod damage;
 mod faults;
 mod faulty_disk;
+mod guarded;
 mod real_disk;
 mod recovery;
 mod workload;

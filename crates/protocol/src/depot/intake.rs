@@ -176,6 +176,7 @@ impl<L: Log> Depot<L> {
         }
 
         if !fresh.is_empty() {
+            self.save_unsaved_note()?;
             let logged_at = clock.max(self.sealed + 1).max(self.log.last_time().unwrap_or(0));
             self.clock.commit();
             self.log.append(logged_at, self.boot, &fresh).inspect_err(|error| self.note_if_full(error))?;

@@ -8,6 +8,7 @@ mod counted;
 mod counting_history;
 mod drill_down;
 mod fleet_history;
+mod full_disk;
 mod intake;
 mod numbering;
 mod older_notes;
@@ -125,6 +126,8 @@ pub struct Depot<L> {
     trim_at: Mono,
     /// A write has failed for want of room, since the log was last trimmed.
     is_full: bool,
+    /// The note has a config that the disk had no room for. Nothing is logged until it has been saved.
+    is_note_unsaved: bool,
     archiver: Archiver,
     suspicion: Suspicion,
     parents: Parents,
@@ -160,6 +163,7 @@ impl<L: Log> Depot<L> {
             root_time: -1,
             trim_at: now.mono + TRIM_EVERY,
             is_full: false,
+            is_note_unsaved: false,
             archiver: Archiver::new(now.mono),
             suspicion: Suspicion::new(now, log.last_time()),
             parents: Parents::new(
@@ -578,8 +582,11 @@ impl<L: Log> Depot<L> {
 
     /// Ensures that nothing is ever logged at or before `time` again, even after a crash.
     fn seal(&mut self, time: Time) -> io::Result<()> {
+        if time > self.sealed {
+            self.save_unsaved_note()?;
+        }
         if self.log.last_time().is_none_or(|last| time > last + SEAL_LEASE) {
-            self.log.append(time, self.boot, &[]).inspect_err(|error| self.note_if_full(error))?;
+            self.write_seal(time)?;
         }
         self.sealed = self.sealed.max(time);
         Ok(())
@@ -620,7 +627,7 @@ impl<L: Log> Depot<L> {
         let note =
             SavedConfig { config, floor, restore_id, names, fleets, period_changes, history: self.history.clone() };
         if self.note.as_ref() != Some(&note) {
-            self.log.save_note(&postcard::to_stdvec(&(NOTE_VERSION, &note)).expect("a note can be serialised"))?;
+            self.write_or_keep(&note)?;
             (self.note, self.numbering) = (Some(note), numbering);
         }
         Ok(())

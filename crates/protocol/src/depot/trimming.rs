@@ -7,6 +7,7 @@ use tiertrack_query::{Log, Time, is_gone};
 
 use super::Depot;
 use super::counted::Counted;
+use super::full_disk::is_full;
 use crate::timing::{TRIM_EVERY, TRIM_WHEN_FULL_EVERY};
 use crate::{Cursor, Now};
 
@@ -16,8 +17,7 @@ const PARTS: i64 = 16;
 impl<L: Log> Depot<L> {
     /// Call with the error of a write.
     pub(super) fn note_if_full(&mut self, error: &io::Error) {
-        use io::ErrorKind::{QuotaExceeded, StorageFull};
-        self.is_full |= matches!(error.kind(), StorageFull | QuotaExceeded);
+        self.is_full |= is_full(error);
     }
 
     pub(super) fn trim_if_due(&mut self, now: Now) {

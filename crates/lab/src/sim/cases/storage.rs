@@ -2,10 +2,11 @@
 
 use fastrand::Rng;
 use tiertrack_protocol::answers::Source;
+use tiertrack_query::Log;
 
 use super::{after, calm};
 use crate::sim::action::Action;
-use crate::sim::clock::HOUR;
+use crate::sim::clock::{EPOCH, HOUR};
 use crate::sim::excursions::Rule;
 use crate::sim::net::Host;
 use crate::sim::plan::Plan;
@@ -33,6 +34,18 @@ fn damage_to_covered_readings_is_neither_a_loss_nor_a_reset() {
     let damage = Action::Damage { depot: 0, percent: 50, batches: 20 };
     let source = outcome(running(calm(1, 2), 200_000), &[(damage, 45_000)]);
     assert_eq!((source.damaged_files, source.lost.len(), source.reset_at), (1, 0, None));
+}
+
+#[test]
+fn a_full_disk_is_trimmed_once_the_sensor_that_pinned_it_is_retired() {
+    let mut world = running(Plan { retention: 0, ..calm(1, 2) }, 20_000);
+    let trimmed_to = |world: &mut World| world.sites[0].disk().gaps().first().map_or(-1, |gap| gap.to);
+    world.sites[0].disk().has_reserve = true;
+    after(&mut world, Action::Silence { depot: 0, millis: HOUR }, 400_000);
+    after(&mut world, Action::FillDisk { depot: 0 }, 20_000);
+    assert!(trimmed_to(&mut world) < EPOCH + 30_000);
+    (0..2).for_each(|sensor| after(&mut world, Action::RetireSensor { depot: 0, sensor }, 40_000));
+    assert!(trimmed_to(&mut world) > EPOCH + 200_000);
 }
 
 #[test]

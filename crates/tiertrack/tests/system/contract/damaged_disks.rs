@@ -19,8 +19,14 @@ fn fill(network: &Network, from: i64, value: f64) -> i64 {
     log(network, "d1", &Vec::from_iter((from..from + SEGMENT).map(|time| ("t1", time, value))))
 }
 
-/// Zeroes the second half of a segment. Returns where the depot will set it aside.
+/// Zeroes the second half of a segment, and takes away its mirror. Returns where the depot will set it aside.
 fn ruin(network: &Network, number: u32) -> PathBuf {
+    let path = ruin_segment(network, number);
+    drop(fs::remove_file(path.with_extension("").with_extension("mirror")));
+    path
+}
+
+fn ruin_segment(network: &Network, number: u32) -> PathBuf {
     let path = network.node("d1").data.join(format!("{number:010}.log"));
     let mut bytes = fs::read(&path).unwrap();
     let half = bytes.len() / 2;
@@ -95,6 +101,21 @@ fn readings_that_are_damaged_before_they_are_covered_are_listed_as_lost_and_left
         network.kill("d1");
         network.restart("d1");
     }
+}
+
+#[test]
+fn damage_to_readings_that_were_covered_a_moment_ago_changes_no_answer() {
+    let mut network = start(DEPOTS, SENSORS, QUERIES);
+    log(&network, "d1", &[("door1", now(), 70.0)]);
+    let from = now() - 1000;
+    (0..50).for_each(|n| _ = log(&network, "d1", &[("t1", from + n, 1.0)]));
+    let (_, before) = state(&network);
+    network.kill("d1");
+    ruin_segment(&network, 0);
+    network.restart("d1");
+    let (d1, after) = state(&network);
+    assert_eq!((&d1["lost"], &d1["reset_at"], after), (&json!([]), &Value::Null, before));
+    await_alarm(&network, true);
 }
 
 #[test]

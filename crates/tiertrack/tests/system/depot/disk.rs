@@ -5,6 +5,7 @@ use std::fs;
 use std::process::{Command, Output};
 
 use serde_json::{Value, json};
+use tiertrack::client::Client;
 use tiertrack::workload::generate::Shape;
 use tiertrack::workload::sensors::{Profile, Traces};
 use tiertrack_log::DiskLog;
@@ -45,6 +46,31 @@ fn what_was_logged_before_the_disk_filled_is_covered_while_it_is_full() {
     until("a report would need a write", || now() > logged_at + 2000);
     network.restart("h1");
     network.await_source("d1", "has its reading covered", |source| source["readings"] == 1);
+}
+
+#[test]
+fn a_full_disk_takes_a_new_config_so_that_it_reports_and_honours_a_revocation() {
+    let mut network = Network::start();
+    let made = network.api("r1").post("/api/v1/tokens", &json!({"name": "visitor", "role": "view"})).unwrap();
+    let visitor = Client::new(&network.node("d1").http, made["token"].as_str().unwrap());
+    until("the token works at the depot", || visitor.stream(READINGS).is_ok());
+    network.kill("h1");
+    network.kill("h2");
+    network.log("d1", "t1", 1.0);
+    network.limit_file_size("d1", Some(0));
+    network.api("r1").delete("/api/v1/tokens/visitor").unwrap();
+    network.restart("h1");
+    network.await_source("d1", "has its reading covered", |source| source["readings"] == 1);
+    assert_eq!(refusal(visitor.stream(READINGS)), 401);
+
+    // The config is saved before anything more is logged.
+    network.limit_file_size("d1", None);
+    network.log("d1", "t1", 2.0);
+    network.kill("h1");
+    network.kill("d1");
+    network.restart("d1");
+    network.await_ready("d1");
+    assert_eq!(refusal(visitor.stream(READINGS)), 401);
 }
 
 #[test]

@@ -1,0 +1,67 @@
+//! A second copy of the newest segments, from which damage of any width is made good.
+//!
+//! Answers rest on the saved totals and on every reading logged since. Were one of those readings destroyed, the depot could
+//! not work out what it had reported, and would have to start afresh. So each plain segment has a mirror, with the same bytes
+//! at the same offsets, until the totals have passed it.
+//!
+//! A frame is mirrored only once it is synced in its segment, so a mirror holds nothing that was not logged. The mirror itself
+//! is not synced with each frame, and failing to write it fails nothing. After a power cut it may lack the last half minute.
+
+use std::io;
+
+use crate::segment::{Head, MAX_FILE};
+use crate::{Disk, DiskFile, folder, frame};
+
+/// In a long outage the totals stand still. The oldest mirrors are then kept, since they hold what has been reported.
+const MOST_KEPT: usize = 16;
+
+/// The mirror of the segment that is being appended to.
+pub struct Mirror(Box<dyn DiskFile>);
+
+impl Mirror {
+    /// Begins with all that the segment holds.
+    pub fn start(disk: &dyn Disk, number: u64, contents: &[u8]) -> io::Result<Mirror> {
+        let name = folder::mirror_name(number);
+        // A later one is left from a log that is gone.
+        let (earlier, later): (Vec<_>, Vec<_>) = folder::mirrors(disk)?.into_iter().partition(|&it| it < number);
+        let mut unwanted = earlier.iter().skip(MOST_KEPT).chain(later.iter().filter(|&&it| it > number));
+        unwanted.try_for_each(|&it| disk.remove(&folder::mirror_name(it)))?;
+        // One that is left from before may go on where the segment no longer does.
+        folder::replace(disk, &name, contents).inspect_err(|_| drop(disk.remove(&name)))?;
+        disk.open(&name).map(Mirror)
+    }
+
+    pub fn append(mut self, offset: usize, frame: &[u8]) -> Option<Mirror> {
+        self.0.write(offset, frame).ok().map(|()| self)
+    }
+}
+
+/// Removes the mirrors of the segments before this one.
+pub fn forget_before(disk: &dyn Disk, number: u64) -> io::Result<()> {
+    let mut older = folder::mirrors(disk)?.into_iter().filter(|&it| it < number);
+    older.try_for_each(|it| disk.remove(&folder::mirror_name(it)))
+}
+
+/// A plain segment made of each frame that either the file or its mirror has whole, and then of whatever is left of the file.
+/// `None` if there is no mirror, or if the two are not of one history. A packed file has no frame in common with its mirror.
+pub fn merged(disk: &dyn Disk, number: u64, file: &[u8]) -> Option<Vec<u8>> {
+    let mirror = folder::read(disk, &folder::mirror_name(number), MAX_FILE).ok()?;
+    let own_head = Head::decode(number, file).ok();
+    let file = if own_head.as_ref().is_some_and(|(head, _)| head.packed) { &[] } else { file };
+    let heads = [file, &mirror].map(|bytes| Head::decode(number, bytes).ok().map(|(head, end)| (head, &bytes[..end])));
+    let salt = heads.iter().flatten().next()?.0.salt;
+    let mut merged = agreed(heads.map(|head| Some(head?.1)))??.to_vec();
+    loop {
+        let offset = merged.len();
+        let frames = [file, &mirror].map(|bytes| Some(&bytes[offset..frame::decode(salt, bytes, offset).ok()?.1]));
+        let Some(frame) = agreed(frames)? else { break };
+        merged.extend(frame);
+    }
+    merged.extend(file.get(merged.len()..).unwrap_or_default());
+    Some(merged)
+}
+
+/// Whichever of the two there is, unless both are there and differ.
+fn agreed([own, mirrored]: [Option<&[u8]>; 2]) -> Option<Option<&[u8]>> {
+    own.zip(mirrored).is_none_or(|(own, mirrored)| own == mirrored).then_some(own.or(mirrored))
+}

@@ -1,0 +1,60 @@
+//! A full disk must not keep out the config that would let it be trimmed, nor a revocation.
+//!
+//! The log keeps some room in reserve. That goes to a new note, and to the seal of a report that trimming is waiting for. If
+//! even so a config cannot be saved, it is used from memory. That is safe while nothing more is logged or sealed: all that is
+//! reported then was logged under the note that a restart would find.
+
+use std::io;
+use std::sync::Arc;
+
+use tiertrack_query::{Log, Time};
+
+use super::{Depot, NOTE_VERSION, SavedConfig};
+use crate::DepotConfig;
+
+pub(super) fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+impl<L: Log> Depot<L> {
+    /// Saves a note, or decides that it may be used though it is not saved. On failure its tokens hold all the same.
+    pub(super) fn write_or_keep(&mut self, note: &SavedConfig) -> io::Result<()> {
+        let Err(error) = self.write_note(note) else { return Ok(()) };
+        let Some(old) = &mut self.note else { return Err(error) };
+        self.is_note_unsaved = true;
+        let SavedConfig { config, names, fleets, period_changes, .. } = note.clone();
+        if is_full(&error) && *note == (SavedConfig { config, names, fleets, period_changes, ..old.clone() }) {
+            tracing::error!(%error, "cannot save the new config, so nothing is logged until there is room");
+            return Ok(());
+        }
+        let DepotConfig { tokens, revoked, .. } = &*note.config;
+        old.config = Arc::new(DepotConfig::new(old.config.layout.clone(), tokens.clone(), revoked.clone()));
+        Err(error)
+    }
+
+    /// Comes before anything is logged or sealed.
+    pub(super) fn save_unsaved_note(&mut self) -> io::Result<()> {
+        self.note.as_ref().filter(|_| self.is_note_unsaved).cloned().map_or(Ok(()), |note| self.write_note(&note))
+    }
+
+    fn write_note(&mut self, note: &SavedConfig) -> io::Result<()> {
+        let bytes = postcard::to_stdvec(&(NOTE_VERSION, note)).expect("a note can be serialised");
+        self.write(true, |log| log.save_note(&bytes))?;
+        self.is_note_unsaved = false;
+        Ok(())
+    }
+
+    pub(super) fn write_seal(&mut self, time: Time) -> io::Result<()> {
+        // What may be trimmed is judged at a cursor that was reported under the present layout and fleet.
+        let (layout, boot) = (&self.numbering.layout, self.boot);
+        let last = self.snapshots.at_or_before(Time::MAX);
+        let can_trim = last.is_some_and(|(evaluator, cursor)| evaluator.is_of(layout) && cursor.fleet >= layout.fleet);
+        self.write(!can_trim && time > self.sealed, |log| log.append(time, boot, &[]))
+    }
+
+    fn write(&mut self, may_use_reserve: bool, write: impl Fn(&mut L) -> io::Result<()>) -> io::Result<()> {
+        let Err(error) = write(&mut self.log) else { return Ok(()) };
+        self.note_if_full(&error);
+        if is_full(&error) && may_use_reserve && self.log.release_reserve() { write(&mut self.log) } else { Err(error) }
+    }
+}

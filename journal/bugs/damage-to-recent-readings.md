@@ -1,0 +1,23 @@
+# Damage to recent readings cost intact ones, and changed answers
+
+**How it showed.** Three ways, each with 64 bytes or one page of the newest segment destroyed.
+
+- In a running depot, during an outage: every intact batch after the damage was given up, and the depot was reset. 8,901 of 11,401 readings counted.
+- In readings that had been covered for under a minute: the depot was reset, so an unharmed fridge left `latest`, and its excursion was ended.
+- At the very end of the log: it passed for a torn write. 600 acknowledged readings were gone, and `lost` was empty.
+
+**The cause.** A depot works out what it has reported from its saved totals and from every reading since. Those readings were in one place only.
+The root has just intervals, so nothing else could stand in for them.
+
+**The fix** is in `log/src/mirror.rs`. Each plain segment has a mirror, with the same bytes at the same offsets, until the totals have passed it. A damaged
+segment is made good from it frame by frame, so nothing is lost at all. A frame is mirrored only after its sync, so a mirror cannot bring back a batch that
+was refused. A mirror that disagrees with its segment in any whole frame is not used.
+
+Saving the totals with every report was the other way. It would have written far more, and done nothing for readings that are not yet covered.
+
+**Tests.** `log/tests/log/guarded.rs`, and `damage_to_readings_that_were_covered_a_moment_ago_changes_no_answer`. The two older tests of damaged disks now
+remove the mirror as well, so that they still meet damage that cannot be made good.
+
+**Cost.** Each batch is written twice, but synced once. Mirrors take 0.5 to 1 MiB, and up to 17 segments, about 9 MiB, in a long outage.
+
+**What is left.** The mirror is not synced with each batch, so after a power cut it may lack the last half minute. If the same bytes are gone from both files, the older rules apply.
