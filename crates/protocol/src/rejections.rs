@@ -29,12 +29,14 @@ pub enum Reason {
     WrongClock,
     OutOfOrder,
     BatchTooWide,
+    /// Another client seems to take turns at the depot's MQTT session, and so takes some of its messages.
+    SharedSession,
 }
 
 impl Reason {
-    const ALL: [Reason; 7] = {
+    const ALL: [Reason; 8] = {
         use Reason::*;
-        [Malformed, UnknownSensor, RetiredSensor, InvalidValue, WrongClock, OutOfOrder, BatchTooWide]
+        [Malformed, UnknownSensor, RetiredSensor, InvalidValue, WrongClock, OutOfOrder, BatchTooWide, SharedSession]
     };
 
     pub fn describe(self) -> &'static str {
@@ -46,6 +48,7 @@ impl Reason {
             Reason::WrongClock => "times before 2000 or in the future",
             Reason::OutOfOrder => "readings out of order",
             Reason::BatchTooWide => "batches that span too many windows",
+            Reason::SharedSession => "or missed MQTT messages, since a copy of it seems to keep taking its session",
         }
     }
 }

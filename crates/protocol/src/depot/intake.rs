@@ -42,6 +42,8 @@ pub struct Receipt {
     pub duplicate: usize,
     /// Indexes into the batch, with reasons.
     pub rejected: Vec<(usize, String)>,
+    /// The first item that was not looked at, where [`Depot::ingest_what_fits`] left some.
+    pub rest_from: Option<usize>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -128,6 +130,13 @@ impl<L: Log> Depot<L> {
         self.rejections.note(self.clock.at(now), Reason::Malformed, None, &why, || excerpt.to_owned());
     }
 
+    /// Records that the broker keeps ending this depot's session, as it does when another client has the same name.
+    pub fn note_shared_session(&mut self, now: Now, broker: &str) {
+        let why =
+            "the broker keeps ending this depot's session; switch off any copy of the depot on the site's network";
+        self.rejections.note(self.clock.at(now), Reason::SharedSession, None, why, || broker.to_owned());
+    }
+
     /// Records a field that came beside the readings, and names no sensor.
     pub fn note_unused_field(&mut self, now: Now, name: &str) {
         self.rejections.note_unused_field(self.clock.at(now), name);
@@ -138,6 +147,16 @@ impl<L: Log> Depot<L> {
         &mut self,
         now: Now,
         batch: impl IntoIterator<Item = Result<Incoming<'a>, Malformed<'a>>>,
+    ) -> Result<Receipt, IntakeError> {
+        self.ingest_what_fits(now, batch, false)
+    }
+
+    /// The same. If it `may_leave_rest`, it stops where the batch would become too wide, instead of rejecting from there on.
+    pub fn ingest_what_fits<'a>(
+        &mut self,
+        now: Now,
+        batch: impl IntoIterator<Item = Result<Incoming<'a>, Malformed<'a>>>,
+        may_leave_rest: bool,
     ) -> Result<Receipt, IntakeError> {
         self.check_ready()?;
         let (clock, layout) = (self.clock.at(now), self.numbering.layout.clone());
@@ -161,6 +180,10 @@ impl<L: Log> Depot<L> {
                     fresh.push(reading);
                 }
                 Verdict::Duplicate => receipt.duplicate += 1,
+                Verdict::Rejected(Reason::BatchTooWide, _) if may_leave_rest && !fresh.is_empty() => {
+                    receipt.rest_from = Some(index);
+                    break;
+                }
                 Verdict::Rejected(reason, why) => {
                     let Incoming { sensor: name, time, value } = incoming;
                     if matches!(reason, Reason::UnknownSensor | Reason::RetiredSensor) {

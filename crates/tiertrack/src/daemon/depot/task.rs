@@ -155,7 +155,7 @@ impl DepotTask {
         let (started, now) = (Instant::now(), clock::now());
         batch.date(self.depot.status(now).log_time, |name| self.depot.last_time_of(name));
         batch.extras.iter().for_each(|name| self.depot.note_unused_field(now, name));
-        let outcome = self.depot.ingest(now, batch.for_intake());
+        let outcome = self.depot.ingest_what_fits(now, batch.for_intake(), batch.is_divisible);
         self.metrics.ingest.observe(started.elapsed().as_secs_f64());
         match &outcome {
             Ok(receipt) => {
@@ -250,6 +250,10 @@ impl Handle {
     /// Records a message that could not be split into items.
     pub async fn note_malformed(&self, why: String, excerpt: String) {
         self.call(move |task| task.depot.note_malformed(clock::now(), Malformed { why, excerpt: &excerpt })).await;
+    }
+
+    pub async fn note_shared_session(&self, broker: String) {
+        self.call(move |task| task.depot.note_shared_session(clock::now(), &broker)).await;
     }
 
     pub async fn rejections(&self) -> Rejections {

@@ -61,7 +61,7 @@ fn a_full_disk_takes_a_new_config_so_that_it_reports_and_honours_a_revocation() 
     network.api("r1").delete("/api/v1/tokens/visitor").unwrap();
     network.restart("h1");
     network.await_source("d1", "has its reading covered", |source| source["readings"] == 1);
-    assert_eq!(refusal(visitor.stream(READINGS)), 401);
+    assert_eq!(refusal(visitor.stream(READINGS).map(drop)), 401);
 
     // The config is saved before anything more is logged.
     network.limit_file_size("d1", None);
@@ -70,7 +70,7 @@ fn a_full_disk_takes_a_new_config_so_that_it_reports_and_honours_a_revocation() 
     network.kill("d1");
     network.restart("d1");
     network.await_ready("d1");
-    assert_eq!(refusal(visitor.stream(READINGS)), 401);
+    assert_eq!(refusal(visitor.stream(READINGS).map(drop)), 401);
 }
 
 #[test]

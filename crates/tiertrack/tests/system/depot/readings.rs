@@ -147,3 +147,30 @@ fn a_batch_with_more_windows_than_a_report_can_hold_is_cut_short() {
     let receipt = network.api("d1").post(READINGS, &json!(batch)).unwrap();
     assert_eq!((&receipt["accepted"], &receipt["rejected"][0]["index"]), (&json!(2000), &json!(2000)));
 }
+
+#[test]
+fn a_batch_that_was_logged_is_not_answered_429_when_its_receipt_does_not_fit() {
+    use std::io::Write;
+
+    let network = Network::start();
+    let address = network.node("d1").http.trim_start_matches("http://");
+    let hold = |bytes: usize| {
+        let mut stream = std::net::TcpStream::connect(address).unwrap();
+        let (token, length) = (&network.token, 32 << 20);
+        let head = format!("POST {READINGS} HTTP/1.1\r\nHost: d1\r\nAuthorization: Bearer {token}\r\n");
+        write!(stream, "{head}Content-Length: {length}\r\n\r\n{}", " ".repeat(bytes - 1)).unwrap();
+        stream
+    };
+    let _uploads = [hold(32 << 20), hold(31 << 20)];
+    // The depot may not have read all of those uploads yet.
+    crate::common::until("a receipt does not fit", || {
+        let before = logged(&network).len();
+        let batch = Vec::from_iter([reading("t1", now(), 1)].into_iter().chain(vec![json!(0); 15_000]));
+        let outcome = network.api("d1").post(READINGS, &json!(batch));
+        let is_logged = logged(&network).len() > before;
+        outcome.is_err() && is_logged && {
+            assert_eq!(refusal(outcome), 503);
+            true
+        }
+    });
+}

@@ -119,6 +119,48 @@ fn a_message_that_could_not_be_synced_is_not_acknowledged() {
 }
 
 #[test]
+fn a_backlog_that_is_too_wide_for_one_batch_is_logged_in_parts() {
+    let mut network = Network::start();
+    let sql = "SELECT sensor, percentile_disc(value, 0.5) FROM readings WHERE value BETWEEN 0 AND 100 GROUP BY sensor";
+    network.api("r1").put("/api/v1/queries/p", &json!({"sql": sql, "every": "15m", "within": 0.1})).unwrap();
+    let mut broker = Mosquitto::start(&mut network, false);
+    network.await_value("p", now());
+    let readings = Vec::from_iter((0..2500).map(|n| json!({"time": T + n * 900_000, "value": 4})));
+    broker.publish("readings/t1", json!(readings));
+    until("it is dealt with", || network.metrics("d1").contains("mqtt_messages_total 1"));
+    assert_eq!(logged(&network).len(), 2500);
+    assert_eq!(network.api("d1").get("/api/v1/mqtt/unusable").unwrap(), json!([]));
+}
+
+#[test]
+fn a_message_is_acknowledged_once_it_is_logged_though_its_dead_letter_cannot_be_written_yet() {
+    let mut network = Network::start();
+    let mut broker = Mosquitto::start(&mut network, false);
+    let obstacle = network.node("d1").data.join("unusable.jsonl");
+    fs::create_dir(&obstacle).unwrap();
+    broker.publish("readings/gateway", json!([reading("t1", T, 1), reading("t2", T, 1)]));
+    until("it is dealt with", || network.metrics("d1").contains("mqtt_messages_total 1"));
+    fs::remove_dir(obstacle).unwrap();
+    until("its dead letter is kept", || network.api("d1").get("/api/v1/mqtt/unusable").unwrap() != json!([]));
+    assert!(network.metrics("d1").contains("mqtt_messages_total 1"));
+}
+
+#[test]
+fn another_client_that_keeps_taking_the_depots_session_is_reported() {
+    let mut network = Network::start();
+    let mut broker = Mosquitto::start(&mut network, false);
+    let address = broker.stream.peer_addr().unwrap();
+    for _ in 0..3 {
+        await_subscription(&network);
+        broker.stream = TcpStream::connect(address).unwrap();
+        broker.send(Packet::Connect(Connect { keep_alive: 0, clean_session: false, ..Connect::new("tiertrack-d1") }));
+        // It ends when the depot takes the session back.
+        drop(std::io::copy(&mut broker.stream, &mut std::io::sink()));
+    }
+    network.await_source("d1", "says so", |source| source["rejecting"] == json!(["shared_session"]));
+}
+
+#[test]
 fn unusable_messages_are_counted_and_kept_and_block_nothing() {
     let mut network = Network::start();
     let mut broker = Mosquitto::start(&mut network, true);

@@ -80,7 +80,11 @@ pub async fn log_batch(api: &Api, batch: Batch, account: Account) -> Result<impl
         duplicate: receipt.duplicate,
         rejected: receipt.rejected.into_iter().map(|(index, reason)| Rejection { index, reason }).collect(),
     };
-    let reply = account.hold_reply(serde_json::to_vec(&receipt).map_err(ApiError::internal)?)?;
+    let reply = account.hold_reply(serde_json::to_vec(&receipt).map_err(ApiError::internal)?);
+    // A 4xx promises that nothing changed.
+    let unsent =
+        || ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "logged, but too busy for the receipt; send it again");
+    let reply = reply.map_err(|busy| if receipt.accepted > 0 { unsent() } else { busy })?;
     Ok(([(CONTENT_TYPE, "application/json")], reply))
 }
 

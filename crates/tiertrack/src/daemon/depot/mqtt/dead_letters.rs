@@ -51,8 +51,8 @@ impl DeadLetters {
             serde_json::to_writer(&mut lines, message)?;
         }
         let mut file = File::options().append(true).create(true).open(&self.newer)?;
-        file.write_all(&lines)?;
-        file.sync_data()
+        let length = file.metadata()?.len();
+        file.write_all(&lines).and_then(|()| file.sync_data()).inspect_err(|_| drop(file.set_len(length)))
     }
 
     /// Oldest first.

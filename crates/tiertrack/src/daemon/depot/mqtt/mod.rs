@@ -15,8 +15,10 @@ mod framing;
 mod spool;
 mod store;
 mod subscriptions;
+mod takeovers;
 
 use std::convert::Infallible;
+use std::io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -31,6 +33,7 @@ use self::framing::{Frame, MAX_PACKET};
 pub use self::spool::Spool;
 use self::store::Store;
 use self::subscriptions::Subscriptions;
+use self::takeovers::Takeovers;
 use super::task::Handle;
 
 const KEEP_ALIVE: Duration = Duration::from_secs(30);
@@ -38,11 +41,16 @@ const RETRY: Duration = Duration::from_secs(1);
 /// Messages that have already arrived share one sync, up to this many and about `MAX_PACKET` bytes.
 const MAX_GROUP: usize = 256;
 
+#[derive(Debug, thiserror::Error)]
+#[error("the broker hung up")]
+struct HungUp;
+
 /// A message, and why it is unusable if it is.
 type Message = (Publish, Option<String>);
 
 pub async fn subscribe(broker: Broker, task: Handle, dead_letters: DeadLetters, spool: Spool) {
-    let mut store = Store { task: task.clone(), dead_letters, spool };
+    let mut store = Store { task: task.clone(), dead_letters, spool, unkept: Vec::new() };
+    let mut takeovers = Takeovers::default();
     let mut last_complaint = String::new();
     let mut subscriptions = Subscriptions::new(broker.topics.clone());
     loop {
@@ -53,6 +61,14 @@ pub async fn subscribe(broker: Broker, task: Handle, dead_letters: DeadLetters, 
                 tracing::warn!(broker = broker.address, "MQTT: {complaint}; trying again");
             }
             last_complaint = complaint;
+            if takeovers.is_one_too_many(Instant::now(), error.is::<HungUp>()) {
+                task.note_shared_session(broker.address.clone()).await;
+                // A process that no hub hears may be the copy, so it gives way for a while.
+                let until = Instant::now() + takeovers::GIVE_WAY;
+                while task.metrics.connected.get() == 0 && Instant::now() < until {
+                    sleep(RETRY).await;
+                }
+            }
         }
         sleep(RETRY).await;
     }
@@ -73,7 +89,10 @@ async fn session(
     loop {
         replies.extend(subscriptions.update(task.vocabulary()));
         let mut packets = futures_util::stream::iter(std::mem::take(&mut replies)).map(Ok);
-        timeout(KEEP_ALIVE, connection.send_all(&mut packets)).await.context("the broker stopped reading")??;
+        timeout(KEEP_ALIVE, connection.send_all(&mut packets))
+            .await
+            .context("the broker stopped reading")?
+            .map_err(hung_up_if_reset)?;
 
         // It wakes now and then, to see whether the mappings have changed.
         let wake_at = ping_at.min(Instant::now() + RETRY / 2);
@@ -96,6 +115,13 @@ async fn session(
     }
 }
 
+/// A broker that closes a connection with unread acknowledgements in it resets it.
+fn hung_up_if_reset(error: impl Into<anyhow::Error>) -> anyhow::Error {
+    let error = error.into();
+    let is_reset = |error: &std::io::Error| matches!(error.kind(), ConnectionReset | BrokenPipe | UnexpectedEof);
+    if error.chain().filter_map(|it| it.downcast_ref()).any(is_reset) { error.context(HungUp) } else { error }
+}
+
 /// Waits for one packet, and takes any more that are at hand. It waits only before the first, so it is safe to cancel.
 async fn receive(
     connection: &mut Connection,
@@ -103,9 +129,9 @@ async fn receive(
     task: &Handle,
 ) -> anyhow::Result<Vec<Message>> {
     let (mut messages, mut bytes) = (Vec::<Message>::new(), 0);
-    let mut next = Some(connection.next().await.context("the broker hung up")?);
+    let mut next = Some(connection.next().await.context(HungUp)?);
     while let Some(frame) = next {
-        match frame? {
+        match frame.map_err(hung_up_if_reset)? {
             Frame::Whole(Packet::Publish(message)) => {
                 bytes += message.size();
                 messages.push((message, None));

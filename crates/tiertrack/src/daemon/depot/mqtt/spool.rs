@@ -15,7 +15,7 @@ use tiertrack_query::Time;
 use crate::files::{self, Readers};
 
 /// About 200,000 readings: two days of one sensor, or over an hour of forty. Beyond this, messages stay with the broker.
-const MOST_BYTES: usize = 8 << 20;
+const MOST_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Spooled(String, Time, i64);
@@ -30,9 +30,10 @@ impl Spooled {
     }
 
     /// A line begins with the break, so that it never joins one that was torn. Its checksum keeps damage out of the log.
+    /// It is written twice, and so is its break, so that no one wrong byte can spoil both.
     fn line(&self) -> String {
         let json = serde_json::to_string(self).expect("a reading can be serialised");
-        format!("\n{:08x} {json}", crc32fast::hash(json.as_bytes()))
+        format!("\n\n{:08x} {json}", crc32fast::hash(json.as_bytes())).repeat(2)
     }
 
     fn parse(line: &[u8]) -> Option<Spooled> {
@@ -50,13 +51,16 @@ pub struct Spool {
     bytes: usize,
     /// By sensor, the time of its earliest reading here.
     earliest: HashMap<String, Time>,
+    /// The start of what could not be read when it was opened.
+    pub damage: Option<Vec<u8>>,
 }
 
 impl Spool {
     pub fn open(data: &Path) -> io::Result<Spool> {
-        let mut spool = Spool { path: data.join("spool"), bytes: 0, earliest: HashMap::new() };
-        spool.note(&spool.read()?);
-        Ok(spool)
+        let mut spool = Spool { path: data.join("spool"), bytes: 0, earliest: HashMap::new(), damage: None };
+        let (readings, damage) = spool.read()?;
+        spool.note(&readings);
+        Ok(Spool { damage, ..spool })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -71,11 +75,16 @@ impl Spool {
         self.earliest.get(sensor).is_some_and(|&earliest| earliest < time)
     }
 
-    pub fn read(&self) -> io::Result<Vec<Spooled>> {
-        match fs::read(&self.path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
-            lines => Ok(lines?.split(|&byte| byte == b'\n').filter_map(Spooled::parse).collect()),
-        }
+    /// Also returns the first line that is damaged.
+    pub fn read(&self) -> io::Result<(Vec<Spooled>, Option<Vec<u8>>)> {
+        let file = match fs::read(&self.path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            file => file?,
+        };
+        let lines = || file.split(|&byte| byte == b'\n').filter(|line| !line.is_empty());
+        let mut readings = Vec::from_iter(lines().filter_map(Spooled::parse));
+        readings.dedup();
+        Ok((readings, lines().find(|line| Spooled::parse(line).is_none()).map(<[u8]>::to_vec)))
     }
 
     pub fn with(mut self, more: &[Spooled]) -> io::Result<Spool> {
@@ -83,8 +92,10 @@ impl Spool {
             return self.with_only(more);
         }
         let mut file = File::options().append(true).open(&self.path)?;
-        file.write_all(String::from_iter(more.iter().map(Spooled::line)).as_bytes())?;
-        file.sync_data()?;
+        let length = file.metadata()?.len();
+        let written = file.write_all(String::from_iter(more.iter().map(Spooled::line)).as_bytes());
+        // Half a line would pass for damage.
+        written.and_then(|()| file.sync_data()).inspect_err(|_| drop(file.set_len(length)))?;
         self.note(more);
         Ok(self)
     }
@@ -110,18 +121,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_flipped_bit_changes_no_reading_and_costs_two_at_most() {
+    fn a_flipped_bit_costs_no_reading_and_wider_damage_is_noticed() {
         let dir = tempfile::tempdir().unwrap();
         let readings = Vec::from_iter((0..4).map(|time| Spooled("t1".into(), time, 4250)));
         let spool = Spool::open(dir.path()).unwrap().with(&readings[..2]).unwrap().with(&readings[2..]).unwrap();
-        assert_eq!(spool.read().unwrap(), readings);
+        assert_eq!(spool.read().unwrap(), (readings.clone(), None));
         let sound = fs::read(&spool.path).unwrap();
         for bit in 0..8 * sound.len() {
             let mut damaged = sound.clone();
             damaged[bit / 8] ^= 1 << (bit % 8);
             fs::write(&spool.path, damaged).unwrap();
-            let left = spool.read().unwrap();
-            assert!(left.len() >= 2 && left.iter().all(|it| readings.contains(it)), "bit {bit}");
+            assert_eq!(spool.read().unwrap().0, readings, "bit {bit}");
         }
+        fs::write(&spool.path, vec![0; sound.len()]).unwrap();
+        assert!(Spool::open(dir.path()).unwrap().damage.is_some());
     }
 }

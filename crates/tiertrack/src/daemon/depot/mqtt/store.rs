@@ -10,7 +10,7 @@ use tiertrack_protocol::depot::Incoming;
 use tiertrack_query::Time;
 
 use super::spool::{Spool, Spooled};
-use super::{DeadLetters, MAX_GROUP, Message, Unusable};
+use super::{DeadLetters, MAX_GROUP, Message, RETRY, Unusable};
 use crate::daemon::depot::parse::{self, BadBody, Batch};
 use crate::daemon::depot::task::Handle;
 use crate::daemon::depot::vocabulary::Vocabulary;
@@ -22,6 +22,8 @@ pub struct Store {
     pub task: Handle,
     pub dead_letters: DeadLetters,
     pub spool: Spool,
+    /// Dead letters that the disk had no room for: the latest `MAX_GROUP`.
+    pub unkept: Vec<Unusable>,
 }
 
 impl Store {
@@ -55,7 +57,7 @@ impl Store {
             self.log_spooled_before(&batch).await?;
         }
         if !sources.is_empty() || !batch.extras.is_empty() {
-            for (index, reason) in task.ingest(batch, ()).await?.0.rejected {
+            for (index, reason) in self.log(batch).await? {
                 messages[sources[index]].1.get_or_insert(reason);
             }
         }
@@ -64,12 +66,43 @@ impl Store {
         let describe = |(message, trouble): &Message| {
             Some(Unusable::new(now, &message.topic, &message.payload, trouble.as_ref()?))
         };
-        self.keep_unusable(messages.iter().filter_map(describe).collect()).await?;
+        self.keep_unusable(messages.iter().filter_map(describe).collect()).await;
         task.metrics.mqtt_messages.inc_by(messages.len() as u64);
         Ok(())
     }
 
+    /// Logs a batch, in parts if it is too wide for one. Returns the items that were rejected.
+    async fn log(&self, mut batch: Batch) -> anyhow::Result<Vec<(usize, String)>> {
+        batch.is_divisible = true;
+        let (mut rejected, mut done) = (Vec::new(), 0);
+        loop {
+            let receipt = match self.task.ingest(batch.clone(), ()).await {
+                Ok((receipt, ())) => receipt,
+                Err(error) if done == 0 => return Err(error.into()),
+                // The broker would send the earlier parts again too, and readings without a time would count twice.
+                Err(_) => {
+                    tokio::time::sleep(RETRY).await;
+                    continue;
+                }
+            };
+            rejected.extend(receipt.rejected.into_iter().map(|(index, reason)| (done + index, reason)));
+            let Some(count) = receipt.rest_from else { return Ok(rejected) };
+            (batch, done) = (batch.after(count), done + count);
+        }
+    }
+
+    /// Says so if the spool is damaged. One wrong byte costs nothing, but more may have.
+    async fn note_spool_damage(&mut self, line: Option<Vec<u8>>) {
+        let Some(line) = line else { return };
+        let why = "the spool is damaged, so readings that were ahead of the depot's clock may be lost";
+        self.task.note_malformed(why.to_owned(), parse::excerpt(&line)).await;
+        self.keep_unusable(vec![Unusable::new(self.task.log_time(), b"", &line, why)]).await;
+    }
+
     pub async fn empty_spool_if_confirmed(&mut self) -> anyhow::Result<()> {
+        let damage = self.spool.damage.take().filter(|_| self.spool.is_empty());
+        self.note_spool_damage(damage).await;
+        self.keep_unusable(Vec::new()).await;
         if !self.spool.is_empty() && self.task.can_judge_to().await == Time::MAX {
             self.log_spooled(|_| true).await?;
         }
@@ -115,7 +148,8 @@ impl Store {
     /// They leave the spool last, so after a crash they are at worst duplicates.
     async fn log_spooled(&mut self, is_due: impl Fn(Incoming) -> bool) -> anyhow::Result<()> {
         let spool = self.spool.clone();
-        let all = self.task.background.run(move || spool.read()).await.context("cannot read the spool")?;
+        let (all, damage) = self.task.background.run(move || spool.read()).await.context("cannot read the spool")?;
+        self.note_spool_damage(damage).await;
         let (due, rest): (Vec<_>, Vec<_>) = all.into_iter().partition(|it| is_due(it.reading()));
         for readings in due.chunks(SPOOLED_AT_ONCE) {
             let mut batch = Batch::default();
@@ -125,8 +159,8 @@ impl Store {
                 let payload = serde_json::json!({"sensor": sensor, "time": time, "value": value as f64 / 1000.0});
                 Unusable::new(self.task.log_time(), b"", payload.to_string().as_bytes(), &reason)
             };
-            let rejected = self.task.ingest(batch, ()).await?.0.rejected;
-            self.keep_unusable(rejected.into_iter().map(describe).collect()).await?;
+            let unusable = self.log(batch).await?.into_iter().map(describe).collect();
+            self.keep_unusable(unusable).await;
         }
         let spool = self.spool.clone();
         self.spool =
@@ -134,14 +168,20 @@ impl Store {
         Ok(())
     }
 
-    async fn keep_unusable(&self, unusable: Vec<Unusable>) -> anyhow::Result<()> {
+    /// A failure is put right later. It must not hold back the acknowledgement of readings that have been logged.
+    async fn keep_unusable(&mut self, more: Vec<Unusable>) {
+        let (count, mut unusable) = (more.len(), std::mem::take(&mut self.unkept));
+        unusable.extend(more);
         if !unusable.is_empty() {
-            let (dead_letters, count) = (self.dead_letters.clone(), unusable.len());
-            let keep = move || unusable.chunks(MAX_GROUP).try_for_each(|some| dead_letters.keep(some));
-            self.task.background.run(keep).await.context("cannot keep an unusable message")?;
+            let dead_letters = self.dead_letters.clone();
+            let keep = move || {
+                let kept =
+                    unusable.chunks(MAX_GROUP).take_while(|some| dead_letters.keep(some).is_ok()).flatten().count();
+                unusable.split_off(kept.max(unusable.len().saturating_sub(MAX_GROUP)))
+            };
+            self.unkept = self.task.background.run(keep).await;
             self.task.metrics.mqtt_unusable.inc_by(count as u64);
         }
-        Ok(())
     }
 }
 

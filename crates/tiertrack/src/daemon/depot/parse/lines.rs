@@ -46,7 +46,7 @@ impl Precision {
     }
 }
 
-/// A line with no timestamp is given the time `now`.
+/// A line with no timestamp has the time `now` until [`Batch::date`] gives it one of its own.
 pub fn line_protocol(
     body: &[u8],
     precision: Precision,
@@ -59,7 +59,9 @@ pub fn line_protocol(
         match if line.len() > MAX_LINE { Some(Err(())) } else { parsed() } {
             Some(Ok(line)) => {
                 let time = line.timestamp.map_or(now, |stamp| precision.to_millis(stamp));
+                let first = batch.items.len();
                 push(&mut batch, &line, time, is_sensor)?;
+                batch.items[first..].iter_mut().flatten().for_each(|item| item.is_undated = line.timestamp.is_none());
             }
             Some(Err(())) => batch.push(Err(Flaw::Line))?,
             None => {}
@@ -105,6 +107,18 @@ fn value(field: &FieldValue) -> Result<i64, Flaw> {
 mod tests {
     use super::super::tests::items;
     use super::*;
+
+    #[test]
+    fn lines_of_one_sensor_without_timestamps_are_each_given_a_time_of_their_own() {
+        let body = b"door value=1
+door value=1
+gate value=1
+door value=0
+probe value=4 7000000";
+        let mut batch = line_protocol(body, Precision::Ns, 50, &|_| true).unwrap();
+        batch.date(55, |name| (name == "gate").then_some(55));
+        assert_eq!(Vec::from_iter(batch.iter().flatten().map(|reading| reading.time)), [55, 56, 56, 57, 7]);
+    }
 
     #[test]
     fn each_way_of_naming_a_sensor_works() {

@@ -64,6 +64,7 @@ pub fn excerpt(message: &[u8]) -> String {
     String::from_utf8_lossy(&message[..message.len().min(200)]).into_owned()
 }
 
+#[derive(Clone)]
 struct Item {
     sensor: Range<usize>,
     time: Time,
@@ -73,12 +74,14 @@ struct Item {
 }
 
 /// Readings in order, some perhaps flawed. It owns its data, so it can cross threads.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Batch {
     names: String,
     items: Vec<Result<Item, Flaw>>,
     /// Fields that came beside the readings, such as `battery`, and that name no sensor.
     pub extras: BTreeSet<String>,
+    /// The depot put it together itself, so there is nobody to send the rest again if it is too wide.
+    pub is_divisible: bool,
     flaws: usize,
     /// Of the first flawed items, in order.
     excerpts: Vec<String>,
@@ -148,6 +151,13 @@ impl Batch {
             }
             _ => true,
         });
+    }
+
+    /// What is left without the first `count` items.
+    pub fn after(mut self, count: usize) -> Batch {
+        let flaws = self.items.drain(..count).filter(Result::is_err).count();
+        self.excerpts.drain(..flaws.min(self.excerpts.len()));
+        Batch { flaws: self.flaws - flaws, extras: BTreeSet::new(), ..self }
     }
 
     pub fn is_undated(&self, index: usize) -> bool {
