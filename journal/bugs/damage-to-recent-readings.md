@@ -18,6 +18,6 @@ Saving the totals with every report was the other way. It would have written far
 **Tests.** `log/tests/log/guarded.rs`, and `damage_to_readings_that_were_covered_a_moment_ago_changes_no_answer`. The two older tests of damaged disks now
 remove the mirror as well, so that they still meet damage that cannot be made good.
 
-**Cost.** Each batch is written twice, but synced once. Mirrors take 0.5 to 1 MiB, and up to 17 segments, about 9 MiB, in a long outage.
+**Cost.** Each batch is written twice, but synced once. Mirrors take 0.5 to 1 MiB, and up to 17 segments, about 9 MiB, in a long outage. A full disk gives up all but the newest.
 
 **What is left.** The mirror is not synced with each batch, so after a power cut it may lack the last half minute. If the same bytes are gone from both files, the older rules apply.

@@ -36,10 +36,10 @@ impl Mirror {
     }
 }
 
-/// Removes the mirrors of the segments before this one.
-pub fn forget_before(disk: &dyn Disk, number: u64) -> io::Result<()> {
+/// Removes the mirrors of the segments before this one, and returns how many there were.
+pub fn forget_before(disk: &dyn Disk, number: u64) -> io::Result<usize> {
     let mut older = folder::mirrors(disk)?.into_iter().filter(|&it| it < number);
-    older.try_for_each(|it| disk.remove(&folder::mirror_name(it)))
+    older.try_fold(0, |count, it| disk.remove(&folder::mirror_name(it)).map(|()| count + 1))
 }
 
 /// A plain segment made of each frame that either the file or its mirror has whole, and then of whatever is left of the file.

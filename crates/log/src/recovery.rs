@@ -56,8 +56,9 @@ pub fn repair_sealed(disk: &dyn Disk, number: u64) -> io::Result<bool> {
     };
     let fixed = Some(repaired(number, file.clone())).filter(|fixed| *fixed != file && joins_up(fixed));
     // Only the next checkpoint can show that a mirror is whole.
-    let mirrored =
-        || mirror::merged(disk, number, &file).filter(|it| next.is_some() && joins_up(it) && !joins_up(&file));
+    let whole = |own: &[u8]| mirror::merged(disk, number, own).filter(|merged| next.is_some() && joins_up(merged));
+    // A packed file that has lost its head would pass for another history.
+    let mirrored = || whole(&file).or_else(|| whole(&[])).filter(|_| !joins_up(&file));
     match fixed.or_else(mirrored) {
         Some(fixed) => replace(disk, number, &file, &fixed, None).map(|()| true),
         None => Ok(false),

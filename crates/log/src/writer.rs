@@ -106,6 +106,13 @@ impl DiskLog {
         self
     }
 
+    /// Readings matter more than mirrors, so a full disk gives up all but the newest. Returns whether it did.
+    fn make_room(&self, error: &io::Error) -> bool {
+        let Reader { disk, segments, .. } = &self.synced;
+        error.kind() == io::ErrorKind::StorageFull
+            && mirror::forget_before(&**disk, segments.end.saturating_sub(1)).is_ok_and(|count| count > 0)
+    }
+
     /// Follows each write that the reserve may have been given up for, whether or not that worked.
     fn fill_reserve(&mut self) {
         let note_bytes = self.note.as_ref().map_or(0, Vec::len);
@@ -324,7 +331,8 @@ impl Log for DiskLog {
         end.apply(&batch, |replayed| kept.readings.extend(keep.then_some(replayed)))
             .map_err(|fault: Fault| io::Error::new(io::ErrorKind::InvalidInput, fault))?;
 
-        let written = self.active(logged_at, boot).and_then(|active| active.append(&batch.to_plain()));
+        let write = |log: &mut DiskLog| log.active(logged_at, boot)?.append(&batch.to_plain());
+        let written = write(self).or_else(|error| if self.make_room(&error) { write(self) } else { Err(error) });
         self.fill_reserve();
         written?;
 
@@ -460,7 +468,7 @@ impl Log for DiskLog {
         let newest = tip.last.iter().flatten().map(|last| last.time).max();
         folder::write_totals(&*self.synced.disk, &Checkpoint { last_time: Some(time), newest, tip }, totals)?;
         let needed = self.synced.last_segment_where(|checkpoint| checkpoint.last_time <= Some(time))?;
-        needed.map_or(Ok(()), |head| mirror::forget_before(&*self.synced.disk, head.number))
+        needed.map_or(Ok(()), |head| mirror::forget_before(&*self.synced.disk, head.number).map(drop))
     }
 
     fn totals(&self) -> Option<Vec<u8>> {

@@ -51,6 +51,11 @@ impl Sensors {
         self.sensors.iter_mut().for_each(|sensor| (sensor.quiet_until, sensor.buffers) = (until, false));
     }
 
+    #[cfg(test)]
+    pub fn kill_first(&mut self) {
+        (self.sensors[0].quiet_until, self.sensors[0].buffers) = (Time::MAX, false);
+    }
+
     /// The next batch from `count` sensors.
     pub fn batch(&mut self, count: usize, now: Time) -> Vec<Reading> {
         use Temper::{Door, Huge, Still, Walk, Wild};

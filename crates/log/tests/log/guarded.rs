@@ -142,3 +142,13 @@ fn a_full_disk_has_room_for_notes_again_and_again_but_not_for_readings() {
     }
     assert_eq!(open(&disk).unwrap().note(), Some(&[99; 3000][..]));
 }
+
+#[test]
+fn a_full_disk_gives_up_its_older_mirrors_for_readings() {
+    let disk = FaultyDisk::default();
+    let mut log = sample(&disk, 100);
+    let used = disk.state().used();
+    disk.state().capacity = Some(used);
+    append(&mut log, 101, 7).unwrap();
+    assert_eq!(named(&disk.files(), ".mirror").len(), 1);
+}

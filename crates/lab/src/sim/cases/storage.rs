@@ -41,10 +41,11 @@ fn a_full_disk_is_trimmed_once_the_sensor_that_pinned_it_is_retired() {
     let mut world = running(Plan { retention: 0, ..calm(1, 2) }, 20_000);
     let trimmed_to = |world: &mut World| world.sites[0].disk().gaps().first().map_or(-1, |gap| gap.to);
     world.sites[0].disk().has_reserve = true;
-    after(&mut world, Action::Silence { depot: 0, millis: HOUR }, 400_000);
+    world.sites[0].sensors.kill_first();
+    world.run_for(400_000).unwrap();
     after(&mut world, Action::FillDisk { depot: 0 }, 20_000);
     assert!(trimmed_to(&mut world) < EPOCH + 30_000);
-    (0..2).for_each(|sensor| after(&mut world, Action::RetireSensor { depot: 0, sensor }, 40_000));
+    after(&mut world, Action::RetireSensor { depot: 0, sensor: 0 }, 40_000);
     assert!(trimmed_to(&mut world) > EPOCH + 200_000);
 }
 

@@ -246,7 +246,7 @@ impl State {
         let (format, rest) = postcard::take_from_bytes::<u8>(snapshot)?;
         match format {
             SNAPSHOT_VERSION | OLDER_SNAPSHOT_VERSION => {}
-            import::FORMAT => return format::older(|| State::import(rest)),
+            import::FORMAT => return State::import(rest),
             _ => return Err(SnapshotError::Version(format)),
         }
         let mut state: State = format::older_if(format == OLDER_SNAPSHOT_VERSION, || postcard::from_bytes(rest))?;

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use rumqttc::{Connect, Packet, Publish, QoS};
 use serde_json::json;
+use tiertrack::client::Client;
 use tokio_util::bytes::BytesMut;
 
 use super::{logged, reading};
@@ -124,7 +125,10 @@ fn a_backlog_that_is_too_wide_for_one_batch_is_logged_in_parts() {
     let sql = "SELECT sensor, percentile_disc(value, 0.5) FROM readings WHERE value BETWEEN 0 AND 100 GROUP BY sensor";
     network.api("r1").put("/api/v1/queries/p", &json!({"sql": sql, "every": "15m", "within": 0.1})).unwrap();
     let mut broker = Mosquitto::start(&mut network, false);
-    network.await_value("p", now());
+    // A token that was made after the query comes in the same config as it, or a later one.
+    let made = network.api("r1").post("/api/v1/tokens", &json!({"name": "later", "role": "view"})).unwrap();
+    let later = Client::new(&network.node("d1").http, made["token"].as_str().unwrap());
+    until("the depot has the query", || later.get("/api/v1/mqtt/unusable").is_ok());
     let readings = Vec::from_iter((0..2500).map(|n| json!({"time": T + n * 900_000, "value": 4})));
     broker.publish("readings/t1", json!(readings));
     until("it is dealt with", || network.metrics("d1").contains("mqtt_messages_total 1"));

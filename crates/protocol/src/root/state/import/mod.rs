@@ -28,7 +28,7 @@ const ROWS_UNPACKED: usize = 1_000_000;
 
 impl State {
     pub(super) fn import(snapshot: &[u8]) -> Result<State, SnapshotError> {
-        let old: old::State = postcard::from_bytes(snapshot)?;
+        let old: old::State = tiertrack_query::format::older(|| postcard::from_bytes(snapshot))?;
         let mut state = State { version: old.version, ..State::default() };
         let Some(founded_at) = old.founded_at else { return Ok(state) };
         let last_ran = old.depots.iter().map(|depot| depot.cursor.time).collect::<Vec<_>>();
