@@ -10,12 +10,15 @@ opinion, and the date could never go back.
 clock and the sensors' own times agree. What it misses while the roots are off is made up only by a lead that clock and sensors have both shown
 for a whole week.
 
+A depot trimmed its log by the earliest of three clocks, which were wrong together in the same way. It now has a calendar too, and saves it in its
+note every hour.
+
 Letting the date go back was rejected: windows that were really forgotten would then be shown as settled and empty. So was catching up at some
 slow rate, under which a clock that stays wrong still erases windows early.
 
-**Tests.** `minutes_with_every_clock_ahead_erase_no_window`, and those in `calendar.rs`.
+**Tests.** `minutes_with_every_clock_ahead_erase_no_window`, `no_reading_expires_because_every_clock_is_ahead`, and those in `calendar.rs`.
 
-**Cost.** One field in the snapshot. After the roots have been off, they keep that much more of the ledger for up to two weeks.
+**Cost.** One field in the snapshot and one in the note, which is written once an hour. After a node has been off, it keeps that much more for up to two weeks.
 
 **What is left.** A date that every machine and most sensors show for a week, or from the founding on, is believed. A state that release 0.2.0
 has already carried ahead stays there, since its windows are gone.

@@ -3,11 +3,16 @@
 //! Freshness is proved with monotonic clocks alone ([`PeerClock`]). Wall time only names windows and log times, and the
 //! clocks that do that ([`LogClock`] and [`crate::SteadyClock`]) run on the monotonic clock and are wary of steps.
 
+use std::ops::Range;
+
 use tiertrack_query::Time;
 
 use crate::Now;
+use crate::cursor::END_OF_TIME;
 use crate::time::{ClockOffset, Duration, Mono};
-use crate::timing::{CLOCKS_AGREE, DEPOT_CLOCK_WAIT, LONGEST_DOWNTIME, LONGEST_LEAP, ROOT_TIME_DELAY, SLOW_WALL_CLOCK};
+use crate::timing::{
+    CLOCKS_AGREE, CLOCKS_SECOND, DEPOT_CLOCK_WAIT, LONGEST_DOWNTIME, LONGEST_LEAP, ROOT_TIME_DELAY, SLOW_WALL_CLOCK,
+};
 
 /// Two monotonic clocks are assumed to drift apart by less than one part in this many.
 pub(crate) const DRIFT: i64 = 2000;
@@ -56,6 +61,8 @@ pub(crate) struct LogClock {
     is_confirmed: bool,
     /// The wall clock has agreed with the root at some time since this start, so its opinion counts.
     wall_was_right: bool,
+    /// The root's time, as last heard.
+    root: Option<ClockOffset>,
     /// The end of the log and the wall time at boot, if they are far apart and nothing rests on the later one yet.
     unused_jump: Option<(Time, Time)>,
 }
@@ -81,16 +88,13 @@ impl LogClock {
             is_set,
             is_confirmed: false,
             wall_was_right: false,
+            root: None,
             unused_jump: (start > last + LONGEST_LEAP).then_some((last, start)),
         }
     }
 
     pub fn is_set(self) -> bool {
         self.is_set
-    }
-
-    pub fn is_confirmed(self) -> bool {
-        self.is_confirmed
     }
 
     /// Whether it rests on a wall clock that could yet be overruled at no cost.
@@ -105,9 +109,43 @@ impl LogClock {
 
     /// The latest that the true time is likely to be. The wall clock counts unless it is absurd, as it may have just been
     /// corrected.
-    pub fn latest(self, now: Now) -> Time {
+    fn latest(self, now: Now) -> Time {
         let (log, wall) = (self.at(now), now.wall.to_time());
         if wall <= log + LONGEST_DOWNTIME || log < YEAR_2000 { log.max(wall) } else { log }
+    }
+
+    /// The likeliest true time. Log time is not that while it comes back from a wrong clock, or has yet to follow the root.
+    pub fn date(self, now: Now) -> Time {
+        let (log, wall) = (self.at(now), now.wall.to_time());
+        match self.root.map(|root| root.at(now.mono)) {
+            // If these two differ from the root, it is the root that has moved.
+            _ if self.wall_was_right && wall >= log - CLOCKS_AGREE => log,
+            _ if self.wall_agrees(now) => wall,
+            Some(root) if Duration::between(log, root).abs() > CLOCKS_SECOND => root,
+            _ => log,
+        }
+    }
+
+    /// The range of times that may or may not have passed. It is empty if the clocks leave no doubt.
+    ///
+    /// A reading that is logged shuts out its sensor's earlier ones for good. So once the root has been heard, a wall clock
+    /// that it contradicts vouches for none.
+    pub fn doubtful(self, now: Now) -> Range<Time> {
+        let (date, latest, is_agreed) = (self.date(now), self.latest(now), self.wall_agrees(now));
+        let passed = match self.root {
+            None => latest,
+            Some(_) if is_agreed => date.max(now.wall.to_time()).min(self.at(now) + LONGEST_DOWNTIME),
+            Some(_) => date.min(self.at(now) + LONGEST_DOWNTIME),
+        };
+        match (self.is_confirmed, is_agreed) {
+            (false, _) => passed..END_OF_TIME,
+            (true, false) => passed..latest.max(passed),
+            (true, true) => passed..passed,
+        }
+    }
+
+    fn wall_agrees(self, now: Now) -> bool {
+        self.root.is_some_and(|root| (-CLOCKS_AGREE..ROOT_TIME_DELAY).contains(&(now.wall_offset() - root)))
     }
 
     /// The most true time in which this much log time can pass.
@@ -152,6 +190,7 @@ impl LogClock {
         let latest = if (Duration::ZERO..ROOT_TIME_DELAY).contains(&lead) { wall } else { root };
         self.restart(now, log);
 
+        self.root = (root >= YEAR_2000).then(|| ClockOffset::new(root, now.mono));
         self.wall_was_right |= (-CLOCKS_AGREE..ROOT_TIME_DELAY).contains(&lead);
         self.is_confirmed = root >= YEAR_2000 && log >= root - CLOCKS_AGREE;
 
@@ -212,7 +251,7 @@ mod tests {
         clock.set(at(100), T + 100);
         let first = clock.at(at(100)) - (T + 100);
         (4000..=20_000).step_by(4000).for_each(|mono| clock.steer(at(mono), T + mono));
-        assert!(clock.is_confirmed());
+        assert!(clock.is_confirmed);
         (was_set, first, clock.at(at(20_000)) - (T + 20_000))
     }
 

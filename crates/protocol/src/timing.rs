@@ -227,6 +227,8 @@ pub(crate) const LONGEST_LEAP: Duration = hours(25);
 pub(crate) const LONGEST_DOWNTIME: Duration = hours(7 * 24);
 /// Nothing is forgotten by a clock's lead on the time that has been seen to pass, until that lead has lasted this long.
 pub(crate) const LEAD_BELIEVED_AFTER: Duration = hours(7 * 24);
+/// A depot that restarts keeps its readings up to this much longer, until that is made up.
+pub(crate) const SAVE_CALENDAR_EVERY: Duration = hours(1);
 /// A depot's clock and the root's agree if they are this close, given the time that the root's took to arrive.
 pub(crate) const CLOCKS_AGREE: Duration = secs(2);
 /// Word from the root can be this old, so a wall clock that is ahead of it by less may well be right.

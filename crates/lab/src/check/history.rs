@@ -12,12 +12,12 @@ use serde::{Deserialize, Serialize};
 
 use super::archive::Holdings;
 use super::corrections::Step;
-use super::faults::{Fault, Faults, Node, may_be_mistimed};
+use super::faults::{Faults, may_be_mistimed};
 use super::fleet::Fleet;
 use super::losses::{self, Cause, Destroyed, LostRange};
 use super::record::{Sighting, Watched};
 use super::violation::{Kind, Violations};
-use super::{GRACE, Ms, WORST_TIME_ERROR};
+use super::{Ms, WORST_TIME_ERROR};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Reading {
@@ -162,7 +162,7 @@ impl Histories {
         let copies = std::iter::repeat_n(sent, claims.len());
         let history = |(place, ((claim, restores), sent))| {
             let found = if Some(place) == first_told { &mut *found } else { &mut Violations::default() };
-            (History::new(name, depot, sent, (claim, told_earlier), faults, found), restores)
+            (History::new(name, sent, (claim, told_earlier), found), restores)
         };
         Histories(claims.into_iter().zip(copies).enumerate().map(history).collect())
     }
@@ -177,14 +177,7 @@ impl Histories {
 }
 
 impl History {
-    fn new(
-        name: &str,
-        depot: usize,
-        sent: Sent,
-        (claim, told): (Claim, Option<Told>),
-        faults: &Faults,
-        found: &mut Violations,
-    ) -> History {
+    fn new(name: &str, sent: Sent, (claim, told): (Claim, Option<Told>), found: &mut Violations) -> History {
         let (Sent { batches: mut before, loss, destroyed, mistimed, .. }, reset_at) = (sent, claim.reset_at);
         let log_times = before.iter().map(|batch| batch.logged_at).collect();
         let mut after = before.split_off(loss.map_or(before.len(), |loss| loss.batches));
@@ -210,10 +203,6 @@ impl History {
             }
             batch.logged.retain(counts);
             refused.extend(batch.rejected.iter().filter(|reading| counts(reading) && !was_covered(reading)));
-        }
-        // A depot whose clock is behind must refuse good readings, as being ahead of it.
-        for clock in faults.of(Node::Depot(depot)).filter(|outage| outage.fault == Fault::Clock) {
-            refused.retain(|reading| !(clock.from - GRACE..clock.to + GRACE).contains(&reading.time));
         }
         if let Some(good) = refused.first() {
             found.add(Kind::Receipt, good.time, || format!("{name} rejected {} such as {good:?}", refused.len()));

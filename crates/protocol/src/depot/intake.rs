@@ -56,6 +56,8 @@ pub enum IntakeError {
     Copy,
     #[error("this depot's clock does not fit its log, and it has not yet reached a hub to learn the time")]
     ClockNotSet,
+    #[error("a reading is over a minute ahead of this depot's time, which may itself be wrong; send the batch again")]
+    ClockInDoubt,
     #[error("this depot has been retired; read its log on its own machine, with `tiertrack log`")]
     Retired,
     #[error("the log failed: {0}")]
@@ -101,10 +103,16 @@ impl<L: Log> Depot<L> {
         }
     }
 
-    /// A later reading would be rejected as being in the future, by a clock that may itself be slow. A caller that cannot
-    /// tell the sender so should keep it until this has passed it. It is `Time::MAX` while the root vouches for the clock.
+    /// The depot cannot tell whether a later reading is in the future, and so takes no batch that has one. A caller that cannot
+    /// have it sent again should keep it until this has passed it. It is `Time::MAX` while the clocks leave no doubt.
     pub fn can_judge_to(&self, now: Now) -> Time {
-        if self.clock.is_confirmed() { Time::MAX } else { self.clock.latest(now) + READING_AHEAD }
+        let doubtful = self.clock.doubtful(now);
+        if doubtful.is_empty() { Time::MAX } else { doubtful.start + READING_AHEAD }
+    }
+
+    /// The time to give a reading that comes without one.
+    pub fn date(&self, now: Now) -> Time {
+        self.clock.date(now)
     }
 
     /// The time of the last reading that was logged under this name.
@@ -241,6 +249,7 @@ impl<L: Log> Depot<L> {
         };
         let profile = self.numbering.layout.sensors[usize::from(sensor)].profile();
         let floor = self.note.as_ref().ok_or(IntakeError::NotAdmitted)?.floor.time;
+        let doubtful = self.clock.doubtful(now);
         if !profile.admits(value) {
             let [min, max] =
                 [profile.valid_min.unwrap_or(-MAX_VALUE), profile.valid_max.unwrap_or(MAX_VALUE)].map(decimal);
@@ -248,8 +257,10 @@ impl<L: Log> Depot<L> {
         } else if time <= floor {
             let why = format!("not newer than the newest reading covered before this disk was lost, at {floor}");
             reject(Reason::OutOfOrder, &why)
-        } else if time > self.clock.latest(now) + READING_AHEAD {
+        } else if time > doubtful.end + READING_AHEAD {
             reject(Reason::WrongClock, "more than a minute ahead of the depot's clock")
+        } else if time > doubtful.start + READING_AHEAD {
+            Err(IntakeError::ClockInDoubt)
         } else if self.doubted.is_some_and(|newest| time <= newest) {
             Err(IntakeError::Unsettled)
         } else if !spread.admits(time) {

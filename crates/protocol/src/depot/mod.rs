@@ -39,6 +39,8 @@ use self::rejection_log::RejectionLog;
 use self::session::Session;
 use self::snapshots::Snapshots;
 use self::suspicion::Suspicion;
+use self::trimming::Ageing;
+use crate::calendar::Calendar;
 use crate::clock::{LogClock, PeerClock};
 use crate::io::Outbox;
 use crate::message::{DepotToHub, HubHeartbeat, HubToDepot, Need, ProcessId, Welcome};
@@ -77,6 +79,8 @@ struct SavedConfig {
     fleets: FleetHistory,
     period_changes: Vec<(SensorNo, Time)>,
     history: CountingHistory,
+    #[serde(with = "tiertrack_query::format::added")]
+    calendar: Calendar,
 }
 
 impl SavedConfig {
@@ -124,6 +128,7 @@ pub struct Depot<L> {
     /// The root's wall time, when last heard.
     root_time: Time,
     trim_at: Mono,
+    ageing: Ageing,
     /// A write has failed for want of room, since the log was last trimmed.
     is_full: bool,
     /// The note has a config that the disk had no room for. Nothing is logged until it has been saved.
@@ -162,6 +167,7 @@ impl<L: Log> Depot<L> {
             confirmed: -1,
             root_time: -1,
             trim_at: now.mono + TRIM_EVERY,
+            ageing: Ageing::new(now.mono, note.as_ref().map(|it| it.calendar).unwrap_or_default(), log.last_time()),
             is_full: false,
             is_note_unsaved: false,
             archiver: Archiver::new(now.mono),
@@ -624,8 +630,16 @@ impl<L: Log> Depot<L> {
         }
         let names = numbering.names().filter(|_| differs).cloned().collect();
         let period_changes = numbering.period_changes.clone();
-        let note =
-            SavedConfig { config, floor, restore_id, names, fleets, period_changes, history: self.history.clone() };
+        let note = SavedConfig {
+            config,
+            floor,
+            restore_id,
+            names,
+            fleets,
+            period_changes,
+            history: self.history.clone(),
+            calendar: self.ageing.saved,
+        };
         if self.note.as_ref() != Some(&note) {
             self.write_or_keep(&note)?;
             (self.note, self.numbering) = (Some(note), numbering);

@@ -8,13 +8,49 @@ use tiertrack_query::{Log, Time, is_gone};
 use super::Depot;
 use super::counted::Counted;
 use super::full_disk::is_full;
-use crate::timing::{TRIM_EVERY, TRIM_WHEN_FULL_EVERY};
+use crate::calendar::Calendar;
+use crate::time::{Duration, Mono};
+use crate::timing::{SAVE_CALENDAR_EVERY, TRIM_EVERY, TRIM_WHEN_FULL_EVERY};
 use crate::{Cursor, Now};
 
 /// A full disk gives up one part in this many of what is expired but not archived, so that it loses little at a time.
 const PARTS: i64 = 16;
 
+/// The date that readings expire by. It is saved, so that no restart lets it leap.
+pub(super) struct Ageing {
+    calendar: Calendar,
+    advanced_at: Mono,
+    /// What goes in the note.
+    pub saved: Calendar,
+}
+
+impl Ageing {
+    pub fn new(now: Mono, saved: Calendar, last_logged: Option<Time>) -> Ageing {
+        let mut calendar = saved;
+        calendar.start_from(last_logged.unwrap_or(0));
+        Ageing { calendar, advanced_at: now, saved }
+    }
+}
+
 impl<L: Log> Depot<L> {
+    /// The time that every clock has reached. The root's decides where a new query's windows start.
+    fn earliest_clock(&self, now: Now) -> Time {
+        self.clock.at(now).min(now.wall.to_time()).min(self.root_time)
+    }
+
+    fn advance_calendar(&mut self, now: Now) {
+        let clock = self.earliest_clock(now);
+        let newest = self.log.tip().last.iter().flatten().map(|last| last.time).max().unwrap_or(clock);
+        let Ageing { calendar, advanced_at, saved } = &mut self.ageing;
+        calendar.advance(now.mono - std::mem::replace(advanced_at, now.mono), clock, newest);
+        if Duration::between(saved.passed(), calendar.passed()) >= SAVE_CALENDAR_EVERY {
+            *saved = *calendar;
+            if let Err(error) = self.save_history() {
+                tracing::warn!(%error, "cannot save the date that readings expire by");
+            }
+        }
+    }
+
     /// Call with the error of a write.
     pub(super) fn note_if_full(&mut self, error: &io::Error) {
         self.is_full |= is_full(error);
@@ -25,6 +61,7 @@ impl<L: Log> Depot<L> {
             return;
         }
         self.trim_at = now.mono + TRIM_EVERY;
+        self.advance_calendar(now);
         let is_full = std::mem::take(&mut self.is_full);
         let outcome =
             self.trimmable(now).and_then(|it| it.map_or(Ok(()), |(time, cursor)| self.trim(time, cursor, is_full)));
@@ -41,8 +78,8 @@ impl<L: Log> Depot<L> {
         else {
             return Ok(None);
         };
-        // Every clock must agree that a reading is old. The root's decides where a new query's windows start.
-        let expired = self.clock.at(now).min(now.wall.to_time()).min(self.root_time).saturating_sub(self.retention);
+        // Every clock must agree that a reading is old, and so must the calendar, since they can all be wrong together.
+        let expired = self.earliest_clock(now).min(self.ageing.calendar.passed()).saturating_sub(self.retention);
         // A query that is yet to be added may start with a window that a reading from the future is already in.
         let log = Counted::new(&self.log, &self.numbering.layout, *cursor, &self.history);
         let expired = expired.min(log.before(expired));

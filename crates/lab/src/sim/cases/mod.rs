@@ -8,6 +8,7 @@ mod changes;
 mod clocks;
 mod coincidences;
 mod corrections;
+mod depot_clocks;
 mod restarts;
 mod richer_queries;
 mod root_clocks;

@@ -51,6 +51,8 @@ struct Shown {
     failing: AtomicBool,
     /// Log time less monotonic time.
     clock: AtomicI64,
+    /// The same of [`Depot::date`].
+    date: AtomicI64,
 }
 
 impl Shown {
@@ -131,6 +133,7 @@ impl DepotTask {
         let now = clock::now();
         let status = self.depot.status(now);
         self.shown.clock.store(ClockOffset::new(status.log_time, now.mono).as_millis(), Relaxed);
+        self.shown.date.store(ClockOffset::new(self.depot.date(now), now.mono).as_millis(), Relaxed);
         let takes_readings = self.shown.warm.load(Relaxed) && self.depot.check_ready().is_ok();
         self.shown.takes_readings.store(takes_readings, Release);
         self.failed_at.take_if(|end| *end != self.depot.log().last_time());
@@ -153,7 +156,7 @@ impl DepotTask {
 
     fn ingest(&mut self, mut batch: Batch) -> Result<Receipt, IntakeError> {
         let (started, now) = (Instant::now(), clock::now());
-        batch.date(self.depot.status(now).log_time, |name| self.depot.last_time_of(name));
+        batch.date(self.depot.date(now), |name| self.depot.last_time_of(name));
         batch.extras.iter().for_each(|name| self.depot.note_unused_field(now, name));
         let outcome = self.depot.ingest_what_fits(now, batch.for_intake(), batch.is_divisible);
         self.metrics.ingest.observe(started.elapsed().as_secs_f64());
@@ -205,6 +208,11 @@ impl Handle {
         self.shown.log_time()
     }
 
+    /// See [`Depot::date`].
+    pub fn date(&self) -> Time {
+        ClockOffset::from_millis(self.shown.date.load(Relaxed)).at(clock::now().mono)
+    }
+
     /// Tells log time, as a handle does, but does not keep the task running.
     pub fn log_clock(&self) -> impl Fn() -> Time + Send + Sync + use<> {
         let shown = self.shown.clone();
@@ -214,9 +222,9 @@ impl Handle {
     /// The date for readings that come without one. Just after a start the clock may yet change, and that is waited for.
     pub async fn time_for_readings(&self) -> Result<Time, IntakeError> {
         if self.is_ready() {
-            return Ok(self.log_time());
+            return Ok(self.date());
         }
-        self.call(|DepotTask { depot, .. }| depot.check_ready().map(|()| depot.status(clock::now()).log_time)).await
+        self.call(|DepotTask { depot, .. }| depot.check_ready().map(|()| depot.date(clock::now()))).await
     }
 
     /// See [`Depot::can_judge_to`].

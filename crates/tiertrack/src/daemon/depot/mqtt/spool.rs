@@ -71,6 +71,10 @@ impl Spool {
         self.bytes >= MOST_BYTES
     }
 
+    pub fn earliest(&self) -> Option<Time> {
+        self.earliest.values().copied().min()
+    }
+
     pub fn has_before(&self, sensor: &str, time: Time) -> bool {
         self.earliest.get(sensor).is_some_and(|&earliest| earliest < time)
     }

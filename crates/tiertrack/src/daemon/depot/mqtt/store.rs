@@ -50,7 +50,9 @@ impl Store {
         for (why, excerpt) in malformed {
             task.note_malformed(why, excerpt).await;
         }
-        if !self.spool.is_empty() || batch.iter().flatten().any(|reading| reading.time > task.log_time()) {
+        if !self.spool.is_empty()
+            || batch.iter().flatten().any(|reading| reading.time > task.log_time().min(task.date()))
+        {
             let spooled = self.spool_early_readings(&mut batch).await?;
             let kept = sources.iter().enumerate().filter(|(index, _)| spooled.binary_search(index).is_err());
             sources = kept.map(|(_, &source)| source).collect();
@@ -103,8 +105,12 @@ impl Store {
         let damage = self.spool.damage.take().filter(|_| self.spool.is_empty());
         self.note_spool_damage(damage).await;
         self.keep_unusable(Vec::new()).await;
-        if !self.spool.is_empty() && self.task.can_judge_to().await == Time::MAX {
-            self.log_spooled(|_| true).await?;
+        if let Some(earliest) = self.spool.earliest() {
+            // Each pass rewrites the spool, so while the doubt lasts, readings leave it a minute's worth at a time.
+            let limit = self.task.can_judge_to().await;
+            if limit == Time::MAX || earliest <= self.task.date().min(limit) {
+                self.log_spooled(|reading| reading.time <= limit).await?;
+            }
         }
         Ok(())
     }
@@ -136,7 +142,7 @@ impl Store {
     async fn log_spooled_before(&mut self, batch: &Batch) -> anyhow::Result<()> {
         let mut newest = HashMap::new();
         for (index, reading) in batch.iter().enumerate().filter_map(|(index, item)| Some((index, item.ok()?))) {
-            let time = if batch.is_undated(index) { self.task.log_time() } else { reading.time };
+            let time = if batch.is_undated(index) { self.task.date() } else { reading.time };
             newest.entry(reading.sensor).and_modify(|newest| *newest = time.max(*newest)).or_insert(time);
         }
         if newest.iter().any(|(sensor, &time)| self.spool.has_before(sensor, time)) {
