@@ -205,7 +205,7 @@ fn a_wrong_year_excuses_no_rejection_and_no_time_that_is_years_out() {
     };
     let reject =
         |run: &mut Run| run.sent[0].batches[120].rejected.push(Reading { sensor: 0, time: at(120) + 1, value: 1.0 });
-    assert_eq!([Fault::Clock, Fault::WrongYear].map(|fault| with("d1", fault, reject)), [vec![], vec![Receipt]]);
+    assert_eq!([Fault::Clock, Fault::WrongYear].map(|fault| with("d1", fault, reject)), [[Receipt]; 2]);
 
     assert_eq!(with("d1", Fault::WrongYear, |run| run.sent[0].mistimed.push((at(120), at(122)))), []);
     assert_eq!(with("d1", Fault::WrongYear, |run| run.sent[0].mistimed.push((at(120), at(120) + YEAR))), [Clock]);
