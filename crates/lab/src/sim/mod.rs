@@ -17,6 +17,7 @@ mod copies;
 mod corrections;
 mod disk;
 mod excursions;
+mod expected;
 mod gap;
 pub mod hostile;
 mod ingress;
@@ -104,10 +105,11 @@ pub fn run(args: Args) -> Result<bool> {
     let never_met = storage::never_met(args.seeds, &outcome.exercised);
     never_met.iter().for_each(|name| println!("faults had no effect: no seed met {name}"));
     let violations = outcome.violations.len() + never_met.iter().count();
-    let Outcome { exercised, excused, .. } = outcome;
+    let Outcome { exercised, excused, expected_failures, .. } = outcome;
     println!(
         "{}",
-        json!({"seeds": args.seeds, "violations": violations, "violating_seed": first, "excused": excused, "exercised": exercised})
+        json!({"seeds": args.seeds, "violations": violations, "violating_seed": first, "excused": excused,
+            "expected_failures": expected_failures, "exercised": exercised})
     );
     Ok(violations == 0)
 }
@@ -117,13 +119,16 @@ struct Outcome {
     exercised: Counts,
     /// By known gap, how many seeds met it.
     excused: Counts,
+    /// By known issue, how many seeds failed as `expected` lists.
+    expected_failures: Counts,
     /// In order of seed.
     violations: Vec<(u64, Violation)>,
 }
 
 impl Outcome {
     fn and(mut self, later: Outcome) -> Outcome {
-        for (totals, counts) in [(&mut self.exercised, later.exercised), (&mut self.excused, later.excused)] {
+        let totals = [&mut self.exercised, &mut self.excused, &mut self.expected_failures];
+        for (totals, counts) in totals.into_iter().zip([later.exercised, later.excused, later.expected_failures]) {
             counts.into_iter().for_each(|(name, count)| *totals.entry(name).or_default() += count);
         }
         self.violations.extend(later.violations);
@@ -138,7 +143,14 @@ fn run_seed(args: &Args, seed: u64) -> Outcome {
     let others =
         plan.with_wrong_boots().into_iter().chain(plan.with_storage_faults()).chain(plan.with_richer_queries());
     let others = others.chain(plan.with_corrections()).chain(plan.with_history());
-    [plan].into_iter().chain(others).map(|plan| run_plan(args, plan)).fold(Outcome::default(), Outcome::and)
+    let plans = [plan].into_iter().chain(others);
+    let mut outcome = plans.map(|plan| run_plan(args, plan)).fold(Outcome::default(), Outcome::and);
+    // Other settings make another world of a seed.
+    if args.tune.is_empty() && args.forbid.is_empty() {
+        let issues = expected::set_aside(expected::EXPECTED_FAILURES, seed, &mut outcome.violations);
+        outcome.expected_failures = issues.into_iter().map(|issue| (issue.to_owned(), 1)).collect();
+    }
+    outcome
 }
 
 fn run_plan(args: &Args, mut plan: Plan) -> Outcome {
@@ -154,7 +166,7 @@ fn run_plan(args: &Args, mut plan: Plan) -> Outcome {
     match trial::run(&plan, args.trace) {
         Ok(Summary { exercised, gaps }) => {
             let excused = gaps.iter().map(|gap| (format!("{gap:?}"), 1)).collect();
-            Outcome { exercised, excused, violations: Vec::new() }
+            Outcome { exercised, excused, ..Outcome::default() }
         }
         Err(violation) => Outcome { violations: vec![(seed, violation)], ..Outcome::default() },
     }

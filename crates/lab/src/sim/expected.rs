@@ -1,0 +1,51 @@
+//! Seeds that are expected to fail, each for a known issue in the README.
+//!
+//! An entry covers one seed and one kind of violation, and is itself a violation once that seed no longer fails so. Any change
+//! of timing draws a seed anew, so this is the last resort: a cause is better fixed, or shown by a plan in `cases`.
+
+use super::trial::Violation;
+
+pub struct ExpectedFailure {
+    pub seed: u64,
+    /// As in [`Violation::kind`].
+    pub kind: &'static str,
+    /// The known issue, by which the last line counts it.
+    pub issue: &'static str,
+}
+
+pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[];
+
+/// Takes what `table` expects out of a seed's violations, and adds one for each that did not come. Returns the issues met.
+pub fn set_aside(table: &[ExpectedFailure], seed: u64, violations: &mut Vec<(u64, Violation)>) -> Vec<&'static str> {
+    let mut issues = Vec::new();
+    for ExpectedFailure { kind, issue, .. } in table.iter().filter(|entry| entry.seed == seed) {
+        if let Some(at) = violations.iter().position(|(_, violation)| violation.kind == *kind) {
+            violations.remove(at);
+            issues.push(*issue);
+        } else {
+            let details = format!("an expected failure did not come: take \"{kind}\" out of sim/expected.rs");
+            violations.push((seed, Violation { kind: "an expected failure did not come".to_owned(), details }));
+        }
+    }
+    issues
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_entry_covers_one_violation_of_its_own_seed_and_kind_and_fails_without_it() {
+        let judge = |seed, kinds: &[&str]| {
+            let violation = |kind: &&str| (seed, Violation { kind: kind.to_string(), details: String::new() });
+            let mut violations = kinds.iter().map(violation).collect();
+            let table = [ExpectedFailure { seed: 7, kind: "stale", issue: "two faults" }];
+            let issues = set_aside(&table, seed, &mut violations);
+            (issues.join(", "), Vec::from_iter(violations.into_iter().map(|it| it.1.kind)).join(", "))
+        };
+        assert_eq!(judge(7, &["stale"]), ("two faults".into(), "".into()));
+        assert_eq!(judge(7, &["lost", "stale", "stale"]), ("two faults".into(), "lost, stale".into()));
+        assert_eq!(judge(8, &["stale"]), ("".into(), "stale".into()));
+        assert_eq!(judge(7, &[]), ("".into(), "an expected failure did not come".into()));
+    }
+}
