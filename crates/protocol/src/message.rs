@@ -237,6 +237,10 @@ pub enum HubToRoot {
         to: Time,
         lost: Option<(Time, Time)>,
     },
+    /// All the members that the hub hears, though they are not confirming in. It stands until the next on this link.
+    Hears(Vec<DepotId>),
+    /// Pairs of processes that the hub has heard running at once, by their depot's name.
+    BothRunning(Vec<(String, [ProcessId; 2])>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

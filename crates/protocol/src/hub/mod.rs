@@ -30,6 +30,7 @@ use self::depots::DepotLink;
 use self::depots::heavy_frames::HeavyFrames;
 pub use self::depots::heavy_frames::{DecodedFrame, HeavyFrame};
 use self::depots::presence::Announcer;
+use self::depots::rivals::Rivals;
 use self::enrolment::Enrolment;
 use self::inquiries::PendingInquiry;
 use self::uplink::Uplink;
@@ -95,6 +96,7 @@ pub struct Hub {
     members: BTreeMap<DepotId, Member>,
     announcer: Announcer,
     heavy_frames: Option<HeavyFrames>,
+    rivals: Rivals,
     arrivals: Arrivals,
     /// When a member was last parked, or all of them were away.
     parked_at: Mono,
@@ -131,6 +133,7 @@ impl Hub {
             members: BTreeMap::new(),
             announcer: Announcer::default(),
             heavy_frames: None,
+            rivals: Rivals::default(),
             arrivals: Arrivals::default(),
             parked_at: Mono::ZERO,
             allowances: Allowances::default(),
@@ -213,6 +216,7 @@ impl Hub {
         if !self.has_spare_budget() {
             self.send_enrolment();
         }
+        self.look_for_copies();
         let (announce_at, adopt_at) = (self.announce_if_due(), self.adopt_if_due());
         self.stage_backlog();
         let (close_at, report_at) = (self.close_inquiries(), self.report_if_due());
@@ -371,6 +375,7 @@ impl Hub {
         self.horizon_offset = ClockOffset::new(sync.horizon.0, self.clock);
         if is_first {
             self.inquiries.clear();
+            self.rivals.relinked();
             self.announcer.forget(None);
             self.announcer.requests.note(self.clock);
         }

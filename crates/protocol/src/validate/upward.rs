@@ -15,7 +15,11 @@ const MOST_WANTED: u64 = 1 << 32;
 pub(crate) fn from_hub_to_root(message: &HubToRoot) -> Result<(), Fault> {
     match message {
         HubToRoot::Presence(changes) => check_presence(changes),
-        HubToRoot::Fetch(depots) | HubToRoot::Gone(depots) => {
+        HubToRoot::BothRunning(pairs) => require(
+            pairs.len() <= MOST_DEPOTS && pairs.iter().all(|(name, _)| name.len() <= LONGEST_NAME),
+            "it names too many copies",
+        ),
+        HubToRoot::Fetch(depots) | HubToRoot::Gone(depots) | HubToRoot::Hears(depots) => {
             require(depots.len() <= MOST_DEPOTS && most_repeats(depots.iter()) <= 1, "it names too many depots")
         }
         HubToRoot::Suspect(name) => require(name.len() <= LONGEST_NAME, "it suspects a name that is too long"),

@@ -183,6 +183,7 @@ impl Format for HubToRoot {
 
     fn is_new(&self) -> bool {
         matches!(self, HubToRoot::OfferArchive(_) | HubToRoot::Drained { .. })
+            || matches!(self, HubToRoot::Hears(_) | HubToRoot::BothRunning(_))
     }
 
     fn code(&mut self, coder: &mut Coder, model: &mut FromHub) {

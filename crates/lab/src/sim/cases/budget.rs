@@ -20,7 +20,7 @@ fn network(depots: usize, limit_ppm: u64, temper: Temper, questions: impl IntoIt
     network_of(2, depots, limit_ppm, temper, questions)
 }
 
-fn network_of(
+pub fn network_of(
     hubs: usize,
     depots: usize,
     limit_ppm: u64,
@@ -49,7 +49,7 @@ fn latest(aggregate: Aggregate, condition: Option<Condition>, bound: Bound) -> Q
 }
 
 /// Exact sums for each depot, which all change at every beat.
-fn costly() -> impl Iterator<Item = Question> {
+pub fn costly() -> impl Iterator<Item = Question> {
     let conditions = (-2..=6).flat_map(|low| (low + 1..=6).map(move |high| Condition::Between(low, high)));
     let sum = |it| Question { group_by: vec![Column::Depot], ..latest(Aggregate::Sum, Some(it), Bound::Absolute(0.0)) };
     conditions.map(sum)

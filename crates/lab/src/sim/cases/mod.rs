@@ -7,6 +7,7 @@ mod budget;
 mod changes;
 mod clocks;
 mod coincidences;
+mod copies;
 mod corrections;
 mod depot_clocks;
 mod restarts;

@@ -163,6 +163,11 @@ impl Member {
         self.heard
     }
 
+    /// When it last confirmed in, if it has since it came to this hub.
+    pub fn confirmed(&self) -> Option<Mono> {
+        self.confirmed
+    }
+
     pub fn reported_at(&self) -> Mono {
         self.reported_at
     }

@@ -5,6 +5,7 @@
 
 pub mod heavy_frames;
 pub mod presence;
+pub mod rivals;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -74,6 +75,8 @@ pub(crate) struct DepotLink {
     hello_at: Mono,
     heard_at: Mono,
     heard_before: Mono,
+    /// When any bytes last came, which may be only part of a message.
+    bytes_at: Mono,
     is_owed_heartbeat: bool,
     /// The beat of its last report, and how many messages came in that beat.
     beat: i64,
@@ -179,6 +182,7 @@ impl Hub {
             hello_at: Mono::NEVER,
             heard_at: self.clock,
             heard_before: Mono::LONG_AGO,
+            bytes_at: self.clock,
             is_owed_heartbeat: false,
             beat: -1,
             messages: (0, 0),
@@ -193,6 +197,7 @@ impl Hub {
     }
 
     pub(super) fn receive(&mut self, conn: Conn, bytes: &[u8]) {
+        self.links.entry(conn).and_modify(|link| link.bytes_at = self.clock);
         if let Some(decoded) = self.decode_light_frames(conn, bytes) {
             self.hear_decoded(conn, decoded);
         }

@@ -181,7 +181,7 @@ impl Hub {
 impl DepotLink {
     /// Whether each has gone on talking since the other's hello. The last words of a dead process can come late, but not
     /// with a pause between them.
-    fn runs_beside(&self, other: &DepotLink) -> bool {
+    pub(super) fn runs_beside(&self, other: &DepotLink) -> bool {
         self.heard_before >= other.hello_at && other.heard_before >= self.hello_at
     }
 

@@ -99,6 +99,10 @@ impl Hub {
         if !self.uplink.is_free() || self.uplink.is_blocked() || !(is_routine || self.schedule.is_hurried) {
             return next;
         }
+        self.tell_of_rivals();
+        if !self.uplink.is_free() {
+            return next;
+        }
         // A member that does not come back under a new rule is not waited for. The root then recalls them all.
         let is_awaited =
             |member: &Member| member.outruns_a_rule() && self.clock - member.reported_at() < period + 2 * ANSWER;

@@ -126,8 +126,12 @@ impl State {
             self.departing.remove(&depot);
             let hub = self.cohorts[&to].hub.expect("only a hub adopts");
             self.placement.adopted(depot, hub);
+            let opened_at = self.witnessed_at(hub);
             let depot = &mut self.depots[depot as usize];
             depot.ownership.adopted_by(hub, self.ticks);
+            if !self.is_replaying_older {
+                depot.ownership.has_opened(opened_at);
+            }
             depot.liveness.adopted(self.now);
         }
         let Some(from) = adoption.from else {

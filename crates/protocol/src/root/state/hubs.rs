@@ -11,6 +11,7 @@ use tiertrack_query::HubId;
 
 use super::budget::Limit;
 use super::configs::Draft;
+use super::ownership::Witness;
 use crate::message::{CohortId, HubToRoot, RootToHub};
 use crate::root::command::{Forwarded, LinkEvent, Mail, RootId};
 use crate::root::{LeaderClock, LinkId, State};
@@ -55,6 +56,8 @@ pub(crate) struct HubRecord {
     /// When a report of its last took long to arrive, or failed to. Only a prompt one clears that, since a hub that is
     /// waiting for credit says nothing.
     slow_at: Option<Mono>,
+    #[serde(with = "tiertrack_query::format::added")]
+    pub(super) witness: Witness,
 }
 
 impl HubRecord {
@@ -69,6 +72,7 @@ impl HubRecord {
             closed_at: None,
             health: Health::Unlinked { since: now, was_closed: false },
             slow_at: None,
+            witness: Witness::default(),
         }
     }
 
@@ -193,6 +197,7 @@ impl State {
         } else if is_beat && arrival.1 <= ANSWER {
             record.slow_at.take_if(|at| self.now - *at >= STEADY);
         }
+        let holding_since = matches!(message, HubToRoot::Want(_)).then_some(self.ticks);
         let reported = match &message {
             HubToRoot::Report(report) => report.members.iter().map(|member| member.depot).collect(),
             _ => BTreeSet::new(),
@@ -206,6 +211,8 @@ impl State {
             }
             HubToRoot::Presence(changes) => self.hear_presence(hub, changes),
             HubToRoot::Gone(depots) => self.hear_gone(hub, depots),
+            HubToRoot::Hears(depots) => self.hubs[hub as usize].witness.hears = depots,
+            HubToRoot::BothRunning(pairs) => self.hear_both_running(pairs),
             HubToRoot::Fetch(depots) => self.send_configs(hub, depots),
             HubToRoot::Adopt(adoptions) => self.adopt_all(cohort, adoptions),
             HubToRoot::Report(report) => self.take_report(cohort, report, cost, arrival),
@@ -223,6 +230,10 @@ impl State {
             HubToRoot::Drained { depot, to, lost } => self.hear_drained(depot, to, lost),
             HubToRoot::Enrol(_) => {}
             HubToRoot::Hello { .. } | HubToRoot::Ping { .. } | HubToRoot::Want(_) | HubToRoot::Idle(_) => {}
+        }
+        self.hubs[hub as usize].witness.holding_since = holding_since;
+        if is_beat {
+            self.take_hubs_word(hub, arrival.1);
         }
         if is_beat && is_timely {
             self.judge_members(hub, &reported);
@@ -262,6 +273,7 @@ impl State {
         record.standbys.retain(|&other| other != link);
         self.applied.mail.extend(record.link.replace(link).map(|last| (last, Mail::Close)));
         record.linked_in = self.serial + 1;
+        record.witness.hears.clear();
         let cohort = record.cohort.expect("a hub that has said hello has a cohort");
         self.budget.open(self.now, hub, limit);
         self.placement.forget_hub(hub);

@@ -6,7 +6,10 @@
 //!
 //! A restart looks the same at first. The difference is that the holder goes on confirming in *after* the other process
 //! was first heard of, which proves that both were running at once. A holder that has lost its hub cannot confirm in, but
-//! a hub that hears both of them asking says so.
+//! a hub that hears both of them asking says so. Nor can one that is sending a backlog, so its hub says that it hears it.
+//!
+//! The holder's silence counts only up to the last report of each hub that may be keeping word of it back. So no wait for
+//! budget, however long, gives a connected depot's place away.
 //!
 //! No answer's correctness rests on this. Cursors and marks keep any two processes from counting a reading twice. But a
 //! process on an empty disk takes readings as soon as it is admitted, so from then on no other may move the cursor.
@@ -16,11 +19,12 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{DepotId, HubId};
 
+use super::hubs::Health;
 use crate::message::{Applicant, ProcessId, RootToHub, Verdict};
 use crate::root::State;
 use crate::time::Duration;
 use crate::timing::{
-    ANSWER, COPY_GONE, OWNER_HOLD, OWNER_HOLD_AGAINST_COPY, OWNER_HOLD_WHEN_SHORT, REDIAL_EVERY, TICK,
+    ANSWER, COPY_GONE, LEADERLESS, OWNER_HOLD, OWNER_HOLD_AGAINST_COPY, OWNER_HOLD_WHEN_SHORT, REDIAL_EVERY, TICK,
 };
 
 /// A report's age is rounded down to ticks, and counts from the tick before it came.
@@ -59,6 +63,24 @@ struct Rival {
     refused_at: BTreeMap<HubId, u64>,
 }
 
+impl Rival {
+    /// Whether it has been shown to be no dead process whose last words came late.
+    fn is_running(&self) -> bool {
+        self.refusals >= REFUSALS_TO_ALARM
+    }
+}
+
+/// What a hub has said of the processes that it hears.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Witness {
+    /// The tick in which it made its last report. It had passed on all that it knew by then.
+    spoke_at: u64,
+    /// The tick in which it asked for credit for a message that has yet to come.
+    pub holding_since: Option<u64>,
+    /// The members that it hears, though they are not confirming in.
+    pub hears: Vec<DepotId>,
+}
+
 impl Ownership {
     /// Notes a report that proves the holder to have been running at this tick.
     pub fn confirm(&mut self, tick: u64) {
@@ -77,9 +99,9 @@ impl Ownership {
     }
 
     /// Notes that a process is asking for a hub. If that is the holder it is running, though it cannot confirm in.
-    pub fn asks(&mut self, process: ProcessId, now: u64) {
+    pub fn asks(&mut self, process: ProcessId, tick: u64) {
         if self.is_held_by(process) {
-            self.alive_at = now;
+            self.alive_at = self.alive_at.max(tick);
         }
     }
 
@@ -101,12 +123,28 @@ impl Ownership {
         std::mem::take(&mut self.admitted).remove(&hub).into_iter().for_each(|process| self.install(process, now));
     }
 
+    /// The holder has answered a welcome. Its first report may be a backlog, which confirms nothing.
+    pub fn has_opened(&mut self, tick: u64) {
+        self.alive_at = self.alive_at.max(tick);
+    }
+
     fn install(&mut self, process: ProcessId, now: u64) {
         if self.holder != Some(process) {
             (self.former, self.alive_at) = (self.holder.replace(process), now);
             self.rivals.retain(|rival| rival.process != process);
             self.admitted.retain(|_, other| *other == process);
         }
+    }
+
+    /// A depot's first process takes readings from its welcome on. So another waits until every hub that might have adopted
+    /// that one has had its say, as each has up to `heard_to`.
+    fn waits_for_first(&mut self, process: ProcessId, heard_to: u64, now: u64) -> bool {
+        if self.admitted.values().any(|&other| other == process) {
+            return false;
+        }
+        let must_wait = !self.admitted.is_empty() && heard_to < self.alive_at + ticks(LEADERLESS);
+        self.alive_at = if must_wait { self.alive_at } else { now };
+        must_wait
     }
 
     /// Admits a process in place of any other that has yet to be adopted. That one cannot do the same in return for a while,
@@ -200,12 +238,22 @@ impl State {
             Some(_) if is_throttled && !is_gone => ticks(OWNER_HOLD_AGAINST_COPY),
             _ if (is_seeking || !is_gone) && is_short => ticks(OWNER_HOLD_WHEN_SHORT),
             Some(_) if !is_gone => ticks(OWNER_HOLD),
+            _ if is_seeking && !self.is_replaying_older => ticks(OWNER_HOLD),
             _ => 0,
         };
+        let is_rival = !self.is_replaying_older && !self.depots[depot as usize].ownership.is_held_by(applicant.process);
+        let unheard = if is_rival && (is_seeking || !is_gone) { self.ticks - self.all_heard_to(own) } else { 0 };
+        let hold = if unheard > 0 { hold.max(ticks(OWNER_HOLD) + unheard) } else { hold };
+        let is_heard = own.is_some_and(|own| self.hubs[own as usize].witness.hears.contains(&depot));
         let ownership = &mut self.depots[depot as usize].ownership;
+        let is_first = ownership.holder.is_none() && !self.is_replaying_older;
+        if is_first && ownership.waits_for_first(applicant.process, self.ticks - unheard, self.ticks) {
+            return Some((applicant.process, Verdict::Wait));
+        }
         let is_new = ownership.rivals.iter().all(|rival| rival.process != applicant.process);
         let verdict = match ownership.judge(applicant.process, hold, self.ticks) {
             Verdict::Admitted if has_asked && fits_any_log => ownership.admit_alone(applicant.process, self.ticks),
+            Verdict::Wait if is_heard && ownership.rivals.last().is_some_and(Rival::is_running) => Verdict::Copy,
             verdict => verdict,
         };
         let is_successor = verdict == Verdict::Admitted && !ownership.is_held_by(applicant.process);
@@ -227,12 +275,54 @@ impl State {
         Some((applicant.process, verdict))
     }
 
+    /// The tick up to which the root has had the word of a depot's `own` hub, and of every hub that has had to wait for
+    /// credit. One that has failed counts until the depots that were there have had time to ask at another.
+    fn all_heard_to(&self, own: Option<HubId>) -> u64 {
+        let may_know_more = |&hub: &HubId| {
+            let (since, is_over) = match self.hubs[hub as usize].health() {
+                Health::Up { .. } => (self.now, false),
+                Health::Unlinked { since, .. } => (since, false),
+                Health::Down { since } => (since, self.now - since >= OWNER_HOLD),
+            };
+            !is_over && (Some(hub) == own || self.budget.was_refused(hub, since - 2 * self.tuning.beat))
+        };
+        let hubs = (0..self.hubs.len() as HubId).filter(may_know_more);
+        hubs.map(|hub| self.hubs[hub as usize].witness.spoke_at).fold(self.ticks, u64::min)
+    }
+
+    /// The tick for which the message in hand shows a process to be running. One that has waited for credit may speak of a
+    /// process that has died since, so it is worth only the time that a move takes.
+    pub(super) fn witnessed_at(&self, hub: HubId) -> u64 {
+        let made_at = self.hubs[hub as usize].witness.holding_since.filter(|_| !self.is_replaying_older);
+        made_at.unwrap_or(self.ticks).max(self.ticks.saturating_sub(ticks(OWNER_HOLD - LEADERLESS)))
+    }
+
+    /// Call with each of a hub's reports, and the most that it can have been on its way.
+    pub(super) fn take_hubs_word(&mut self, hub: HubId, transit: Duration) {
+        let witness = &mut self.hubs[hub as usize].witness;
+        witness.spoke_at = witness.spoke_at.max(self.ticks.saturating_sub(ticks(transit)));
+        for depot in witness.hears.clone() {
+            if (depot as usize) < self.depots.len() && self.hub_of(depot) == Some(hub) {
+                self.depots[depot as usize].ownership.alive_at = self.ticks;
+            }
+        }
+    }
+
+    pub(super) fn hear_both_running(&mut self, pairs: Vec<(String, [ProcessId; 2])>) {
+        for (name, pair) in pairs {
+            if let Some(&depot) = self.index.depots.get(&name) {
+                self.depots[depot as usize].ownership.both_ask(pair, self.ticks);
+            }
+        }
+    }
+
     /// A holder that has hung up has most likely been restarted, so its successor need not wait for it to go stale.
     pub(super) fn hear_gone(&mut self, hub: HubId, mut depots: Vec<DepotId>) {
         depots.retain(|&depot| (depot as usize) < self.depots.len() && self.hub_of(depot) == Some(hub));
         for &depot in &depots {
-            let Ownership { alive_at, rivals, .. } = &mut self.depots[depot as usize].ownership;
-            if rivals.last().is_some_and(|rival| self.ticks - rival.first_asked <= ticks(ANSWER)) {
+            let Ownership { alive_at, rivals, holder, admitted, .. } = &mut self.depots[depot as usize].ownership;
+            let has_moved = !self.is_replaying_older && admitted.values().any(|&process| *holder == Some(process));
+            if !has_moved && rivals.last().is_some_and(|rival| self.ticks - rival.first_asked <= ticks(ANSWER)) {
                 *alive_at = self.ticks.saturating_sub(ticks(OWNER_HOLD)).min(*alive_at);
             }
         }
@@ -241,7 +331,7 @@ impl State {
 
     /// The names of the depots of which a copy is running, and being refused.
     pub fn copied_depots(&self) -> impl Iterator<Item = &str> {
-        let is_running = |it: &Rival| it.refusals >= REFUSALS_TO_ALARM && self.ticks - it.last_asked < ticks(COPY_GONE);
+        let is_running = |it: &Rival| it.is_running() && self.ticks - it.last_asked < ticks(COPY_GONE);
         let depots = self.depots.iter().zip(&self.catalog.depots);
         depots.filter(move |(depot, _)| depot.ownership.rivals.iter().any(is_running)).map(|(_, entry)| &*entry.name)
     }

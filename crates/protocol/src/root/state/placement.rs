@@ -145,7 +145,7 @@ impl Placement {
 impl State {
     pub(super) fn hear_presence(&mut self, hub: HubId, changes: Vec<Presence>) {
         let (mut unknown, mut changed) = (Vec::new(), Vec::new());
-        let mut changes = changes.into_iter().peekable();
+        let (mut changes, asked_at) = (changes.into_iter().peekable(), self.witnessed_at(hub));
         while let Some(Presence { name, mut link }) = changes.next() {
             let is_working = |depot: &DepotId| self.catalog.depots[*depot as usize].retired_at.is_none();
             match self.index.depots.get(&name).copied() {
@@ -153,11 +153,11 @@ impl State {
                     let asker = |link: Option<Standby>| Some(link?.request?.applicant.process);
                     let ownership = &mut self.depots[depot as usize].ownership;
                     if let Some(first) = asker(link) {
-                        ownership.asks(first, self.ticks);
+                        ownership.asks(first, asked_at);
                         let twin = changes.next_if(|it| it.name == name && asker(it.link).is_some());
                         let twin = twin.and_then(|it| it.link);
                         if let Some(second) = asker(twin) {
-                            ownership.asks(second, self.ticks);
+                            ownership.asks(second, asked_at);
                             ownership.both_ask([first, second], self.ticks);
                             link = if ownership.goes_before(first, second) { link } else { twin };
                         }

@@ -1,0 +1,73 @@
+//! Copies of a depot that is connected, but is not confirming in. The simulation fails as soon as a copy is welcomed.
+
+use super::budget::{costly, network_of};
+use super::{HOME, after, network};
+use crate::sim::action::Action;
+use crate::sim::net::Host;
+use crate::sim::plan::Plan;
+use crate::sim::roster::Node;
+use crate::sim::sensors::Temper;
+use crate::sim::world::World;
+
+/// Runs a copy of the first depot for a while, and waits for the alarm.
+fn copy_raises_alarm(world: &mut World, runs_for: i64) -> bool {
+    world.switch_on_copy(0, None).unwrap();
+    let off_at = world.now + runs_for;
+    let mut is_named = false;
+    while world.now < off_at + 90_000 {
+        world.run_for(1000).unwrap();
+        is_named |= world.control.state.copied_depots().any(|name| name == "d0");
+        if world.now == off_at {
+            world.stop(Node::Copy(0), Host::Dead);
+        }
+    }
+    is_named
+}
+
+#[test]
+fn a_copy_does_not_displace_a_depot_that_is_sending_a_backlog() {
+    for (hubs, can_reach_home) in [(1, true), (2, true), (2, false)] {
+        let mut homes = vec![0; hubs];
+        homes[0] = 2;
+        let questions = [("history".to_owned(), Plan::history_question())];
+        let mut world = World::new(Plan::quiet(&homes, 2, questions.into()), false).unwrap();
+        after(&mut world, Action::UploadHistory { depot: 0, minutes: 60_000 }, 15_000);
+        if !can_reach_home {
+            after(&mut world, Action::cut(Node::Copy(0), Some(HOME)), 0);
+        }
+        assert!(world.shown.0.sources[0].stale, "the backlog has gone too quickly");
+        assert!(copy_raises_alarm(&mut world, 20_000), "{hubs} hubs");
+    }
+}
+
+#[test]
+fn a_copy_does_not_displace_a_depot_whose_disk_is_full() {
+    let mut world = network(2, 2);
+    after(&mut world, Action::Backup { depot: 0 }, 5000);
+    after(&mut world, Action::FillDisk { depot: 0 }, 30_000);
+    assert!(copy_raises_alarm(&mut world, 60_000));
+}
+
+/// The hub speaks far less often than the copy runs.
+#[test]
+fn a_copy_that_runs_briefly_raises_an_alarm_however_short_the_budget() {
+    for phase in (0..24_000).step_by(6000) {
+        let mut world = network_of(2, 60, 1000, Temper::Walk, costly());
+        world.run_for(30_000 + phase).unwrap();
+        assert!(copy_raises_alarm(&mut world, 12_000), "{phase}");
+    }
+}
+
+/// Their hub has died, and the one that they have gone to takes minutes to say so and adopt them.
+#[test]
+fn a_copy_does_not_displace_a_depot_however_long_its_move_waits_for_budget() {
+    for wait in [0, 30_000, 60_000] {
+        let mut world = network_of(2, 60, 1000, Temper::Walk, costly());
+        while world.sites.iter().any(|site| !site.process.as_ref().unwrap().is_admitted()) {
+            world.run_for(1000).unwrap();
+        }
+        after(&mut world, Action::Kill { node: HOME }, wait);
+        (0..60).step_by(10).for_each(|depot| world.switch_on_copy(depot, None).unwrap());
+        world.run_for(180_000).unwrap_or_else(|error| panic!("after {wait} ms: {error:#}"));
+    }
+}
