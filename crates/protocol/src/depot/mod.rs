@@ -378,6 +378,9 @@ impl<L: Log> Depot<L> {
     }
 
     fn welcomed(&mut self, now: Now, conn: Conn, welcome: Welcome) -> io::Result<()> {
+        if self.parents.declines_as_crossed(now.mono, conn, &welcome, &mut self.out) {
+            return Ok(());
+        }
         self.parents.on_heartbeat(now.mono, conn, welcome.heartbeat);
         let Some((hub, is_timely)) = self.parents.clock(conn) else { return Ok(()) };
         let own = self.config().cloned();

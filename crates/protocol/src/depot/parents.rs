@@ -46,6 +46,8 @@ struct HubLink {
     /// When that question had certainly left, which for some is known only at the next step.
     left_at: Option<Mono>,
     has_no_root: bool,
+    /// It was the active link, and its hub has said nothing since it was told that the session is over.
+    is_being_left: bool,
     /// What the hub was last told, and the last session that it offered.
     told: Need,
     session: u32,
@@ -185,6 +187,15 @@ impl Parents {
         }
     }
 
+    /// Declines a welcome that the last hub sent before it heard that the depot had left. Returns whether it did.
+    pub fn declines_as_crossed(&mut self, mono: Mono, conn: Conn, welcome: &Welcome, out: &mut Outbox) -> bool {
+        let has_other = self.active.is_some_and(|active| active != conn && self.links[&active].works(mono));
+        let Some(link) = self.links.get_mut(&conn).filter(|link| has_other && link.is_being_left) else { return false };
+        (link.config, link.session) = (welcome.config.clone().or(link.config.take()), welcome.session);
+        self.ping(mono, conn, Need::Standby, out);
+        true
+    }
+
     pub fn on_heartbeat(&mut self, mono: Mono, conn: Conn, heartbeat: HubHeartbeat) {
         self.served_at = if self.active == Some(conn) { mono } else { self.served_at };
         let Some(link) = self.links.get_mut(&conn) else { return };
@@ -193,7 +204,7 @@ impl Parents {
             link.expect_round_trip(mono - left_at);
         }
         link.is_timed |= link.asked_at.take().is_some_and(|at| mono - at <= TIMELY);
-        (link.heard_at, link.has_no_root) = (mono, heartbeat.no_root);
+        (link.heard_at, link.has_no_root, link.is_being_left) = (mono, heartbeat.no_root, false);
     }
 
     pub fn reached(&mut self, mono: Mono, conn: Conn, out: &mut Outbox) {
@@ -266,6 +277,7 @@ impl Parents {
             return;
         }
         tracing::info!(hub = self.active_hub(), new_config = welcome.config.is_some(), "welcomed");
+        last.into_iter().for_each(|last| _ = self.links.entry(last).and_modify(|link| link.is_being_left = true));
         // The opening and the first report.
         out.send_tail_probe(conn);
         self.close_where(out, |_, link| link.stage == Stage::Dialling);
@@ -432,6 +444,7 @@ impl Parents {
             answer_within: ANSWER,
             left_at: None,
             has_no_root: false,
+            is_being_left: false,
             told: Need::Standby,
             session: 0,
             clock: None,

@@ -85,6 +85,8 @@ pub struct Hub {
     /// The link that the last sync came on, and when the hub last had one.
     synced_on: Option<Conn>,
     rooted_at: Mono,
+    /// How much longer than the quickest the root's last message took to come.
+    root_delay: Duration,
     /// How many leaders there had been, at the last heartbeat.
     leaders: Option<u64>,
     /// `None` while a sync is awaited.
@@ -126,6 +128,7 @@ impl Hub {
             watch: Watch::new(config.watched, clock),
             synced_on: None,
             rooted_at: clock,
+            root_delay: Duration::ZERO,
             leaders: None,
             stream: None,
             revisions: Vec::new(),
@@ -278,15 +281,14 @@ impl Hub {
     }
 
     fn hear_heartbeat(&mut self, heartbeat: RootHeartbeat) {
+        let root_clock = self.uplink.root_clock();
+        self.root_delay =
+            root_clock.map_or(Duration::ZERO, |root| root.at(self.clock).saturating_since(heartbeat.clock));
         if heartbeat.wall == RootHeartbeat::NO_TIME {
             self.uplink.say(&HubToRoot::WallClock(self.wall), &mut self.out);
         } else {
             // Left alone while it is close, since a number that does not change costs nothing to send.
-            let delay = self
-                .uplink
-                .root_clock()
-                .map_or(Duration::ZERO, |root| root.at(self.clock).saturating_since(heartbeat.clock));
-            let offset = ClockOffset::new(heartbeat.wall + delay, self.clock);
+            let offset = ClockOffset::new(heartbeat.wall + self.root_delay, self.clock);
             // A root that has started with a wrong clock is told so, once.
             let is_new = self.wall_offset.is_none_or(|old| (old - offset).abs() > CLOCKS_AGREE);
             if is_new && Duration::between(offset.at(self.clock), self.wall.to_time()).abs() > CLOCKS_SECOND {

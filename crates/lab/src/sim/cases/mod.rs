@@ -10,6 +10,7 @@ mod coincidences;
 mod copies;
 mod corrections;
 mod depot_clocks;
+mod moves;
 mod restarts;
 mod richer_queries;
 mod root_clocks;

@@ -467,7 +467,13 @@ impl Hub {
             // Its adoption was refused, because its cursor had moved. It is still here, and has left its last hub.
             self.links.values_mut().filter(|link| link.depot == Some(depot)).for_each(DepotLink::invite);
         }
-        let name = self.members.remove(&depot).expect("it was there a moment ago").name().to_owned();
+        let member = self.members.remove(&depot).expect("it was there a moment ago");
+        let name = member.name().to_owned();
+        if !member.is_adopted() {
+            // Even if it has gone back, the root must hear that its link here can be tried again.
+            self.announcer.repeat(&name);
+            self.announcer.requests.note(self.clock);
+        }
         if self.links.values().any(|link| link.name() == name && link.need != Need::Standby) {
             self.announcer.requests.note(self.clock);
         }

@@ -12,7 +12,7 @@ use crate::hub::Hub;
 use crate::hub::uplink::schedule::Burst;
 use crate::message::{Applicant, HubToDepot, HubToRoot, Need, Place, Presence, Request, Standby, Verdict, tag};
 use crate::time::Mono;
-use crate::timing::{BURST_WAIT, LEADERLESS};
+use crate::timing::{ANSWER, BURST_WAIT, LEADERLESS};
 
 #[derive(Default)]
 pub(crate) struct Announcer {
@@ -111,8 +111,10 @@ impl Hub {
     /// Asks depots whether they can come to this hub.
     pub(crate) fn call(&mut self, names: &[String]) {
         let is_called = |link: &DepotLink| link.stage == Stage::Idle && names.iter().any(|name| name == link.name());
+        // A move takes the root's word twice, so a hub that hears the root slowly is no better for a depot that has another.
+        let called_at = self.clock - self.root_delay.min(2 * ANSWER);
         for conn in self.conns(is_called) {
-            self.links.entry(conn).and_modify(|link| link.called_at = link.called_at.or(Some(self.clock)));
+            self.links.entry(conn).and_modify(|link| link.called_at = link.called_at.or(Some(called_at)));
             self.send(conn, &HubToDepot::Call);
         }
     }
@@ -147,6 +149,17 @@ impl Hub {
         // The root takes the request as answered.
         if let Some(Some(told)) = self.announcer.told.get_mut(name) {
             (told.request, told.config) = (None, Some(tag(place.digest)));
+        }
+        // The same place again would only start the move afresh.
+        let from = (place.cohort, place.cursor.time);
+        let is_under_way = |link: &DepotLink| match link.depot.and_then(|depot| self.members.get(&depot)) {
+            Some(member) => member.adopting_from() == Some(from) && member.config().digest == place.digest,
+            None => link.place.as_ref().is_some_and(|it| {
+                (it.cohort, it.cursor, it.frozen, it.digest) == (place.cohort, place.cursor, place.frozen, place.digest)
+            }),
+        };
+        if conn.is_some_and(|conn| is_under_way(&self.links[&conn])) {
+            return;
         }
         match self.members.get_mut(&place.depot) {
             Some(member) if member.is_adopted() => {

@@ -22,7 +22,7 @@ use crate::message::{CohortId, HubReport, RootToHub};
 use crate::rebalance::{Motion, Party, improve};
 use crate::root::State;
 use crate::root::command::Mail;
-use crate::timing::{REBALANCE_EVERY, TICK};
+use crate::timing::{GRACE, REBALANCE_EVERY, TICK};
 use crate::{Intervals, Split};
 
 /// One move is as nothing in a cell that more cohorts than this may share, so its review is not urgent. It is also slow.
@@ -318,9 +318,14 @@ impl State {
         self.totals.of_cell(cell).map(|(key, _)| key)
     }
 
-    /// An unknown part uses allowance for as long as others have its window open.
+    /// An unknown part uses allowance for as long as others have its window open, or a new disk may yet open it.
     fn widest_unknown(&self, cell: Cell) -> Allowance {
-        let unknowns = self.open_keys(cell).filter_map(|key| self.ledger.get(key));
+        let every = self.rule(cell).and_then(|rule| rule.every).filter(|_| !self.is_replaying_older);
+        let unended = every.zip(self.ticked_at).into_iter().flat_map(|(every, now)| {
+            let windows = self.ledger.windows(cell.query, now - GRACE - every..=now);
+            windows.map(|window| Key { id: cell, window: Some(window) })
+        });
+        let unknowns = self.open_keys(cell).chain(unended).filter_map(|key| self.ledger.get(key));
         unknowns.map(width).max().unwrap_or(0)
     }
 

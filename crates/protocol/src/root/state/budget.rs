@@ -26,6 +26,8 @@ const SHORT_WINDOW: Duration = Duration::from_secs(10);
 const MARGIN_PERCENT: u64 = 3;
 const DIAL_PERCENT: u64 = 10;
 pub(super) const SPARE_PERCENT: u64 = 65;
+/// How far spare work may always fill it. A long backlog may be stale from half, and the rest is for estimates that are too high.
+const BURST_PERCENT: u64 = 56;
 /// A hub is given credit for this many reports, so that grants can ride on heartbeats. More would save a few requests, but
 /// credit that lies unspent is of no use to another hub, and has to be taken as spent if this one fails.
 const FLOAT_REPORTS: u64 = 6;
@@ -38,6 +40,8 @@ pub(super) struct Limit {
     pub bytes_per_s: u64,
     pub hubs: u64,
     pub beat: Duration,
+    /// Credit must be granted as release 0.2.0 did.
+    pub is_older: bool,
 }
 
 impl Limit {
@@ -177,7 +181,26 @@ impl Budget {
         };
         // A burst is welcome while the minute is nearly empty.
         let is_nearly_empty = 200 * self.spent_within(now, MINUTE) < SPARE_PERCENT * 60 * limit.bytes_per_s;
-        is_nearly_empty || (fits(MINUTE) && fits(SHORT_WINDOW))
+        is_nearly_empty || (fits(MINUTE) && fits(SHORT_WINDOW) && (limit.is_older || !self.is_promised(now, limit)))
+    }
+
+    /// Whether the routine reports that will come before a burst expires take up what is left. After an outage they are not in
+    /// the minute yet.
+    fn is_promised(&self, now: Mono, limit: Limit) -> bool {
+        let percent = |bytes: u64| 100 * bytes / (60 * limit.bytes_per_s).max(1);
+        let (demand, mut since) = (self.demand(), 0);
+        let mut recent = self.spent.iter().rev().take_while(|spent| now - spent.0 <= MINUTE);
+        recent.any(|&(at, bytes)| {
+            since += bytes;
+            let routine = demand * (at + MINUTE - now).as_millis() as u64 / limit.beat.as_millis() as u64;
+            percent(since) >= BURST_PERCENT && percent(since + routine) >= SPARE_PERCENT
+        })
+    }
+
+    /// What one beat's reports cost.
+    fn demand(&self) -> u64 {
+        let credits = self.accounts.values().filter_map(|account| account.credit.as_ref());
+        credits.map(|credit| credit.usual() + ACK_BYTES / 2).sum()
     }
 
     /// It errs high. Hubs are told, so that the minute outlasts even the loss of every root.
@@ -265,8 +288,7 @@ impl Budget {
 
     /// How far apart each hub's reports must be, at the greatest rate that can be kept up for the coming minute.
     fn spacing(&self, now: Mono, limit: Limit) -> Duration {
-        let credits = self.accounts.values().filter_map(|account| account.credit.as_ref());
-        let demand: u64 = credits.map(|credit| credit.usual() + ACK_BYTES / 2).sum();
+        let demand = self.demand();
         // Credit in hand is what the next reports will be paid with, so it counts as free.
         let mut free = limit.usable() as i64 - self.spent_within(now, WINDOW) as i64;
         let mut spacing = Duration::ZERO;
@@ -302,7 +324,7 @@ mod tests {
     use super::*;
     use crate::message::HubToRoot;
 
-    const LIMIT: Limit = Limit { bytes_per_s: 4 * 480, hubs: 4, beat: Duration::from_secs(2) };
+    const LIMIT: Limit = Limit { bytes_per_s: 4 * 480, hubs: 4, beat: Duration::from_secs(2), is_older: false };
 
     /// Each hub reports at every beat that it has credit for. Returns every report's time, hub and cost.
     fn run(costs: [u64; 4]) -> Vec<(Mono, HubId, u64)> {

@@ -91,6 +91,12 @@ impl State {
             if self.still_stands(to, &adoption) {
                 sources.extend(adoption.from);
                 self.adopt(to, adoption);
+            } else if !self.is_replaying_older {
+                let hub = self.cohorts[&to].hub.expect("only a hub adopts");
+                for (id, _) in adoption.depots {
+                    let depot = self.depots.get_mut(id as usize).filter(|it| it.ownership.may_be_adopted_by(hub));
+                    depot.into_iter().for_each(|depot| depot.liveness.has_left());
+                }
             }
         }
         sources.into_iter().for_each(|id| self.fence(id));

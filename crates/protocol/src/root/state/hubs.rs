@@ -392,6 +392,7 @@ impl State {
             bytes_per_s: self.index.limit(self.tuning),
             hubs: self.index.working_hubs.max(1),
             beat: self.tuning.beat,
+            is_older: self.is_replaying_older,
         }
     }
 

@@ -48,6 +48,11 @@ impl Liveness {
         self.is_overdue = now - self.heard_at > overdue_after;
     }
 
+    /// It has answered another hub's welcome, so its own hub no longer serves it, however lately it did.
+    pub(super) fn has_left(&mut self) {
+        self.is_overdue = true;
+    }
+
     pub(super) fn adopted(&mut self, now: Mono) {
         self.heard_at = now;
         self.is_overdue = false;

@@ -115,6 +115,11 @@ impl Ownership {
         self.holder == Some(process)
     }
 
+    /// The hubs that it has been placed at since its last adoption.
+    pub fn placed_at(&self) -> impl Iterator<Item = HubId> {
+        self.admitted.keys().copied()
+    }
+
     pub fn may_be_adopted_by(&self, hub: HubId) -> bool {
         self.admitted.contains_key(&hub)
     }

@@ -189,7 +189,14 @@ impl State {
 
     /// A hub is down or has restarted, so depots that were counting on it must find that out and dial another.
     pub(super) fn lose_standby_links(&mut self, hub: HubId) {
-        self.placement.moves.retain(|_, it| it.to != hub);
+        // Those that were on their way there have left their own hubs, which would not miss them for two beats.
+        let mut calls: BTreeMap<HubId, Vec<String>> = BTreeMap::new();
+        for (depot, _) in Vec::from_iter(self.placement.moves.extract_if(.., |_, it| it.to == hub)) {
+            let own = self.hub_of(depot).filter(|&own| self.hubs[own as usize].is_up());
+            own.into_iter()
+                .for_each(|own| calls.entry(own).or_default().push(self.catalog.depots[depot as usize].name.clone()));
+        }
+        calls.into_iter().for_each(|(own, names)| self.tell(own, RootToHub::Call(names)));
         let mut by_hub: BTreeMap<HubId, Vec<DepotId>> = BTreeMap::new();
         for &(_, depot) in self.placement.by_hub.range((hub, 0)..=(hub, DepotId::MAX)) {
             self.hub_of(depot).into_iter().for_each(|hub| by_hub.entry(hub).or_default().push(depot));
@@ -254,7 +261,18 @@ impl State {
         self.placement.called.retain(|_, at| self.now - *at < STEADY);
         let down = self.hubs.iter().filter(|record| record.is_down()).filter_map(|record| record.cohort());
         let displaced = down.flat_map(|cohort| &self.cohorts[&cohort].members);
-        self.place(displaced.chain(&self.placement.asking).copied().collect());
+        let has_down = self.hubs.iter().any(|record| record.is_down());
+        let adrift = (0..if has_down { self.depots.len() as DepotId } else { 0 }).filter(|&it| self.is_adrift(it));
+        self.place(displaced.chain(&self.placement.asking).copied().chain(adrift).collect());
+    }
+
+    /// Whether a depot that is no hub's member may be counting on one that is down. No report would show it to be
+    /// overdue, and it may not know.
+    fn is_adrift(&self, id: DepotId) -> bool {
+        let depot = &self.depots[id as usize];
+        let has_failed = |hub: HubId| self.hubs[hub as usize].is_down();
+        let last = depot.via.filter(|_| !depot.liveness.is_older(self.now, STEADY));
+        !self.is_replaying_older && self.hub_of(id).is_none() && depot.ownership.placed_at().chain(last).any(has_failed)
     }
 
     /// Places those of these depots that should move and can, the one with the oldest coverage first.
@@ -301,8 +319,9 @@ impl State {
                 continue;
             }
             let config = if verdict == Verdict::Admitted { Some(tag(digest)) } else { standby.config };
-            let link =
-                StandbyLink { standby: Standby { request: None, config, ..standby }, since: self.now, is_tried: true };
+            // A copy's request may have hidden the holder's idle link to this hub.
+            let is_tried = verdict == Verdict::Admitted || standby.request.is_none() || self.is_replaying_older;
+            let link = StandbyLink { standby: Standby { request: None, config, ..standby }, since: self.now, is_tried };
             self.placement.set(depot, hub, Some(link).filter(|_| !is_member));
             if verdict == Verdict::Admitted && !is_member {
                 self.placement.moves.insert(depot, Move { to: hub, at: self.now, reserved });
@@ -322,7 +341,7 @@ impl State {
     fn destinations(&self, id: DepotId) -> Vec<(HubId, Standby)> {
         let (depot, entry) = (&self.depots[id as usize], &self.catalog.depots[id as usize]);
         let own = self.hub_of(id).map(|hub| &self.hubs[hub as usize]);
-        let is_displaced = own.is_some_and(|record| record.is_down());
+        let is_displaced = own.is_some_and(|record| record.is_down()) || self.is_adrift(id);
         let is_served =
             own.is_some_and(|record| if record.is_up() { !depot.liveness.is_overdue() } else { !record.is_down() });
         let is_home_down = self.hubs[entry.home as usize].is_down();
@@ -334,8 +353,11 @@ impl State {
         let is_stranded = !is_served && self.placement.of(id).any(|(hub, link)| is_slow(hub) && is_holder(link));
         // One that has lost its disk can start afresh only when its hub has set its old values apart.
         let is_leaving = depot.evicted && own.is_some_and(|record| record.is_up());
+        // Once it is overdue, a wait for its own hub and then a move would make it stale.
+        let is_urgent = depot.liveness.is_overdue() && own.is_some() && !self.is_replaying_older;
         let is_open = |&(hub, link): &(HubId, &StandbyLink)| {
-            let is_early = self.now - link.since < HOME_FIRST || link.is_too_new(self.now, &depot.liveness);
+            let home_first = if is_urgent { Duration::ZERO } else { HOME_FIRST };
+            let is_early = self.now - link.since < home_first || link.is_too_new(self.now, &depot.liveness);
             let has_waited = hub == entry.home || is_home_down || !(is_home_expected || is_early);
             let is_due = match link.standby.request {
                 None => (is_displaced || (is_stranded && !is_slow(hub))) && !link.is_tried,

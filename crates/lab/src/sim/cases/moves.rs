@@ -1,0 +1,80 @@
+//! Moves that used to start too late, or be undone. Each is tried at many phases of the beat, and nobody may be stale.
+
+use super::{HOME, after, calm};
+use crate::sim::action::Action;
+use crate::sim::gap::Gap;
+use crate::sim::plan::Plan;
+use crate::sim::question::{Aggregate, Bound, Column, Question};
+use crate::sim::roster::Node;
+use crate::sim::sensors::Temper;
+use crate::sim::world::World;
+
+/// Tries `faults` on a network at rest, with no excuse for a double fault.
+fn at_each_phase(plan: &Plan, faults: impl Fn(&mut World)) {
+    for phase in (0..4000).step_by(250) {
+        let plan = Plan { seed: phase as u64, forbidden: vec![Gap::StaleInDoubleFault], ..plan.clone() };
+        let mut world = World::new(plan, false).unwrap();
+        world.run_for(40_000 + phase).unwrap();
+        faults(&mut world);
+    }
+}
+
+/// The root has no hub for them any more, and they have not yet found that out.
+#[test]
+fn depots_leave_a_hub_that_is_cut_off_just_after_it_has_restarted() {
+    at_each_phase(&calm(3, 4), |world| {
+        after(world, Action::Kill { node: HOME }, 0);
+        after(world, Action::Start { node: HOME }, 0);
+        let members = |world: &World| world.relays[0].process.as_ref().unwrap().status().members;
+        let is_welcomed = |world: &World| {
+            let status = world.sites[0].process.as_ref().unwrap().status(world.sites[0].clock.now(world.now));
+            status.hub.is_some()
+        };
+        world.run_for(20).unwrap();
+        while !is_welcomed(world) && members(world) == 0 {
+            world.run_for(1).unwrap();
+        }
+        after(world, Action::cut(HOME, Some(Node::Root(0))), 30_000);
+    });
+}
+
+#[test]
+fn depots_are_not_sent_home_to_a_hub_that_hears_slowly() {
+    at_each_phase(&Plan { commit_delay: 300, ..calm(3, 4) }, |world| {
+        after(world, Action::Kill { node: HOME }, 0);
+        after(world, Action::Start { node: HOME }, 10_000);
+        after(world, Action::Pause { node: HOME }, 8000);
+        after(world, Action::Start { node: HOME }, 2000);
+        after(world, Action::Cut { node: HOME, other: None, delay: Some(1500), deaf: true, mute: false }, 150_000);
+    });
+}
+
+/// The hubs have little credit, so they are slow to say that the real depot stands by there too.
+#[test]
+fn a_copy_that_is_refused_at_a_hub_does_not_keep_the_real_depot_from_moving_there() {
+    let mut plan = calm(2, 4);
+    plan.tuning.limit_ppm = 5000;
+    at_each_phase(&plan, |world| {
+        after(world, Action::StartCopy { depot: 0 }, 30_000);
+        after(world, Action::cut(HOME, Some(Node::Root(0))), 30_000);
+    });
+}
+
+/// The first disk's interval takes all of the bound, so the second must be given none until that window has ended.
+#[test]
+fn a_row_is_not_held_when_two_disks_are_lost_in_one_window() {
+    let (aggregate, bound, group_by) = (Aggregate::Count, Bound::Absolute(3.0), vec![Column::Depot]);
+    let question = Question { aggregate, bound, group_by, every: Some(60_000), ..Plan::history_question() };
+    for second_life in (1000..9000).step_by(1000) {
+        let mut plan = Plan::quiet(&[2], 2, [("q0".to_owned(), question.clone())].into());
+        plan.tuning.predict = false;
+        let mut world = World::new(plan, false).unwrap();
+        after(&mut world, Action::SetTemper { depot: 0, temper: Temper::Walk }, 70_000);
+        for life in [second_life, 120_000] {
+            after(&mut world, Action::Wipe { depot: 0 }, 0);
+            after(&mut world, Action::Kill { node: HOME }, 0);
+            after(&mut world, Action::Start { node: HOME }, 0);
+            after(&mut world, Action::Start { node: Node::Depot(0) }, 10_000 + life);
+        }
+    }
+}
