@@ -21,6 +21,9 @@ pub(crate) struct Credit {
     reports: [u64; 2],
     /// The most that a hub must have in hand to start a report. It asks for the rest, so any report can go in the end.
     most_in_hand: u64,
+    /// What `granted` was when the hub asked for more, and what the held message costs.
+    #[serde(with = "tiertrack_query::format::added")]
+    asked_with: (u64, u64),
 }
 
 impl Credit {
@@ -36,7 +39,10 @@ impl Credit {
     /// Notes what `message` is, once its `cost` has been added to `spent`.
     pub fn note(&mut self, message: &HubToRoot, cost: u64) {
         match message {
-            HubToRoot::Want(bytes) => self.needed = self.spent.saturating_add(*bytes),
+            HubToRoot::Want(bytes) => {
+                self.needed = self.spent.saturating_add(*bytes);
+                self.asked_with = (self.granted, *bytes);
+            }
             HubToRoot::Report(HubReport { beats: 1.., .. }) | HubToRoot::Idle(_) => {
                 self.reports = [cost, self.reports[0]];
             }
@@ -57,6 +63,19 @@ impl Credit {
     /// What the held message still lacks.
     pub fn shortfall(&self) -> u64 {
         self.needed.saturating_sub(self.granted)
+    }
+
+    /// Whether the hub has been granted a part of the held message, and has yet to send it. The last byte waits until the headers
+    /// are paid for too, which are under a twentieth of a long message.
+    pub fn owes_a_part(&self) -> bool {
+        let ((granted, cost), slack) = (self.asked_with, ip_bytes(1));
+        let has_payload = self.needed.saturating_sub(self.spent) > cost / 20 + 2 * slack;
+        cost > 0 && self.shortfall() > 0 && self.granted > granted && self.balance() > slack && has_payload
+    }
+
+    /// Whether a hub that is well would be sending something.
+    pub fn can_speak(&self) -> bool {
+        !self.is_blocked() || self.owes_a_part()
     }
 
     pub fn is_blocked(&self) -> bool {

@@ -224,7 +224,7 @@ impl Sessions {
 
     /// What has to be done on the links, since this was last called.
     pub fn effects(&mut self) -> Effects {
-        let watched = self.links.values().filter(|link| link.is_active && !link.credit.is_blocked());
+        let watched = self.links.values().filter(|link| link.is_active && link.credit.can_speak());
         self.encoder.out.finish(watched.map(|link| link.silent_at).fold(self.tick_at, Mono::min))
     }
 
@@ -443,7 +443,7 @@ impl Sessions {
     }
 
     fn tick(&mut self, now: Now, state: &State) {
-        let due_at = self.links.values().filter(|it| it.is_active && !it.credit.is_blocked()).map(|it| it.silent_at);
+        let due_at = self.links.values().filter(|it| it.is_active && it.credit.can_speak()).map(|it| it.silent_at);
         let was_held_up = now.mono - due_at.fold(self.tick_at, Mono::min) > WIRED_LOSS;
         let applied_to = self.unapplied.front().map_or(now.mono, |oldest| oldest.0);
         let is_routine = now.mono >= self.tick_at;
@@ -466,7 +466,7 @@ impl Sessions {
             }
             link.heard_this_tick = if is_routine { 0 } else { link.heard_this_tick };
             link.unreported.1 += self.encoder.take_acknowledgements(conn);
-            if link.is_active && !link.credit.is_blocked() && now.mono >= link.silent_at {
+            if link.is_active && link.credit.can_speak() && now.mono >= link.silent_at {
                 link.silent_at = now.mono + ROOT_TO_HUB_HEARTBEAT;
                 self.report(now, conn, LinkEvent::Silent);
             } else if link.has_said_hello && (link.unreported.0 > 0 || link.unreported.1 > 4 * ACK_BYTES) {
@@ -544,10 +544,13 @@ impl Sessions {
         }
         let spent = if link.is_active { link.credit.spent } else { link.decoder.buffered() as u64 };
         if spent > link.credit.granted + OVERDRAFT {
-            Err("it has sent more than its credit".to_owned())
-        } else {
-            Ok(())
+            return Err("it has sent more than its credit".to_owned());
         }
+        // The next part is granted only once the state knows that this one has come.
+        if link.is_active && more > 0 && !link.credit.can_speak() {
+            self.report(now, conn, LinkEvent::Metered);
+        }
+        Ok(())
     }
 
     /// Queues an event of a link, with whatever the link has cost since the last.
@@ -575,7 +578,7 @@ impl Sessions {
     fn forget(&mut self, now: Now, conn: Conn) {
         if let Some(link) = self.links.get(&conn) {
             // The kernel may give up on a silent hub just before this does.
-            if link.is_active && !link.credit.is_blocked() && now.mono >= link.silent_at - GATHER {
+            if link.is_active && link.credit.can_speak() && now.mono >= link.silent_at - GATHER {
                 self.report(now, conn, LinkEvent::Silent);
             }
             self.report(now, conn, LinkEvent::Closed);

@@ -33,6 +33,8 @@ const BURST_PERCENT: u64 = 56;
 const FLOAT_REPORTS: u64 = 6;
 /// It is less than that if it would be over this part of the hub's even share of a minute.
 const FLOAT_SHARE: u64 = 12;
+/// A message that needs more than this part of a minute is granted in parts, each once the last has come.
+const LARGEST_PART: u64 = 4;
 
 /// The limit, and what it is shared among.
 #[derive(Clone, Copy)]
@@ -237,6 +239,12 @@ impl Budget {
         self.accounts.values().any(|account| account.refused_at >= Some(since))
     }
 
+    /// Whether a hub has more credit in hand than its routine reports need.
+    pub fn has_much_credit(&self, hub: HubId, limit: Limit) -> bool {
+        let credit = self.accounts.get(&hub).and_then(|account| account.credit);
+        credit.is_some_and(|credit| credit.owes_a_part() || credit.balance() > limit.share() / LARGEST_PART)
+    }
+
     pub fn needs_credit(&self, hub: HubId) -> bool {
         self.accounts.get(&hub).and_then(|account| account.credit.as_ref()).is_some_and(is_low)
     }
@@ -267,6 +275,13 @@ impl Budget {
                 (0, true) if balance >= report || (spacing > limit.beat && now - served_at < spacing) => (0, 0),
                 (0, true) => (report - balance, credit.usual().min(room).max(report) * 5 / 4 - balance),
                 (0, false) => (report.saturating_sub(balance).max(report / 2), float - balance),
+            };
+            // A hub that has stopped must not be left holding the whole network's budget.
+            let wanted = match shortfall {
+                _ if limit.is_older || limit.hubs == 1 => wanted,
+                1.. if credit.owes_a_part() => 0,
+                1.. => wanted.min(limit.usable() / LARGEST_PART),
+                0 => wanted,
             };
             // The grant's own acknowledgement, and the header of one more packet if the message has to go in parts.
             let overhead = ACK_BYTES + ip_bytes(1);
@@ -365,6 +380,33 @@ mod tests {
             assert!((70..=87).contains(&percent), "{percent}% from {from}");
         }
         assert!((0..4).all(|hub| longest_gap(&sent, hub) <= Duration::from_secs(10)));
+    }
+
+    #[test]
+    fn a_hub_that_stops_in_the_middle_of_a_large_message_holds_little_and_can_be_judged_silent() {
+        let mut budget = Budget::default();
+        (0..4).for_each(|hub| budget.open(Mono::ZERO, hub, LIMIT));
+        budget.spend(Mono::ZERO, 0, 0).unwrap().note(&HubToRoot::Want(5 * LIMIT.usable()), 0);
+        for now in (0..180_000).step_by(2000).map(Mono::from_millis) {
+            budget.serve(now, LIMIT, 0, false);
+            assert!(budget.spend(now, 0, 0).unwrap().can_speak() && budget.has_much_credit(0, LIMIT));
+            assert!((1..4).all(|hub| !budget.spend(now, hub, 0).unwrap().is_blocked()), "at {now:?}");
+            (1..4).for_each(|hub| _ = budget.spend(now, hub, 90));
+        }
+    }
+
+    #[test]
+    fn a_burst_after_a_quiet_spell_leaves_room_for_the_routine_reports_that_will_follow_it() {
+        let mut budget = Budget::default();
+        for hub in 0..4 {
+            budget.open(Mono::ZERO, hub, LIMIT);
+            (0..2).for_each(|_| budget.spend(Mono::ZERO, hub, 0).unwrap().note(&HubToRoot::Idle(None), 200));
+        }
+        let (minute, later) = (60 * LIMIT.bytes_per_s, Mono::from_millis(15_000));
+        budget.charge(Mono::ZERO, minute / 2);
+        assert!(budget.has_spare(later, LIMIT));
+        budget.charge(Mono::ZERO, minute / 10);
+        assert!(!budget.has_spare(later, LIMIT));
     }
 
     #[test]

@@ -163,8 +163,9 @@ impl State {
             LinkEvent::Silent if is_active => {
                 self.hubs[hub as usize].slow_at = Some(self.now);
                 self.declare_down(hub, "it has fallen silent");
-                // The fault may lie between it and that root only.
-                if !self.hubs[hub as usize].standbys.is_empty() {
+                // The fault may lie between it and that root only. And credit is given up only with its link.
+                let has_much = !self.is_replaying_older && self.budget.has_much_credit(hub, self.limit());
+                if has_much || !self.hubs[hub as usize].standbys.is_empty() {
                     self.unlink(hub, link, false);
                 }
             }
