@@ -9,6 +9,7 @@ use tiertrack_protocol::answers::Answers;
 use tiertrack_protocol::hub::{self, ArchiveReply, Hub};
 use tiertrack_protocol::message::{DepotToHub, HubToRoot};
 use tiertrack_protocol::root::{Command, Outcome};
+use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::{Effect, Effects};
 use tiertrack_query::{Catalog, Millis};
 
@@ -32,6 +33,8 @@ pub struct Relay {
     pub process: Option<Hub>,
     clock: Clock,
     wake_at: Instant,
+    /// What its last run saved, and when.
+    dial_debt: (u64, Instant),
 }
 
 enum Due {
@@ -195,7 +198,8 @@ impl World {
                 relay.clock.restart(&mut self.rng, now);
                 let roots = (0..self.plan.roots).map(|root| Node::Root(root).route()).collect();
                 let config = hub::Config { roots, watched, run: self.rng.u64(..), has_archive: self.plan.has_archive };
-                relay.process = Some(Hub::new(config, relay.clock.now(now)));
+                let (debt, age) = (relay.dial_debt.0, Duration::from_millis(now - relay.dial_debt.1));
+                relay.process = Some(Hub::new(config, relay.clock.now(now)).with_dial_debt(debt, age));
                 relay.wake_at = now;
             }
             Node::Root(root) => {
@@ -362,6 +366,7 @@ impl World {
             process.is_watch_link(conn)
         };
         effects.actions.extract_if(.., is_watching).for_each(|effect| self.net.apply(self.now, Node::Hub(hub), effect));
+        self.relays[hub].dial_debt = (process.dial_debt(), self.now);
         let verdict = self.ingress.count(self.now, hub, metered, &effects.actions);
         self.unless_lied_to(verdict)?;
         self.start_writes(hub);
@@ -464,7 +469,7 @@ impl World {
         let roster = self.oracle.roster.clone();
         for hub in self.relays.len()..roster.hubs.len() {
             let clock = Clock::new(&mut self.rng, self.plan.true_clocks);
-            self.relays.push(Relay { process: None, clock, wake_at: NEVER });
+            self.relays.push(Relay { process: None, clock, wake_at: NEVER, dial_debt: (0, 0) });
             self.start(Node::Hub(hub))?;
         }
         for depot in self.sites.len()..roster.depots.len() {

@@ -1,6 +1,6 @@
 //! The hub: merges its depots' intervals, and forwards a cell only when it drifts outside the hub's own.
 //!
-//! It keeps nothing on disk and nothing that cannot be had again. The root's word settles every doubt: a sync replaces
+//! It keeps nothing that cannot be had again, and on disk only what its dials have cost. The root's word settles every doubt: a sync replaces
 //! the hub's idea of what the root holds, and the next report is the difference between that and what the depots say.
 //!
 //! `depots` has its links downwards and `uplink` its links upwards. Between them, `cohort` holds what the depots have said
@@ -148,6 +148,18 @@ impl Hub {
             traffic: Traffic::default(),
             out: Outbox::default(),
         }
+    }
+
+    /// The bytes spent on dials that no root has counted yet. The driver must save them before it carries out a step's effects,
+    /// and give them to the next run, or a hub that keeps restarting could dial without bound.
+    pub fn dial_debt(&self) -> u64 {
+        self.uplink.dial_debt()
+    }
+
+    /// Takes on the last run's [`Hub::dial_debt`], as it was `age` ago.
+    pub fn with_dial_debt(mut self, bytes: u64, age: Duration) -> Hub {
+        self.uplink.inherit_debt(bytes, age);
+        self
     }
 
     pub fn status(&self) -> Status {

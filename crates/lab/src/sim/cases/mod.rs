@@ -514,18 +514,18 @@ fn depots_find_the_one_hub_that_has_a_root_after_a_long_outage() {
     }
 }
 
-/// A hub has to dial before any root can refuse it. In a fleet of one hub, that alone is over the limit: a known limit.
+/// A hub has to dial before any root can refuse it. The oracle holds every minute to the limit, and sees that it recovers.
 #[test]
-fn a_hub_in_a_crash_loop_keeps_to_the_limit_unless_it_is_nearly_the_only_hub() {
-    let crash_loop = |hubs| {
+fn a_hub_in_a_crash_loop_keeps_to_the_limit() {
+    for (hubs, life) in [(8, 1900), (2, 400), (1, 20), (1, 400), (1, 1900), (1, 11_000)] {
         let mut world = World::new(Plan { roots: 3, ..calm(hubs, 2) }, false).unwrap();
-        (0..30).try_for_each(|_| {
-            world.act(Action::Kill { node: HOME }).and_then(|()| world.run_for(100))?;
-            world.act(Action::Start { node: HOME }).and_then(|()| world.run_for(1900))
-        })
-    };
-    crash_loop(8).unwrap();
-    assert!(format!("{:#}", crash_loop(1).unwrap_err()).contains("a minute is over the limit"));
+        while world.now < 150_000 {
+            after(&mut world, Action::Kill { node: HOME }, 100);
+            after(&mut world, Action::Start { node: HOME }, life);
+        }
+        world.run_for(100_000).unwrap();
+        assert_all_fresh_through(&world, HOME);
+    }
 }
 
 /// This needs a step that outlasts the ten minutes for which the root doubts it, and that its hub makes too.

@@ -15,7 +15,7 @@ use crate::message::{HubToRoot, RootHeartbeat, RootToHub, Sync, Usage};
 use crate::packets::{
     CLIENT_HELLO_BYTES, DIAL_BURST_BYTES, DIAL_BYTES_PER_S, HANDSHAKE_BYTES, IN_USE_PERCENT, SYN_BYTES, ip_bytes,
 };
-use crate::time::Mono;
+use crate::time::{Duration, Mono};
 use crate::timing::{
     ANSWER, DIAL_EVERY, DIAL_LIFE, GIVE_UP, PATIENT_DIALS, REDIAL_EVERY, ROOT_TO_HUB_HEARTBEAT, STALE_AFTER, TIMELY,
     WIRED_LOSS,
@@ -97,6 +97,17 @@ impl Uplink {
             failed_dials: 0,
             tokens,
         }
+    }
+
+    /// How many bytes the dial bucket lacks.
+    pub fn dial_debt(&self) -> u64 {
+        DIAL_BURST_BYTES.saturating_sub(self.tokens.0 / 1000)
+    }
+
+    /// Carries on with the bucket that an earlier run left so long ago.
+    pub fn inherit_debt(&mut self, bytes: u64, age: Duration) {
+        let repaid = DIAL_BYTES_PER_S.saturating_mul(age.max(Duration::ZERO).as_millis() as u64);
+        self.tokens.0 -= (1000 * bytes.min(DIAL_BURST_BYTES)).saturating_sub(repaid).min(self.tokens.0);
     }
 
     pub fn active(&self) -> Option<Conn> {
@@ -333,7 +344,7 @@ impl Uplink {
         let (tokens, since) = (self.tokens.0 / 1000, clock.saturating_since(self.dialled_at));
         let is_ample = tokens >= DIAL_BURST_BYTES - HANDSHAKE_BYTES - 4 * SYN_BYTES;
         let is_first_try = self.failed_dials < self.roots.len();
-        // A hub that has only just started may be in a crash loop, which no bucket of its own can bound.
+        // A hub that has only just started may be in a crash loop, and have no disk to keep its bucket on.
         let used = self.heartbeat().map_or(0, |heartbeat| heartbeat.usage.percent());
         let is_refunded =
             used < if clock - self.started_at < STALE_AFTER { IN_USE_PERCENT / 2 } else { IN_USE_PERCENT };

@@ -1,8 +1,9 @@
 //! `tiertrack hub`: the protocol's [`Hub`] on one thread, between its depots and the roots.
 //!
-//! It writes nothing to disk and holds no tokens of its own, so losing it, or its machine, loses nothing.
+//! It writes only what its dials have cost to disk, and holds no tokens of its own, so losing it, or its machine, loses nothing.
 
 mod archiver;
+mod dial_debt;
 mod readiness;
 mod relay;
 
@@ -21,6 +22,7 @@ use tiertrack_query::Time;
 use tokio::sync::mpsc;
 
 use self::archiver::Archiver;
+use self::dial_debt::DebtFile;
 use self::relay::Relay;
 use crate::clock;
 use crate::enrolment::{Desk, Visit};
@@ -84,20 +86,21 @@ pub fn run(Args { node, listen, advertise, roots, watched, archive, no_archive }
 
         let roots = roots.into_iter().map(Into::into).collect();
         let config = Config { roots, watched, run: rand::random(), has_archive: archive.is_some() };
-        let mut hub = Hub::new(config, clock::now());
+        let (debt_file, debt, age) = DebtFile::open(&node.data, clock::now());
+        let mut hub = Hub::new(config, clock::now()).with_dial_debt(debt, age);
         if !no_archive {
             hub.expect_archive();
         }
         tokio::select! {
             () = stop => Ok(()),
-            () = drive(hub, links, (relay, visits), archiver, meters, &root_time) => Ok(()),
+            () = drive((hub, debt_file), links, (relay, visits), archiver, meters, &root_time) => Ok(()),
             () = renewing => Ok(()),
         }
     })
 }
 
 async fn drive(
-    mut hub: Hub,
+    (mut hub, mut debt_file): (Hub, DebtFile),
     mut links: Links,
     (mut relay, mut visits): (Relay, mpsc::Receiver<Visit>),
     mut archiver: Archiver,
@@ -117,6 +120,7 @@ async fn drive(
             }
             Some(reply) = archiver.replies.recv() => hub.archive_replied(clock::now(), reply),
         };
+        debt_file.save(hub.dial_debt(), clock::now());
         links.apply(effects);
         // Each has a thread of its own, so that no depot's frame waits for another's.
         while let Some(frame) = hub.next_heavy_frame() {

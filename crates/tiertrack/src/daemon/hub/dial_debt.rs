@@ -1,0 +1,75 @@
+//! Keeps what a hub's dials have cost across its restarts, so that a crash loop stays within the traffic limit.
+//!
+//! The file is one line: the bytes, and the monotonic clock, which runs from the machine's boot. It is not synced, since the debt
+//! is paid off in the time that a machine takes to boot. A hub that cannot read or write it runs all the same.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use tiertrack_protocol::Now;
+use tiertrack_protocol::time::{Duration, Mono};
+
+/// A debt that shrinks is saved once it has shrunk by this much, as when a root has counted a handshake.
+const REFUND_BYTES: u64 = 500;
+
+pub(super) struct DebtFile {
+    path: PathBuf,
+    /// The debt at the last step, and as it was saved.
+    last: u64,
+    saved: u64,
+    has_failed: bool,
+}
+
+impl DebtFile {
+    /// Also returns the last run's debt, and how long ago that was.
+    pub fn open(folder: &Path, now: Now) -> (DebtFile, u64, Duration) {
+        let path = folder.join("dials");
+        let read = || {
+            let text = fs::read_to_string(&path).ok()?;
+            let (bytes, at) = text.trim_end().split_once(' ')?;
+            let at = Mono::from_millis(at.parse().ok().filter(|at| *at >= 0)?);
+            Some((bytes.parse().ok()?, now.mono - at)).filter(|_| at <= now.mono)
+        };
+        let (debt, age) = read().unwrap_or((0, Duration::ZERO));
+        (DebtFile { path, last: debt, saved: debt, has_failed: false }, debt, age)
+    }
+
+    pub fn save(&mut self, debt: u64, now: Now) {
+        let has_grown = debt > std::mem::replace(&mut self.last, debt);
+        if !has_grown && debt + REFUND_BYTES > self.saved {
+            return;
+        }
+        self.saved = debt;
+        let new = self.path.with_extension("new");
+        let outcome = (self.path.parent().map_or(Ok(()), fs::create_dir_all))
+            .and_then(|()| fs::write(&new, format!("{debt} {}\n", now.mono.as_millis())))
+            .and_then(|()| fs::rename(&new, &self.path));
+        if let Err(error) = outcome
+            && !std::mem::replace(&mut self.has_failed, true)
+        {
+            tracing::warn!(%error, "cannot write {}; frequent restarts could break the traffic limit", self.path.display());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_next_run_takes_on_the_debt_unless_the_machine_has_booted_since() {
+        let (folder, at) = (tempfile::tempdir().unwrap(), |millis| Now::from_millis(millis, 0));
+        let data = folder.path().join("hub");
+        let inherited = |millis| {
+            let (_, debt, age) = DebtFile::open(&data, at(millis));
+            (debt, age.as_millis())
+        };
+        assert_eq!(inherited(9000), (0, 0));
+        let mut file = DebtFile::open(&data, at(9000)).0;
+        file.save(1250, at(10_000));
+        file.save(1200, at(11_000));
+        assert_eq!((inherited(12_000), inherited(500)), ((1250, 2000), (0, 0)));
+        file.save(0, at(13_000));
+        assert_eq!(inherited(14_000), (0, 1000));
+    }
+}
