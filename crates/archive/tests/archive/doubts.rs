@@ -39,3 +39,18 @@ async fn a_depot_casts_no_doubt_on_a_sensor_that_is_reading_at_another() {
     let missing = Ranges::of(START + 2 * HOUR, START + 3 * HOUR + 60_000);
     assert_eq!(doubts(&archive, 0..6).await, Doubts { lost: Ranges::default(), missing, reach: START + 6 * HOUR });
 }
+
+/// A known issue. An object says when a loss was logged, and not which times its readings had.
+#[tokio::test]
+#[should_panic(expected = "the second hour is in no doubt")]
+async fn a_late_upload_that_was_lost_is_a_doubt_at_its_own_time() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = in_folder(folder.path());
+    // Three hours were uploaded a day late, and the depot lost the second.
+    let mut uploads = vec![upload("d1", &["a"], 0..1), upload("d1", &[], 25..26), upload("d1", &["a"], 2..3)];
+    uploads[0].piece.to = START + 25 * HOUR;
+    uploads[1].piece.lost = hours(25, 26);
+    (uploads[2].piece.after, uploads[2].piece.to) = (START + 26 * HOUR, START + 27 * HOUR);
+    archive.store("h1", uploads).await.unwrap();
+    assert!(!doubts(&archive, 0..3).await.lost.is_empty(), "the second hour is in no doubt");
+}

@@ -1,0 +1,10 @@
+# Two faults of the record that are still open
+
+**Windows imported from 0.1.0 export a true zero as empty.** That release stored nothing for a window in which no reading
+matched, and nothing for one in which none was read, so the two have the same backup. No import can tell them apart. Showing
+both as 0 would pass off a dead sensor as compliant, so both stay empty.
+
+**A current depot was once archived 156 s behind,** in a long run that was throttled a third of the time. That run kept no trace.
+The simulator excuses a lag while a depot need not be fresh. With that excuse taken out, 2,000 seeds showed no such lag.
+One guess is untested: after an outage of the store, catching up takes up to three writes and then a report. If that report is
+throttled, this can be longer than the 15 s that such a backlog is allowed.
