@@ -86,6 +86,9 @@ pub struct Traffic {
     pub other: u64,
 }
 
+/// What fits in one packet, with the headers of TLS.
+pub(crate) const PART_BYTES: usize = 1400;
+
 /// Collects a step's effects.
 #[derive(Debug, Default)]
 pub(crate) struct Outbox {
@@ -108,6 +111,15 @@ impl Outbox {
             Some(Effect::Send(last, earlier)) if *last == conn => earlier.extend(bytes),
             _ => self.actions.push(Effect::Send(conn, bytes)),
         }
+    }
+
+    /// The same, but a long message is written a packet at a time. Nothing of one write can be read until all of it has arrived,
+    /// and on a slow link the other end must be able to see that it is coming.
+    pub fn send_in_parts(&mut self, conn: Conn, bytes: Vec<u8>) {
+        if bytes.len() <= PART_BYTES {
+            return self.send(conn, bytes);
+        }
+        self.actions.extend(bytes.chunks(PART_BYTES).map(|part| Effect::Send(conn, part.to_vec())));
     }
 
     /// Follows what this step sends with a packet that says nothing. TCP takes three round trips to miss the last packet

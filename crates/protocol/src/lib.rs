@@ -11,6 +11,7 @@
 
 pub mod answers;
 mod archival;
+mod backlog;
 mod calendar;
 mod clock;
 mod credit;

@@ -50,7 +50,7 @@ pub enum DepotToHub {
     Lost {
         session: u32,
     },
-    /// Entries of the next report, which has so many that the hub should stage them. Answered with a heartbeat.
+    /// What release 0.2.0 sends in place of a [`DepotToHub::Piece`]. Answered with a heartbeat.
     Entries(Spans<MeasureNo>),
     Report(DepotReport),
     Tell {
@@ -66,6 +66,13 @@ pub enum DepotToHub {
     },
     /// Answered with [`HubToDepot::NextChunk`], or if it is the last, with [`HubToDepot::Archived`].
     Archive(Chunk),
+    /// Part of the next report, which is a backlog that the hub should stage. It comes `after` so many of its entries and
+    /// events. Answered with [`HubToDepot::NextPiece`] and a heartbeat.
+    Piece {
+        after: u32,
+        entries: Spans<MeasureNo>,
+        excursions: Vec<ExcursionEvent>,
+    },
 }
 
 /// Part of a [`tiertrack_series::Piece`], in postcard. Its keys are the root's numbers for the depot's sensors.
@@ -143,6 +150,9 @@ pub enum HubToDepot {
         cursor: Box<Cursor>,
         restore_id: u64,
     },
+    NextPiece,
+    /// The root has the backlog that ends at this log time, or needs none of it. Report again when no longer told to hold.
+    Staged(Time),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -164,6 +174,15 @@ pub struct Welcome {
     pub restore_id: u64,
     pub has_archive: bool,
     pub heartbeat: HubHeartbeat,
+    #[serde(with = "tiertrack_query::format::added")]
+    pub received: Option<Received>,
+}
+
+/// The start of a backlog that the depot was sending when its last session ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Received {
+    pub items: usize,
+    pub digest: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -303,7 +322,7 @@ pub struct Adoption {
     pub values: Option<Spans<Cell>>,
 }
 
-/// Names the entries between two of a depot's cursors, which are too many for one report.
+/// Names the entries and events between two of a depot's cursors, which are too many for one report.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BacklogId {
     pub depot: DepotId,
@@ -317,9 +336,9 @@ pub struct BacklogId {
 pub enum Staging {
     #[default]
     None,
-    /// Its entries are the next piece of this one, which replaces any other. They bring it to this many.
+    /// Its entries and events are the next piece of this one, which replaces any other. They bring it to this many.
     Keep(BacklogId, usize),
-    /// It covers this one, so those entries count with its own.
+    /// It covers this one, so those count with its own.
     Publish(BacklogId),
 }
 
@@ -340,6 +359,9 @@ pub struct HubReport {
     pub changes: Changes<Cell>,
     pub entries: Spans<Cell>,
     pub staging: Staging,
+    /// Only in a piece of a backlog, whose depot they are of.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub excursions: Vec<ExcursionEvent>,
     /// Absent members, each leaving with these intervals for a cohort of its own. Answered with a sync.
     pub parked: Vec<(DepotId, Spans<MeasureNo>)>,
     /// The newest grant that the hub and all its members are within.

@@ -110,6 +110,16 @@ impl Tuning {
 pub(crate) const MINUTE: Duration = secs(60);
 /// The contract's too: a depot that is further behind than this may be left to catch up out of spare budget.
 pub(crate) const LONG_BACKLOG: Duration = hours(1);
+/// One entry that is later than that may go in an ordinary report this often: four times as often as Coldway's windows end.
+pub(crate) const OLD_ENTRY_EVERY: Duration = millis(500);
+/// How long a depot's link should take to carry a piece of a backlog. A hub answers a frame that is still arriving as often.
+pub(crate) const PIECE_TAKES: Duration = millis(500);
+/// How long a hub keeps the pieces of a backlog whose depot has gone away.
+pub(crate) const PIECES_KEPT: Duration = hours(1);
+/// How long a backlog that is all at the root waits for its depot's next report: a round trip and a few lost packets.
+pub(crate) const FOLLOW_UP_WAIT: Duration = ANSWER.times(2);
+/// More than the time that the root forgets old windows by trails a current depot. It moves once a minute.
+pub(crate) const TODAY_LAGS: Duration = MINUTE.times(5);
 /// The period of the command that tells the replicated state that time has passed. It has no other clock.
 pub const TICK: Duration = millis(500);
 /// How long the first of a burst waits for others that are expected: about one lost cellular packet.

@@ -119,6 +119,8 @@ pub struct Net {
     rng: Rng,
     weather: Weather,
     pub troubles: Vec<Trouble>,
+    /// The bytes a second that some nodes can send on each link. A write arrives whole, as a TLS record does.
+    pub speeds: BTreeMap<Node, i64>,
     hosts: BTreeMap<Node, Host>,
     links: BTreeMap<u64, [End; 2]>,
     sides: BTreeMap<(Node, Conn), Side>,
@@ -128,8 +130,8 @@ pub struct Net {
 
 impl Net {
     pub fn new(rng: Rng, weather: Weather) -> Net {
-        let (troubles, hosts, links, sides, due) = Default::default();
-        Net { rng, weather, troubles, hosts, links, sides, due, dialled: 0 }
+        let (troubles, speeds, hosts, links, sides, due) = Default::default();
+        Net { rng, weather, troubles, speeds, hosts, links, sides, due, dialled: 0 }
     }
 
     pub fn host(&self, node: Node) -> Host {
@@ -314,6 +316,10 @@ impl Net {
         delay += slowest.map_or(0, |slowest| self.rng.i64(slowest / 2..=slowest));
         if self.rng.u32(0..100) < self.weather.loss_percent {
             delay += if segment == Segment::Dial { DIAL_RETRY } else { FIRST_RETRY + self.weather.latency };
+        }
+        if let (Some(&speed), Segment::Data(bytes)) = (self.speeds.get(&from), &segment) {
+            let queued = self.end(side).sent.back().map_or(0, |last| last.0 - now);
+            delay = delay.max(queued) + 1000 * bytes.len() as i64 / speed;
         }
         if segment == Segment::Answer {
             self.end(side).sent.push_back((now + delay / 2, Segment::Reached));

@@ -20,8 +20,6 @@ const PATIENCE: Millis = 30_000;
 const LONGEST_IN_DOUBLE_FAULT: Millis = 15_000;
 const JUST_BEFORE: Millis = 8000;
 const HOUR: Millis = 3_600_000;
-/// The report that covers an upload of history is as old as the upload, so its depot is current only with the next.
-const AFTER_HISTORY: Millis = 5000;
 /// A move leaves a mean's width, or a maximum's ceilings, at the old hub until that has reported: a beat, and a resent packet.
 const AFTER_MOVE: Millis = 4000;
 /// Links are seen only when a command is committed, which is about this often.
@@ -36,8 +34,6 @@ pub struct Progress {
     /// By hub, until when it was last down or out of the leader's reach; and by depot and hub, when they last had a link.
     lost_until: BTreeMap<usize, Instant>,
     linked_at: BTreeMap<(usize, usize), Instant>,
-    /// By depot, when it was last seen with an upload of history still to be covered.
-    had_history_at: BTreeMap<usize, Instant>,
     /// When a hub last asked for depots from another.
     pub moved_at: Option<Instant>,
 }
@@ -90,11 +86,6 @@ impl World {
         if may_throttle {
             self.progress.disturb(self.now);
         }
-        for (depot, (site, truth)) in self.sites.iter().zip(&self.oracle.truths).enumerate() {
-            if site.history_logged_at > Some(truth.covered_to) {
-                self.progress.had_history_at.insert(depot, self.now);
-            }
-        }
         let may_wait = self.lost_with_their_hubs();
         let is_lasting = |&(&(depot, hub), &since): &(&(usize, usize), &Instant)| {
             self.now - since >= PATIENCE && self.sites[depot].hubs.contains(&hub)
@@ -107,7 +98,7 @@ impl World {
         let source = |depot| answers.sources.iter().find(|source| source.depot.parse() == Ok(Node::Depot(depot)));
         let is_waived = |depot: usize, source: &Source| {
             let has_backlog = source.covered_to.is_some_and(|covered| answers.time - covered > HOUR)
-                || self.progress.had_history_at.get(&depot).is_some_and(|&at| self.now - at <= AFTER_HISTORY);
+                || self.sites[depot].history_logged_at > Some(self.oracle.truths[depot].covered_to);
             (may_throttle && answers.throttled.iter().any(|hub| source.hub == hub))
                 || (has_backlog && self.ingress.excuses_backlog(self.now))
         };

@@ -3,18 +3,16 @@
 //! Each sensor's times must rise, so a reading that is sent again is recognised and never logged twice. That goes by name,
 //! so it holds across a relabel too.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::io;
 
-use tiertrack_query::{Layout, Log, MAX_VALUE, Millis, Reading, Time, Version};
+use tiertrack_query::{Log, MAX_VALUE, Reading, Time, Version};
 
 use super::Depot;
+use super::spread::Spread;
 use crate::rejections::{Reason, Rejections};
 use crate::timing::READING_AHEAD;
 use crate::{Now, YEAR_2000};
-
-/// No cursor can fall inside a batch, so all its entries go in one report. This is half of what a frame may hold.
-const MOST_ENTRIES: usize = 1_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Incoming<'a> {
@@ -62,31 +60,6 @@ pub enum IntakeError {
     Retired,
     #[error("the log failed: {0}")]
     Log(#[from] io::Error),
-}
-
-/// An upper bound on the entries that a batch will make.
-struct Spread {
-    /// How many measures have windows of each length.
-    measures: BTreeMap<Millis, usize>,
-    windows: HashSet<(Millis, i64)>,
-    entries: usize,
-}
-
-impl Spread {
-    fn new(layout: &Layout) -> Spread {
-        let mut measures = BTreeMap::new();
-        for every in layout.measures.iter().filter_map(|measure| measure.rule.every.filter(|&every| every > 0)) {
-            *measures.entry(every).or_default() += 1;
-        }
-        Spread { measures, windows: HashSet::new(), entries: 0 }
-    }
-
-    /// Takes in a reading's time, and returns whether the batch still fits. Once it does not, it never will.
-    fn admits(&mut self, time: Time) -> bool {
-        let opened = self.measures.iter().filter(|&(&every, _)| self.windows.insert((every, time / every)));
-        self.entries += opened.map(|(_, measures)| measures).sum::<usize>();
-        self.entries <= MOST_ENTRIES
-    }
 }
 
 impl<L: Log> Depot<L> {
@@ -263,8 +236,8 @@ impl<L: Log> Depot<L> {
             Err(IntakeError::ClockInDoubt)
         } else if self.doubted.is_some_and(|newest| time <= newest) {
             Err(IntakeError::Unsettled)
-        } else if !spread.admits(time) {
-            reject(Reason::BatchTooWide, "the batch spans too many windows; send the rest of it again")
+        } else if !spread.admits(Reading { sensor, time, value }) {
+            reject(Reason::BatchTooWide, "the batch spans too many windows or excursions; send the rest of it again")
         } else {
             Ok(Verdict::New(Reading { sensor, time, value }))
         }

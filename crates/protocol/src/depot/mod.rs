@@ -18,8 +18,10 @@ mod retirement;
 mod session;
 mod silence;
 mod snapshots;
+mod spread;
 mod suspicion;
 mod trimming;
+mod upload;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -52,9 +54,6 @@ use crate::timing::{
 use crate::{Conn, Cursor, DepotConfig, Effects, Event, Horizon, Now, Route, validate};
 
 const NOTE_VERSION: u8 = 7;
-
-/// A piece of a backlog that a hub can read in a few milliseconds, and a cellular link can carry in under a second.
-const ENTRIES_AT_ONCE: usize = 5000;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -242,6 +241,7 @@ impl<L: Log> Depot<L> {
             self.fault = Some(error.to_string());
             self.parents.give_up(now.mono, &mut self.out);
         }
+        self.upload_if_due(now.mono);
         self.answer_inquiry(now.mono);
         let archive_at = self.archive_if_due(now.mono);
         if let Err(error) = self.snapshots.save_if_due(&mut self.log, self.confirmed) {
@@ -252,7 +252,7 @@ impl<L: Log> Depot<L> {
         let dial_at = self.parents.tend(now.mono, config, &mut self.out);
         self.session.take_if(|session| Some(session.conn) != self.parents.active());
         let work_at = |session: &Session| session.drill_down.is_busy().then_some(now.mono).or(session.due_at(now.mono));
-        let report_at = self.session.as_ref().and_then(work_at);
+        let report_at = self.session.as_ref().and_then(|session| work_at(session).or(session.piece_due_at()));
         self.out.finish(
             dial_at.min(archive_at).min(report_at.unwrap_or(Mono::NEVER)).max(now.mono + Duration::from_millis(1)),
         )
@@ -326,6 +326,10 @@ impl<L: Log> Depot<L> {
             }
             HubToDepot::Released => {}
             HubToDepot::Drain { cursor, restore_id } => self.drain(conn, *cursor, restore_id),
+            HubToDepot::NextPiece => {
+                self.session.iter_mut().filter(|s| s.conn == conn).for_each(|s| s.piece_taken(now.mono))
+            }
+            HubToDepot::Staged(to) => self.session.iter_mut().filter(|s| s.conn == conn).for_each(|s| s.staged(to)),
             HubToDepot::NextChunk => self.archiver.chunk_taken(conn),
             HubToDepot::Archived(to) => self.archiver.piece_stored(to),
         }
@@ -538,15 +542,17 @@ impl<L: Log> Depot<L> {
         if report.behind && self.leans_on_earlier_boot(report.cursor.time)? {
             report.confirmed = Mono::ZERO;
         }
-        if session::is_backlog(&report.entries, from.time) {
-            let mut entries = std::mem::take(&mut report.entries).into_iter().peekable();
-            while entries.peek().is_some() {
-                let piece = DepotToHub::Entries(entries.by_ref().take(ENTRIES_AT_ONCE).collect());
-                self.parents.send(now.mono, conn, piece, &mut self.out);
-            }
+        if let Some(report) = self.session.as_mut().and_then(|session| session.upload_if_backlog(now.mono, report)) {
+            self.parents.send(now.mono, conn, DepotToHub::Report(report), &mut self.out);
         }
-        self.parents.send(now.mono, conn, DepotToHub::Report(report), &mut self.out);
         Ok(())
+    }
+
+    fn upload_if_due(&mut self, mono: Mono) {
+        let Some(session) = &mut self.session else { return };
+        for message in session.next_piece(mono) {
+            self.parents.send(mono, session.conn, message, &mut self.out);
+        }
     }
 
     /// Whether, at `time`, some sensor passes for active only by a reading from before this start. Log time may have left

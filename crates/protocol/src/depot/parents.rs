@@ -149,19 +149,25 @@ impl Parents {
                 link.told = *need;
                 true
             }
-            DepotToHub::Alive | DepotToHub::Entries(_) | DepotToHub::Opening { .. } | DepotToHub::Lost { .. } => true,
+            DepotToHub::Alive
+            | DepotToHub::Entries(_)
+            | DepotToHub::Piece { .. }
+            | DepotToHub::Opening { .. }
+            | DepotToHub::Lost { .. } => true,
             DepotToHub::Tell { .. } | DepotToHub::Rejections { .. } | DepotToHub::Archive(_) => false,
         };
         // These come after much reading of the log, so they leave later than `mono` by an unknown time.
         let is_late = matches!(
             message,
-            DepotToHub::Entries(_) | DepotToHub::Opening { .. } | DepotToHub::Report(DepotReport { behind: true, .. })
+            DepotToHub::Piece { .. }
+                | DepotToHub::Opening { .. }
+                | DepotToHub::Report(DepotReport { behind: true, .. })
         );
         if is_question && link.asked_at.is_none() {
             link.left_at = Some(mono).filter(|_| !is_late);
         }
         link.asked_at = link.asked_at.or(is_question.then_some(mono));
-        out.send(conn, link.encoder.encode(&message));
+        out.send_in_parts(conn, link.encoder.encode(&message));
     }
 
     pub fn ping(&mut self, mono: Mono, conn: Conn, need: Need, out: &mut Outbox) {

@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::Arc;
 
-use tiertrack_query::{Allowance, Evaluator, ExcursionEvent, Floor, Key, Log, MeasureNo, Spans, Time};
+use tiertrack_query::{Allowance, Evaluator, ExcursionEvent, Floor, Log, MeasureNo, Time};
 
 use super::archive::Archiver;
 use super::counted::Counted;
@@ -15,17 +15,19 @@ use super::drill_down::DrillDown;
 use super::fleet_history::FleetHistory;
 use super::numbering::Numbering;
 use super::silence::{freshness, silent};
+use super::upload::{Trickle, Upload};
+use crate::backlog::{MOST_LATE, STEP_ENTRIES, is_backlog};
 use crate::clock::PeerClock;
 use crate::intervals::merge_into;
-use crate::message::{DepotReport, DepotToHub, HubHeartbeat, Welcome};
+use crate::message::{DepotReport, DepotToHub, HubHeartbeat, Received, Welcome};
 use crate::rejections::{Reasons, Rejections};
 use crate::time::{Duration, Mono};
 use crate::timing::{CLOCK_GRAIN, CURSOR_ROUNDING, LONG_BACKLOG, POSTPONE_REPORT};
 use crate::{Conn, Cursor, Intervals, Silent, Tuning};
 
-/// One step of a catch-up: about 45 minutes of Coldway's windows, which a hub can forward without pausing.
-const STEP_ENTRIES: usize = 1200;
-/// And a few tenths of a second of work, so that the depot keeps taking readings.
+/// The last step of a long catch-up takes a whole hour, unless that has more entries than this.
+const LAST_STEP_ENTRIES: usize = 200_000;
+/// One step of a catch-up is a few tenths of a second of work, so that the depot keeps taking readings.
 const STEP_READINGS: u64 = 1_000_000;
 
 pub(super) struct Session {
@@ -45,8 +47,12 @@ pub(super) struct Session {
     /// On the hub's clock. The first report, and each step of a catch-up, is due at once.
     next_beat: Mono,
     hold: bool,
-    /// The cursor of its last report that went in pieces. The hub has room for no other until the root has confirmed that.
+    /// The cursor of its last report that went in pieces. The hub has room for no other until the root has those.
     backlog_through: Option<Time>,
+    upload: Option<Upload>,
+    /// What the hub has of a backlog from an earlier session, until the first report.
+    received: Option<Received>,
+    trickle: Trickle,
     has_reported: bool,
     /// It is catching up or cannot seal its log, so it would be no more current at another hub.
     pub is_held_up: bool,
@@ -84,6 +90,9 @@ impl Session {
             next_beat: welcome.heartbeat.clock,
             hold: false,
             backlog_through: None,
+            upload: None,
+            received: welcome.received,
+            trickle: Trickle::default(),
             has_reported: false,
             is_held_up: false,
             drill_down: DrillDown::default(),
@@ -100,7 +109,39 @@ impl Session {
     pub fn on_heartbeat(&mut self, mono: Mono, heartbeat: HubHeartbeat) {
         self.hub.hear(heartbeat.clock, mono);
         // A heartbeat that crossed with the backlog knows nothing of it.
-        self.hold = heartbeat.hold || self.backlog_through > Some(heartbeat.confirmed);
+        self.hold = heartbeat.hold || self.upload.is_some() || self.backlog_through > Some(heartbeat.confirmed);
+    }
+
+    /// Call with each report. Returns it, unless it is a backlog and goes in pieces.
+    pub fn upload_if_backlog(&mut self, mono: Mono, report: DepotReport) -> Option<DepotReport> {
+        let received = self.received.take();
+        if self.backlog_through.is_none() {
+            return Some(report);
+        }
+        self.upload = Some(Upload::new(report, received, mono));
+        None
+    }
+
+    pub fn piece_due_at(&self) -> Option<Mono> {
+        self.upload.as_ref()?.due_at()
+    }
+
+    /// What is due of the backlog, if anything.
+    pub fn next_piece(&mut self, mono: Mono) -> Vec<DepotToHub> {
+        let is_due = |upload: &&mut Upload| upload.due_at().is_some_and(|at| at <= mono);
+        let Some((piece, report)) = self.upload.as_mut().filter(is_due).map(|upload| upload.next(mono)) else {
+            return Vec::new();
+        };
+        self.upload.take_if(|_| report.is_some());
+        [piece].into_iter().chain(report.map(DepotToHub::Report)).collect()
+    }
+
+    pub fn piece_taken(&mut self, mono: Mono) {
+        self.upload.iter_mut().for_each(|upload| upload.piece_taken(mono));
+    }
+
+    pub fn staged(&mut self, through: Time) {
+        self.backlog_through.take_if(|own| *own == through);
     }
 
     pub fn borrow(&mut self, number: u32, slices: &[(MeasureNo, Allowance)]) {
@@ -183,11 +224,13 @@ impl Session {
             entries = self.evaluator.backfill(log, old.version)?;
         }
         let mut step = self.evaluator.advance(log, to.min(limit), STEP_ENTRIES, STEP_READINGS)?;
-        // Only a long backlog may keep a depot stale, so the step that would leave a short one takes that too.
-        if (old.time + 1..=self.evaluator.time()).contains(&(to - LONG_BACKLOG))
+        // Only a long backlog may keep a depot stale, so the step that would leave a short one takes that too. But not after
+        // a link has dropped in the middle of such a step: it ends at the present, so it would begin anew every time.
+        let is_last_step = (old.time + 1..=self.evaluator.time()).contains(&(to - LONG_BACKLOG))
             && self.evaluator.time() < to.min(limit)
-        {
-            let rest = self.evaluator.advance(log, to.min(limit), 2 * STEP_ENTRIES, STEP_READINGS)?;
+            && self.received.is_none();
+        if is_last_step {
+            let rest = self.evaluator.advance(log, to.min(limit), LAST_STEP_ENTRIES, STEP_READINGS)?;
             rest.entries
                 .into_iter()
                 .for_each(|(key, span)| merge_into(&mut step.entries, key, measures[key.id as usize].rule, span));
@@ -230,32 +273,29 @@ impl Session {
         let silent = self.silent.changes_to(&silent(&self.numbering, &self.evaluator, fleet));
         self.silent.apply(&silent);
 
-        self.backlog_through = is_backlog(&entries, old.time).then_some(time);
-        let (behind, hub_time) = (time < to || self.backlog_through.is_some(), self.hub.at(mono));
-        (self.hold, self.is_held_up, self.has_reported) = (behind, behind, true);
-        if !behind {
-            self.await_beat(mono);
-        }
-        // A step of a catch-up vouches only for the moment that it reaches.
-        let confirmed = (hub_time - Duration::between(time, to)).round_down(CLOCK_GRAIN);
-        Ok(DepotReport {
+        let hub_time = self.hub.at(mono);
+        let mut report = DepotReport {
             cursor: self.cursor,
-            confirmed,
+            // A step of a catch-up vouches only for the moment that it reaches.
+            confirmed: (hub_time - Duration::between(time, to)).round_down(CLOCK_GRAIN),
             beats,
             changes,
             entries,
             excursions,
             silent,
             loan: self.loan,
-            behind,
+            behind: false,
             wants_heartbeat: false,
-        })
+        };
+        let is_backlog = self.trickle.overflows(layout, &report, old.time, mono)
+            || is_backlog(layout, &report, old.time)
+            || (is_last_step && report.entries.len() + report.excursions.len() > MOST_LATE);
+        self.backlog_through = is_backlog.then_some(time);
+        report.behind = time < to || is_backlog;
+        (self.hold, self.is_held_up, self.has_reported) = (report.behind, report.behind, true);
+        if !report.behind {
+            self.await_beat(mono);
+        }
+        Ok(report)
     }
-}
-
-/// Whether entries are so many, or so many and so old, that they should not go ahead of other depots' reports. Those of
-/// an ordinary catch-up are better off in the hub's own report, where they merge with its other members'.
-pub(super) fn is_backlog(entries: &Spans<MeasureNo>, since: Time) -> bool {
-    let is_old = |key: &Key<MeasureNo>| key.window.is_some_and(|start| start < since - LONG_BACKLOG);
-    entries.len() > 4 * STEP_ENTRIES || entries.keys().filter(|key| is_old(key)).count() > STEP_ENTRIES / 2
 }

@@ -24,6 +24,7 @@ use self::allowance::Allowances;
 use self::archive::{ArchiveId, Archiving};
 pub use self::archive::{ArchiveReply, ArchiveRequest, Recorded};
 use self::cohort::adoption::Arrivals;
+use self::cohort::backlog::Arriving;
 use self::cohort::member::Member;
 use self::cohort::report::ReportStream;
 use self::depots::DepotLink;
@@ -96,6 +97,7 @@ pub struct Hub {
 
     links: BTreeMap<Conn, DepotLink>,
     members: BTreeMap<DepotId, Member>,
+    arriving: BTreeMap<DepotId, Arriving>,
     announcer: Announcer,
     heavy_frames: Option<HeavyFrames>,
     rivals: Rivals,
@@ -134,6 +136,7 @@ impl Hub {
             revisions: Vec::new(),
             links: BTreeMap::new(),
             members: BTreeMap::new(),
+            arriving: BTreeMap::new(),
             announcer: Announcer::default(),
             heavy_frames: None,
             rivals: Rivals::default(),

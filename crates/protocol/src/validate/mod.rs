@@ -25,10 +25,16 @@ pub(crate) type Fault = &'static str;
 const DAY: Millis = 86_400_000;
 /// Windows that one measure can have open at one depot. A clock that is a day ahead opens 8,640 of the shortest.
 pub(crate) const MOST_OPEN_WINDOWS: usize = 10_000;
-/// Entries that a hub, and the root for that hub, hold for one backlog: every window that is kept, of 400 rows.
+/// Entries that a hub, and the root for that hub, hold for one backlog: every window that is kept, of 400 rows. They hold as
+/// many events.
 pub(crate) const MOST_STAGED: usize = 4_000_000;
 /// Longer than any node's name or address.
 const LONGEST_NAME: usize = 300;
+
+/// The same for a depot that has a part in this many rows. Whatever its log holds, the windows that are kept of them must fit.
+pub(crate) fn most_staged(rows: usize) -> usize {
+    MOST_STAGED.max(rows * 2 * MOST_OPEN_WINDOWS)
+}
 
 fn require(holds: bool, fault: Fault) -> Result<(), Fault> {
     holds.then_some(()).ok_or(fault)

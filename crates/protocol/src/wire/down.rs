@@ -39,7 +39,7 @@ impl Format for HubToDepot {
     }
 
     fn is_new(&self) -> bool {
-        matches!(self, HubToDepot::Drain { .. })
+        matches!(self, HubToDepot::Drain { .. } | HubToDepot::NextPiece | HubToDepot::Staged(_))
     }
 
     fn code(&mut self, coder: &mut Coder, model: &mut ToDepot) {

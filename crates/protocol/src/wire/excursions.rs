@@ -8,7 +8,17 @@ use super::mixer::context;
 /// Each happened a little before the cursor's `time`. Under one rule, runs are confirmed after much the same time, and at
 /// much the same values.
 pub(super) fn code(coder: &mut Coder, time: Time, events: &mut Vec<ExcursionEvent>) {
-    let on = |part: u8| context!(Field::Excursion, part);
+    code_list(coder, time, false, events);
+}
+
+/// The events of a backlog. Their readings are from long before they were logged, and each is near to the one before.
+pub(super) fn code_history(coder: &mut Coder, events: &mut Vec<ExcursionEvent>) {
+    code_list(coder, 0, true, events);
+}
+
+fn code_list(coder: &mut Coder, time: Time, is_history: bool, events: &mut Vec<ExcursionEvent>) {
+    let on = |part: u8| context!(Field::Excursion, part + if is_history { 16 } else { 0 });
+    let (mut last_when, mut last_min) = (0, 0);
     let (mut last_rule, mut last_sensor, mut last_at, mut is_first) = (0, 0, time, true);
     coder.list(on(0), events, |coder, ExcursionEvent { rule, sensor, at, stage, extremes }| {
         let after_another = !std::mem::take(&mut is_first);
@@ -25,7 +35,8 @@ pub(super) fn code(coder: &mut Coder, time: Time, events: &mut Vec<ExcursionEven
         coder.int(Field::Excursion, &[on(4), context!(on(4), *rule)], 0, &mut kind);
         let of_kind = |part: u8| [context!(on(part), kind), context!(on(part), kind, *rule)];
         if kind != 0 {
-            coder.int(Field::Excursion, &of_kind(5), (*at).into(), &mut when);
+            coder.int(Field::Excursion, &of_kind(5), if is_history { last_when } else { *at }.into(), &mut when);
+            last_when = when;
         }
         *stage = match kind {
             0 => Stage::Continuing,
@@ -34,7 +45,8 @@ pub(super) fn code(coder: &mut Coder, time: Time, events: &mut Vec<ExcursionEven
         };
         if coder.is(Field::Flag, &[on(6)], extremes.is_some()) {
             let Extremes { min, max } = extremes.get_or_insert_default();
-            coder.int(Field::Excursion, &of_kind(7), 0, min);
+            coder.int(Field::Excursion, &of_kind(7), if is_history && kind == 2 { last_min } else { 0 }, min);
+            last_min = (*min).into();
             coder.int(Field::Excursion, &of_kind(8), (*min).into(), max);
         }
     });

@@ -61,12 +61,13 @@ impl Format for DepotToHub {
     }
 
     fn is_new(&self) -> bool {
-        false
+        matches!(self, DepotToHub::Piece { .. })
     }
 
     fn code(&mut self, coder: &mut Coder, model: &mut FromDepot) {
         let opening = DepotToHub::Opening { session: 0, values: BTreeMap::new(), silent: Silent::default() };
-        if !coder.variant([Self::blank(), opening, DepotToHub::Entries(BTreeMap::new())], self) {
+        let piece = DepotToHub::Piece { after: 0, entries: BTreeMap::new(), excursions: Vec::new() };
+        if !coder.variant([Self::blank(), opening, DepotToHub::Entries(BTreeMap::new()), piece], self) {
             if matches!(self, DepotToHub::Hello { rank: 1.., .. }) {
                 coder.shrink(GUEST_COUNTERS);
             }
@@ -75,6 +76,11 @@ impl Format for DepotToHub {
         match self {
             DepotToHub::Report(report) => model.report(coder, report),
             DepotToHub::Entries(entries) => model.values.spans(coder, Purpose::Entry, entries),
+            DepotToHub::Piece { after, entries, excursions: events } => {
+                coder.int(Field::Serial, &[5], 0, after);
+                model.values.spans(coder, Purpose::Entry, entries);
+                excursions::code_history(coder, events);
+            }
             DepotToHub::Opening { session, values, silent } => {
                 coder.int(Field::Serial, &[0], 1, session);
                 model.values.spans(coder, Purpose::Opening, values);
@@ -269,6 +275,7 @@ impl FromHub {
             changes,
             entries,
             staging,
+            excursions: events,
             parked,
             grant,
             ack_now,
@@ -290,6 +297,9 @@ impl FromHub {
         coder.list(context!(Field::Depot), members, |coder, member| self.member(coder, *beats, &mut previous, member));
         self.cells.advance(*beats, HUB_SLOTS);
         coder.usually(context!(Field::Serial, 7), &Staging::None, staging);
+        if coder.is_current() && matches!(staging, Staging::Keep(..)) {
+            excursions::code_history(coder, events);
+        }
         self.cells.spans(coder, Purpose::Entry, entries);
         self.cells.code(coder, Purpose::Change, changes);
         coder.list(context!(Sort::Parked, 9), parked, |coder, (depot, spans)| {

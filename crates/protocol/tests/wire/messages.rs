@@ -137,7 +137,12 @@ pub fn depot_to_hub() -> impl Strategy<Value = DepotToHub> {
     );
     let opening = (number!(u32), spans(measure()), btree_map(number!(u16), silence(), 0..3))
         .prop_map(|(session, values, silent)| DepotToHub::Opening { session, values, silent: Silent(silent) });
-    prop_oneof![6 => report, 1 => opening, 1 => spans(measure()).prop_map(DepotToHub::Entries), 1 => number!(u32).prop_map(|session| DepotToHub::Lost { session })]
+    let piece = (number!(u32), spans(measure()), events()).prop_map(|(after, entries, excursions)| DepotToHub::Piece {
+        after,
+        entries,
+        excursions,
+    });
+    prop_oneof![6 => report, 1 => opening, 1 => piece, 1 => spans(measure()).prop_map(DepotToHub::Entries), 1 => number!(u32).prop_map(|session| DepotToHub::Lost { session })]
 }
 
 pub fn hub_to_root() -> impl Strategy<Value = HubToRoot> {
@@ -153,8 +158,8 @@ pub fn hub_to_root() -> impl Strategy<Value = HubToRoot> {
     );
     let numbers = (number!(u64), number!(u64), number!(u64), number!(i64), number!(u32), number!(u64), any::<bool>());
     let parked = vec((number!(u32), spans(number!(u32))), 0..2);
-    let report = (numbers, vec(member, 0..4), changes(cell()), spans(cell()), parked).prop_map(
-        |((generation, seq, revisions, stamp, beats, grant, ack_now), members, changes, entries, parked)| {
+    let report = (numbers, vec(member, 0..4), changes(cell()), spans(cell()), parked, events()).prop_map(
+        |((generation, seq, revisions, stamp, beats, grant, ack_now), members, changes, entries, parked, events)| {
             HubToRoot::Report(HubReport {
                 generation,
                 seq,
@@ -169,6 +174,7 @@ pub fn hub_to_root() -> impl Strategy<Value = HubToRoot> {
                 } else {
                     Staging::None
                 },
+                excursions: if ack_now { events } else { Vec::new() },
                 parked,
                 grant,
                 ack_now,

@@ -23,6 +23,9 @@ pub(super) struct Plan {
     pub watches: Vec<Watch>,
     /// By sensor, whether some measure over `latest` reads its `previous`.
     pub needs_previous: Vec<bool>,
+    /// By measure, whether it is a count or a sum whose row can be zero. A percentile's buckets are counts that leave out some
+    /// of the readings that pass, and its row is null when they are all empty.
+    pub needs_zero: Vec<bool>,
 }
 
 /// The windowed measures that have the same windows.
@@ -90,7 +93,13 @@ impl Plan {
         }
         watches.sort_unstable();
         watches.dedup();
-        Ok(Plan { layout, rhythms: rhythms.into_values().collect(), watches, needs_previous })
+        let has_nulls: Vec<_> = layout.predicates.iter().map(Predicate::has_nulls).collect();
+        let needs_zero = layout.measures.iter().map(|measure| match measure.rule.fold {
+            Fold::Count => !measure.filter.iter().any(|&predicate| has_nulls[predicate as usize]),
+            fold => fold == Fold::Sum,
+        });
+        let needs_zero = needs_zero.collect();
+        Ok(Plan { layout, rhythms: rhythms.into_values().collect(), watches, needs_previous, needs_zero })
     }
 
     pub fn predicate(&self, number: PredicateNo) -> &Predicate {

@@ -99,7 +99,7 @@ impl Windows {
                 }
                 // An entry of zero lets the root tell a window in which nothing happened from one in which nothing was read.
                 for (&id, _) in rhythm.measures.iter().zip(&totals).filter(|(_, total)| total.is_heard) {
-                    if matches!(plan.layout.measures[id as usize].rule.fold, Fold::Count | Fold::Sum) {
+                    if plan.needs_zero[id as usize] {
                         entries.entry(Key { id, window: Some(start) }).or_insert(Span::ZERO);
                     }
                 }

@@ -3,6 +3,7 @@
 
 mod answers;
 mod archive;
+mod backlogs;
 mod budget;
 mod changes;
 mod clocks;

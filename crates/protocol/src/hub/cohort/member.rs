@@ -10,7 +10,8 @@ use std::sync::Arc;
 
 use tiertrack_query::{Cell, DepotId, ExcursionEvent, Key, MeasureNo, Span, Spans, Time};
 
-use super::backlog::Backlog;
+use super::backlog::{Backlog, rows_of};
+use crate::backlog::{Items, is_backlog};
 use crate::clock::DRIFT;
 use crate::depot_config::{ancestors, by_cell};
 use crate::hub::allowance::Loan;
@@ -19,9 +20,8 @@ use crate::message::{
     AGE_UNIT, BacklogId, CohortId, DepotReport, Home, MemberReport, MemberRevision, Membership, Place, ProcessId,
     ReportedState,
 };
-use crate::root::oldest_kept;
 use crate::time::Mono;
-use crate::validate::{Fault, MOST_STAGED, are_sane_events, has_few_windows};
+use crate::validate::{Fault, MOST_STAGED, are_sane_events, has_few_windows, most_staged};
 use crate::{Changes, Cursor, DepotConfig, Digest, Horizon, Intervals, Renumbering, Silent, Tuning};
 
 /// The most that one depot's value can honestly be: 2^36 readings of the greatest size.
@@ -56,8 +56,8 @@ pub(crate) struct Member {
     intervals: Intervals<MeasureNo>,
     silent: Silent,
     batches: VecDeque<(Time, Spans<Cell>, Vec<ExcursionEvent>)>,
-    /// A report that is too large to go up at once. And then that backlog, until the root has acknowledged its cursor.
-    pub(super) backlog: Option<Backlog>,
+    /// A report that must not go up at once. And then that backlog, until the root has acknowledged its cursor.
+    pub(super) backlog: Option<Box<Backlog>>,
     published: Option<BacklogId>,
     pub loan: Loan,
 
@@ -148,11 +148,24 @@ impl Member {
         !self.leaving && !self.parking && self.has_latest_config()
     }
 
-    /// It is being welcomed again, at its cursor.
+    /// It is being welcomed again, at the cursor of [`Member::latest`].
     pub fn resume(&mut self, clock: Mono) {
         self.heard = clock;
-        self.behind = false;
-        self.backlog = None;
+        self.behind = self.is_staging();
+    }
+
+    /// It as the depot last described it, which is ahead of what the root may be told while a backlog is being staged.
+    pub fn latest(&self) -> &Member {
+        self.backlog.as_ref().map_or(self, |backlog| &backlog.ahead)
+    }
+
+    pub fn is_staging(&self) -> bool {
+        self.backlog.is_some()
+    }
+
+    /// Goes back to the cursor from before a backlog that is being staged, and returns whether there was one.
+    pub fn drop_backlog(&mut self) -> bool {
+        self.backlog.take().is_some()
     }
 
     pub fn hear(&mut self, clock: Mono) {
@@ -185,6 +198,9 @@ impl Member {
         tuning: Tuning,
         horizon: Horizon,
     ) -> Result<(), Fault> {
+        if let Some(backlog) = &mut self.backlog {
+            return backlog.ahead.open(values, silent, tuning, horizon);
+        }
         let is_open = |key| horizon.admits_window(key) && !self.has_ended(key, self.cursor);
         let fits = |(&key, &span)| self.is_exact(key, span) && is_open(key);
         if !values.iter().all(fits) || !has_few_windows(values.keys().copied()) || !self.knows_sensors(silent.0.keys())
@@ -200,60 +216,80 @@ impl Member {
         Ok(())
     }
 
-    /// Takes entries that belong to its next report. Those of windows that the root had forgotten by `today` are dropped.
-    pub fn take_entries(&mut self, more: Spans<MeasureNo>, horizon: Horizon, today: Time) -> Result<(), Fault> {
-        if !more
-            .iter()
-            .all(|(&key, &span)| self.is_exact(key, span) && key.window.is_some() && horizon.admits_window(key))
-        {
-            return Err("its entries do not fit its layout");
-        }
-        let arriving = Backlog::Arriving { entries: Spans::new(), ends_by: Time::MIN };
-        let Backlog::Arriving { entries, ends_by } = self.backlog.get_or_insert(arriving) else {
-            return Err("it will not hold");
-        };
-        let layout = &self.config.layout;
-        for (key, rule, span) in by_cell(layout, self.cursor.version.max(layout.version), more) {
-            if let Some((start, every)) = key.window.zip(rule.every).filter(|it| it.0 >= oldest_kept(today, it.1)) {
-                *ends_by = (start + every).max(*ends_by);
-                merge_into(entries, key, rule, span);
-            }
-        }
-        if entries.len() > MOST_STAGED { Err("its backlog is too large") } else { Ok(()) }
-    }
-
-    /// Takes a report in, or holds it back if entries came ahead of it.
+    /// Takes a report in, or holds it back if it is a backlog. One is if `pieces` came ahead of it. Of a backlog, the entries of
+    /// windows that the root had forgotten by `today` are dropped.
     pub fn take_report(
         &mut self,
         depot: DepotId,
-        report: DepotReport,
+        (pieces, mut report): (Option<Items<MeasureNo>>, DepotReport),
         tuning: Tuning,
-        horizon: Horizon,
+        (horizon, today): (Horizon, Time),
         clock: Mono,
     ) -> Result<(), Fault> {
-        match self.backlog.take() {
-            Some(Backlog::Staging { .. }) => Err("it will not hold"),
-            Some(Backlog::Arriving { entries, ends_by }) if !entries.is_empty() => {
-                if ends_by > report.cursor.time
-                    || report.cursor.time <= self.cursor.time
-                    || !horizon.admits(report.cursor)
-                {
-                    return Err("its cursor does not fit its entries");
-                }
-                (self.behind, self.heard) = (true, clock);
-                self.backlog = Some(Backlog::new(depot, self.cursor.time, entries, report, clock));
-                Ok(())
+        let layout = self.config.layout.clone();
+        let items = match pieces {
+            // Release 0.2.0 leaves the events in the report.
+            Some(mut items) => {
+                items.events.append(&mut report.excursions);
+                items
             }
-            _ => self.absorb(report, tuning, horizon, clock),
+            None if is_backlog(&layout, &report, self.latest().cursor.time) => Items::take_from(&mut report),
+            None => {
+                self.heard = clock;
+                return match &mut self.backlog {
+                    Some(backlog) => backlog.ahead.absorb(report, tuning, horizon, clock),
+                    None => self.absorb(report, tuning, horizon, clock),
+                };
+            }
+        };
+        self.publish_backlog();
+        if self.is_staging() {
+            return Err("it will not hold");
+        }
+        let (cursor, mut ahead) = (report.cursor, self.without_batches());
+        if !items.entries.iter().all(|&(key, span)| self.is_entry(key, span, cursor, horizon))
+            || !are_sane_events(&items.events, cursor, layout.sensors.len())
+        {
+            return Err("its backlog does not fit its layout");
+        }
+        ahead.absorb(report, tuning, horizon, clock)?;
+        let rows = rows_of(&layout, (cursor.version, cursor.time), &items.entries, today);
+        let most = most_staged(layout.measures.iter().map(|measure| measure.feeds.len()).sum());
+        if rows.clone().count() > most || items.events.len() > MOST_STAGED {
+            return Err("its backlog is too large");
+        }
+        let items = Items { entries: rows.collect(), events: items.events };
+        if items.len() == 0 {
+            self.catch_up_with(ahead);
+        } else {
+            self.backlog = Some(Backlog::new(depot, self.cursor.time, items, ahead, clock).into());
+            self.behind = true;
+        }
+        self.heard = clock;
+        Ok(())
+    }
+
+    /// Takes in the reports that were held back, if the root has the whole of their backlog.
+    pub(super) fn publish_backlog(&mut self) {
+        if let Some(backlog) = self.backlog.take_if(|backlog| backlog.staged_at.is_some()) {
+            self.published = Some(backlog.id);
+            self.catch_up_with(backlog.ahead);
         }
     }
 
-    /// Takes in the report that was held back, now that the root has its entries.
-    pub(super) fn publish_backlog(&mut self, tuning: Tuning, horizon: Horizon, clock: Mono) -> Result<(), Fault> {
-        let Some(Backlog::Staging { report, id, .. }) = self.backlog.take() else { return Ok(()) };
-        self.absorb(*report, tuning, horizon, clock)?;
-        self.published = Some(id);
-        Ok(())
+    /// One that can take the depot's next reports in this one's place.
+    fn without_batches(&self) -> Member {
+        let (intervals, silent, loan) = (self.intervals.clone(), self.silent.clone(), self.loan.clone());
+        let place = Place { cursor: self.cursor, ..Place::default() };
+        let blank = Member::new(String::new(), place, self.config.clone(), Tuning::default(), self.heard);
+        Member { pending_adoption: None, intervals, silent, loan, ..blank }
+    }
+
+    fn catch_up_with(&mut self, mut ahead: Member) {
+        self.batches.append(&mut ahead.batches);
+        (self.cursor, self.confirmed, self.reported_at) = (ahead.cursor, ahead.confirmed, ahead.reported_at);
+        (self.intervals, self.silent, self.loan, self.behind) =
+            (ahead.intervals, ahead.silent, ahead.loan, ahead.behind);
     }
 
     pub(super) fn published(&self) -> Option<BacklogId> {
@@ -280,11 +316,8 @@ impl Member {
         if self.unacknowledged() > 10 * MOST_UNACKNOWLEDGED {
             return Err("it will not hold");
         }
-        let is_entry = |(&key, &span): (&Key<MeasureNo>, &Span)| {
-            self.is_exact(key, span) && self.has_ended(key, report.cursor) && horizon.admits_window(key)
-        };
         if !report.changes.iter().all(|&(key, span)| self.is_sane(key, span.unwrap_or_default()))
-            || !report.entries.iter().all(is_entry)
+            || !report.entries.iter().all(|(&key, &span)| self.is_entry(key, span, report.cursor, horizon))
             || !are_sane_events(&report.excursions, report.cursor, layout.sensors.len())
             || !self.knows_sensors(report.silent.iter().map(|change| &change.0))
         {
@@ -325,7 +358,7 @@ impl Member {
             self.intervals.renumber(&renumbering);
         }
         self.loan = self.loan.renumbered(&ancestors);
-        self.backlog = None;
+        self.backlog.take_if(|_| config.layout != self.config.layout);
         (self.wanted, self.is_fetching, self.config) = (config.digest, false, config);
     }
 
@@ -369,8 +402,22 @@ impl Member {
     }
 
     pub fn must_hold(&self) -> bool {
-        let is_staging = matches!(self.backlog, Some(Backlog::Staging { .. })) || self.published.is_some();
-        is_staging || self.unacknowledged() > MOST_UNACKNOWLEDGED || (self.behind && !self.batches.is_empty())
+        if let Some(backlog) = &self.backlog {
+            return backlog.staged_at.is_none();
+        }
+        self.published.is_some()
+            || self.unacknowledged() > MOST_UNACKNOWLEDGED
+            || (self.behind && !self.is_acknowledged())
+    }
+
+    /// Whether the root has all its entries and events.
+    pub(super) fn is_acknowledged(&self) -> bool {
+        self.batches.is_empty()
+    }
+
+    /// Whether one more step of a catch-up might be more than it takes.
+    pub(super) fn is_full(&self) -> bool {
+        self.unacknowledged() > 5 * MOST_UNACKNOWLEDGED
     }
 
     /// Its intervals that the root keeps per depot, or those that the hub merges.
@@ -391,6 +438,10 @@ impl Member {
     fn has_ended(&self, key: Key<MeasureNo>, cursor: Cursor) -> bool {
         let window = key.window.zip(self.config.layout.measures[key.id as usize].rule.every);
         window.is_some_and(|(start, every)| start + every <= cursor.time)
+    }
+
+    fn is_entry(&self, key: Key<MeasureNo>, span: Span, cursor: Cursor, horizon: Horizon) -> bool {
+        self.is_exact(key, span) && horizon.admits_window(key) && self.has_ended(key, cursor)
     }
 
     fn is_exact(&self, key: Key<MeasureNo>, span: Span) -> bool {

@@ -1,6 +1,6 @@
 //! The depots that this hub speaks for: what it holds of each, how they join, and what it reports of them.
 
 pub mod adoption;
-mod backlog;
+pub mod backlog;
 pub mod member;
 pub mod report;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tiertrack_query::{Allowance, Cell, DepotId, MeasureNo, Span, Spans, Time};
+use tiertrack_query::{Allowance, Cell, DepotId, ExcursionEvent, MeasureNo, Span, Spans, Time};
 
 use super::member::Member;
 use crate::depot_config::by_cell;
@@ -58,8 +58,15 @@ impl ReportStream {
     }
 
     /// The report that takes the next piece of a backlog, and says nothing else.
-    pub(super) fn stage(&mut self, id: BacklogId, entries: Spans<Cell>, stamp: Mono) -> HubReport {
-        let sent = self.staged.filter(|staged| staged.0 == id).map_or(0, |staged| staged.1) + entries.len();
+    pub(super) fn stage(
+        &mut self,
+        id: BacklogId,
+        entries: Spans<Cell>,
+        excursions: Vec<ExcursionEvent>,
+        stamp: Mono,
+    ) -> HubReport {
+        let sent =
+            self.staged.filter(|staged| staged.0 == id).map_or(0, |staged| staged.1) + entries.len() + excursions.len();
         (self.seq, self.staged_in, self.staged) = (self.seq + 1, self.seq + 1, Some((id, sent)));
         self.in_flight.push_back(Sent { seq: self.seq, cursors: Vec::new() });
         HubReport {
@@ -69,6 +76,7 @@ impl ReportStream {
             stamp,
             entries,
             staging: Staging::Keep(id, sent),
+            excursions,
             grant: self.honoured,
             ack_now: true,
             ..HubReport::default()
@@ -142,6 +150,7 @@ impl Hub {
             changes,
             entries,
             staging: self.members.values().find_map(Member::untold_backlog).map_or(Staging::None, Staging::Publish),
+            excursions: Vec::new(),
             parked,
             grant: allowances.honoured(),
             ack_now: self.members.values().any(|member| member.must_hold() || member.is_behind() || is_back(member)),
@@ -177,7 +186,9 @@ impl Hub {
             adopted().filter(|(_, member)| member.is_leaving()).map(|(&depot, _)| depot).collect();
         if depots.is_empty() && self.clock - self.parked_at >= PARK_EVERY {
             let patience = if self.has_spare_budget() { PARK_AFTER } else { PARK_AFTER_WHEN_SHORT };
-            let longest_away = adopted().min_by_key(|(_, member)| member.heard_at());
+            // Parking would drop the pieces that the root has. Staging needs nothing more of the depot, so it will end.
+            let longest_away =
+                adopted().filter(|(_, member)| !member.is_staging()).min_by_key(|(_, member)| member.heard_at());
             depots.extend(
                 longest_away.filter(|(_, member)| self.clock - member.heard_at() >= patience).map(|(&depot, _)| depot),
             );

@@ -15,13 +15,14 @@ use tiertrack_query::{DepotId, Time};
 use super::Hub;
 use super::archive::Inbox;
 use super::cohort::member::Member;
+use crate::io::PART_BYTES;
 use crate::message::{
     DepotReport, DepotToHub, Home, HubHeartbeat, HubToDepot, HubToRoot, Need, Place, ProcessId, Welcome,
 };
 use crate::time::Mono;
 use crate::timing::{
     ANSWER, BURST_WAIT, CLOCK_GRAIN, GATHER, GIVE_UP, KEEPALIVE, LEND_EVERY, LONG_BACKLOG, LONGEST_WAIT_FOR_SPARE,
-    REDIAL_EVERY,
+    PIECE_TAKES, REDIAL_EVERY,
 };
 use crate::validate::Fault;
 use crate::wire::{Decoder, Encoder, WireError};
@@ -78,6 +79,8 @@ pub(crate) struct DepotLink {
     /// When any bytes last came, which may be only part of a message.
     bytes_at: Mono,
     is_owed_heartbeat: bool,
+    /// While a long frame is arriving, when it began or was last answered.
+    reassured_at: Option<Mono>,
     /// The beat of its last report, and how many messages came in that beat.
     beat: i64,
     messages: (i64, u32),
@@ -115,6 +118,10 @@ impl DepotLink {
 
     pub fn is_unknown(&self) -> bool {
         self.stage == Stage::Unknown
+    }
+
+    pub fn speaks_for(&self, depot: DepotId) -> bool {
+        self.depot == Some(depot)
     }
 
     pub fn inbox(&self) -> &Inbox {
@@ -184,6 +191,7 @@ impl Hub {
             heard_before: Mono::LONG_AGO,
             bytes_at: self.clock,
             is_owed_heartbeat: false,
+            reassured_at: None,
             beat: -1,
             messages: (0, 0),
             lent_at: Mono::ZERO,
@@ -221,6 +229,18 @@ impl Hub {
         if let Err(why) = heard {
             tracing::warn!(depot = self.links[&conn].peer.name, why, "closing the link");
             self.hang_up_on(|other, _| other == conn);
+        }
+        self.reassure(conn);
+    }
+
+    /// A slow link can take longer over one frame than the depot would wait for an answer, so it is answered meanwhile.
+    fn reassure(&mut self, conn: Conn) {
+        let Some(link) = self.links.get_mut(&conn).filter(|link| link.was_welcomed()) else { return };
+        link.reassured_at =
+            link.reassured_at.or(Some(self.clock)).filter(|_| link.decoder.buffered() >= PART_BYTES / 2);
+        if link.reassured_at.is_some_and(|at| self.clock - at >= PIECE_TAKES) {
+            (link.is_owed_heartbeat, link.reassured_at) = (true, Some(self.clock));
+            link.depot.and_then(|depot| self.members.get_mut(&depot)).into_iter().for_each(|it| it.hear(self.clock));
         }
     }
 
@@ -275,7 +295,7 @@ impl Hub {
             DepotToHub::Report(report) => report.wants_heartbeat,
             message => !matches!(message, DepotToHub::Tell { .. } | DepotToHub::Archive(_)),
         };
-        let member = link.depot.and_then(|depot| self.members.get_mut(&depot));
+        let mut member = link.depot.and_then(|depot| self.members.get_mut(&depot));
         match (message, link.stage) {
             (DepotToHub::Hello { process, serial, rank, need }, Stage::New) => {
                 (link.process, link.serial, link.rank, link.stage) = (process, serial, rank, Stage::Idle);
@@ -305,6 +325,11 @@ impl Hub {
                 (link.stage, link.lost, link.lent_at) = (Stage::Opened, None, Mono::ZERO);
             }
             (DepotToHub::Lost { session }, Stage::Welcomed) if session == link.session => {
+                // It may still have the cursor from before its backlog, which is the one that the root could hold.
+                if member.as_mut().is_some_and(|member| member.drop_backlog()) {
+                    link.invite();
+                    return Ok(());
+                }
                 let placed_at = link.place.take().map(|place| place.cursor.time);
                 let time = member.as_ref().map(|member| member.cursor().time).or(placed_at);
                 let times = link.lost.filter(|lost| Some(lost.0) == time).map_or(0, |lost| lost.1) + 1;
@@ -317,9 +342,15 @@ impl Hub {
                 }
             }
             (DepotToHub::Entries(entries), Stage::Opened | Stage::Flowing) => {
-                let member = member.ok_or("it is not a member")?;
-                member.hear(clock);
-                member.take_entries(entries, horizon, self.uplink.heartbeat().map_or(0, |it| it.today))?;
+                let depot = link.depot.ok_or("it is not a member")?;
+                member.ok_or("it is not a member")?.hear(clock);
+                self.take_piece(depot, None, entries, Vec::new())?;
+            }
+            (DepotToHub::Piece { after, entries, excursions }, Stage::Opened | Stage::Flowing) => {
+                let depot = link.depot.ok_or("it is not a member")?;
+                member.ok_or("it is not a member")?.hear(clock);
+                self.take_piece(depot, Some(after as usize), entries, excursions)?;
+                self.post(conn, &HubToDepot::NextPiece, true);
             }
             (DepotToHub::Report(report), Stage::Opened | Stage::Flowing) => self.hear_report(conn, report)?,
             (DepotToHub::Tell { id, samples, truncated }, _) => {
@@ -377,11 +408,14 @@ impl Hub {
 
     fn hear_report(&mut self, conn: Conn, report: DepotReport) -> Result<(), Fault> {
         let (clock, beat, horizon, has_spare) = (self.clock, self.beat(), self.horizon(), self.has_spare_budget());
+        let pieces = self.links[&conn].depot.and_then(|depot| self.take_pieces(depot));
+        let (today, time) = (self.uplink.heartbeat().map_or(0, |it| it.today), report.cursor.time);
+        let (had_pieces, is_holding) = (pieces.is_some(), report.behind);
         let link = self.links.get_mut(&conn).expect("the caller found it");
         let member = link.depot.and_then(|depot| Some((depot, self.members.get_mut(&depot)?)));
         let (depot, member) = member.ok_or("it is not a member")?;
         let (was_behind, told_confirmed) = (member.is_behind(), member.told_confirmed());
-        member.take_report(depot, report, self.tuning, horizon, clock)?;
+        member.take_report(depot, (pieces, report), self.tuning, (horizon, today), clock)?;
         // One that has missed the gathering would be two beats old before the next report, with no time left to move.
         let missed_beat = |at: Mono| clock - at >= self.tuning.beat + GATHER / 2;
         let is_straggler = self.schedule.has_reported(beat) && told_confirmed.is_some_and(missed_beat);
@@ -390,8 +424,11 @@ impl Hub {
         if link.stage == Stage::Opened || is_hurried || was_behind || (is_straggler && has_spare) {
             self.arrivals.burst.note(clock);
         }
-        link.told.hold |= member.is_behind();
+        link.told.hold |= is_holding;
         (link.stage, link.beat) = (Stage::Flowing, beat);
+        if had_pieces && !member.is_staging() {
+            self.send(conn, &HubToDepot::Staged(time));
+        }
         Ok(())
     }
 
@@ -425,7 +462,8 @@ impl Hub {
             (Some(member), _) => {
                 member.resume(self.clock);
                 link.config = Some(member.config().clone());
-                (member.cursor(), false, member.spans(self.tuning, true).collect(), member.home().clone())
+                let latest = member.latest();
+                (latest.cursor(), false, latest.spans(self.tuning, true).collect(), member.home().clone())
             }
             (None, Some(place)) => (place.cursor, place.frozen, place.per_depot.clone(), place.home.clone()),
             (None, None) => unreachable!("a depot is welcomed as a member or from a place"),
@@ -433,6 +471,7 @@ impl Hub {
         let config = link.config.clone().expect("a member and a place each come with a config");
         let (digest, config) = (config.digest, Some(config).filter(|config| has != Some(config.digest)));
         let (session, tuning, restore_id) = (link.session, self.tuning, self.restore_id);
+        let received = depot.or(link.place.as_ref().map(|place| place.depot)).and_then(|it| self.offer_pieces(it));
         let (has_archive, heartbeat) = (self.archive.is_some(), self.make_heartbeat(conn));
         let welcome = Welcome {
             session,
@@ -446,6 +485,7 @@ impl Hub {
             restore_id,
             has_archive,
             heartbeat,
+            received,
         };
         self.send(conn, &HubToDepot::Welcome(Box::new(welcome)));
     }
@@ -477,11 +517,6 @@ impl Hub {
         if self.links.values().any(|link| link.name() == name && link.need != Need::Standby) {
             self.announcer.requests.note(self.clock);
         }
-    }
-
-    pub(super) fn refuse_member(&mut self, depot: DepotId, why: Fault) {
-        tracing::warn!(depot = self.members[&depot].name(), why, "closing the link");
-        self.hang_up_on(|_, link| link.depot == Some(depot));
     }
 
     /// Ends the session of a member that is leaving, so that the hub's last word of it stands.
@@ -567,11 +602,16 @@ impl Hub {
         self.links.values().map(DepotLink::expires_at).min().unwrap_or(Mono::NEVER)
     }
 
+    /// Whether a member has over an hour of its log to report.
+    pub(super) fn is_far_behind(&self, member: &Member) -> bool {
+        self.root_time().is_some_and(|time| time > member.cursor().time + LONG_BACKLOG)
+    }
+
     fn news(&self, link: &DepotLink) -> News {
         let is_its_turn = |member: &Member| {
-            let is_long =
-                self.wall_offset.is_some_and(|offset| offset.at(self.clock) > member.cursor().time + LONG_BACKLOG);
-            !is_long || self.has_spare_budget() || self.clock - member.reported_at() >= LONGEST_WAIT_FOR_SPARE
+            !self.is_far_behind(member.latest())
+                || self.has_spare_budget()
+                || self.clock - member.reported_at() >= LONGEST_WAIT_FOR_SPARE
         };
         let waits = |member: &Member| member.must_hold() || (member.is_behind() && !is_its_turn(member));
         let hold = link.depot.and_then(|depot| self.members.get(&depot)).is_some_and(waits);
@@ -604,7 +644,8 @@ impl Hub {
         for (&conn, link) in self.links.iter_mut().filter(|(_, link)| link.is_reporting()) {
             let Some(depot) = link.depot else { continue };
             let member = self.members.get_mut(&depot).filter(|member| member.is_adopted() && !member.is_parking());
-            let Some(member) = member else { continue };
+            // The reports that are held back carry their own copy of the loan.
+            let Some(member) = member.filter(|member| !member.is_staging()) else { continue };
             let slices = self.allowances.relend(depot, member, self.tuning, self.clock - link.lent_at >= LEND_EVERY);
             if !slices.is_empty() {
                 link.lent_at = self.clock;

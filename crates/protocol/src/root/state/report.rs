@@ -58,7 +58,7 @@ impl State {
         for (key, old, new) in moves {
             self.part_moved(key, old, new);
         }
-        self.take_entries(id, report.staging, std::mem::take(&mut report.entries));
+        self.take_entries(id, &mut report);
         for member in &report.members {
             let has_moved = member.cursor != self.cursor(member.depot);
             let before = self.cursor(member.depot);

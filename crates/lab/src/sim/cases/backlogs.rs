@@ -1,0 +1,188 @@
+//! History that must arrive over any link, and delay nobody else.
+
+use std::cmp::Ordering;
+use std::ops::Range;
+
+use fastrand::Rng;
+use tiertrack_query::{Millis, Reading};
+
+use super::after;
+use crate::sim::action::Action;
+use crate::sim::clock::{DAY, EPOCH, HOUR};
+use crate::sim::excursions::Rule;
+use crate::sim::plan::Plan;
+use crate::sim::question::{Aggregate, Bound, Column, Condition, Question};
+use crate::sim::roster::Node;
+use crate::sim::sensors::Temper;
+use crate::sim::world::World;
+
+const UPLOADER: Node = Node::Depot(0);
+
+fn by_sensor(every: Millis) -> Question {
+    Question { every: Some(every), group_by: vec![Column::Sensor], ..Plan::history_question() }
+}
+
+/// One hub.
+fn plan(depots: usize, sensors: usize, question: Question) -> Plan {
+    Plan { retention: DAY, ..Plan::quiet(&[depots], sensors, [("q0".to_owned(), question)].into()) }
+}
+
+/// A network at rest, in which the sensors of the first few depots have never read.
+fn network(plan: Plan, uploaders: usize) -> World {
+    let mut world = World::new(plan, false).unwrap();
+    for (site, depot) in world.sites.iter_mut().zip(&world.oracle.roster.depots).take(uploaders) {
+        // Sensors are made with their first batch, which is not sent.
+        site.sensors.batch(depot.sensors.len(), EPOCH);
+        site.sensors.silence(EPOCH + DAY);
+    }
+    world.run_for(40_000).unwrap();
+    world
+}
+
+/// Sends one batch, in which every sensor reads at these multiples of `every`, counted back from the start of the run.
+fn upload(world: &mut World, depot: usize, ago: Range<i64>, every: Millis) {
+    let (site, entry) = (&mut world.sites[depot], &world.oracle.roster.depots[depot]);
+    let mut rng = Rng::with_seed(ago.start as u64);
+    let places = ago.rev().flat_map(|ago| (0..entry.sensors.len() as u16).map(move |sensor| (sensor, ago)));
+    let reading = |(sensor, ago)| Reading { sensor, time: EPOCH - ago * every, value: rng.i64(-4000..8000) };
+    let truth = &mut world.oracle.truths[depot];
+    site.send(world.now, &Vec::from_iter(places.map(reading)), entry, truth, true).unwrap();
+    site.history_logged_at = tiertrack_query::Log::last_time(site.process.as_ref().unwrap().log());
+}
+
+/// Runs until the first depot has so many readings counted, and returns how many seconds that took. No depot but the first
+/// few may be stale meanwhile. `each` is called every second.
+fn deliver(world: &mut World, uploaders: usize, readings: u64, mut each: impl FnMut(&mut World, i64)) -> i64 {
+    for second in 0..900 {
+        each(world, second);
+        world.run_for(1000).unwrap();
+        let sources = &world.shown.0.sources;
+        assert!(sources[uploaders..].iter().all(|source| !source.stale), "after {second} s: {sources:?}");
+        if sources[0].readings >= readings {
+            return second;
+        }
+    }
+    panic!("it never arrived: {:?}", world.shown.0.sources[0]);
+}
+
+/// Has the first depot's link up for so many seconds, and then down.
+fn flap(up: i64, down: i64) -> impl FnMut(&mut World, i64) {
+    move |world, second| {
+        if second % (up + down) == up {
+            after(world, Action::Reset { node: UPLOADER }, 0);
+            after(world, Action::cut(UPLOADER, None), 0);
+        } else if second % (up + down) == 0 {
+            world.net.troubles.retain(|trouble| trouble.delay.is_some());
+        }
+    }
+}
+
+/// 16 kbit/s. The oracle is told that the link is slow.
+fn slow_down(world: &mut World) {
+    after(world, Action::Cut { node: UPLOADER, other: None, delay: Some(1), deaf: false, mute: false }, 0);
+    world.net.speeds.insert(UPLOADER, 2000);
+}
+
+/// The oracle sees to it that nobody is stale.
+#[test]
+fn the_buckets_of_a_percentile_make_no_depot_stale_when_their_window_ends() {
+    let (aggregate, condition) = (Aggregate::Percentile(0.95), Some(Condition::Between(-20, 40)));
+    let question = Question { aggregate, condition, bound: Bound::Absolute(0.2), ..by_sensor(60_000) };
+    let mut world = World::new(plan(6, 40, question), false).unwrap();
+    (0..6).for_each(|depot| after(&mut world, Action::SetTemper { depot, temper: Temper::Still }, 0));
+    world.run_for(130_000).unwrap();
+    assert_eq!(world.shown.0.throttled, [] as [String; 0]);
+}
+
+/// Each absence is long enough for the depot to be parked.
+#[test]
+fn a_backlog_is_staged_once_though_its_depot_keeps_going_away() {
+    let mut world = network(plan(2, 8, by_sensor(600_000)), 1);
+    upload(&mut world, 0, 1..2000, 600_000);
+    deliver(&mut world, 1, 8 * 1999, flap(15, 45));
+}
+
+#[test]
+fn a_depot_that_comes_back_while_its_backlog_is_staged_is_current_when_that_counts() {
+    let mut world = network(plan(2, 8, by_sensor(600_000)), 1);
+    upload(&mut world, 0, 1..2000, 600_000);
+    after(&mut world, Action::Silence { depot: 0, millis: 0 }, 10_000);
+    after(&mut world, Action::Kill { node: UPLOADER }, 3000);
+    after(&mut world, Action::Start { node: UPLOADER }, 0);
+    deliver(&mut world, 1, 8 * 1999, |_, _| {});
+    assert!(!world.shown.0.sources[0].stale);
+}
+
+/// The edge of the windows that are kept moves every minute.
+#[test]
+fn a_backlog_that_reaches_past_what_is_kept_carries_on_after_each_new_welcome() {
+    let mut world = network(plan(2, 2, by_sensor(10_000)), 1);
+    world.run_for(60_000).unwrap();
+    upload(&mut world, 0, 1..10_500, 10_000);
+    after(&mut world, Action::Silence { depot: 0, millis: 0 }, 0);
+    deliver(&mut world, 1, 2 * 10_499, flap(58, 2));
+}
+
+/// It takes the link half a minute to carry.
+#[test]
+fn a_backlog_arrives_over_a_slow_link_that_is_never_up_for_long_enough() {
+    let mut world = network(plan(2, 12, by_sensor(600_000)), 1);
+    slow_down(&mut world);
+    upload(&mut world, 0, 1..2000, 600_000);
+    after(&mut world, Action::Silence { depot: 0, millis: 0 }, 0);
+    deliver(&mut world, 1, 12 * 1999, flap(15, 45));
+}
+
+/// These entries are just too few and too recent to be a backlog, so they go in one frame.
+#[test]
+fn a_report_that_takes_a_slow_link_longer_than_a_depot_waits_for_an_answer_arrives() {
+    let mut plan = plan(1, 13, by_sensor(10_000));
+    plan.tuning.limit_ppm = 1_000_000;
+    let mut world = network(plan, 1);
+    slow_down(&mut world);
+    world.net.speeds.insert(UPLOADER, 1000);
+    upload(&mut world, 0, 1..350, 10_000);
+    assert!(deliver(&mut world, 1, 13 * 349, |_, _| {}) > 6);
+}
+
+/// The oracle sees to it that each is listed once, by the command that covers it.
+#[test]
+fn a_history_of_excursions_makes_no_other_depot_stale() {
+    let mut plan = plan(3, 4, Question { every: None, ..Plan::history_question() });
+    plan.rules.insert("x0".to_owned(), Rule { condition: Condition::Value(Ordering::Greater, 2), held_for: 5000 });
+    let mut world = network(plan, 1);
+    upload(&mut world, 0, 1..6000, 61_237);
+    after(&mut world, Action::Silence { depot: 0, millis: 0 }, 0);
+    deliver(&mut world, 1, 4 * 5999, |world, second| {
+        if second == 20 {
+            after(world, Action::Reset { node: Node::Root(0) }, 0);
+        }
+    });
+    assert!(world.control.state.excursions().unacknowledged() > 2500);
+}
+
+#[test]
+fn history_that_comes_in_small_batches_makes_no_other_depot_stale() {
+    let mut world = network(plan(5, 20, by_sensor(HOUR)), 3);
+    deliver(&mut world, 3, 20 * 5 * 80, |world, second| {
+        let end = 5 * (81 - second) + 2;
+        (0..3).filter(|_| second < 80).for_each(|depot| upload(world, depot, end - 5..end, HOUR));
+    });
+}
+
+/// The last hour is ten steps' worth. Once the depot is less than an hour behind, nothing excuses it.
+#[test]
+fn a_long_catch_up_ends_with_one_step_that_leaves_its_depot_current() {
+    let mut world = network(plan(2, 30, by_sensor(10_000)), 0);
+    after(&mut world, Action::cut(UPLOADER, None), 0);
+    after(&mut world, Action::Outage { millis: 5 * HOUR / 4 }, 40_000);
+    after(&mut world, Action::Mend { node: UPLOADER }, 0);
+    for _ in 0..6000 {
+        world.run_for(100).unwrap();
+        let source = &world.shown.0.sources[0];
+        if world.shown.0.time - source.covered_to.unwrap() < HOUR - 60_000 {
+            return assert!(!source.stale, "{source:?}");
+        }
+    }
+    panic!("it never caught up");
+}

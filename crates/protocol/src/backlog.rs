@@ -1,0 +1,149 @@
+//! What depots and hubs agree on about a **backlog**: the entries and events of one report that are history, and so must not
+//! go ahead of other depots' reports.
+//!
+//! It travels in pieces, first to the hub and then to the root. Each leg names what has arrived by a digest of its content, so
+//! it carries on after a new welcome only if the very same items would be sent again.
+
+use std::ops::Range;
+
+use serde::Serialize;
+use tiertrack_query::{ExcursionEvent, Key, Layout, MeasureNo, Span, Stage, Time};
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::message::DepotReport;
+use crate::time::Duration;
+use crate::timing::{LONG_BACKLOG, MINUTE};
+
+/// One step of a catch-up: about 45 minutes of Coldway's windows, which a hub can forward without pausing.
+pub(crate) const STEP_ENTRIES: usize = 1200;
+/// Entries that are over an hour late, beyond which a report is a backlog.
+pub(crate) const MOST_OLD: usize = STEP_ENTRIES / 2;
+/// The same for entries that are over a minute late.
+pub(crate) const MOST_LATE: usize = 4 * STEP_ENTRIES;
+/// And for rows and events of any age. This is an eighth of what a frame may hold.
+const MOST_AT_ONCE: usize = 1 << 18;
+/// An event takes about this many bytes, and an entry about three.
+const EVENT_BYTES: usize = 9;
+/// So the two events of an excursion weigh as much as this many entries.
+const EXCURSION_WEIGHT: usize = 2 * EVENT_BYTES / 3;
+
+/// The entries of windows that had ended `by` this long at `since`.
+pub(crate) fn late_entries<'a>(
+    layout: &'a Layout,
+    report: &'a DepotReport,
+    (since, by): (Time, Duration),
+) -> impl Iterator<Item = Key<MeasureNo>> + 'a {
+    report.entries.keys().copied().filter(move |key| {
+        let every = layout.measures.get(key.id as usize).and_then(|measure| measure.rule.every);
+        key.window.zip(every).is_some_and(|(start, every)| start.saturating_add(every) < since - by)
+    })
+}
+
+/// The same for excursions, as a number of entries.
+pub(crate) fn late_excursions(report: &DepotReport, (since, by): (Time, Duration)) -> usize {
+    let is_late = |event: &&ExcursionEvent| matches!(event.stage, Stage::Ended(end) if end < since - by);
+    EXCURSION_WEIGHT * report.excursions.iter().filter(is_late).count()
+}
+
+/// Whether the report that follows a cursor at `since` is a backlog, whatever came before it. Windows and excursions that
+/// have just ended are routine, and so are those of an ordinary catch-up. They are better off in the hub's own report, where
+/// they merge with its other members'.
+pub(crate) fn is_backlog(layout: &Layout, report: &DepotReport, since: Time) -> bool {
+    let late = |by| late_entries(layout, report, (since, by)).count() + late_excursions(report, (since, by));
+    let rows = |key: &Key<MeasureNo>| layout.measures.get(key.id as usize).map_or(0, |measure| measure.feeds.len());
+    late(LONG_BACKLOG) > MOST_OLD
+        || late(MINUTE) > MOST_LATE
+        || report.entries.keys().map(rows).sum::<usize>() + report.excursions.len() > MOST_AT_ONCE
+}
+
+/// A backlog's entries and then its events, numbered as one list.
+pub(crate) struct Items<I> {
+    pub entries: Vec<(Key<I>, Span)>,
+    pub events: Vec<ExcursionEvent>,
+}
+
+impl<I> Default for Items<I> {
+    fn default() -> Self {
+        Items { entries: Vec::new(), events: Vec::new() }
+    }
+}
+
+impl Items<MeasureNo> {
+    pub fn take_from(report: &mut DepotReport) -> Self {
+        let entries = std::mem::take(&mut report.entries).into_iter().collect();
+        Items { entries, events: std::mem::take(&mut report.excursions) }
+    }
+}
+
+impl<I: Serialize> Items<I> {
+    pub fn len(&self) -> usize {
+        self.entries.len() + self.events.len()
+    }
+
+    pub fn get(&self, Range { start, end }: Range<usize>) -> (&[(Key<I>, Span)], &[ExcursionEvent]) {
+        let split = self.entries.len();
+        let events = start.saturating_sub(split)..end.saturating_sub(split);
+        (&self.entries[start.min(split)..end.min(split)], &self.events[events])
+    }
+
+    /// The piece that starts at `from`, of at most `most` items and about `bytes`. What the last piece cost says little where
+    /// regular values give way to irregular ones, so each entry is reckoned as its difference from the last.
+    pub fn piece(&self, from: usize, most: usize, bytes: usize) -> Range<usize> {
+        let (entries, events) = self.get(from..self.len().min(from + most));
+        let bits = |difference: u128| (u128::BITS - difference.leading_zeros()) as usize;
+        let of_entries = entries.windows(2).map(|pair| {
+            let (last, next) = (pair[0].1, pair[1].1);
+            bits(next.low.abs_diff(last.low)) + bits(next.count.abs_diff(last.count).into())
+        });
+        let sizes = entries.first().map(|_| 0).into_iter().chain(of_entries);
+        let sizes = sizes.chain(events.iter().map(|_| 8 * EVENT_BYTES));
+        from..from + sizes.scan(8 * bytes, |room, size| room.checked_sub(size).map(|left| *room = left)).count()
+    }
+
+    /// Adds some of them to a digest, which comes out the same however they are divided.
+    pub fn digest(&self, range: Range<usize>, digest: &mut Xxh3) {
+        fn add(item: &impl Serialize, digest: &mut Xxh3) {
+            digest.update(postcard::to_slice(item, &mut [0; 128]).expect("an item is a few numbers"));
+        }
+        let (entries, events) = self.get(range);
+        entries.iter().for_each(|entry| add(entry, digest));
+        events.iter().for_each(|event| add(event, digest));
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, QueryText, RuleText, Within};
+
+    use super::*;
+
+    pub const NOW: Time = 1_800_000_000_000 / 86_400_000 * 86_400_000;
+
+    /// That of a depot with so many `sensors`, under `twins` queries that count each one's readings and so many `rules`.
+    pub fn layout(sensors: usize, every: &str, twins: usize, rules: usize) -> Layout {
+        let sensor = |no| FleetSensor { name: format!("s{no}"), depot: "d".into(), labels: Vec::new() };
+        let fleet = Fleet {
+            hubs: vec![FleetHub { name: "h".into(), address: None }],
+            depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: Vec::new() }],
+            sensors: (0..sensors).map(sensor).collect(),
+            ..Fleet::default()
+        };
+        let (sql, within) = ("SELECT sensor, count(*) FROM readings GROUP BY sensor".into(), Within::Absolute(0.0));
+        let query = QueryText { sql, within, every: Some(every.into()), over: None, held_for: None, alarm: None };
+        let rule = RuleText { when: "value = 1".into(), held_for: "5s".into(), unit: None };
+        let catalog = Catalog::found(&fleet, &(0..twins).map(|no| (format!("q{no}"), query.clone())).collect());
+        let rules = (0..rules).map(|no| (format!("x{no}"), rule.clone())).collect();
+        catalog.unwrap().with_rules(&rules).unwrap().compiler().layout(0)
+    }
+
+    #[test]
+    fn windows_that_have_just_ended_are_no_backlog_however_many_or_long() {
+        let layout = layout(5000, "1d", 1, 0);
+        let entries = (0..5000).map(|id| (Key { id, window: Some(NOW - 86_400_000) }, Span::exact(1))).collect();
+        let report = DepotReport { entries, ..DepotReport::default() };
+        assert_eq!(
+            [-2000, 30_000, 90_000].map(|since| is_backlog(&layout, &report, NOW + since)),
+            [false, false, true]
+        );
+    }
+}
