@@ -27,6 +27,7 @@ mod metrics;
 mod page;
 mod peers;
 mod registrar;
+mod scans;
 mod trends;
 mod vetting;
 

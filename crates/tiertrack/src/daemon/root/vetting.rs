@@ -13,7 +13,7 @@ use tiertrack_query::Version;
 use tokio::sync::Mutex;
 
 use super::acknowledging::Allowances;
-use super::memory::Pool;
+use super::scans::Scans;
 use super::{Root, effort};
 use crate::http::ApiError;
 
@@ -21,8 +21,6 @@ use crate::http::ApiError;
 const LONGEST_CHANGE: Duration = Duration::from_secs(4);
 /// How often a change is tried again because one from another root came first.
 const ATTEMPTS: usize = 20;
-/// Viewers' searches leave the other threads to answers and to hubs.
-const SCANS_AT_ONCE: usize = 2;
 
 /// Who asks for a change.
 pub struct Author {
@@ -39,21 +37,15 @@ impl Author {
 }
 
 /// A request that is dropped while it waits for its turn costs nothing.
+#[derive(Default)]
 pub(super) struct Turns {
     /// Held from a change's trial until it is committed, so that changes at one root do not overtake each other.
     change: Mutex<()>,
     /// There is one copy of the state at a time.
     trial: Arc<Mutex<()>>,
-    scans: Pool,
+    pub scans: Scans,
     /// Held until an acknowledgement is committed, so that a flood of them leaves the leader room for a revocation.
     pub acknowledgement: Mutex<Allowances>,
-}
-
-impl Default for Turns {
-    fn default() -> Turns {
-        let scans = Pool::new(0, SCANS_AT_ONCE);
-        Turns { change: Mutex::default(), trial: Arc::default(), scans, acknowledgement: Mutex::default() }
-    }
 }
 
 impl Root {
@@ -109,10 +101,5 @@ impl Root {
         let turn = self.turns.trial.clone().lock_owned().await;
         let copy = self.read(State::duplicate).await;
         effort::within(limit, turn, || work(copy)).await
-    }
-
-    /// Runs a viewer's pass over the fleet or the excursions, in its turn.
-    pub(super) async fn scan<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        self.turns.scans.in_turn(work).await
     }
 }

@@ -31,6 +31,17 @@ impl Viewer {
         }
     }
 
+    /// Runs a pass over the fleet or the excursions in its turn, unless the token has been revoked by then.
+    pub(super) async fn scan<T: Send + 'static>(
+        &self,
+        root: &Root,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let hash = self.hash;
+        let is_good = root.glance(move |state| state.authorize(&hash).is_some());
+        root.turns.scans.run(hash, is_good, work).await.ok_or_else(ApiError::unauthorized)
+    }
+
     fn into_author(self) -> Author {
         Author { name: self.who, is_admin: self.role == Role::Admin, token: self.hash }
     }

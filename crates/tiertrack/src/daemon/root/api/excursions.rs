@@ -147,11 +147,11 @@ fn select(catalog: &Catalog, record: &ExcursionRecord, filter: &Filter) -> Resul
     responses((status = 200, body = ExcursionList), (status = "default", body = Refusal)))]
 pub(super) async fn list(
     State(root): State<Root>,
-    _: Viewer,
+    viewer: Viewer,
     Query(filter): Query<Filter>,
 ) -> Result<Json<ExcursionList>, ApiError> {
     let (catalog, record) = root.glance(|state| (state.shared_catalog(), state.excursions())).await;
-    root.scan(move || select(&catalog, &record, &filter)).await.map(Json)
+    viewer.scan(&root, move || select(&catalog, &record, &filter)).await?.map(Json)
 }
 
 #[derive(Default, Serialize, ToSchema)]
@@ -166,7 +166,7 @@ pub(super) struct ExcursionCounts {
 /// How many excursions need attention.
 #[utoipa::path(get, path = "/api/v1/excursions/counts", operation_id = "count_excursions",
     responses((status = 200, body = ExcursionCounts), (status = "default", body = Refusal)))]
-pub(super) async fn counts(State(root): State<Root>, _: Viewer) -> Json<ExcursionCounts> {
+pub(super) async fn counts(State(root): State<Root>, viewer: Viewer) -> Result<Json<ExcursionCounts>, ApiError> {
     let record = root.glance(|state| state.excursions()).await;
     let count = move || {
         let (mut counts, mut by_rule) = (ExcursionCounts::default(), BTreeMap::<&str, usize>::new());
@@ -179,7 +179,7 @@ pub(super) async fn counts(State(root): State<Root>, _: Viewer) -> Json<Excursio
         let ended_unacknowledged = record.unacknowledged() - counts.open_unacknowledged;
         ExcursionCounts { ended_unacknowledged, open_by_rule, ..counts }
     };
-    Json(root.scan(count).await)
+    viewer.scan(&root, count).await.map(Json)
 }
 
 #[derive(Deserialize, ToSchema)]

@@ -58,16 +58,16 @@ pub(super) async fn list(State(root): State<Root>, _: Viewer) -> Json<QueryList>
     responses((status = 200, body = SavedQuery), (status = "default", body = Refusal)))]
 pub(super) async fn get(
     State(root): State<Root>,
-    _: Viewer,
+    viewer: Viewer,
     Path(name): Path<String>,
 ) -> Result<Json<SavedQuery>, ApiError> {
     let missing = ApiError::not_found(format!("there is no query named {name}"));
     let catalog = root.glance(|state| state.shared_catalog()).await;
-    let found = root.scan(move || {
+    let found = viewer.scan(&root, move || {
         let query = describe(catalog.query(&name)?);
         Some(SavedQuery { warnings: catalog.warnings(&query.text), query })
     });
-    found.await.map(Json).ok_or(missing)
+    found.await?.map(Json).ok_or(missing)
 }
 
 /// Add or replace a query.

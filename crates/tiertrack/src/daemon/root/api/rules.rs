@@ -43,12 +43,12 @@ fn describe(catalog: &Catalog, (id, rule): (RuleId, &ExcursionRule)) -> Standing
 /// Every rule, by name.
 #[utoipa::path(get, path = "/api/v1/rules", operation_id = "list_rules",
     responses((status = 200, body = RuleList), (status = "default", body = Refusal)))]
-pub(super) async fn list(State(root): State<Root>, _: Viewer) -> Json<RuleList> {
+pub(super) async fn list(State(root): State<Root>, viewer: Viewer) -> Result<Json<RuleList>, ApiError> {
     let catalog = root.glance(|state| state.shared_catalog()).await;
     let mut rules: Vec<_> =
-        root.scan(move || catalog.rules.in_force().map(|it| describe(&catalog, it)).collect()).await;
+        viewer.scan(&root, move || catalog.rules.in_force().map(|it| describe(&catalog, it)).collect()).await?;
     rules.sort_by(|a, b| a.name.cmp(&b.name));
-    Json(RuleList { rules })
+    Ok(Json(RuleList { rules }))
 }
 
 /// One rule.
@@ -56,12 +56,16 @@ pub(super) async fn list(State(root): State<Root>, _: Viewer) -> Json<RuleList> 
     responses((status = 200, body = StandingRule), (status = "default", body = Refusal)))]
 pub(super) async fn get(
     State(root): State<Root>,
-    _: Viewer,
+    viewer: Viewer,
     Path(name): Path<String>,
 ) -> Result<Json<StandingRule>, ApiError> {
     let missing = ApiError::not_found(format!("there is no rule named {name}"));
     let catalog = root.glance(|state| state.shared_catalog()).await;
-    root.scan(move || catalog.rules.named(&name).map(|it| describe(&catalog, it))).await.map(Json).ok_or(missing)
+    viewer
+        .scan(&root, move || catalog.rules.named(&name).map(|it| describe(&catalog, it)))
+        .await?
+        .map(Json)
+        .ok_or(missing)
 }
 
 /// Add or replace a rule.

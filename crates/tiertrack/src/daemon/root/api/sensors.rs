@@ -96,12 +96,12 @@ fn find(catalog: &Catalog, Search { search, depot: of_depot, sensor: named }: &S
     responses((status = 200, body = SensorList), (status = "default", body = Refusal)))]
 pub(super) async fn list(
     State(root): State<Root>,
-    _: Viewer,
+    viewer: Viewer,
     Query(search): Query<Search>,
 ) -> Result<Json<SensorList>, ApiError> {
     if search.search.as_ref().is_some_and(|words| words.split_whitespace().count() > MOST_WORDS) {
         return Err(ApiError::bad_request(format!("search for up to {MOST_WORDS} words")));
     }
     let catalog = root.glance(|state| state.shared_catalog()).await;
-    Ok(Json(root.scan(move || find(&catalog, &search)).await))
+    viewer.scan(&root, move || find(&catalog, &search)).await.map(Json)
 }
