@@ -19,6 +19,8 @@ const MOST_WAITING: usize = 256;
 const JOIN_BURST: i64 = 20;
 /// A join takes 130 bytes beside its name. One with a longer name than this counts as several.
 const NAME_BYTES_A_GAP: usize = 40;
+/// The same for one certificate's renewals, which a stolen key could repeat. Even the shortest life needs no more than one a gap.
+const RENEWAL_BURST: i64 = 10;
 /// Requests in a message for which there is no spare budget: about 600 bytes.
 const PACED_AT_ONCE: usize = 4;
 /// The pace then. It is a third of the least that a hub is allowed, and renews a depot a second.
@@ -34,6 +36,8 @@ pub(super) struct Enrolment {
     next_at: (Mono, Mono),
     /// The joins so far have used up their allowance until this time.
     joins_paid_until: Mono,
+    /// The same for the renewals of each certificate, by its serial number.
+    renewals_paid_until: BTreeMap<u64, Mono>,
     replies: Vec<(RequestId, Reply)>,
 
     /// By name, each with when it was last queued for the root.
@@ -81,6 +85,16 @@ impl Hub {
         let place = if is_own { 0 } else { enrolment.waiting.len() };
         enrolment.waiting.insert(place, (self.clock, id, request));
         true
+    }
+
+    /// Whether a depot's certificate may ask for one more renewal, which is then counted.
+    pub fn admits_renewal(&mut self, serial: u64) -> bool {
+        let (clock, paid) = (self.clock, &mut self.enrolment.renewals_paid_until);
+        paid.retain(|_, until| *until > clock);
+        let until = paid.entry(serial).or_insert(clock);
+        let fits = *until + JOIN_GAP <= clock + RENEWAL_BURST * JOIN_GAP;
+        *until = if fits { *until + JOIN_GAP } else { *until };
+        fits
     }
 
     /// The root's replies since the last call.
@@ -140,12 +154,25 @@ mod tests {
     use crate::time::Wall;
     use crate::{Now, Route};
 
+    fn hub() -> Hub {
+        let roots = vec![Route { name: "r1".into(), address: String::new() }];
+        let config = Config { roots, watched: Vec::new(), run: 1, has_archive: false };
+        Hub::new(config, Now { mono: Mono::ZERO, wall: Wall::from_millis(0) })
+    }
+
+    #[test]
+    fn one_certificate_cannot_renew_without_end_or_use_up_anothers_turns() {
+        let mut hub = hub();
+        assert_eq!((0..100).filter(|_| hub.admits_renewal(1)).count(), 10);
+        assert!(hub.admits_renewal(2));
+        hub.clock += JOIN_GAP;
+        assert_eq!((0..100).filter(|_| hub.admits_renewal(1)).count(), 1);
+    }
+
     #[test]
     fn strangers_joins_are_rationed_by_their_size() {
         let relayed = |name_bytes| {
-            let roots = vec![Route { name: "r1".into(), address: String::new() }];
-            let config = Config { roots, watched: Vec::new(), run: 1, has_archive: false };
-            let mut hub = Hub::new(config, Now { mono: Mono::ZERO, wall: Wall::from_millis(0) });
+            let mut hub = hub();
             let join =
                 Join { depot: "d".repeat(name_bytes), key: [0; 32], invitation: [0; 32], signature: [[0; 32]; 2] };
             (0..100).filter(|&id| hub.relay(id, Request::Join(join.clone()), false)).count()

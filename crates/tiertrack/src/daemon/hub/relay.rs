@@ -46,6 +46,9 @@ impl Relay {
                 let reply = match holder {
                     Some(it) if hub.revoked().contains(&it.serial) => Reply::Refused("it has been revoked".into()),
                     _ if hub.status().root.is_none() => Reply::Unavailable("the hub has no root".into()),
+                    Some(it) if !is_own && !hub.admits_renewal(it.serial) => {
+                        Reply::Unavailable("this certificate has asked too often".into())
+                    }
                     _ if hub.relay(self.last_id, request, is_own) => {
                         return drop(self.askers.insert(self.last_id, asker));
                     }
