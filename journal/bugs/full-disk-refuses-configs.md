@@ -13,8 +13,10 @@ which is a write too.
   It goes to a new note, and to the seal of a report that trimming waits for.
 - If a config still cannot be saved, it is used from memory, and nothing is logged or sealed until it has been saved.
 - A note that differs in anything else, such as its floor, is never used unsaved. Its tokens and revocations apply all the same.
+- Rerunning the case showed a second cause, in about half of the runs. The search for each sensor's last day steps back by log time, and so passed over history that had been
+  uploaded within a day. A full disk's log time stands still, so that never aged. A full disk now searches exactly, by bisection.
 
-**Tests.** `a_full_disk_takes_a_new_config_so_that_it_reports_and_honours_a_revocation`,
+**Tests.** `a_full_disk_can_trim_history_that_was_logged_a_moment_ago`, `a_full_disk_takes_a_new_config_so_that_it_reports_and_honours_a_revocation`,
 `a_full_disk_has_room_for_notes_again_and_again_but_not_for_readings` and `a_full_disk_is_trimmed_once_the_sensor_that_pinned_it_is_retired`.
 
 **Cost.** About 100 KiB of each depot's disk. Where the reserve is of no use, as under a limit on file size, a restart brings back the

@@ -3,7 +3,7 @@
 use std::io;
 use std::ops::ControlFlow;
 
-use tiertrack_query::{Log, Time, is_gone};
+use tiertrack_query::{Evaluator, Log, Time, is_gone};
 
 use super::Depot;
 use super::counted::Counted;
@@ -63,15 +63,16 @@ impl<L: Log> Depot<L> {
         self.trim_at = now.mono + TRIM_EVERY;
         self.advance_calendar(now);
         let is_full = std::mem::take(&mut self.is_full);
-        let outcome =
-            self.trimmable(now).and_then(|it| it.map_or(Ok(()), |(time, cursor)| self.trim(time, cursor, is_full)));
+        let outcome = self
+            .trimmable(now, is_full)
+            .and_then(|it| it.map_or(Ok(()), |(time, cursor)| self.trim(time, cursor, is_full)));
         if let Err(error) = outcome {
             self.note_failure(&error, "cannot trim the log");
         }
     }
 
     /// A time before which every reading has expired, and none is needed for an answer from this confirmed cursor on.
-    fn trimmable(&self, now: Now) -> io::Result<Option<(Time, Cursor)>> {
+    fn trimmable(&self, now: Now, is_full: bool) -> io::Result<Option<(Time, Cursor)>> {
         // An older layout cannot say what this one's windows need.
         let confirmed = self.snapshots.at_or_before(self.confirmed);
         let Some((evaluator, cursor)) = confirmed.filter(|(evaluator, _)| evaluator.is_of(&self.numbering.layout))
@@ -83,7 +84,8 @@ impl<L: Log> Depot<L> {
         // A query that is yet to be added may start with a window that a reading from the future is already in.
         let log = Counted::new(&self.log, &self.numbering.layout, *cursor, &self.history);
         let expired = expired.min(log.before(expired));
-        let time = evaluator.trimmable(&log, cursor.version, cursor.fleet, expired, self.longest_for)?;
+        let search = if is_full { Evaluator::most_trimmable } else { Evaluator::trimmable };
+        let time = search(evaluator, &log, cursor.version, cursor.fleet, expired, self.longest_for)?;
         time.map(|time| log.trimmable(time).map(|time| (time, *cursor))).transpose()
     }
 

@@ -31,27 +31,63 @@ impl Evaluator {
             // The root has an open excursion's extremes only up to here.
             time = time.min(last_checkpoint(self.time));
         }
-        let is_working = |sensor: SensorNo| {
-            self.plan.layout.sensors.get(usize::from(sensor)).is_none_or(|it| !it.is_retired_by(fleet))
-        };
         // Going back skips a sensor's silence at once. And each step is at least twice the last, so there are few however
         // slowly its clock runs.
         let mut step = 0;
         while time >= 0 {
-            let tip = match log.tip_at(time) {
-                Err(error) if is_gone(&error) => break,
-                tip => tip?,
-            };
-            let working = (0..=SensorNo::MAX).zip(tip.last).filter(|&(sensor, _)| is_working(sensor));
-            let kept = working.filter_map(|(sensor, then)| admitted(then, self.floor).zip(self.last(sensor)));
-            let (oldest, shortfall) = kept.fold((time, 0), |(oldest, shortfall), (then, last)| {
-                (then.logged_at.min(oldest), (longest_for - (last.time - then.time)).max(shortfall))
-            });
+            let Some((oldest, shortfall)) = self.kept_from(log, fleet, time, longest_for)? else { break };
             if shortfall == 0 {
                 return Ok(Some(oldest));
             }
             (time, step) = ((time - step).min(oldest - 1), shortfall.max(2 * step));
         }
         Ok(None)
+    }
+
+    /// The latest such time, which takes some forty looks at the log. The quick search steps back by log time, and so passes
+    /// over history that was logged in a moment. A full disk cannot wait for that to age, since its log time stands still.
+    pub fn most_trimmable(
+        &self,
+        log: &dyn Log,
+        version: Version,
+        fleet: Version,
+        wish: Time,
+        longest_for: Millis,
+    ) -> io::Result<Option<Time>> {
+        // With no `for` to keep readings for, only the windows and each sensor's last reading hold the log.
+        let Some(latest) = self.trimmable(log, version, fleet, wish, 0)? else { return Ok(None) };
+        let mut best = self.trimmable(log, version, fleet, wish, longest_for)?;
+        let mut unknown = best.map_or(0, |time| time + 1)..latest + 1;
+        while !unknown.is_empty() {
+            let time = unknown.start.midpoint(unknown.end - 1);
+            match self.kept_from(log, fleet, time, longest_for)? {
+                Some((_, 1..)) => unknown.end = time,
+                found => (best, unknown.start) = (best.max(found.map(|(oldest, _)| oldest)), time + 1),
+            }
+        }
+        Ok(best)
+    }
+
+    /// If each working sensor kept its readings from its last by `time` on: when the oldest of those was logged, and by how
+    /// much the worst falls short of `longest_for`. `None` if that time is gone.
+    fn kept_from(
+        &self,
+        log: &dyn Log,
+        fleet: Version,
+        time: Time,
+        longest_for: Millis,
+    ) -> io::Result<Option<(Time, Millis)>> {
+        let tip = match log.tip_at(time) {
+            Err(error) if is_gone(&error) => return Ok(None),
+            tip => tip?,
+        };
+        let is_working = |sensor: SensorNo| {
+            self.plan.layout.sensors.get(usize::from(sensor)).is_none_or(|it| !it.is_retired_by(fleet))
+        };
+        let working = (0..=SensorNo::MAX).zip(tip.last).filter(|&(sensor, _)| is_working(sensor));
+        let kept = working.filter_map(|(sensor, then)| admitted(then, self.floor).zip(self.last(sensor)));
+        Ok(Some(kept.fold((time, 0), |(oldest, shortfall), (then, last)| {
+            (then.logged_at.min(oldest), (longest_for - (last.time - then.time)).max(shortfall))
+        })))
     }
 }

@@ -36,7 +36,8 @@ fn join(whole: &mut Step, step: Step, layout: &Layout) {
 
 /// Trims as far as `evaluator` allows.
 fn trim(log: &mut MemoryLog, evaluator: &Evaluator, version: Version, longest_for: Millis) {
-    if let Some(time) = evaluator.trimmable(log, version, version, Time::MAX, longest_for).unwrap() {
+    let search = if log.tip().mark.count.is_multiple_of(2) { Evaluator::trimmable } else { Evaluator::most_trimmable };
+    if let Some(time) = search(evaluator, log, version, version, Time::MAX, longest_for).unwrap() {
         log.trim(time).unwrap();
     }
 }
@@ -145,6 +146,19 @@ fn a_long_run_keeps_only_a_short_log() {
     evaluator.advance(&log, 3_600_000, usize::MAX, u64::MAX).unwrap();
     assert_eq!(evaluator.contributors(0, 1), [0]);
     assert!(evaluator.trimmable(&log, 1, 1, Time::MAX, 60_000).unwrap() >= Some(3_600_000 - 2 * 61_000));
+}
+
+#[test]
+fn a_full_disk_can_trim_history_that_was_logged_a_moment_ago() {
+    let (mut log, now) = (MemoryLog::new(), 3_600_000);
+    for minute in 0..50 {
+        log.append(now + minute, 1, &[Reading { sensor: 0, time: minute * 60_000, value: 9_000 }]).unwrap();
+    }
+    warm(&mut log, &[0], 3_601..3_605);
+    let layout = layout(&fleet(&DEPOTS, &SENSORS), &[warm_for_a_minute()], 0);
+    let evaluator = Evaluator::at(&log, layout, Floor::NONE, now + 5_000).unwrap();
+    assert!(evaluator.trimmable(&log, 1, 1, Time::MAX, 60_000).unwrap() < Some(now));
+    assert_eq!(evaluator.most_trimmable(&log, 1, 1, Time::MAX, 60_000).unwrap(), Some(now + 49));
 }
 
 #[test]
