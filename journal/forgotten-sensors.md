@@ -24,6 +24,4 @@ is. The system test `forgotten_sensors` checks values, silent sensors, drill-dow
 That left [one more wrong answer](runs/review.md#a-fifth-review-31f7bd0-to-3d2ab76), when a forgotten sensor was added
 again and its depot then moved.
 
-**One gap remains.** While the roots do not know a sensor, its readings are covered without being in any window, and
-adding it again does not amend the windows that have ended. [Applying the fleet before the hubs are
-back](../docs/operations.md) avoids that, and is tested.
+**One gap remained.** While the roots did not know a sensor, its readings were covered without being in any window. [That is closed](bugs/restore-relabels.md).

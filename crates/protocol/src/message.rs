@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Allowance, Amendment, Cell, DepotId, ExcursionEvent, MeasureNo, QueryId, SensorNo, Spans, Time};
+use tiertrack_query::{
+    Allowance, Amendment, Cell, Claim, DepotId, ExcursionEvent, Layout, MeasureNo, QueryId, SensorNo, Spans, Time,
+    Version,
+};
 
 use crate::enrolment::{self, NodeFacts, RequestId};
 use crate::inquiry::{Question, Responses, Sample};
@@ -73,6 +76,41 @@ pub enum DepotToHub {
         entries: Spans<MeasureNo>,
         excursions: Vec<ExcursionEvent>,
     },
+    /// Answers a welcome from restored roots, which must hear this before any report. Answered with another welcome.
+    Offer {
+        session: u32,
+        offer: Offer,
+    },
+}
+
+/// What a depot's log shows of its sensors, and restored roots have forgotten.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Offer {
+    pub restore_id: u64,
+    /// The layout that it is made of: its fleet, how many sensors it has, and how many of those have ended.
+    pub basis: (Version, usize, usize),
+    pub claims: Vec<Claim>,
+}
+
+impl Offer {
+    /// The claims of about 70 sensors. The rest go in the next.
+    pub(crate) const MOST_BYTES: usize = 8 << 10;
+
+    pub(crate) fn basis_of(layout: &Layout) -> (Version, usize, usize) {
+        (layout.fleet, layout.sensors.len(), layout.ended.len())
+    }
+
+    pub(crate) fn size_of(claim: &Claim) -> usize {
+        postcard::to_stdvec(claim).expect("a claim can be serialised").len()
+    }
+
+    pub(crate) fn size(&self) -> usize {
+        self.claims.iter().map(Offer::size_of).sum()
+    }
+
+    pub(crate) fn is_bounded(&self) -> bool {
+        (1..=Offer::MOST_BYTES).contains(&self.size())
+    }
 }
 
 /// Part of a [`tiertrack_series::Piece`], in postcard. Its keys are the root's numbers for the depot's sensors.
@@ -153,6 +191,8 @@ pub enum HubToDepot {
     NextPiece,
     /// The root has the backlog that ends at this log time, or needs none of it. Report again when no longer told to hold.
     Staged(Time),
+    /// The roots with this restore id cannot take the depot's offer.
+    Declined(u64),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -176,6 +216,9 @@ pub struct Welcome {
     pub heartbeat: HubHeartbeat,
     #[serde(with = "tiertrack_query::format::added")]
     pub received: Option<Received>,
+    /// The tag of the config's labels, which its digest leaves out.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub labels: u32,
 }
 
 /// The start of a backlog that the depot was sending when its last session ended.
@@ -260,6 +303,8 @@ pub enum HubToRoot {
     Hears(Vec<DepotId>),
     /// Pairs of processes that the hub has heard running at once, by their depot's name.
     BothRunning(Vec<(String, [ProcessId; 2])>),
+    /// By the depots' names.
+    Offers(Vec<(String, Offer)>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -420,6 +465,8 @@ pub enum RootToHub {
     Archive(u64),
     /// Follows the place of a retired depot that is covered further than it is archived.
     Drain(Box<Drain>),
+    /// These depots' offers have been dealt with. One that was declined has the roots' restore id.
+    Answered(Vec<(String, Option<u64>)>),
 }
 
 /// What a hub needs to take a retired depot's last pieces for the archive.

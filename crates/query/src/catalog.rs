@@ -67,6 +67,9 @@ pub struct DepotEntry {
     /// By sensor number, an index into [`Catalog::label_sets`].
     pub(crate) label_sets: Vec<usize>,
     pub(crate) retirements: Retirements,
+    /// As in its [`Layout`].
+    #[serde(with = "crate::format::added")]
+    pub ended: BTreeMap<SensorNo, Time>,
 }
 
 impl DepotEntry {

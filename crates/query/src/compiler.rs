@@ -43,7 +43,7 @@ impl<'a> Compiler<'a> {
         }
     }
 
-    /// The layout of one of the catalog's depots.
+    /// The layout of one of the catalog's depots, without its labels.
     pub fn layout(&mut self, depot: DepotId) -> Layout {
         let (monitors, depot) = (self.rules.monitors(depot), &self.catalog.depots[depot as usize]);
         let mut measures = Vec::<Measure>::new();
@@ -82,6 +82,7 @@ impl<'a> Compiler<'a> {
         measures.shrink_to_fit();
         let predicates = used.iter().map(|&number| self.matcher.predicates[number as usize].clone()).collect();
         let (fleet, mappings) = (self.catalog.fleet_version, self.catalog.mappings_of(depot));
-        Layout { fleet, mappings, ..Layout::new(depot.sensors.clone(), measures, predicates, monitors) }
+        let ended = depot.ended.clone();
+        Layout { fleet, mappings, ended, ..Layout::new(depot.sensors.clone(), measures, predicates, monitors) }
     }
 }

@@ -16,8 +16,9 @@ impl Layout {
 
     /// Of everything but the measures.
     pub(crate) fn head_digest(&self) -> u64 {
-        let Layout { version, fleet, mappings, sensors, monitors, measures: _, predicates: _ } = self;
-        hash(&mut Vec::new(), &(version, fleet, mappings, sensors, monitors))
+        let Layout { version, fleet, mappings, sensors, monitors, ended, measures: _, predicates: _, labels: _ } = self;
+        let of_ended = if ended.is_empty() { 0 } else { hash(&mut Vec::new(), ended) };
+        hash(&mut Vec::new(), &(version, fleet, mappings, sensors, monitors)).wrapping_add(of_ended)
     }
 
     pub(crate) fn measures_digest(&self, identities: &[u64]) -> u64 {

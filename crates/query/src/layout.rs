@@ -11,7 +11,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Allowance, Fold, Millis, Monitor, Predicate, Profile, Scale, Span, Time, Version};
+use crate::{Allowance, Fold, Labels, Millis, Monitor, Predicate, Profile, Scale, Span, Time, Version};
 
 /// A sensor's index in its depot. Never reused.
 pub type SensorNo = u16;
@@ -64,7 +64,7 @@ pub struct Layout {
     pub fleet: Version,
     /// For [`tiertrack_mapping::Mappings::load`].
     pub mappings: Vec<Arc<str>>,
-    /// By sensor number, retired sensors included. Of those with one name, all but the last are retired.
+    /// By sensor number, retired sensors included. Of those with one name, at most one is working.
     pub sensors: Vec<Sensor>,
     /// In order of their first feeds, so a new query only appends.
     pub measures: Vec<Measure>,
@@ -72,6 +72,12 @@ pub struct Layout {
     pub predicates: Vec<Predicate>,
     /// The excursion rules, in order of id.
     pub monitors: Vec<Monitor>,
+    /// The last log time at which a sensor was working, where a restore has left no version of the fleet to say so.
+    #[serde(with = "crate::format::added")]
+    pub ended: BTreeMap<SensorNo, Time>,
+    /// Nothing is evaluated by them. They let a depot tell restored roots what its readings were logged as.
+    #[serde(with = "crate::format::added")]
+    pub labels: Arc<Labels>,
 }
 
 impl Layout {
@@ -85,6 +91,12 @@ impl Layout {
         let of_feeds = measures.iter().flat_map(|measure| &measure.feeds).map(|feed| feed.born);
         let version = of_sensors.chain(of_feeds).chain(monitors.iter().map(|it| it.terms.born)).max().unwrap_or(0);
         Layout { version, sensors, measures, predicates, monitors, ..Layout::default() }
+    }
+
+    /// Whether a sensor is out of `latest` at a log time, at which this version of the fleet is in force.
+    pub fn is_over(&self, sensor: SensorNo, fleet: Version, time: Time) -> bool {
+        self.sensors.get(usize::from(sensor)).is_some_and(|it| it.is_retired_by(fleet))
+            || self.ended.get(&sensor).is_some_and(|&ended| ended < time)
     }
 }
 

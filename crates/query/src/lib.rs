@@ -1,7 +1,7 @@
 //! What is asked, and of whom: fleets, standing queries, and their evaluation over a depot's log.
 //!
 //! The root compiles the fleet and the queries (the [`Catalog`]) into one [`Layout`] per depot. A depot runs an
-//! [`Evaluator`] over its [`Log`] to get a [`Span`] per measure, so only the root ever sees SQL or labels.
+//! [`Evaluator`] over its [`Log`] to get a [`Span`] per measure, so only the root ever sees SQL or reads labels.
 
 mod aggregate;
 mod catalog;
@@ -27,6 +27,7 @@ mod predicate;
 mod profile;
 mod query;
 mod ranking;
+mod reclaim;
 mod refleet;
 mod retirements;
 mod revision;
@@ -52,6 +53,7 @@ pub use predicate::*;
 pub use profile::*;
 pub use query::*;
 pub use ranking::*;
+pub use reclaim::*;
 pub use refleet::*;
 pub use revision::*;
 pub use rules::*;

@@ -20,7 +20,7 @@ use crate::{
 /// What a change of queries does to one layout, beside deleting some.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Amendment {
-    /// The new layout, but with no sensors, and only the measures and predicates of the new queries.
+    /// The new layout, but with no sensors, labels only if the columns change, and only the new queries' measures and predicates.
     added: Layout,
     /// For each measure that loses some of its feeds and keeps others, in order, the least allowance among those.
     tightest: Vec<Allowance>,
@@ -104,6 +104,9 @@ impl<'a> Reviser<'a> {
 
         let outline = Outline { version: added.version, head_digest, measures_digest: digest, measures, cells, lists };
         added.sensors = Vec::new();
+        if self.before.schema != self.after.schema {
+            added.labels = self.after.labels_at(depot).into();
+        }
         Some(Revised { outline, amendment: Amendment { added, tightest }, kept })
     }
 }
@@ -124,6 +127,9 @@ impl Layout {
     pub fn amended(&self, deleted: &[QueryId], amendment: Amendment) -> Option<Layout> {
         let Amendment { mut added, tightest } = amendment;
         added.sensors.clone_from(&self.sensors);
+        if !added.labels.are_known() {
+            added.labels = self.labels.clone();
+        }
         if !added.is_sound() || !self.is_sound() {
             return None;
         }

@@ -28,6 +28,7 @@ mod oracle;
 mod plan;
 mod progress;
 mod question;
+mod rewinds;
 mod richer_queries;
 mod roster;
 mod rows;
@@ -144,13 +145,23 @@ fn run_seed(args: &Args, seed: u64) -> Outcome {
         plan.with_wrong_boots().into_iter().chain(plan.with_storage_faults()).chain(plan.with_richer_queries());
     let others = others.chain(plan.with_corrections()).chain(plan.with_history());
     let plans = [plan].into_iter().chain(others);
-    let mut outcome = plans.map(|plan| run_plan(args, plan)).fold(Outcome::default(), Outcome::and);
+    let mut outcome = plans.map(|plan| run_plan(args, plan)).fold(rewind(args, seed), Outcome::and);
     // Other settings make another world of a seed.
     if args.tune.is_empty() && args.forbid.is_empty() {
         let issues = expected::set_aside(expected::EXPECTED_FAILURES, seed, &mut outcome.violations);
         outcome.expected_failures = issues.into_iter().map(|issue| (issue.to_owned(), 1)).collect();
     }
     outcome
+}
+
+fn rewind(args: &Args, seed: u64) -> Outcome {
+    match trial::guard(|| rewinds::run_seed(seed, args.trace).transpose()) {
+        Ok(count) => {
+            let exercised = count.map(|count| (rewinds::OUTCOME.to_owned(), count)).into_iter().collect();
+            Outcome { exercised, ..Outcome::default() }
+        }
+        Err(violation) => Outcome { violations: vec![(seed, violation)], ..Outcome::default() },
+    }
 }
 
 fn run_plan(args: &Args, mut plan: Plan) -> Outcome {

@@ -27,7 +27,7 @@ const OUTCOMES: [&str; 4] = ["ranges_lost_to_damage", "ranges_lost_to_trimming",
 pub struct RootBackup(pub Vec<u8>, pub Oracle);
 
 impl Plan {
-    /// One seed in four has another world, which is its first with these faults added. The fleet stays as it is there.
+    /// One seed in four has another world, which is its first with these faults added. [`super::rewinds`] changes the fleet.
     pub fn with_storage_faults(&self) -> Option<Plan> {
         let (mut plan, rng) = (self.clone(), &mut Rng::with_seed(self.seed ^ 0x5707_a6e5));
         let with_sensors = (0..plan.roster.depots.len()).filter(|&depot| !plan.roster.depots[depot].sensors.is_empty());
@@ -133,5 +133,6 @@ pub fn never_met(seeds: u64, exercised: &Counts) -> Option<&'static str> {
     OUTCOMES
         .into_iter()
         .chain(super::corrections::OUTCOMES)
+        .chain([super::rewinds::OUTCOME])
         .find(|&name| seeds >= ENOUGH_SEEDS && exercised.get(name).is_none_or(|&count| count == 0))
 }

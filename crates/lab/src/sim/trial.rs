@@ -33,12 +33,16 @@ pub struct Violation {
 }
 
 pub fn run(plan: &Plan, trace: bool) -> Result<Summary, Violation> {
-    let outcome = catch_unwind(AssertUnwindSafe(|| {
+    guard(|| {
         let mut world = World::new(plan.clone(), trace)?;
         play(&mut world).with_context(|| format!("at {:.3} s", world.now as f64 / 1000.0))?;
         Ok(Summary { exercised: count(&mut world), gaps: world.oracle.gaps })
-    }));
-    let outcome = outcome.unwrap_or_else(|panic| {
+    })
+}
+
+/// Turns an error or a panic into a violation.
+pub fn guard<T>(work: impl FnOnce() -> Result<T>) -> Result<T, Violation> {
+    let outcome = catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         Err(anyhow!("a panic: {}", message.unwrap_or_default()))
     });

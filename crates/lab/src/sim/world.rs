@@ -60,6 +60,8 @@ pub struct World {
     pub copies: BTreeMap<usize, Copy>,
     /// Rewrites one node's messages. The promises are then not checked, since they assume honest nodes.
     pub forger: Option<Forger>,
+    /// Whoever drives it checks its answers, and the oracle does not.
+    pub has_own_checker: bool,
     pub faulted_at: Option<Instant>,
     /// When a hub or a root last failed or had trouble on its links, and the time before that.
     pub failures: [Option<Instant>; 2],
@@ -103,6 +105,7 @@ impl World {
             sites: Vec::new(),
             copies: BTreeMap::new(),
             forger: None,
+            has_own_checker: false,
             faulted_at: None,
             store: Store::new(plan.seed),
             failures: [None; 2],
@@ -249,6 +252,10 @@ impl World {
 
     /// Checks what the root would answer now.
     pub fn look(&mut self, all_windows: bool) -> Result<()> {
+        if self.has_own_checker {
+            self.control.state.assert_invariants();
+            return Ok(());
+        }
         if self.forger.is_some() {
             let answers = self.control.answers(self.now, all_windows.then_some(0))?;
             return self.check_archive(&answers, Demands::default());

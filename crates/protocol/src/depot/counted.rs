@@ -29,7 +29,10 @@ impl<'a> Counted<'a> {
         let (gaps, older) = (log.gaps(), history.losses_before(cursor));
         let known_from = cursor.losses.oldest_if_full().filter(|_| older.is_none()).map_or(Time::MIN, |it| it.0);
         let mut left_out = Vec::from_iter(older.into_iter().flatten().copied().chain(cursor.losses.ranges()));
-        for gap in gaps.iter().filter(|gap| gap.to > cursor.time) {
+        let unplaced = history.unplaced.map(|(from, to)| Gap { after: from - 1, to, newest: -1 });
+        let mut ahead = Vec::from_iter(gaps.iter().copied().chain(unplaced).filter(|gap| gap.to > cursor.time));
+        ahead.sort_unstable();
+        for gap in ahead {
             match left_out.last_mut().filter(|last| last.1 > cursor.time && gap.after <= last.1) {
                 Some(last) => last.1 = last.1.max(gap.to),
                 None => left_out.push((gap.after.max(cursor.time) + 1, gap.to)),
@@ -89,7 +92,8 @@ impl<'a> Counted<'a> {
     }
 
     fn is_retired(&self, sensor: SensorNo) -> bool {
-        self.layout.sensors.get(usize::from(sensor)).is_none_or(|it| it.is_retired_by(self.cursor.fleet))
+        usize::from(sensor) >= self.layout.sensors.len()
+            || self.layout.is_over(sensor, self.cursor.fleet, self.cursor.time)
     }
 
     /// The log's own tip, which need not be read where nothing is above the floor.

@@ -19,6 +19,9 @@ pub(super) struct CountingHistory {
     older_losses: Option<Vec<LostRange>>,
     /// For each reset that this disk's readings outlasted, the floors before and after it.
     resets: Vec<(Floor, Floor)>,
+    /// A stretch with readings of sensors that these roots cannot be told of. It is left out as if it were a gap.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub unplaced: Option<LostRange>,
 }
 
 impl CountingHistory {

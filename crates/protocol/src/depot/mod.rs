@@ -9,10 +9,12 @@ mod counting_history;
 mod drill_down;
 mod fleet_history;
 mod full_disk;
+mod incarnations;
 mod intake;
 mod numbering;
 mod older_notes;
 mod parents;
+mod reclaiming;
 mod rejection_log;
 mod retirement;
 mod session;
@@ -34,6 +36,7 @@ use self::archive::Archiver;
 use self::counted::Counted;
 use self::counting_history::CountingHistory;
 use self::fleet_history::FleetHistory;
+use self::incarnations::Incarnations;
 pub use self::intake::{Incoming, IntakeError, Malformed, Receipt};
 use self::numbering::Numbering;
 use self::parents::Parents;
@@ -73,18 +76,24 @@ struct SavedConfig {
     config: Arc<DepotConfig>,
     floor: Floor,
     restore_id: u64,
-    /// The log's sensors in order, or none if they are just the config's.
+    /// Release 0.2.0 had this for `incarnations`: the log's sensors in order, or none if they were just the config's.
     names: Vec<String>,
     fleets: FleetHistory,
     period_changes: Vec<(SensorNo, Time)>,
     history: CountingHistory,
     #[serde(with = "tiertrack_query::format::added")]
     calendar: Calendar,
+    #[serde(with = "tiertrack_query::format::added")]
+    incarnations: Arc<Incarnations>,
 }
 
 impl SavedConfig {
     fn numbering(&self) -> io::Result<Numbering> {
-        Ok(Numbering::new(&self.config.layout, self.names.iter())?.with_period_changes(self.period_changes.clone()))
+        let incarnations = match self.incarnations.all.is_empty() {
+            true => Incarnations::by_position(&self.names, &self.config.layout, self.restore_id),
+            false => Some(Incarnations::clone(&self.incarnations)),
+        };
+        Ok(Numbering::new(&self.config.layout, incarnations)?.with_period_changes(self.period_changes.clone()))
     }
 }
 
@@ -123,6 +132,10 @@ pub struct Depot<L> {
     /// When it was last refused, and by which hubs.
     refused_at: Mono,
     refused_by: BTreeSet<String>,
+    /// The restore id of roots that have just declined its offer of sensors.
+    declined_by: Option<u64>,
+    /// Its config has the digest that a hub named, but other labels or none.
+    lacks_labels: bool,
     confirmed: Time,
     /// The root's wall time, when last heard.
     root_time: Time,
@@ -163,6 +176,8 @@ impl<L: Log> Depot<L> {
             is_copy: false,
             refused_at: Mono::ZERO,
             refused_by: BTreeSet::new(),
+            declined_by: None,
+            lacks_labels: false,
             confirmed: -1,
             root_time: -1,
             trim_at: now.mono + TRIM_EVERY,
@@ -210,6 +225,11 @@ impl<L: Log> Depot<L> {
         self.note.as_ref().map(|note| &note.config)
     }
 
+    /// What it tells hubs that it has. A hub sends its config only if that differs.
+    fn digest(&self) -> Option<crate::Digest> {
+        self.config().map(|config| config.digest ^ u64::from(self.lacks_labels))
+    }
+
     /// The config's layout, with sensors numbered as they are in the log.
     pub fn layout(&self) -> Option<&Arc<Layout>> {
         self.is_admitted().then_some(&self.numbering.layout)
@@ -248,7 +268,7 @@ impl<L: Log> Depot<L> {
             tracing::warn!(%error, "cannot save the totals of open windows");
         }
         self.trim_if_due(now);
-        let config = self.config().map(|config| config.digest);
+        let config = self.digest();
         let dial_at = self.parents.tend(now.mono, config, &mut self.out);
         self.session.take_if(|session| Some(session.conn) != self.parents.active());
         let work_at = |session: &Session| session.drill_down.is_busy().then_some(now.mono).or(session.due_at(now.mono));
@@ -259,7 +279,7 @@ impl<L: Log> Depot<L> {
     }
 
     fn handle(&mut self, now: Now, event: Event) -> io::Result<()> {
-        let config = self.config().map(|config| config.digest);
+        let config = self.digest();
         match event {
             Event::Tick => {}
             Event::Accepted(conn, _) => self.out.close(conn),
@@ -312,7 +332,7 @@ impl<L: Log> Depot<L> {
             HubToDepot::Retired => self.retire(conn)?,
             HubToDepot::Call if self.parents.active() == Some(conn) => {}
             HubToDepot::Call => {
-                let config = self.config().map(|config| config.digest);
+                let config = self.digest();
                 let can_come = self.session.as_ref().is_some_and(|session| !session.is_held_up);
                 let need = self.parents.need(now.mono, config);
                 let need = if need == Need::Standby && can_come { Need::Called(config) } else { need };
@@ -320,7 +340,7 @@ impl<L: Log> Depot<L> {
             }
             HubToDepot::CheckLinks(home) => self.parents.check_links(now.mono, home.as_ref(), &mut self.out),
             HubToDepot::Released if self.parents.active() == Some(conn) => {
-                let need = Need::Seeking(self.config().map(|config| config.digest));
+                let need = Need::Seeking(self.digest());
                 self.parents.ping(now.mono, conn, need, &mut self.out);
                 self.session = None;
             }
@@ -330,6 +350,7 @@ impl<L: Log> Depot<L> {
                 self.session.iter_mut().filter(|s| s.conn == conn).for_each(|s| s.piece_taken(now.mono))
             }
             HubToDepot::Staged(to) => self.session.iter_mut().filter(|s| s.conn == conn).for_each(|s| s.staged(to)),
+            HubToDepot::Declined(restore_id) => self.declined_by = Some(restore_id),
             HubToDepot::NextChunk => self.archiver.chunk_taken(conn),
             HubToDepot::Archived(to) => self.archiver.piece_stored(to),
         }
@@ -389,10 +410,12 @@ impl<L: Log> Depot<L> {
         let Some((hub, is_timely)) = self.parents.clock(conn) else { return Ok(()) };
         let own = self.config().cloned();
         let sent = self.parents.config(conn, &welcome);
-        let Some(config) = sent.or(own.clone().filter(|own| own.digest == welcome.digest)) else {
-            self.parents.ping(now.mono, conn, Need::Called(own.map(|own| own.digest)), &mut self.out);
+        let Some(config) = sent.or(own.clone().filter(|own| own.is_named_in(&welcome))) else {
+            self.lacks_labels = own.is_some_and(|own| own.digest == welcome.digest);
+            self.parents.ping(now.mono, conn, Need::Called(self.digest()), &mut self.out);
             return Ok(());
         };
+        self.lacks_labels = false;
         if self.suspects(now, conn, &welcome, &config) || self.is_forgotten_copy(now, &welcome) {
             self.parents.hang_up(now.mono, conn, &mut self.out);
             return Ok(());
@@ -410,7 +433,10 @@ impl<L: Log> Depot<L> {
             // The change is dated by this clock.
             self.set_clock(now, conn, welcome.heartbeat);
         }
-        let numbering = Arc::new(self.renumber(now, &config.layout)?);
+        if self.offers_sensors(now, conn, &welcome, &config)? {
+            return Ok(());
+        }
+        let numbering = Arc::new(self.renumber(now, &config.layout, welcome.restore_id)?);
         let resumed = loop {
             match self.resume(conn, hub, &welcome, numbering.clone()) {
                 Err(error) if is_gone(&error) => break None,
@@ -607,11 +633,12 @@ impl<L: Log> Depot<L> {
         Ok(())
     }
 
-    fn renumber(&self, now: Now, layout: &Arc<Layout>) -> io::Result<Numbering> {
+    fn renumber(&self, now: Now, layout: &Arc<Layout>, restore_id: u64) -> io::Result<Numbering> {
         // A false config may have used up the numbers. Those after the last sensor that has a reading are free.
         let in_use = self.log.tip().last.iter().rposition(Option::is_some).map_or(0, |last| last + 1);
-        let numbering = Numbering::new(layout, self.numbering.names())
-            .or_else(|_| Numbering::new(layout, self.numbering.names().take(in_use)))?;
+        let ended = self.sealed.max(self.log.last_time().unwrap_or(-1));
+        let follow = |count| self.numbering.incarnations.first(count).follow(layout, restore_id, ended);
+        let numbering = Numbering::new(layout, follow(usize::MAX).or_else(|| follow(in_use)))?;
         // A period goes on applying while nothing is logged, so its end is dated by the clock if that can be trusted.
         let just_past = (!self.clock.is_tentative()).then(|| self.clock.at(now) - 1);
         let time = just_past.max(self.log.last_time()).map_or(self.sealed, |time| time.max(self.sealed));
@@ -630,14 +657,13 @@ impl<L: Log> Depot<L> {
         floor: Floor,
         restore_id: u64,
     ) -> io::Result<()> {
-        let differs = numbering.layout.sensors != config.layout.sensors;
         let mut fleets = self.note.as_ref().map(|old| old.fleets.clone()).unwrap_or_default();
         if self.note.is_some() && self.numbering.layout.fleet != config.layout.fleet {
             // No log time is shared by batches of two versions.
             self.sealed = self.sealed.max(self.log.last_time().unwrap_or(-1));
             fleets.end(self.numbering.layout.fleet, self.sealed, self.confirmed);
         }
-        let names = numbering.names().filter(|_| differs).cloned().collect();
+        let (names, incarnations) = (Vec::new(), numbering.incarnations.clone());
         let period_changes = numbering.period_changes.clone();
         let note = SavedConfig {
             config,
@@ -648,6 +674,7 @@ impl<L: Log> Depot<L> {
             period_changes,
             history: self.history.clone(),
             calendar: self.ageing.saved,
+            incarnations,
         };
         if self.note.as_ref() != Some(&note) {
             self.write_or_keep(&note)?;

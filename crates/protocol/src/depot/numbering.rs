@@ -1,21 +1,22 @@
 //! The numbers that sensors have in this depot's log.
 //!
 //! They are the root's, until the roots are restored from a backup or start anew. Those have forgotten some sensors, and
-//! will give their numbers to others. The log cannot be rewritten, so a name keeps its number there for good, and each
-//! layout is translated by name. No sensor can then inherit another's readings.
-//!
-//! A name has one number for each time that it was added or relabelled here. The root's nth is the log's nth.
+//! will give their numbers to others. The log cannot be rewritten, so a sensor keeps its number there for good, and each
+//! layout is translated. No sensor can then inherit another's readings. [`super::incarnations`] says which is which.
 
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
-use tiertrack_query::{Layout, Sensor, SensorNo, Time};
+use tiertrack_query::{Layout, Profile, Sensor, SensorNo, Time};
+
+use super::incarnations::Incarnations;
 
 #[derive(Default)]
 pub(super) struct Numbering {
-    /// The root's layout in the log's numbers. A sensor that the root has forgotten is in it as long retired.
+    /// The root's layout in the log's numbers. A sensor that the root has yet to take back is in it as long retired.
     pub layout: Arc<Layout>,
+    pub incarnations: Arc<Incarnations>,
     by_name: HashMap<String, Vec<SensorNo>>,
     /// The root's number for each of the log's.
     at_root: Vec<Option<SensorNo>>,
@@ -24,33 +25,28 @@ pub(super) struct Numbering {
 }
 
 impl Numbering {
-    /// `logged` names the sensors that have numbers already, in order. The rest of the root's come after them.
-    pub fn new<'a>(of_root: &'a Arc<Layout>, mut logged: impl Iterator<Item = &'a String>) -> io::Result<Numbering> {
+    /// `incarnations` must have followed this layout. It is `None` if they could not.
+    pub fn new(of_root: &Arc<Layout>, incarnations: Option<Incarnations>) -> io::Result<Numbering> {
+        let incarnations = Arc::new(incarnations.ok_or_else(|| malformed("more sensors than the log can number"))?);
         let (mut by_name, mut sensors) = (HashMap::<String, Vec<SensorNo>>::new(), Vec::new());
-        let mut number_all = |names: &mut dyn Iterator<Item = &'a String>| {
-            let (mut seen, mut in_log) = (HashMap::<_, usize>::new(), Vec::new());
-            for name in names {
-                let (numbers, nth) = (by_name.entry(name.clone()).or_default(), seen.entry(name).or_default());
-                if numbers.len() == *nth {
-                    let no = SensorNo::try_from(sensors.len()).ok().filter(|&no| no < SensorNo::MAX);
-                    numbers.push(no.ok_or_else(|| malformed("more sensors than the log can number"))?);
-                    sensors.push(Sensor { name: name.clone(), retired: Some(0), ..Sensor::default() });
-                }
-                in_log.push(numbers[*nth]);
-                *nth += 1;
-            }
-            io::Result::Ok(in_log)
-        };
-        number_all(&mut logged)?;
-        let in_log = number_all(&mut of_root.sensors.iter().map(|sensor| &sensor.name))?;
-        let mut at_root = vec![None; sensors.len()];
-        for ((sensor, &no), theirs) in of_root.sensors.iter().zip(&in_log).zip(0..=SensorNo::MAX) {
-            (sensors[usize::from(no)], at_root[usize::from(no)]) = (sensor.clone(), Some(theirs));
+        for (it, no) in incarnations.all.iter().zip(0..=SensorNo::MAX) {
+            by_name.entry(it.name.clone()).or_default().push(no);
+            let profile = (it.profile != Profile::default()).then(|| Box::new(it.profile));
+            sensors.push(Sensor { name: it.name.clone(), added: 0, retired: it.ended.map(|_| 0), profile });
         }
-        if sensors == of_root.sensors {
-            return Ok(Numbering { layout: of_root.clone(), by_name, at_root, period_changes: Vec::new() });
+        let (in_log, mut at_root) = (&incarnations.in_log, vec![None; sensors.len()]);
+        for ((sensor, &no), theirs) in of_root.sensors.iter().zip(in_log).zip(0..=SensorNo::MAX) {
+            let own = sensors.get_mut(usize::from(no)).ok_or_else(|| malformed("a sensor that the log lacks"))?;
+            *own = Sensor { retired: sensor.retired.or(own.retired), ..sensor.clone() };
+            at_root[usize::from(no)] = Some(theirs);
         }
-        let mut layout = Layout { sensors, ..Layout::clone(of_root) };
+        let period_changes = Vec::new();
+        if sensors == of_root.sensors && in_log.is_sorted() {
+            return Ok(Numbering { layout: of_root.clone(), incarnations, by_name, at_root, period_changes });
+        }
+        let ended = of_root.ended.iter().filter_map(|(&no, &time)| Some((*in_log.get(usize::from(no))?, time)));
+        let (ended, labels) = (ended.collect(), Arc::default());
+        let mut layout = Layout { sensors, ended, labels, ..Layout::clone(of_root) };
         let translate = |sensors: &[SensorNo]| {
             let numbers: Option<Vec<_>> = sensors.iter().map(|&no| in_log.get(usize::from(no)).copied()).collect();
             numbers.ok_or_else(|| malformed("a measure or a rule of a sensor that it lacks"))
@@ -61,7 +57,7 @@ impl Numbering {
         for monitor in &mut layout.monitors {
             monitor.sensors = translate(&monitor.sensors)?;
         }
-        Ok(Numbering { layout: layout.into(), by_name, at_root, period_changes: Vec::new() })
+        Ok(Numbering { layout: layout.into(), incarnations, by_name, at_root, period_changes })
     }
 
     /// Has the rules judge each reading by whether its sensor had a period when it was logged.
@@ -84,11 +80,6 @@ impl Numbering {
         let is_needed = |change: &(SensorNo, Time)| change.1 >= confirmed || old.layout.fleet == self.layout.fleet;
         let changes = old.period_changes.iter().copied().filter(is_needed).chain(new).collect();
         self.with_period_changes(changes)
-    }
-
-    /// In the log's order.
-    pub fn names(&self) -> impl Iterator<Item = &String> {
-        self.layout.sensors.iter().map(|sensor| &sensor.name)
     }
 
     /// Every number that the name has had here.

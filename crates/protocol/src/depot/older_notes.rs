@@ -39,8 +39,8 @@ pub(super) fn read(format: u8, bytes: &[u8]) -> Option<postcard::Result<SavedCon
                 sensors.into_iter().map(|(name, added, retired)| Sensor { name, added, retired, profile: None });
             let layout = Layout { version, sensors: sensors.collect(), measures, predicates, ..Layout::default() };
             let config = DepotConfig::new(layout.into(), tokens, revoked).into();
-            let (fleets, period_changes, history, calendar) = Default::default();
-            SavedConfig { config, floor, restore_id, names, fleets, period_changes, history, calendar }
+            let (fleets, period_changes, history, calendar, incarnations) = Default::default();
+            SavedConfig { config, floor, restore_id, names, fleets, period_changes, history, calendar, incarnations }
         },
     ))
 }

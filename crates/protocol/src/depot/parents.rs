@@ -153,7 +153,8 @@ impl Parents {
             | DepotToHub::Entries(_)
             | DepotToHub::Piece { .. }
             | DepotToHub::Opening { .. }
-            | DepotToHub::Lost { .. } => true,
+            | DepotToHub::Lost { .. }
+            | DepotToHub::Offer { .. } => true,
             DepotToHub::Tell { .. } | DepotToHub::Rejections { .. } | DepotToHub::Archive(_) => false,
         };
         // These come after much reading of the log, so they leave later than `mono` by an unknown time.

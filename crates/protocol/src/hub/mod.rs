@@ -102,6 +102,8 @@ pub struct Hub {
     heavy_frames: Option<HeavyFrames>,
     rivals: Rivals,
     arrivals: Arrivals,
+    /// When depots' offers may next be passed up: with budget to spare, and without.
+    offers_at: (Mono, Mono),
     /// When a member was last parked, or all of them were away.
     parked_at: Mono,
     allowances: Allowances,
@@ -141,6 +143,7 @@ impl Hub {
             heavy_frames: None,
             rivals: Rivals::default(),
             arrivals: Arrivals::default(),
+            offers_at: (Mono::ZERO, Mono::ZERO),
             parked_at: Mono::ZERO,
             allowances: Allowances::default(),
             schedule: Schedule::default(),
@@ -235,6 +238,7 @@ impl Hub {
             self.send_enrolment();
         }
         self.look_for_copies();
+        let offer_at = self.send_offers();
         let (announce_at, adopt_at) = (self.announce_if_due(), self.adopt_if_due());
         self.stage_backlog();
         let (close_at, report_at) = (self.close_inquiries(), self.report_if_due());
@@ -250,7 +254,7 @@ impl Hub {
             }
         }
         let deadlines = [announce_at, adopt_at, close_at, report_at, watch_at, self.heartbeat(), self.store_if_due()];
-        let wake_at = deadlines.into_iter().fold(dial_at, Mono::min);
+        let wake_at = deadlines.into_iter().fold(dial_at.min(offer_at), Mono::min);
         self.out.finish(wake_at.max(self.clock + Duration::from_millis(1)) - self.offset)
     }
 
@@ -274,6 +278,7 @@ impl Hub {
         match message {
             RootToHub::Refused => {}
             RootToHub::Enrolled(replies) => self.enrolment.hear_replies(replies),
+            RootToHub::Answered(answers) => self.hear_answers(answers),
             RootToHub::FactsTaken => self.enrolment.facts_taken(),
             RootToHub::Drain(drain) => self.drain(*drain),
             RootToHub::Archive(id) => self.hear_archive_id(Some(id)),

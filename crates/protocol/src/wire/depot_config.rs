@@ -42,8 +42,17 @@ pub(super) fn code(
         return;
     }
     let DepotConfig { mut digest, layout, mut tokens, mut revoked } = config.as_deref().cloned().unwrap_or_default();
-    let Layout { mut version, mut fleet, mut mappings, mut sensors, mut measures, mut predicates, mut monitors } =
-        Layout::clone(&layout);
+    let Layout {
+        mut version,
+        mut fleet,
+        mut mappings,
+        mut sensors,
+        mut measures,
+        mut predicates,
+        mut monitors,
+        mut ended,
+        mut labels,
+    } = Layout::clone(&layout);
     coder.digest(context!(Field::Layout, 9), expected, &mut digest);
     coder.int(Field::Layout, &[1], old.layout.version.into(), &mut version);
     coder.int(Field::Layout, &[context!(Field::Layout, 10)], old.layout.fleet.into(), &mut fleet);
@@ -58,13 +67,17 @@ pub(super) fn code(
     });
     edited(coder, 4, &old.layout.monitors, &mut monitors, plainly);
     coder.usually(context!(Field::Layout, 7), &old.revoked, &mut revoked);
+    if coder.is_current() {
+        coder.usually(context!(Field::Layout, 11), &BTreeMap::new(), &mut ended);
+        coder.usually(context!(Field::Layout, 12), &old.layout.labels, &mut labels);
+    }
     let recipes =
         Some(std::mem::take(&mut common.recipes)).filter(|recipes| recipes.len() < MOST_SEEN).unwrap_or_default();
     let mut speller = Measures { recipes, ..Measures::default() };
     speller.code(coder, &old.layout.measures, &mut measures);
     common.recipes = speller.recipes;
 
-    let layout = Arc::new(Layout { version, fleet, mappings, sensors, measures, predicates, monitors });
+    let layout = Arc::new(Layout { version, fleet, mappings, sensors, measures, predicates, monitors, ended, labels });
     *old = config.get_or_insert_with(|| Arc::new(DepotConfig { digest, layout, tokens, revoked })).clone();
 }
 

@@ -39,7 +39,10 @@ impl Format for HubToDepot {
     }
 
     fn is_new(&self) -> bool {
-        matches!(self, HubToDepot::Drain { .. } | HubToDepot::NextPiece | HubToDepot::Staged(_))
+        matches!(
+            self,
+            HubToDepot::Drain { .. } | HubToDepot::NextPiece | HubToDepot::Staged(_) | HubToDepot::Declined(_)
+        )
     }
 
     fn code(&mut self, coder: &mut Coder, model: &mut ToDepot) {
@@ -112,7 +115,7 @@ impl Format for RootToHub {
     }
 
     fn is_new(&self) -> bool {
-        matches!(self, RootToHub::Archive(_) | RootToHub::Drain(_))
+        matches!(self, RootToHub::Archive(_) | RootToHub::Drain(_) | RootToHub::Answered(_))
     }
 
     fn code(&mut self, coder: &mut Coder, model: &mut ToHub) {

@@ -61,7 +61,7 @@ impl Format for DepotToHub {
     }
 
     fn is_new(&self) -> bool {
-        matches!(self, DepotToHub::Piece { .. })
+        matches!(self, DepotToHub::Piece { .. } | DepotToHub::Offer { .. })
     }
 
     fn code(&mut self, coder: &mut Coder, model: &mut FromDepot) {
@@ -189,7 +189,7 @@ impl Format for HubToRoot {
 
     fn is_new(&self) -> bool {
         matches!(self, HubToRoot::OfferArchive(_) | HubToRoot::Drained { .. })
-            || matches!(self, HubToRoot::Hears(_) | HubToRoot::BothRunning(_))
+            || matches!(self, HubToRoot::Hears(_) | HubToRoot::BothRunning(_) | HubToRoot::Offers(_))
     }
 
     fn code(&mut self, coder: &mut Coder, model: &mut FromHub) {

@@ -217,7 +217,7 @@ impl Evaluator {
     fn counted(&self, measure: &Measure, version: Version) -> impl Iterator<Item = (SensorNo, Option<i64>)> {
         measure.members().filter_map(move |(sensor, predicate)| {
             let value = self.latest.counted(&self.plan, sensor, predicate, measure.held_for)?;
-            (!self.plan.layout.sensors[usize::from(sensor)].is_retired_by(version)).then_some((sensor, value))
+            (!self.plan.layout.is_over(sensor, version, self.time)).then_some((sensor, value))
         })
     }
 

@@ -81,9 +81,7 @@ impl Evaluator {
             Err(error) if is_gone(&error) => return Ok(None),
             tip => tip?,
         };
-        let is_working = |sensor: SensorNo| {
-            self.plan.layout.sensors.get(usize::from(sensor)).is_none_or(|it| !it.is_retired_by(fleet))
-        };
+        let is_working = |sensor: SensorNo| !self.plan.layout.is_over(sensor, fleet, self.time);
         let working = (0..=SensorNo::MAX).zip(tip.last).filter(|&(sensor, _)| is_working(sensor));
         let kept = working.filter_map(|(sensor, then)| admitted(then, self.floor).zip(self.last(sensor)));
         Ok(Some(kept.fold((time, 0), |(oldest, shortfall), (then, last)| {

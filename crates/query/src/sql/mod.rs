@@ -31,7 +31,7 @@ const SHAPE: &str = "write SELECT [columns,] aggregate FROM latest|readings [WHE
                      [ORDER BY aggregate [DESC] LIMIT k]";
 
 /// The names of a fleet's labels. An empty one is the place of a column that was dropped.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Schema {
     pub depot_labels: Vec<String>,
     pub sensor_labels: Vec<String>,

@@ -13,6 +13,7 @@ mod corrections;
 mod depot_clocks;
 mod moves;
 mod restarts;
+mod restores;
 mod richer_queries;
 mod root_clocks;
 mod storage;

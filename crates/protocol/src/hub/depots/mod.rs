@@ -4,6 +4,7 @@
 //! older link or an older welcome can be added to a newer one.
 
 pub mod heavy_frames;
+mod offers;
 pub mod presence;
 pub mod rivals;
 
@@ -17,7 +18,7 @@ use super::archive::Inbox;
 use super::cohort::member::Member;
 use crate::io::PART_BYTES;
 use crate::message::{
-    DepotReport, DepotToHub, Home, HubHeartbeat, HubToDepot, HubToRoot, Need, Place, ProcessId, Welcome,
+    DepotReport, DepotToHub, Home, HubHeartbeat, HubToDepot, HubToRoot, Need, Offer, Place, ProcessId, Welcome,
 };
 use crate::time::Mono;
 use crate::timing::{
@@ -71,6 +72,8 @@ pub(crate) struct DepotLink {
     /// for other depots, and asks again at `retry_at`.
     lost: Option<(Time, u32)>,
     retry_at: Option<Mono>,
+    /// Its offer, until that has been passed up. It waits for the answer in the same way.
+    offer: Option<Offer>,
     told: News,
     /// When its hello came, and its last message, and the last that came a good while before that.
     hello_at: Mono,
@@ -185,6 +188,7 @@ impl Hub {
             has_just_arrived: false,
             lost: None,
             retry_at: None,
+            offer: None,
             told: News::default(),
             hello_at: Mono::NEVER,
             heard_at: self.clock,
@@ -341,6 +345,9 @@ impl Hub {
                     self.arrivals.burst.note(clock);
                 }
             }
+            (DepotToHub::Offer { session, offer }, Stage::Welcomed) if session == link.session => {
+                self.hear_offer(conn, offer)?;
+            }
             (DepotToHub::Entries(entries), Stage::Opened | Stage::Flowing) => {
                 let depot = link.depot.ok_or("it is not a member")?;
                 member.ok_or("it is not a member")?.hear(clock);
@@ -437,7 +444,9 @@ impl Hub {
         if self.uplink.active().is_none() {
             return;
         }
-        for conn in self.conns(|link| link.stage == Stage::Idle && link.need != Need::Standby) {
+        for conn in
+            self.conns(|link| link.stage == Stage::Idle && link.need != Need::Standby && link.retry_at.is_none())
+        {
             let link = &self.links[&conn];
             let is_ready = |member: &Member| member.is_run_by(link.name(), link.process) && member.can_resume();
             if let Some((&depot, _)) = self.members.iter().find(|(_, member)| is_ready(member)) {
@@ -469,6 +478,7 @@ impl Hub {
             (None, None) => unreachable!("a depot is welcomed as a member or from a place"),
         };
         let config = link.config.clone().expect("a member and a place each come with a config");
+        let labels = config.layout.labels.tag();
         let (digest, config) = (config.digest, Some(config).filter(|config| has != Some(config.digest)));
         let (session, tuning, restore_id) = (link.session, self.tuning, self.restore_id);
         let received = depot.or(link.place.as_ref().map(|place| place.depot)).and_then(|it| self.offer_pieces(it));
@@ -486,6 +496,7 @@ impl Hub {
             has_archive,
             heartbeat,
             received,
+            labels,
         };
         self.send(conn, &HubToDepot::Welcome(Box::new(welcome)));
     }

@@ -146,8 +146,8 @@ impl ReadSnapshot {
     fn silent(&self, id: DepotId) -> impl Iterator<Item = (SensorNo, Option<Time>)> {
         let (depot, all) = (&self.depots[id as usize], &self.catalog.depots[id as usize].sensors);
         let fleet = depot.cursor.fleet;
-        let known =
-            if fleet < self.catalog.fleet_version { all.partition_point(|it| it.added <= fleet) } else { all.len() };
+        let unheard_of = (fleet < self.catalog.fleet_version).then(|| all.iter().position(|it| it.added > fleet));
+        let known = unheard_of.flatten().unwrap_or(all.len());
         let outgoing = all.iter().take(if known < all.len() { known } else { 0 }).filter(|it| it.retired > Some(fleet));
         let outgoing: HashSet<_> = outgoing.map(|sensor| &sensor.name).collect();
         let unknown = (known as SensorNo..=SensorNo::MAX).zip(&all[known..]);

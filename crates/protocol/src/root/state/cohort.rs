@@ -31,6 +31,9 @@ pub(crate) struct Depot {
     pub evicted: bool,
     /// It has left the fleet, and nothing waits for it any more.
     pub released: bool,
+    /// Its reports and offers since the roots were founded or restored, as far as a byte counts.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub turns_since_restore: u8,
 }
 
 impl Default for Depot {
@@ -45,6 +48,7 @@ impl Default for Depot {
             losses: LossHistory::default(),
             evicted: false,
             released: false,
+            turns_since_restore: 0,
         }
     }
 }

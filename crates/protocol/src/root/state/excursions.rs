@@ -204,11 +204,13 @@ impl State {
 
     /// Ends the excursions at a depot that is covered past the end of their rule or of their sensor.
     fn cut_overtaken(&mut self, depot: DepotId) {
-        let (cursor, sensors) = (self.cursor(depot), &self.catalog.depots[depot as usize].sensors);
+        let (cursor, entry) = (self.cursor(depot), &self.catalog.depots[depot as usize]);
         let cut_at = |id: ExcursionId| {
             let until = self.catalog.rules.get(id.rule).map_or(Some(cursor.time), |rule| rule.terms.until);
-            let is_retired = sensors[usize::from(id.sensor)].is_retired_by(cursor.fleet);
-            Some((id, until.filter(|&until| until <= cursor.time).or(is_retired.then_some(cursor.time))?))
+            let is_retired = entry.sensors[usize::from(id.sensor)].is_retired_by(cursor.fleet);
+            let ended = entry.ended.get(&id.sensor).copied().filter(|&ended| ended < cursor.time);
+            let first = until.filter(|&until| until <= cursor.time).into_iter().chain(ended).min();
+            Some((id, first.or(is_retired.then_some(cursor.time))?))
         };
         for (id, end) in Vec::from_iter(self.excursions.open_at(depot).filter_map(cut_at)) {
             self.excursions.end(id, end, true, self.ticked_at.unwrap_or(end));
@@ -224,7 +226,9 @@ impl State {
         };
         // What has been cut stays so, though a depot repeats its open excursions after a change of fleet.
         let was_over = rule.terms.born <= before.version && rule.terms.until.is_some_and(|until| until <= before.time);
-        if was_over || self.catalog.depots[depot as usize].sensors[usize::from(sensor)].is_retired_by(before.fleet) {
+        let entry = &self.catalog.depots[depot as usize];
+        let has_ended = entry.ended.get(&sensor).is_some_and(|&ended| ended < at);
+        if was_over || has_ended || entry.sensors[usize::from(sensor)].is_retired_by(before.fleet) {
             return;
         }
         let (now, record) = (self.ticked_at.unwrap_or(at), &mut *self.excursions);

@@ -2,7 +2,7 @@
 //!
 //! | Subject | Modules |
 //! |---|---|
-//! | Whether answers are right | `admin`, `cohort`, `report`, `handover`, `ownership`, `loss_history`, `ledger`, `rows` |
+//! | Whether answers are right | `admin`, `cohort`, `report`, `handover`, `offers`, `ownership`, `loss_history`, `ledger`, `rows` |
 //! | Whether they are on time | `hubs`, `liveness`, `placement`, `allowance`, `review_queue`, `budget`, `meter` |
 //! | Tokens, revocations and the audit log; invitations and releases | `access`, `registry` |
 //! | Whether an operator's change is safe to make | `vetting` |
@@ -35,6 +35,7 @@ pub(super) mod ledger;
 mod liveness;
 mod loss_history;
 mod meter;
+mod offers;
 mod ownership;
 pub(super) mod paging;
 mod placement;
@@ -259,6 +260,7 @@ impl State {
     pub fn branch(&mut self, restore_id: u64) {
         self.restore_id = restore_id;
         self.budget.forget();
+        self.depots.iter_mut().for_each(|depot| depot.turns_since_restore = 0);
     }
 
     pub fn is_founded(&self) -> bool {

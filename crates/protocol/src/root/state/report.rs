@@ -69,6 +69,8 @@ impl State {
             depot.reported.silent.apply(&member.silent);
             let age = transit.min(Duration::from_millis(u32::MAX.into())) + i64::from(member.age) * AGE_UNIT;
             depot.via = Some(hub);
+            let is_a_turn = has_moved && !self.is_replaying_older;
+            depot.turns_since_restore = depot.turns_since_restore.saturating_add(is_a_turn.into());
             depot.liveness.hear(self.now, age, self.tuning.depot_overdue());
             if member.age < u8::MAX {
                 depot.ownership.confirm(self.ticks.saturating_sub((age / TICK) as u64));

@@ -36,6 +36,11 @@ fn restore(network: &mut Network) {
     network.await_ready("r1");
 }
 
+fn readings_in_windows(network: &Network) -> f64 {
+    let windows = network.api("r1").get("/api/v1/answers?query=readings&from=0").unwrap();
+    windows["answers"][0]["rows"].as_array().unwrap().iter().map(|row| row["value"].as_f64().unwrap()).sum()
+}
+
 /// It would refuse such a layout from a hub that was merely behind.
 #[test]
 fn a_depot_takes_a_restored_roots_layout_though_it_lacks_a_sensor() {
@@ -70,8 +75,11 @@ fn a_sensor_that_is_added_after_a_restore_inherits_no_readings_of_a_forgotten_on
     assert_eq!(network.await_value("total", network.log("d3", "t5", 400.0)), Some(403.0));
 
     apply(&network, &["t5", "t4"]);
-    assert_eq!(network.await_value("total", network.log("d3", "t3", 4.0)), Some(454.0));
-    network.await_source("d3", "last heard t4 before the restore", |source| source["silent"]["t4"] == t4_logged_at);
+    // It is brought back, so it starts afresh, and what it logged before has counted in its windows.
+    assert_eq!(network.await_value("total", network.log("d3", "t3", 4.0)), Some(404.0));
+    network.await_source("d3", "has not heard t4 since", |source| source["silent"].get("t4") == Some(&Value::Null));
+    assert_eq!(readings_in_windows(&network), 6.0);
+    assert_eq!(network.await_value("total", network.log("d3", "t4", 40.0)), Some(444.0));
     let root = network.api("r1");
     let units = root.get("/api/v1/units?query=total").unwrap();
     assert_eq!([0, 1, 2].map(|place| &units["units"][place]["sensor"]), ["t5", "t4", "t3"]);
@@ -79,7 +87,7 @@ fn a_sensor_that_is_added_after_a_restore_inherits_no_readings_of_a_forgotten_on
         root.get(&format!("/api/v1/history?sensor=t4&from={}&to={}&points=1", now() - 3_600_000, now())).unwrap();
     assert_eq!(history["points"][0]["max"], 50.0);
     let log = read_to_string(network.api("d3").stream("/api/v1/readings?sensor=t4").unwrap()).unwrap();
-    assert!(log.lines().count() == 2 && log.ends_with(",50\n"), "{log}");
+    assert!(log.lines().count() == 3 && log.contains(",50\n") && log.ends_with(",40\n"), "{log}");
 }
 
 #[test]
@@ -96,9 +104,7 @@ fn a_forgotten_sensor_misses_no_window_if_it_is_added_again_before_the_hubs_are_
     let logged_at = network.log("d3", "t4", 60.0);
     ["h1", "h2"].into_iter().for_each(|hub| network.restart(hub));
     assert_eq!(network.await_value("total", logged_at), Some(61.0));
-    let windows = network.api("r1").get("/api/v1/answers?query=readings&from=0").unwrap();
-    let counts = windows["answers"][0]["rows"].as_array().unwrap().iter().map(|row| row["value"].as_f64().unwrap());
-    assert_eq!(counts.sum::<f64>(), 3.0);
+    assert_eq!(readings_in_windows(&network), 3.0);
 }
 
 /// The root takes what `d1` says that it had from the dead hub's part, which never had `t4` in it, and which `d2` keeps alive.
@@ -109,7 +115,7 @@ fn a_forgotten_sensor_that_is_added_again_is_not_subtracted_when_its_depot_moves
     network.await_value("total", network.log("d1", "t1", 1.0));
     succeeded(network.cli("r1", &["backup", "saved"]));
     add(&network, "d1", &["t4"]);
-    network.await_source("d1", "knows the sensor", |source| source["silent"].get("t4").is_some());
+    network.await_source("d1", "knows the sensor", |source| source["fleet"] != 0);
     assert_eq!(network.await_value("total", network.log("d1", "t4", 50.0)), Some(61.0));
 
     restore(&mut network);

@@ -269,8 +269,10 @@ fn feeders(catalog: &Catalog, outlines: &[Arc<Outline>], first: QueryId) -> Feed
     let add = |mut feeders: Feeders, (depot, outline): (usize, &Arc<Outline>)| {
         for no in outline.measures().filter(|&no| outline.feeds(no).last().is_some_and(|cell| cell.query >= first)) {
             let sensors = outline.sensors(no).iter().map(|&no| &catalog.depots[depot].sensors[usize::from(no)]);
-            let each =
-                sensors.map(|it| SensorVersions { added: it.added, retired: it.retired.unwrap_or(Version::MAX) });
+            let each = sensors.map(|it| SensorVersions {
+                added: it.added,
+                retired: it.retired.map_or(Version::MAX, |it| it.min(catalog.fleet_version)),
+            });
             let own = each.fold(SensorVersions::default(), SensorVersions::and);
             for &cell in outline.feeds(no).iter().filter(|cell| cell.query >= first) {
                 let (depots, measures, versions) = feeders.entry(cell).or_default();

@@ -1,0 +1,79 @@
+//! Plans in which the roots go back past changes of the fleet. The first sensor starts as a thermometer.
+
+use tiertrack_query::{FleetSensor, MAX_GROUPS};
+
+use crate::sim::action::Action;
+use crate::sim::rewinds::Step::{ApplyAgain, Backup, Fault, Move, Relabel, RelabelDepot, Restore, StartAnew};
+use crate::sim::rewinds::{Rewinds, Step, run_seed};
+use crate::sim::roster::Node;
+
+const HUBS: [Node; 2] = [Node::Hub(0), Node::Hub(1)];
+
+fn relabel(kind: usize) -> Step {
+    Relabel { sensor: 0, kind }
+}
+
+fn play(steps: &[Step]) -> Rewinds {
+    let mut rewinds = Rewinds::new(0, false).unwrap();
+    steps.iter().for_each(|&step| rewinds.after(step, 25_000).unwrap());
+    rewinds
+}
+
+#[test]
+fn readings_of_sensors_that_a_restore_forgot_count_under_their_own_labels() {
+    let changes = [relabel(1), Move { sensor: 1, depot: 2 }, Relabel { sensor: 5, kind: 0 }];
+    let steps = [&[Backup][..], &changes, &[RelabelDepot { depot: 1, region: 2 }, Restore(0), ApplyAgain]].concat();
+    play(&steps).come_to_rest().unwrap();
+}
+
+#[test]
+fn two_relabels_that_are_applied_again_as_one_are_kept_apart() {
+    let [first, second] = HUBS.map(|node| Fault(Action::Kill { node }));
+    play(&[Backup, relabel(1), relabel(2), first, second, Restore(0), ApplyAgain]).come_to_rest().unwrap();
+}
+
+/// The two fleets have one version, and their layouts one digest.
+#[test]
+fn a_relabel_after_a_restore_is_not_taken_for_another_that_the_restore_undid() {
+    let [first, second] = HUBS.map(|node| Fault(Action::Kill { node }));
+    let mut rewinds = play(&[Backup]);
+    for (region, steps) in [("east", &[first, second, Restore(0)][..]), ("west", &[])] {
+        let mut fleet = rewinds.fleet.clone();
+        fleet.depots[0].labels[0] = region.to_owned();
+        rewinds.apply(fleet).and_then(|()| rewinds.run_for(20_000)).unwrap();
+        steps.iter().for_each(|&step| rewinds.after(step, 0).unwrap());
+    }
+    rewinds.come_to_rest().unwrap();
+}
+
+#[test]
+fn roots_that_start_anew_after_a_relabel_count_what_was_logged_under_both_labels() {
+    play(&[relabel(1), StartAnew]).come_to_rest().unwrap();
+    play(&[relabel(1), relabel(0), StartAnew]).come_to_rest().unwrap();
+}
+
+#[test]
+fn restoring_an_older_backup_and_then_a_newer_one_neither_merges_nor_misses_excursions() {
+    play(&[relabel(1), Backup, relabel(0), Backup, Restore(1), Restore(0), Restore(1)]).come_to_rest().unwrap();
+}
+
+/// One query has a group for each sensor.
+#[test]
+fn readings_that_restored_roots_have_no_room_for_are_listed_as_lost() {
+    let [first, second] = HUBS.map(|node| Fault(Action::Kill { node }));
+    let mut rewinds = play(&[Backup, Relabel { sensor: 5, kind: 0 }, first, second, Restore(0)]);
+    let (mut fleet, last) = (rewinds.fleet.clone(), rewinds.fleet.sensors[5].clone());
+    let more = (fleet.sensors.len()..MAX_GROUPS).map(|no| FleetSensor { name: format!("x{no}"), ..last.clone() });
+    fleet.sensors.extend(more);
+    rewinds.apply(fleet).unwrap();
+    rewinds.may_lose = true;
+    rewinds.come_to_rest().unwrap();
+    assert!(rewinds.answers().unwrap().sources.iter().map(|source| source.lost.len()).eq([1, 0, 0]));
+}
+
+#[test]
+fn random_restores_and_changes_of_fleet_lose_nothing() {
+    let outcomes =
+        (0..160).filter_map(|seed| run_seed(seed, false).map(|it| it.unwrap_or_else(|e| panic!("{seed}: {e:#}"))));
+    assert!(outcomes.sum::<u64>() > 0, "no restore undid a change");
+}

@@ -1,0 +1,195 @@
+//! What each of the log's sensor numbers stands for, and which of the root's it is.
+//!
+//! A name has one **incarnation** for each time that it was added or relabelled here. The log's list only grows, while the
+//! root's goes back with every restore. Of those with one name and the same labels, the root's nth is the log's nth. That
+//! gives the same answer whichever backup is restored, so what a backup has counted always means what it meant.
+//!
+//! After a restore, an incarnation that has ended is never taken up again, since its `previous` and its runs would leap
+//! the time between. The root is offered those that it lacks, and a successor for each that it thinks is still working.
+
+use std::collections::{HashMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
+use tiertrack_query::{Claim, Layout, Profile, SensorNo, Time, Tip, Version};
+
+use crate::message::Offer;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Incarnation {
+    pub name: String,
+    /// Each column that it has had, with its text. One that was dropped and added again may be there twice, the newest last.
+    /// `None` if it is from a note of release 0.2.0, and no root has named its labels since.
+    labels: Option<Vec<(String, String)>>,
+    pub profile: Profile,
+    /// The last log time at which it was working.
+    pub ended: Option<Time>,
+}
+
+impl Incarnation {
+    fn new(name: &str) -> Incarnation {
+        Incarnation { name: name.to_owned(), labels: None, profile: Profile::default(), ended: None }
+    }
+
+    /// Whether it has the labels of a layout's sensor, as far as they have the same columns. `None` if either's are unknown.
+    fn is_like(&self, layout: &Layout, sensor: usize) -> Option<bool> {
+        let own = self.labels.as_ref()?;
+        Some(layout.labels.of(sensor)?.all(|(column, text)| {
+            let mut texts = own.iter().filter(|it| it.0 == *column).peekable();
+            texts.peek().is_none() || texts.any(|it| it.1 == *text)
+        }))
+    }
+
+    fn learn(&mut self, layout: &Layout, sensor: usize) {
+        self.profile = layout.sensors[sensor].profile();
+        let Some(labels) = layout.labels.of(sensor) else { return };
+        let own = self.labels.get_or_insert_default();
+        own.retain(|it| labels.clone().all(|label| label != (&it.0, &it.1)));
+        own.drain(..own.len().saturating_sub(MOST_FORMER_LABELS));
+        own.extend(labels.map(|(column, text)| (column.clone(), text.clone())));
+    }
+
+    fn claim(&self) -> Option<Claim> {
+        let (name, labels) = (self.name.clone(), self.labels.clone()?);
+        let claim = Claim::Forgotten { name, labels, profile: self.profile, ended: self.ended? };
+        (Offer::size_of(&claim) <= Offer::MOST_BYTES).then_some(claim)
+    }
+}
+
+/// Of columns that have been dropped, or have changed their text.
+const MOST_FORMER_LABELS: usize = 16;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Incarnations {
+    /// By the log's numbers.
+    pub all: Vec<Incarnation>,
+    /// The log's number for each of the root's.
+    pub in_log: Vec<SensorNo>,
+    /// Of the roots that `in_log` is for.
+    pub restore_id: u64,
+    /// They were restored, and may still have to be offered something.
+    pub is_unsettled: bool,
+}
+
+impl Incarnations {
+    /// What a note of release 0.2.0 meant, in which a name's nth number at the root was its nth in the log.
+    pub fn by_position(names: &[String], layout: &Layout, restore_id: u64) -> Option<Incarnations> {
+        let all = names.iter().map(|name| Incarnation::new(name)).collect();
+        Incarnations { all, restore_id, ..Incarnations::default() }.follow(layout, restore_id, Time::MAX)
+    }
+
+    /// Takes in a layout that is in force after `time`. `None` if the log's numbers have run out.
+    pub fn follow(mut self, layout: &Layout, restore_id: u64, time: Time) -> Option<Incarnations> {
+        // Between restores the root's list only grows too, and a column that is added again may change a sensor's labels.
+        let is_restored = restore_id != self.restore_id && !self.all.is_empty();
+        let pairs = self.in_log.iter().zip(&layout.sensors).filter(|_| !is_restored);
+        let kept = pairs.take_while(|(no, sensor)| self.all[usize::from(**no)].name == sensor.name).count();
+        self.in_log.truncate(kept);
+        (self.restore_id, self.is_unsettled) = (restore_id, self.is_unsettled || is_restored);
+
+        let mut free = HashMap::<String, VecDeque<usize>>::new();
+        self.unknown_at_root().for_each(|no| free.entry(self.all[no].name.clone()).or_default().push_back(no));
+        let mut working = Vec::new();
+        for (theirs, sensor) in layout.sensors.iter().enumerate() {
+            let mut take = |all: &[Incarnation], is_wanted: &dyn Fn(&Incarnation) -> bool| {
+                let free = free.get_mut(&sensor.name)?;
+                free.remove(free.iter().position(|&no| is_wanted(&all[no]))?)
+            };
+            if theirs >= kept {
+                let found = take(&self.all, &|it| it.is_like(layout, theirs) == Some(true))
+                    .or_else(|| take(&self.all, &|it| it.is_like(layout, theirs).is_none()));
+                let no = found.or_else(|| self.add(&sensor.name))?;
+                self.in_log.push(no as SensorNo);
+            }
+            let no = usize::from(self.in_log[theirs]);
+            self.all[no].learn(layout, theirs);
+            working.extend(sensor.retired.is_none().then_some((no, theirs)));
+        }
+
+        let mut is_working = vec![false; self.all.len()];
+        for (mut no, theirs) in working {
+            if self.is_unsettled && self.all[no].ended.is_some() {
+                let name = &layout.sensors[theirs].name;
+                let is_successor = |it: &Incarnation| it.ended.is_none() && it.is_like(layout, theirs) == Some(true);
+                let found = free.get(name).into_iter().flatten().copied().find(|&no| is_successor(&self.all[no]));
+                no = found.or_else(|| self.add(name))?;
+                self.all[no].learn(layout, theirs);
+            }
+            is_working.resize(self.all.len(), false);
+            is_working[no] = true;
+        }
+        for (it, is_working) in self.all.iter_mut().zip(is_working) {
+            it.ended = (!is_working).then(|| it.ended.map_or(time, |ended| ended.min(time)));
+        }
+        Some(self)
+    }
+
+    /// With none but the first `count` numbers.
+    pub fn first(&self, count: usize) -> Incarnations {
+        let all = self.all.iter().take(count).cloned().collect();
+        let in_log = self.in_log.iter().copied().take_while(|&no| usize::from(no) < count).collect();
+        Incarnations { all, in_log, ..*self }
+    }
+
+    /// The next claims to make of a root that has this layout, and covers the depot under the version `fleet`.
+    pub fn claims(&self, layout: &Layout, fleet: Version, tip: &Tip) -> Vec<Claim> {
+        // Successors come last, as they do in the log.
+        let forgotten = self.unknown_at_root().filter_map(|no| self.all[no].claim());
+        let ended = (0..=SensorNo::MAX).zip(&layout.sensors).zip(&self.in_log).filter_map(|((sensor, theirs), &no)| {
+            let has_read = tip.last.get(usize::from(no)).is_some_and(Option::is_some);
+            let is_news = theirs.retired.is_none() || (has_read && !theirs.is_retired_by(fleet));
+            let ended = self.all[usize::from(no)].ended.filter(|_| is_news && !layout.ended.contains_key(&sensor))?;
+            Some(Claim::Ended { sensor, ended })
+        });
+        let mut size = 0;
+        let fits = |claim: &Claim| {
+            size += Offer::size_of(claim);
+            size <= Offer::MOST_BYTES
+        };
+        forgotten.chain(ended).take_while(fits).collect()
+    }
+
+    /// By the log's numbers, whether the root cannot be told what its readings after `time` were logged as. If that goes
+    /// for one incarnation of a name, the rest may have been matched by position, and so wrongly.
+    pub fn unplaced(&self, time: Time, tip: &Tip) -> Vec<bool> {
+        let has_read = |&no: &usize| tip.last.get(no).copied().flatten().is_some_and(|last| last.logged_at > time);
+        let names: foldhash::HashSet<_> =
+            self.unknown_at_root().filter(has_read).map(|no| &self.all[no].name).collect();
+        self.all.iter().map(|it| names.contains(&it.name)).collect()
+    }
+
+    fn unknown_at_root(&self) -> impl Iterator<Item = usize> + use<> {
+        let mut is_known = vec![false; self.all.len()];
+        self.in_log.iter().for_each(|&no| is_known[usize::from(no)] = true);
+        (0..is_known.len()).filter(move |&no| !is_known[no])
+    }
+
+    fn add(&mut self, name: &str) -> Option<usize> {
+        self.all.push(Incarnation::new(name));
+        Some(self.all.len() - 1).filter(|&no| no < usize::from(SensorNo::MAX))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tiertrack_query::{Logged, Sensor};
+
+    use super::*;
+
+    #[test]
+    fn a_note_without_labels_is_matched_by_position_unless_the_root_lacks_some_of_a_name() {
+        let layout = |sensors: &[(&str, Option<Version>)]| {
+            let sensor = |&(name, retired): &(&str, _)| Sensor { name: name.into(), retired, ..Sensor::default() };
+            Layout { sensors: sensors.iter().map(sensor).collect(), ..Layout::default() }
+        };
+        let noted = Incarnations::by_position(&[], &layout(&[("a", Some(1)), ("b", None), ("a", None)]), 1).unwrap();
+        assert_eq!(noted.in_log, [0, 1, 2]);
+
+        let anew = layout(&[("b", None), ("a", None)]);
+        let restored = noted.follow(&anew, 2, 90).unwrap();
+        let tip = Tip { last: vec![Some(Logged { logged_at: 50, time: 50, value: 0 }); 3], ..Tip::default() };
+        assert_eq!(restored.in_log, [1, 0]);
+        assert_eq!(restored.claims(&anew, 0, &tip), [Claim::Ended { sensor: 1, ended: 90 }]);
+        assert_eq!(restored.unplaced(49, &tip), [true, false, true, true]);
+        assert_eq!(restored.unplaced(50, &tip), [false; 4]);
+    }
+}

@@ -1,0 +1,79 @@
+//! Offers restored roots the sensors that they have forgotten, before anything is reported to them.
+//!
+//! The depot takes up their fleet at once, and goes on logging. If they cannot take an offer, or its labels were never
+//! noted, the stretch of log that holds those readings is listed as lost. No reading is covered without being counted.
+
+use std::io;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use tiertrack_query::{Log, Time};
+
+use super::Depot;
+use super::fleet_history::FleetHistory;
+use super::numbering::Numbering;
+use crate::message::{DepotToHub, Offer, Welcome};
+use crate::{Conn, DepotConfig, LostRange, Now};
+
+impl<L: Log> Depot<L> {
+    /// Answers a welcome with an offer, if there is one to make, and returns whether it did.
+    pub(super) fn offers_sensors(
+        &mut self,
+        now: Now,
+        conn: Conn,
+        welcome: &Welcome,
+        config: &Arc<DepotConfig>,
+    ) -> io::Result<bool> {
+        let (cursor, layout, old) = (welcome.cursor, &config.layout, self.numbering.incarnations.clone());
+        let was_declined = std::mem::take(&mut self.declined_by) == Some(welcome.restore_id);
+        let is_restored = old.restore_id != welcome.restore_id;
+        let Some(note) = self.note.as_mut().filter(|_| is_restored || old.is_unsettled) else { return Ok(false) };
+        let (floor, restore_id) = (note.floor, note.restore_id);
+        self.sealed = self.sealed.max(self.log.last_time().unwrap_or(-1));
+        if is_restored {
+            // The versions that were in force until now mean nothing to these roots, which may give them to other fleets.
+            note.fleets = FleetHistory::default();
+            note.fleets.end(cursor.fleet, self.sealed, self.confirmed);
+        }
+
+        let mut numbering = self.renumber(now, layout, welcome.restore_id)?;
+        let mut claims = numbering.incarnations.claims(layout, cursor.fleet, self.log.tip());
+        if claims.is_empty() || was_declined || !layout.labels.are_known() {
+            claims.clear();
+            let mut settled = Arc::unwrap_or_clone(numbering.incarnations);
+            if let Some(range) = self.stretch_of(&settled.unplaced(cursor.time, self.log.tip()), cursor.time) {
+                tracing::error!(
+                    ?range,
+                    "the root cannot be told which sensors these readings are of, so they are lost"
+                );
+                self.history.unplaced = Some(range);
+            }
+            settled.is_unsettled = false;
+            let settled = settled.follow(layout, welcome.restore_id, self.sealed);
+            numbering = Numbering::new(layout, settled)?.with_period_changes(numbering.period_changes);
+        }
+        self.save_note(config.clone(), numbering.into(), floor, restore_id)?;
+        if claims.is_empty() {
+            return Ok(false);
+        }
+        tracing::warn!(claims = claims.len(), "offering the root sensors that it has forgotten");
+        let offer = Offer { restore_id: welcome.restore_id, basis: Offer::basis_of(layout), claims };
+        self.parents.send(now.mono, conn, DepotToHub::Offer { session: welcome.session, offer }, &mut self.out);
+        Ok(true)
+    }
+
+    /// The log times of the first and the last reading of these sensors after `time`.
+    fn stretch_of(&self, sensors: &[bool], time: Time) -> Option<LostRange> {
+        let lasts = self.log.tip().last.iter().zip(sensors).filter(|it| *it.1).filter_map(|it| *it.0);
+        let (mut from, to) = (time + 1, lasts.map(|last| last.logged_at).max().filter(|&to| to > time)?);
+        // Damage only makes the stretch start sooner, and is dealt with when the log is next read.
+        let _ = self.log.replay(time, to, &mut |logged_at, batch| {
+            from = logged_at;
+            match batch.iter().any(|it| sensors.get(usize::from(it.reading.sensor)) == Some(&true)) {
+                true => ControlFlow::Break(()),
+                false => ControlFlow::Continue(()),
+            }
+        });
+        Some((from, to))
+    }
+}

@@ -1,0 +1,54 @@
+//! Takes back the sensors that a restore has forgotten. See [`tiertrack_query::Claim`].
+//!
+//! A claim adds groups to queries on a depot's word alone. So a depot is heard only until it has been reporting for a few
+//! minutes, after the roots were founded or restored.
+
+use tiertrack_query::{Claims, DepotId, HubId};
+
+use super::State;
+use crate::answers::AuditEntry;
+use crate::message::{Offer, RootToHub};
+
+/// Reports and offers together. It is five minutes of beats, or offers of about 10,000 sensors.
+const MOST_TURNS: u8 = 150;
+
+impl State {
+    pub(super) fn hear_offers(&mut self, hub: HubId, offers: Vec<(String, Offer)>) {
+        let (mut heard, mut declined) = (Vec::<Claims>::new(), Vec::<DepotId>::new());
+        for (name, offer) in offers.iter().filter(|(_, offer)| offer.restore_id == self.restore_id) {
+            let Some(depot) = self.working_depot(name) else { continue };
+            let entry = &self.catalog.depots[depot as usize];
+            // One that was made of an earlier layout is made again of the present one.
+            let basis = (self.catalog.fleet_version, entry.sensors.len(), entry.ended.len());
+            if offer.basis != basis || heard.iter().any(|it| it.depot == depot) {
+                continue;
+            }
+            let turns = &mut self.depots[depot as usize].turns_since_restore;
+            *turns = turns.saturating_add(1);
+            match *turns <= MOST_TURNS {
+                true => heard.push(Claims { depot, covered_to: self.cursor(depot).time, claims: &offer.claims }),
+                false => declined.push(depot),
+            }
+        }
+
+        let before = self.catalog.clone();
+        if !heard.is_empty() && !self.catalog.reclaim(&heard) {
+            let refused = heard.extract_if(.., |claims| !self.catalog.reclaim(std::slice::from_ref(claims)));
+            declined.extend(refused.map(|claims| claims.depot));
+        }
+        if !heard.is_empty() {
+            for Claims { depot, claims, .. } in heard {
+                let (time, who) = (self.ticked_at.unwrap_or(0), self.catalog.depots[depot as usize].name.clone());
+                let what = format!("told of {} changes of its sensors that a restore had undone", claims.len());
+                self.access.record(AuditEntry { time, who, what });
+            }
+            self.revise(&before, true);
+        }
+        let answer = |(name, _): (String, Offer)| {
+            let is_declined = self.working_depot(&name).is_some_and(|depot| declined.contains(&depot));
+            (name, is_declined.then_some(self.restore_id))
+        };
+        let answers = offers.into_iter().map(answer).collect();
+        self.tell(hub, RootToHub::Answered(answers));
+    }
+}

@@ -1,0 +1,132 @@
+//! Takes back the sensors that restored roots have forgotten, from the depots that logged for them.
+//!
+//! Each layout tells its depot every sensor's [`Labels`], and the depot keeps them for as long as its log. After a restore
+//! it makes a [`Claim`] for whatever the catalog lacks. The fleet stays as the backup had it, and keeps its version. So a
+//! sensor that is taken back is retired, by a version that no fleet has, and it is a log time that says when it **ended**.
+
+use std::collections::BTreeMap;
+
+use indexmap::IndexSet;
+use serde::{Deserialize, Serialize};
+
+use crate::fleet::{MAX_SENSORS, check_name};
+use crate::{Catalog, DepotId, LONGEST_PERIOD, Profile, Sensor, SensorNo, Time};
+
+/// The labels of one depot's sensors, with the depot's own.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Labels {
+    columns: Vec<String>,
+    rows: Vec<Vec<String>>,
+    /// By sensor, an index into `rows`. `None` if the labels are not known, as in a layout of release 0.2.0.
+    of_sensor: Option<Vec<u16>>,
+}
+
+impl Labels {
+    pub fn are_known(&self) -> bool {
+        self.of_sensor.is_some()
+    }
+
+    /// Each column's name and text.
+    pub fn of(&self, sensor: usize) -> Option<impl Iterator<Item = (&String, &String)> + Clone> {
+        Some(self.columns.iter().zip(self.rows.get(usize::from(*self.of_sensor.as_ref()?.get(sensor)?))?))
+    }
+
+    /// Tells them from others, and is zero only if they are not known. They are no part of a layout's digest.
+    pub fn tag(&self) -> u32 {
+        let hash = || xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(self).expect("labels can be serialised"));
+        if self.are_known() { hash() as u32 | 1 } else { 0 }
+    }
+
+    /// Whether a copy for each sensor would take no more than `bytes`.
+    pub fn fit(&self, bytes: usize) -> bool {
+        let size = |texts: &Vec<String>| texts.iter().map(|text| text.len() + size_of::<String>()).sum::<usize>();
+        let (header, rows) = (size(&self.columns), Vec::from_iter(self.rows.iter().map(size)));
+        let Some(of_sensor) = &self.of_sensor else { return true };
+        let total = of_sensor.iter().map(|&row| Some(header + rows.get(usize::from(row))?)).sum::<Option<usize>>();
+        total.is_some_and(|total| total <= bytes)
+    }
+}
+
+/// What a depot's log shows, and the catalog does not. `ended` is the last log time at which the sensor was working.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Claim {
+    /// Of several texts for one column, the last is the newest.
+    Forgotten { name: String, labels: Vec<(String, String)>, profile: Profile, ended: Time },
+    /// If the fleet has it as working, a new sensor with the same labels takes its place.
+    Ended { sensor: SensorNo, ended: Time },
+}
+
+/// One depot's claims, and the time to which it is covered. What has been covered keeps its meaning.
+pub struct Claims<'a> {
+    pub depot: DepotId,
+    pub covered_to: Time,
+    pub claims: &'a [Claim],
+}
+
+impl Catalog {
+    pub fn labels_at(&self, depot: DepotId) -> Labels {
+        let entry = &self.depots[depot as usize];
+        let columns = self.schema.sensor_labels.iter().chain(&self.schema.depot_labels);
+        let columns = columns.filter(|name| !name.is_empty()).cloned().collect();
+        let mut rows = IndexSet::<Vec<&str>>::new();
+        let row_of = |no| rows.insert_full(self.labels(depot, no as SensorNo).map(|it| it.1).collect()).0 as u16;
+        let of_sensor = Some((0..entry.sensors.len()).map(row_of).collect());
+        let rows = rows.into_iter().map(|row| row.into_iter().map(str::to_owned).collect()).collect();
+        Labels { columns, rows, of_sensor }
+    }
+
+    /// Grants all of these claims or none, and says which. None are if one is malformed, or would overfill a depot or a query.
+    pub fn reclaim(&mut self, all: &[Claims]) -> bool {
+        let mut changed = self.clone();
+        changed.version += 1;
+        let mut sets: IndexSet<_> = changed.label_sets.drain(..).collect();
+        let is_sound = all.iter().all(|it| it.claims.iter().all(|claim| changed.grant(it, claim, &mut sets).is_some()));
+        changed.label_sets.extend(sets);
+        let is_granted = is_sound && changed.find_groups(self).is_empty();
+        if is_granted {
+            *self = changed;
+        }
+        is_granted
+    }
+
+    fn grant(&mut self, of: &Claims, claim: &Claim, sets: &mut IndexSet<Vec<String>>) -> Option<()> {
+        let (version, entry) = (self.version, &mut self.depots[of.depot as usize]);
+        let count = entry.sensors.len();
+        let (number, ended) = match claim {
+            Claim::Forgotten { name, labels, profile, ended } => {
+                check_name("sensor", name).ok()?;
+                profile.period.is_none_or(|period| (1..=LONGEST_PERIOD).contains(&period)).then_some(())?;
+                // A column that it never had is filled as it is when one is added: from the name's present row.
+                let claimed: BTreeMap<_, _> = labels.iter().map(|(column, text)| (column, text)).collect();
+                let row = |columns: &[String], present: Option<&Vec<String>>| -> Vec<String> {
+                    let text = |(at, column): (usize, &String)| {
+                        claimed.get(column).filter(|_| !column.is_empty()).copied().or(present.map(|row| &row[at]))
+                    };
+                    columns.iter().enumerate().map(|it| text(it).cloned().unwrap_or_default()).collect()
+                };
+                let working = entry.sensors.iter().position(|it| it.name == *name && it.retired.is_none());
+                let own = row(&self.schema.sensor_labels, working.map(|no| &sets[entry.label_sets[no]]));
+                let of_depot = row(&self.schema.depot_labels, Some(&entry.labels));
+                if of_depot != entry.labels {
+                    entry.former_labels.extend([(count, entry.labels.clone()), (count + 1, of_depot)]);
+                }
+                let profile = (*profile != Profile::default()).then(|| Box::new(*profile));
+                entry.sensors.push(Sensor { name: name.clone(), added: version, retired: Some(version), profile });
+                entry.label_sets.push(sets.insert_full(own).0);
+                (count, ended)
+            }
+            Claim::Ended { sensor, ended } => {
+                let number = usize::from(*sensor);
+                if entry.sensors.get(number)?.retired.is_none() {
+                    entry.sensors.push(entry.sensors[number].clone());
+                    entry.label_sets.push(entry.label_sets[number]);
+                    entry.sensors[number].retired = Some(version);
+                }
+                (number, ended)
+            }
+        };
+        (entry.sensors.len() <= MAX_SENSORS).then_some(())?;
+        entry.ended.entry(number as SensorNo).or_insert(of.covered_to.max(*ended));
+        Some(())
+    }
+}
