@@ -12,12 +12,17 @@
 //!   helps no leader or candidate below the floor, and does not stand until its own log has reached it.
 //!
 //! A member that was restored from a backup is a group by itself, and needs nobody's vote. So until a majority of the
-//! names has joined it, it keeps making sure that the others do not still have the old group.
+//! names has joined it, it keeps making sure that the others do not still have the old group. Nor does a
+//! sound disk give way to it until then.
+//!
+//! A disk from before a restore is of another group, whose terms and entries mean nothing in this one. It has forgotten
+//! all of this group's, just as a wiped one has. Such a disk, and one that the group has replaced, is set aside once a
+//! leader with a majority of the names is found to lack its id.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -25,6 +30,7 @@ use futures_util::stream::FuturesUnordered;
 use tokio::task::spawn_blocking;
 
 use crate::data_dir::{FOLDER, LOG, SNAPSHOT, SetAside, Store, set_aside};
+use crate::health::Fault;
 use crate::log::Log;
 use crate::peers::PATIENCE;
 use crate::replica::Replica;
@@ -36,6 +42,8 @@ use crate::wire::{DiskReport, Floor, Reply, Request};
 use crate::{Error, Machine, Unavailable, barrier};
 
 const RETRY: Duration = Duration::from_millis(100);
+/// How often a member that cannot serve asks whether it has been replaced.
+const REPLACEMENT_CHECK: Duration = Duration::from_secs(1);
 
 /// Returns once this member may start Raft.
 pub(crate) async fn admit<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(Store, Replica<M>, Floor), Error> {
@@ -82,7 +90,8 @@ async fn open<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(Store, Replica<M>)
             (true, _) => Disk::Intact,
             (false, writes) => rollback_marker::judge(&shared.config.rollback_marker, log.id(), writes)?,
         };
-        Ok((Store { log, disk, proven }, replica))
+        let kin = replica.members().chain(log.members()).collect();
+        Ok((Store { log, disk, proven, kin }, replica))
     });
     // redb can panic on a file that was copied while it was being written.
     opened.await.unwrap_or_else(|panic| Err(Error::Damaged { path, why: panic.to_string() }))
@@ -94,14 +103,24 @@ async fn find_floor<M: Machine>(shared: &Shared<M>, store: &Store) -> Option<Flo
         return Some(Floor::default());
     }
     loop {
-        let heard = ask_about_disks(shared).await;
-        if let Some((ids, floor)) = heard.values().find_map(|peer| Some((peer.leads.as_ref()?, peer.floor))) {
-            return (store.disk == Disk::Unproven && ids.contains(&store.log.id())).then_some(floor);
+        // An old disk is of no use to any group, so it has nothing to lose to a leader with few votes.
+        let is_decisive = |peer: &DiskReport| {
+            let has_us = |ids: &Vec<Id>| ids.contains(&store.log.id());
+            peer.leads
+                .as_ref()
+                .is_some_and(|ids| has_us(ids) || is_majority(shared, peer.voters) || store.disk == Disk::Old)
+        };
+        let heard = ask_about_disks(shared, is_decisive).await;
+        if let Some(DiskReport { leads: Some(ids), floor, .. }) = heard.values().find(|peer| is_decisive(peer)) {
+            return (store.disk == Disk::Unproven && ids.contains(&store.log.id())).then_some(*floor);
         }
         let peers = shared.config.peers.len();
-        let forgetful = heard.values().filter(|peer| matches!(peer.disk, Disk::Wiped | Disk::Old)).count();
-        if store.disk == Disk::Unproven && heard.len() == peers && forgetful <= peers / 2 {
-            let floors = || heard.values().filter(|peer| peer.disk != Disk::Old).map(|peer| peer.floor);
+        let is_foreign =
+            |peer: &DiskReport| !peer.kin.is_empty() && !store.kin.is_empty() && peer.kin.is_disjoint(&store.kin);
+        let forgetful = heard.values().filter(|peer| matches!(peer.disk, Disk::Wiped | Disk::Old) || is_foreign(peer));
+        if store.disk == Disk::Unproven && heard.len() == peers && forgetful.count() <= peers / 2 {
+            let floors =
+                || heard.values().filter(|peer| peer.disk != Disk::Old && !is_foreign(peer)).map(|peer| peer.floor);
             let vote = floors().filter_map(|floor| floor.vote).max_by_key(|vote| vote.leader_id);
             return Some(Floor { vote, last: floors().filter_map(|floor| floor.last).max() });
         }
@@ -112,37 +131,64 @@ async fn find_floor<M: Machine>(shared: &Shared<M>, store: &Store) -> Option<Flo
 /// Returns once a majority that does not include the stopped member `id` has confirmed a leader of its group. That leader
 /// has applied every entry that was committed before.
 pub(crate) async fn await_leader_elsewhere<M: Machine>(shared: &Shared<M>, id: Id) {
-    while !ask_about_disks(shared).await.values().filter_map(|peer| peer.leads.as_ref()).any(|ids| ids.contains(&id)) {
+    let has_us = |peer: &DiskReport| peer.leads.as_ref().is_some_and(|ids| ids.contains(&id));
+    while !ask_about_disks(shared, has_us).await.values().any(has_us) {
         tokio::time::sleep(RETRY).await;
     }
 }
 
+/// Returns once the group is known to have gone on without this member, though its own disk says that it belongs.
+pub(crate) async fn await_replacement<M: Machine>(shared: &Shared<M>, running: &Running<M>) {
+    let id = running.raft.node_id();
+    let lacks_us = |peer: &DiskReport| {
+        peer.leads.as_ref().is_some_and(|ids| !ids.contains(id)) && is_majority(shared, peer.voters)
+    };
+    loop {
+        tokio::time::sleep(REPLACEMENT_CHECK).await;
+        // Read first, since one that is joining may be added meanwhile. One that was restored is left to `has_rival`.
+        let ours = running.membership();
+        let belongs = ours.get_node(id).is_some() && is_majority(shared, ours.nodes().count());
+        if belongs
+            && !shared.is_serving.load(Ordering::Relaxed)
+            && ask_about_disks(shared, lacks_us).await.values().any(lacks_us)
+        {
+            return;
+        }
+    }
+}
+
+fn is_majority<M: Machine>(shared: &Shared<M>, count: usize) -> bool {
+    2 * count > shared.config.peers.len() + 1
+}
+
 /// Whether other members have a group of their own that works, or could. Only a group that has a minority of the names asks.
 pub(crate) async fn has_rival<M: Machine>(shared: &Shared<M>, running: &Running<M>) -> bool {
-    let is_majority = |count: usize| 2 * count > shared.config.peers.len() + 1;
-    if is_majority(running.membership().voter_ids().count()) {
+    if is_majority(shared, running.membership().voter_ids().count()) {
         return false;
     }
-    let heard = ask_about_disks(shared).await;
+    let heard = ask_about_disks(shared, |peer| peer.leads.is_some()).await;
     // Read afterwards, since one that was joining may have been written to meanwhile.
     let ours = running.membership();
     let holds_other_data =
         |peer: &&DiskReport| matches!(peer.disk, Disk::Intact | Disk::Unproven) && ours.get_node(&peer.id).is_none();
     heard.values().filter_map(|peer| peer.leads.as_ref()).any(|ids| !ids.contains(running.raft.node_id()))
-        || is_majority(heard.values().filter(holds_other_data).count())
+        || is_majority(shared, heard.values().filter(holds_other_data).count())
 }
 
-/// Asks every named member, but waits for no more once a leader has answered.
-async fn ask_about_disks<M: Machine>(shared: &Shared<M>) -> BTreeMap<String, DiskReport> {
+/// Asks every named member, but waits for no more once one answer `is_enough`.
+async fn ask_about_disks<M: Machine>(
+    shared: &Shared<M>,
+    is_enough: impl Fn(&DiskReport) -> bool,
+) -> BTreeMap<String, DiskReport> {
     let ask =
         |peer: Member| async move { (shared.peers.call(&peer, &Request::DescribeDisk, PATIENCE).await, peer.name) };
     let mut replies: FuturesUnordered<_> = shared.peers.named().map(ask).collect();
     let mut heard = BTreeMap::new();
     while let Some((reply, name)) = replies.next().await {
         if let Ok(Reply::DiskReport(report)) = reply {
-            let leads = report.leads.is_some();
+            let is_last = is_enough(&report);
             heard.insert(name, report);
-            if leads {
+            if is_last {
                 break;
             }
         }
@@ -151,7 +197,12 @@ async fn ask_about_disks<M: Machine>(shared: &Shared<M>) -> BTreeMap<String, Dis
 }
 
 pub(crate) async fn describe_disk<M: Machine>(shared: &Shared<M>) -> Result<DiskReport, Unavailable> {
-    let Store { log, disk, .. } = shared.store.lock().clone().ok_or(Unavailable::Joining)?;
+    if let Some(Fault::Rivalled) = shared.health.fault() {
+        // The others may be waiting to hear from every member, and to them its disk is as good as empty.
+        let (floor, kin) = (Floor::default(), BTreeSet::new());
+        return Ok(DiskReport { id: 0, disk: Disk::Wiped, floor, kin, leads: None, voters: 0 });
+    }
+    let Store { log, disk, mut kin, .. } = shared.store.lock().clone().ok_or(Unavailable::Joining)?;
     let mut leads = None;
     if let Ok(running) = shared.running()
         && barrier::read_index(shared, log.id()).await.is_ok()
@@ -161,7 +212,10 @@ pub(crate) async fn describe_disk<M: Machine>(shared: &Shared<M>) -> Result<Disk
     let floor = Floor { vote: log.vote(), last: log.last() };
     // A disk that started empty stops being so once it is written to.
     let disk = if matches!(disk, Disk::New | Disk::Wiped) && floor.vote.is_some() { Disk::Intact } else { disk };
-    Ok(DiskReport { id: log.id(), disk, floor, leads })
+    let membership = shared.running.get().map(Running::membership).unwrap_or_default();
+    kin.extend(membership.nodes().map(|(id, _)| *id));
+    let names: BTreeSet<_> = membership.voter_ids().filter_map(|id| Some(&membership.get_node(&id)?.name)).collect();
+    Ok(DiskReport { id: log.id(), disk, floor, kin, leads, voters: names.len() })
 }
 
 /// Founds the group, if it falls to this member and every member is new.
@@ -171,7 +225,7 @@ pub(crate) async fn found<M: Machine>(shared: &Shared<M>, running: &Running<M>) 
     if !first || !describe_disk(shared).await.is_ok_and(|own| own.disk == Disk::New) {
         return;
     }
-    let heard = ask_about_disks(shared).await;
+    let heard = ask_about_disks(shared, |peer| peer.leads.is_some()).await;
     if heard.len() < config.peers.len() || heard.values().any(|peer| peer.disk != Disk::New) {
         return;
     }

@@ -1,6 +1,6 @@
 //! A member's data directory: what is in it, setting it aside, and making one from a backup.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use crate::log::Log;
 use crate::rollback_marker::{Disk, RollbackMarker};
 use crate::room::Room;
 use crate::snapshot::{Snapshots, sync_parent};
-use crate::types::{LogId, Member, Membership, Meta, Vote};
+use crate::types::{Id, LogId, Member, Membership, Meta, Vote};
 
 pub(crate) const FOLDER: &str = "group";
 pub(crate) const LOG: &str = "log.redb";
@@ -35,6 +35,8 @@ pub(crate) struct Store {
     pub disk: Disk,
     /// Set once the log has reached its floor.
     pub proven: Arc<AtomicBool>,
+    /// The ids of every membership that it held when it was opened.
+    pub kin: BTreeSet<Id>,
 }
 
 pub(crate) fn set_aside(data: &Path, why: &str) -> Result<(), Error> {

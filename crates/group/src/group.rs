@@ -315,6 +315,10 @@ async fn take_part<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(), Error> {
         result = limit_replay => result,
         () = permit_elections => Ok(()),
         () = checkup::call_for_digests(shared, running) => Ok(()),
+        () = admission::await_replacement(shared, running) => {
+            shared.health.fail(Fault::Replaced);
+            Ok(())
+        }
         () = roster::run(shared, running) => Ok(()),
     }
 }

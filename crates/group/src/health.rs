@@ -25,6 +25,8 @@ pub(crate) enum Fault {
          folder. To go back to the backup, stop them and empty theirs. Then restart it"
     )]
     Rivalled,
+    #[error("the group has replaced it with another disk, or was restored since")]
+    Replaced,
 }
 
 /// Clones share it.

@@ -115,6 +115,16 @@ impl Log {
         memory.entries.values().next_back().map(|entry| entry.log_id).or(memory.header.purged)
     }
 
+    /// The ids of every membership among its entries.
+    pub fn members(&self) -> Vec<Id> {
+        let memory = self.memory.read();
+        let memberships = memory.entries.values().filter_map(|entry| match &entry.payload {
+            EntryPayload::Membership(membership) => Some(membership),
+            _ => None,
+        });
+        memberships.flat_map(|membership| membership.nodes().map(|(id, _)| *id)).collect()
+    }
+
     pub fn is_calm(&self) -> bool {
         self.pace.lock().is_calm(Instant::now())
     }

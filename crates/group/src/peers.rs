@@ -12,7 +12,7 @@ use openraft::raft::{AppendEntriesRequest, AppendResult, SnapshotResponse, VoteR
 use openraft::{EntryPayload, RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
 use tokio::io::{AsyncWriteExt, BufReader};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 
 use crate::error::is_unreadable;
 use crate::health::Health;
@@ -25,7 +25,7 @@ use crate::{Config, Stream, Unavailable};
 const IDLE_STREAMS: usize = 5;
 /// For a small call, connecting included. It is also how long a healed partition can go unnoticed.
 pub(crate) const PATIENCE: Duration = Duration::from_millis(1500);
-/// A large call is given up if it is slower than this.
+/// How slowly a large call may be written to disk, once it has arrived. While it is arriving, it is never given up.
 const SLOWEST_BYTES_PER_S: u64 = 2 << 20;
 const COPY_BYTES: usize = 256 << 10;
 
@@ -70,20 +70,37 @@ impl Peers {
         let address = address.ok_or_else(|| io::Error::other(format!("no address is known for {}", to.name)))?;
         let key = (to.name.clone(), address.clone());
         let exchange = async {
-            let idle = self.idle.lock().get_mut(&key).and_then(Vec::pop);
+            let (idle, mut deadline) = (self.idle.lock().get_mut(&key).and_then(Vec::pop), Instant::now() + patience);
             let mut stream = match idle {
                 Some(stream) => stream,
-                None => self.config.transport.connect(&to.name, address).await?,
+                None => timeout_at(deadline, self.config.transport.connect(&to.name, address)).await??,
             };
-            wire::send(&mut stream, request).await?;
-            if let Some(file) = file {
-                let mut file = BufReader::with_capacity(COPY_BYTES, tokio::fs::File::from_std(file));
-                tokio::io::copy_buf(&mut file, &mut stream).await?;
-                stream.flush().await?;
-            }
-            Ok((wire::receive(&mut stream).await?, stream))
+            let (mut from, mut to) = tokio::io::split(&mut stream);
+            let send = async {
+                wire::send(&mut to, request).await?;
+                if let Some(file) = file {
+                    let mut file = BufReader::with_capacity(COPY_BYTES, tokio::fs::File::from_std(file));
+                    tokio::io::copy_buf(&mut file, &mut to).await?;
+                }
+                to.flush().await
+            };
+            let receive = async {
+                loop {
+                    match timeout_at(deadline, wire::receive_reply(&mut from)).await?? {
+                        Some(reply) => return Ok(reply),
+                        None => deadline = Instant::now() + patience,
+                    }
+                }
+            };
+            // A reply means that all was sent.
+            let reply = tokio::select! {
+                biased;
+                Err(error) = send => return Err(error),
+                reply = receive => reply,
+            };
+            reply.map(|reply| (reply, stream))
         };
-        let result = timeout(patience, exchange).await.unwrap_or_else(|elapsed| Err(elapsed.into()));
+        let result: io::Result<_> = exchange.await;
         let mut idle = self.idle.lock();
         match result {
             Ok((reply, stream)) => {

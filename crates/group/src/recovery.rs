@@ -15,7 +15,7 @@ use crate::{Error, Machine, admission};
 pub(crate) async fn recover<M: Machine>(shared: &Shared<M>, fault: Fault, start: Option<Start>) -> Error {
     tracing::error!("this member has stopped voting and answering: {fault}");
     match (&fault, start) {
-        (Fault::Outvoted(_), _) => {}
+        (Fault::Outvoted(_) | Fault::Replaced, _) => {}
         // Replaying has failed too, so the fault was not in memory alone.
         (Fault::CannotApply(entry), Some(start)) if Some(*entry) <= start.last_entry => {
             tracing::error!("its data will be kept unless the other members show that the entry can be applied");

@@ -17,7 +17,7 @@ use crate::health::{Fault, Health};
 use crate::replay::Replay;
 use crate::room::Room;
 use crate::snapshot::{self, Snapshots};
-use crate::types::{Batch, LogId, Membership, Meta, Outputs, Snapshot, Types};
+use crate::types::{Batch, Id, LogId, Membership, Meta, Outputs, Snapshot, Types};
 use crate::{Error, Machine};
 
 /// Where every output goes, if anyone has asked for them.
@@ -53,6 +53,10 @@ impl<M: Machine> Replica<M> {
 
     pub fn applied(&self) -> Option<LogId> {
         self.applied.last_log_id
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = Id> {
+        self.applied.last_membership.nodes().map(|(id, _)| *id)
     }
 
     async fn apply_batch(&self, at: LogId, batch: Batch) -> io::Result<Vec<M::Output>> {

@@ -2,24 +2,19 @@
 
 use std::fs::File;
 use std::io;
-use std::time::Duration;
 
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::BufWriter;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use crate::peers::patience_for;
 use crate::shared::Shared;
 use crate::types::{Id, Member, Snapshot};
-use crate::wire::{self, Call, Reply, Request};
+use crate::wire::{self, Call, IDLE, Reply, Request};
 use crate::{Machine, Stream, Unavailable, admission, barrier, checkup, roster, snapshot};
-
-/// A stream that brings no request for this long is closed, so that those of dead peers do not pile up.
-const IDLE: Duration = Duration::from_secs(120);
 
 pub(crate) async fn serve<M: Machine>(shared: &Shared<M>, peer: &str, mut stream: impl Stream) -> io::Result<()> {
     loop {
-        let reply = match timeout(IDLE, wire::receive(&mut stream)).await?? {
+        let reply = match wire::receive_request(&mut stream).await? {
             Request::Raft { to, call } => raft_call(shared, to, call, &mut stream).await?,
             Request::DescribeDisk => admission::describe_disk(shared).await.map(Reply::DiskReport),
             Request::Join { id, address } => {
@@ -79,10 +74,7 @@ async fn raft_call<M: Machine>(
 
 async fn receive_file<M: Machine>(shared: &Shared<M>, length: u64, stream: &mut impl Stream) -> io::Result<File> {
     let mut file = tokio::fs::File::from_std(tempfile::tempfile_in(&shared.config.data)?);
-    let mut body = tokio::io::BufReader::with_capacity(256 << 10, stream.take(length));
-    if timeout(patience_for(length) + IDLE, tokio::io::copy_buf(&mut body, &mut file)).await?? != length {
-        return Err(io::ErrorKind::UnexpectedEof.into());
-    }
-    file.flush().await?;
+    let mut buffered = BufWriter::with_capacity(256 << 10, &mut file);
+    wire::receive_into(stream, length, &mut buffered).await?;
     Ok(file.into_std().await)
 }

@@ -4,14 +4,19 @@
 //! | version: u16 | length: u32 | Request or Reply (postcard) |
 //! ```
 //! Numbers are big-endian. The file of a `Call::Snapshot` follows its frame, as it is on disk.
+//!
+//! While a request or its file is still arriving, its receiver sends back a frame of length zero now and then. Only that can
+//! tell a slow link from a dead one, since the sender's last byte may lie in buffers for a long time.
 
+use std::collections::BTreeSet;
 use std::io;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use openraft::raft::{AppendEntriesRequest, SnapshotResponse, StreamAppendError, VoteRequest, VoteResponse};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::time::timeout;
 
 use crate::digests::Recent;
 use crate::rollback_marker::Disk;
@@ -24,6 +29,11 @@ pub const VERSION: u16 = 12;
 pub(crate) const MAX_BATCH: usize = 60 << 20;
 /// The largest proposal, with room for the small ones that may share its message.
 const MAX_FRAME: usize = MAX_BATCH + (4 << 20);
+/// A stream that brings nothing for this long is closed, so that those of dead peers do not pile up.
+pub(crate) const IDLE: Duration = Duration::from_secs(120);
+/// A sixth of the time for which a sender waits.
+const PROGRESS_EVERY: Duration = Duration::from_millis(250);
+const PIECE_BYTES: usize = 256 << 10;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -71,8 +81,12 @@ pub(crate) struct DiskReport {
     pub id: Id,
     pub disk: Disk,
     pub floor: Floor,
+    /// The ids of every membership on its disk. Groups that were founded or restored apart have none in common.
+    pub kin: BTreeSet<Id>,
     /// The group's ids, from a leader that a majority has just confirmed.
     pub leads: Option<Vec<Id>>,
+    /// How many names have a vote in its group.
+    pub voters: usize,
 }
 
 /// The vote and the last entry below which a member that may have forgotten something helps nobody. See `admission`.
@@ -104,7 +118,7 @@ pub(crate) struct Checkup {
     pub trouble: Option<String>,
 }
 
-pub(crate) async fn send(stream: &mut impl Stream, message: &impl Serialize) -> io::Result<()> {
+pub(crate) async fn send(stream: &mut (impl AsyncWrite + Unpin), message: &impl Serialize) -> io::Result<()> {
     let mut frame = postcard::to_extend(message, vec![0; 6]).map_err(io::Error::other)?;
     let length = u32::try_from(frame.len() - 6).map_err(io::Error::other)?;
     frame[..2].copy_from_slice(&VERSION.to_be_bytes());
@@ -113,7 +127,44 @@ pub(crate) async fn send(stream: &mut impl Stream, message: &impl Serialize) -> 
     stream.flush().await
 }
 
-pub(crate) async fn receive<T: DeserializeOwned>(stream: &mut impl Stream) -> io::Result<T> {
+pub(crate) async fn receive_request(stream: &mut impl Stream) -> io::Result<Request> {
+    let length = timeout(IDLE, receive_length(stream)).await??;
+    let mut frame = Vec::with_capacity(length);
+    receive_into(stream, length as u64, &mut frame).await?;
+    decode(&frame)
+}
+
+/// `None` if the request is still arriving.
+pub(crate) async fn receive_reply(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Option<Reply>> {
+    let mut frame = vec![0; receive_length(stream).await?];
+    stream.read_exact(&mut frame).await?;
+    (!frame.is_empty()).then(|| decode(&frame)).transpose()
+}
+
+/// Copies so many bytes, and keeps telling their sender that they are arriving.
+pub(crate) async fn receive_into(
+    stream: &mut impl Stream,
+    mut length: u64,
+    to: &mut (impl AsyncWrite + Unpin),
+) -> io::Result<()> {
+    let (mut piece, mut told_at) = (vec![0; length.min(PIECE_BYTES as u64) as usize], Instant::now());
+    while length > 0 {
+        let room = length.min(piece.len() as u64) as usize;
+        let read = timeout(IDLE, stream.read(&mut piece[..room])).await??;
+        if read == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        to.write_all(&piece[..read]).await?;
+        length -= read as u64;
+        if told_at.elapsed() >= PROGRESS_EVERY {
+            timeout(IDLE, send(stream, &())).await??;
+            told_at = Instant::now();
+        }
+    }
+    to.flush().await
+}
+
+async fn receive_length(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<usize> {
     let invalid = |why| io::Error::new(io::ErrorKind::InvalidData, why);
     let version = stream.read_u16().await?;
     if version != VERSION {
@@ -123,9 +174,7 @@ pub(crate) async fn receive<T: DeserializeOwned>(stream: &mut impl Stream) -> io
     if length > MAX_FRAME {
         return Err(invalid(format!("a frame of {length} bytes is over the limit of {MAX_FRAME}")));
     }
-    let mut frame = vec![0; length];
-    stream.read_exact(&mut frame).await?;
-    decode(&frame)
+    Ok(length)
 }
 
 #[cfg(test)]
@@ -136,7 +185,7 @@ mod tests {
         let (mut ours, mut theirs) = tokio::io::duplex(64);
         theirs.write_all(bytes).await.unwrap();
         drop(theirs);
-        receive::<Request>(&mut ours).await.err().expect("a refusal").to_string()
+        receive_request(&mut ours).await.err().expect("a refusal").to_string()
     }
 
     #[tokio::test]

@@ -220,6 +220,98 @@ async fn a_member_that_is_restored_beside_a_living_group_gives_no_answer() {
 }
 
 #[tokio::test]
+async fn a_member_that_is_restored_by_mistake_does_not_absorb_a_majority_that_reboots() {
+    let mut cluster = Cluster::started(3).await;
+    let list = cluster.grow_to(4).await;
+    cluster.expect_everywhere(&list).await;
+    cluster.stop_all().await;
+    cluster.restore("r1", &list[..2]).await;
+    cluster.start("r1");
+    cluster.expect_everywhere(&list[..2]).await;
+    for name in ["r2", "r3"] {
+        cluster.reboot(name);
+        cluster.start(name);
+        tokio::time::sleep(A_WHILE / 2).await;
+    }
+    assert_eq!(eventually(async || cluster.read("r2").await.ok()).await, list);
+    eventually(async || matches!(cluster.read("r1").await, Err(Unavailable::Faulty(_))).then_some(())).await;
+    assert!(cluster.names.iter().all(|name| !cluster.has_set_aside(name)));
+}
+
+/// The third member is copied, and the group goes on to other disks. Then all three reboot, and it gets the copy back.
+async fn a_disk_that_was_replaced_rejoins(replace: impl AsyncFn(&mut Cluster, &[u64])) {
+    let mut cluster = Cluster::started(3).await;
+    let list = cluster.grow_to(4).await;
+    // The copy is of a later term than a restored group's.
+    for _ in 0..2 {
+        let leader = &cluster.ranks().await[0];
+        cluster.stop(leader).await;
+        cluster.ranks().await;
+        cluster.start(leader);
+        cluster.expect_everywhere(&list).await;
+    }
+    cluster.copy_disk("r3").await;
+    cluster.stop_all().await;
+    replace(&mut cluster, &list).await;
+    cluster.start_all();
+    cluster.expect_everywhere(&list).await;
+    let list = cluster.grow_to(6).await;
+    cluster.expect_everywhere(&list).await;
+
+    cluster.stop_all().await;
+    cluster.put_copy_back("r3");
+    cluster.names.iter().for_each(|name| cluster.reboot(name));
+    cluster.start_all();
+    cluster.expect_everywhere(&list).await;
+    assert!(cluster.has_set_aside("r3") && !cluster.has_set_aside("r1") && !cluster.has_set_aside("r2"));
+}
+
+#[tokio::test]
+async fn a_disk_from_before_a_rebuild_rejoins_when_all_reboot() {
+    a_disk_that_was_replaced_rejoins(async |cluster, _| cluster.wipe("r3")).await;
+}
+
+#[tokio::test]
+async fn a_disk_from_before_a_restore_rejoins_when_all_reboot_and_holds_up_nobody() {
+    a_disk_that_was_replaced_rejoins(async |cluster, list| {
+        cluster.restore("r1", list).await;
+        ["r2", "r3"].into_iter().for_each(|name| cluster.wipe(name));
+    })
+    .await;
+}
+
+/// The entry is a megabyte, and takes four seconds.
+#[tokio::test]
+async fn a_large_entry_gets_through_slow_links() {
+    let mut cluster = Cluster::stopped(3);
+    cluster.slow_links(250_000);
+    cluster.start_all();
+    cluster.expect_everywhere(&[]).await;
+    let numbers = vec![u64::MAX / 2; 110_000];
+    eventually(async || {
+        let member = cluster.member(&cluster.ranks().await[0]);
+        let leader = member.leader().borrow().clone()?;
+        let has_them = member.read(|list| !list.numbers().is_empty());
+        if has_them { Some(()) } else { member.propose(&leader, &numbers).await.ok().map(drop) }
+    })
+    .await;
+    cluster.expect_everywhere(&numbers).await;
+}
+
+/// No fix is safe: see `journal/bugs/root-reboot-with-one-down.md`.
+#[tokio::test]
+#[should_panic(expected = "two of three members give no answer")]
+async fn known_issue_a_member_that_reboots_while_another_is_down_stops_the_group() {
+    let mut cluster = Cluster::started(3).await;
+    cluster.stop("r3").await;
+    let list = cluster.grow_to(2).await;
+    cluster.stop("r1").await;
+    cluster.reboot("r1");
+    cluster.start("r1");
+    assert_eq!(cluster.read("r1").await, Ok(list), "two of three members give no answer");
+}
+
+#[tokio::test]
 async fn a_group_grows_only_by_members_that_its_leader_was_told_of() {
     let mut cluster = Cluster::started(1).await;
     let list = cluster.grow_to(2).await;

@@ -12,6 +12,7 @@ use std::{fs, io};
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use tiertrack_group::{Config, Error, Group, Machine, Stream, Transport, Unavailable};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
@@ -77,6 +78,8 @@ struct Network {
     members: Mutex<BTreeMap<String, Group<List>>>,
     restarts: Mutex<BTreeMap<String, usize>>,
     cut: watch::Sender<BTreeSet<String>>,
+    /// What each new stream carries, unless it is zero.
+    bytes_per_s: AtomicU64,
 }
 
 struct Port {
@@ -89,6 +92,10 @@ impl Transport for Port {
         Box::pin(async move {
             let member = self.network.members.lock().get(name).cloned().ok_or(io::ErrorKind::ConnectionRefused)?;
             let (ours, theirs) = tokio::io::duplex(1 << 16);
+            let theirs = match self.network.bytes_per_s.load(Ordering::Relaxed) {
+                0 => theirs,
+                rate => slowed(theirs, rate),
+            };
             let (from, to, mut cut) = (self.name.clone(), name.to_owned(), self.network.cut.subscribe());
             tokio::spawn(async move {
                 tokio::select! {
@@ -100,6 +107,28 @@ impl Transport for Port {
             Ok(Box::new(ours) as Box<dyn Stream>)
         })
     }
+}
+
+/// It takes whatever is written at once, as large buffers would, and passes that on slowly.
+fn slowed(stream: DuplexStream, bytes_per_s: u64) -> DuplexStream {
+    let ((near, far), (mut into_buffer, mut buffer)) = (tokio::io::duplex(1 << 16), tokio::io::duplex(1 << 24));
+    let ((mut requests, mut back), (mut replies, mut on)) = (tokio::io::split(stream), tokio::io::split(near));
+    tokio::spawn(async move {
+        let trickle = async {
+            let mut piece = vec![0; bytes_per_s as usize / 20];
+            while let Ok(read @ 1..) = buffer.read(&mut piece).await
+                && on.write_all(&piece[..read]).await.is_ok()
+            {
+                sleep(Duration::from_millis(1000 * read as u64 / bytes_per_s)).await;
+            }
+        };
+        tokio::select! {
+            _ = tokio::io::copy(&mut requests, &mut into_buffer) => {}
+            _ = tokio::io::copy(&mut replies, &mut back) => {}
+            () = trickle => {}
+        }
+    });
+    far
 }
 
 pub struct Cluster {
@@ -205,6 +234,23 @@ impl Cluster {
 
     pub fn cut(&self, name: &str, cut: bool) {
         self.network.cut.send_if_modified(|names| if cut { names.insert(name.into()) } else { names.remove(name) });
+    }
+
+    /// Call before any member starts.
+    pub fn slow_links(&self, bytes_per_s: u64) {
+        self.network.bytes_per_s.store(bytes_per_s, Ordering::Relaxed);
+    }
+
+    /// Leaves a stopped member unable to vouch for its disk, as a reboot of its machine does.
+    pub fn reboot(&self, name: &str) {
+        fs::remove_file(self.rollback_marker(name)).unwrap();
+    }
+
+    /// Makes a stopped member a group of its own, which has this list.
+    pub async fn restore(&self, name: &str, list: &[u64]) {
+        self.wipe(name);
+        let state = postcard::to_stdvec(list).unwrap();
+        tiertrack_group::restore(name, &self.data(name), &self.rollback_marker(name), &state).await.unwrap();
     }
 
     /// How often the member has asked to be started again.
