@@ -169,6 +169,8 @@ pub enum Change {
         ids: Vec<ExcursionId>,
         note: String,
     },
+    /// What a root knows to have been revoked, and a restore has undone.
+    RevokeAgain(super::Revocations),
 }
 
 impl Change {

@@ -23,12 +23,36 @@ pub struct TokenEntry {
     pub created_at: Time,
 }
 
+/// All that has ever been revoked. Roots keep a copy apart from their data, so that a restore cannot undo it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocations {
+    pub tokens: BTreeSet<TokenHash>,
+    /// By serial number.
+    pub certificates: BTreeSet<u64>,
+}
+
+impl Revocations {
+    pub fn count(&self) -> usize {
+        self.tokens.len() + self.certificates.len()
+    }
+
+    pub fn without(&self, known: &Revocations) -> Revocations {
+        Revocations { tokens: &self.tokens - &known.tokens, certificates: &self.certificates - &known.certificates }
+    }
+
+    pub fn with(&self, more: &Revocations) -> Revocations {
+        Revocations { tokens: &self.tokens | &more.tokens, certificates: &self.certificates | &more.certificates }
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Access {
     tokens: BTreeMap<String, TokenEntry>,
     /// The serial numbers of certificates.
     revoked: BTreeSet<u64>,
     audit: VecDeque<AuditEntry>,
+    #[serde(with = "tiertrack_query::format::added")]
+    pub(super) revoked_tokens: BTreeSet<TokenHash>,
 }
 
 impl Access {
@@ -42,7 +66,7 @@ impl Access {
 
     /// How many tokens and revocations there are. Any one change to either alters it.
     pub(super) fn counts(&self) -> (usize, usize) {
-        (self.tokens.len(), self.revoked.len())
+        (self.tokens.len(), self.revoked.len() + self.revoked_tokens.len())
     }
 
     pub(super) fn add_token(&mut self, name: String, token: Token, created_at: Time) {
@@ -51,6 +75,23 @@ impl Access {
 
     pub(super) fn revoke_token(&mut self, name: &str) -> Option<TokenEntry> {
         self.tokens.remove(name)
+    }
+
+    /// Returns the names of the tokens that this ends.
+    pub(super) fn revoke_again(
+        &mut self,
+        Revocations { tokens, certificates }: Revocations,
+        time: Time,
+    ) -> Vec<String> {
+        let ended = self.tokens.extract_if(.., |_, entry| tokens.contains(&entry.token.hash)).map(|it| it.0).collect();
+        self.revoked_tokens.extend(tokens);
+        self.revoked.extend(certificates);
+        // A depot with no token takes itself for retired.
+        if self.tokens.values().all(|entry| entry.token.role != Role::Admin) {
+            tracing::error!("every administrator's token has been revoked; restore again, with --new-admin-token");
+            self.add_token("(nobody)".to_owned(), Token { hash: [0; 32], role: Role::Admin }, time);
+        }
+        ended
     }
 
     pub(super) fn revoke_certificate(&mut self, serial: u64) {
@@ -116,6 +157,15 @@ impl State {
     /// The serial numbers of revoked certificates.
     pub fn revoked(&self) -> impl Iterator<Item = u64> {
         self.access.revoked.iter().copied()
+    }
+
+    pub fn revocations(&self) -> Revocations {
+        Revocations { tokens: self.access.revoked_tokens.clone(), certificates: self.access.revoked.clone() }
+    }
+
+    /// The [`Revocations::count`] of those, which is cheap.
+    pub fn revocation_count(&self) -> usize {
+        self.access.counts().1
     }
 
     /// Oldest first.

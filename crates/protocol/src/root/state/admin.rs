@@ -126,8 +126,14 @@ impl State {
                 if !self.tokens().any(|(other, entry)| other != name && entry.token.role == Role::Admin) {
                     return refuse(format!("{name} is the last token that can administer; create another first"));
                 }
-                self.access.revoke_token(&name).ok_or(Outcome::NotFound)?;
+                let revoked = self.access.revoke_token(&name).ok_or(Outcome::NotFound)?;
+                self.access.revoked_tokens.extend((!self.is_replaying_older).then_some(revoked.token.hash));
                 format!("revoked token {name}")
+            }
+            Change::RevokeAgain(revocations) => {
+                let serials = &revocations.certificates - self.access.revoked();
+                let names = self.access.revoke_again(revocations, time);
+                format!("revoked again, after a restore: tokens {names:?} and certificates {serials:?}")
             }
             Change::RevokeCertificate { serial } => {
                 self.access.revoke_certificate(serial);

@@ -75,6 +75,12 @@ impl State {
         self.registry.joined.get(&depot).map_or(&[], Vec::as_slice)
     }
 
+    /// Ends the invitations that have not been used, as far as this state knows, and names their depots.
+    pub fn end_invitations(&mut self) -> Vec<String> {
+        let unused = self.registry.invitations.extract_if(.., |_, invitation| invitation.used_for.is_none());
+        unused.map(|(depot, _)| self.catalog.depots[depot as usize].name.clone()).collect()
+    }
+
     /// The depot of this name, unless it has left the fleet.
     pub fn working_depot(&self, name: &str) -> Option<DepotId> {
         self.index.depots.get(name).copied().filter(|&id| self.catalog.depots[id as usize].retired_at.is_none())

@@ -9,8 +9,12 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use ring::digest::{SHA256, digest};
-use tiertrack_protocol::root::State;
+use tiertrack_protocol::root::{Change, Command, Outcome, Revocations, State, TokenEntry};
+use tiertrack_protocol::{Role as TokenRole, Token};
 
+use super::revocations;
+use crate::files::{self, Readers};
+use crate::http::{hash_token, new_token};
 use crate::node;
 use crate::pki::{Identity, Role};
 
@@ -40,6 +44,12 @@ pub struct RestoreArgs {
     /// That root's --tls folder.
     #[arg(long, value_name = "DIR")]
     tls: PathBuf,
+    /// Make an administrator's token, and write it here. If --tls has no record of revocations, this revokes every other token.
+    #[arg(long, value_name = "FILE")]
+    new_admin_token: Option<PathBuf>,
+    /// If --tls has no record of revocations, take it that no token has been revoked since the backup.
+    #[arg(long)]
+    trust_backup: bool,
 }
 
 pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
@@ -48,11 +58,79 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     let backup = fs::read(&args.file).with_context(unusable)?;
     let mut state = open(&backup).with_context(unusable)?;
     state.branch(rand::random());
+    let has_record = revocations::read(&args.tls).is_some();
+    let (admin, notes) = keep_revoked(&mut state, &args, is_of_this_release(&backup))?;
+    let revoked = state.revocations();
     let (version, state) = (state.version(), state.snapshot());
     let rollback_marker = super::rollback_marker(&args.tls);
     node::block_on(async { Ok(tiertrack_group::restore(&args.name, &args.data, &rollback_marker, &state).await?) })?;
+    if let Some((path, token)) = args.new_admin_token.zip(admin) {
+        files::replace(&path, token + "\n", Readers::Owner)
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    if !has_record {
+        revocations::write(&args.tls, &revoked).context("cannot write the record of revocations")?;
+    }
+    notes.iter().for_each(|note| eprintln!("{note}"));
     println!("restored version {version}; start {} as usual, then the other roots on empty disks", args.name);
     Ok(())
+}
+
+/// Earlier releases kept no record of revocations, so an upgrade by way of a backup finds none.
+fn is_of_this_release(backup: &[u8]) -> bool {
+    backup.get(HEADING.len() + 32) == State::default().snapshot().first()
+}
+
+/// Ends what has been revoked or used since the backup, or may have been. Gives the new token if any, and what to tell the operator.
+fn keep_revoked(
+    state: &mut State,
+    args: &RestoreArgs,
+    needs_record: bool,
+) -> anyhow::Result<(Option<String>, Vec<String>)> {
+    let (path, mut notes) = (revocations::path_in(&args.tls), Vec::new());
+    let revoked = match revocations::read(&args.tls) {
+        Some(record) => record.without(&state.revocations()),
+        None => {
+            let ends_all = args.new_admin_token.is_some() && !args.trust_backup;
+            ensure!(
+                ends_all || args.trust_backup || !needs_record,
+                "{} is missing or damaged, so whatever was revoked since the backup would work again. Copy that file from \
+                 another root. If none has it, give --new-admin-token FILE to revoke every token, or --trust-backup to keep them",
+                path.display()
+            );
+            let what = if ends_all { "certificates" } else { "tokens and certificates" };
+            notes.push(format!(
+                "there is no record of revocations: revoke again the {what} that were revoked since the backup"
+            ));
+            let tokens = state.tokens().filter(|_| ends_all).map(|(_, entry)| entry.token.hash).collect();
+            Revocations { tokens, ..Revocations::default() }
+        }
+    };
+    let is_admin = |entry: &TokenEntry| entry.token.role == TokenRole::Admin;
+    ensure!(
+        args.new_admin_token.is_some()
+            || state.tokens().any(|(_, entry)| is_admin(entry) && !revoked.tokens.contains(&entry.token.hash)),
+        "every administrator's token in the backup has been revoked since; give --new-admin-token FILE"
+    );
+
+    let (time, admin) = (crate::clock::now().wall.to_time(), args.new_admin_token.as_ref().map(|_| new_token()));
+    let create = admin.as_ref().map(|token| Change::CreateToken {
+        name: format!("restored-{time}"),
+        token: Token { hash: hash_token(token), role: TokenRole::Admin },
+    });
+    let count = revoked.count();
+    for change in create.into_iter().chain((count > 0).then_some(Change::RevokeAgain(revoked))) {
+        let outcome = state.apply(Command::Admin { who: "restore".to_owned(), time, change }).outcome;
+        ensure!(outcome == Outcome::Done, "cannot change the backup's tokens: {outcome:?}");
+    }
+    notes.extend(
+        (count > 0).then(|| format!("{count} tokens and certificates are revoked that the backup did not know to be")),
+    );
+    let invited = state.end_invitations();
+    notes.extend(
+        invited.iter().map(|depot| format!("the invitation for {depot} has ended, since it may have been used")),
+    );
+    Ok((admin, notes))
 }
 
 #[cfg(test)]

@@ -21,6 +21,7 @@ use super::feed::Feed;
 use super::hubs::Inquirer;
 use super::leaders::Leaders;
 use super::registrar::Registrar;
+use super::revocations::Record;
 use super::trends::Trends;
 use super::vetting::Turns;
 use crate::clock;
@@ -81,6 +82,7 @@ pub struct Root {
     pub(super) alarm_health: Arc<Health>,
     pub(super) clock: Arc<Mutex<SteadyClock>>,
     pub(super) registrar: Arc<Registrar>,
+    pub(super) revocations: Arc<Record>,
     pub(super) turns: Arc<Turns>,
     leaders: Arc<Mutex<Leaders>>,
     inquirers: mpsc::Sender<Inquirer>,
@@ -93,6 +95,7 @@ impl Root {
         clock: Arc<Mutex<SteadyClock>>,
         inquirers: mpsc::Sender<Inquirer>,
         registrar: Registrar,
+        revocations: Record,
     ) -> Self {
         Self {
             name: name.into(),
@@ -105,6 +108,7 @@ impl Root {
             leaders: Arc::default(),
             inquirers,
             registrar: registrar.into(),
+            revocations: revocations.into(),
         }
     }
 

@@ -17,7 +17,7 @@ use futures_util::future::{Fuse, FusedFuture};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tiertrack_group::{Leader, Question, Unavailable};
-use tiertrack_protocol::root::{Command, LeaderClock, Sequencer};
+use tiertrack_protocol::root::{Change, Command, LeaderClock, Sequencer};
 use tiertrack_protocol::{SteadyClock, Traffic, Tuning};
 use tiertrack_query::Time;
 use tokio::sync::{mpsc, oneshot};
@@ -103,6 +103,10 @@ impl Leadership {
                 // A lone root has nobody to ask yet.
                 if self.is_alone {
                     self.root.clock.lock().check(clock::now(), None);
+                }
+                if let Command::Found { admin, .. } = &command {
+                    let is_revoked = self.root.revocations.has_token(admin).await;
+                    ensure!(!is_revoked, "the token in --token-file has been revoked; put a new one there");
                 }
                 // Whether it worked otherwise shows on the next turn.
                 let outcome = timeout(COMMIT_PATIENCE, self.root.group.propose(&leader, &[command])).await;
@@ -216,6 +220,10 @@ impl Leadership {
             }
             Ok(LeaderRequest::Commit(command @ Command::Vetted { .. })) if changes.len() < MOST_CHANGES => {
                 changes.push_back((command, Some(question.reply)));
+            }
+            // No token asks for this, but a root's own record.
+            Ok(LeaderRequest::Commit(command @ Command::Admin { change: Change::RevokeAgain(_), .. })) => {
+                queue.push_back((command, Some(question.reply)));
             }
             Ok(LeaderRequest::Commit(
                 command @ (Command::Alarms(_) | Command::Registry(_) | Command::Delivered(_)),

@@ -27,6 +27,7 @@ mod metrics;
 mod page;
 mod peers;
 mod registrar;
+mod revocations;
 mod scans;
 mod trends;
 mod vetting;
@@ -184,7 +185,9 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
     });
     let ((inquire, inquirers), (receive, receipts)) = (mpsc::channel(1), watch::channel(None));
     let registrar = Registrar { identity: dialer.identity.clone(), life: args.certificate_life };
-    let (root, outputs) = (Root::new(args.node.name, group.clone(), clock, inquire, registrar), group.outputs());
+    let revocations = revocations::Record::open(&args.node.tls);
+    let (root, outputs) =
+        (Root::new(args.node.name, group.clone(), clock, inquire, registrar, revocations), group.outputs());
     // A root that has opened its data and found no time there has nothing to protect yet, and must let its leader in.
     let state = group.clone();
     let recorded = move || state.is_open().then(|| state.try_read(|state| state.0.recorded_time().unwrap_or(0)))?;
@@ -205,6 +208,7 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
     let routes = api::router(root.clone(), registry).merge(page::router());
     duties.spawn(server.serve(http::unready_if_damaged(routes, dialer.identity.clone())));
     duties.spawn(root.clone().log_trouble());
+    duties.spawn(root.clone().keep_revocations());
     duties.spawn(root.clone().serve_visits(visits));
     duties.spawn(root.clone().renew_own(dialer, args.peers));
     duties.spawn(trends::sample(root.clone()));

@@ -56,6 +56,7 @@ impl Root {
             Change::CreateToken { .. }
             | Change::RevokeToken { .. }
             | Change::RevokeCertificate { .. }
+            | Change::RevokeAgain(_)
             | Change::Acknowledge { .. } => return self.commit(who.asks(self.dated(who, change).await?, None)).await,
             // Whatever was only just quick enough to add can be deleted again.
             Change::DeleteQuery { .. } | Change::DeleteRule { .. } => 2 * LONGEST_CHANGE,

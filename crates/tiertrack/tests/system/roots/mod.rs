@@ -2,6 +2,7 @@
 
 mod damage;
 mod forgotten_sensors;
+mod revocations;
 mod watch;
 
 use std::collections::BTreeMap;

@@ -12,6 +12,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{Admin, Refusal, parse};
 use crate::daemon::root::Root;
+use crate::daemon::root::vetting::Author;
 use crate::http::{ApiError, hash_token, new_token};
 
 const LONGEST_NAME: usize = 100;
@@ -80,7 +81,7 @@ pub(super) async fn revoke_token(
     Admin(who): Admin,
     Path(name): Path<String>,
 ) -> Result<StatusCode, ApiError> {
-    root.change(&who, Change::RevokeToken { name }).await.map(|_| StatusCode::NO_CONTENT)
+    revoke(&root, &who, Change::RevokeToken { name }).await
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -105,7 +106,15 @@ pub(super) async fn revoke_certificate(
     body: Bytes,
 ) -> Result<StatusCode, ApiError> {
     let Revocation { serial } = parse(&body)?;
-    root.change(&who, Change::RevokeCertificate { serial }).await.map(|_| StatusCode::NO_CONTENT)
+    revoke(&root, &who, Change::RevokeCertificate { serial }).await
+}
+
+/// Replies once this root has also recorded it where a restore will find it, unless it cannot for now.
+async fn revoke(root: &Root, who: &Author, change: Change) -> Result<StatusCode, ApiError> {
+    root.change(who, change).await?;
+    root.be_sure().await.ok();
+    root.record_revocations().await;
+    Ok(StatusCode::NO_CONTENT)
 }
 
 #[derive(Deserialize, IntoParams)]

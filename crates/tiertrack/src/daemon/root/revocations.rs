@@ -1,0 +1,103 @@
+//! A root's record of all that has been revoked. It is kept with the certificate, and so outlives the data.
+//!
+//! `restore` adds it to the backup. That root may have been down for some revocation, so every root also keeps comparing
+//! its record with the state, and has whatever is missing revoked again.
+//!
+//! ```text
+//! | "tiertrack revocations 1\n" | SHA-256 of the rest: 32 bytes | tokens' hashes and certificates' serials (postcard) |
+//! ```
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fs, io};
+
+use ring::digest::{SHA256, digest};
+use tiertrack_protocol::TokenHash;
+use tiertrack_protocol::root::{Change, Command, Revocations};
+use tokio::sync::Mutex;
+
+use super::Root;
+use super::handle::blocking;
+use crate::files::{self, Readers};
+
+const HEADING: &[u8] = b"tiertrack revocations 1\n";
+/// How soon a revocation that was made at another root is in this one's record.
+const CHECK_EVERY: Duration = Duration::from_millis(50);
+const RETRY: Duration = Duration::from_secs(1);
+
+pub(super) fn path_in(tls: &Path) -> PathBuf {
+    tls.join("revocations")
+}
+
+/// `None` if it is missing or damaged.
+pub(super) fn read(tls: &Path) -> Option<Revocations> {
+    let bytes = fs::read(path_in(tls)).ok()?;
+    let (checksum, rest) = bytes.strip_prefix(HEADING)?.split_first_chunk::<32>()?;
+    (digest(&SHA256, rest).as_ref() == checksum).then(|| postcard::from_bytes(rest).ok())?
+}
+
+pub(super) fn write(tls: &Path, revocations: &Revocations) -> io::Result<()> {
+    let rest = postcard::to_stdvec(revocations).expect("plain data");
+    files::replace(&path_in(tls), [HEADING, digest(&SHA256, &rest).as_ref(), &rest].concat(), Readers::Everyone)
+}
+
+pub(super) struct Record {
+    tls: PathBuf,
+    /// What the file has, and how many revocations the state had when they were last compared.
+    known: Mutex<(Option<Revocations>, Option<usize>)>,
+}
+
+impl Record {
+    pub fn open(tls: &Path) -> Record {
+        Record { tls: tls.to_owned(), known: Mutex::new((read(tls), None)) }
+    }
+
+    pub async fn has_token(&self, token: &TokenHash) -> bool {
+        self.known.lock().await.0.as_ref().is_some_and(|known| known.tokens.contains(token))
+    }
+}
+
+impl Root {
+    /// Brings the record up to date with this root's state. Returns whether it has more than that, or `None` if it cannot be written.
+    pub(super) async fn record_revocations(&self) -> Option<bool> {
+        let mut known = self.revocations.known.lock().await;
+        let Some(count) = self.glance(|state| state.is_founded().then(|| state.revocation_count())).await else {
+            return Some(false);
+        };
+        if known.1 != Some(count) {
+            let all = self.read(|state| state.revocations()).await.with(&known.0.clone().unwrap_or_default());
+            if known.0.as_ref() != Some(&all) {
+                let (tls, copy) = (self.revocations.tls.clone(), all.clone());
+                let written = blocking(move || write(&tls, &copy)).await;
+                written.inspect_err(|error| tracing::error!(%error, "cannot write the record of revocations")).ok()?;
+            }
+            *known = (Some(all), Some(count));
+        }
+        Some(known.0.as_ref().is_some_and(|known| known.count() > count))
+    }
+
+    pub(super) async fn keep_revocations(self) {
+        loop {
+            let is_settled = match self.record_revocations().await {
+                Some(true) => self.revoke_again().await,
+                outcome => outcome.is_some(),
+            };
+            tokio::time::sleep(if is_settled { CHECK_EVERY } else { RETRY }).await;
+        }
+    }
+
+    /// Returns whether it got an answer. A state that was only catching up lacks nothing after a barrier.
+    async fn revoke_again(&self) -> bool {
+        if self.group.barrier(RETRY).await.is_err() {
+            return true;
+        }
+        let in_state = self.read(|state| state.revocations()).await;
+        let missing = self.revocations.known.lock().await.0.clone().unwrap_or_default().without(&in_state);
+        if missing.count() == 0 {
+            return true;
+        }
+        tracing::warn!(count = missing.count(), "a restore has undone revocations; making them again");
+        let (who, change) = (self.name.to_string(), Change::RevokeAgain(missing));
+        self.commit(Command::Admin { who, time: self.time(), change }).await.is_ok()
+    }
+}

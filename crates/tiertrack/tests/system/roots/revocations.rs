@@ -1,0 +1,98 @@
+//! Roots are restored from before some tokens and keys were revoked.
+
+use std::fs;
+use std::process::Output;
+
+use serde_json::json;
+use tiertrack::client::Client;
+
+use crate::common::{Network, eventually, refusal, succeeded, until, write_fleet};
+
+fn create_admin(network: &Network, name: &str) -> String {
+    let made = eventually("a token is made", || {
+        network.api("r1").delete(&format!("/api/v1/tokens/{name}")).ok();
+        network.api("r1").post("/api/v1/tokens", &json!({"name": name, "role": "admin"})).ok()
+    });
+    made["token"].as_str().unwrap().to_owned()
+}
+
+fn status_for(network: &Network, token: &str) -> u16 {
+    let client = Client::new(&network.node("r1").http, token);
+    eventually("r1 answers", || {
+        let outcome = client.get("/api/v1/tokens");
+        Some(if outcome.is_ok() { 200 } else { refusal(outcome) }).filter(|&status| status != 503)
+    })
+}
+
+fn restore(network: &Network, more: &[&str]) -> Output {
+    let (data, tls) = (network.node("r1").data.to_str().unwrap(), network.node("r1").tls.to_str().unwrap());
+    network.cli("r1", &[&["restore", "saved", "--name", "r1", "--data", data, "--tls", tls], more].concat())
+}
+
+#[track_caller]
+fn assert_refused(output: Output, complaint: &str) {
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && said.contains(complaint), "{said}");
+}
+
+#[test]
+fn a_restore_revives_no_revoked_token_or_key_and_no_invitation() {
+    let mut network = Network::start();
+    let (leaver, stayer) = (create_admin(&network, "leaver"), create_admin(&network, "stayer"));
+    let invitation = succeeded(network.cli("r1", &["invite", "d1"]));
+    succeeded(network.cli("r1", &["backup", "saved"]));
+    succeeded(network.cli("r1", &["join", invitation.trim(), "--dir", "box", "--timeout", "30s"]));
+    network.api("r1").delete("/api/v1/tokens/leaver").unwrap();
+    network.api("r1").post("/api/v1/revocations", &json!({"serial": 77})).unwrap();
+
+    network.wipe("r1");
+    succeeded(restore(&network, &[]));
+    network.restart("r1");
+    network.await_ready("r1");
+    assert_eq!([&leaver, &stayer].map(|token| status_for(&network, token)), [401, 200]);
+    let revoked = eventually("r1 answers", || network.api("r1").get("/api/v1/revocations").ok());
+    assert_eq!(revoked, json!([{"serial": 77}]));
+    let again = network.cli("r1", &["join", invitation.trim(), "--dir", "other", "--timeout", "60s"]);
+    assert_refused(again, "did not make that invitation");
+}
+
+#[test]
+fn a_revocation_that_the_restored_root_missed_is_made_again_by_another() {
+    let mut network = Network::start_with(write_fleet, &["--no-sensors", "--roots", "3"]);
+    let leaver = create_admin(&network, "leaver");
+    until("a backup is taken", || network.cli("r1", &["backup", "saved"]).status.success());
+    network.kill("r1");
+    let record = network.node("r2").tls.join("revocations");
+    let before = eventually("r2 has a record", || fs::read(&record).ok());
+    until("r2 records the revocation", || {
+        network.api("r3").delete("/api/v1/tokens/leaver").ok();
+        fs::read(&record).unwrap() != before
+    });
+
+    ["r1", "r2", "r3"].into_iter().for_each(|root| network.wipe(root));
+    succeeded(restore(&network, &[]));
+    ["r1", "r2"].into_iter().for_each(|root| network.restart(root));
+    network.await_ready("r1");
+    until("the token is revoked again", || status_for(&network, &leaver) == 401);
+}
+
+#[test]
+fn a_restore_with_no_record_of_revocations_keeps_no_token_unless_it_is_told_to() {
+    let mut network = Network::start();
+    let leaver = create_admin(&network, "leaver");
+    succeeded(network.cli("r1", &["backup", "saved"]));
+    for (option, status) in [(&["--trust-backup"][..], 200), (&["--new-admin-token", "new.token"], 401)] {
+        network.wipe("r1");
+        fs::remove_file(network.node("r1").tls.join("revocations")).unwrap();
+        assert_refused(restore(&network, &[]), "Copy that file from another root");
+        succeeded(restore(&network, option));
+        network.restart("r1");
+        network.await_ready("r1");
+        assert_eq!(status_for(&network, &leaver), status);
+    }
+    assert_eq!(status_for(&network, fs::read_to_string(network.path("new.token")).unwrap().trim()), 200);
+
+    // The record now has every token of the backup.
+    network.wipe("r1");
+    assert_refused(restore(&network, &[]), "give --new-admin-token");
+}
