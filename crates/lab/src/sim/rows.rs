@@ -216,11 +216,11 @@ impl Watch {
         let seen = self.check_coverage(Some(group), row, scene)?;
         let is_exact = (seen.settled || row.settled) && !matches!(self.question.aggregate, Aggregate::Percentile(_));
         self.check_value(row, self.truth(group, row.window, &seen.coverage, seen.released, scene), is_exact)?;
-        self.check_no_readings(group, row, &seen, scene)
+        self.check_no_readings(group, row, &seen)
     }
 
     /// A settled count or sum of zero must say whether any of its sensors read at all.
-    fn check_no_readings(&self, group: usize, row: &Row, seen: &Seen, scene: &Scene) -> Result<()> {
+    fn check_no_readings(&self, group: usize, row: &Row, seen: &Seen) -> Result<()> {
         let Some((start, every)) =
             row.window.zip(self.question.every).filter(|_| row.settled && row.value == Some(0.0))
         else {
@@ -232,9 +232,7 @@ impl Watch {
         // A row whose sensors are all retired settles before its depots can say.
         let is_known = seen.coverage.iter().all(|&(_, time)| time > start + every);
         let is_right = if row.no_readings { !is_heard } else { is_heard || !is_known };
-        // A lost disk takes with it the word that its sensors had read.
-        let is_excused = self.has_unknown_part(&self.groups[group], row, scene);
-        ensure!(is_right || is_excused, "a window with no readings is not told from one of zero");
+        ensure!(is_right, "a window with no readings is not told from one of zero");
         Ok(())
     }
 
@@ -261,7 +259,7 @@ impl Watch {
                 Some((_, last)) => *last = time,
                 None => seen.coverage.push((*depot, time)),
             }
-            if scene.released >> depot & 1 == 0 {
+            if scene.released >> depot & 1 == 0 && !self.has_left(group, (*depot, sensors), row, scene) {
                 let entry = &scene.roster.depots[*depot];
                 let is_silent =
                     |&no: &usize| source.silent.contains_key(&entry.sensors[no].name) && entry.shows(no, source.fleet);
@@ -297,6 +295,17 @@ impl Watch {
         let sensors = group.members.iter().flat_map(|(depot, sensors)| sensors.iter().map(|&sensor| (*depot, sensor)));
         let retirements: Option<Vec<_>> = sensors.map(|sensor| scene.retirements.get(&sensor)).collect();
         retirements.into_iter().flatten().max().copied()
+    }
+
+    /// Whether a depot has said that its sensors in a row were retired, before the row's window and before those of others.
+    fn has_left(&self, group: &Group, (depot, sensors): (usize, &[usize]), row: &Row, scene: &Scene) -> bool {
+        let own = Group { members: vec![(depot, sensors.to_vec())], ..Group::default() };
+        let Some((version, time)) = self.last_retirement(&own, scene) else { return false };
+        let truth = &scene.truths[depot];
+        !row.held
+            && self.last_retirement(group, scene).is_none_or(|(last, _)| version < last)
+            && truth.version_at(truth.covered_to) >= version
+            && row.window.is_none_or(|start| start >= time)
     }
 
     /// Whether all of a row's sensors were retired before its window, their depots have said so, and it shows no readings.

@@ -52,6 +52,8 @@ struct View<'a> {
     /// By depot id, as if it were a set by itself; and by set number, once a row has needed it.
     depots: Vec<CoverageSummary>,
     sets: Vec<OnceCell<CoverageSummary>>,
+    /// The depots that have ever lost a disk.
+    reset: Vec<DepotId>,
 }
 
 impl CoverageSummary {
@@ -213,7 +215,14 @@ impl<'a> View<'a> {
                 any_released: false,
             },
         });
-        View { snapshot, silent, depots: depots.collect(), sets: vec![OnceCell::new(); snapshot.index.sets.len()] }
+        let reset = (0..).zip(&snapshot.depots).filter(|(_, it)| !it.last_words.is_empty()).map(|(id, _)| id).collect();
+        View {
+            snapshot,
+            silent,
+            depots: depots.collect(),
+            sets: vec![OnceCell::new(); snapshot.index.sets.len()],
+            reset,
+        }
     }
 
     fn summary(&self, group: &Group) -> CoverageSummary {
@@ -224,6 +233,19 @@ impl<'a> View<'a> {
     /// Whether all of a group's sensors are retired, and their depots know it.
     fn has_retired(&self, group: &Group) -> bool {
         group.versions.retired != Version::MAX && self.summary(group).fleet >= group.versions.retired
+    }
+
+    /// The depots, in order, that can add nothing more to a row, since they know that their sensors in it are retired. Those
+    /// that had the group's last sensors are left to [`View::has_retired`].
+    fn departed(&self, group: &Group, window: Option<Time>) -> Vec<DepotId> {
+        let has_left = |id: DepotId, retired: Version| {
+            let depot = &self.snapshot.depots[id as usize];
+            retired < group.versions.retired
+                && retired <= depot.cursor.fleet
+                && !depot.released
+                && window.is_none_or(|start| start >= self.snapshot.timeline.time_of(retired))
+        };
+        group.changed.iter().filter(|(id, versions)| has_left(*id, versions.retired)).map(|(id, _)| *id).collect()
     }
 
     /// `key` is that of the first of the row's `cells`. If they are `held`, they are as they were at that coverage.
@@ -243,8 +265,16 @@ impl<'a> View<'a> {
         summary.stale += silent.len() as u32;
         let (mut coverage, mut lacks) = (BTreeMap::new(), Vec::new());
 
+        let departed = if held.is_none() { self.departed(group, key.window) } else { Vec::new() };
+        let holds_it_back = |id: &DepotId| {
+            let own = self.depots[*id as usize];
+            own.time == summary.time || own.stale > 0 || silent.binary_search(id).is_ok()
+        };
+        let is_held_back = departed.iter().any(holds_it_back);
+        summary.depots -= departed.len() as u32;
+
         // The rare row that does not simply cover each contributor as far as `sources` says.
-        if held.is_some() || summary.version < query.born || summary.any_released {
+        if held.is_some() || summary.version < query.born || summary.any_released || is_held_back {
             (summary.time, summary.stale) = (Time::MAX, 0);
             for &id in contributors.iter() {
                 let (entry, depot) = (&snapshot.catalog.depots[id as usize], &snapshot.depots[id as usize]);
@@ -252,11 +282,15 @@ impl<'a> View<'a> {
                     Some(then) => then.get(id as usize).copied().unwrap_or((-1, 0)),
                     None => (depot.cursor.time, depot.cursor.version),
                 };
-                let time = if version < query.born { -1 } else { time };
+                // A depot that has not heard of the query has not heard of a later sensor either, and so owes it nothing.
+                let own = group.changed.binary_search_by_key(&id, |it| it.0).map(|at| group.changed[at].1);
+                let time = if version < query.born && !own.is_ok_and(|it| it.added > query.born) { -1 } else { time };
                 if time != depot.cursor.time {
                     coverage.insert(entry.name.clone(), (time >= 0).then_some(time));
                 }
-                if !depot.released {
+                if departed.binary_search(&id).is_ok() {
+                    continue;
+                } else if !depot.released {
                     let stale = snapshot.is_mute(id)
                         || silent.binary_search(&id).is_ok()
                         || Duration::between(time, snapshot.time) > STALE_AFTER;
@@ -269,6 +303,21 @@ impl<'a> View<'a> {
 
         let estimate = query.estimate(cells);
         let no_readings = window_end.is_some_and(|end| summary.time > end) && cells.iter().all(Option::is_none);
+        // A depot says that its sensors read only when the window ends. One that was cut short may have had that to say.
+        let was_open = |(at, newest): (Time, Time)| Some(at) < window_end && key.window <= Some(newest);
+        let is_cut_short = |id: &DepotId| {
+            let cursor = &snapshot.depots[*id as usize].cursor;
+            was_open((cursor.time, cursor.newest))
+        };
+        let lost_it = |id: &DepotId| {
+            contributors.binary_search(id).is_ok()
+                && snapshot.depots[*id as usize].last_words.iter().copied().any(was_open)
+        };
+        // Neither a zero nor `no_readings` would be known to be true, so the row does not settle. If a retired depot is the
+        // cause, `lacks` says so instead.
+        let is_in_doubt =
+            no_readings && estimate.is_some() && (self.reset.iter().any(lost_it) || departed.iter().any(is_cut_short));
+        let no_readings = no_readings && (lacks.is_empty() || !contributors.iter().any(is_cut_short));
         // Retired sensors cannot contribute once their depots know of it. A depot that was slow to hear may have logged
         // readings for a window that began after the retirement, and such a row keeps its coverage.
         let is_empty = estimate == query.estimate(&[None]);
@@ -280,7 +329,10 @@ impl<'a> View<'a> {
         }
         let is_past = |end| if summary.time == Time::MAX { snapshot.time > end } else { summary.time > end };
         let is_exact = || cells.iter().flatten().all(|span| span.width() == 0);
-        let settled = query.over.is_none() && window_end.is_some_and(is_past) && is_exact();
+        let settled = query.over.is_none()
+            && window_end.is_some_and(is_past)
+            && is_exact()
+            && (!is_in_doubt || summary.time == Time::MAX);
         let [low, value, high] = numbers(estimate);
         Row {
             group: group.labels.clone(),
@@ -289,7 +341,7 @@ impl<'a> View<'a> {
             low,
             high,
             settled,
-            no_readings: no_readings && settled && value.is_some(),
+            no_readings: no_readings && !is_in_doubt && settled && value.is_some(),
             certain: None,
             held: held.is_some(),
             covered_to: (0..Time::MAX).contains(&summary.time).then_some(summary.time),

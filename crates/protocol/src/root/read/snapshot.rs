@@ -58,6 +58,7 @@ pub(super) struct DepotView {
     pub stale: bool,
     pub via: Option<HubId>,
     pub reset_at: Option<Time>,
+    pub last_words: Vec<(Time, Time)>,
     pub lost: Vec<crate::LostRange>,
     pub released: bool,
 }
@@ -138,6 +139,7 @@ impl State {
             stale: depot.released || !is_fresh(depot),
             via: depot.via,
             reset_at: depot.losses.reset_at(),
+            last_words: depot.losses.last_words(),
             lost: depot.losses.ranges().to_vec(),
             released: depot.released,
         };

@@ -13,6 +13,9 @@ pub(crate) struct LossHistory {
     reset_at: Option<Time>,
     ranges: Vec<LostRange>,
     forgotten: Vec<(Version, Time)>,
+    /// For each lost disk, how far it was covered and the time of its newest covered reading.
+    #[serde(with = "tiertrack_query::format::added")]
+    last_words: Vec<(Time, Time)>,
 }
 
 impl LossHistory {
@@ -24,6 +27,15 @@ impl LossHistory {
     /// How far it was covered when its disk was last lost.
     pub fn reset_at(&self) -> Option<Time> {
         self.reset_at
+    }
+
+    /// For each lost disk: the windows that ended after the first time and began by the second may have had readings there.
+    /// Of an earlier release's losses, only the last is known.
+    pub fn last_words(&self) -> Vec<(Time, Time)> {
+        match self.last_words.is_empty() {
+            true => Vec::from_iter(self.reset_at.zip(self.forgotten.last().map(|&(_, newest)| newest))),
+            false => self.last_words.clone(),
+        }
     }
 
     /// The ranges that its cursors have left out, in order.
@@ -43,6 +55,9 @@ impl LossHistory {
     }
 
     pub(super) fn disk_lost(&mut self, last: Cursor) {
+        self.last_words = self.last_words();
+        self.last_words.push((last.time, last.newest));
+        self.last_words.drain(..self.last_words.len().saturating_sub(MOST_RANGES));
         self.reset_at = last.covered_to();
         self.forgotten.retain(|&(version, _)| version < last.version);
         self.forgotten.push((last.version, last.newest));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde_json::{Value, json};
 
 use super::{answer, covering, list, log, rows, source, start};
-use crate::common::{DEPOTS, Network, SENSORS, events, now, refusal};
+use crate::common::{DEPOTS, Network, SENSORS, Sensors, events, now, refusal, succeeded};
 
 /// Each row's group and value, in an order that does not depend on the root's.
 fn values(snapshot: &Value, query: &str) -> Vec<(Value, Option<f64>)> {
@@ -164,4 +164,49 @@ fn a_new_or_changed_query_starts_from_no_coverage() {
         assert_eq!(refusal(put(table, every)), 400, "{table} {every:?}");
     }
     put("latest", None).unwrap();
+}
+
+#[test]
+fn a_depot_is_a_source_of_a_row_only_while_it_has_a_sensor_in_it() {
+    let network = Network::start();
+    let (_sensors, root) = (Sensors::start(&network), network.api("r1"));
+    let apply = |sensors: String| {
+        std::fs::write(network.path("fleet/sensors.csv"), sensors).unwrap();
+        succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
+    };
+    let put = |name: &str, kind: &str| {
+        let sql = format!("SELECT max(value) FROM latest WHERE kind = '{kind}' AND sensor <> 'door3'");
+        root.put(&format!("/api/v1/queries/{name}"), &json!({"sql": sql, "within": 0})).unwrap();
+    };
+    put("warmest", "temperature");
+    apply(SENSORS.replace("t3,d3,temperature", "t3,d3,spare"));
+    network.await_source("d3", "has heard of it", |source| source["fleet"].as_u64() > Some(0));
+    network.pause("d3");
+    network.await_snapshot("the row is current without d3", |it| {
+        let row = &rows(it, "warmest")[0];
+        source(it, "d3")["stale"] == true && row["stale_sources"] == 0
+    });
+
+    // It never hears of this query, nor of the sensor that it is then given for it.
+    put("doors", "door");
+    apply(SENSORS.replace("t3,d3,temperature", "t3,d3,door"));
+    let snapshot = root.get("/api/v1/answers").unwrap();
+    assert_eq!(rows(&snapshot, "doors")[0]["coverage"].get("d3"), None);
+}
+
+#[test]
+fn a_window_that_was_open_when_a_disk_was_lost_does_not_say_that_nothing_was_read() {
+    let sql = "SELECT count(*) FROM readings WHERE sensor = 't1' AND value > 8";
+    let mut network = start(DEPOTS, SENSORS, &(query("warm", sql, "0") + "every = '10s'\n"));
+    // Its window is the next but one, and so is still open when the disk is lost.
+    let window = now() / 10_000 * 10_000 + 20_000;
+    let reading = json!([{"sensor": "t1", "time": window, "value": 4}]);
+    assert_eq!(network.api("d1").post("/api/v1/readings", &reading).unwrap()["accepted"], 1);
+    network.await_source("d1", "has reported it", |source| source["readings"] == 1);
+    network.wipe("d1");
+    network.restart("d1");
+    network.await_source("d1", "is past the window", |it| it["covered_to"].as_i64() > Some(window + 12_000));
+    let snapshot = network.api("r1").get(&format!("/api/v1/answers?from={}", window - 10_000)).unwrap();
+    let row = rows(&snapshot, "warm").iter().find(|row| row["window"] == window).unwrap();
+    assert_eq!((&row["value"], row.get("no_readings")), (&json!(0), None));
 }

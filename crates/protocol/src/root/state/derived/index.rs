@@ -68,10 +68,12 @@ pub(crate) struct Group {
     /// For a maximum or minimum over `latest`, the measure that feeds it at each depot of the set.
     pub measures: Vec<MeasureNo>,
     pub versions: SensorVersions,
+    /// In order, the depots of the set that had no sensor in it at the founding, or have none now, with their own versions.
+    pub changed: Box<[(DepotId, SensorVersions)]>,
 }
 
 /// The catalog versions that added a group's first sensor, and retired its last. That is `Version::MAX` while any works.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct SensorVersions {
     pub added: Version,
     pub retired: Version,
@@ -84,6 +86,8 @@ impl Default for SensorVersions {
 }
 
 impl SensorVersions {
+    const ALWAYS: SensorVersions = SensorVersions { added: 0, retired: Version::MAX };
+
     fn and(self, other: SensorVersions) -> SensorVersions {
         SensorVersions { added: self.added.min(other.added), retired: self.retired.max(other.retired) }
     }
@@ -140,13 +144,18 @@ impl Index {
         let mut feeders = feeders(catalog, &self.outlines, first);
         let (mut known_labels, no_labels) = (foldhash::HashMap::default(), Arc::default());
         for (&id, query) in catalog.queries.range(first..) {
-            let (mut all_depots, mut all_versions) = (BTreeSet::<DepotId>::new(), SensorVersions::default());
+            let (mut all_depots, mut all_versions) =
+                (BTreeMap::<DepotId, SensorVersions>::new(), SensorVersions::default());
             let of_query = (0..query.groups.len() * query.cells_per_group()).map(|cell| {
                 let group = cell / query.cells_per_group();
-                let (depots, mut measures, versions) =
+                let (depots, mut measures, versions, changed) =
                     feeders.remove(&Cell { query: id, group: cell as u32 }).unwrap_or_default();
                 let labels = if query.ranking.is_some() {
-                    all_depots.extend(&depots);
+                    for &depot in &depots {
+                        let at = changed.binary_search_by_key(&depot, |it| it.0);
+                        let all = all_depots.entry(depot).or_default();
+                        *all = all.and(at.map_or(SensorVersions::ALWAYS, |at| changed[at].1));
+                    }
                     all_versions = all_versions.and(versions);
                     &no_labels
                 } else {
@@ -154,12 +163,14 @@ impl Index {
                     known.or_insert_with(|| labels(query, group))
                 };
                 measures.shrink_to_fit();
-                Group { labels: Arc::clone(labels), set: number(&mut self.sets, depots), measures, versions }
+                let set = number(&mut self.sets, depots);
+                Group { labels: Arc::clone(labels), set, measures, versions, changed: changed.into() }
             });
             let groups: Vec<Group> = of_query.collect();
             if query.ranking.is_some() {
-                let (labels, set) = (no_labels.clone(), number(&mut self.sets, Vec::from_iter(all_depots)));
-                self.rankings.insert(id, Group { labels, set, measures: Vec::new(), versions: all_versions });
+                let (labels, set) = (no_labels.clone(), number(&mut self.sets, all_depots.keys().copied().collect()));
+                let changed = all_depots.into_iter().filter(|it| it.1 != SensorVersions::ALWAYS).collect();
+                self.rankings.insert(id, Group { labels, set, measures: Vec::new(), versions: all_versions, changed });
             }
             let &Query { rule, allowance, born, .. } = query;
             let is_wide = groups.iter().any(|it| self.sets[it.set].len() > MANY_DEPOTS.min(self.outlines.len() / 2));
@@ -260,7 +271,7 @@ pub(crate) fn labels(query: &Query, group: usize) -> Arc<BTreeMap<String, String
 }
 
 /// For each cell, the depots that feed it in order, and the rest of its [`Group`].
-type Feeders = foldhash::HashMap<Cell, (Vec<DepotId>, Vec<MeasureNo>, SensorVersions)>;
+type Feeders = foldhash::HashMap<Cell, (Vec<DepotId>, Vec<MeasureNo>, SensorVersions, Vec<(DepotId, SensorVersions)>)>;
 
 fn feeders(catalog: &Catalog, outlines: &[Arc<Outline>], first: QueryId) -> Feeders {
     let is_per_depot = |query: &Query| query.rule.fold.is_extreme() && query.rule.every.is_none();
@@ -275,7 +286,8 @@ fn feeders(catalog: &Catalog, outlines: &[Arc<Outline>], first: QueryId) -> Feed
             });
             let own = each.fold(SensorVersions::default(), SensorVersions::and);
             for &cell in outline.feeds(no).iter().filter(|cell| cell.query >= first) {
-                let (depots, measures, versions) = feeders.entry(cell).or_default();
+                let (depots, measures, versions, changed) = feeders.entry(cell).or_default();
+                changed.extend((own != SensorVersions::ALWAYS).then_some((depot as DepotId, own)));
                 *versions = versions.and(own);
                 depots.push(depot as DepotId);
                 measures.extend(per_depot.contains(&cell.query).then_some(no));
@@ -284,10 +296,11 @@ fn feeders(catalog: &Catalog, outlines: &[Arc<Outline>], first: QueryId) -> Feed
         feeders
     };
     let join = |mut earlier: Feeders, later: Feeders| {
-        for (cell, (depots, measures, versions)) in later {
+        for (cell, (depots, measures, versions, changed)) in later {
             let both = earlier.entry(cell).or_default();
             both.0.extend(depots);
             both.1.extend(measures);
+            both.3.extend(changed);
             both.2 = both.2.and(versions);
         }
         earlier
