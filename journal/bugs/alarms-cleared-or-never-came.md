@@ -7,7 +7,7 @@
 | An alarm on `max(value) … WHERE value > 8` never cleared | A null row was taken for missing data | A current null is well if the `WHERE` tests the readings | `a_current_row_that_no_reading_matches_is_well` |
 | A failover cleared `undelivered` | It was about the old leader, of which there was no sign | The new leader keeps it until it has delivered | `a_failover_does_not_clear_the_alarm_for_an_alertmanager_that_cannot_be_reached` |
 | A depot's restart cleared `rejecting` | The reasons were only in its memory | It takes them up from the root's cursor | `a_reason_outlasts_a_restart_and_then_expires` |
-| A lost disk raised no `readings_lost` | Only a covered stretch that was not archived raised it, and there may be none | `reset_at` raises it too | `each_lost_disk_is_a_loss_of_its_own_even_if_all_that_was_covered_is_archived` |
+| A lost disk raised no `readings_lost` | Only a covered stretch that was not archived raised it, and there may be none | `reset_at` raises it too, for a day from the next report | `each_lost_disk_is_a_loss_of_its_own_even_if_all_that_was_covered_is_archived` |
 | A hub that was given no archive raised nothing | Only depots that were being archived were judged | All are, once any is | `only_a_current_depot_that_should_be_archived_can_put_its_hub_behind` |
 
 **Cost.** A small command every second or two while some trouble is waiting. `rejecting` stands for longer after a restart. A depot that dies

@@ -45,6 +45,9 @@ pub struct Source {
     pub silent: BTreeMap<String, Option<i64>>,
     /// The last covered time before its disk was last lost.
     pub reset_at: Option<i64>,
+    /// The first covered time after that. It is only for the alarms.
+    #[serde(skip)]
+    pub resumed_at: Option<i64>,
     /// The first and last log time of each stretch of readings that was damaged or trimmed before it could be covered. No
     /// answer includes them.
     #[serde(default)]

@@ -177,6 +177,7 @@ impl ReadSnapshot {
             stale: depot.stale,
             silent: silent.collect(),
             reset_at: depot.reset_at,
+            resumed_at: depot.resumed_at,
             lost: depot.lost.clone(),
             damaged_files: depot.cursor.losses.damaged_files,
             rejecting: depot.cursor.rejecting.iter().collect(),

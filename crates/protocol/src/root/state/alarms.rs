@@ -177,6 +177,9 @@ pub struct Verdicts {
     /// Alerts that have fired for long enough to page.
     #[serde(with = "tiertrack_query::format::added")]
     pub paged: Vec<AlertId>,
+    /// Alerts whose end an Alertmanager has accepted.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub ended: Vec<AlertId>,
     /// False only in the log of release 0.2.0, where no alert was owed or replaced.
     #[serde(with = "tiertrack_query::format::added")]
     pub has_alerts: bool,
@@ -215,7 +218,7 @@ impl AlarmRecord {
     }
 
     pub fn apply(&mut self, verdicts: Verdicts) {
-        let Verdicts { time, raise, clear, breaches, accounts, waits, paged, has_alerts, .. } = verdicts;
+        let Verdicts { time, raise, clear, breaches, accounts, waits, paged, ended, has_alerts, .. } = verdicts;
         // The troubles that need a new alert, each with the episode as it was.
         let mut news = BTreeMap::new();
         for (trouble, reason) in raise {
@@ -248,7 +251,7 @@ impl AlarmRecord {
         for (trouble, before) in news.into_iter().filter(|_| has_alerts) {
             self.renew_alert(&trouble, before, time);
         }
-        self.take_paged(paged, time);
+        self.take_deliveries(paged, ended, time);
         if let Some(waits) = waits {
             self.waits = waits;
         }
@@ -299,6 +302,9 @@ impl State {
 
     pub(super) fn take_verdicts(&mut self, verdicts: Verdicts) {
         verdicts.judged.iter().for_each(|run| self.backlog.remove(run));
+        if !self.excursions.is_awaited() {
+            self.alarms.give_up_old_alerts(verdicts.time);
+        }
         self.alarms.apply(verdicts);
     }
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::Time;
 
 use super::alarms::{AlarmRecord, Episode, Trouble};
-use crate::timing::REPEAT_RESOLVED;
+use crate::timing::{ALERT_WAITS, REPEAT_RESOLVED};
 
 /// With this many replaced alerts waiting, news is added to its alarm's present alert, which is then owed afresh.
 const MOST_REPLACED: usize = 10_000;
@@ -27,6 +27,8 @@ pub struct Alert {
     pub is_owed: bool,
     /// When it ceased to be owed.
     pub paged_at: Option<Time>,
+    /// An Alertmanager has been told that it is resolved.
+    pub is_ended: bool,
 }
 
 /// What an alarm now stands for.
@@ -84,18 +86,31 @@ impl AlarmRecord {
             }
         }
         self.replaced.remove(&(trouble.clone(), noticed_at));
-        episode.alert = Alert { noticed_at, is_owed, paged_at: None };
+        episode.alert = Alert { noticed_at, is_owed, ..Alert::default() };
     }
 
-    pub(super) fn take_paged(&mut self, paged: Vec<AlertId>, time: Time) {
+    pub(super) fn take_deliveries(&mut self, paged: Vec<AlertId>, ended: Vec<AlertId>, time: Time) {
         for id in paged {
-            let latest = self.latest.get_mut(&id.0).filter(|it| it.alert.noticed_at == id.1);
-            if let Some(episode) = latest.or(self.replaced.get_mut(&id)).filter(|it| it.alert.is_owed) {
+            if let Some(episode) = self.episode_of(&id).filter(|it| it.alert.is_owed) {
                 (episode.alert.is_owed, episode.alert.paged_at) = (false, Some(time));
             }
         }
+        for id in ended {
+            self.episode_of(&id).into_iter().for_each(|it| it.alert.is_ended = !it.is_firing());
+        }
         let is_recent = |at: Time| (time - at).abs() < REPEAT_RESOLVED.as_millis();
-        self.replaced.retain(|_, episode| episode.resolved_at().is_none_or(is_recent));
+        self.replaced.retain(|_, episode| !episode.alert.is_ended || episode.resolved_at().is_none_or(is_recent));
+    }
+
+    /// For roots that have never had an Alertmanager. One that they are given is not told of old troubles.
+    pub(super) fn give_up_old_alerts(&mut self, time: Time) {
+        let is_old = |episode: &Episode| episode.cleared_at.is_some_and(|at| time - at >= ALERT_WAITS.as_millis());
+        self.replaced.retain(|_, episode| !is_old(episode));
+        self.latest.values_mut().filter(|it| is_old(it)).for_each(|episode| episode.alert.is_owed = false);
+    }
+
+    fn episode_of(&mut self, id: &AlertId) -> Option<&mut Episode> {
+        self.latest.get_mut(&id.0).filter(|it| it.alert.noticed_at == id.1).or(self.replaced.get_mut(id))
     }
 }
 
@@ -137,6 +152,8 @@ mod tests {
         let paged = [None, Some(300), Some(320)].map(|it| (row(), it)).into();
         assert_eq!(firing(record, Verdicts { paged, ..at(400) }), [Some(320)]);
         assert_eq!(firing(record, Verdicts { clear: vec![row()], ..at(1_000_000) }), []);
+        assert_eq!(record.replaced.len(), 2, "their ends have yet to be delivered");
+        record.apply(Verdicts { ended: vec![(row(), None), (row(), Some(300))], ..at(1_000_000) });
         assert!(record.replaced.is_empty());
     }
 }

@@ -16,6 +16,9 @@ pub(crate) struct LossHistory {
     /// For each lost disk, how far it was covered and the time of its newest covered reading.
     #[serde(with = "tiertrack_query::format::added")]
     last_words: Vec<(Time, Time)>,
+    /// How far the first report after `reset_at` covered it, which may be weeks later.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub resumed_at: Option<Time>,
 }
 
 impl LossHistory {
@@ -50,6 +53,9 @@ impl LossHistory {
     }
 
     pub(super) fn cursor_moved(&mut self, old: Cursor, new: Cursor) {
+        if self.reset_at == Some(old.time) && new.time > old.time {
+            self.resumed_at = Some(new.time);
+        }
         self.ranges.extend(new.losses.ranges().filter(|range| range.0 > old.time));
         self.ranges.drain(..self.ranges.len().saturating_sub(MOST_RANGES));
     }

@@ -31,7 +31,7 @@ const UNSURE_LEASE: Millis = 30_000;
 const TIMEOUT: Duration = Duration::from_secs(5);
 const ALERTS_A_REQUEST: usize = 500;
 /// In one entry of the group's log.
-const MOST_PAGED: usize = 2000;
+const MOST_RECORDED: usize = 2000;
 /// Labels that a query's columns must not replace.
 const OUR_LABELS: [&str; 3] = ["alertname", "severity", "noticed_at"];
 
@@ -89,8 +89,8 @@ impl Alertmanager {
                 }
                 anyhow::Ok(note_sent(&mut sent, due, &contact))
             };
-            let paged = match outcome.await {
-                Ok(paged) => paged,
+            let verdicts = match outcome.await {
+                Ok(verdicts) => verdicts,
                 Err(error) => {
                     root.alarm_health.delivered(&host, Err(format!("{error:#}")));
                     repeated_at = None;
@@ -98,14 +98,13 @@ impl Alertmanager {
                 }
             };
             if repeat {
-                let known: BTreeSet<_> = record.alerts().map(|(trouble, it)| (trouble, it.alert.noticed_at)).collect();
-                sent.retain(|(trouble, noticed_at), _| known.contains(&(trouble, *noticed_at)));
+                let known = known(&record);
+                sent.retain(|id, _| known.contains(id));
                 repeated_at = Some(Instant::now());
             }
-            if !paged.is_empty() {
+            if !verdicts.is_empty() {
                 // If this fails, the next repeat finds the same again.
-                let verdicts = Verdicts { time: root.time(), paged, has_alerts: true, ..Verdicts::default() };
-                root.commit(Command::Alarms(verdicts)).await.ok();
+                root.commit(Command::Alarms(Verdicts { time: root.time(), ..verdicts })).await.ok();
             }
         }
     }
@@ -152,24 +151,45 @@ impl Alertmanager {
 /// What an Alertmanager was last told of each alert, and since when it has had it.
 type Ledger = BTreeMap<AlertId, (Episode, Instant)>;
 
-fn due<'a>(record: &'a AlarmRecord, sent: &Ledger, repeat: bool, now: Time) -> Vec<(&'a Trouble, &'a Episode)> {
-    let is_recent = |episode: &Episode| episode.resolved_at().is_none_or(|time| (now - time).abs() < REPEAT_ENDS_FOR);
+fn due(record: &AlarmRecord, sent: &Ledger, repeat: bool, now: Time) -> Vec<(Trouble, Episode)> {
+    let is_recent = |episode: &Episode| {
+        !episode.alert.is_ended || episode.resolved_at().is_none_or(|time| (now - time).abs() < REPEAT_ENDS_FOR)
+    };
     let last = |trouble: &Trouble, it: &Episode| sent.get(&(trouble.clone(), it.alert.noticed_at)).map(|it| &it.0);
-    record.alerts().filter(|(trouble, it)| last(trouble, it) != Some(it) || repeat && is_recent(it)).collect()
+    let due = record.alerts().filter(|(trouble, it)| last(trouble, it) != Some(it) || repeat && is_recent(it));
+    let mut due = Vec::from_iter(due.map(|(trouble, episode)| (trouble.clone(), episode.clone())));
+    // The state forgets an alert once any Alertmanager has its end, and this one may have been out of reach.
+    if repeat {
+        let known = known(record);
+        for ((trouble, _), (last, _)) in sent.iter().filter(|(id, (last, _))| last.is_firing() && !known.contains(id)) {
+            let mut episode = Episode { cleared_at: Some(now), ..last.clone() };
+            episode.alert.is_owed = false;
+            due.push((trouble.clone(), episode));
+        }
+    }
+    due
 }
 
-/// Returns those that were owed, and have now paged.
-fn note_sent(sent: &mut Ledger, due: Vec<(&Trouble, &Episode)>, contact: &Contact) -> Vec<AlertId> {
-    let mut paged = Vec::new();
+fn known(record: &AlarmRecord) -> BTreeSet<AlertId> {
+    record.alerts().map(|(trouble, it)| (trouble.clone(), it.alert.noticed_at)).collect()
+}
+
+/// Returns what the replicated state has yet to record of them.
+fn note_sent(sent: &mut Ledger, due: Vec<(Trouble, Episode)>, contact: &Contact) -> Verdicts {
+    let mut verdicts = Verdicts { has_alerts: true, ..Verdicts::default() };
     for (trouble, episode) in due {
-        let id = (trouble.clone(), episode.alert.noticed_at);
+        let id = (trouble, episode.alert.noticed_at);
         let since = contact.firing_since(sent.get(&id).filter(|(last, _)| last.alert.is_owed).map(|it| it.1));
-        if episode.alert.is_owed && contact.has_paged(since) && paged.len() < MOST_PAGED {
-            paged.push(id.clone());
+        if episode.alert.is_owed && contact.has_paged(since) {
+            verdicts.paged.push(id.clone());
+        } else if !episode.is_firing() && !episode.alert.is_ended {
+            verdicts.ended.push(id.clone());
         }
-        sent.insert(id, (episode.clone(), since));
+        sent.insert(id, (episode, since));
     }
-    paged
+    verdicts.paged.truncate(MOST_RECORDED);
+    verdicts.ended.truncate(MOST_RECORDED);
+    verdicts
 }
 
 /// `now` is by the Alertmanager's clock, which is what decides whether an alert has ended.

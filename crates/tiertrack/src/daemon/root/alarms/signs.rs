@@ -175,9 +175,10 @@ fn rejection(source: &Source) -> Sign {
 fn loss(source: &Source) -> Sign {
     let Some(covered_to) = source.covered_to else { return Sign::Unknown };
     let unarchived = source.unarchived.filter(|it| covered_to - it.noticed_at < LOSS_STANDS_FOR);
-    // A disk may be lost when all that it had reported is in the archive, and then no stretch is named.
-    let bare_reset =
-        source.reset_at.filter(|&at| covered_to - at < LOSS_STANDS_FOR && unarchived.is_none_or(|it| it.to < at));
+    // A disk may be lost when all that it had reported is in the archive, and then no stretch is named. The new disk's
+    // first report tells.
+    let is_recent = |at: Time| covered_to > at && covered_to - source.resumed_at.unwrap_or(at) < LOSS_STANDS_FOR;
+    let bare_reset = source.reset_at.filter(|&at| is_recent(at) && unarchived.is_none_or(|it| it.to < at));
     if let Some(reset_at) = bare_reset {
         let reason = format!(
             "its disk was lost or replaced. Anything that only the old disk had, and logged after {}, is gone",
@@ -354,6 +355,14 @@ mod tests {
             causes.clone()
         });
         assert_ne!(causes[0], causes[1]);
+
+        let source = serde_json::json!({"depot": "d", "hub": "h1", "home": "h1", "covered_to": 7 * LOSS_STANDS_FOR,
+            "readings": 0, "stale": false, "silent": {}, "reset_at": 5});
+        let back_after = |days| Source {
+            resumed_at: Some(days * LOSS_STANDS_FOR),
+            ..serde_json::from_value(source.clone()).unwrap()
+        };
+        assert_eq!([6, 7].map(|days| matches!(loss(&back_after(days)), Sign::Several { .. })), [false, true]);
     }
 
     #[test]
