@@ -307,8 +307,13 @@ fn it_is_not_live_on_a_link_that_is_slow_from_the_start() {
 #[test]
 fn it_comes_back_when_its_own_clock_has_gained_on_the_roots() {
     let (_network, _sensors, mut page) = open();
+    // The page notes that it went grey, which lasts too short a time for a busy machine to be sure of seeing.
+    page.evaluate(
+        "new MutationObserver(() => (window.wasGrey ||= !!document.querySelector('.banner')))
+        .observe(document.body, { childList: true, subtree: true })",
+    );
     page.evaluate("const real = performance.now.bind(performance); performance.now = () => real() + 3200");
-    page.see(".banner", "Not live");
+    until("it has gone grey", || page.evaluate("window.wasGrey") == true);
     page.see(".live", "Live");
 }
 
