@@ -12,5 +12,5 @@ step that would leave less than an hour takes it all, and is staged if it is lar
 **Tests.** `a_depot_that_comes_back_while_its_backlog_is_staged_is_current_when_that_counts`,
 `a_long_catch_up_ends_with_one_step_that_leaves_its_depot_current`, and the simulation.
 
-**Cost.** The wire has `Staged`. A backlog counts a round trip later, or up to 6 s if its depot does not answer. The last hour still takes
+**Cost.** The wire has `Taken`. A backlog counts a round trip later, or up to 6 s if its depot does not answer. The last hour still takes
 several steps if it has over 200,000 entries or a million readings, or if the link has just dropped in the middle of it.

@@ -189,8 +189,8 @@ pub enum HubToDepot {
         restore_id: u64,
     },
     NextPiece,
-    /// The root has the backlog that ends at this log time, or needs none of it. Report again when no longer told to hold.
-    Staged(Time),
+    /// The report that ends at this log time, and was `behind`, has come. Heartbeats from now on say whether to hold after it.
+    Taken(Time),
     /// The roots with this restore id cannot take the depot's offer.
     Declined(u64),
 }

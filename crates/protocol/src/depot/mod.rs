@@ -349,7 +349,9 @@ impl<L: Log> Depot<L> {
             HubToDepot::NextPiece => {
                 self.session.iter_mut().filter(|s| s.conn == conn).for_each(|s| s.piece_taken(now.mono))
             }
-            HubToDepot::Staged(to) => self.session.iter_mut().filter(|s| s.conn == conn).for_each(|s| s.staged(to)),
+            HubToDepot::Taken(to) => {
+                self.session.iter_mut().filter(|s| s.conn == conn).for_each(|s| s.report_taken(to))
+            }
             HubToDepot::Declined(restore_id) => self.declined_by = Some(restore_id),
             HubToDepot::NextChunk => self.archiver.chunk_taken(conn),
             HubToDepot::Archived(to) => self.archiver.piece_stored(to),

@@ -25,6 +25,8 @@ use crate::time::{Duration, Mono};
 use crate::timing::{CLOCK_GRAIN, CURSOR_ROUNDING, LONG_BACKLOG, POSTPONE_REPORT};
 use crate::{Conn, Cursor, Intervals, Silent, Tuning};
 
+/// The first step of a long catch-up is small, since only the later ones wait for spare budget.
+const FIRST_STEP_ENTRIES: usize = 50;
 /// The last step of a long catch-up takes a whole hour, unless that has more entries than this.
 const LAST_STEP_ENTRIES: usize = 200_000;
 /// One step of a catch-up is a few tenths of a second of work, so that the depot keeps taking readings.
@@ -47,8 +49,10 @@ pub(super) struct Session {
     /// On the hub's clock. The first report, and each step of a catch-up, is due at once.
     next_beat: Mono,
     hold: bool,
-    /// The cursor of its last report that went in pieces. The hub has room for no other until the root has those.
-    backlog_through: Option<Time>,
+    /// The cursor of its last report, if that was `behind` and the hub has yet to take it.
+    untaken: Option<Time>,
+    /// Whether that report is to go in pieces.
+    is_backlog: bool,
     upload: Option<Upload>,
     /// What the hub has of a backlog from an earlier session, until the first report.
     received: Option<Received>,
@@ -89,7 +93,8 @@ impl Session {
             slices: layout.measures.iter().map(|measure| welcome.tuning.own_slice(measure)).collect(),
             next_beat: welcome.heartbeat.clock,
             hold: false,
-            backlog_through: None,
+            untaken: None,
+            is_backlog: false,
             upload: None,
             received: welcome.received,
             trickle: Trickle::default(),
@@ -108,14 +113,14 @@ impl Session {
 
     pub fn on_heartbeat(&mut self, mono: Mono, heartbeat: HubHeartbeat) {
         self.hub.hear(heartbeat.clock, mono);
-        // A heartbeat that crossed with the backlog knows nothing of it.
-        self.hold = heartbeat.hold || self.upload.is_some() || self.backlog_through > Some(heartbeat.confirmed);
+        // A heartbeat that crossed with the report knows nothing of it.
+        self.hold = heartbeat.hold || self.untaken.is_some();
     }
 
     /// Call with each report. Returns it, unless it is a backlog and goes in pieces.
     pub fn upload_if_backlog(&mut self, mono: Mono, report: DepotReport) -> Option<DepotReport> {
         let received = self.received.take();
-        if self.backlog_through.is_none() {
+        if !self.is_backlog {
             return Some(report);
         }
         self.upload = Some(Upload::new(report, received, mono));
@@ -140,8 +145,8 @@ impl Session {
         self.upload.iter_mut().for_each(|upload| upload.piece_taken(mono));
     }
 
-    pub fn staged(&mut self, through: Time) {
-        self.backlog_through.take_if(|own| *own == through);
+    pub fn report_taken(&mut self, time: Time) {
+        self.untaken.take_if(|own| *own == time);
     }
 
     pub fn borrow(&mut self, number: u32, slices: &[(MeasureNo, Allowance)]) {
@@ -223,7 +228,8 @@ impl Session {
         if self.numbering.layout.version > old.version {
             entries = self.evaluator.backfill(log, old.version)?;
         }
-        let mut step = self.evaluator.advance(log, to.min(limit), STEP_ENTRIES, STEP_READINGS)?;
+        let most = if self.has_reported || old.time >= to - LONG_BACKLOG { STEP_ENTRIES } else { FIRST_STEP_ENTRIES };
+        let mut step = self.evaluator.advance(log, to.min(limit), most, STEP_READINGS)?;
         // Only a long backlog may keep a depot stale, so the step that would leave a short one takes that too. But not after
         // a link has dropped in the middle of such a step: it ends at the present, so it would begin anew every time.
         let is_last_step = (old.time + 1..=self.evaluator.time()).contains(&(to - LONG_BACKLOG))
@@ -287,11 +293,11 @@ impl Session {
             behind: false,
             wants_heartbeat: false,
         };
-        let is_backlog = self.trickle.overflows(layout, &report, old.time, mono)
+        self.is_backlog = self.trickle.overflows(layout, &report, old.time, mono)
             || is_backlog(layout, &report, old.time)
             || (is_last_step && report.entries.len() + report.excursions.len() > MOST_LATE);
-        self.backlog_through = is_backlog.then_some(time);
-        report.behind = time < to || is_backlog;
+        report.behind = time < to || self.is_backlog;
+        self.untaken = report.behind.then_some(time);
         (self.hold, self.is_held_up, self.has_reported) = (report.behind, report.behind, true);
         if !report.behind {
             self.await_beat(mono);

@@ -41,7 +41,7 @@ impl Format for HubToDepot {
     fn is_new(&self) -> bool {
         matches!(
             self,
-            HubToDepot::Drain { .. } | HubToDepot::NextPiece | HubToDepot::Staged(_) | HubToDepot::Declined(_)
+            HubToDepot::Drain { .. } | HubToDepot::NextPiece | HubToDepot::Taken(_) | HubToDepot::Declined(_)
         )
     }
 

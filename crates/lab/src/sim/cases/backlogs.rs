@@ -186,3 +186,22 @@ fn a_long_catch_up_ends_with_one_step_that_leaves_its_depot_current() {
     }
     panic!("it never caught up");
 }
+
+/// Another depot's history is using the spare budget when it comes back.
+#[test]
+fn a_long_catch_up_waits_for_spare_budget_from_its_start() {
+    let mut world = network(plan(3, 8, by_sensor(30_000)), 1);
+    let away = Node::Depot(1);
+    after(&mut world, Action::SetTemper { depot: 1, temper: Temper::Walk }, 0);
+    after(&mut world, Action::cut(away, None), 0);
+    after(&mut world, Action::Outage { millis: 3 * HOUR }, 200_000);
+    upload(&mut world, 0, 1..4000, 30_000);
+    world.run_for(10_000).unwrap();
+    let before = world.shown.0.sources[1].covered_to.unwrap();
+    after(&mut world, Action::Mend { node: away }, 0);
+    while world.shown.0.sources[1].covered_to == Some(before) {
+        world.run_for(100).unwrap();
+    }
+    assert!(world.shown.0.sources[1].covered_to < Some(before + HOUR / 6));
+    deliver(&mut world, 2, 8 * 3999, |_, _| {});
+}

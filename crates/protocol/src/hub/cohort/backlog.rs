@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::Xxh3;
 use super::member::Member;
 use crate::backlog::Items;
 use crate::hub::Hub;
-use crate::message::{BacklogId, HubToDepot, HubToRoot, Received};
+use crate::message::{BacklogId, HubToRoot, Received};
 use crate::root::oldest_kept;
 use crate::time::Mono;
 use crate::timing::{FOLLOW_UP_WAIT, GIVE_UP, LONGEST_WAIT_FOR_SPARE, PIECES_KEPT, TODAY_LAGS};
@@ -170,17 +170,14 @@ impl Hub {
         // The root applies a backlog's events ahead of the others in its report, so the earlier ones must be there by then.
         let Some(member) = self.members.get_mut(&id.depot).filter(|member| member.is_acknowledged()) else { return };
         let Some(Backlog { ahead, staged_at, .. }) = member.backlog.as_deref_mut() else { return };
-        let (is_news, staged_at) = (staged_at.is_none(), *staged_at.get_or_insert(clock));
+        // From now on its depot is not told to hold.
+        let staged_at = *staged_at.get_or_insert(clock);
         let is_current = ahead.cursor().time > id.through && !ahead.is_behind();
         let is_late = clock - staged_at.max(ahead.reported_at()) >= FOLLOW_UP_WAIT || clock - staged_at >= GIVE_UP;
         let has_more = is_far_behind || ahead.is_full() || self.arriving.contains_key(&id.depot);
-        match link.filter(|_| !is_current && !is_late && !has_more) {
-            Some(conn) if is_news => self.send(conn, &HubToDepot::Staged(id.through)),
-            Some(_) => {}
-            None => {
-                member.publish_backlog();
-                self.schedule.hurry();
-            }
+        if link.is_none() || is_current || is_late || has_more {
+            member.publish_backlog();
+            self.schedule.hurry();
         }
     }
 }

@@ -417,7 +417,7 @@ impl Hub {
         let (clock, beat, horizon, has_spare) = (self.clock, self.beat(), self.horizon(), self.has_spare_budget());
         let pieces = self.links[&conn].depot.and_then(|depot| self.take_pieces(depot));
         let (today, time) = (self.uplink.heartbeat().map_or(0, |it| it.today), report.cursor.time);
-        let (had_pieces, is_holding) = (pieces.is_some(), report.behind);
+        let is_holding = report.behind;
         let link = self.links.get_mut(&conn).expect("the caller found it");
         let member = link.depot.and_then(|depot| Some((depot, self.members.get_mut(&depot)?)));
         let (depot, member) = member.ok_or("it is not a member")?;
@@ -433,8 +433,9 @@ impl Hub {
         }
         link.told.hold |= is_holding;
         (link.stage, link.beat) = (Stage::Flowing, beat);
-        if had_pieces && !member.is_staging() {
-            self.send(conn, &HubToDepot::Staged(time));
+        if is_holding {
+            link.is_owed_heartbeat = true;
+            self.post(conn, &HubToDepot::Taken(time), true);
         }
         Ok(())
     }
