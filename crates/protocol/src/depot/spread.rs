@@ -5,18 +5,19 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use tiertrack_query::{Layout, Millis, Monitor, Reading, SensorNo, Time};
 
-use crate::validate::MOST_STAGED;
+use crate::root::kept_for;
 
-/// By measure, as the depot holds them. The roots hold one for each row that a measure feeds, and take [`MOST_STAGED`].
+/// It holds for the depot's measures, and for the rows that those feed. A root enters this many rows in a second or two, in
+/// which it does nothing else.
 const MOST_ENTRIES: usize = 1_000_000;
-/// A root lists this many in about a second, in which it does nothing else.
+/// A root lists this many in less.
 const MOST_EXCURSIONS: usize = 200_000;
 
 /// An upper bound on the entries that a batch will make, and a count of the excursions that lie within it.
 pub(super) struct Spread<'a> {
     layout: &'a Layout,
-    /// How many measures have windows of each length, and how many rows those feed.
-    measures: BTreeMap<Millis, (usize, usize)>,
+    /// By the length of their windows.
+    measures: BTreeMap<Millis, Measures>,
     windows: HashSet<(Millis, i64)>,
     entries: usize,
     rows: usize,
@@ -24,6 +25,13 @@ pub(super) struct Spread<'a> {
     values: HashMap<SensorNo, i64>,
     runs: HashMap<SensorNo, Vec<Run<'a>>>,
     excursions: usize,
+}
+
+struct Measures {
+    count: usize,
+    rows: usize,
+    /// How many more of their windows the roots would keep.
+    kept: i64,
 }
 
 struct Run<'a> {
@@ -34,11 +42,12 @@ struct Run<'a> {
 
 impl<'a> Spread<'a> {
     pub fn new(layout: &'a Layout) -> Spread<'a> {
-        let mut measures = BTreeMap::<_, (usize, usize)>::new();
+        let mut measures = BTreeMap::new();
         for measure in &layout.measures {
             if let Some(every) = measure.rule.every.filter(|&every| every > 0) {
-                let (entries, rows) = measures.entry(every).or_default();
-                (*entries, *rows) = (*entries + 1, *rows + measure.feeds.len());
+                let alike =
+                    measures.entry(every).or_insert(Measures { count: 0, rows: 0, kept: kept_for(every) / every });
+                (alike.count, alike.rows) = (alike.count + 1, alike.rows + measure.feeds.len());
             }
         }
         let (windows, values, runs) = Default::default();
@@ -48,9 +57,11 @@ impl<'a> Spread<'a> {
     /// Takes in a reading, and returns whether the batch still fits. Once it does not, it never will.
     pub fn admits(&mut self, Reading { sensor, time, value }: Reading) -> bool {
         let is_first = self.windows.is_empty();
-        for (&every, &(entries, rows)) in &self.measures {
+        for (&every, alike) in &mut self.measures {
             if self.windows.insert((every, time / every)) {
-                (self.entries, self.rows) = (self.entries + entries, self.rows + rows);
+                self.entries += alike.count;
+                self.rows += if alike.kept > 0 { alike.rows } else { 0 };
+                alike.kept -= 1;
             }
         }
         // Runs are followed from a sensor's second reading, since most batches have none.
@@ -68,7 +79,7 @@ impl<'a> Spread<'a> {
             }
         }
         // One reading cannot be divided, so the first is always taken.
-        let is_narrow = is_first || (self.entries <= MOST_ENTRIES && self.rows <= MOST_STAGED);
+        let is_narrow = is_first || self.entries.max(self.rows) <= MOST_ENTRIES;
         is_narrow && self.excursions <= MOST_EXCURSIONS
     }
 }
@@ -86,7 +97,8 @@ mod tests {
 
     #[test]
     fn a_batch_is_cut_short_by_the_rows_that_its_measures_feed() {
-        assert_eq!(taken(&layout(1, "10s", 400, 0), |_| 0), 10_000);
+        assert_eq!(taken(&layout(1, "10s", 400, 0), |_| 0), 2500);
+        assert_eq!(taken(&layout(1, "10s", 100, 0), |_| 0), 250_000, "only the windows that are kept count");
     }
 
     #[test]
