@@ -66,7 +66,18 @@ impl Cursor {
     /// Where a depot starts afresh if it loses its disk with this cursor as its last.
     pub(crate) fn after_loss(self) -> Cursor {
         let floor = Floor { logged_at: self.time + 1, time: self.newest };
-        Cursor { time: floor.logged_at, mark: None, floor, ..self }
+        Cursor {
+            time: floor.logged_at,
+            mark: None,
+            floor,
+            losses: Losses { is_settled: false, start: None, ..self.losses },
+            ..self
+        }
+    }
+
+    /// Whether a depot has been reset, and nothing has been covered since.
+    pub(crate) fn is_at_floor(self) -> bool {
+        self.mark.is_none() && self.floor != Floor::NONE
     }
 
     /// Whether a step here from `earlier` passes the start of a rule that the depot has not heard of.

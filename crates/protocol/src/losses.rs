@@ -4,7 +4,7 @@
 //! cursors that the root accepts can settle that. So the ranges that were left out travel in the cursor.
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::Time;
+use tiertrack_query::{Mark, Time};
 
 /// The first and the last log time of some readings that do not count.
 pub type LostRange = (Time, Time);
@@ -15,10 +15,17 @@ pub struct Losses {
     pub latest: [Option<LostRange>; 4],
     /// How many damaged files the depot has set aside, and nobody has yet removed.
     pub damaged_files: u16,
+    /// Since the floor, readings have counted by their own sensors' floors, which only the disk that reported this knows.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub is_settled: bool,
+    /// Where the log stood when its depot last started, once that is covered. An image is often made just then, and this shows
+    /// that all of it has counted.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub start: Option<Mark>,
 }
 
 impl Losses {
-    pub const NONE: Losses = Losses { latest: [None; 4], damaged_files: 0 };
+    pub const NONE: Losses = Losses { latest: [None; 4], damaged_files: 0, is_settled: false, start: None };
 
     pub fn ranges(self) -> impl DoubleEndedIterator<Item = LostRange> {
         self.latest.into_iter().flatten()

@@ -14,6 +14,7 @@ use crate::inquiry::{Question, Responses, Sample};
 use crate::rejections::Rejections;
 use crate::time::{ClockOffset, Duration, Mono, Wall};
 use crate::{Changes, Cursor, DepotConfig, Digest, Horizon, Intervals, Renumbering, Silence, Silent, Token, Tuning};
+use crate::{LastChanges, Lasts, Past};
 
 /// The depots that one run of one hub speaks for, or one parked depot. Never reused.
 pub type CohortId = u64;
@@ -152,6 +153,9 @@ pub struct DepotReport {
     pub behind: bool,
     /// Answer with a heartbeat.
     pub wants_heartbeat: bool,
+    /// The first report of a session starts from no bounds.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub lasts: Option<LastChanges>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -219,6 +223,9 @@ pub struct Welcome {
     /// The tag of the config's labels, which its digest leaves out.
     #[serde(with = "tiertrack_query::format::added")]
     pub labels: u32,
+    /// As in the [`Place`], while the depot has yet to report above its floor.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub past: Option<Arc<Past>>,
 }
 
 /// The start of a backlog that the depot was sending when its last session ended.
@@ -426,6 +433,9 @@ pub struct MemberReport {
     /// What has happened between the cursor that the root holds and this one.
     pub excursions: Vec<ExcursionEvent>,
     pub silent: Vec<(SensorNo, Option<Silence>)>,
+    /// They are heeded only if the cursor has moved.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub lasts: Option<LastChanges>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -550,11 +560,13 @@ pub struct ReportedState {
     pub cursor: Cursor,
     pub per_depot: Intervals<MeasureNo>,
     pub silent: Silent,
+    #[serde(with = "tiertrack_query::format::added")]
+    pub lasts: Lasts,
 }
 
 impl ReportedState {
     pub(crate) fn at(cursor: Cursor) -> ReportedState {
-        ReportedState { cursor, per_depot: Intervals::default(), silent: Silent::default() }
+        ReportedState { cursor, per_depot: Intervals::default(), silent: Silent::default(), lasts: Lasts::default() }
     }
 }
 
@@ -575,6 +587,9 @@ pub struct Place {
     pub retired: bool,
     /// Left out if the hub has it.
     pub config: Option<Arc<DepotConfig>>,
+    /// What has counted so far, if the depot is frozen or has just been reset.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub past: Option<Arc<Past>>,
 }
 
 /// What has been spent or granted in each 10 s of the last minute, the latest first, in 200ths of a minute's limit.

@@ -171,7 +171,8 @@ impl Case<'_> {
             let mut earlier = self.sightings.iter().take_while(|seen| seen.from < lost_at);
             earlier.any(|seen| seen.source.archived_to >= Some(logged_at))
         };
-        let with_disk = history.lost_at.filter(|_| Some(logged_at) <= history.reset_at);
+        let with_disk =
+            history.lost_at.filter(|_| history.copied_to < Some(logged_at) && Some(logged_at) <= history.reset_at);
         let damaged = history.destroyed().and_then(|it| match it.cause {
             Cause::Damage { at, .. } if Some(logged_at) > it.after && it.until.is_none_or(|to| logged_at <= to) => {
                 Some(at)

@@ -1,12 +1,15 @@
 //! The readings of one depot that must count, worked out from its acknowledgements as the contract says.
 //!
 //! Without a lost disk that is every acknowledged reading. With one, the readings that were not yet covered are gone,
-//! and of those logged afterwards only the ones newer than all that was covered count. Readings that the source lists
-//! as [lost](super::losses) do not count either.
+//! and of those logged afterwards only the ones newer than all that their own sensor had covered count. An old copy must list
+//! the others as [lost](super::losses). What it logged in that range or in covered time, and does count, is logged again after
+//! it. Other readings that the source lists as lost do not count.
 //!
 //! Restored roots have covered less than the roots before them, and so may be unable to get readings that those had
 //! counted. So a depot can have another history after each restore. If they name a point in its log that it has trimmed, it
 //! cannot work out what it had reported there, and is reset as for a lost disk.
+
+use std::collections::HashMap;
 
 use serde::{Deserialize, Serialize};
 
@@ -76,6 +79,10 @@ pub struct History {
     /// The `logged_at` of every batch that was sent, and of those that are left out as lost.
     log_times: Vec<Option<Ms>>,
     left_out: Vec<Ms>,
+    /// The log times at which an old copy took readings that were covered already.
+    doubt: Option<LostRange>,
+    /// An old copy has every reading that was logged by this time.
+    pub copied_to: Option<Ms>,
     /// The `logged_at` and step of each batch that counts. An old copy of a disk may log under an old fleet, so it has none.
     steps: Vec<(Ms, Step)>,
     /// As in [`Sent`].
@@ -185,15 +192,27 @@ impl History {
         let has_trimmed = destroyed.is_some_and(|it| matches!(it.cause, Cause::Trimming));
         let was_trimmed_past = |time: Ms| has_trimmed && claim.lost.first().is_some_and(|range| time < range.0);
         let reset_at = reset_at.filter(|&time| loss.is_some() || was_trimmed_past(time));
+        let copied_to = loss.and_then(|loss| before[..loss.copied?].iter().rev().find_map(|batch| batch.logged_at));
         match (loss, reset_at) {
             (Some(_), Some(reset_at)) => before.retain(|batch| batch.logged_at <= Some(reset_at)),
             (Some(_), None) if claim.ends_before_loss => after.clear(),
             (Some(loss), None) => before.truncate(loss.copied.unwrap_or(0)),
             (None, _) => {}
         }
-        let newest_covered = reset_at.and(before.iter().flat_map(|batch| &batch.logged).map(|it| it.time).max());
-        let counts = |reading: &Reading| Some(reading.time) > newest_covered;
+        let covered = before.iter().filter(|_| reset_at.is_some()).flat_map(|batch| &batch.logged);
+        let newest: HashMap<_, _> = covered.map(|it| (it.sensor, it.time)).collect();
+        let counts = |reading: &Reading| Some(&reading.time) > newest.get(&reading.sensor);
+        // A reset is shown as covering one millisecond more than the lost disk did.
+        let afresh_at = reset_at.map(|reset_at| reset_at + 2);
         let was_empty = loss.is_some_and(|loss| loss.copied.is_none());
+        let repeating = after.iter().filter(|batch| !was_empty && !batch.logged.iter().all(counts));
+        let repeats = Vec::from_iter(repeating.filter_map(|batch| batch.logged_at.max(afresh_at)));
+        let doubt = repeats.first().copied().zip(repeats.last().copied());
+        // A batch whose reply was lost is dated by the log, which may show it as logged again.
+        let is_listed = |range: &&LostRange| {
+            doubt.is_some_and(|it| (0..=1).contains(&(it.0 - range.0)) && (0..=1).contains(&(it.1 - range.1)))
+        };
+        let doubt = claim.lost.iter().find(is_listed).copied().or(doubt);
         for batch in &mut after {
             let was_covered = |reading: &Reading| told.is_some_and(|told| reading.time <= told.newest);
             let had_been_told = told.is_some_and(|told| batch.logged_at <= Some(told.until));
@@ -202,6 +221,9 @@ impl History {
                 found.add(Kind::Receipt, old.time, || format!("{name} logged {old:?} again on an empty disk"));
             }
             batch.logged.retain(counts);
+            if !was_empty && batch.logged_at.is_some() {
+                batch.logged_at = batch.logged_at.max(doubt.map(|doubt| doubt.1 + 1)).max(afresh_at);
+            }
             refused.extend(batch.rejected.iter().filter(|reading| counts(reading) && !was_covered(reading)));
         }
         if let Some(good) = refused.first() {
@@ -228,6 +250,8 @@ impl History {
             destroyed,
             log_times,
             left_out,
+            doubt,
+            copied_to,
             steps,
             mistimed,
         }
@@ -238,7 +262,7 @@ impl History {
     }
 
     pub fn check_lost(&self, name: &str, seen: &Sighting, found: &mut Violations) {
-        losses::check(name, seen, self.destroyed, &self.log_times, &self.left_out, found);
+        losses::check(name, seen, (self.destroyed, self.doubt), &self.log_times, &self.left_out, found);
     }
 
     /// The least and the greatest step that can be in force at `time`, going by the batches on either side of it.

@@ -37,11 +37,11 @@ pub fn lists(ranges: &[LostRange], logged_at: Ms) -> bool {
 }
 
 /// Checks the `lost` of one state of a source. `log_times` has the `logged_at` of each batch that was sent, and
-/// `left_out` those that the truth leaves out.
+/// `left_out` those that the truth leaves out. `doubt` is the range that an old copy must list.
 pub fn check(
     name: &str,
     seen: &Sighting,
-    destroyed: Option<Destroyed>,
+    (destroyed, doubt): (Option<Destroyed>, Option<LostRange>),
     log_times: &[Option<Ms>],
     left_out: &[Ms],
     found: &mut Violations,
@@ -57,7 +57,12 @@ pub fn check(
         let begins_in_it = Some(from) > it.after || Some(from) == it.after && !left_out.contains(&from);
         is_possible && begins_in_it && from <= to && to <= until
     };
-    if let Some(range) = source.lost.iter().find(|&&range| !destroyed.is_some_and(|it| explains(it, range))) {
+    if let Some(doubt) = doubt.filter(|it| Some(it.1) <= source.covered_to && !source.lost.contains(it)) {
+        found.add(Kind::Lost, *shown, || format!("{name} has readings in doubt at {doubt:?}, but {source:?}"));
+    }
+    if let Some(range) =
+        source.lost.iter().find(|&&range| Some(range) != doubt && !destroyed.is_some_and(|it| explains(it, range)))
+    {
         found.add(Kind::Lost, *shown, || format!("{name} lists {range:?} as lost, but what it lost is {destroyed:?}"));
     }
     if let Some(hidden) = left_out.iter().find(|&&at| Some(at) <= source.covered_to && !lists(&source.lost, at)) {

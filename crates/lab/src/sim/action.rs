@@ -112,6 +112,17 @@ pub enum Action {
     StartCopy {
         depot: usize,
     },
+    /// The same at any time, so that it may take the depot's place.
+    Displace {
+        depot: usize,
+    },
+    StopCopy {
+        depot: usize,
+    },
+    /// Have a depot's gateways send their last minute of readings again.
+    Resend {
+        depot: usize,
+    },
     /// Restart a depot without some batches, which start this far through its log.
     Damage {
         depot: usize,
@@ -313,6 +324,9 @@ impl World {
             Action::Restore { depot } => self.replace_disk(depot, self.sites[depot].backup.clone().unwrap_or_default()),
             Action::Wipe { depot } => self.replace_disk(depot, Default::default()),
             Action::StartCopy { depot } => self.start_copy(depot)?,
+            Action::Displace { depot } => self.displace(depot)?,
+            Action::StopCopy { depot } => self.stop_copy(depot),
+            Action::Resend { depot } => self.sites[depot].sensors.resends = true,
             Action::Damage { depot, percent, batches } => self.damage(depot, percent, batches)?,
             Action::ArchiveDown { millis } => self.store.down_until = now + millis,
             Action::BackupRoots => self.back_up_roots(),
@@ -350,6 +364,8 @@ impl World {
         self.store.down_until = self.store.down_until.min(self.now);
         self.control.roots.iter_mut().for_each(|root| root.isolated_until = 0);
         self.sprung = None;
+        let displaced = (0..self.sites.len()).filter(|&depot| self.oracle.truths[depot].rival.is_some());
+        Vec::from_iter(displaced).into_iter().for_each(|depot| self.stop_copy(depot));
         for site in &mut self.sites {
             (site.disk().full, site.disk().fails_in_write) = (false, None);
         }

@@ -180,6 +180,11 @@ impl World {
         for depot in self.oracle.roster.working_depots().filter(|_| self.plan.has_archive) {
             let (checked, facts) = (self.store.shelves[depot].checked, &self.oracle.truths[depot].facts);
             ensure!(checked == facts.len(), "a reading was never archived: d{depot} {:?}", facts[checked]);
+            // A copy may have passed over what the depot's own disk has.
+            let mut missing =
+                facts.iter().filter(|it| !self.store.shelves[depot].stored.contains(&key(it.logged.reading)));
+            let owed = missing.find(|it| !self.oracle.truths[depot].may_have_lost(&it.logged, false));
+            ensure!(owed.is_none(), "a reading on the disk was never archived: d{depot} {owed:?}");
         }
         Ok(())
     }
@@ -208,7 +213,7 @@ impl Shelf {
                 continue;
             }
             let at = fact.logged.logged_at;
-            ensure!(truth.may_have_lost(at, had_room), "the archive lacks a reading: {:?}", fact.logged);
+            ensure!(truth.may_have_lost(&fact.logged, had_room), "the archive lacks a reading: {:?}", fact.logged);
             let is_owned_up_to = Ranges::of(at - 1, at).without(&self.lost).is_empty();
             ensure!(is_owned_up_to, "the archive hides that it lacks a reading: {:?}", fact.logged);
             ensure!(source.unarchived.is_some_and(|it| it.to >= at), "a loss is not shown: {:?}", fact.logged);

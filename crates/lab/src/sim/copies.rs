@@ -3,6 +3,7 @@
 //! A copy that starts while its original is away cannot be told from a restore, which is another action. So a copy is
 //! switched on only in a quiet spell, and off again if a fault comes before the root has seen both running. From then
 //! on it stays through every fault. It must never be welcomed, and the oracle sees to it that the original loses nothing.
+//! A copy that starts during an outage is among the [faults around a reset](super::resets).
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
@@ -71,7 +72,8 @@ impl World {
     pub fn stop_unproven_copies(&mut self) {
         self.copies.values_mut().for_each(|copy| copy.undisturbed_since = None);
         let is_unproven = |copy: &Copy| copy.site.process.as_ref().is_some_and(|process| !process.is_copy());
-        let unproven: Vec<_> = self.copies.iter().filter(|(_, copy)| is_unproven(copy)).map(|(&no, _)| no).collect();
+        let refused = self.copies.iter().filter(|&(&no, _)| self.oracle.truths[no].rival.is_none());
+        let unproven: Vec<_> = refused.filter(|(_, copy)| is_unproven(copy)).map(|(&no, _)| no).collect();
         unproven.into_iter().for_each(|depot| self.stop(Node::Copy(depot), Host::Off));
     }
 
@@ -84,7 +86,10 @@ impl World {
         for (&depot, copy) in &mut self.copies {
             let Some(process) = &copy.site.process else { continue };
             let hub = process.status(copy.site.clock.now(self.now)).hub;
-            ensure!(hub.is_none(), "a copy was welcomed: of d{depot}, by {hub:?}");
+            ensure!(
+                hub.is_none() || self.oracle.truths[depot].rival.is_some(),
+                "a copy was welcomed: of d{depot}, by {hub:?}"
+            );
             if named.contains(&Node::Depot(depot)) || !self.shown.0.throttled.is_empty() {
                 copy.undisturbed_since = None;
             }

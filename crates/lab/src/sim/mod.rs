@@ -28,6 +28,7 @@ mod oracle;
 mod plan;
 mod progress;
 mod question;
+mod resets;
 mod rewinds;
 mod richer_queries;
 mod roster;
@@ -143,7 +144,7 @@ fn run_seed(args: &Args, seed: u64) -> Outcome {
     args.tune.iter().for_each(|setting| plan.tuning.set(setting).expect("the settings were tried first"));
     let others =
         plan.with_wrong_boots().into_iter().chain(plan.with_storage_faults()).chain(plan.with_richer_queries());
-    let others = others.chain(plan.with_corrections()).chain(plan.with_history());
+    let others = others.chain(plan.with_corrections()).chain(plan.with_history()).chain(plan.with_resets());
     let plans = [plan].into_iter().chain(others);
     let mut outcome = plans.map(|plan| run_plan(args, plan)).fold(rewind(args, seed), Outcome::and);
     // Other settings make another world of a seed.

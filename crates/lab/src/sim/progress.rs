@@ -68,6 +68,8 @@ impl World {
         for (depot, site) in self.sites.iter_mut().enumerate() {
             // A depot that is not in the fleet is refused by every hub.
             let can_log = !site.disk().full && !self.oracle.roster.depots[depot].retired;
+            // Nor has one a way in while a copy may hold its place.
+            let can_log = can_log && self.oracle.truths[depot].rival.is_none();
             for hub in 0..self.relays.len() {
                 let (here, there) = (Node::Depot(depot), Node::Hub(hub));
                 let is_rooted =

@@ -1,5 +1,7 @@
 //! What a depot's sensors send: mostly one reading each a second, but also late, early, repeated or nothing.
 
+use std::collections::VecDeque;
+
 use fastrand::Rng;
 use tiertrack_query::{MAX_VALUE, Millis, Reading, Time};
 
@@ -34,13 +36,17 @@ pub struct Sensors {
     temper: Option<Temper>,
     sensors: Vec<Sensor>,
     last_batch: Vec<Reading>,
+    /// The last minute's batches, and whether the next that is taken has them all again.
+    sent: VecDeque<Vec<Reading>>,
+    pub resends: bool,
     /// Minutes of once-a-minute readings that the first sensor sends ahead of its others, until they are taken.
     pub history: i64,
 }
 
 impl Sensors {
     pub fn new(rng: Rng, unruly: bool) -> Sensors {
-        Sensors { rng, unruly, temper: None, sensors: Vec::new(), last_batch: Vec::new(), history: 0 }
+        let (sensors, last_batch, sent) = Default::default();
+        Sensors { rng, unruly, temper: None, sensors, last_batch, sent, resends: false, history: 0 }
     }
 
     pub fn set_temper(&mut self, temper: Temper) {
@@ -92,6 +98,11 @@ impl Sensors {
             }
         }
         self.last_batch.clone_from(&batch);
+        if self.resends {
+            batch.splice(..0, self.sent.iter().flatten().copied());
+        }
+        self.sent.push_back(self.last_batch.clone());
+        self.sent.drain(..self.sent.len().saturating_sub(60));
         let old = |minute: i64| Reading { sensor: 0, time: now - minute * 60_000, value: minute.pow(3) % 9973 - 2000 };
         batch.splice(..0, (1..=self.history).rev().map(old).filter(|_| count > 0));
         batch

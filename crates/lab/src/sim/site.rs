@@ -129,6 +129,7 @@ impl Site {
             }
             return Ok(());
         };
+        self.sensors.resends = false;
         if receipt.logged_at.is_some() && std::mem::take(&mut self.sensors.history) > 0 {
             self.history_logged_at = receipt.logged_at;
         }

@@ -134,5 +134,6 @@ pub fn never_met(seeds: u64, exercised: &Counts) -> Option<&'static str> {
         .into_iter()
         .chain(super::corrections::OUTCOMES)
         .chain([super::rewinds::OUTCOME])
+        .chain(super::resets::OUTCOMES)
         .find(|&name| seeds >= ENOUGH_SEEDS && exercised.get(name).is_none_or(|&count| count == 0))
 }

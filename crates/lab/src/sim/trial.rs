@@ -130,6 +130,7 @@ fn count(world: &mut World) -> Counts {
         .into_iter()
         .chain(world.storage_outcomes())
         .chain(world.correction_outcomes())
+        .chain(world.reset_outcomes())
         .chain(oracle.excursions.outcomes())
         .map(|(name, count)| (name.to_owned(), count))
         .collect();

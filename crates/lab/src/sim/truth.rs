@@ -4,18 +4,24 @@
 //! contract lets reports from the lost one arrive late. The root's cursor is asked which it was, but is not believed:
 //! that log must have sent such a report, carry on from everything counted so far, and give exactly the number of readings
 //! that the root shows.
+//!
+//! After a reset, every reading on the disk must count that is newer than all that its own sensor has had covered. Only a
+//! disk that lacks covered readings may leave out any other that never counted, and it must list those as lost.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 
 use anyhow::{Context, Result, bail, ensure};
 use tiertrack_protocol::answers::Source;
 use tiertrack_protocol::depot::Receipt;
 use tiertrack_protocol::{Cursor, LostRange};
-use tiertrack_query::{Gap, Reading, Time, Version};
+use tiertrack_query::{Gap, Millis, Reading, Time, Version};
 
 use super::clock::Instant;
+use super::resets::Claim;
 
 const YEAR_2000: Time = 946_684_800_000;
+/// A disk that lacks a sensor's last covered reading may doubt what is up to this much newer.
+const DOUBT: Millis = 1500;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Logged {
@@ -60,8 +66,12 @@ pub struct Excuses<'a> {
 
 #[derive(Clone)]
 pub struct DepotTruth {
-    /// The last is in the depot now.
     disks: Vec<History>,
+    /// The one that is in the depot now, and the one in a copy that is running and may take its place.
+    current: usize,
+    pub rival: Option<usize>,
+    /// How many such copies there have been.
+    rivals: usize,
     /// In log order.
     pub facts: Vec<Fact>,
     /// By sensor, indexes into `facts`.
@@ -73,8 +83,15 @@ pub struct DepotTruth {
     versions: Vec<(Time, Version)>,
     /// The disk that was last counted from, and how far.
     counted: (usize, usize),
-    /// The cursor times that it has reported, each with when it really did, and from which disk.
-    reports: VecDeque<(Time, Instant, usize)>,
+    /// The cursor times that it has reported, each with when it really did, from which disk, and what that counts.
+    reports: VecDeque<(Time, Instant, usize, Option<Claim>)>,
+    /// The keys of the readings that count, and of those that have been listed as in doubt.
+    counted_keys: HashSet<Key>,
+    doubted: HashSet<Key>,
+    /// By device, the newest time that is covered.
+    newest_of: Vec<Time>,
+    logged_again: usize,
+    displaced: usize,
     pub confirmed_at: Option<Instant>,
     lost: Vec<LostRange>,
     /// The roots have been restored, so they may ask for what it had every right to forget.
@@ -86,8 +103,16 @@ pub struct DepotTruth {
     /// How many times it has been brought back after being let go, and how many of `resets` were for that.
     pub returns: usize,
     resets_for_returns: usize,
-    /// The newest reading time that was ever covered, even by roots that have since gone back.
-    newest_covered: Time,
+    /// By device, the newest time that was ever covered, even by roots that have since gone back.
+    newest_ever: Vec<Time>,
+}
+
+type Key = (usize, Time, i64);
+
+impl Logged {
+    fn key(&self) -> Key {
+        (self.device, self.reading.time, self.reading.value)
+    }
 }
 
 impl DepotTruth {
@@ -96,6 +121,14 @@ impl DepotTruth {
         let (disks, counted) = (vec![History::default()], (0, 0));
         DepotTruth {
             disks,
+            current: 0,
+            rival: None,
+            rivals: 0,
+            counted_keys: HashSet::new(),
+            doubted: HashSet::new(),
+            newest_of: Vec::new(),
+            logged_again: 0,
+            displaced: 0,
             facts,
             by_sensor,
             covered_to: -1,
@@ -110,7 +143,7 @@ impl DepotTruth {
             resets_for_gaps: 0,
             returns: 0,
             resets_for_returns: 0,
-            newest_covered: -1,
+            newest_ever: Vec::new(),
         }
     }
 
@@ -119,20 +152,31 @@ impl DepotTruth {
     }
 
     pub fn replace_disk(&mut self, history: History) {
+        self.current = self.disks.len();
         self.disks.push(history);
+    }
+
+    pub fn add_rival(&mut self, history: History) {
+        (self.rival, self.rivals) = (Some(self.disks.len()), self.rivals + 1);
+        self.disks.push(history);
+    }
+
+    /// Readings that were logged again, readings in doubt, and times that a copy took the depot's place.
+    pub fn reset_outcomes(&self) -> [usize; 3] {
+        [self.logged_again, self.doubted.len(), self.displaced]
     }
 
     /// Whether it has lost a disk, and the root has counted nothing from the one that it has now.
     pub fn is_estranged(&self) -> bool {
-        self.counted.0 + 1 < self.disks.len()
+        self.counted.0 != self.current
     }
 
     pub fn damaged(&mut self, gap: Gap, is_harmless: bool) {
-        self.disks.last_mut().expect("a depot has a disk").damaged.push((gap, is_harmless));
+        self.disks[self.current].damaged.push((gap, is_harmless));
     }
 
     pub fn trimmed(&mut self, gap: Gap) {
-        self.disks.last_mut().expect("a depot has a disk").trimmed = Some(gap);
+        self.disks[self.current].trimmed = Some(gap);
     }
 
     pub fn damaged_files(&self) -> usize {
@@ -146,7 +190,10 @@ impl DepotTruth {
             reports,
             has_gone_back: true,
             is_at_backup: true,
-            newest_covered: self.newest_covered,
+            newest_ever: std::mem::take(&mut self.newest_ever),
+            current: self.current,
+            rival: self.rival,
+            rivals: self.rivals,
             ..then
         };
     }
@@ -185,14 +232,15 @@ impl DepotTruth {
         self.disks.iter().filter_map(|disk| Some(disk.trimmed?.to)).max()
     }
 
-    /// Whether readings that count may be gone from the disk that logged them. One that always had room trims none early.
-    pub fn may_have_lost(&self, logged_at: Time, had_room: bool) -> bool {
-        let gaps =
-            |disk: &History| disk.damaged.iter().map(|it| it.0).chain(disk.trimmed.filter(|_| !had_room)).collect();
-        // Being brought back takes nothing from a disk.
-        let is_whole = self.disks.len() == 1 && !self.has_gone_back && self.disk().damaged.is_empty();
-        self.resets.iter().any(|reset| logged_at <= reset.0) && !is_whole
-            || self.disks.iter().flat_map::<Vec<Gap>, _>(gaps).any(|gap| gap.holds(logged_at))
+    /// Whether a reading that counts is missing from the disk that was last counted from. One that always had room trims none early.
+    pub fn may_have_lost(&self, logged: &Logged, had_room: bool) -> bool {
+        let disk = &self.disks[self.counted.0];
+        let own = disk.logged.iter().find(|own| (own.key(), own.boot) == (logged.key(), logged.boot));
+        let mut gaps = disk.damaged.iter().map(|it| it.0).chain(disk.trimmed.filter(|_| !had_room));
+        // One that the disk has in doubt is not known to count.
+        let is_in_doubt =
+            |at: Time| self.resets.iter().any(|reset| reset.0 >= logged.logged_at && self.is_lost(at.max(reset.0 + 2)));
+        own.is_none_or(|own| gaps.any(|gap| gap.holds(own.logged_at)) || disk.is_copy && is_in_doubt(own.logged_at))
     }
 
     /// Restored roots do not know how far it was archived, and take what it has trimmed since for lost.
@@ -202,9 +250,11 @@ impl DepotTruth {
         !self.resets.is_empty() || self.disks.iter().any(is_short)
     }
 
-    fn has_counted(&self, logged: &Logged) -> bool {
-        let from = self.facts.partition_point(|fact| fact.logged.logged_at < logged.logged_at);
-        self.facts[from..].iter().any(|fact| fact.logged == *logged)
+    /// Whether a disk lacks some of what is covered, or may be unable to show that it does not.
+    fn may_doubt(&self, disk: &History) -> bool {
+        let own: HashSet<_> = disk.logged.iter().map(|it| (it.key(), it.boot)).collect();
+        let lacks_some = self.facts.iter().any(|fact| !own.contains(&(fact.logged.key(), fact.logged.boot)));
+        lacks_some || disk.trimmed.is_some() && self.has_gone_back
     }
 
     fn is_lost(&self, logged_at: Time) -> bool {
@@ -217,24 +267,31 @@ impl DepotTruth {
             source.lost.strip_prefix(&self.lost[..]).with_context(|| format!("a loss was forgotten: {source:?}"))?;
         for &(from, to) in new {
             ensure!(from > self.covered_to && Some(to) <= source.covered_to, "covered time was lost: {source:?}");
-            let is_gone = |disk: &History| {
-                let gaps = || disk.damaged.iter().map(|it| it.0).chain(disk.trimmed.filter(|_| self.has_gone_back));
+            let is_gone = |(_, _, disk, claim): &(Time, Instant, usize, Option<Claim>)| {
+                let (disk, at) = (&self.disks[*disk], |time| Claim::counted_at(claim.as_ref(), time));
+                let doubt = claim.as_ref().and_then(Claim::in_doubt).filter(|_| self.may_doubt(disk));
+                let gaps = || {
+                    let gone = disk.damaged.iter().map(|it| it.0).chain(disk.trimmed.filter(|_| self.has_gone_back));
+                    let gone = gone.map(|gap| (if gap.after < 0 { 0 } else { at(gap.after + 1) }, at(gap.to)));
+                    gone.chain(doubt).map(|(from, to)| Gap { after: from - 1, to, newest: -1 })
+                };
                 let mut ends =
                     std::iter::successors(Some(from - 1), |end| Some(gaps().find(|gap| gap.holds(end + 1))?.to));
                 ends.any(|end| end >= to)
             };
-            ensure!(self.disks.iter().any(is_gone), "a loss is wider than its damage: {source:?}");
+            ensure!(self.reports.iter().any(is_gone), "a loss is wider than its damage: {source:?}");
         }
         self.lost.clone_from(&source.lost);
         Ok(())
     }
 
-    pub fn reported(&mut self, time: Time, at: Instant) {
-        self.reports.push_back((time, at, self.disks.len() - 1));
+    pub fn reported(&mut self, time: Time, at: Instant, is_of_copy: bool, claim: Option<Claim>) {
+        let disk = if is_of_copy { self.rival } else { Some(self.current) };
+        self.reports.extend(disk.map(|disk| (time, at, disk, claim)));
     }
 
     pub fn log(&mut self, logged: Logged) {
-        let disk = self.disks.last_mut().expect("a depot has a disk");
+        let disk = &mut self.disks[self.current];
         let sensor = logged.device;
         disk.last_times.resize(disk.last_times.len().max(sensor + 1), None);
         disk.last_times[sensor] = Some(logged.reading.time);
@@ -254,7 +311,7 @@ impl DepotTruth {
             let last = self.disk().logged.last().map_or(0, |last| last.logged_at);
             ensure!(logged_at >= last, "log time moved backward: from {last} to {logged_at}");
             // "One restored from an old copy cannot know that until it connects."
-            let is_unaware = self.disk().is_copy && self.is_estranged();
+            let is_unaware = (self.disk().is_copy || self.rivals > 0) && self.is_estranged();
             ensure!(is_unaware || logged_at > self.covered_to, "logged into covered time: at {logged_at}");
         }
         let (mut accepted, mut duplicate) = (0, 0);
@@ -265,22 +322,13 @@ impl DepotTruth {
                 |it: &Logged| (it.device, it.reading.time, it.reading.value) == (sensor, reading.time, reading.value);
             let (is_logged, counts_as) = (is_old && disk.logged.iter().rev().any(is_same), (may.sensor_for)(reading));
             if let Some((_, why)) = receipt.rejected.iter().find(|rejected| rejected.0 == index) {
-                let predates_loss =
-                    || self.disks[..self.disks.len() - 1].iter().any(|disk| disk.newest() >= reading.time);
-                let predates_reset = may.has_gaps
-                    && reading.time <= self.newest_covered
-                    && (self.resets_for_gaps > 0 || self.has_gone_back || self.may_reset_for_a_gap());
-                let predates_return = self.returns > 0 && reading.time <= self.newest_covered;
+                let newest = self.newest_ever.get(sensor).map_or(-1, |newest| newest + DOUBT);
+                let may_have_counted =
+                    || reading.time <= newest && (self.disks.len() > 1 || self.has_gone_back && disk.trimmed.is_some());
                 let is_excused = match is_old {
                     _ if reading.time < YEAR_2000 => true,
                     true => !is_logged || may.has_gaps,
-                    false => {
-                        counts_as.is_none()
-                            || predates_return
-                            || reading.time > may.clock + 60_000
-                            || predates_loss()
-                            || predates_reset
-                    }
+                    false => counts_as.is_none() || reading.time > may.clock + 60_000 || may_have_counted(),
                 };
                 ensure!(is_excused, "a good reading was rejected: {reading:?}: {why}");
             } else if is_old {
@@ -309,10 +357,15 @@ impl DepotTruth {
             // Disks that are lost in a row may share one reset, so their number does not always tell. But once the present
             // disk has been counted from, no earlier one can explain a reset.
             let is_for_a_gap = !self.is_estranged();
+            // A copy may cause one reset as it comes, and one as it goes. Restored roots are told again of a lost disk.
+            let is_repeated = self.has_gone_back && self.disks.len() > 1;
             if self.resets_for_returns < self.returns {
                 self.resets_for_returns = self.returns;
                 self.resets_for_gaps += 1;
-            } else if self.resets.len() - self.resets_for_gaps + 1 >= self.disks.len() || is_for_a_gap {
+            } else if !is_repeated
+                && (self.resets.len() - self.resets_for_gaps + 1 >= self.disks.len() + self.rivals
+                    || is_for_a_gap && self.rivals == 0)
+            {
                 ensure!(self.may_reset_for_a_gap(), "a reset without a lost disk: {source:?}");
                 self.resets_for_gaps += 1;
             }
@@ -374,58 +427,79 @@ impl DepotTruth {
 
     /// Promise 1, for a depot that has been quiet for a while.
     pub fn check_all_counted(&self) -> Result<()> {
-        let disk = self.disk();
-        // "Any such readings that it logs first are not counted."
-        let is_due = |logged: &&Logged| !disk.is_copy && self.resets_for_gaps == 0 || self.is_past_reset(logged);
-        let mut due = disk.logged.iter().filter(is_due).filter(|logged| !self.is_lost(logged.logged_at));
-        match due.find(|logged| !self.has_counted(logged)) {
+        let (disk, last_reset) = (self.disk(), self.resets.last().map_or(-1, |reset| reset.0));
+        // `reset_at` stands for what was destroyed before it.
+        let is_gone = |at: Time| disk.has_destroyed(at) && (self.is_lost(at) || at <= last_reset + 1);
+        let is_due = |it: &&Logged| !self.doubted.contains(&it.key()) && !is_gone(it.logged_at);
+        match disk.logged.iter().filter(|logged| !self.counted_keys.contains(&logged.key())).find(is_due) {
             Some(lost) => bail!("an acknowledged reading was never counted: {lost:?}"),
             None => Ok(()),
         }
     }
 
     fn count(&mut self, to: Time, cursor: Cursor) -> Result<()> {
-        let prefix = |disk: &History| disk.logged.partition_point(|logged| logged.logged_at <= to);
-        let is_named = |disk: &History| {
-            let boot = disk.logged[..prefix(disk)].last().map_or(0, |last| last.boot);
-            cursor.mark.is_some_and(|mark| (mark.count, mark.boot) == (prefix(disk) as u64, boot))
+        let prefix = |disk: &History, claim: Option<&Claim>| {
+            disk.logged.partition_point(|logged| Claim::counted_at(claim, logged.logged_at) <= to)
+        };
+        let is_named = |disk: &History, length: usize| {
+            let boot = disk.logged[..length].last().map_or(0, |last| last.boot);
+            cursor.mark.is_some_and(|mark| (mark.count, mark.boot) == (length as u64, boot))
         };
         // A copy can hold the same readings as the disk that it replaced, and know nothing of what that one reported.
-        let mut senders = self.reports.iter().filter(|report| report.0 == to).map(|report| report.2);
-        let number = senders.rfind(|&disk| is_named(&self.disks[disk]));
-        let number = number.with_context(|| format!("the covered readings are in no log that reported: {cursor:?}"))?;
-        let (last, from) = self.counted;
+        let senders = self.reports.iter().filter(|report| report.0 == to);
+        let mut senders = senders.map(|(_, _, disk, claim)| (*disk, prefix(&self.disks[*disk], claim.as_ref()), claim));
+        let sender = senders.rfind(|&(disk, length, _)| is_named(&self.disks[disk], length));
+        let sender = sender.with_context(|| format!("the covered readings are in no log that reported: {cursor:?}"))?;
+        let (number, claim, (last, from)) = (sender.0, sender.2.clone(), self.counted);
         let carries_on = || self.disks[number].logged.starts_with(&self.disks[last].logged[..from]);
         ensure!(number == last || carries_on(), "two logs were mixed: at {cursor:?}");
 
-        self.counted = (number, prefix(&self.disks[number]));
+        self.displaced += usize::from(number != last && Some(number) == self.rival);
+        self.counted = (number, sender.1);
+        // A reset is shown as covering one millisecond more than the lost disk did.
+        let floor = self.resets.last().map_or(-1, |reset| reset.0 + 1);
         for index in from..self.counted.1 {
-            let logged = self.disks[number].logged[index];
-            if self.is_past_reset(&logged) && !self.is_lost(logged.logged_at) {
-                self.newest_covered = self.newest_covered.max(logged.reading.time);
+            let first = self.disks[number].logged[index];
+            let logged = Logged { logged_at: Claim::counted_at(claim.as_ref(), first.logged_at), ..first };
+            let newest = self.newest_of.get(logged.device).copied().unwrap_or(-1);
+            let is_old = logged.reading.time <= newest || claim.as_ref().is_some_and(|it| it.leaves_out(&logged));
+            if !is_old && logged.logged_at > floor && !self.is_lost(logged.logged_at) {
                 ensure!(logged.logged_at > self.covered_to, "a reading appeared in covered time: {logged:?}");
-                let sensor = usize::from(logged.reading.sensor);
-                let previous = self.chain(sensor, logged.logged_at).next().map(|fact| fact.logged.reading);
-                self.by_sensor.resize(self.by_sensor.len().max(sensor + 1), Vec::new());
-                self.by_sensor[sensor].push(self.facts.len());
-                self.facts.push(Fact { logged, previous });
+                self.logged_again += usize::from(logged != first);
+                self.add_fact(logged);
+            } else if !self.counted_keys.contains(&logged.key()) && !self.disks[number].has_destroyed(first.logged_at) {
+                let is_listed = self.is_lost(first.logged_at.max(floor + 1));
+                let is_fair = logged.reading.time <= newest + DOUBT && self.may_doubt(&self.disks[number]);
+                ensure!(
+                    self.doubted.contains(&logged.key()) || is_listed && is_fair,
+                    "a reading was left out: {first:?}"
+                );
+                self.doubted.insert(logged.key());
             }
         }
         Ok(())
     }
 
-    /// A reset is shown as covering one millisecond more than the lost disk did.
-    fn is_past_reset(&self, logged: &Logged) -> bool {
-        self.resets.last().is_none_or(|&(at, newest)| logged.logged_at > at + 1 && logged.reading.time > newest)
+    fn add_fact(&mut self, logged: Logged) {
+        for newest in [&mut self.newest_of, &mut self.newest_ever] {
+            newest.resize(newest.len().max(logged.device + 1), -1);
+            newest[logged.device] = newest[logged.device].max(logged.reading.time);
+        }
+        let sensor = usize::from(logged.reading.sensor);
+        let previous = self.chain(sensor, logged.logged_at).next().map(|fact| fact.logged.reading);
+        self.by_sensor.resize(self.by_sensor.len().max(sensor + 1), Vec::new());
+        self.by_sensor[sensor].push(self.facts.len());
+        self.counted_keys.insert(logged.key());
+        self.facts.push(Fact { logged, previous });
     }
 
     fn disk(&self) -> &History {
-        self.disks.last().expect("a depot has a disk")
+        &self.disks[self.current]
     }
 }
 
 impl History {
-    fn newest(&self) -> Time {
-        self.last_times.iter().flatten().copied().max().unwrap_or(-1)
+    fn has_destroyed(&self, logged_at: Time) -> bool {
+        self.damaged.iter().map(|it| it.0).chain(self.trimmed).any(|gap| gap.holds(logged_at))
     }
 }

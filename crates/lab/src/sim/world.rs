@@ -24,6 +24,7 @@ use super::net::{Arrival, Host, Net};
 use super::oracle::{Demands, Edit, Oracle};
 use super::plan::Plan;
 use super::progress::Progress;
+use super::resets::Claim;
 use super::roster::Node;
 use super::site::Site;
 use super::storage::RootBackup;
@@ -272,6 +273,7 @@ impl World {
         }
         self.shown = (answers, demands);
         self.check_copies()?;
+        self.check_last_times()?;
         self.control.state.assert_invariants();
         self.control.state.audit_allowances(false).map_err(|why| anyhow!("allowance is overdrawn: {why}"))
     }
@@ -396,14 +398,16 @@ impl World {
         for effect in effects.actions {
             let lines = self.tracer.as_mut().map(|tracer| tracer.describe(node, &effect));
             lines.into_iter().flatten().for_each(|line| self.note(format_args!("{node} {line}")));
-            if let Node::Depot(depot) = node {
+            if let Node::Depot(depot) | Node::Copy(depot) = node {
                 for message in self.reports.read(node, &effect) {
                     if let DepotToHub::Report(report) = message {
                         // One that stops short of the present confirms only the moment that it reaches.
-                        let site = &self.sites[depot];
+                        let is_copy = node == Node::Copy(depot);
+                        let site = if is_copy { &self.copies[&depot].site } else { &self.sites[depot] };
+                        let claim = Claim::of(site, &self.oracle.roster.depots[depot], report.cursor);
                         let log_time = site.process.as_ref().map(|it| it.status(site.clock.now(now)).log_time);
                         let short = log_time.filter(|_| report.behind).map_or(0, |time| time - report.cursor.time);
-                        self.oracle.truths[depot].reported(report.cursor.time, now - short.max(0));
+                        self.oracle.truths[depot].reported(report.cursor.time, now - short.max(0), is_copy, claim);
                     }
                 }
             }

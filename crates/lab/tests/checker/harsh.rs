@@ -273,3 +273,34 @@ fn an_empty_depot_must_reject_just_what_was_covered_by_roots_that_are_then_resto
     assert_eq!([93, 94].map(|second| is_faulted(second, true)), [false, true]);
     assert_eq!([93, 94].map(|second| is_faulted(second, false)), [true, false]);
 }
+
+/// The fourth depot's disk is replaced by a copy from 80 s, to which `change` may send more.
+fn found_after_old_copy(change: impl Fn(&mut Run)) -> Vec<Kind> {
+    found(|run| {
+        run.sent[3].loss.as_mut().unwrap().copied = Some(80);
+        change(run);
+    })
+}
+
+#[test]
+fn an_old_copy_must_count_a_reading_that_is_only_older_than_another_sensors_and_list_one_that_may_have_counted() {
+    assert_eq!(found_after_old_copy(|_| {}), []);
+    let repeat = |run: &mut Run| {
+        let reading = run.sent[3].batches[90].logged[0];
+        run.sent[3].batches[95].logged.insert(0, reading);
+    };
+    assert_eq!(found_after_old_copy(repeat), [Lost]);
+    let listed = |run: &mut Run| {
+        repeat(run);
+        run.frames[100..].iter_mut().for_each(|it| it.sources[3].lost = vec![(at(98) + 10, at(98) + 10)]);
+    };
+    assert_eq!(found_after_old_copy(listed), []);
+
+    // The reading is left out of every count, as it is in the frames, but it was sent after the loss instead of before.
+    let late = |run: &mut Run| {
+        let reading = run.sent[3].batches[93].logged.remove(0);
+        run.sent[3].batches[95].logged.insert(0, reading);
+        run.frames[95..].iter_mut().for_each(|it| it.sources[3].readings -= 1);
+    };
+    assert!(found_after_old_copy(late).contains(&Count));
+}

@@ -8,12 +8,13 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::ControlFlow;
 
-use tiertrack_query::{Log, Millis, Time, Tip};
+use tiertrack_query::{Floor, Log, Millis, Time, Tip};
 use tiertrack_series::{Encoder, MOST_STRETCHES, Piece, Point, Ranges};
 
 use super::counted::Counted;
 use super::counting_history::CountingHistory;
 use super::numbering::Numbering;
+use super::settled::Settled;
 use crate::answers::Unarchived;
 use crate::message::{Chunk, Welcome};
 use crate::time::Mono;
@@ -33,6 +34,8 @@ struct Transfer {
     sent: usize,
     /// The hub has yet to answer the last chunk.
     is_waiting: bool,
+    /// It is of the first stretch that is owed.
+    is_owed: bool,
 }
 
 pub(super) struct Archiver {
@@ -46,12 +49,17 @@ pub(super) struct Archiver {
     confirmed: Time,
     /// The depot is retired, and the hub on this link will take its log up to the root's last cursor.
     pub draining: Option<(Conn, Cursor)>,
+    /// Stretches that count, that this disk has, and that another disk has passed over as lost. They go first.
+    owed: Ranges,
+    /// The floor that those were found for.
+    owed_at: Floor,
     transfer: Option<Transfer>,
     next_at: Mono,
 }
 
 impl Archiver {
     pub fn new(mono: Mono) -> Archiver {
+        let (owed, owed_at, transfer) = (Ranges::default(), Floor::NONE, None);
         Archiver {
             restore_id: 0,
             every: None,
@@ -59,7 +67,9 @@ impl Archiver {
             offered: -1,
             confirmed: -1,
             draining: None,
-            transfer: None,
+            owed,
+            owed_at,
+            transfer,
             next_at: mono,
         }
     }
@@ -72,7 +82,18 @@ impl Archiver {
         self.draining = None;
         self.every = welcome.has_archive.then_some(welcome.tuning.archive_every.as_millis());
         (self.stored, self.confirmed) = (self.stored.max(welcome.cursor.archival.to), -1);
-        self.transfer.take_if(|transfer| transfer.conn != conn || transfer.to <= self.stored);
+        self.transfer.take_if(|transfer| transfer.conn != conn || (!transfer.is_owed && transfer.to <= self.stored));
+    }
+
+    /// Call with each welcome's cursor. What is owed is sent before `archived_to` moves on, so it needs no record of its own.
+    pub fn owe(&mut self, history: &CountingHistory, cursor: Cursor) {
+        if std::mem::replace(&mut self.owed_at, cursor.floor) == cursor.floor {
+            return;
+        }
+        let settlement = history.settlement(cursor.floor).filter(|_| is_below_floor(cursor));
+        let eras = settlement.into_iter().flat_map(|it| &it.eras);
+        self.owed = eras.map(|era| (era.archived_to.max(era.floor.logged_at), era.to.min(self.stored))).collect();
+        self.transfer.take_if(|transfer| transfer.is_owed || !self.owed.is_empty());
     }
 
     pub fn drain(&mut self, conn: Conn, cursor: Cursor) {
@@ -94,12 +115,15 @@ impl Archiver {
     /// Every piece starts where the archive was known to end, so word of any one, from any hub, moves that end.
     pub fn piece_stored(&mut self, to: Time) {
         self.stored = self.stored.max(to.min(self.offered));
-        self.transfer.take_if(|transfer| transfer.to <= self.stored);
+        if let Some(done) = self.transfer.take_if(|it| if it.is_owed { it.to == to } else { it.to <= self.stored }) {
+            self.owed = self.owed.without(&Ranges::of(-1, done.to));
+        }
     }
 
     /// When there is next a chunk to send, for a session at `cursor`.
     pub fn due_at(&self, cursor: Cursor) -> Option<Mono> {
-        let has_work = self.transfer.as_ref().map_or(self.goal(cursor) > self.stored, |transfer| !transfer.is_waiting);
+        let has_work =
+            self.transfer.as_ref().map_or(self.next_stretch(cursor).is_some(), |transfer| !transfer.is_waiting);
         has_work.then_some(self.next_at)
     }
 
@@ -128,8 +152,7 @@ impl Archiver {
         let Archival { to, missed, .. } = cursor.archival;
         let unsent = Ranges::of(missed.map_or(to, |known| known.to.max(to)), cursor.time);
         // With no archive, trimming is meant, and damage has an alarm of its own.
-        let gone =
-            if self.every.is_some() { gone(log, history, cursor) } else { Ranges::of(-1, cursor.floor.logged_at) };
+        let gone = if self.every.is_some() { gone(log, history, cursor) } else { gone_at_reset(history, cursor) };
         let news = gone.within(&unsent).span();
         Archival {
             to: to.max(self.stored.min(cursor.time)),
@@ -143,6 +166,11 @@ impl Archiver {
         self.every.map_or(-1, |every| self.confirmed.min(cursor.time).div_euclid(every) * every)
     }
 
+    fn next_stretch(&self, cursor: Cursor) -> Option<(Time, Time)> {
+        let (after, to) = self.owed.iter().next().unwrap_or((self.stored, self.goal(cursor)));
+        (self.every.is_some() && after < to && to <= self.confirmed).then_some((after, to))
+    }
+
     fn start_transfer(
         &mut self,
         conn: Conn,
@@ -151,40 +179,65 @@ impl Archiver {
         numbering: &Numbering,
         cursor: Cursor,
     ) -> io::Result<Transfer> {
-        let (after, mut to, gone) = (self.stored, self.goal(cursor), gone(log, history, cursor));
-        let counts = |logged_at, time| history.floor_at(logged_at, cursor).admits(logged_at, time);
+        let ((after, mut to), gone) = (self.next_stretch(cursor).expect("a piece is due"), gone(log, history, cursor));
         let (mut series, mut count, mut last) = (BTreeMap::<u32, Vec<Point>>::new(), 0, after);
-        let gone = gone.union(&blind_stretch(log, history.floor_at(-1, cursor).logged_at, after, to)?);
+        let gone = gone.union(&blind_stretch(log, history.last_lost_disk(cursor.floor), after, to)?);
         to = gone.within(&Ranges::of(after, to)).iter().nth(MOST_STRETCHES).map_or(to, |excess| excess.0);
-        Counted::new(log, &numbering.layout, cursor, history).replay_readings(after, to, &mut |logged_at, batch| {
-            if count >= PIECE_READINGS && logged_at > last {
-                to = last;
-                return ControlFlow::Break(());
+        for (floor, held_to) in history.held(cursor.floor) {
+            let (from, counts) = (after.max(floor.logged_at), history.counting_floor(floor));
+            if from >= to.min(held_to) {
+                continue;
             }
-            for reading in batch.iter().map(|it| it.reading).filter(|it| counts(logged_at, it.time)) {
-                // A hub can name only the sensors that the root knows.
-                if let Some(key) = numbering.at_root(reading.sensor) {
-                    series.entry(key.into()).or_default().push(Point { time: reading.time, value: reading.value });
+            let era = Counted::new(log, &numbering.layout, Cursor { floor, ..cursor }, history);
+            era.replay_readings(from, to.min(held_to), &mut |logged_at, batch| {
+                if count >= PIECE_READINGS && logged_at > last {
+                    to = last;
+                    return ControlFlow::Break(());
                 }
-            }
-            (count, last) = (count + batch.len(), logged_at);
-            ControlFlow::Continue(())
-        })?;
+                for reading in batch.iter().map(|it| it.reading).filter(|it| counts.admits(logged_at, it.time)) {
+                    // A hub can name only the sensors that the root knows.
+                    if let Some(key) = numbering.at_root(reading.sensor) {
+                        series.entry(key.into()).or_default().push(Point { time: reading.time, value: reading.value });
+                    }
+                }
+                (count, last) = (count + batch.len(), logged_at);
+                ControlFlow::Continue(())
+            })?;
+        }
 
         let mut encoder = Encoder::default();
         series.iter().for_each(|(&key, points)| encoder.push(key, points));
         let piece = Piece { after, to, lost: gone.within(&Ranges::of(after, to)), block: encoder.finish() };
         self.offered = self.offered.max(to);
         let bytes = postcard::to_stdvec(&piece).expect("a piece can be serialised");
-        Ok(Transfer { conn, to, bytes, sent: 0, is_waiting: false })
+        Ok(Transfer { conn, to, bytes, sent: 0, is_waiting: false, is_owed: !self.owed.is_empty() })
     }
+}
+
+/// Whether the archive has yet to account for the last reset.
+fn is_below_floor(cursor: Cursor) -> bool {
+    cursor.archival.to <= cursor.floor.logged_at
+}
+
+/// The root knows what is before this log time to be archived, so no welcome will ask for it again.
+pub(super) fn needed_from(history: &CountingHistory, cursor: Cursor) -> Time {
+    if is_below_floor(cursor) && history.settlement(cursor.floor).is_some() { 0 } else { cursor.archival.to + 1 }
 }
 
 /// The log times whose readings this disk cannot give.
 fn gone(log: &dyn Log, history: &CountingHistory, cursor: Cursor) -> Ranges {
-    let floor = history.floor_at(-1, cursor);
+    let gaps = history.held(cursor.floor).into_iter().flat_map(|(floor, to)| {
+        let gaps = Settled { log, settlement: history.settlement(floor) }.gaps();
+        gaps.into_iter().map(move |gap| (gap.after.max(floor.logged_at), gap.to.min(to)))
+    });
     let left_out = cursor.losses.ranges().map(|(from, to)| (from - 1, to));
-    log.gaps().iter().map(|gap| (gap.after, gap.to)).chain(left_out).chain([(-1, floor.logged_at)]).collect()
+    gone_at_reset(history, cursor).iter().chain(gaps).chain(left_out).collect()
+}
+
+/// Those that were on another disk, and those of the readings in doubt.
+fn gone_at_reset(history: &CountingHistory, cursor: Cursor) -> Ranges {
+    let doubt = history.settlement(cursor.floor).and_then(|it| it.doubt).map(|gap| (gap.after, gap.to));
+    history.lacking(cursor.floor).into_iter().chain(doubt).collect()
 }
 
 /// Whether this disk has no reading from a reset until `time`. The disk that was lost may then still have been logging, since

@@ -11,10 +11,11 @@ use std::ops::ControlFlow;
 use tiertrack_query::{Gap, Layout, Log, Logged, Reading, SensorNo, Time, Tip, Visitor, gone, is_gone};
 
 use super::counting_history::CountingHistory;
+use super::settled::Settled;
 use crate::{Cursor, Losses, LostRange};
 
 pub(super) struct Counted<'a> {
-    log: &'a dyn Log,
+    pub log: Settled<'a>,
     layout: &'a Layout,
     cursor: Cursor,
     gaps: Vec<Gap>,
@@ -25,11 +26,13 @@ pub(super) struct Counted<'a> {
 }
 
 impl<'a> Counted<'a> {
-    pub fn new(log: &'a dyn Log, layout: &'a Layout, cursor: Cursor, history: &CountingHistory) -> Counted<'a> {
+    pub fn new(log: &'a dyn Log, layout: &'a Layout, cursor: Cursor, history: &'a CountingHistory) -> Counted<'a> {
+        let log = Settled { log, settlement: history.settlement(cursor.floor) };
         let (gaps, older) = (log.gaps(), history.losses_before(cursor));
         let known_from = cursor.losses.oldest_if_full().filter(|_| older.is_none()).map_or(Time::MIN, |it| it.0);
         let mut left_out = Vec::from_iter(older.into_iter().flatten().copied().chain(cursor.losses.ranges()));
-        let unplaced = history.unplaced.map(|(from, to)| Gap { after: from - 1, to, newest: -1 });
+        let at = |time| log.settlement.map_or(time, |settlement| settlement.counted_at(time));
+        let unplaced = history.unplaced.map(|(from, to)| Gap { after: at(from) - 1, to: at(to), newest: -1 });
         let mut ahead = Vec::from_iter(gaps.iter().copied().chain(unplaced).filter(|gap| gap.to > cursor.time));
         ahead.sort_unstable();
         for gap in ahead {
@@ -58,9 +61,15 @@ impl<'a> Counted<'a> {
         to
     }
 
+    /// The first time from `time` on at which a cursor can be.
+    pub fn end_of_range(&self, time: Time) -> Time {
+        self.range_at(time).map_or(time, |range| range.1)
+    }
+
     /// What a cursor at `time` has to say.
     pub fn losses_at(&self, time: Time) -> Losses {
-        let mut losses = Losses { damaged_files: self.log.damaged_files(), ..self.cursor.losses };
+        let (damaged_files, is_settled) = (self.log.log.damaged_files(), self.log.settlement.is_some());
+        let mut losses = Losses { damaged_files, is_settled, ..self.cursor.losses };
         self.ahead().take_while(|range| range.1 <= time).for_each(|range| losses.push(range));
         losses
     }
@@ -165,19 +174,19 @@ impl Log for Counted<'_> {
     }
 
     fn last_time(&self) -> Option<Time> {
-        self.log.last_time()
+        self.log.log.last_time()
     }
 
     fn tip(&self) -> &Tip {
-        self.log.tip()
+        self.log.log.tip()
     }
 
     fn contains(&self, reading: Reading) -> io::Result<bool> {
-        self.log.contains(reading)
+        self.log.log.contains(reading)
     }
 
     fn note(&self) -> Option<&[u8]> {
-        self.log.note()
+        self.log.log.note()
     }
 
     fn append(&mut self, _: Time, _: u64, _: &[Reading]) -> io::Result<()> {

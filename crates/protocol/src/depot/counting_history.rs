@@ -4,9 +4,13 @@
 //! ones in its note. Without them it would have to start afresh whenever it needed a reading from an old gap, and could not
 //! archive what was covered before a reset.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Floor, Time};
 
+use super::{LogOrder, Settlement};
+use crate::past::MOST_ERAS;
 use crate::{Cursor, LostRange};
 
 /// As many lost ranges as the root lists. Beyond them the depot no longer knows, and the note stays small.
@@ -17,18 +21,22 @@ pub(super) struct CountingHistory {
     restore_id: u64,
     /// Every range above the floor that has been pushed out of a cursor, in order. `None` if some may be missing.
     older_losses: Option<Vec<LostRange>>,
-    /// For each reset that this disk's readings outlasted, the floors before and after it.
+    /// For each reset under release 0.2.0 that this disk's readings outlasted, the floors before and after it.
     resets: Vec<(Floor, Floor)>,
     /// A stretch with readings of sensors that these roots cannot be told of. It is left out as if it were a gap.
     #[serde(with = "tiertrack_query::format::added")]
     pub unplaced: Option<LostRange>,
+    /// Oldest first. They outlast a restore, since restored roots may be at any of their floors.
+    #[serde(with = "tiertrack_query::format::added")]
+    settlements: Vec<Arc<Settlement>>,
 }
 
 impl CountingHistory {
     pub fn welcomed(&mut self, cursor: Cursor, restore_id: u64) {
         // Restored roots may count other readings.
         if restore_id != self.restore_id {
-            *self = CountingHistory { restore_id, ..CountingHistory::default() };
+            let settlements = std::mem::take(&mut self.settlements);
+            *self = CountingHistory { restore_id, settlements, ..CountingHistory::default() };
         }
         if cursor.losses.oldest_if_full().is_none_or(|oldest| oldest.0 <= cursor.floor.logged_at) {
             self.older_losses.get_or_insert_default();
@@ -52,21 +60,65 @@ impl CountingHistory {
         self.older_losses.as_deref().map(|older| &older[..older.partition_point(|range| range.1 < oldest.0)])
     }
 
-    /// This disk holds just the readings that counted between two floors. Those up to `archived_to` are needed no more.
-    pub fn outlasted(&mut self, before: Floor, after: Floor, archived_to: Time) {
-        if self.resets.iter().all(|known| known.1 != after) {
-            self.resets.retain(|known| known.1.logged_at > archived_to);
-            self.resets.push((before, after));
-        }
+    pub fn settlement(&self, floor: Floor) -> Option<&Settlement> {
+        self.settlements.iter().find(|it| it.floor == floor).map(Arc::as_ref)
     }
 
-    /// The floor that was in force at a log time, or else the earliest of which this disk has every reading since.
-    pub fn floor_at(&self, logged_at: Time, cursor: Cursor) -> Floor {
-        let mut floor = cursor.floor;
+    /// Those that the root's eras need go last, and some of the others may be of eras in which nothing counted.
+    pub fn add(&mut self, settlement: Settlement) {
+        self.settlements.retain(|it| it.floor != settlement.floor);
+        if self.settlements.len() >= 2 * MOST_ERAS {
+            let is_spare = |it: &Arc<Settlement>| settlement.eras.iter().all(|era| era.floor != it.floor);
+            self.settlements.remove(self.settlements.iter().position(is_spare).unwrap_or(0));
+        }
+        self.settlements.push(settlement.into());
+    }
+
+    /// The floor for the evaluator. Under a settlement, each sensor's own has been applied already.
+    pub fn counting_floor(&self, floor: Floor) -> Floor {
+        self.settlement(floor).map_or(floor, |_| Floor { time: -1, ..floor })
+    }
+
+    /// The floors of the eras up to the one of `floor`, each with the last log time to which this disk has what counted in it.
+    pub fn held(&self, mut floor: Floor) -> Vec<(Floor, Time)> {
+        let mut held = vec![(floor, Time::MAX)];
+        if let Some(settlement) = self.settlement(floor) {
+            held.extend(settlement.eras.iter().rev().map(|era| (era.floor, era.last)));
+        }
         let before = |floor: Floor| self.resets.iter().find(|it| it.1 == floor && it.0.logged_at < floor.logged_at);
-        while let Some(&(earlier, _)) = before(floor).filter(|_| logged_at < floor.logged_at) {
+        while let Some(&(earlier, _)) = before(floor).filter(|_| self.settlement(floor).is_none()) {
+            held.push((earlier, floor.logged_at));
             floor = earlier;
         }
-        floor
+        held.reverse();
+        held
+    }
+
+    /// The floor that followed the last era of which this disk lacks something, or -1.
+    pub fn last_lost_disk(&self, floor: Floor) -> Time {
+        self.lacking(floor).last().map_or(-1, |&(_, to)| to)
+    }
+
+    /// The log times, each after one and to another, that were on other disks.
+    pub fn lacking(&self, floor: Floor) -> Vec<(Time, Time)> {
+        let Some(Settlement { eras, .. }) = self.settlement(floor).filter(|it| !it.eras.is_empty()) else {
+            return vec![(-1, self.held(floor)[0].0.logged_at)];
+        };
+        let with_next_floors = eras.iter().zip(eras.iter().map(|era| era.floor).skip(1).chain([floor]));
+        with_next_floors.filter(|(era, _)| era.to < era.end).map(|(era, next)| (era.to, next.logged_at)).collect()
+    }
+
+    /// Roots that were restored from before a reset have forgotten it. This is how far they may be told of the log, before they
+    /// have to be told again that the rest of that era was lost.
+    pub fn forgotten_reset(&self, cursor: Cursor) -> Option<Time> {
+        let later = self.settlements.iter().filter(|it| it.floor != cursor.floor).flat_map(|it| &it.eras);
+        let lacking = later.filter(|era| era.to < era.end && cursor.floor.logged_at < era.to.max(0));
+        // A depot that was never covered cannot be reset.
+        lacking.map(|era| if era.to.max(cursor.time) < 0 { era.end } else { era.to }).min()
+    }
+
+    pub fn log_order(&self, floor: Floor) -> LogOrder {
+        let of_era = |(floor, _)| self.settlements.iter().find(|it| it.floor == floor).cloned();
+        LogOrder(self.held(floor).into_iter().filter_map(of_era).collect())
     }
 }

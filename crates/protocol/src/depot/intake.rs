@@ -221,14 +221,14 @@ impl<L: Log> Depot<L> {
             return reject(Reason::RetiredSensor, "this sensor is retired, or has moved to another depot");
         };
         let profile = self.numbering.layout.sensors[usize::from(sensor)].profile();
-        let floor = self.note.as_ref().ok_or(IntakeError::NotAdmitted)?.floor.time;
+        let floor = self.floor_of(name).ok_or(IntakeError::NotAdmitted)?;
         let doubtful = self.clock.doubtful(now);
         if !profile.admits(value) {
             let [min, max] =
                 [profile.valid_min.unwrap_or(-MAX_VALUE), profile.valid_max.unwrap_or(MAX_VALUE)].map(decimal);
             reject(Reason::InvalidValue, &format!("the value is outside this sensor's valid range, {min} to {max}"))
         } else if time <= floor {
-            let why = format!("not newer than the newest reading covered before this disk was lost, at {floor}");
+            let why = format!("not newer than what may have been covered of this sensor before a reset, at {floor}");
             reject(Reason::OutOfOrder, &why)
         } else if time > doubtful.end + READING_AHEAD {
             reject(Reason::WrongClock, "more than a minute ahead of the depot's clock")

@@ -11,13 +11,18 @@ mod fleet_history;
 mod full_disk;
 mod incarnations;
 mod intake;
+mod last_times;
+mod log_order;
 mod numbering;
 mod older_notes;
 mod parents;
 mod reclaiming;
 mod rejection_log;
+mod reset;
 mod retirement;
 mod session;
+mod settled;
+mod settlement;
 mod silence;
 mod snapshots;
 mod spread;
@@ -30,7 +35,7 @@ use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Floor, Layout, Log, Millis, SensorNo, Time, is_gone};
+use tiertrack_query::{Floor, Layout, Log, Mark, Millis, SensorNo, Time, is_gone};
 
 use self::archive::Archiver;
 use self::counted::Counted;
@@ -38,10 +43,14 @@ use self::counting_history::CountingHistory;
 use self::fleet_history::FleetHistory;
 use self::incarnations::Incarnations;
 pub use self::intake::{Incoming, IntakeError, Malformed, Receipt};
+use self::last_times::LastTimes;
+pub use self::log_order::{LogOrder, Pass};
 use self::numbering::Numbering;
 use self::parents::Parents;
 use self::rejection_log::RejectionLog;
 use self::session::Session;
+use self::settled::Settled;
+pub use self::settlement::Settlement;
 use self::snapshots::Snapshots;
 use self::suspicion::Suspicion;
 use self::trimming::Ageing;
@@ -123,8 +132,10 @@ pub struct Depot<L> {
     clock: LogClock,
     /// Nothing more may be logged at or before this.
     sealed: Time,
-    /// The last log time of earlier boots.
+    /// The last log time of earlier boots, or of readings that were logged again.
     inherited: Time,
+    /// The log's mark at this start, if it had readings.
+    first_mark: Option<Mark>,
     /// While a loss of this disk is being settled: readings up to this time may turn out to be covered already.
     doubted: Option<Time>,
     /// The root has refused this process as a copy, and has not admitted it since.
@@ -146,6 +157,7 @@ pub struct Depot<L> {
     /// The note has a config that the disk had no room for. Nothing is logged until it has been saved.
     is_note_unsaved: bool,
     archiver: Archiver,
+    last_times: LastTimes,
     suspicion: Suspicion,
     parents: Parents,
     session: Option<Session>,
@@ -163,6 +175,7 @@ impl<L: Log> Depot<L> {
         let note = log.note().filter(|_| log.last_time().is_some()).map(read_note).transpose()?;
         let numbering = note.as_ref().map(SavedConfig::numbering).transpose()?.unwrap_or_default();
         let fleet_changed_at = note.as_ref().map_or(-1, |note| note.fleets.last_change());
+        let settled_to = note.as_ref().and_then(|note| note.history.settlement(note.floor)).map_or(-1, Settlement::end);
         Ok(Depot {
             boot: config.boot,
             retention: config.retention,
@@ -170,8 +183,9 @@ impl<L: Log> Depot<L> {
             numbering: numbering.into(),
             history: note.as_ref().map(|note| note.history.clone()).unwrap_or_default(),
             clock: LogClock::new(now, log.last_time()),
-            sealed: log.last_time().map_or(-1, |last| last + SEAL_LEASE).max(fleet_changed_at),
-            inherited: log.last_time().unwrap_or(-1),
+            sealed: log.last_time().map_or(-1, |last| last + SEAL_LEASE).max(fleet_changed_at).max(settled_to),
+            inherited: log.last_time().unwrap_or(-1).max(settled_to),
+            first_mark: Some(log.tip().mark).filter(|mark| mark.count > 0),
             doubted: None,
             is_copy: false,
             refused_at: Mono::ZERO,
@@ -185,6 +199,7 @@ impl<L: Log> Depot<L> {
             is_full: false,
             is_note_unsaved: false,
             archiver: Archiver::new(now.mono),
+            last_times: LastTimes::default(),
             suspicion: Suspicion::new(now, log.last_time()),
             parents: Parents::new(
                 config.boot as ProcessId,
@@ -339,11 +354,7 @@ impl<L: Log> Depot<L> {
                 self.parents.ping(now.mono, conn, need, &mut self.out);
             }
             HubToDepot::CheckLinks(home) => self.parents.check_links(now.mono, home.as_ref(), &mut self.out),
-            HubToDepot::Released if self.parents.active() == Some(conn) => {
-                let need = Need::Seeking(self.digest());
-                self.parents.ping(now.mono, conn, need, &mut self.out);
-                self.session = None;
-            }
+            HubToDepot::Released if self.parents.active() == Some(conn) => self.seek_again(now.mono, conn),
             HubToDepot::Released => {}
             HubToDepot::Drain { cursor, restore_id } => self.drain(conn, *cursor, restore_id),
             HubToDepot::NextPiece => {
@@ -357,6 +368,12 @@ impl<L: Log> Depot<L> {
             HubToDepot::Archived(to) => self.archiver.piece_stored(to),
         }
         Ok(())
+    }
+
+    fn seek_again(&mut self, mono: Mono, conn: Conn) {
+        let need = Need::Seeking(self.digest());
+        self.parents.ping(mono, conn, need, &mut self.out);
+        self.session = None;
     }
 
     fn on_heartbeat(&mut self, now: Now, conn: Conn, heartbeat: HubHeartbeat) {
@@ -439,6 +456,9 @@ impl<L: Log> Depot<L> {
             return Ok(());
         }
         let numbering = Arc::new(self.renumber(now, &config.layout, welcome.restore_id)?);
+        if cursor.is_at_floor() {
+            self.settle(&welcome, cursor.floor, &config, &numbering)?;
+        }
         let resumed = loop {
             match self.resume(conn, hub, &welcome, numbering.clone()) {
                 Err(error) if is_gone(&error) => break None,
@@ -447,11 +467,6 @@ impl<L: Log> Depot<L> {
             }
         };
         let intact = resumed.is_some();
-        if intact && let Some(earlier) = self.floor_before_return(cursor, &numbering.layout) {
-            self.history.outlasted(earlier, cursor.floor, cursor.archival.to);
-        } else if !intact && self.has_place(cursor).unwrap_or(false) {
-            self.history.outlasted(cursor.floor, cursor.after_loss().floor, cursor.archival.to);
-        }
 
         // What the root has covered, from this log or a lost one, must never be logged into or logged again.
         let start = if intact { cursor } else { cursor.after_loss() };
@@ -461,10 +476,11 @@ impl<L: Log> Depot<L> {
         if is_final {
             self.set_clock(now, conn, welcome.heartbeat);
             self.clock.reach(now, start.time);
-            let floor = self.note.as_ref().map_or(start.floor, |note| Floor {
-                logged_at: note.floor.logged_at.max(start.floor.logged_at),
-                time: note.floor.time.max(start.floor.time),
-            });
+            if !intact {
+                self.settle(&welcome, start.floor, &config, &numbering)?;
+            }
+            self.archiver.owe(&self.history, start);
+            let floor = self.raised_floor(start.floor, welcome.restore_id);
             self.save_note(config, numbering, floor, welcome.restore_id)?;
             let time = if self.log.last_time().is_some() { start.time } else { self.clock.at(now) - SEAL_LEASE };
             self.seal(time.max(start.time).max(0))?;
@@ -493,19 +509,24 @@ impl<L: Log> Depot<L> {
         numbering: Arc<Numbering>,
     ) -> io::Result<Option<(Session, DepotToHub)>> {
         let (cursor, layout) = (welcome.cursor, numbering.layout.clone());
-        if !self.has_place(cursor)? || self.dead_end == Some(cursor) {
+        let is_at_loss = self.history.forgotten_reset(cursor).is_some_and(|time| time <= cursor.time);
+        if !self.has_place(cursor)? || self.dead_end == Some(cursor) || is_at_loss {
             return Ok(None);
         }
         let log = Counted::new(&self.log, &layout, cursor, &self.history);
-        let evaluator = self.snapshots.rewind(&log, &layout, cursor)?;
+        let evaluator = self.snapshots.rewind(&log, &layout, cursor, self.history.counting_floor(cursor.floor))?;
         Session::open(conn, hub, welcome, numbering, evaluator, &log).map(Some)
     }
 
     /// Whether the cursor is a place in this log.
     fn has_place(&self, cursor: Cursor) -> io::Result<bool> {
         let Some(mark) = cursor.mark else { return Ok(true) };
+        let log = Settled { log: &self.log, settlement: self.history.settlement(cursor.floor) };
+        if cursor.losses.is_settled && log.settlement.is_none() {
+            return Ok(false);
+        }
         // Every report rests on a write, so an empty log is a lost one even if it never held a reading.
-        Ok(self.log.last_time().is_some() && self.log.tip_at(cursor.time)?.mark == mark)
+        Ok(self.log.last_time().is_some() && log.tip_at(cursor.time)?.mark == mark)
     }
 
     /// Logs a failure. If damage caused it, has the log deal with that, so that the next attempt gets further.
@@ -547,8 +568,14 @@ impl<L: Log> Depot<L> {
         }
         let session = self.session.as_mut().expect("it was there a moment ago");
         let (conn, from) = (session.conn, session.cursor);
-        let limit = Counted::new(&self.log, &self.numbering.layout, from, &self.history)
-            .limit(to.min(self.sealed), self.confirmed);
+        let loss = self.history.forgotten_reset(from).unwrap_or(Time::MAX);
+        if loss <= from.time && from.time <= self.confirmed {
+            // The welcome that this brings is answered with `Lost`.
+            self.seek_again(now.mono, conn);
+            return Ok(());
+        }
+        let counted = Counted::new(&self.log, &self.numbering.layout, from, &self.history);
+        let limit = counted.limit(to.min(self.sealed).min(counted.end_of_range(loss)), self.confirmed);
         if limit <= from.time {
             session.await_beat(now.mono);
             return Ok(());
@@ -557,8 +584,14 @@ impl<L: Log> Depot<L> {
         let longest_period = || self.numbering.layout.sensors.iter().filter_map(|it| it.profile().period).max();
         self.rejections.inherit(from.rejecting, longest_period);
         let rejecting = self.rejections.report(to, self.confirmed);
-        let report =
-            session.report(now.mono, (&self.log, &self.history), &self.archiver, (to, limit), fleets, rejecting);
+        let report = session.report(
+            now.mono,
+            (&self.log, &self.history),
+            (&self.archiver, &mut self.last_times),
+            (to, limit),
+            (self.boot, self.first_mark),
+            (fleets, rejecting),
+        );
         self.dead_end = report.as_ref().is_err_and(is_gone).then_some(from);
         let mut report = report?;
         assert!(report.cursor.time <= self.sealed, "a report covers only log time that has been sealed");
@@ -591,7 +624,8 @@ impl<L: Log> Depot<L> {
         if recent.is_empty() {
             return Ok(false);
         }
-        match self.log.tip_at(time) {
+        let settlement = self.session.as_ref().and_then(|session| self.history.settlement(session.cursor.floor));
+        match (Settled { log: &self.log, settlement }).tip_at(time) {
             Err(error) if is_gone(&error) => Ok(true),
             tip => Ok(tip?.last.iter().flatten().any(|last| recent.contains(&last.logged_at))),
         }
@@ -689,6 +723,11 @@ impl<L: Log> Depot<L> {
 /// The layout in a log's note, with sensors numbered as they are in the log.
 pub fn layout_in_note(bytes: &[u8]) -> io::Result<Arc<Layout>> {
     Ok(read_note(bytes)?.numbering()?.layout)
+}
+
+/// The order in which to show the log that has this note.
+pub fn log_order_in_note(bytes: &[u8]) -> io::Result<LogOrder> {
+    read_note(bytes).map(|note| note.history.log_order(note.floor))
 }
 
 fn read_note(bytes: &[u8]) -> io::Result<SavedConfig> {

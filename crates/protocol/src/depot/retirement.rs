@@ -5,13 +5,11 @@
 //! at all, and that one must go on logging. Any later welcome brings a config, and so undoes it.
 
 use std::io;
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use tiertrack_query::{Floor, Layout, Log};
+use tiertrack_query::Log;
 
 use super::Depot;
-use super::counted::Counted;
 use crate::{Conn, Cursor, DepotConfig};
 
 impl<L: Log> Depot<L> {
@@ -36,37 +34,5 @@ impl<L: Log> Depot<L> {
         if self.session.is_none() && is_known && cursor.time >= 0 && self.has_place(cursor).unwrap_or(false) {
             self.archiver.drain(conn, cursor);
         }
-    }
-
-    /// A depot that is brought back starts afresh above a floor, but the archive may still lack what lies below that. This is
-    /// its floor from before, if this disk can be shown to hold just the readings that were covered then: counting on from
-    /// one of its own earlier cursors must give the root's number of readings, and its newest.
-    pub(super) fn floor_before_return(&self, cursor: Cursor, layout: &Layout) -> Option<Floor> {
-        let Floor { logged_at, time: newest } = Some(cursor.floor).filter(|it| it.logged_at > cursor.archival.to)?;
-        // A return retires every sensor. Any other floor is that of a lost disk, whose backup could match by chance.
-        let lasts = self.log.tip_at(logged_at - 1).ok()?.last;
-        if lasts.iter().zip(&layout.sensors).any(|(last, sensor)| last.is_some() && sensor.retired.is_none()) {
-            return None;
-        }
-        let from_own_cursor = || {
-            let own = self.snapshots.at_or_before(logged_at - 1)?.1;
-            if own.after_loss().floor == cursor.floor {
-                return Some(own.floor);
-            }
-            let mut found = (own.readings, own.newest);
-            let log = Counted::new(&self.log, &self.numbering.layout, cursor, &self.history);
-            let counting = log.replay_readings(own.time, logged_at - 1, &mut |at, batch| {
-                for time in batch.iter().map(|it| it.reading.time).filter(|&time| own.floor.admits(at, time)) {
-                    found = (found.0.wrapping_add(1), found.1.max(time));
-                }
-                ControlFlow::Continue(())
-            });
-            (counting.is_ok() && found == (cursor.readings, newest)).then_some(own.floor)
-        };
-        from_own_cursor().or_else(|| {
-            let has_newest = lasts.iter().flatten().any(|it| it.time == newest);
-            let all_count = self.log.tip_at(cursor.time).ok()?.mark.count == cursor.readings;
-            (has_newest && all_count).then_some(Floor::NONE)
-        })
     }
 }

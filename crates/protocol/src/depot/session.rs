@@ -6,13 +6,14 @@
 use std::io;
 use std::sync::Arc;
 
-use tiertrack_query::{Allowance, Evaluator, ExcursionEvent, Floor, Log, MeasureNo, Time};
+use tiertrack_query::{Allowance, Evaluator, ExcursionEvent, Floor, Log, Mark, MeasureNo, Time};
 
 use super::archive::Archiver;
 use super::counted::Counted;
 use super::counting_history::CountingHistory;
 use super::drill_down::DrillDown;
 use super::fleet_history::FleetHistory;
+use super::last_times::LastTimes;
 use super::numbering::Numbering;
 use super::silence::{freshness, silent};
 use super::upload::{Trickle, Upload};
@@ -23,7 +24,7 @@ use crate::message::{DepotReport, DepotToHub, HubHeartbeat, Received, Welcome};
 use crate::rejections::{Reasons, Rejections};
 use crate::time::{Duration, Mono};
 use crate::timing::{CLOCK_GRAIN, CURSOR_ROUNDING, LONG_BACKLOG, POSTPONE_REPORT};
-use crate::{Conn, Cursor, Intervals, Silent, Tuning};
+use crate::{Conn, Cursor, Intervals, Lasts, Losses, Silent, Tuning};
 
 /// The first step of a long catch-up is small, since only the later ones wait for spare budget.
 const FIRST_STEP_ENTRIES: usize = 50;
@@ -44,6 +45,7 @@ pub(super) struct Session {
     /// The hub's copies.
     intervals: Intervals<MeasureNo>,
     silent: Silent,
+    lasts: Lasts,
     loan: u32,
     slices: Vec<Allowance>,
     /// On the hub's clock. The first report, and each step of a catch-up, is due at once.
@@ -89,6 +91,7 @@ impl Session {
             cursor,
             intervals: values.iter().chain(per_depot).map(|(&key, &span)| (key, span)).collect(),
             silent: silent.clone(),
+            lasts: Lasts::default(),
             loan: 0,
             slices: layout.measures.iter().map(|measure| welcome.tuning.own_slice(measure)).collect(),
             next_beat: welcome.heartbeat.clock,
@@ -216,10 +219,10 @@ impl Session {
         &mut self,
         mono: Mono,
         (disk, history): (&dyn Log, &CountingHistory),
-        archiver: &Archiver,
+        (archiver, last_times): (&Archiver, &mut LastTimes),
         (to, limit): (Time, Time),
-        fleets: &FleetHistory,
-        rejecting: Reasons,
+        (boot, first_mark): (u64, Option<Mark>),
+        (fleets, rejecting): (&FleetHistory, Reasons),
     ) -> io::Result<DepotReport> {
         let log = &Counted::new(disk, &self.numbering.layout, self.cursor, history);
         let (old, measures) = (self.cursor, &self.numbering.layout.measures);
@@ -247,7 +250,9 @@ impl Session {
             merge_into(&mut entries, key, measures[key.id as usize].rule, span);
         }
         let time = self.evaluator.time();
-        let fleet = old.fleet.max(fleets.at(time, self.numbering.layout.fleet));
+        // What is logged again is still of the fleet that it was first logged under.
+        let fleet_at = |time| fleets.at(log.log.logged_by(time), self.numbering.layout.fleet);
+        let (fleet, tip) = (old.fleet.max(fleet_at(time)), log.log.tip_at(time)?);
         self.cursor = Cursor {
             time,
             fleet,
@@ -255,9 +260,9 @@ impl Session {
             version: old.version.max(self.numbering.layout.version),
             readings: old.readings.wrapping_add(step.counted),
             newest: old.newest.max(step.newest.unwrap_or(-1)),
-            mark: Some(disk.tip_at(time)?.mark),
+            mark: Some(tip.mark),
             floor: old.floor,
-            losses: log.losses_at(time),
+            losses: Losses { start: if tip.mark.boot == boot { first_mark } else { None }, ..log.losses_at(time) },
             freshness: freshness(&self.numbering, &self.evaluator, fleet),
             archival: old.archival,
         };
@@ -266,7 +271,7 @@ impl Session {
         // A period can confirm a run with no new reading, and so even after its sensor has been retired.
         let layout = &self.numbering.layout;
         let excursions = events.into_iter().chain(step.excursions).filter_map(|event| {
-            let is_retired = layout.sensors[usize::from(event.sensor)].is_retired_by(fleets.at(event.at, layout.fleet));
+            let is_retired = layout.sensors[usize::from(event.sensor)].is_retired_by(fleet_at(event.at));
             Some(ExcursionEvent { sensor: self.numbering.at_root(event.sensor).filter(|_| !is_retired)?, ..event })
         });
         let excursions = excursions.collect();
@@ -278,6 +283,8 @@ impl Session {
         self.intervals.advance(beats, &changes, |no| self.tuning.predicts(measures[no as usize].rule), |_, _, _| {});
         let silent = self.silent.changes_to(&silent(&self.numbering, &self.evaluator, fleet));
         self.silent.apply(&silent);
+        let lasts = self.lasts.changes_to(last_times.at(self.cursor, &tip, &self.numbering));
+        self.lasts.apply(Some(&lasts));
 
         let hub_time = self.hub.at(mono);
         let mut report = DepotReport {
@@ -292,6 +299,7 @@ impl Session {
             loan: self.loan,
             behind: false,
             wants_heartbeat: false,
+            lasts: Some(lasts),
         };
         self.is_backlog = self.trickle.overflows(layout, &report, old.time, mono)
             || is_backlog(layout, &report, old.time)

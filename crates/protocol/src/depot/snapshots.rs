@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
-use tiertrack_query::{Evaluator, Layout, Log, Millis, SavedEvaluator, Time, format, is_gone};
+use tiertrack_query::{Evaluator, Floor, Layout, Log, Millis, SavedEvaluator, Time, format, is_gone};
 
 use crate::Cursor;
 
@@ -80,11 +80,16 @@ impl Snapshots {
         }
     }
 
+    /// Call when readings above this floor are to be counted anew.
+    pub fn forget_floor(&mut self, floor: Floor) {
+        self.kept.retain(|kept| kept.1.floor != floor);
+    }
+
     pub fn at_or_before(&self, time: Time) -> Option<&(Evaluator, Cursor)> {
         self.kept.iter().rfind(|kept| kept.1.time <= time)
     }
 
-    pub fn rewind(&self, log: &dyn Log, layout: &Arc<Layout>, cursor: Cursor) -> io::Result<Evaluator> {
+    pub fn rewind(&self, log: &dyn Log, layout: &Arc<Layout>, cursor: Cursor, floor: Floor) -> io::Result<Evaluator> {
         if let Some((evaluator, kept)) =
             self.kept.iter().rfind(|(_, kept)| kept.time <= cursor.time && leads_to(*kept, cursor))
         {
@@ -97,7 +102,7 @@ impl Snapshots {
                 _ => {}
             }
         }
-        Evaluator::at(log, layout.clone(), cursor.floor, cursor.time)
+        Evaluator::at(log, layout.clone(), floor, cursor.time)
     }
 }
 

@@ -6,6 +6,7 @@ use std::ops::ControlFlow;
 use tiertrack_query::{Evaluator, Log, Time, is_gone};
 
 use super::Depot;
+use super::archive::needed_from;
 use super::counted::Counted;
 use super::full_disk::is_full;
 use crate::calendar::Calendar;
@@ -91,7 +92,8 @@ impl<L: Log> Depot<L> {
 
     /// Trims up to `time`, or less if that would part a lost range from what is before it.
     fn trim_whole_ranges(&mut self, time: Time, cursor: Cursor) -> io::Result<()> {
-        match Counted::new(&self.log, &self.numbering.layout, cursor, &self.history).trimmable(time) {
+        let counted = Counted::new(&self.log, &self.numbering.layout, cursor, &self.history);
+        match counted.trimmable(time).map(|time| counted.log.logged_by(time - 1) + 1) {
             // A full disk has been trimmed further already.
             Err(error) if is_gone(&error) => Ok(()),
             time => self.log.trim(time?),
@@ -100,7 +102,7 @@ impl<L: Log> Depot<L> {
 
     fn trim(&mut self, time: Time, cursor: Cursor, is_full: bool) -> io::Result<()> {
         // The root knows what is before this to be archived, so no welcome will ask for it again.
-        let safe = if cursor.archival.is_on { time.min(cursor.archival.to + 1) } else { time };
+        let safe = if cursor.archival.is_on { time.min(needed_from(&self.history, cursor)) } else { time };
         let gaps = self.log.gaps();
         self.trim_whole_ranges(safe, cursor)?;
         if !is_full || safe >= time {

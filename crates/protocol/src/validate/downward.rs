@@ -3,9 +3,9 @@
 use tiertrack_query::Span;
 
 use super::{Fault, Horizon, LONGEST_NAME, has_sane_losses, is_time, require};
-use crate::Cursor;
-use crate::DepotConfig;
 use crate::message::{Home, HubHeartbeat, HubToDepot, Welcome};
+use crate::past::{MOST_ERAS, MOST_MARKS};
+use crate::{Cursor, DepotConfig, Era};
 
 /// A depot keeps a copy of them for each sensor. This is 4 KB for each of the most that it can have.
 const MOST_LABEL_BYTES: usize = 256 << 20;
@@ -27,6 +27,8 @@ fn check_welcome(welcome: &Welcome, horizon: Horizon) -> Result<(), Fault> {
     let is_span = |span: &Span| -Span::LIMIT <= span.low && span.low <= span.high && span.high <= Span::LIMIT;
     require(tuning.is_valid(), "its tuning is not one that a root can have")?;
     check_cursor(cursor, horizon)?;
+    let eras = welcome.past.as_deref().map_or(&[][..], |past| &past.0);
+    require(eras.len() <= MOST_ERAS && eras.iter().all(|era| is_before(era, *cursor)), "its past is not past")?;
     require(per_depot.iter().all(|(key, span)| key.window.is_none() && is_span(span)), "its intervals are malformed")?;
     config.as_deref().map_or(Ok(()), check_config)?;
     check_home(home)?;
@@ -40,6 +42,13 @@ fn check_cursor(cursor: &Cursor, horizon: Horizon) -> Result<(), Fault> {
     require((-1..=cursor.newest).contains(&cursor.floor.time), "its floor is past its newest reading")?;
     require(has_sane_losses(*cursor), "its losses are at no time")?;
     require(cursor.archival.fits(cursor.time), "its archive is past its cursor")
+}
+
+fn is_before(era: &Era, cursor: Cursor) -> bool {
+    let log_times = [era.floor.logged_at, era.end, era.archived_to].into_iter().chain(era.marks.iter().map(|it| it.1));
+    era.marks.len() <= MOST_MARKS
+        && log_times.into_iter().all(|time| (-1..=cursor.time).contains(&time))
+        && era.lasts.values().chain([&era.newest]).all(|time| (-1..=cursor.newest).contains(time))
 }
 
 /// Hubs send no config to a depot that has its digest. So a false one under a true digest would never be replaced.

@@ -14,7 +14,7 @@ use crate::message::{
     Adoption, Applicant, DepotReport, DepotToHub, HubReport, HubToRoot, MemberReport, Membership, Presence, Request,
     Staging, Standby, Sync,
 };
-use crate::{Silence, Silent};
+use crate::{Last, LastChanges, Silence, Silent};
 
 /// Slots take about 200 bytes. A Coldway depot uses 300 and a hub 1,100, with 80 more for each member. Keys beyond
 /// these limits are spelled out every time.
@@ -107,6 +107,7 @@ impl FromDepot {
             loan,
             behind,
             wants_heartbeat,
+            lasts,
         } = report;
         self.cursors.code(coder, 0, &Cursors::default(), cursor);
         self.confirmed.code(coder, Field::Clock, 0, confirmed.millis_mut());
@@ -122,6 +123,7 @@ impl FromDepot {
         self.values.code(coder, Purpose::Change, changes);
         silences(coder, cursor.time, silent);
         excursions::code(coder, cursor.time, events);
+        last_changes(coder, cursor.time, lasts);
     }
 }
 
@@ -323,7 +325,7 @@ impl FromHub {
         previous: &mut (DepotId, Cursors, u8),
         report: &mut MemberReport,
     ) {
-        let MemberReport { depot, cursor, age, per_depot, excursions: events, silent } = report;
+        let MemberReport { depot, cursor, age, per_depot, excursions: events, silent, lasts } = report;
         let next = self.members.range(previous.0..).map(|(&id, member)| (id, member.seen_in));
         let next = next.take(8).find(|&(_, seen_in)| seen_in != self.reports && seen_in + 4 > self.reports);
         let guess = next.map_or(i128::from(previous.0) + 1, |(id, _)| id.into());
@@ -340,6 +342,7 @@ impl FromHub {
         member.per_depot.code(coder, Purpose::Change, per_depot);
         silences(coder, cursor.time, silent);
         excursions::code(coder, cursor.time, events);
+        last_changes(coder, cursor.time, lasts);
         (member.age, member.seen_in, *previous) = (*age, self.reports, (*depot, member.cursors, *age));
     }
 }
@@ -371,5 +374,29 @@ pub(super) fn silences(coder: &mut Coder, time: Time, changes: &mut Vec<(SensorN
             (*silence, last_time) = (Some(Silence { since: Some(since) }), since);
         }
         (last_sensor, last_kind) = (*sensor, silence.map_or(1, |silence| 2 + u8::from(silence.since.is_some())));
+    });
+}
+
+/// Sensors that are out of step tend to be so together, and by as much.
+pub(super) fn last_changes(coder: &mut Coder, time: Time, changes: &mut Option<LastChanges>) {
+    let on = |part: u8| context!(Field::Present, Field::Cursor, part);
+    if !coder.is_current() || !coder.is(Field::Flag, &[on(0)], changes.is_some()) {
+        return;
+    }
+    let (mut last_sensor, mut last_time, mut previous) = (0, time, None);
+    coder.list(on(1), changes.get_or_insert_default(), |coder, (sensor, last)| {
+        coder.int(Field::NewKey, &[context!(on(2), last_sensor == 0)], last_sensor.into(), sensor);
+        let contexts = [on(3), context!(on(3), previous.is_some())];
+        if !coder.one_of(Field::Present, &contexts, &[previous, None, Some(Last::By(-1))], last) {
+            let (Last::By(mut number) | Last::Within(mut number)) = last.unwrap_or(Last::By(0));
+            if coder.is(Field::Flag, &[on(4)], matches!(last, Some(Last::By(_)))) {
+                coder.int(Field::Clock, &[on(5)], last_time.into(), &mut number);
+                (*last, last_time) = (Some(Last::By(number)), number);
+            } else {
+                coder.int(Field::Clock, &[on(6)], 0, &mut number);
+                *last = Some(Last::Within(number));
+            }
+        }
+        (last_sensor, previous) = (*sensor, *last);
     });
 }

@@ -11,7 +11,8 @@ use serde::de::DeserializeOwned;
 use tiertrack_protocol::message::*;
 use tiertrack_protocol::time::{ClockOffset, Mono};
 use tiertrack_protocol::{
-    Archival, Changes, Cursor, DepotConfig, FreshnessLimit, Intervals, Losses, Role, Silence, Silent, Token,
+    Archival, Changes, Cursor, DepotConfig, FreshnessLimit, Intervals, Last, LastChanges, Lasts, Losses, Role, Silence,
+    Silent, Token,
 };
 use tiertrack_query::{
     Cell, ExcursionEvent, Extremes, Feed, Floor, Fold, Key, Layout, Mark, Measure, Recipe, Rule, Scale, Sensor, Span,
@@ -83,7 +84,12 @@ fn cursor() -> BoxedStrategy<Cursor> {
         mark,
         floor,
         freshness: FreshnessLimit(time as u8),
-        losses: Losses { latest: [None, None, None, mark.map(|_| (newest, time))], damaged_files: version as u16 },
+        losses: Losses {
+            latest: [None, None, None, mark.map(|_| (newest, time))],
+            damaged_files: version as u16,
+            is_settled: time > 0,
+            start: mark,
+        },
         archival: Archival { to: newest, is_on: mark.is_some(), missed: None },
     });
     let steady = (0..3_u64).prop_map(|beat| {
@@ -99,6 +105,15 @@ fn silence() -> impl Strategy<Value = Silence> {
 
 fn silences() -> BoxedStrategy<Vec<(u16, Option<Silence>)>> {
     vec((number!(u16), of(silence())), 0..3).boxed()
+}
+
+fn last_like(silence: Silence) -> Last {
+    let number = silence.since.unwrap_or(-1);
+    if number % 2 == 0 { Last::Within(number) } else { Last::By(number) }
+}
+
+fn lasts_like(silent: &[(u16, Option<Silence>)]) -> Option<LastChanges> {
+    (silent.len() != 1).then(|| silent.iter().map(|&(sensor, silence)| (sensor, silence.map(last_like))).collect())
 }
 
 fn events() -> BoxedStrategy<Vec<ExcursionEvent>> {
@@ -128,6 +143,7 @@ pub fn depot_to_hub() -> impl Strategy<Value = DepotToHub> {
                 changes,
                 entries,
                 excursions,
+                lasts: lasts_like(&silent),
                 silent,
                 loan,
                 behind,
@@ -148,6 +164,7 @@ pub fn depot_to_hub() -> impl Strategy<Value = DepotToHub> {
 pub fn hub_to_root() -> impl Strategy<Value = HubToRoot> {
     let member = (number!(u32), cursor(), number!(u8), changes(number!(u32)), silences(), events()).prop_map(
         |(depot, cursor, age, per_depot, silent, excursions)| MemberReport {
+            lasts: lasts_like(&silent),
             depot,
             cursor,
             age,
@@ -318,7 +335,8 @@ pub fn sync() -> impl Strategy<Value = Sync> {
     let member =
         (0..3_u32, cursor(), intervals(|no| no), any::<bool>(), (0..2_u64, btree_map(0..3_u16, silence(), 0..3)));
     let member = member.prop_map(|(depot, cursor, per_depot, evicted, (config, silent))| {
-        let reported = ReportedState { cursor, per_depot, silent: Silent(silent) };
+        let lasts = Lasts(silent.iter().map(|(&no, it): (_, &Silence)| (no, last_like(*it))).collect());
+        let reported = ReportedState { cursor, per_depot, silent: Silent(silent), lasts };
         (depot, Membership { reported, config, evicted })
     });
     let grants = vec((0..3_u32, 0..2_u64).prop_map(|(group, grant)| (Cell { query: 0, group }, grant)), 0..4);
@@ -336,6 +354,7 @@ pub fn report_after_sync() -> impl Strategy<Value = HubReport> {
     let cell = || (0..4_u32).prop_map(|group| Cell { query: 1, group }).boxed();
     let member = (0..3_u32, cursor(), number!(u8), changes(measure()), silences(), events()).prop_map(
         |(depot, cursor, age, per_depot, silent, excursions)| MemberReport {
+            lasts: lasts_like(&silent),
             depot,
             cursor,
             age,

@@ -112,7 +112,8 @@ fn a_restored_disk_with_as_many_readings_as_were_covered_does_not_pass_for_the_l
     read(&mut world, 1, 0, 0);
     after(&mut world, Action::Mend { node: DEPOT }, 20_000);
     restart(&mut world, DEPOT, 120_000);
-    assert_eq!(world.store.excused, 2);
+    // It archives the covered reading that it has, and owns up to the other.
+    assert_eq!((world.store.found, world.store.excused), (2, 1));
 }
 
 /// The process that dies has asked at the second hub, whose link to the root fails before the refusal comes.

@@ -12,6 +12,7 @@ mod copies;
 mod corrections;
 mod depot_clocks;
 mod moves;
+mod resets;
 mod restarts;
 mod restores;
 mod richer_queries;

@@ -23,6 +23,7 @@ use crate::message::{
 use crate::time::Mono;
 use crate::validate::{Fault, MOST_STAGED, are_sane_events, has_few_windows, most_staged};
 use crate::{Changes, Cursor, DepotConfig, Digest, Horizon, Intervals, Renumbering, Silent, Tuning};
+use crate::{Lasts, Past};
 
 /// The most that one depot's value can honestly be: 2^36 readings of the greatest size.
 const DEPOT_LIMIT: i128 = 1 << 76;
@@ -55,6 +56,11 @@ pub(crate) struct Member {
     confirmed: Option<Mono>,
     intervals: Intervals<MeasureNo>,
     silent: Silent,
+    lasts: Lasts,
+    /// It has not reported since its opening, so its next changes to `lasts` are from none.
+    is_opening: bool,
+    /// From the root's last place for it.
+    pub past: Option<Arc<Past>>,
     batches: VecDeque<(Time, Spans<Cell>, Vec<ExcursionEvent>)>,
     /// A report that must not go up at once. And then that backlog, until the root has acknowledged its cursor.
     pub(super) backlog: Option<Box<Backlog>>,
@@ -94,6 +100,9 @@ impl Member {
             confirmed: None,
             intervals: place.per_depot.into_iter().collect(),
             silent: Silent::default(),
+            lasts: Lasts::default(),
+            is_opening: true,
+            past: place.past,
             batches: VecDeque::new(),
             backlog: None,
             published: None,
@@ -211,7 +220,7 @@ impl Member {
             adopting.values = values.clone();
         }
         self.intervals = values.into_iter().chain(self.spans(tuning, true)).collect();
-        (self.silent, self.behind) = (silent, false);
+        (self.silent, self.behind, self.is_opening) = (silent, false, true);
         self.loan = Loan::none(&self.config.layout, tuning);
         Ok(())
     }
@@ -282,11 +291,13 @@ impl Member {
         let (intervals, silent, loan) = (self.intervals.clone(), self.silent.clone(), self.loan.clone());
         let place = Place { cursor: self.cursor, ..Place::default() };
         let blank = Member::new(String::new(), place, self.config.clone(), Tuning::default(), self.heard);
-        Member { pending_adoption: None, intervals, silent, loan, ..blank }
+        let (lasts, is_opening) = (self.lasts.clone(), self.is_opening);
+        Member { pending_adoption: None, intervals, silent, lasts, is_opening, loan, ..blank }
     }
 
     fn catch_up_with(&mut self, mut ahead: Member) {
         self.batches.append(&mut ahead.batches);
+        (self.lasts, self.is_opening) = (ahead.lasts, ahead.is_opening);
         (self.cursor, self.confirmed, self.reported_at) = (ahead.cursor, ahead.confirmed, ahead.reported_at);
         (self.intervals, self.silent, self.loan, self.behind) =
             (ahead.intervals, ahead.silent, ahead.loan, ahead.behind);
@@ -320,6 +331,7 @@ impl Member {
             || !report.entries.iter().all(|(&key, &span)| self.is_entry(key, span, report.cursor, horizon))
             || !are_sane_events(&report.excursions, report.cursor, layout.sensors.len())
             || !self.knows_sensors(report.silent.iter().map(|change| &change.0))
+            || !self.knows_sensors(report.lasts.iter().flatten().map(|change| &change.0))
         {
             return Err("its report does not fit its layout");
         }
@@ -344,6 +356,10 @@ impl Member {
             self.batches.push_back((report.cursor.time, entries, report.excursions));
         }
         self.silent.apply(&report.silent);
+        if std::mem::take(&mut self.is_opening) {
+            self.lasts = Lasts::default();
+        }
+        self.lasts.apply(report.lasts.as_ref());
         self.intervals.jumps(report.beats, &report.changes).for_each(|(measure, jump)| self.loan.note(measure, jump));
         self.loan.confirm(report.loan);
         (self.cursor, self.intervals, self.behind, self.heard) = (report.cursor, intervals, report.behind, clock);
@@ -552,6 +568,11 @@ impl Member {
             per_depot,
             excursions,
             silent,
+            lasts: Some(if self.told.cursor == self.cursor {
+                Vec::new()
+            } else {
+                self.told.lasts.changes_to(&self.lasts)
+            }),
         })
     }
 
@@ -559,6 +580,7 @@ impl Member {
     pub fn take_as_told(&mut self, news: &MemberReport) {
         self.told.per_depot.advance(0, &news.per_depot, |_| false, |_, _, _| {});
         self.told.silent.apply(&news.silent);
+        self.told.lasts.apply(news.lasts.as_ref());
         self.told.cursor = self.cursor;
         self.told_confirmed = self.confirmed;
     }

@@ -478,6 +478,9 @@ impl Hub {
             (None, Some(place)) => (place.cursor, place.frozen, place.per_depot.clone(), place.home.clone()),
             (None, None) => unreachable!("a depot is welcomed as a member or from a place"),
         };
+        let member = depot.and_then(|it| self.members.get(&it));
+        let past = member.map(|it| &it.past).or(link.place.as_ref().map(|it| &it.past));
+        let past = past.filter(|_| frozen || cursor.is_at_floor()).cloned().flatten();
         let config = link.config.clone().expect("a member and a place each come with a config");
         let labels = config.layout.labels.tag();
         let (digest, config) = (config.digest, Some(config).filter(|config| has != Some(config.digest)));
@@ -498,6 +501,7 @@ impl Hub {
             heartbeat,
             received,
             labels,
+            past,
         };
         self.send(conn, &HubToDepot::Welcome(Box::new(welcome)));
     }

@@ -164,6 +164,7 @@ impl Hub {
         match self.members.get_mut(&place.depot) {
             Some(member) if member.is_adopted() => {
                 member.admit(process);
+                member.past = place.past;
                 self.announcer.forget(Some(name));
                 return self.hang_up_on(|_, link| is_named(link) && link.process != process);
             }

@@ -14,6 +14,7 @@ use super::loss_history::LossHistory;
 use super::ownership::Ownership;
 use super::revisions::Revisions;
 use crate::message::{CohortId, Membership, ReportedState, RootToHub, Sync};
+use crate::past::Chronicle;
 use crate::root::{LinkId, State};
 use crate::{Cursor, Intervals};
 
@@ -34,6 +35,8 @@ pub(crate) struct Depot {
     /// Its reports and offers since the roots were founded or restored, as far as a byte counts.
     #[serde(with = "tiertrack_query::format::added")]
     pub turns_since_restore: u8,
+    #[serde(with = "tiertrack_query::format::added")]
+    pub chronicle: Chronicle,
 }
 
 impl Default for Depot {
@@ -49,6 +52,7 @@ impl Default for Depot {
             evicted: false,
             released: false,
             turns_since_restore: 0,
+            chronicle: Chronicle::default(),
         }
     }
 }

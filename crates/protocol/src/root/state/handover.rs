@@ -6,16 +6,17 @@
 //! tried again, so of two hubs that claim one depot, only one can ever report the stretch after a given cursor.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use tiertrack_query::{Cell, DepotId, Fold, HubId, Key, MeasureNo, Query, Span, Spans, Time};
+use tiertrack_query::{Cell, DepotId, Fold, HubId, Key, MeasureNo, Query, SensorNo, Span, Spans, Time};
 
 use super::State;
-use super::cohort::Cohort;
+use super::cohort::{Cohort, Depot};
 use super::ledger::clamped;
 use super::revisions::CONFIGS_AT_ONCE;
 use super::rows::merge_parts;
 use crate::message::{Adoption, CohortId, Home, Place, ProcessId, RootToHub, Verdict};
-use crate::{Cursor, Silence, Silent};
+use crate::{Cursor, Last, Past, Silence, Silent};
 
 /// What the root has decided about a depot's link to a hub.
 pub(super) struct Decision {
@@ -58,12 +59,26 @@ impl State {
                 home: self.home(depot),
                 digest: self.index.digest(depot),
                 config: None,
+                past: self.past(depot),
             };
             let refusal = || Place { verdict: Some(verdict), depot, ..Place::default() };
             (entry.name.clone(), Some(if verdict.1 == Verdict::Admitted { place } else { refusal() }))
         };
         let places = depots.into_iter().map(place).collect();
         self.tell(hub, self.with_configs(RootToHub::Places(places), lacking));
+    }
+
+    /// The sensors of a depot whose last covered readings are known to be older than its newest, with how new they can be.
+    pub fn last_times(&self, depot: DepotId) -> impl Iterator<Item = (SensorNo, Time)> {
+        let reported = &self.depots[depot as usize].reported;
+        reported.lasts.0.iter().map(|(&sensor, &last)| (sensor, Last::at(Some(last), reported.cursor)))
+    }
+
+    /// What a depot needs to start afresh, once its cursor can no longer move.
+    fn past(&self, depot: DepotId) -> Option<Arc<Past>> {
+        let Depot { reported, chronicle, .. } = &self.depots[depot as usize];
+        let is_needed = reported.cursor.is_at_floor() || self.departing.contains(&depot);
+        is_needed.then(|| chronicle.ending_at(reported.cursor, &reported.lasts).into())
     }
 
     pub(super) fn send_configs(&mut self, hub: HubId, depots: Vec<DepotId>) {
@@ -290,6 +305,9 @@ impl State {
                 .filter(|(sensor, _)| sensor.is_working_in(old.fleet));
             depot.reported.silent = Silent(sensors.map(|(_, no)| (no, Silence { since: None })).collect());
             depot.losses.disk_lost(old);
+            if !self.is_replaying_older {
+                depot.chronicle.end_era(old, &std::mem::take(&mut depot.reported.lasts));
+            }
             // Older queries have been held for earlier losses already, and a group that they have gained since lost nothing.
             self.hold_forgotten_windows(id, old.version + 1);
         }

@@ -67,6 +67,10 @@ impl State {
             self.drop_staged(member.depot, false);
             let depot = &mut self.depots[member.depot as usize];
             depot.reported.silent.apply(&member.silent);
+            if has_moved && !self.is_replaying_older {
+                depot.reported.lasts.apply(member.lasts.as_ref());
+                depot.chronicle.cursor_moved(member.cursor);
+            }
             let age = transit.min(Duration::from_millis(u32::MAX.into())) + i64::from(member.age) * AGE_UNIT;
             depot.via = Some(hub);
             let is_a_turn = has_moved && !self.is_replaying_older;
@@ -169,6 +173,7 @@ impl State {
                     && (new != old || member.excursions.is_empty())
                     && are_sane_events(&member.excursions, new, sensors)
                     && member.silent.iter().all(|(sensor, _)| usize::from(*sensor) < sensors)
+                    && member.lasts.iter().flatten().all(|(sensor, _)| usize::from(*sensor) < sensors)
                     && member
                         .per_depot
                         .iter()

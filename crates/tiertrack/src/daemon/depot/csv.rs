@@ -4,6 +4,7 @@ use std::fmt::Write;
 use std::io;
 
 use tiertrack_log::Reader;
+use tiertrack_protocol::depot::LogOrder;
 use tiertrack_query::{Layout, Reading, Time};
 
 use super::parse::Thousandths;
@@ -27,8 +28,11 @@ pub struct Selection {
     sensor: Option<String>,
 }
 
+/// Each with the log time to show it at, unless another pass shows it.
+type Rows = Box<dyn Iterator<Item = io::Result<(Option<Time>, Reading)>> + Send>;
+
 pub struct Csv {
-    readings: Box<dyn Iterator<Item = io::Result<(Time, Reading)>> + Send>,
+    readings: Rows,
     /// By sensor number: its name as a CSV field, if it is wanted.
     fields: Vec<Option<String>>,
     all: bool,
@@ -36,16 +40,19 @@ pub struct Csv {
 }
 
 impl Csv {
-    pub fn new(reader: &Reader, layout: &Layout, selection: Selection) -> io::Result<Csv> {
+    pub fn new(reader: &Reader, layout: &Layout, order: &LogOrder, selection: Selection) -> io::Result<Csv> {
         let after = selection.from.map_or(Time::MIN, |from| from.saturating_sub(1));
-        let readings = reader.scan(after, selection.to.unwrap_or(Time::MAX))?.flat_map(|batch| {
-            let (rows, error) = batch.map_or_else(|error| (None, Some(Err(error))), |batch| (Some(batch), None));
-            let rows = rows.into_iter().flat_map(|b| b.readings.into_iter().map(move |r| Ok((b.logged_at, r))));
-            rows.chain(error)
-        });
+        let mut readings: Rows = Box::new(std::iter::empty());
+        for pass in order.passes(after, selection.to.unwrap_or(Time::MAX)) {
+            let rows = reader.scan(pass.after, pass.to)?.flat_map(move |batch| match batch {
+                Ok(it) => Vec::from_iter(it.readings.iter().map(|&r| Ok((pass.shown_at(it.logged_at, r), r)))),
+                Err(error) => vec![Err(error)],
+            });
+            readings = Box::new(readings.chain(rows));
+        }
         let wanted = |name: &&String| selection.sensor.as_ref().is_none_or(|only| only == *name);
         Ok(Csv {
-            readings: Box::new(readings),
+            readings,
             fields: layout.sensors.iter().map(|sensor| Some(&sensor.name).filter(wanted).map(|n| field(n))).collect(),
             all: selection.sensor.is_none(),
             piece: "logged_at,sensor,time,value\n".into(),
@@ -67,6 +74,7 @@ impl Iterator for Csv {
                 None => break,
             };
             seen += 1;
+            let Some(logged_at) = logged_at else { continue };
             let value = Thousandths(value);
             let written = match self.fields.get(usize::from(sensor)) {
                 Some(Some(name)) => writeln!(self.piece, "{logged_at},{name},{time},{value}"),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use tiertrack_log::{Directory, Reader};
-use tiertrack_protocol::depot::layout_in_note;
+use tiertrack_protocol::depot::{LogOrder, layout_in_note, log_order_in_note};
 use tiertrack_query::{Layout, Time};
 
 use super::csv::{Csv, Selection};
@@ -30,15 +30,16 @@ pub enum Command {
 pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Dump { dir, selection } => {
-            let (reader, layout) = open(&dir)?;
+            let (reader, layout, order) = open(&dir)?;
             let mut out = io::stdout().lock();
-            match Csv::new(&reader, &layout, selection)?.try_for_each(|piece| out.write_all(piece?.as_bytes())) {
+            match Csv::new(&reader, &layout, &order, selection)?.try_for_each(|piece| out.write_all(piece?.as_bytes()))
+            {
                 Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
                 outcome => Ok(outcome?),
             }
         }
         Command::Verify { dir } => {
-            let (reader, _) = open(&dir)?;
+            let (reader, ..) = open(&dir)?;
             let (mut readings, mut times) = (0, None);
             for batch in reader.scan(Time::MIN, Time::MAX)? {
                 let batch = batch?;
@@ -55,12 +56,13 @@ pub fn run(command: Command) -> anyhow::Result<()> {
     }
 }
 
-fn open(dir: &Path) -> anyhow::Result<(Reader, Arc<Layout>)> {
+fn open(dir: &Path) -> anyhow::Result<(Reader, Arc<Layout>, LogOrder)> {
     let open = || {
         let reader = Reader::open(Arc::new(Directory::inspect(dir)?))?;
         let note = reader.note()?;
         anyhow::ensure!(note.is_some() || reader.tip().mark.count > 0, "there is no log here");
-        Ok((reader, note.as_deref().map(layout_in_note).transpose()?.unwrap_or_default()))
+        let order = note.as_deref().map(log_order_in_note).transpose()?.unwrap_or_default();
+        Ok((reader, note.as_deref().map(layout_in_note).transpose()?.unwrap_or_default(), order))
     };
     open().with_context(|| format!("cannot read {}", dir.display()))
 }

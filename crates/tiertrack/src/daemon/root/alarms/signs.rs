@@ -197,6 +197,10 @@ fn loss(source: &Source) -> Sign {
         "has no other copy, since there is no archive"
     };
     let reason = match source.reset_at.filter(|reset_at| (from - 1..=to).contains(reset_at)) {
+        Some(reset_at) if source.lost.iter().any(|range| (reset_at..=to).contains(&range.0)) => format!(
+            "its disk was lost or replaced, and some of what it logged {stretch} {copy}. What is listed as `lost` does not \
+             count: it was damaged, or the old disk may have counted it already. The depot's log has what is left of it"
+        ),
         Some(_) => format!(
             "its disk was lost or replaced. What it logged {stretch} counts in the answers, but {copy}. Anything that \
              the old disk logged after that is gone"

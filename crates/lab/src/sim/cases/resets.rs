@@ -1,0 +1,169 @@
+//! Plans in which a depot is reset while its disk holds readings that have never counted. The oracle demands each of them, once.
+
+use fastrand::Rng;
+use tiertrack_protocol::answers::Source;
+use tiertrack_query::{Millis, Reading};
+
+use super::{after, calm};
+use crate::sim::action::Action;
+use crate::sim::clock::{DAY, EPOCH, HOUR};
+use crate::sim::excursions::Rule;
+use crate::sim::plan::Plan;
+use crate::sim::roster::Node;
+use crate::sim::trial::come_to_rest;
+use crate::sim::world::World;
+
+const DEPOT: Node = Node::Depot(1);
+const CUT: Action = Action::Cut { node: DEPOT, other: None, delay: None, deaf: false, mute: false };
+const MEND: Action = Action::Mend { node: DEPOT };
+const START: Action = Action::Start { node: DEPOT };
+const BACKUP: Action = Action::Backup { depot: 1 };
+const RESTORE: Action = Action::Restore { depot: 1 };
+
+/// A network with an archive and some rules, whose second depot has just been backed up.
+fn network(is_fed: bool) -> World {
+    let mut plan = Plan { has_archive: true, true_clocks: false, retention: 30 * DAY, ..calm(1, 2) };
+    plan.questions.insert("q1".into(), Plan::history_question());
+    plan.rules.extend((0..6).map(|seed| (format!("x{seed}"), Rule::random(&mut Rng::with_seed(seed)))));
+    let mut world = World::new(plan, false).unwrap();
+    world.feeding = is_fed;
+    world.run_for(20_000).unwrap();
+    after(&mut world, BACKUP, 0);
+    world
+}
+
+fn play(world: &mut World, actions: &[(Action, Millis)]) {
+    actions.iter().for_each(|&(action, millis)| after(world, action, millis));
+}
+
+/// Sends readings of one sensor that are so long before now, and lets a moment pass.
+fn send(world: &mut World, sensor: u16, ages: impl IntoIterator<Item = Millis>) {
+    let batch =
+        Vec::from_iter(ages.into_iter().map(|age| Reading { sensor, time: EPOCH + world.now - age, value: 9000 }));
+    let oracle = &mut world.oracle;
+    world.sites[1].send(world.now, &batch, &oracle.roster.depots[1], &mut oracle.truths[1], false).unwrap();
+    world.run_for(100).unwrap();
+}
+
+fn buffer() -> impl Iterator<Item = Millis> {
+    (1..=30).rev().map(|minutes| minutes * 60_000)
+}
+
+/// The depot's source at rest, and how many of its readings were logged again.
+fn outcome(mut world: World) -> (Source, usize) {
+    come_to_rest(&mut world).unwrap();
+    (world.shown.0.sources[1].clone(), world.oracle.truths[1].reset_outcomes()[0])
+}
+
+fn run_ahead_and_restore(world: &mut World) {
+    play(world, &[(Action::Reboot { depot: 1, error: 300_000 }, 20_000), (CUT, 0), (RESTORE, 0)]);
+    play(world, &[(Action::SetClock { node: DEPOT, error: 0 }, 0), (START, 15_000)]);
+}
+
+#[test]
+fn an_old_copy_logs_again_what_it_took_in_time_that_its_lost_log_had_covered() {
+    let mut world = network(true);
+    run_ahead_and_restore(&mut world);
+    after(&mut world, MEND, 30_000);
+    let (source, logged_again) = outcome(world);
+    assert!(logged_again >= 20 && source.lost.is_empty(), "{logged_again}, {source:?}");
+}
+
+#[test]
+fn one_sensors_floor_keeps_out_no_reading_of_another() {
+    for loss in [RESTORE, Action::Wipe { depot: 1 }] {
+        let mut world = network(false);
+        send(&mut world, 0, [-50_000]);
+        send(&mut world, 1, [HOUR]);
+        world.run_for(10_000).unwrap();
+        play(&mut world, &[(loss, 0), (if loss == RESTORE { CUT } else { MEND }, 0), (START, 15_000)]);
+        send(&mut world, 1, buffer());
+        after(&mut world, MEND, 30_000);
+        let (source, _) = outcome(world);
+        assert_eq!((source.readings, source.lost.len()), (32, 0));
+    }
+}
+
+#[test]
+fn what_is_sent_again_to_an_old_copy_is_listed_and_does_not_count_twice() {
+    let mut world = network(true);
+    world.run_for(20_000).unwrap();
+    play(&mut world, &[(CUT, 0), (RESTORE, 0), (START, 0), (Action::Resend { depot: 1 }, 10_000), (MEND, 30_000)]);
+    after(&mut world, Action::Resend { depot: 1 }, 5000);
+    let (source, logged_again) = outcome(world);
+    let [(_, to)] = source.lost[..] else { panic!("{source:?}") };
+    assert!(logged_again > 0 && source.unarchived.is_some_and(|it| it.to >= to), "{source:?}");
+}
+
+#[test]
+fn a_late_reading_on_a_disk_that_was_not_lost_counts_after_damage_or_a_return() {
+    let damage = [(Action::Damage { depot: 1, percent: 50, batches: 1 }, 0)];
+    let retirement = [(Action::Retire { node: DEPOT }, 40_000), (Action::BringBack { node: DEPOT }, 5000)];
+    for fault in [&damage[..], &retirement] {
+        let mut world = network(false);
+        (0..2).for_each(|_| send(&mut world, 0, [0]));
+        play(&mut world, &[(MEND, 5000), (CUT, 5000)]);
+        send(&mut world, 1, buffer());
+        play(&mut world, fault);
+        after(&mut world, MEND, 40_000);
+        assert_eq!(outcome(world).0.readings, 32);
+    }
+}
+
+fn displace(world: &mut World) {
+    play(world, &[(MEND, 50_000), (CUT, 15_000), (Action::Displace { depot: 1 }, 70_000)]);
+    after(world, Action::StopCopy { depot: 1 }, 12_000);
+}
+
+/// The copy passes over what had yet to be archived, as lost.
+#[test]
+fn all_that_a_displaced_depot_logged_counts_and_is_archived_when_it_returns() {
+    let mut world = network(true);
+    displace(&mut world);
+    after(&mut world, MEND, 30_000);
+    assert!(world.store.excused > 0);
+    let (source, logged_again) = outcome(world);
+    assert!(logged_again > 100 && source.lost.is_empty(), "{logged_again}, {source:?}");
+}
+
+/// Weeks of history go up in many steps, so a fault finds the cursor among the readings that were logged again.
+#[test]
+fn readings_that_were_logged_again_count_once_through_a_second_fault() {
+    let faults: [&[_]; 3] = [
+        &[(Action::Reboot { depot: 1, error: 0 }, 0)],
+        &[
+            (BACKUP, 0),
+            (CUT, 15_000),
+            (Action::Displace { depot: 1 }, 3000),
+            (Action::StopCopy { depot: 1 }, 0),
+            (MEND, 0),
+        ],
+        &[(Action::BackupRoots, 20_000), (Action::RestoreRoots, 0)],
+    ];
+    for fault in faults {
+        let mut world = network(false);
+        send(&mut world, 0, [0]);
+        play(&mut world, &[(MEND, 5000), (CUT, 15_000)]);
+        (0..60)
+            .rev()
+            .for_each(|part| send(&mut world, 1, (1..=120).rev().map(|minutes| (part * 120 + minutes) * 60_000)));
+        play(&mut world, &[(Action::Displace { depot: 1 }, 30_000), (Action::StopCopy { depot: 1 }, 0), (MEND, 0)]);
+        while world.shown.0.sources[1].readings == 1 {
+            world.run_for(20).unwrap();
+        }
+        assert!(world.shown.0.sources[1].readings < 7201);
+        play(&mut world, fault);
+        world.run_for(60_000).unwrap();
+        assert_eq!(outcome(world).0.readings, 7201);
+    }
+}
+
+#[test]
+fn restored_roots_learn_again_of_a_reset_that_they_had_forgotten() {
+    let mut world = network(true);
+    play(&mut world, &[(Action::BackupRoots, 10_000), (BACKUP, 20_000), (RESTORE, 0), (START, 30_000)]);
+    let copied_at = EPOCH + world.now - 50_000;
+    after(&mut world, Action::RestoreRoots, 45_000);
+    let (source, _) = outcome(world);
+    assert!(source.reset_at.is_some_and(|at| (copied_at - 2000..=copied_at).contains(&at)), "{source:?}");
+}

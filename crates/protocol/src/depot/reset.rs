@@ -1,0 +1,69 @@
+//! A depot's part in a reset: it settles what its disk holds against what has counted, and from then on goes by that.
+
+use std::io;
+use std::sync::Arc;
+
+use tiertrack_query::{Floor, Log, Time};
+
+use super::numbering::Numbering;
+use super::{Depot, LogOrder, Settlement};
+use crate::DepotConfig;
+use crate::message::Welcome;
+
+impl<L: Log> Depot<L> {
+    /// What counts on this disk above a floor.
+    pub fn settlement(&self, floor: Floor) -> Option<&Settlement> {
+        self.history.settlement(floor)
+    }
+
+    pub fn log_order(&self) -> LogOrder {
+        self.note.as_ref().map(|note| self.history.log_order(note.floor)).unwrap_or_default()
+    }
+
+    /// No reading of this name is taken unless it is newer. `None` until the root has been reached.
+    pub(super) fn floor_of(&self, name: &str) -> Option<Time> {
+        let (floor, numbers) = (self.note.as_ref()?.floor, self.numbering.all_of_name(name).iter());
+        let own = self.settlement(floor).map(|it| numbers.map(|&no| it.floor_of(no)).fold(-1, Time::max));
+        Some(own.unwrap_or(floor.time))
+    }
+
+    /// A welcome may be from a hub that is out of date, so it lowers the floor only if the roots have been restored.
+    pub(super) fn raised_floor(&self, floor: Floor, restore_id: u64) -> Floor {
+        let own = self.note.as_ref().filter(|note| note.restore_id == restore_id).map(|note| note.floor);
+        own.filter(|own| own.logged_at > floor.logged_at || own.time > floor.time).unwrap_or(floor)
+    }
+
+    /// Saves a settlement for `floor`, unless there is one: a report that rests on it may be on its way.
+    pub(super) fn settle(
+        &mut self,
+        welcome: &Welcome,
+        floor: Floor,
+        config: &Arc<DepotConfig>,
+        numbering: &Arc<Numbering>,
+    ) -> io::Result<()> {
+        let is_settled = self.history.settlement(floor).is_some_and(|it| it.restore_id == welcome.restore_id);
+        let Some(past) = welcome.past.as_deref().filter(|_| !is_settled) else { return Ok(()) };
+        let mut history = self.history.clone();
+        let settlement = loop {
+            match Settlement::new(&self.log, numbering, &mut history, (floor, welcome.restore_id), &past.0) {
+                Err(error) if self.log.recover(&error)? => {}
+                outcome => break outcome?,
+            }
+        };
+        if let Some((from, to)) = settlement.in_doubt() {
+            tracing::error!(
+                from,
+                to,
+                "some readings may have counted before the reset, so they are kept and listed as lost"
+            );
+        }
+        self.sealed = self.sealed.max(settlement.end());
+        self.inherited = self.inherited.max(settlement.end());
+        history.add(settlement);
+        let before = std::mem::replace(&mut self.history, history);
+        self.snapshots.forget_floor(floor);
+        let floor = self.raised_floor(floor, welcome.restore_id);
+        let saved = self.save_note(config.clone(), numbering.clone(), floor, welcome.restore_id);
+        saved.inspect_err(|_| self.history = before)
+    }
+}

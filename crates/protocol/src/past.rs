@@ -1,0 +1,144 @@
+//! What the root tells a depot that has to start afresh about the readings that have counted so far.
+//!
+//! An **era** is the time between two resets. All that counted in one is a prefix of one log, which its last mark names. So a
+//! disk can find out how much of each era it holds, and needs the root's bounds only for the eras of which it lacks some.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tiertrack_query::{Floor, Mark, SensorNo, Time, Version};
+
+use crate::{Cursor, Last, Lasts};
+
+/// Beyond this many, the oldest two are joined, and no disk can then show that it holds them.
+pub(crate) const MOST_ERAS: usize = 8;
+/// A copy from before so many starts of its depot cannot tell which of its readings were covered.
+pub(crate) const MOST_MARKS: usize = 16;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Era {
+    pub floor: Floor,
+    /// As in its cursors' [`crate::Losses`].
+    pub is_settled: bool,
+    /// No sensor that was added after this version of the catalog has a reading in it.
+    pub version: Version,
+    /// How far it was covered, and archived, when it ended.
+    pub end: Time,
+    pub archived_to: Time,
+    /// The last mark that was covered of each boot, in order, with the time of the first cursor that had it.
+    pub marks: Vec<(Mark, Time)>,
+    /// No reading that counted in it is newer than its sensor's time here, or else than `newest`.
+    pub lasts: BTreeMap<SensorNo, Time>,
+    pub newest: Time,
+}
+
+/// The eras in which anything counted, oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Past(pub Vec<Era>);
+
+/// The root's record of one depot's eras.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Chronicle {
+    past: Past,
+    /// The floor that `past` leads up to, and how many readings had counted by then.
+    start: Option<(Floor, u64)>,
+    /// Of the present era.
+    marks: Vec<(Mark, Time)>,
+}
+
+impl Era {
+    /// All that is known of the time before a floor that has no record.
+    fn before(floor: Floor) -> Era {
+        let (end, newest, (marks, lasts)) = (floor.logged_at - 1, floor.time, Default::default());
+        Era {
+            floor: Floor::NONE,
+            is_settled: false,
+            version: Version::MAX,
+            end,
+            archived_to: end,
+            marks,
+            lasts,
+            newest,
+        }
+    }
+
+    fn join(&mut self, next: Era) {
+        let of = |era: &Era, sensor| era.lasts.get(&sensor).copied().unwrap_or(era.newest);
+        let sensors = self.lasts.keys().chain(next.lasts.keys());
+        let lasts = sensors.map(|&sensor| (sensor, of(self, sensor).max(of(&next, sensor)))).collect();
+        *self = Era { floor: self.floor, marks: Vec::new(), lasts, newest: self.newest.max(next.newest), ..next };
+    }
+}
+
+impl Chronicle {
+    pub fn cursor_moved(&mut self, cursor: Cursor) {
+        for mark in cursor.losses.start.into_iter().chain(cursor.mark) {
+            if self.marks.iter().rfind(|known| known.0.boot == mark.boot).is_none_or(|known| known.0 != mark) {
+                self.marks.retain(|known| known.0.boot != mark.boot);
+                self.marks.push((mark, cursor.time));
+            }
+        }
+        self.marks.drain(..self.marks.len().saturating_sub(MOST_MARKS));
+    }
+
+    /// The past as it would be if the present era ended at `cursor`.
+    pub fn ending_at(&self, cursor: Cursor, lasts: &Lasts) -> Past {
+        let mut ended = self.clone();
+        ended.end_era(cursor, lasts);
+        ended.past
+    }
+
+    pub fn end_era(&mut self, cursor: Cursor, lasts: &Lasts) {
+        self.cursor_moved(cursor);
+        let (eras, marks) = (&mut self.past.0, std::mem::take(&mut self.marks));
+        let start = self.start.filter(|start| start.0 == cursor.floor);
+        // Release 0.2.0 made this floor.
+        if start.is_none() && cursor.floor.time >= 0 {
+            *eras = vec![Era::before(cursor.floor)];
+        }
+        if cursor.mark.is_some() && cursor.readings != start.map_or(0, |start| start.1) {
+            eras.push(Era {
+                floor: cursor.floor,
+                is_settled: cursor.losses.is_settled,
+                version: cursor.version,
+                end: cursor.time,
+                archived_to: cursor.archival.to,
+                marks,
+                lasts: lasts.0.iter().map(|(&sensor, &last)| (sensor, Last::at(Some(last), cursor))).collect(),
+                newest: cursor.newest,
+            });
+        }
+        if eras.len() > MOST_ERAS {
+            let second = eras.remove(1);
+            eras[0].join(second);
+        }
+        self.start = Some((cursor.after_loss().floor, cursor.readings));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_sensors_bound_is_lowered_however_many_eras_follow() {
+        let (mut chronicle, mut cursor) = (Chronicle::default(), Cursor::START);
+        for era in 0..20 {
+            let (time, mark) = (1000 * (era + 1), Some(Mark { count: 1, boot: era as u64 }));
+            cursor = Cursor { time, newest: time, mark, readings: cursor.readings + 1, ..cursor };
+            let slow = Last::By(if era == 1 { 77 } else { -1 });
+            chronicle.end_era(cursor, &Lasts([(0, slow), (1, Last::Within(-10))].into()));
+            cursor = cursor.after_loss();
+        }
+        let Past(eras) = chronicle.ending_at(cursor, &Lasts::default());
+        let bound = |sensor| eras.iter().map(|era| era.lasts.get(&sensor).copied().unwrap_or(era.newest)).max();
+        assert_eq!((eras.len(), [0, 1, 2].map(bound)), (MOST_ERAS, [Some(77), Some(19_990), Some(20_000)]));
+    }
+
+    #[test]
+    fn a_floor_of_the_last_release_bounds_every_sensor() {
+        let cursor = Cursor { time: 5000, newest: 4000, readings: 9, ..Cursor::START }.after_loss();
+        let Past(eras) = Chronicle::default().ending_at(cursor, &Lasts::default());
+        assert_eq!(Vec::from_iter(eras.iter().map(|era| (era.end, era.newest, era.lasts.len()))), [(5000, 4000, 0)]);
+    }
+}
