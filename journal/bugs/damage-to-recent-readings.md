@@ -21,3 +21,10 @@ remove the mirror as well, so that they still meet damage that cannot be made go
 **Cost.** Each batch is written twice, but synced once. Mirrors take 0.5 to 1 MiB, and up to 17 segments, about 9 MiB, in a long outage. A full disk gives up all but the newest.
 
 **What is left.** The mirror is not synced with each batch, so after a power cut it may lack the last half minute. If the same bytes are gone from both files, the older rules apply.
+
+**Three faults that a review found in the first fix,** each now with a test in `guarded.rs`.
+
+- In an outage of over 16 segments, ending a damaged segment removed its mirror just before the repair. The segment before the last now keeps its mirror.
+- Only one missing last segment was brought back, and never a log's only one. The mirrors of the others were then removed, though they held every reading.
+  Nor was a segment made good if the next had lost its head too.
+- A mirror that had stopped short passed for the whole of a segment that had a gap, so the rest was gone and not listed. A mirror must now always add up to the next checkpoint.

@@ -21,3 +21,7 @@ which is a write too.
 
 **Cost.** About 100 KiB of each depot's disk. Where the reserve is of no use, as under a limit on file size, a restart brings back the
 old config until the next welcome.
+
+**Found in review.** The note also has the depot's calendar, which is saved every hour. If that fell due on a full disk with no reserve, the note
+differed in more than its config, and every welcome failed again. The calendar may now be used unsaved too, since an older one only trims less.
+The test is `a_disk_that_is_full_when_the_calendar_is_due_to_be_saved_still_reports_what_it_has`.

@@ -9,3 +9,6 @@
 **Test.** `a_batch_that_was_logged_is_not_answered_429_when_its_receipt_does_not_fit`.
 
 **Cost.** None.
+
+**Found in review.** A webhook's readings may have no time, and would count twice if they were sent again. Such a batch is answered 200, with only its first 32
+rejections. The rest still show among the depot's rejections. The test is `a_batch_that_would_count_twice_is_not_asked_for_again_when_its_receipt_does_not_fit`.

@@ -13,7 +13,7 @@ use crate::segment::{Head, MAX_FILE};
 use crate::{Disk, DiskFile, folder, frame};
 
 /// In a long outage the totals stand still. The oldest mirrors are then kept, since they hold what has been reported.
-const MOST_KEPT: usize = 16;
+const MOST_KEPT: usize = 15;
 
 /// The mirror of the segment that is being appended to.
 pub struct Mirror(Box<dyn DiskFile>);
@@ -24,7 +24,9 @@ impl Mirror {
         let name = folder::mirror_name(number);
         // A later one is left from a log that is gone.
         let (earlier, later): (Vec<_>, Vec<_>) = folder::mirrors(disk)?.into_iter().partition(|&it| it < number);
-        let mut unwanted = earlier.iter().skip(MOST_KEPT).chain(later.iter().filter(|&&it| it > number));
+        // The segment before may have been ended just so that it can be repaired.
+        let surplus = earlier.iter().skip(MOST_KEPT).filter(|&&it| it + 1 < number);
+        let mut unwanted = surplus.chain(later.iter().filter(|&&it| it > number));
         unwanted.try_for_each(|&it| disk.remove(&folder::mirror_name(it)))?;
         // One that is left from before may go on where the segment no longer does.
         folder::replace(disk, &name, contents).inspect_err(|_| drop(disk.remove(&name)))?;

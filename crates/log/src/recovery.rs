@@ -23,9 +23,8 @@ pub fn prepare(disk: &dyn Disk) -> io::Result<()> {
         refuse_other_formats(&folder::segment_name(last), &bytes_of(disk, last)?)?;
     }
     recover_note(disk)?;
-    // A last segment that is missing leaves no other trace than its mirror.
-    let is_next = |number: &u64| *number == segments.end && !segments.is_empty();
-    let mut end = folder::mirrors(disk)?.into_iter().find(is_next).map_or(segments.end, |last| last + 1);
+    // Last segments that are missing leave no other trace than their mirrors.
+    let mut end = folder::mirrors(disk)?.into_iter().fold(segments.end, |end, it| end + u64::from(it == end));
     while end > segments.start && !recover_last(disk, segments.start..end)? {
         end -= 1;
     }
@@ -55,8 +54,13 @@ pub fn repair_sealed(disk: &dyn Disk, number: u64) -> io::Result<bool> {
         head.gap.is_some() || next.is_none_or(|next| next.checkpoint.tip == end.tip)
     };
     let fixed = Some(repaired(number, file.clone())).filter(|fixed| *fixed != file && joins_up(fixed));
-    // Only the next checkpoint can show that a mirror is whole.
-    let whole = |own: &[u8]| mirror::merged(disk, number, own).filter(|merged| next.is_some() && joins_up(merged));
+    // Only the next checkpoint can show that a mirror is whole. That too may be left only in a mirror.
+    let mirrored_next = || Some(Head::decode(number + 1, &mirror::merged(disk, number + 1, &[])?).ok()?.0);
+    let is_whole = |merged: &Vec<u8>| {
+        let ends = read_through(number, merged).zip(next.clone().or_else(mirrored_next));
+        ends.is_some_and(|((_, end), next)| next.checkpoint.tip == end.tip)
+    };
+    let whole = |own: &[u8]| mirror::merged(disk, number, own).filter(is_whole);
     // A packed file that has lost its head would pass for another history.
     let mirrored = || whole(&file).or_else(|| whole(&[])).filter(|_| !joins_up(&file));
     match fixed.or_else(mirrored) {

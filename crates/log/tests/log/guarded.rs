@@ -152,3 +152,50 @@ fn a_full_disk_gives_up_its_older_mirrors_for_readings() {
     append(&mut log, 101, 7).unwrap();
     assert_eq!(named(&disk.files(), ".mirror").len(), 1);
 }
+
+#[test]
+fn the_last_segment_of_a_long_outage_is_made_good_too() {
+    let disk = FaultyDisk::default();
+    let mut log = sample(&disk, 1000);
+    let (truth, name) = (read(&mut log), named(&disk.files(), ".log").pop().unwrap());
+    let (mut file, end) = (disk.open(&name).unwrap(), disk.files()[&name].len() - 20);
+    file.truncate(end).and_then(|()| file.write(end, &[0xAA; 20])).unwrap();
+    assert_eq!((read(&mut log) == truth, log.gaps()), (true, vec![]));
+}
+
+#[test]
+fn any_number_of_last_segments_are_brought_back_from_their_mirrors() {
+    for batches in [5, 100] {
+        let disk = FaultyDisk::default();
+        let truth = read(&mut sample(&disk, batches));
+        let mut files = disk.files();
+        for name in named(&files, ".log").iter().rev() {
+            files.remove(name);
+            let mut log = open(&FaultyDisk::holding(files.clone())).unwrap();
+            assert_eq!((read(&mut log) == truth, log.gaps()), (true, vec![]), "{name}");
+        }
+    }
+}
+
+#[test]
+fn a_short_mirror_does_not_pass_for_the_whole_of_a_segment_that_has_a_gap() {
+    let disk = FaultyDisk::default();
+    drop(sample(&disk, 10));
+    let (mut files, segment, mirror) = (disk.files(), "0000000000.log", "0000000000.mirror");
+    let middle = files[segment].len() / 2;
+    files.get_mut(segment).unwrap()[middle..middle + 20].fill(0xAA);
+    files.remove(mirror);
+    let disk = FaultyDisk::holding(files);
+    let mut log = open(&disk).unwrap();
+    let short = disk.files()[mirror].clone();
+    (11..100).for_each(|time| append(&mut log, time, 7).unwrap());
+    let (truth, mut files) = (read(&mut log), disk.files());
+    files.insert(mirror.into(), short);
+    files.remove(segment);
+
+    let mut log = open(&FaultyDisk::holding(files)).unwrap();
+    let (found, gaps) = (read(&mut log), log.gaps());
+    for batch in truth {
+        assert!(found.contains(&batch) || gaps.iter().any(|gap| gap.holds(batch.0)), "{} {gaps:?}", batch.0);
+    }
+}

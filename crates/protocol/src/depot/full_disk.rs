@@ -22,11 +22,11 @@ impl<L: Log> Depot<L> {
         let Err(error) = self.write_note(note) else { return Ok(()) };
         let Some(old) = &mut self.note else { return Err(error) };
         self.is_note_unsaved = true;
-        let SavedConfig { config, names, fleets, period_changes, incarnations, .. } = note.clone();
+        let SavedConfig { config, names, fleets, period_changes, incarnations, calendar, .. } = note.clone();
         // What restored roots are told of its sensors must outlast a restart.
         let in_force = &self.numbering.incarnations;
         let is_routine = incarnations.restore_id == in_force.restore_id && !in_force.is_unsettled;
-        let renewed = SavedConfig { config, names, fleets, period_changes, incarnations, ..old.clone() };
+        let renewed = SavedConfig { config, names, fleets, period_changes, incarnations, calendar, ..old.clone() };
         if is_full(&error) && is_routine && *note == renewed {
             tracing::error!(%error, "cannot save the new config, so nothing is logged until there is room");
             return Ok(());

@@ -49,3 +49,14 @@ fn another_archive_or_none_is_an_outage_and_a_moved_one_is_not() {
     await_past(&network, "d1", "archived_to", logged_at);
     assert_eq!(succeeded(tiertrack(["record", "t1", "--archive", &url(&moved)])).lines().count(), 1 + 3);
 }
+
+#[test]
+fn a_folder_that_up_cannot_make_at_first_is_made_once_it_can_be() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (obstacle, folder) = (scratch.path().join("share"), scratch.path().join("share/archive"));
+    fs::write(&obstacle, "").unwrap();
+    let network = Network::start_with(write_fleet, &[&QUICK[..], &["--archive", &url(&folder)]].concat());
+    let logged_at = network.log("d1", "t1", 1.0);
+    fs::remove_file(obstacle).unwrap();
+    await_past(&network, "d1", "archived_to", logged_at);
+}

@@ -50,6 +50,15 @@ fn a_full_disk_is_trimmed_once_the_sensor_that_pinned_it_is_retired() {
 }
 
 #[test]
+fn a_disk_that_is_full_when_the_calendar_is_due_to_be_saved_still_reports_what_it_has() {
+    let mut world = running(calm(1, 2), 20_000);
+    after(&mut world, Action::cut(DEPOT, None), 15_000);
+    after(&mut world, Action::FillDisk { depot: 0 }, 70_000);
+    after(&mut world, Action::Mend { node: DEPOT }, 40_000);
+    assert!(world.shown.0.sources[0].covered_to >= world.sites[0].disk().last_time());
+}
+
+#[test]
 fn more_losses_in_one_outage_than_a_cursor_holds_are_all_listed() {
     let mut actions = vec![(Action::cut(DEPOT, None), 100_000)];
     actions.extend([40, 50, 60, 70, 80, 90].map(|percent| (Action::Damage { depot: 0, percent, batches: 2 }, 0)));

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::fs::{self, File};
 use std::net::{IpAddr, Ipv4Addr};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use tiertrack_archive::Location;
@@ -213,8 +214,16 @@ fn archive(args: &Args) -> anyhow::Result<Option<String>> {
         Some(location) => location.clone(),
         None => Location::of_folder(&Folder::new(&args.data)?.path().join("archive"))?,
     };
-    if let Some(Err(error)) = location.folder().map(fs::create_dir_all) {
-        tracing::warn!(%error, "cannot make the archive's folder");
+    if let Some(folder) = location.folder()
+        && let Err(error) = fs::create_dir_all(&folder)
+    {
+        tracing::warn!(%error, "cannot make the archive's folder yet");
+        // No hub will make it.
+        std::thread::spawn(move || {
+            while fs::create_dir_all(&folder).is_err() {
+                std::thread::sleep(Duration::from_secs(1));
+            }
+        });
     }
     Ok(Some(location.to_string()))
 }

@@ -220,6 +220,27 @@ fn a_reading_from_the_future_blocks_nothing_and_is_judged_once_the_root_confirms
     assert_eq!(logged(&network), [format!("t1,{time},1")]);
 }
 
+#[test]
+fn a_spool_that_cannot_be_emptied_does_not_end_the_session_in_which_messages_were_logged() {
+    let mut network = Network::start();
+    let mut broker = Mosquitto::start(&mut network, false);
+    ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
+    network.restart("d1");
+    await_subscription(&network);
+    broker.publish("readings/door1", json!({ "time": now() + 3_600_000, "value": 1 }));
+    until("it is spooled", || network.metrics("d1").contains("mqtt_messages_total 1"));
+    let (spool, away) = (network.node("d1").data.join("spool"), network.path("spool"));
+    fs::rename(&spool, &away).and_then(|()| fs::create_dir(&spool)).unwrap();
+    network.restart("h1");
+    for count in 1..=3 {
+        broker.publish("readings/t1", json!({ "time": T + count, "value": 1 }));
+        network.await_source("d1", "has it covered", |source| source["readings"] == count);
+    }
+    assert!(network.metrics("d1").contains("mqtt_messages_total 4"));
+    fs::remove_dir(&spool).and_then(|()| fs::rename(&away, &spool)).unwrap();
+    until("the spool is emptied", || network.metrics("d1").contains("mqtt_unusable_total 1"));
+}
+
 /// The sensors are right, and the depot's clock is corrected while it is still cut off.
 #[test]
 fn readings_that_a_slow_clock_took_for_early_are_logged_before_later_ones() {

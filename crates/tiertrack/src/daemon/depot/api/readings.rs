@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use axum::body::Body;
+use axum::body::{Body, Bytes};
 use axum::extract::{Query, Request, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
@@ -23,6 +23,8 @@ use crate::http::ApiError;
 pub const EXPORTS: usize = 32;
 /// How long one more export waits for its turn.
 const EXPORT_WAIT: Duration = Duration::from_secs(10);
+/// A receipt with so many is within the memory that any request may have.
+const FEW_REJECTIONS: usize = 32;
 
 /// Describes the body for OpenAPI. The parser reads the same fields as raw text.
 #[derive(Serialize, ToSchema)]
@@ -72,6 +74,7 @@ pub async fn post(State(api): State<Api>, _: MaySend, request: Request) -> Resul
 
 /// Logs a batch, and makes the reply.
 pub async fn log_batch(api: &Api, batch: Batch, account: Account) -> Result<impl IntoResponse + use<>, ApiError> {
+    let is_repeatable = !(0..batch.iter().len()).any(|index| batch.is_undated(index));
     let (receipt, account) = api.task.ingest(batch, account).await?;
     let receipt = Receipt {
         logged_at: receipt.logged_at,
@@ -80,12 +83,23 @@ pub async fn log_batch(api: &Api, batch: Batch, account: Account) -> Result<impl
         duplicate: receipt.duplicate,
         rejected: receipt.rejected.into_iter().map(|(index, reason)| Rejection { index, reason }).collect(),
     };
-    let reply = account.hold_reply(serde_json::to_vec(&receipt).map_err(ApiError::internal)?);
-    // A 4xx promises that nothing changed.
-    let unsent =
-        || ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "logged, but too busy for the receipt; send it again");
-    let reply = reply.map_err(|busy| if receipt.accepted > 0 { unsent() } else { busy })?;
-    Ok(([(CONTENT_TYPE, "application/json")], reply))
+    Ok(([(CONTENT_TYPE, "application/json")], reply(receipt, account, is_repeatable)?))
+}
+
+fn reply(mut receipt: Receipt, account: Account, is_repeatable: bool) -> Result<Bytes, ApiError> {
+    let encode = |receipt: &Receipt| serde_json::to_vec(receipt).map_err(ApiError::internal);
+    match account.hold_reply(encode(&receipt)?) {
+        // Readings without a time would count twice if they were sent again.
+        Err(_) if receipt.accepted > 0 && !is_repeatable => {
+            receipt.rejected.truncate(FEW_REJECTIONS);
+            encode(&receipt).map(Bytes::from)
+        }
+        // A 4xx promises that nothing changed.
+        Err(_) if receipt.accepted > 0 => {
+            Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "logged, but too busy for the receipt; send it again"))
+        }
+        outcome => outcome,
+    }
 }
 
 /// Stream the log as CSV
@@ -117,4 +131,21 @@ pub async fn get(
         }
     });
     Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], Body::from_stream(pieces)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::body::MAX_BODY;
+    use super::super::budget::{Budget, FREE};
+    use super::*;
+
+    #[test]
+    fn a_batch_that_would_count_twice_is_not_asked_for_again_when_its_receipt_does_not_fit() {
+        let budget = Budget::default();
+        let mut uploads = budget.open_account();
+        uploads.hold(FREE + 2 * MAX_BODY).unwrap();
+        let rejected = (1..5000).map(|index| Rejection { index, reason: "unknown sensor".into() }).collect();
+        let receipt = Receipt { logged_at: Some(7), fleet: 0, accepted: 1, duplicate: 0, rejected };
+        assert!(reply(receipt, budget.open_account(), false).is_ok_and(|bytes| bytes.len() < FREE));
+    }
 }

@@ -38,6 +38,8 @@ use super::task::Handle;
 
 const KEEP_ALIVE: Duration = Duration::from_secs(30);
 const RETRY: Duration = Duration::from_secs(1);
+/// Longer, since each attempt reads the whole spool while messages wait.
+const SPOOL_RETRY: Duration = Duration::from_secs(5);
 /// Messages that have already arrived share one sync, up to this many and about `MAX_PACKET` bytes.
 const MAX_GROUP: usize = 256;
 
@@ -85,7 +87,7 @@ async fn session(
         timeout(KEEP_ALIVE, broker.connect(task.log_time())).await.context("no answer")??;
     let (mut ping_at, mut heard) = (Instant::now() + KEEP_ALIVE / 2, true);
     subscriptions.reconnected();
-    let mut replies = Vec::new();
+    let (mut replies, mut spool_at) = (Vec::new(), Instant::now());
     loop {
         replies.extend(subscriptions.update(task.vocabulary()));
         let mut packets = futures_util::stream::iter(std::mem::take(&mut replies)).map(Ok);
@@ -106,7 +108,13 @@ async fn session(
             messages.retain(|(message, _)| !(resumed && message.retain));
             store.take(messages).await?;
         }
-        store.empty_spool_if_confirmed().await?;
+        // If the session ended here, the broker would send again what has just been logged.
+        if Instant::now() >= spool_at
+            && let Err(error) = store.empty_spool_if_confirmed().await
+        {
+            tracing::warn!("MQTT: {error:#}; trying again");
+            spool_at = Instant::now() + SPOOL_RETRY;
+        }
         if Instant::now() >= ping_at {
             ensure!(heard, "the broker fell silent");
             (ping_at, heard) = (Instant::now() + KEEP_ALIVE / 2, false);
