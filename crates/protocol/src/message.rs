@@ -220,6 +220,9 @@ pub struct Welcome {
     pub heartbeat: HubHeartbeat,
     #[serde(with = "tiertrack_query::format::added")]
     pub received: Option<Received>,
+    /// The hub is staging a backlog of this depot's, which would begin again at another.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub is_staging: bool,
     /// The tag of the config's labels, which its digest leaves out.
     #[serde(with = "tiertrack_query::format::added")]
     pub labels: u32,

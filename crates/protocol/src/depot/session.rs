@@ -102,7 +102,7 @@ impl Session {
             received: welcome.received,
             trickle: Trickle::default(),
             has_reported: false,
-            is_held_up: false,
+            is_held_up: welcome.is_staging,
             drill_down: DrillDown::default(),
             numbering,
             evaluator,

@@ -74,6 +74,8 @@ pub struct Hub {
     clock: Mono,
     tuning: Tuning,
     restore_id: u64,
+    /// As in the last sync.
+    share: u64,
     /// The root's horizon in the last sync, less the hub's clock then.
     horizon_offset: ClockOffset,
     wall_offset: Option<ClockOffset>,
@@ -124,6 +126,7 @@ impl Hub {
             clock,
             tuning: Tuning::default(),
             restore_id: 0,
+            share: 0,
             horizon_offset: ClockOffset::default(),
             wall_offset: None,
             wall: now.wall,
@@ -393,7 +396,7 @@ impl Hub {
             self.schedule.hurry();
         }
         self.allowances.replace(sync.grant, sync.grants);
-        (self.tuning, self.restore_id) = (sync.tuning, sync.restore_id);
+        (self.tuning, self.restore_id, self.share) = (sync.tuning, sync.restore_id, sync.share);
         self.horizon_offset = ClockOffset::new(sync.horizon.0, self.clock);
         if is_first {
             self.inquiries.clear();

@@ -205,3 +205,23 @@ fn a_long_catch_up_waits_for_spare_budget_from_its_start() {
     assert!(world.shown.0.sources[1].covered_to < Some(before + HOUR / 6));
     deliver(&mut world, 2, 8 * 3999, |_, _| {});
 }
+
+/// It is overdue all the while, so the root calls it through its standby links.
+#[test]
+fn a_depot_that_comes_back_is_not_moved_away_from_its_backlog() {
+    let questions = [("q0".to_owned(), by_sensor(600_000))].into();
+    let mut world = network(Plan { retention: DAY, ..Plan::quiet(&[2, 0, 0], 24, questions) }, 1);
+    upload(&mut world, 0, 1..2000, 600_000);
+    after(&mut world, Action::Silence { depot: 0, millis: 0 }, 0);
+    deliver(&mut world, 1, 24 * 1999, flap(30, 10));
+    assert_eq!(world.shown.0.sources[0].hub, "h0");
+}
+
+#[test]
+fn a_backlog_makes_no_other_depot_stale_under_a_limit_that_is_a_few_pieces_a_minute() {
+    let mut plan = plan(2, 3, by_sensor(600_000));
+    plan.tuning.limit_ppm = 8000;
+    let mut world = network(plan, 1);
+    upload(&mut world, 0, 1..2000, 600_000);
+    deliver(&mut world, 1, 3 * 1999, |_, _| {});
+}

@@ -24,9 +24,9 @@ use crate::time::Mono;
 use crate::timing::{FOLLOW_UP_WAIT, GIVE_UP, LONGEST_WAIT_FOR_SPARE, PIECES_KEPT, TODAY_LAGS};
 use crate::validate::{Fault, MOST_STAGED};
 
-/// Each piece waits for the last to be acknowledged, and is sized by what that cost to take about this many bytes: two
-/// seconds of the limit of a fleet with four hubs.
-const PIECE_BYTES: usize = 4000;
+/// Each piece waits for the last to be acknowledged, and is sized by what that cost to take an eighth of the hub's share of a
+/// minute, within these bounds. One that goes just as the spare budget runs out then still leaves room for reports.
+const PIECE_BYTES: RangeInclusive<usize> = 300..=4000;
 /// The first is the smallest, and the largest takes a few hundredths of a second to encode.
 const PIECE_ENTRIES: RangeInclusive<usize> = 1000..=20_000;
 
@@ -155,11 +155,12 @@ impl Hub {
         let is_its_turn = has_spare || clock - *moved_at >= LONGEST_WAIT_FOR_SPARE;
         if let Some(root_clock) = self.uplink.root_clock().filter(|_| is_its_turn && !self.uplink.is_blocked()) {
             *moved_at = clock;
-            let range = items.piece(sent(id), *piece, PIECE_BYTES);
+            let bytes = (self.share as usize / 8).clamp(*PIECE_BYTES.start(), *PIECE_BYTES.end());
+            let range = items.piece(sent(id), *piece, bytes);
             let (count, (entries, events)) = (range.len(), items.get(range));
             let report = stream.stage(id, entries.iter().copied().collect(), events.to_vec(), root_clock.at(clock));
             let cost = self.uplink.send(&HubToRoot::Report(report), &mut self.out).max(1) as usize;
-            *piece = (count * PIECE_BYTES / cost).min(4 * count).clamp(*PIECE_ENTRIES.start(), *PIECE_ENTRIES.end());
+            *piece = (count * bytes / cost).min(4 * count).clamp(*PIECE_ENTRIES.start(), *PIECE_ENTRIES.end());
         }
     }
 

@@ -500,6 +500,7 @@ impl Hub {
             has_archive,
             heartbeat,
             received,
+            is_staging: depot.and_then(|depot| self.members.get(&depot)).is_some_and(Member::is_staging),
             labels,
             past,
         };
