@@ -16,7 +16,7 @@ was refused. A mirror that disagrees with its segment in any whole frame is not 
 Saving the totals with every report was the other way. It would have written far more, and done nothing for readings that are not yet covered.
 
 **Tests.** `log/tests/log/guarded.rs`, and `damage_to_readings_that_were_covered_a_moment_ago_changes_no_answer`. The two older tests of damaged disks now
-remove the mirror as well, so that they still meet damage that cannot be made good.
+remove the mirror as well, so that they still meet damage that cannot be made good. The test of a torn batch leaves that batch out of the mirror, as a power cut would.
 
 **Cost.** Each batch is written twice, but synced once. Mirrors take 0.5 to 1 MiB, and up to 17 segments, about 9 MiB, in a long outage. A full disk gives up all but the newest.
 

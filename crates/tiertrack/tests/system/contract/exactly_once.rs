@@ -39,6 +39,8 @@ fn a_batch_torn_by_a_power_cut_is_gone_whole_and_counts_once_when_sent_again() {
         network.kill("d1");
         let mut write = fs::read(&segment).unwrap().split_off(synced.len());
         tear(&mut write);
+        // A write that is never synced never reaches the mirror.
+        fs::write(segment.with_extension("mirror"), &synced).unwrap();
         fs::write(&segment, [synced, write].concat()).unwrap();
 
         relays.iter().for_each(|relay| relay.set(Flow::Open));
