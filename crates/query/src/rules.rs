@@ -48,6 +48,11 @@ pub struct ExcursionRule {
     /// Stands in for the condition of an ended rule, once a column that it reads has been dropped.
     #[serde(with = "crate::format::added")]
     pub(crate) pinned: Option<Shared<Pinned>>,
+    /// Its `since` and its `until` in the log time of each depot whose log was ahead then.
+    #[serde(with = "crate::format::added")]
+    later_since: BTreeMap<DepotId, Time>,
+    #[serde(with = "crate::format::added")]
+    later_until: BTreeMap<DepotId, Time>,
 }
 
 /// All that a depot needs to know of a rule, apart from its condition.
@@ -97,7 +102,14 @@ impl ExcursionRule {
             return Err(blame("unit")(format!("`unit` is not a short symbol; use up to {LONGEST_UNIT} bytes")));
         }
         let terms = RuleTerms { held_for, ..RuleTerms::default() };
-        Ok(ExcursionRule { name: name.into(), text: text.clone(), terms, condition, pinned: None })
+        let (pinned, later_since, later_until) = Default::default();
+        Ok(ExcursionRule { name: name.into(), text: text.clone(), terms, condition, pinned, later_since, later_until })
+    }
+
+    /// Its terms in one depot's log time.
+    pub fn terms_at(&self, depot: DepotId) -> RuleTerms {
+        let since = self.terms.since.max(self.later_since.get(&depot).copied());
+        RuleTerms { since, until: self.terms.until.max(self.later_until.get(&depot).copied()), ..self.terms }
     }
 
     pub fn is_in_force(&self) -> bool {
@@ -124,6 +136,30 @@ impl RuleSet {
     /// Of every rule, ended ones included.
     pub fn terms(&self) -> impl Iterator<Item = RuleTerms> {
         self.by_id.values().map(|rule| rule.terms)
+    }
+
+    /// The same at one depot.
+    pub fn terms_at(&self, depot: DepotId) -> impl Iterator<Item = RuleTerms> {
+        self.by_id.values().map(move |rule| rule.terms_at(depot))
+    }
+
+    /// Call after a change of the rule that had the id `ended`, if there was one, and has the id `begun`. `ahead` is the log time
+    /// of that change at each depot whose log is ahead. What those have logged by then has been judged by the old rule, and
+    /// must not be judged again. A rule with a new name has no such past, and covers all that is logged after its `since`.
+    pub fn place_change(&mut self, ended: Option<RuleId>, begun: Option<RuleId>, ahead: BTreeMap<DepotId, Time>) {
+        if let Some(rule) = ended.and_then(|id| self.by_id.get_mut(&id)) {
+            rule.later_until = rule.later_since.clone();
+            rule.later_until.extend(ahead.iter().filter(|&(depot, time)| rule.later_since.get(depot) < Some(time)));
+        }
+        let Some(begun) = begun else { return };
+        let name = &self.by_id[&begun].name;
+        if let Some((_, earlier)) = self.by_id.range(..begun).rfind(|(_, it)| it.name == *name) {
+            let mut later_since = ahead;
+            for (&depot, &until) in &earlier.later_until {
+                later_since.entry(depot).and_modify(|since| *since = until.max(*since)).or_insert(until);
+            }
+            self.by_id.entry(begun).and_modify(|rule| rule.later_since = later_since);
+        }
     }
 
     pub fn named(&self, name: &str) -> Option<(RuleId, &ExcursionRule)> {
@@ -212,20 +248,19 @@ impl Catalog {
 /// Compiles the rules for one depot after another.
 pub(crate) struct MonitorCompiler<'a> {
     catalog: &'a Catalog,
-    rules: Vec<(RuleId, RuleTerms, Residues<'a>)>,
+    rules: Vec<(RuleId, &'a ExcursionRule, Residues<'a>)>,
 }
 
 impl<'a> MonitorCompiler<'a> {
     pub fn new(catalog: &'a Catalog) -> MonitorCompiler<'a> {
-        let rules = catalog.rules.by_id.iter().map(|(&id, it)| (id, it.terms, Residues::new(catalog, &it.condition)));
+        let rules = catalog.rules.by_id.iter().map(|(&id, it)| (id, it, Residues::new(catalog, &it.condition)));
         MonitorCompiler { catalog, rules: rules.collect() }
     }
 
     pub fn monitors(&mut self, id: DepotId) -> Vec<Monitor> {
         let (depot, mut monitors) = (&self.catalog.depots[id as usize], Vec::<Monitor>::new());
-        for &mut (rule, terms, ref mut residues) in &mut self.rules {
-            let first = monitors.len();
-            let pinned = self.catalog.rules.by_id[&rule].pinned.as_deref();
+        for &mut (rule, whole, ref mut residues) in &mut self.rules {
+            let (first, terms, pinned) = (monitors.len(), whole.terms_at(id), whole.pinned.as_deref());
             let by_labels = pinned.is_none().then(|| residues.at(depot)).into_iter().flatten();
             for (sensor, predicate) in by_labels.chain(pinned.into_iter().flat_map(|pinned| pinned.at(id))) {
                 let entry = &depot.sensors[usize::from(sensor)];

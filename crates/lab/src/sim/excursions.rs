@@ -12,12 +12,15 @@ use tiertrack_protocol::root::{Excursion, State};
 use tiertrack_query::{DepotId, Millis, RuleText, Time, Version};
 
 use super::action::Action;
-use super::clock::DAY;
+use super::clock::{DAY, Instant};
 use super::pick;
 use super::plan::{Ending, Plan};
 use super::question::{Condition, LONGEST_FOR};
 use super::roster::{Depot, Roster, Sensor};
 use super::truth::{DepotTruth, Logged};
+
+/// A rule's notice, and the time between two ticks.
+const PLACING_ERROR: Millis = 2000;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Rule {
@@ -81,6 +84,9 @@ struct Trail {
     retired: BTreeSet<usize>,
     /// The depot was out of the fleet after the rule had ended, so the root may have dropped the rule without it.
     was_left_out: bool,
+    /// Where the rule begins and ends in this depot's log, which is later if that was ahead at a change of the rule.
+    since: Option<Time>,
+    until: Option<Time>,
 }
 
 #[derive(Clone)]
@@ -135,6 +141,32 @@ impl Excursions {
         self.checked_at.clear();
     }
 
+    /// Call after each edit. The root says where a change of rule falls in each log. That may
+    /// be later than the change only as far as the log is ahead.
+    pub fn place_changes(&mut self, now: Instant, state: &State, truths: &[DepotTruth]) -> Result<()> {
+        let mut latest = BTreeMap::<(String, usize), Option<Time>>::new();
+        for (id, ruling) in (0..).zip(&mut self.rulings) {
+            ruling.trails.resize_with(truths.len(), Trail::default);
+            for (depot, (trail, truth)) in ruling.trails.iter_mut().zip(truths).enumerate() {
+                let earlier = latest.get(&(ruling.name.clone(), depot)).copied();
+                let log_time = truth.confirmed_at.map(|at| truth.covered_to + (now - at) + PLACING_ERROR);
+                let terms = state.catalog().rules.get(id).map(|rule| rule.terms_at(depot as DepotId));
+                if trail.since.is_none() {
+                    trail.since = terms.map_or(ruling.since, |terms| terms.since);
+                    let most = ruling.since.max(earlier.and_then(|until| until.max(log_time)));
+                    ensure!((ruling.since..=most).contains(&trail.since), "a rule begins wrongly: d{depot}, {terms:?}");
+                }
+                if trail.until.is_none() {
+                    trail.until = terms.map_or(ruling.until, |terms| terms.until);
+                    let most = ruling.until.max(trail.since).max(log_time);
+                    ensure!((ruling.until..=most).contains(&trail.until), "a rule ends wrongly: d{depot}, {terms:?}");
+                }
+                latest.insert((ruling.name.clone(), depot), trail.until);
+            }
+        }
+        Ok(())
+    }
+
     pub fn outcomes(&self) -> impl Iterator<Item = (&'static str, u64)> {
         let total = |at: usize| self.tallies.iter().map(|tally| tally[at]).sum();
         ["excursions_checked", "excursions_cut", "excursions_excused"].into_iter().zip((0..).map(total))
@@ -160,8 +192,11 @@ impl Excursions {
             }
             for (ruling, listed) in self.rulings.iter_mut().zip(listed) {
                 ruling.trails.resize_with(depots, Trail::default);
+                let (everywhere, trail) = ((ruling.since, ruling.until), &ruling.trails[depot]);
+                (ruling.since, ruling.until) = (trail.since.or(ruling.since), trail.until.or(ruling.until));
                 ruling.follow(depot, cursor, scene);
                 let outcome = ruling.compare(depot, listed, scene, &mut self.tallies[depot]);
+                (ruling.since, ruling.until) = everywhere;
                 outcome.with_context(|| {
                     format!("d{depot}, {:?} from {:?} to {:?}", ruling.rule.text(), ruling.since, ruling.until)
                 })?;

@@ -1,12 +1,16 @@
 //! What a depot whose clock is wrong does with readings.
 
 use tiertrack_protocol::depot::{Incoming, IntakeError};
-use tiertrack_query::{Millis, Time};
+use tiertrack_protocol::root::{Change, Command};
+use tiertrack_query::{Millis, Reading, Time};
 
 use super::{after, calm};
 use crate::sim::action::Action;
 use crate::sim::clock::{DAY, EPOCH, HOUR};
+use crate::sim::excursions::Rule;
+use crate::sim::oracle::Edit;
 use crate::sim::plan::Plan;
+use crate::sim::question::Condition;
 use crate::sim::roster::Node;
 use crate::sim::world::World;
 
@@ -79,4 +83,63 @@ fn no_reading_expires_because_every_clock_is_ahead() {
         world.run_for(200_000).unwrap();
         assert!(world.control.time(world.now) > EPOCH + DAY && !world.sites[0].disk().trimmed);
     }
+}
+
+fn change_rule(world: &mut World, held_for: Option<Millis>) {
+    let rule = held_for.map(|held_for| Rule { condition: Condition::Between(-100, 100), held_for });
+    let change = match &rule {
+        Some(rule) => Change::PutRule { name: "x".into(), text: rule.text() },
+        None => Change::DeleteRule { name: "x".into() },
+    };
+    let command = Command::Admin { who: "operator".into(), time: world.control.time(world.now), change };
+    world.control.administer(world.now, command, Some(Edit::Rule("x".into(), rule)));
+    world.run_for(1000).unwrap();
+}
+
+/// Gives the first depot a run that lasts 10 s, and ends it.
+fn have_excursion(world: &mut World) {
+    after(world, Action::Silence { depot: 0, millis: HOUR }, 0);
+    for value in [1000, 0, 0, 1000] {
+        let (batch, oracle) =
+            ([Reading { sensor: 0, time: EPOCH + world.now, value: value * 1000 }], &mut world.oracle);
+        world.sites[0].send(world.now, &batch, &oracle.roster.depots[0], &mut oracle.truths[0], false).unwrap();
+        world.run_for(10_000).unwrap();
+    }
+}
+
+/// How many excursions the first sensor has, at a depot whose log is ten minutes ahead.
+fn listed_after(story: impl FnOnce(&mut World)) -> usize {
+    let mut world = network();
+    have_excursion(&mut world);
+    change_rule(&mut world, Some(5000));
+    after(&mut world, Action::Reboot { depot: 0, error: 600_000 }, 10_000);
+    story(&mut world);
+    after(&mut world, Action::Mend { node: DEPOT }, 40_000);
+    world.control.state.excursions().newest_first(None, false).filter(|(id, _)| (id.depot, id.sensor) == (0, 0)).count()
+}
+
+#[test]
+fn a_change_of_rule_neither_repeats_nor_loses_an_excursion_in_a_log_that_is_ahead() {
+    for changes in [&[Some(6000)][..], &[None], &[None, Some(6000)], &[Some(6000), Some(7000), None]] {
+        for is_cut_off in [false, true] {
+            let listed = listed_after(|world| {
+                is_cut_off.then(|| after(world, Action::cut(DEPOT, None), 5000));
+                have_excursion(world);
+                changes.iter().for_each(|&held_for| change_rule(world, held_for));
+            });
+            assert_eq!(listed, 1, "{changes:?}, {is_cut_off}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "listed late")]
+fn known_issue_a_new_rules_excursion_is_listed_late_if_a_log_was_covered_past_its_since() {
+    let mut world = network();
+    after(&mut world, Action::Reboot { depot: 0, error: 600_000 }, 10_000);
+    have_excursion(&mut world);
+    after(&mut world, Action::cut(DEPOT, None), 1000);
+    change_rule(&mut world, Some(5000));
+    world.run_for(10_000).unwrap();
+    assert!(world.control.state.excursions().newest_first(None, false).any(|(id, _)| id.depot == 0), "listed late");
 }

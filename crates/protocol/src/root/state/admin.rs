@@ -85,12 +85,13 @@ impl State {
                 format!("deleted query {name}")
             }
             Change::PutRule { name, text } => {
-                let version = self.catalog.version;
+                let (version, old) = (self.catalog.version, self.catalog.rules.named(&name).map(|(id, _)| id));
                 self.note_retirements_heard();
                 let kept = (!self.is_replaying_older).then(|| self.catalog.reword_rule(&name, &text)).flatten();
                 let put = || self.catalog.put_rule(&name, &text, time + RULE_NOTICE);
                 let id = kept.map_or_else(put, Ok).map_err(Outcome::Refused)?;
                 if self.catalog.version != version {
+                    self.place_rule_change(old, Some(id), time, RULE_NOTICE);
                     self.follow_rules();
                 }
                 let since = self.catalog.rules.get(id).and_then(|rule| rule.terms.since);
@@ -98,7 +99,8 @@ impl State {
                 return Ok((format!("put rule {name}: {text}"), Outcome::Rule { id, since }));
             }
             Change::DeleteRule { name } => {
-                self.catalog.delete_rule(&name, time).ok_or(Outcome::NotFound)?;
+                let id = self.catalog.delete_rule(&name, time).ok_or(Outcome::NotFound)?;
+                self.place_rule_change(Some(id), None, time, Duration::ZERO);
                 self.follow_rules();
                 format!("deleted rule {name}")
             }

@@ -4,20 +4,24 @@
 //! is listed by the very command that covers what confirms it. Whatever ends a run from outside is decided here, since the
 //! depot may have no log left to tell of it: a change of rule, a retirement, or a lost disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::{Bound, Deref};
 use std::str::FromStr;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{DepotId, ExcursionEvent, Extremes, Limit, Millis, RuleId, SensorNo, Shared, Stage, Time};
+use tiertrack_query::{
+    DepotId, ExcursionEvent, Extremes, Limit, Millis, RuleId, RuleTerms, SensorNo, Shared, Stage, Time,
+};
 
 use super::fair_shares::Excess;
 use super::paging::Outbox;
 use crate::Cursor;
 use crate::answers::AuditEntry;
 use crate::root::{Outcome, State};
+use crate::time::Duration;
+use crate::timing::CLOCKS_AGREE;
 
 /// Beyond this many, the depots that have the most lose their oldest that have ended. They take about 150 MB.
 const MOST_KEPT: usize = 1_000_000;
@@ -206,7 +210,7 @@ impl State {
     fn cut_overtaken(&mut self, depot: DepotId) {
         let (cursor, entry) = (self.cursor(depot), &self.catalog.depots[depot as usize]);
         let cut_at = |id: ExcursionId| {
-            let until = self.catalog.rules.get(id.rule).map_or(Some(cursor.time), |rule| rule.terms.until);
+            let until = self.catalog.rules.get(id.rule).map_or(Some(cursor.time), |rule| rule.terms_at(depot).until);
             let is_retired = entry.sensors[usize::from(id.sensor)].is_retired_by(cursor.fleet);
             let ended = entry.ended.get(&id.sensor).copied().filter(|&ended| ended < cursor.time);
             let first = until.filter(|&until| until <= cursor.time).into_iter().chain(ended).min();
@@ -220,12 +224,13 @@ impl State {
     fn take_event(&mut self, depot: DepotId, before: Cursor, event: ExcursionEvent) {
         let ExcursionEvent { rule: rule_id, sensor, at, stage, extremes } = event;
         // A depot carries on under a rule until it hears that the rule has ended.
-        let Some(rule) = self.catalog.rules.get(rule_id).filter(|it| it.terms.until.is_none_or(|until| at <= until))
-        else {
+        let Some(rule) = self.catalog.rules.get(rule_id) else { return };
+        let terms = rule.terms_at(depot);
+        if terms.until.is_some_and(|until| at > until) {
             return;
-        };
+        }
         // What has been cut stays so, though a depot repeats its open excursions after a change of fleet.
-        let was_over = rule.terms.born <= before.version && rule.terms.until.is_some_and(|until| until <= before.time);
+        let was_over = terms.born <= before.version && terms.until.is_some_and(|until| until <= before.time);
         let entry = &self.catalog.depots[depot as usize];
         let has_ended = entry.ended.get(&sensor).is_some_and(|&ended| ended < at);
         if was_over || has_ended || entry.sensors[usize::from(sensor)].is_retired_by(before.fleet) {
@@ -262,14 +267,39 @@ impl State {
         }
     }
 
+    /// Call when a rule that had the id `ended` has been changed at `time`, to take effect after `notice`.
+    pub(super) fn place_rule_change(
+        &mut self,
+        ended: Option<RuleId>,
+        begun: Option<RuleId>,
+        time: Time,
+        notice: Duration,
+    ) {
+        if self.is_replaying_older || ended == begun {
+            return;
+        }
+        let working = (0..).zip(&self.depots).filter(|(_, depot)| !depot.released);
+        let ahead = working.filter_map(|(id, depot)| {
+            let covered = depot.reported.cursor.covered_to()?;
+            let log_time = depot.liveness.log_time(covered, self.now, time);
+            (covered > time + notice || log_time > time + CLOCKS_AGREE).then_some((id, log_time + notice))
+        });
+        let ahead = ahead.collect();
+        self.catalog.rules.place_change(ended, begun, ahead);
+    }
+
     /// Call after a change of rules, and before layouts are revised, since they lose the rules that this forgets.
     pub(super) fn follow_rules(&mut self) {
         let (mut covered_to, mut heard_of) = (Time::MAX, self.catalog.version - 1);
+        let mut awaited = BTreeSet::new();
         for id in 0..self.depots.len() as DepotId {
             self.cut_overtaken(id);
             let cursor = self.cursor(id);
             if !self.depots[id as usize].released {
                 covered_to = covered_to.min(cursor.time);
+                let at_depot = self.catalog.rules.terms().zip(self.catalog.rules.terms_at(id));
+                let is_later = |(all, own): &(RuleTerms, RuleTerms)| own.until > all.until.max(Some(cursor.time));
+                awaited.extend(at_depot.filter(is_later).map(|(all, _)| (all.born, all.until)));
                 heard_of = heard_of.min(if cursor.version < self.index.outline(id).version {
                     cursor.version
                 } else {
@@ -277,7 +307,9 @@ impl State {
                 });
             }
         }
-        self.catalog.rules.forget_ended(|terms| terms.until <= Some(covered_to) && terms.born <= heard_of);
+        self.catalog.rules.forget_ended(|terms| {
+            terms.until <= Some(covered_to) && terms.born <= heard_of && !awaited.contains(&(terms.born, terms.until))
+        });
         for (id, rule) in self.catalog.rules.in_force() {
             self.excursions.rules.entry(id).and_modify(|caption| caption.unit.clone_from(&rule.text.unit));
         }

@@ -4,6 +4,7 @@
 //! fair guess, so it goes by the state's own clock, which stands still while there is no leader.
 
 use serde::{Deserialize, Serialize};
+use tiertrack_query::Time;
 
 use crate::root::LeaderClock;
 use crate::time::{Duration, Mono};
@@ -15,11 +16,24 @@ pub(crate) struct Liveness {
     /// That was too long ago when its hub last reported.
     is_overdue: bool,
     confirmed: Option<LeaderClock>,
+    /// How far its coverage was ahead of the root's time when it last moved.
+    #[serde(with = "tiertrack_query::format::added")]
+    lead: Duration,
 }
 
 impl Liveness {
     pub fn is_overdue(&self) -> bool {
         self.is_overdue
+    }
+
+    /// A guess at its log time when the root's is `time`, which is after `covered`. A slow report spoils one way of working it
+    /// out, and a step of the root's clock the other.
+    pub fn log_time(&self, covered: Time, now: Mono, time: Time) -> Time {
+        (covered + (now - self.heard_at)).min(time + self.lead).max(covered + 1)
+    }
+
+    pub(super) fn note_lead(&mut self, covered: Time, roots: Time) {
+        self.lead = Duration::between(roots, covered);
     }
 
     pub fn is_older(&self, now: Mono, age: Duration) -> bool {

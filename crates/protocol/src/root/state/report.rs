@@ -76,6 +76,9 @@ impl State {
             let is_a_turn = has_moved && !self.is_replaying_older;
             depot.turns_since_restore = depot.turns_since_restore.saturating_add(is_a_turn.into());
             depot.liveness.hear(self.now, age, self.tuning.depot_overdue());
+            if let Some(time) = self.ticked_at.filter(|_| has_moved && !self.is_replaying_older) {
+                depot.liveness.note_lead(member.cursor.time, time);
+            }
             if member.age < u8::MAX {
                 depot.ownership.confirm(self.ticks.saturating_sub((age / TICK) as u64));
             }
@@ -150,7 +153,7 @@ impl State {
         let (depot, new) = (member.depot, member.cursor);
         let is_outrun = |terms: RuleTerms| new.outruns(terms, self.cursor(depot));
         new.version < self.index.outline(depot).version
-            && self.catalog.rules.terms().any(is_outrun)
+            && self.catalog.rules.terms_at(depot).any(is_outrun)
             && self.catalog.monitors(depot).iter().any(|monitor| is_outrun(monitor.terms))
     }
 
