@@ -17,6 +17,8 @@ on. A step that other machines have not made is never believed. Windowed queries
 **Tests.** Those in `sim/cases/root_clocks.rs`. Two older cases had a root believe a step against its hub. Their hub now makes the step too.
 
 **Cost.** A poll is about three packets for each hub: one 30 s after a lone root restarts, and one every 30 s while the leader's clock is in dispute.
+A root that has just started answers 503 until it has a second opinion, for at most 0.5 s, or 2.5 s after over a minute off.
 Those changes wait up to 4 s after a lone root restarts, and are refused while roots that were off for over a minute hear no other machine.
 
-**What is left.** One root and one hub that disagree cannot outvote each other, and the root's clock stands. So does that of a lone root at the founding.
+**What is left.** One root and one hub that disagree cannot outvote each other. The root's clock stands, unless only the hub's fits the recorded time.
+A lone root's also stands at the founding.

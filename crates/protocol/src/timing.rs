@@ -265,6 +265,8 @@ pub(crate) const GATHER_VOTES: Duration = secs(2);
 pub(crate) const CLOCKS_SECOND: Duration = secs(5);
 /// How long changes wait for some machine to second a clock that fits the recorded time, or to object. Hubs have redialled by then.
 pub const WAIT_FOR_SECOND: Duration = secs(4);
+/// How long after a start the other roots' heartbeats have brought their clocks.
+pub(crate) const FIRST_OPINION: Duration = millis(500);
 /// How often a leader asks again, while no other clock has agreed with its own. It costs each hub three packets.
 pub(crate) const POLL_EVERY: Duration = secs(30);
 /// Two clocks this close are not both wrong by chance.

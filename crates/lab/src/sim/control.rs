@@ -206,7 +206,7 @@ impl ControlRoom {
     fn pass_barriers(&mut self, at: Instant) {
         let Some(leader) = self.leader else { return };
         let Root { clock, steady, .. } = &mut self.roots[leader];
-        let time = steady.confirmed(clock.now(at));
+        let time = steady.told(clock.now(at));
         for (_, Root { clock, steady, .. }) in self.roots.iter_mut().enumerate().filter(|(number, _)| *number != leader)
         {
             steady.check(clock.now(at), self.state.recorded_time());

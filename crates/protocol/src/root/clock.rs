@@ -6,7 +6,7 @@
 //! - A clock at boot that is over a day from the time last recorded in the replicated state is put to a *vote* of the
 //!   hubs' wall clocks. Depots have no vote, since their log times came from the root in the first place. Until the vote
 //!   is counted the clock carries on from the last time that was known.
-//! - Any other clock at boot is usually right, so answers go by it at once. But it dates no change until a *poll* of the
+//! - Any other clock at boot is usually right, so answers go by it after a moment. But it dates no change until a *poll* of the
 //!   hubs and the other roots has seconded or overruled it, and steers no depot meanwhile. One that is within a minute of
 //!   the recorded time is polled at once only if some machine objects, which saves traffic when there is least to spare.
 //! - Until another machine has agreed with this one's clock, the poll is repeated, and the time that most agree on is
@@ -25,8 +25,8 @@ use crate::Now;
 use crate::clock::YEAR_2000;
 use crate::time::{ClockOffset, Duration, Mono, Wall};
 use crate::timing::{
-    CLOCK_GRAIN, CLOCK_STEP_NOTICE, CLOCKS_SECOND, GATHER_VOTES, LONGEST_DOWNTIME, LONGEST_LEAP, POLL_EVERY,
-    ROOT_CLOCK_WAIT, SMALL_CLOCK_STEP, VOTES_AGREE, WAIT_FOR_SECOND, WAIT_FOR_VOTERS,
+    CLOCK_GRAIN, CLOCK_STEP_NOTICE, CLOCKS_SECOND, FIRST_OPINION, GATHER_VOTES, LONGEST_DOWNTIME, LONGEST_LEAP,
+    POLL_EVERY, ROOT_CLOCK_WAIT, SMALL_CLOCK_STEP, VOTES_AGREE, WAIT_FOR_SECOND, WAIT_FOR_VOTERS,
 };
 
 /// Another machine whose clock has been read.
@@ -43,8 +43,8 @@ pub struct SteadyClock {
     doubt_since: Option<Mono>,
     /// The last step forward, and when answers start to show it.
     leap: (Duration, Mono),
-    /// Whether the clock at boot has been compared with the recorded time.
-    is_checked: bool,
+    /// When the clock at boot was compared with the recorded time, and what that was.
+    checked: Option<(Mono, Option<Time>)>,
     vote: Option<Vote>,
     poll: Option<Vote>,
     /// When the last poll closed, and this machine's clock then.
@@ -74,7 +74,7 @@ impl SteadyClock {
             offset: now.wall_offset(),
             doubt_since: None,
             leap: (Duration::ZERO, now.mono),
-            is_checked: false,
+            checked: None,
             vote: None,
             poll: None,
             polled: None,
@@ -88,9 +88,10 @@ impl SteadyClock {
     /// Call with [`super::State::recorded_time`] once the state is up to date, before leading or answering. Only the
     /// first call does anything. With no recorded time the clock is believed.
     pub fn check(&mut self, now: Now, recorded: Option<Time>) {
-        if std::mem::replace(&mut self.is_checked, true) {
+        if self.checked.is_some() {
             return;
         }
+        self.checked = Some((now.mono, recorded));
         let own = self.read(now).wall.to_time();
         if own < YEAR_2000 || recorded.is_some_and(|recorded| Duration::between(recorded, own).abs() > LONGEST_LEAP) {
             tracing::warn!(
@@ -130,9 +131,14 @@ impl SteadyClock {
         }
     }
 
-    /// Takes the leader's [`SteadyClock::confirmed`], which was read at some moment in the last `took`.
-    pub fn follow(&mut self, now: Now, leaders: Option<Time>, took: Duration) {
-        let Some(time) = leaders else { return self.led = self.led.and(Some(false)) };
+    /// For followers: the time that it answers by, if any, and whether that is confirmed.
+    pub fn told(&mut self, now: Now) -> Option<(Time, bool)> {
+        (self.can_answer(now) && self.is_usable()).then(|| (self.shown(now), self.confirmed(now).is_some()))
+    }
+
+    /// Takes what the leader has [`SteadyClock::told`], which was read at some moment in the last `took`.
+    pub fn follow(&mut self, now: Now, leaders: Option<(Time, bool)>, took: Duration) {
+        let Some((time, is_sure)) = leaders else { return self.led = self.led.and(Some(false)) };
         let earliest = ClockOffset::new(time.clamp(0, crate::cursor::END_OF_TIME), now.mono);
         if !(earliest - CLOCK_GRAIN..=earliest + took + CLOCK_GRAIN).contains(&self.offset) {
             self.offset = earliest;
@@ -142,7 +148,7 @@ impl SteadyClock {
         }
         (self.vote, self.poll, self.polled, self.doubt_since) = (None, None, None, None);
         self.objections_until = None;
-        (self.leap.0, self.is_confirmed, self.led) = (Duration::ZERO, self.is_own(now), Some(true));
+        (self.leap.0, self.is_confirmed, self.led) = (Duration::ZERO, is_sure && self.is_own(now), Some(is_sure));
     }
 
     /// Call while this root leads.
@@ -175,7 +181,7 @@ impl SteadyClock {
     fn close_poll_if_due(&mut self, now: Now) {
         let (own, current) = (now.wall_offset(), self.offset);
         let Some(poll) = self.poll.take_if(|poll| poll.is_over(now, current)) else { return };
-        let agreed = poll.agreed(own, current);
+        let agreed = poll.agreed(own, current).or_else(|| self.break_tie(&poll));
         if let Some(chosen) = agreed.filter(|&chosen| chosen != current && self.may_be_corrected(now)) {
             let is_leap = !poll.at_boot && chosen - current > VOTES_AGREE;
             self.move_to(now, chosen, if is_leap { CLOCK_STEP_NOTICE } else { Duration::ZERO });
@@ -190,6 +196,18 @@ impl SteadyClock {
             self.doubt_since = Some(now.mono);
         }
         self.polled = Some((now.mono, own));
+    }
+
+    /// The one other clock that a poll at boot has heard, if that carries on from the recorded time and this one does not.
+    fn break_tie(&self, poll: &Vote) -> Option<ClockOffset> {
+        let (checked_at, recorded) = self.checked?;
+        let fits = |offset: ClockOffset| {
+            recorded.is_some_and(|it| {
+                (-CLOCKS_SECOND..=VOTES_AGREE).contains(&Duration::between(it, offset.at(checked_at)))
+            })
+        };
+        let only = poll.clocks.values().next().filter(|_| poll.at_boot && poll.clocks.len() == 1);
+        only.copied().filter(|&other| fits(other) && !fits(self.offset))
     }
 
     fn weigh_step(&mut self, now: Now) {
@@ -216,7 +234,7 @@ impl SteadyClock {
         }
     }
 
-    /// The time that answers are given at, if it is sure enough to date a change by, or to give to other roots.
+    /// The time that answers are given at, if it is sure enough to date a change by.
     pub fn confirmed(&mut self, now: Now) -> Option<Time> {
         let time = self.read(now).wall.to_time();
         let may_move = self.poll.as_ref().is_some_and(|poll| {
@@ -234,7 +252,11 @@ impl SteadyClock {
         let agreed =
             self.poll.as_ref().filter(|it| it.at_boot).and_then(|it| it.agreed(now.wall_offset(), self.offset));
         let is_losing = agreed.is_some_and(|chosen| chosen != self.offset);
-        self.is_usable() && !is_losing || self.is_alone(now)
+        // So would one that nobody has had time to contradict.
+        let wait = if self.poll.is_some() { GATHER_VOTES + FIRST_OPINION } else { FIRST_OPINION };
+        let is_new =
+            self.led.is_none() && !self.is_confirmed && self.checked.is_some_and(|(at, _)| now.mono - at < wait);
+        self.is_usable() && !is_losing && !is_new || self.is_alone(now)
     }
 
     /// The time that answers are given at.
@@ -259,7 +281,7 @@ impl SteadyClock {
     }
 
     fn is_usable(&self) -> bool {
-        self.is_checked && self.vote.as_ref().is_none_or(|vote| !vote.at_boot)
+        self.checked.is_some() && self.vote.as_ref().is_none_or(|vote| !vote.at_boot)
     }
 
     fn is_alone(&self, now: Now) -> bool {
@@ -400,9 +422,10 @@ mod tests {
         let at = |mono| Now::from_millis(mono, T + mono + own);
         let mut clock = SteadyClock::new(at(0));
         clock.check(at(0), Some(T - 120_000));
-        assert!(clock.can_answer(at(0)) && clock.is_asking() && clock.confirmed(at(0)).is_none());
+        assert!(!clock.can_answer(at(0)) && clock.is_asking() && clock.confirmed(at(0)).is_none());
         others.iter().for_each(|&(voter, error)| clock.hear(at(100), voter, Wall::from_millis(T + 100 + error)));
-        assert_eq!(clock.can_answer(at(200)), own == 0);
+        assert!(own == 0 || !clock.can_answer(at(200)));
+        assert!(own != 0 || clock.can_answer(at(2500)));
         let known = clock.confirmed(at(13_000)).expect("the vote is over");
         assert!(!clock.is_asking() && clock.shown(at(13_000)) == known);
         known - (T + 13_000)
@@ -423,6 +446,25 @@ mod tests {
             let hubs: Vec<_> = (0..).map(Voter::Hub).zip(hubs.iter().copied()).collect();
             assert_eq!(error_after_short_outage(0, &hubs), 0);
         }
+    }
+
+    #[test]
+    fn a_lone_hub_overrules_a_root_if_only_its_clock_carries_on_from_the_recorded_time() {
+        let at = |mono| Now::from_millis(mono, T + mono + HOUR);
+        let mut clock = SteadyClock::new(at(0));
+        clock.check(at(0), Some(T - 5000));
+        clock.hear(at(100), Voter::Hub(0), Wall::from_millis(T + 100));
+        assert_eq!(clock.shown(at(13_000)), T + 13_000);
+    }
+
+    #[test]
+    fn a_follower_never_answers_by_its_own_wrong_clock_while_the_leader_is_unsure() {
+        let at = |mono| Now::from_millis(mono, T + mono + 40_000);
+        let mut clock = SteadyClock::new(at(0));
+        clock.check(at(0), Some(T));
+        assert!(!clock.can_answer(at(0)));
+        clock.follow(at(10), Some((T + 10, false)), Duration::ZERO);
+        assert_eq!((clock.can_answer(at(20)), clock.shown(at(20)), clock.confirmed(at(20))), (true, T + 20, None));
     }
 
     #[test]

@@ -147,7 +147,7 @@ impl Root {
     }
 
     /// Fails while this root does not know the time. `leaders` is the leader's time, if that knows it, read since `asked`.
-    async fn check_clock(&self, leaders: Option<Time>, asked: Instant) -> Result<(), ApiError> {
+    async fn check_clock(&self, leaders: Option<(Time, bool)>, asked: Instant) -> Result<(), ApiError> {
         // A state that has yet to be founded has nothing to check the clock against.
         let Some(recorded) = self.glance(|state| state.is_founded().then(|| state.recorded_time())).await else {
             return Ok(());
@@ -160,9 +160,7 @@ impl Root {
         }
         match clock.can_answer(now) {
             true => Ok(()),
-            false => {
-                Err(ApiError::unavailable("this root's clock is far from the last recorded time; asking other nodes"))
-            }
+            false => Err(ApiError::unavailable("this root is not yet sure of its clock; asking other nodes")),
         }
     }
 

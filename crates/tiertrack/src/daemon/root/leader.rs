@@ -58,7 +58,7 @@ impl SharedStatus {
     pub fn stamp(&self, wall: &Mutex<SteadyClock>) -> Vec<u8> {
         let now = clock::now();
         let clock = LeaderClock { epoch: *self.epoch.lock(), mono: now.mono };
-        postcard::to_stdvec(&(clock, wall.lock().confirmed(now))).expect("numbers can be serialised")
+        postcard::to_stdvec(&(clock, wall.lock().told(now))).expect("numbers can be serialised")
     }
 }
 
