@@ -8,7 +8,8 @@ rule. When a rule was deleted while the depot was cut off, an excursion that had
 **Fix.** The root notes how far ahead each depot's coverage is. When a rule is changed, deleted or brought back, it gives each depot that is ahead a
 boundary of its own: its log time then, and never within what is covered. Depots get it as the rule's `since` and `until`, so they are unchanged.
 
-**Test.** `a_change_of_rule_neither_repeats_nor_loses_an_excursion_in_a_log_that_is_ahead`. The simulator now takes each boundary from the root, and
+**Test.** `a_change_of_rule_neither_repeats_nor_loses_an_excursion_in_a_log_that_is_ahead`, and
+`a_new_rule_is_awaited_until_a_log_that_is_ahead_has_its_excursions_listed`. The simulator now takes each boundary from the root, and
 checks that it is no later than the log's true lead allows.
 
 **Cost.** A number for each depot in the snapshot, and two for each rule and depot that was ahead.
@@ -16,7 +17,8 @@ checks that it is no later than the log's true lead allows.
 **What is left.**
 
 - A rule with a new name covers all that is logged after its `since`, as the contract says. A depot that is ahead may be covered past that already.
-  The roots hold no readings, so they cannot list its excursions until it next reports. Only a later `since` would avoid that, and one wrong clock
-  would then keep the rule from every depot. `known_issue_a_new_rules_excursion_is_listed_late_if_a_log_was_covered_past_its_since` shows it.
+  The roots hold no readings, so they cannot list its excursions until it next reports. The request now waits up to 8 s for that, which leaves
+  depots that are offline. Only a later `since` would avoid that, and one wrong clock
+  would then keep the rule from every depot. `known_issue_a_new_rules_excursion_is_listed_late_at_an_offline_depot_whose_log_is_ahead` shows it.
 - The root cannot know of a leap, or of time spent switched off, at a depot that it does not hear. The depot would have to choose the boundary itself and
   keep it on its disk. That was not built.

@@ -93,7 +93,7 @@ fn change_rule(world: &mut World, held_for: Option<Millis>) {
     };
     let command = Command::Admin { who: "operator".into(), time: world.control.time(world.now), change };
     world.control.administer(world.now, command, Some(Edit::Rule("x".into(), rule)));
-    world.run_for(1000).unwrap();
+    world.run_for(100).unwrap();
 }
 
 /// Gives the first depot a run that lasts 10 s, and ends it.
@@ -133,8 +133,22 @@ fn a_change_of_rule_neither_repeats_nor_loses_an_excursion_in_a_log_that_is_ahea
 }
 
 #[test]
+fn a_new_rule_is_awaited_until_a_log_that_is_ahead_has_its_excursions_listed() {
+    let mut world = network();
+    after(&mut world, Action::Reboot { depot: 0, error: 600_000 }, 10_000);
+    have_excursion(&mut world);
+    change_rule(&mut world, Some(5000));
+    let began = world.now;
+    while world.control.state.awaits_excursions_of(0) && world.now < began + 7000 {
+        world.run_for(100).unwrap();
+    }
+    assert!(world.now > began && !world.control.state.awaits_excursions_of(0));
+    assert!(world.control.state.excursions().newest_first(None, false).any(|(id, _)| id.depot == 0));
+}
+
+#[test]
 #[should_panic(expected = "listed late")]
-fn known_issue_a_new_rules_excursion_is_listed_late_if_a_log_was_covered_past_its_since() {
+fn known_issue_a_new_rules_excursion_is_listed_late_at_an_offline_depot_whose_log_is_ahead() {
     let mut world = network();
     after(&mut world, Action::Reboot { depot: 0, error: 600_000 }, 10_000);
     have_excursion(&mut world);

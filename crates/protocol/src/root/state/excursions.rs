@@ -21,7 +21,7 @@ use crate::Cursor;
 use crate::answers::AuditEntry;
 use crate::root::{Outcome, State};
 use crate::time::Duration;
-use crate::timing::CLOCKS_AGREE;
+use crate::timing::{CLOCKS_AGREE, STALE_AFTER};
 
 /// Beyond this many, the depots that have the most lose their oldest that have ended. They take about 150 MB.
 const MOST_KEPT: usize = 1_000_000;
@@ -265,6 +265,17 @@ impl State {
         for id in Vec::from_iter(self.excursions.open_at(depot)) {
             self.excursions.end(id, end, true, self.ticked_at.unwrap_or(end));
         }
+    }
+
+    /// Whether a depot that is reporting was covered past a new rule's `since` before the rule existed, as it is if its log is
+    /// ahead, and has yet to say what excursions that gives it.
+    pub fn awaits_excursions_of(&self, rule: RuleId) -> bool {
+        let Some(rule) = self.catalog.rules.get(rule) else { return false };
+        (0..).zip(&self.depots).any(|(id, depot)| {
+            let (cursor, terms) = (depot.reported.cursor, rule.terms_at(id));
+            let is_unheard = cursor.version < terms.born && terms.born <= self.index.outline(id).version;
+            is_unheard && terms.since < Some(cursor.time) && !depot.liveness.is_older(self.now, STALE_AFTER)
+        })
     }
 
     /// Call when a rule that had the id `ended` has been changed at `time`, to take effect after `notice`.

@@ -76,8 +76,12 @@ impl State {
             let is_a_turn = has_moved && !self.is_replaying_older;
             depot.turns_since_restore = depot.turns_since_restore.saturating_add(is_a_turn.into());
             depot.liveness.hear(self.now, age, self.tuning.depot_overdue());
-            if let Some(time) = self.ticked_at.filter(|_| has_moved && !self.is_replaying_older) {
-                depot.liveness.note_lead(member.cursor.time, time);
+            // A new leader may commit a report before its first tick, when the time is not known.
+            let is_timed = has_moved && clock.epoch == self.leader.clock.epoch && !self.is_replaying_older;
+            if let Some(time) = self.ticked_at.filter(|_| is_timed) {
+                depot
+                    .liveness
+                    .note_lead(member.cursor.time, time + clock.mono.saturating_since(self.leader.clock.mono));
             }
             if member.age < u8::MAX {
                 depot.ownership.confirm(self.ticks.saturating_sub((age / TICK) as u64));

@@ -1,6 +1,6 @@
 //! Managing excursion rules while the network runs.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::{Path, State};
@@ -16,6 +16,9 @@ use super::{Admin, Refusal, Viewer, parse};
 use crate::daemon::root::Root;
 use crate::daemon::root::handle::blocking;
 use crate::http::ApiError;
+
+/// A depot has a new rule within a beat or two, and reports under it in the next. Clients commonly give up after 10 s.
+const LONGEST_WAIT: Duration = Duration::from_secs(8);
 
 #[derive(Serialize, Deserialize, ToSchema)]
 pub(crate) struct StandingRule {
@@ -80,12 +83,17 @@ pub(super) async fn put(
     body: Bytes,
 ) -> Result<Json<StandingRule>, ApiError> {
     let (text, catalog): (RuleText, _) = (parse(&body)?, root.glance(|state| state.shared_catalog()).await);
+    let asked = Instant::now();
     match root.change(&who, Change::PutRule { name: name.clone(), text: text.clone() }).await? {
         Outcome::Rule { id, since } => {
             let (warnings, text) = blocking(move || (catalog.rule_warnings(&text), text)).await;
             // So the rule covers whatever is logged after the reply.
             let wait = since.map_or(0, |since| since + 1 - root.time()).clamp(0, RULE_NOTICE.as_millis());
             tokio::time::sleep(Duration::from_millis(wait as u64)).await;
+            // And what it finds in logs that are ahead is listed by then.
+            while asked.elapsed() < LONGEST_WAIT && root.glance(move |state| state.awaits_excursions_of(id)).await {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
             Ok(Json(StandingRule { name, id, since, text, warnings }))
         }
         other => Err(ApiError::internal(format!("the leader answered {other:?}"))),
