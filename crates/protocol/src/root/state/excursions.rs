@@ -23,7 +23,7 @@ use crate::root::{Outcome, State};
 use crate::time::Duration;
 use crate::timing::{CLOCKS_AGREE, STALE_AFTER};
 
-/// Beyond this many, the depots that have the most lose their oldest that have ended. They take about 150 MB.
+/// The newest this many are kept, and so is each depot's fair share of this many. They take about 150 MB, or at worst twice that.
 const MOST_KEPT: usize = 1_000_000;
 /// Excursions are kept in pages by their starts, so that a report copies only one while a snapshot holds the record.
 const PAGE: Millis = 600_000;
@@ -183,7 +183,7 @@ impl ExcursionRecord {
     fn keep_newest(&mut self, most: usize, is_fair: bool) {
         let all = || self.pages.values().flat_map(|page| &page.excursions);
         let mut excess = Excess::by_depot(all().map(|(id, _)| id.depot), most, is_fair);
-        let oldest = all().filter(|(id, _)| excess.take_one(id.depot));
+        let oldest = all().take(self.count.saturating_sub(most)).filter(|(id, _)| excess.take_one(id.depot));
         for id in Vec::from_iter(oldest.filter(|(_, it)| it.end.is_some()).map(|(&id, _)| id)) {
             let page = self.page(id);
             page.unacknowledged -= usize::from(page.excursions.remove(&id).is_some_and(|it| it.acknowledged.is_none()));
@@ -358,9 +358,20 @@ mod tests {
 
     #[test]
     fn a_depot_that_makes_up_excursions_pushes_out_only_its_own() {
-        let mut record = ExcursionRecord::default();
         let (honest, forged) = ((0..3).map(|start| (2, start)), (0..100).map(|no| (1, 1000 * PAGE + no)));
-        for (depot, start) in honest.chain(forged) {
+        assert_eq!(kept_of_ten(honest.chain(forged)), [10, 3]);
+    }
+
+    #[test]
+    fn a_busy_depot_loses_none_of_the_newest_to_a_quiet_ones_old_excursions() {
+        let (old, new) = ((0..20).map(|start| (2, start)), (0..9).map(|no| (1, 1000 * PAGE + no)));
+        assert_eq!(kept_of_ten(old.chain(new)), [9, 5]);
+    }
+
+    /// How many of these starts at depots 1 and 2 are kept, by a record that is meant for ten.
+    fn kept_of_ten(starts: impl Iterator<Item = (DepotId, Time)>) -> [usize; 2] {
+        let mut record = ExcursionRecord::default();
+        for (depot, start) in starts {
             let (id, extremes) = (ExcursionId { start, depot, sensor: 0, rule: 0 }, Extremes::of(9));
             record.begin(
                 id,
@@ -369,8 +380,7 @@ mod tests {
             record.end(id, start, false, 0);
         }
         record.keep_newest(10, true);
-        let kept = |depot| record.newest_first(None, false).filter(|(id, _)| id.depot == depot).count();
-        assert_eq!((kept(2), kept(1)), (3, 7));
+        [1, 2].map(|depot| record.newest_first(None, false).filter(|(id, _)| id.depot == depot).count())
     }
 
     #[test]
