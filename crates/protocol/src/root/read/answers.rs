@@ -286,6 +286,12 @@ impl<'a> View<'a> {
                 // A depot that has not heard of the query has not heard of a later sensor either, and so owes it nothing.
                 let own = group.changed.binary_search_by_key(&id, |it| it.0).map(|at| group.changed[at].1);
                 let time = if version < query.born && !own.is_ok_and(|it| it.added > query.born) { -1 } else { time };
+                // Likewise a held row lacks nothing from a depot until that hears of its first sensor in the row.
+                let time = match own.ok().filter(|it| version < it.added && (time >= 0 || it.added > query.born)) {
+                    Some(it) if depot.cursor.version < it.added => depot.cursor.time,
+                    Some(it) => snapshot.holds.covered_before(id, it.added).unwrap_or(time).max(time),
+                    None => time,
+                };
                 if time != depot.cursor.time {
                     coverage.insert(entry.name.clone(), (time >= 0).then_some(time));
                 }

@@ -46,12 +46,20 @@ pub(crate) struct Holds {
     ranges: BTreeMap<Cell, Vec<(RangeInclusive<Time>, u64)>>,
     /// How far each depot was covered just before that version.
     coverage: BTreeMap<u64, Shared<Coverage>>,
+    /// Each depot's last coverage before it heard of new sensors, oldest first, for as long as any row is held.
+    #[serde(with = "tiertrack_query::format::added")]
+    before_sensors: Shared<BTreeMap<DepotId, Coverage>>,
 }
 
 impl Holds {
     pub fn get(&self, key: Key<Cell>) -> Option<(Option<Span>, &Shared<Coverage>)> {
         let (span, version) = self.rows.get(&key).copied().or_else(|| Some((None, self.held_for_good(key)?)))?;
         Some((span, &self.coverage[&version]))
+    }
+
+    /// How far a depot was covered before it heard of the sensors that were `added` in a version, if a row was held then.
+    pub fn covered_before(&self, depot: DepotId, added: Version) -> Option<Time> {
+        self.before_sensors.get(&depot)?.iter().rev().find(|&&(_, version)| version < added).map(|&(time, _)| time)
     }
 
     /// The version of the earliest range that this row is in.
@@ -78,6 +86,9 @@ impl Holds {
         let ranges = self.ranges.values().flatten().map(|range| range.1);
         let used: BTreeSet<u64> = self.rows.values().map(|row| row.1).chain(ranges).collect();
         self.coverage.retain(|version, _| used.contains(version));
+        if used.is_empty() {
+            self.before_sensors = Shared::default();
+        }
     }
 }
 
@@ -216,6 +227,9 @@ impl State {
         edit.rows.clear();
         self.edit.rows = edit.rows;
         self.edit.rows.shrink_to(USUAL_EDIT);
+        if held || !self.holds.coverage.is_empty() {
+            edit.cursors.iter().for_each(|(&depot, &before)| self.note_new_sensors(depot, before));
+        }
         if held {
             let mut coverage = self.coverage();
             edit.cursors.into_iter().for_each(|(depot, before)| coverage[depot as usize] = before);
@@ -242,6 +256,15 @@ impl State {
             self.unsettled.extend(&wide);
         }
         !wide.is_empty()
+    }
+
+    /// A held row covers a depot that has no sensor in it as far as `sources` does, and that must not move back if it gains one.
+    fn note_new_sensors(&mut self, depot: DepotId, before: (Time, Version)) {
+        let (heard, sensors) =
+            (before.1 + 1..=self.cursor(depot).version, &self.catalog.depots[depot as usize].sensors);
+        if !heard.is_empty() && sensors.iter().any(|sensor| heard.contains(&sensor.added)) {
+            self.holds.before_sensors.entry(depot).or_default().push(before);
+        }
     }
 
     /// Tells the alarms that a depot's cursor has moved on from `before`.
@@ -296,5 +319,63 @@ impl State {
             reported.per_depot.get(Key { id, window: None }).filter(|_| query.born <= reported.cursor.version)
         });
         query.merge_depots(parts)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, QueryText, Within};
+
+    use super::*;
+    use crate::Tuning;
+    use crate::root::{Change, Command, Selection};
+
+    const T: Time = 1_800_000_000_000;
+
+    /// Each sensor is at the depot that its name ends with.
+    fn fleet(sensors: &[&str]) -> Fleet {
+        let depot = |name: &str| FleetDepot { name: name.into(), hub: "h".into(), labels: Vec::new() };
+        let sensor = |name: &&str| FleetSensor { name: (*name).into(), depot: name[1..].into(), labels: Vec::new() };
+        Fleet {
+            hubs: vec![FleetHub { name: "h".into(), address: None }],
+            depots: vec![depot("0"), depot("1")],
+            sensors: sensors.iter().map(sensor).collect(),
+            ..Fleet::default()
+        }
+    }
+
+    /// Moves the second depot's cursor, and says how far the held row then covers it.
+    fn cover(state: &mut State, time: Time, version: Version) -> Option<Time> {
+        state.touch_cursor(1);
+        let cursor = &mut state.depots[1].reported.cursor;
+        (cursor.time, cursor.version, cursor.fleet) = (time, version, version);
+        state.publish();
+        let selection = Selection { from: Some(T), to: Some(T), queries: None };
+        let answers = state.read_snapshot(&selection, T + 5000, &[]).unwrap().answers();
+        answers.answers[0].rows[0].coverage.get("1").copied().unwrap_or(Some(time))
+    }
+
+    #[test]
+    fn a_held_rows_coverage_of_a_depot_does_not_move_back_when_it_gains_its_first_sensor() {
+        let (sql, every) = ("SELECT count(*) FROM readings WHERE sensor >= 't'".into(), Some("1m".into()));
+        let text = QueryText { sql, within: Within::Absolute(0.0), every, over: None, held_for: None, alarm: None };
+        let catalog = Catalog::found(&fleet(&["t0", "d1"]), &[("q".into(), text)].into()).unwrap().into();
+        let mut state = State::default();
+        state.apply(Command::Found { catalog, tuning: Tuning::default(), admin: [0; 32], time: T });
+        let add = |state: &mut State, sensors| {
+            state.apply(Command::Admin {
+                who: String::new(),
+                time: T,
+                change: Change::ApplyFleet(fleet(sensors).into()),
+            });
+        };
+        cover(&mut state, T + 1, 0);
+        state.hold_for_good(Cell { query: 0, group: 0 }, T..=T);
+        assert_eq!([2, 3].map(|at| cover(&mut state, T + at, 0)), [Some(T + 2), Some(T + 3)]);
+
+        add(&mut state, &["t0", "d1", "t1"]);
+        assert_eq!([(4, 0), (5, 1)].map(|(at, version)| cover(&mut state, T + at, version)), [Some(T + 4); 2]);
+        add(&mut state, &["t0", "d1", "t1", "u1"]);
+        assert_eq!([(6, 1), (7, 2)].map(|(at, version)| cover(&mut state, T + at, version)), [Some(T + 4); 2]);
     }
 }
