@@ -8,9 +8,14 @@ of them.
 
 **Fix.** After trying a change on a copy of its state, a root compiles the layouts of the heaviest depots, ended rules included.
 It refuses the change if one is over 4 MiB or would fail the depot's own checks, unless it was no better before. A founding fleet
-is checked too.
+is checked too. So are the heaviest of the depots that the change touches, since a query for one small depot got through.
 
-**Tests.** `a_query_or_a_fleet_that_a_depot_could_not_take_is_refused`, `absurd_requests_are_refused_and_the_root_carries_on`.
+**Still open.** A depot's weight leaves out its predicates. A long condition on limits that differ for each sensor can make a light
+depot's layout too large unseen, if the query also touches 16 heavier depots. Compiling every layout would add about a second of
+processor time to each change in Coldway. `known_issue_a_query_for_every_depot_is_checked_only_at_the_heaviest` shows it.
+
+**Tests.** `a_query_or_a_fleet_that_a_depot_could_not_take_is_refused`,
+`a_query_for_one_small_depot_is_checked_at_that_depot`, `absurd_requests_are_refused_and_the_root_carries_on`.
 
 **Cost.** Layouts of 4 to 6 MiB, which used to work, can no longer be made or grown. At least 16 more layouts are compiled for
 each change.

@@ -14,8 +14,8 @@ use crate::root::{Change, Command, Outcome};
 
 /// A depot saves its layout in a note of at most 6 MiB, with its tokens and its own numbering of its sensors.
 const MOST_LAYOUT_BYTES: usize = 4 << 20;
-/// Compiling every layout would take longer than most changes do. These many of the heaviest are compiled, and all that weigh
-/// over [`HEAVY`].
+/// Compiling every layout would take longer than most changes do. These many of the heaviest are compiled, as many of those
+/// that the change touches, and all that weigh over [`HEAVY`].
 const ALWAYS_COMPILED: usize = 16;
 /// A unit of weight takes about three bytes, so this is a tenth of what a depot can take.
 const HEAVY: usize = MOST_LAYOUT_BYTES / 30;
@@ -68,7 +68,10 @@ impl State {
         let working = (0..).zip(&self.catalog.depots).filter(|(_, entry)| entry.retired_at.is_none());
         let mut depots = Vec::from_iter(working.map(|(depot, _)| (weight(depot), depot)));
         depots.sort_by_key(|&(weight, _)| Reverse(weight));
-        depots.truncate(depots.partition_point(|&(weight, _)| weight > HEAVY).max(ALWAYS_COMPILED));
+        let lighter = depots.partition_point(|&(weight, _)| weight > HEAVY).max(ALWAYS_COMPILED).min(depots.len());
+        let is_touched = |&(_, depot): &(usize, DepotId)| self.index.outline(depot).version > before.version;
+        let touched = depots.split_off(lighter).into_iter().filter(is_touched);
+        depots.extend(touched.take(ALWAYS_COMPILED.saturating_sub(depots.iter().filter(|it| is_touched(it)).count())));
 
         let (mut compiler, mut earlier) = (self.catalog.compiler(), before.compiler());
         for (_, depot) in depots {
@@ -210,5 +213,34 @@ mod tests {
         }
         assert!(state.duplicate().rehearse(admin(Change::ApplyFleet(fleet(1000).into()))).is_ok());
         assert!(state.rehearse(admin(Change::ApplyFleet(fleet(5000).into()))).is_err());
+    }
+
+    /// Tries a long condition, which is another for each sensor of one small depot, beside many larger depots.
+    fn try_on_a_small_depot(filter: &str) -> Result<(), Problems> {
+        let mut fleet = Fleet { sensor_labels: vec!["max_c".into()], ..fleet(500) };
+        (0..).zip(&mut fleet.sensors).for_each(|(no, sensor)| sensor.labels = vec![format!("{}", 5000 + no)]);
+        for depot in (0..ALWAYS_COMPILED).map(|no| format!("large{no}")) {
+            let sensor =
+                |no| FleetSensor { name: format!("{depot}-{no}"), depot: depot.clone(), labels: vec!["0".into()] };
+            fleet.sensors.extend((0..600).map(sensor));
+            fleet.depots.push(FleetDepot { name: depot, hub: "h".into(), labels: Vec::new() });
+        }
+        let mut state = founded(0);
+        state.apply(admin(Change::ApplyFleet(fleet.into())));
+        let list = |length| Vec::from_iter((0..length).map(|no| (1000 + no).to_string())).join(",");
+        let long = format!("value > max_c OR (value IN ({}) AND previous IN ({}))", list(20), list(100));
+        state.rehearse(put(&format!("SELECT max(value) FROM latest WHERE {filter} ({long})"), None))
+    }
+
+    #[test]
+    fn a_query_for_one_small_depot_is_checked_at_that_depot() {
+        assert!(try_on_a_small_depot("depot = 'd' AND").unwrap_err().0[0].contains("depot `d` could not take"));
+    }
+
+    /// Known issue: a depot's weight leaves out its predicates, so one that they alone make too large may go unchecked.
+    #[test]
+    #[should_panic(expected = "it was accepted")]
+    fn known_issue_a_query_for_every_depot_is_checked_only_at_the_heaviest() {
+        assert!(try_on_a_small_depot("").is_err(), "it was accepted");
     }
 }
