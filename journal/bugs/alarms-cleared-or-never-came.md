@@ -10,5 +10,11 @@
 | A lost disk raised no `readings_lost` | Only a covered stretch that was not archived raised it, and there may be none | `reset_at` raises it too, for a day from the next report | `each_lost_disk_is_a_loss_of_its_own_even_if_all_that_was_covered_is_archived` |
 | A hub that was given no archive raised nothing | Only depots that were being archived were judged | All are, once any is | `only_a_current_depot_that_should_be_archived_can_put_its_hub_behind` |
 
+**Still open.**
+- A rejection that has not been reported is forgotten when its depot restarts, so it raises no alarm. Its sender was told.
+  `known_issue_a_rejection_in_an_outage_does_not_outlast_a_restart` shows it.
+- If a depot's disk is lost and the roots are restored, no node knows how far it was archived since the backup. `readings_lost` is then due, but
+  its stretch starts too early. `known_issue_restored_roots_take_archived_readings_for_lost` shows it.
+
 **Cost.** A small command every second or two while some trouble is waiting. `rejecting` stands for longer after a restart. A depot that dies
 while it is behind keeps `archive_behind` standing until it is back or retired.

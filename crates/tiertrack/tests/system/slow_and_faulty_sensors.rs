@@ -75,3 +75,21 @@ fn the_control_room_sees_what_a_depot_rejected_and_why() {
     });
     assert!(succeeded(details).contains("valid range, -40 to 60"));
 }
+
+/// Known issue: a depot keeps its rejections only in memory until it has reported them. Their senders were told, but no alarm is.
+#[test]
+#[should_panic(expected = "the rejection is forgotten")]
+fn known_issue_a_rejection_in_an_outage_does_not_outlast_a_restart() {
+    let mut network = Network::start_with(fleet, &["--no-sensors"]);
+    ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
+    assert_eq!(send(&network, "d1", "probe", now(), 327.67)["rejected"][0]["index"], 0);
+    network.kill("d1");
+    network.restart("d1");
+    let restarted_at = now();
+    network.restart("h1");
+    network.await_source("d1", "has reported", |source| {
+        let has_reported = source["covered_to"].as_i64() > Some(restarted_at);
+        assert!(!has_reported || source["rejecting"] == json!(["invalid_value"]), "the rejection is forgotten");
+        has_reported
+    });
+}

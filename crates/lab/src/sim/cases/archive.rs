@@ -117,3 +117,19 @@ fn a_retired_depot_archives_all_that_was_covered() {
         assert_eq!((source.archived_to, source.unarchived, world.store.excused), (source.covered_to, None, 0));
     }
 }
+
+/// Known issue: how far a depot is archived is known only to its disk and to the roots. If the disk is lost and the roots go
+/// back to a backup, `readings_lost` names a stretch that the archive has.
+#[test]
+#[should_panic(expected = "the archive has some of these")]
+fn known_issue_restored_roots_take_archived_readings_for_lost() {
+    let mut world = World::new(Plan { has_archive: true, ..calm(1, 2) }, false).unwrap();
+    world.run_for(100_000).unwrap();
+    after(&mut world, Action::BackupRoots, 200_000);
+    let archived_to = world.shown.0.sources[0].archived_to.unwrap();
+    after(&mut world, Action::Wipe { depot: 0 }, 0);
+    after(&mut world, Action::RestoreRoots, 0);
+    after(&mut world, Action::Start { node: Node::Depot(0) }, 150_000);
+    let missed = world.shown.0.sources[0].unarchived;
+    assert!(missed.is_none_or(|it| it.from > archived_to), "the archive has some of these: {missed:?}");
+}

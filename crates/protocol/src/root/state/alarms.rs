@@ -237,10 +237,13 @@ impl AlarmRecord {
             if windows.iter().all(|times| reported.gaps(times).next().is_none()) {
                 continue;
             }
+            let stands_alone = windows.iter().any(|it| !reported.overlaps(&(it.start - 1..it.end + 1)));
             reported.extend(windows.iter().cloned());
             let episode = self.raise(&trouble, reason.clone(), time, true, &mut news);
             // Windows that follow on from those it stands for are the same trouble going on.
-            let is_apart = |known: &Range<Time>| windows.iter().any(|it| it.end < known.start || known.end < it.start);
+            let is_apart = |known: &Range<Time>| {
+                stands_alone || windows.iter().any(|it| it.end < known.start || known.end < it.start)
+            };
             if has_alerts && !news.contains_key(&trouble) && episode.windows.as_ref().is_none_or(is_apart) {
                 news.insert(trouble, Some(episode.clone()));
                 episode.reason = reason;

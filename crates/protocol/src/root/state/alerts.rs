@@ -156,4 +156,14 @@ mod tests {
         record.apply(Verdicts { ended: vec![(row(), None), (row(), Some(300))], ..at(1_000_000) });
         assert!(record.replaced.is_empty());
     }
+
+    #[test]
+    fn a_late_breach_between_two_that_have_paged_is_an_alert_of_its_own() {
+        let record = &mut AlarmRecord::default();
+        firing(record, breach(100, 90));
+        firing(record, breach(200, 0));
+        let paged = [None, Some(200)].map(|it| (row(), it)).into();
+        assert_eq!(firing(record, Verdicts { paged, ..at(300) }), [Some(200)]);
+        assert_eq!(firing(record, breach(400, 40)), [Some(400)]);
+    }
 }

@@ -229,3 +229,34 @@ fn unsure(root: &str, why: &str, now: Time) -> Value {
         "endsAt": rfc3339(now + UNSURE_LEASE),
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicU32, Ordering};
+
+    use axum::routing::get;
+
+    use super::*;
+
+    /// Known issue: that an alert has paged is inferred from time. If Alertmanager cannot reach its receiver for all of that
+    /// time, an alert for something that is over is resolved, and pages nobody.
+    #[tokio::test]
+    #[should_panic(expected = "it is taken to have paged")]
+    async fn known_issue_an_alert_counts_as_paged_while_every_notification_fails() {
+        static FAILURES: AtomicU32 = AtomicU32::new(0);
+        let status =
+            async || json!({"config": {"original": "route:\n  group_wait: 1s\n  group_interval: 1s\n"}}).to_string();
+        let metrics = async || {
+            let failures = FAILURES.fetch_add(1, Ordering::Relaxed);
+            format!("alertmanager_notifications_failed_total{{integration=\"webhook\"}} {failures}\n")
+        };
+        let routes = axum::Router::new().route("/api/v2/status", get(status)).route("/metrics", get(metrics));
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let alertmanager: Alertmanager = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
+        tokio::spawn(axum::serve(listener, routes).into_future());
+
+        let since = alertmanager.contact(0).await.unwrap().firing_since(None);
+        sleep(REPEAT).await;
+        assert!(!alertmanager.contact(0).await.unwrap().has_paged(since), "it is taken to have paged");
+    }
+}

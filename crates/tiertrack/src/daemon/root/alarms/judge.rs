@@ -106,6 +106,7 @@ impl Judge {
 
 #[cfg(test)]
 mod tests {
+    use tiertrack_protocol::answers::Answers;
     use tiertrack_protocol::root::Episode;
 
     use super::*;
@@ -164,6 +165,21 @@ mod tests {
         });
         let [first, both, second] = ["a 5000 None", "ab 5000 Some(11000)", "b 5000 Some(11000)"];
         assert_eq!(rounds, ["", first, first, both, second, second]);
+    }
+
+    #[test]
+    fn a_depot_that_keeps_claiming_damage_does_not_hide_anothers_second_lost_disk() {
+        let source = |depot: &str, damaged_files: u16, reset_at: Option<Time>| {
+            let source = serde_json::json!({"depot": depot, "hub": "h", "home": "h", "covered_to": 900, "readings": 0,
+                "stale": false, "silent": {}, "reset_at": reset_at, "damaged_files": damaged_files});
+            serde_json::from_value(source).unwrap()
+        };
+        let (mut judge, mut record) = (Judge::default(), AlarmRecord::default());
+        for (time, files, reset_at) in [(1000, 0, 100), (2000, u16::MAX, 200), (3000, u16::MAX - 1, 200)] {
+            let sources = vec![source("thief", files, None), source("d", 0, Some(reset_at))];
+            record.apply(judge.weigh(&record, Signs::read(&Answers { time, sources, ..Answers::default() }, &[])));
+        }
+        assert_eq!(record.latest[&Trouble::ReadingsLost("d".into())].alert.noticed_at, Some(2000));
     }
 
     #[test]

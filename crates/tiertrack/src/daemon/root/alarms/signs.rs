@@ -34,6 +34,8 @@ const ARCHIVE_BEHIND_FOR: Millis = 30_000;
 /// A loss cannot be undone, so its alarm stands until every shift has seen it.
 const LOSS_STANDS_FOR: Millis = 86_400_000;
 const SENSORS_NAMED: usize = 10;
+/// The count is the depot's own word, and must not take all the room for causes in a round. Past this, only a loss is news.
+const MOST_DAMAGED_FILES: u16 = 200;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Sign {
@@ -159,7 +161,8 @@ fn damage(source: &Source) -> Sign {
     }
     let lost = source.lost.last().map(|(from, to)| format!(", and last lost the readings logged from {from} to {to}"));
     let reason = format!("it has set aside {} of its files{}", source.damaged_files, lost.unwrap_or_default());
-    let causes = (0..source.damaged_files).map(Cause::from).chain(source.lost.last().map(cause));
+    let files = 0..source.damaged_files.min(MOST_DAMAGED_FILES);
+    let causes = files.map(Cause::from).chain(source.lost.last().map(cause));
     Sign::Several { reason, causes: causes.map(|it| (it, 0)).collect() }
 }
 
@@ -376,5 +379,18 @@ mod tests {
         let signs = Signs::read(&answers, &[hub("h1"), hub("h2")]).of;
         assert_eq!(signs[&Trouble::HubThrottled("h1".into())], Sign::Absent(7));
         assert!(matches!(signs[&Trouble::HubThrottled("h2".into())], Sign::Present { patience: THROTTLED_FOR, .. }));
+    }
+
+    #[test]
+    fn a_retired_depot_that_never_hands_over_its_last_readings_has_lost_them() {
+        let is_lost = |archived_to: Time, age: Millis| {
+            let source = serde_json::json!({"depot": "d", "hub": "h1", "home": "h1", "covered_to": 200_000, "readings": 0,
+                "stale": true, "silent": {}, "reset_at": null, "archived_to": archived_to, "archiving": true});
+            let retired = vec![serde_json::from_value(source).unwrap()];
+            let signs = Signs::read(&Answers { time: 200_000 + age, retired, ..Answers::default() }, &[]).of;
+            matches!(signs.get(&Trouble::ReadingsLost("d".into())), Some(Sign::Several { .. }))
+        };
+        assert_eq!([149_999, 150_000, LOSS_STANDS_FOR].map(|age| is_lost(180_000, age)), [false, true, false]);
+        assert!(!is_lost(200_000, 150_000));
     }
 }
