@@ -17,4 +17,6 @@ waits for a thief's trials.
 `a_change_is_made_only_on_the_catalog_that_it_was_tried_on`, `absurd_requests_are_refused_and_the_root_carries_on`.
 
 **Cost.** A change takes about twice as long to be answered, and one root holds a second copy of what it changes meanwhile. A very
-large change of fleet may have to be made in steps on a slow machine.
+large change of fleet may have to be made in steps on a slow machine. The finest percentiles are near the limit too. Over all of
+Coldway, one of 500 buckets by `customer` or `kind` was refused by a debug build with one thread, and taken with four. Release 0.2.0
+took it in 3 s of processor time. The trial does not bound memory, and with those queries it raised a root's peak from 350 to 600 MB.
