@@ -600,6 +600,12 @@ pub struct Place {
 pub struct Usage(pub [u8; 6]);
 
 impl Usage {
+    /// What is certainly still in the minute, so much later.
+    pub(crate) fn after(self, time: Duration) -> Usage {
+        let parts = (time.as_millis().max(0) as usize).div_ceil(10_000);
+        Usage(std::array::from_fn(|part| part.checked_sub(parts).map_or(0, |earlier| self.0[earlier])))
+    }
+
     pub fn percent(self) -> u64 {
         self.0.into_iter().map(u64::from).sum::<u64>() / 2
     }

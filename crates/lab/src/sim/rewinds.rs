@@ -80,6 +80,8 @@ pub struct Rewinds {
     /// By depot, name and number in the log.
     readings: BTreeMap<(usize, &'static str, SensorNo), Vec<Acknowledged>>,
     is_feeding: bool,
+    /// When `throttled` last waived promise 6.
+    throttled_at: Option<Millis>,
     /// The roots have no room for what they forgot, so readings may be listed as lost.
     pub may_lose: bool,
 }
@@ -150,6 +152,7 @@ impl Rewinds {
             values,
             readings,
             is_feeding: true,
+            throttled_at: None,
             may_lose: false,
         };
         rewinds.run_for(10_000).map(|()| rewinds)
@@ -255,6 +258,9 @@ impl Rewinds {
 
     fn check_rows(&mut self) -> Result<()> {
         let answers = self.answers()?;
+        if !answers.throttled.is_empty() && self.world.ingress.excuses_throttling(self.world.now) {
+            self.throttled_at = Some(self.world.now);
+        }
         let lost = answers
             .sources
             .iter()
@@ -283,6 +289,11 @@ impl Rewinds {
     /// Ends every fault, and checks what can be known only once every depot has the roots' fleet.
     pub fn come_to_rest(&mut self) -> Result<()> {
         self.after(Step::Fault(Action::Heal), 45_000)?;
+        // Several restores in a minute fill the budget with handshakes, and promise 6 then waits for `throttled` to end.
+        while self.throttled_at.is_some_and(|at| self.world.now - at < 10_000) {
+            ensure!(self.world.now < 3_600_000, "a hub is still throttled: after an hour");
+            self.run_for(1000)?;
+        }
         let answers = self.answers()?;
         let late = answers.sources.iter().find(|it| it.stale || it.silent.keys().any(|name| NAMES.contains(&&**name)));
         ensure!(late.is_none(), "a depot or sensor with a path is stale: {late:?}");

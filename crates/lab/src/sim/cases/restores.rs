@@ -71,6 +71,15 @@ fn readings_that_restored_roots_have_no_room_for_are_listed_as_lost() {
     assert!(rewinds.answers().unwrap().sources.iter().map(|source| source.lost.len()).eq([1, 0, 0]));
 }
 
+/// Each costs every hub three handshakes. The simulation holds every minute to the limit.
+#[test]
+fn restores_in_quick_succession_keep_to_the_traffic_limit() {
+    for (seed, millis) in (0..12).flat_map(|seed| [3000, 8000, 13_000].map(|millis| (seed, millis))) {
+        let mut rewinds = Rewinds::new(seed, false).unwrap();
+        (0..5).for_each(|_| rewinds.after(Restore(0), millis).unwrap());
+    }
+}
+
 #[test]
 fn random_restores_and_changes_of_fleet_lose_nothing() {
     let outcomes =

@@ -68,6 +68,8 @@ pub(super) struct Uplink {
     unspent: u64,
     /// What the last heartbeat on an active link said had been used of the limit, and when.
     usage: (Usage, Mono),
+    /// The same from before the last restore, which restored roots leave out until they have heard it.
+    handed_on: (Usage, Mono),
     /// The next root to dial, and when the last was.
     turn: usize,
     dialled_at: Mono,
@@ -92,6 +94,7 @@ impl Uplink {
             synced: (0, 0),
             unspent: 0,
             usage: (Usage::default(), clock),
+            handed_on: (Usage::default(), clock),
             turn,
             dialled_at: Mono::LONG_AGO,
             failed_dials: 0,
@@ -246,7 +249,7 @@ impl Uplink {
             self.synced = (sync.restore_id, sync.generation);
         }
         if let (RootToHub::Heartbeat(heartbeat), true) = (&message, self.active == Some(conn)) {
-            self.usage = (heartbeat.usage, clock);
+            self.usage = (self.whole_usage(heartbeat.usage, clock), clock);
         }
         let link = self.links.iter_mut().find(|link| link.conn == conn).expect("a link outlives its messages");
         match &message {
@@ -271,9 +274,21 @@ impl Uplink {
         link.credit.open(sync.share);
         // Roots that have been restored do not know what was sent in the last minute.
         let is_news = sync.restore_id != self.synced.0 || sync.generation < self.synced.1;
-        let before = Some((self.usage.0, clock - self.usage.1)).filter(|_| is_news && self.usage.0.percent() > 0);
-        self.usage = (link.heartbeat.as_ref().map(|heartbeat| heartbeat.usage).unwrap_or_default(), clock);
+        self.handed_on = if is_news { self.usage } else { self.handed_on };
+        // The hub leaves its first link to them at once, and what it said there may be overtaken by its next hello.
+        let before = Some((self.handed_on.0, clock - self.handed_on.1)).filter(|it| it.0.after(it.1).percent() > 0);
+        let said = link.heartbeat.as_ref().map(|heartbeat| heartbeat.usage).unwrap_or_default();
         link.say(&HubToRoot::Resumed { unspent: std::mem::take(&mut self.unspent), before }, out);
+        self.usage = (self.whole_usage(said, clock), clock);
+    }
+
+    /// What a root has `said`, with the minute before a restore if that cannot be in it yet.
+    fn whole_usage(&self, said: Usage, clock: Mono) -> Usage {
+        let before = self.handed_on.0.after(clock - self.handed_on.1);
+        match said.percent() < before.percent() {
+            true => Usage(std::array::from_fn(|part| said.0[part].saturating_add(before.0[part]))),
+            false => said,
+        }
     }
 
     /// Pings, dials and closes whatever is due, and returns when to call again.
@@ -285,7 +300,7 @@ impl Uplink {
         let has_room = |link: &RootLink| {
             link.heartbeat.as_ref().is_some_and(|it| it.has_leader && it.usage.percent() < IN_USE_PERCENT)
         };
-        if self.link().is_some_and(has_room) {
+        if self.link().is_some_and(has_room) && self.usage.0.percent() < IN_USE_PERCENT {
             let counted = self.links.iter_mut().filter(|link| link.heartbeat.as_ref().is_some_and(|it| it.has_leader));
             self.tokens.0 += 1000 * counted.map(|link| std::mem::take(&mut link.dial_cost)).sum::<u64>();
         }

@@ -1,0 +1,12 @@
+# Restores in quick succession took ingress over the limit
+
+**How it showed.** About one in 200 of the simulated worlds that restore the roots again and again was up to 2% over the limit, always after three or more restores in a minute.
+
+**Cause.** A hub tells restored roots what was spent in the minute before, and then starts afresh on a new link. Its new hello could overtake that word at another root, which then dropped it.
+The hub also took the restored roots' first figures for the whole minute, and so refilled its dial bucket and passed too little on to the next roots.
+
+**Fix.** A hub repeats that minute on each new link while any of it still counts, and adds it to a figure that is too low to have it.
+
+**Test.** `restores_in_quick_succession_keep_to_the_traffic_limit`.
+
+**Cost.** 8 bytes on each new link for a minute after a restore. After several restores in a row, a small network may be throttled for up to a minute.
