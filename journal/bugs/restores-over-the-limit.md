@@ -10,3 +10,5 @@ The hub also took the restored roots' first figures for the whole minute, and so
 **Test.** `restores_in_quick_succession_keep_to_the_traffic_limit`.
 
 **Cost.** 8 bytes on each new link for a minute after a restore. After several restores in a row, a small network may be throttled for up to a minute.
+
+**What is left.** Each restore inherits a figure that errs high. In one of 3,000 such worlds, three restores within 22 s left hubs throttled for 45 s, which is longer than their real traffic excuses under promise 6.

@@ -12,6 +12,11 @@ use serde::{Deserialize, Serialize};
 use crate::fleet::{MAX_SENSORS, check_name};
 use crate::{Catalog, DepotId, LONGEST_PERIOD, Profile, Sensor, SensorNo, Time};
 
+/// A depot's note has each different row twice, and 2 MiB to spare beside its layout. This is about 5,000 rows.
+const MOST_NOTED: usize = 512 << 10;
+/// It holds a copy for each sensor. This is a dozen labels for each of the most sensors that it can have.
+const MOST_IN_MEMORY: usize = 64 << 20;
+
 /// The labels of one depot's sensors, with the depot's own.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Labels {
@@ -37,13 +42,15 @@ impl Labels {
         if self.are_known() { hash() as u32 | 1 } else { 0 }
     }
 
-    /// Whether a copy for each sensor would take no more than `bytes`.
-    pub fn fit(&self, bytes: usize) -> bool {
-        let size = |texts: &Vec<String>| texts.iter().map(|text| text.len() + size_of::<String>()).sum::<usize>();
-        let (header, rows) = (size(&self.columns), Vec::from_iter(self.rows.iter().map(size)));
+    /// Whether a depot has room for them, in its note and in memory.
+    pub fn fit(&self) -> bool {
         let Some(of_sensor) = &self.of_sensor else { return true };
-        let total = of_sensor.iter().map(|&row| Some(header + rows.get(usize::from(row))?)).sum::<Option<usize>>();
-        total.is_some_and(|total| total <= bytes)
+        let size = |texts: &Vec<String>| texts.iter().map(|text| text.len() + 2).sum::<usize>();
+        let header = size(&self.columns);
+        let rows = Vec::from_iter(self.rows.iter().map(|row| header + size(row)));
+        let in_memory = |&row: &u16| Some(rows.get(usize::from(row))? + 2 * self.columns.len() * size_of::<String>());
+        rows.iter().sum::<usize>() <= MOST_NOTED
+            && of_sensor.iter().map(in_memory).sum::<Option<usize>>().is_some_and(|bytes| bytes <= MOST_IN_MEMORY)
     }
 }
 
@@ -64,6 +71,7 @@ pub struct Claims<'a> {
 }
 
 impl Catalog {
+    /// They are left unknown if the depot has no room for them.
     pub fn labels_at(&self, depot: DepotId) -> Labels {
         let entry = &self.depots[depot as usize];
         let columns = self.schema.sensor_labels.iter().chain(&self.schema.depot_labels);
@@ -72,7 +80,7 @@ impl Catalog {
         let row_of = |no| rows.insert_full(self.labels(depot, no as SensorNo).map(|it| it.1).collect()).0 as u16;
         let of_sensor = Some((0..entry.sensors.len()).map(row_of).collect());
         let rows = rows.into_iter().map(|row| row.into_iter().map(str::to_owned).collect()).collect();
-        Labels { columns, rows, of_sensor }
+        Some(Labels { columns, rows, of_sensor }).filter(Labels::fit).unwrap_or_default()
     }
 
     /// Grants all of these claims or none, and says which. None are if one is malformed, or would overfill a depot or a query.

@@ -25,7 +25,7 @@ impl<L: Log> Depot<L> {
         let SavedConfig { config, names, fleets, period_changes, incarnations, calendar, .. } = note.clone();
         // What restored roots are told of its sensors must outlast a restart.
         let in_force = &self.numbering.incarnations;
-        let is_routine = incarnations.restore_id == in_force.restore_id && !in_force.is_unsettled;
+        let is_routine = incarnations.restore_id() == in_force.restore_id && !in_force.is_unsettled;
         let renewed = SavedConfig { config, names, fleets, period_changes, incarnations, calendar, ..old.clone() };
         if is_full(&error) && is_routine && *note == renewed {
             tracing::error!(%error, "cannot save the new config, so nothing is logged until there is room");

@@ -14,7 +14,7 @@ use tiertrack_query::{Claim, Layout, Profile, SensorNo, Time, Tip, Version};
 
 use crate::message::Offer;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub(super) struct Incarnation {
     pub name: String,
     /// Each column that it has had, with its text. One that was dropped and added again may be there twice, the newest last.
@@ -58,7 +58,7 @@ impl Incarnation {
 /// Of columns that have been dropped, or have changed their text.
 const MOST_FORMER_LABELS: usize = 16;
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct Incarnations {
     /// By the log's numbers.
     pub all: Vec<Incarnation>,
@@ -70,7 +70,63 @@ pub(super) struct Incarnations {
     pub is_unsettled: bool,
 }
 
+/// [`Incarnations`] in a note, where they take a few bytes for each sensor that the layout beside them has too.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct SavedIncarnations {
+    /// The different lists of labels.
+    labels: Vec<Vec<(String, String)>>,
+    /// By the log's numbers, an index into those, and when it ended.
+    all: Vec<(Option<usize>, Option<Time>)>,
+    /// The names and profiles of those that the layout lacks, in order.
+    unknown_at_root: Vec<(String, Profile)>,
+    in_log: Vec<SensorNo>,
+    restore_id: u64,
+    is_unsettled: bool,
+}
+
+impl SavedIncarnations {
+    /// Whether there are none, as in a note of release 0.2.0.
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
+    pub fn restore_id(&self) -> u64 {
+        self.restore_id
+    }
+
+    /// `None` if they were not saved with this layout.
+    pub fn load(&self, layout: &Layout) -> Option<Incarnations> {
+        let mut known = vec![None; self.all.len()];
+        for (sensor, &no) in layout.sensors.iter().zip(&self.in_log) {
+            *known.get_mut(usize::from(no))? = Some((sensor.name.clone(), sensor.profile()));
+        }
+        let mut unknown = self.unknown_at_root.iter().cloned();
+        let all = self.all.iter().zip(known).map(|(&(labels, ended), known)| {
+            let (name, profile) = known.or_else(|| unknown.next())?;
+            Some(Incarnation { name, labels: labels.and_then(|at| self.labels.get(at).cloned()), profile, ended })
+        });
+        let (all, in_log) = (all.collect::<Option<_>>()?, self.in_log.clone());
+        let loaded = Incarnations { all, in_log, restore_id: self.restore_id, is_unsettled: self.is_unsettled };
+        (self.in_log.len() == layout.sensors.len()).then_some(loaded)
+    }
+}
+
 impl Incarnations {
+    pub fn save(&self) -> SavedIncarnations {
+        let (mut labels, mut places) = (Vec::new(), HashMap::new());
+        let mut place_of = |own| {
+            *places.entry(own).or_insert_with(|| {
+                labels.push(Vec::clone(own));
+                labels.len() - 1
+            })
+        };
+        let all = self.all.iter().map(|it| (it.labels.as_ref().map(&mut place_of), it.ended)).collect();
+        let unknown_at_root =
+            self.unknown_at_root().map(|no| (self.all[no].name.clone(), self.all[no].profile)).collect();
+        let Incarnations { restore_id, is_unsettled, .. } = *self;
+        SavedIncarnations { labels, all, unknown_at_root, in_log: self.in_log.clone(), restore_id, is_unsettled }
+    }
+
     /// What a note of release 0.2.0 meant, in which a name's nth number at the root was its nth in the log.
     pub fn by_position(names: &[String], layout: &Layout, restore_id: u64) -> Option<Incarnations> {
         let all = names.iter().map(|name| Incarnation::new(name)).collect();
@@ -171,9 +227,34 @@ impl Incarnations {
 
 #[cfg(test)]
 mod tests {
-    use tiertrack_query::{Logged, Sensor};
+    use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, Logged, Sensor};
 
     use super::*;
+
+    /// A note holds 6 MiB, and a layout may take 4.
+    #[test]
+    fn the_labels_of_the_largest_depot_fit_in_its_note() {
+        for rows in [1, 4000, usize::MAX] {
+            let sensor = |no: usize| FleetSensor {
+                name: format!("walk-in-freezer-{no}"),
+                depot: "d".into(),
+                labels: vec!["temperature".into(), "frozen vaccines".into(), format!("aisle {}", no % rows)],
+            };
+            let fleet = Fleet {
+                hubs: vec![FleetHub { name: "h".into(), address: None }],
+                depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: Vec::new() }],
+                sensor_labels: ["kind", "product_line", "place"].map(Into::into).into(),
+                sensors: (0..SensorNo::MAX.into()).map(sensor).collect(),
+                ..Fleet::default()
+            };
+            let catalog = Catalog::found(&fleet, &Default::default()).unwrap();
+            let layout = Layout { labels: catalog.labels_at(0).into(), ..catalog.compiler().layout(0) };
+            assert_eq!(layout.labels.are_known(), rows != usize::MAX);
+            let incarnations = Incarnations::default().follow(&layout, 1, 0).unwrap();
+            assert!(postcard::to_stdvec(&(&layout.labels, incarnations.save())).unwrap().len() < 3 << 19);
+            assert!(incarnations.save().load(&layout) == Some(incarnations));
+        }
+    }
 
     #[test]
     fn a_note_without_labels_is_matched_by_position_unless_the_root_lacks_some_of_a_name() {
@@ -188,6 +269,7 @@ mod tests {
         let restored = noted.follow(&anew, 2, 90).unwrap();
         let tip = Tip { last: vec![Some(Logged { logged_at: 50, time: 50, value: 0 }); 3], ..Tip::default() };
         assert_eq!(restored.in_log, [1, 0]);
+        assert_eq!(restored.save().load(&anew).as_ref(), Some(&restored));
         assert_eq!(restored.claims(&anew, 0, &tip), [Claim::Ended { sensor: 1, ended: 90 }]);
         assert_eq!(restored.unplaced(49, &tip), [true, false, true, true]);
         assert_eq!(restored.unplaced(50, &tip), [false; 4]);

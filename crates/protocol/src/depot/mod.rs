@@ -41,7 +41,7 @@ use self::archive::Archiver;
 use self::counted::Counted;
 use self::counting_history::CountingHistory;
 use self::fleet_history::FleetHistory;
-use self::incarnations::Incarnations;
+use self::incarnations::{Incarnations, SavedIncarnations};
 pub use self::intake::{Incoming, IntakeError, Malformed, Receipt};
 use self::last_times::LastTimes;
 pub use self::log_order::{LogOrder, Pass};
@@ -93,14 +93,14 @@ struct SavedConfig {
     #[serde(with = "tiertrack_query::format::added")]
     calendar: Calendar,
     #[serde(with = "tiertrack_query::format::added")]
-    incarnations: Arc<Incarnations>,
+    incarnations: Arc<SavedIncarnations>,
 }
 
 impl SavedConfig {
     fn numbering(&self) -> io::Result<Numbering> {
-        let incarnations = match self.incarnations.all.is_empty() {
+        let incarnations = match self.incarnations.is_empty() {
             true => Incarnations::by_position(&self.names, &self.config.layout, self.restore_id),
-            false => Some(Incarnations::clone(&self.incarnations)),
+            false => self.incarnations.load(&self.config.layout),
         };
         Ok(Numbering::new(&self.config.layout, incarnations)?.with_period_changes(self.period_changes.clone()))
     }
@@ -699,7 +699,7 @@ impl<L: Log> Depot<L> {
             self.sealed = self.sealed.max(self.log.last_time().unwrap_or(-1));
             fleets.end(self.numbering.layout.fleet, self.sealed, self.confirmed);
         }
-        let (names, incarnations) = (Vec::new(), numbering.incarnations.clone());
+        let (names, incarnations) = (Vec::new(), numbering.incarnations.save().into());
         let period_changes = numbering.period_changes.clone();
         let note = SavedConfig {
             config,

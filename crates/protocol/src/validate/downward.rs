@@ -7,9 +7,6 @@ use crate::message::{Home, HubHeartbeat, HubToDepot, Welcome};
 use crate::past::{MOST_ERAS, MOST_MARKS};
 use crate::{Cursor, DepotConfig, Era};
 
-/// A depot keeps a copy of them for each sensor. This is 4 KB for each of the most that it can have.
-const MOST_LABEL_BYTES: usize = 256 << 20;
-
 /// A depot cannot know the root's horizon, and goes by its own wall clock. Even a clock that is years out keeps it from
 /// being led to a log time that no hub would accept a report of.
 pub(crate) fn from_hub_to_depot(message: &HubToDepot, horizon: Horizon) -> Result<(), Fault> {
@@ -54,7 +51,7 @@ fn is_before(era: &Era, cursor: Cursor) -> bool {
 /// Hubs send no config to a depot that has its digest. So a false one under a true digest would never be replaced.
 fn check_config(DepotConfig { digest, layout, tokens, revoked }: &DepotConfig) -> Result<(), Fault> {
     require(layout.is_sound(), "its layout is malformed")?;
-    require(layout.labels.fit(MOST_LABEL_BYTES), "its labels are malformed")?;
+    require(layout.labels.fit(), "its labels are malformed")?;
     let of_content = DepotConfig::new(layout.clone(), tokens.clone(), revoked.clone()).digest;
     require(*digest == of_content, "its config does not match its digest")
 }
