@@ -15,6 +15,11 @@ pub trait Disk: Send + Sync {
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     fn remove(&self, name: &str) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
+
+    /// Names this run of the machine, if that can be known. Writes that were never synced last as long as it does.
+    fn machine_boot(&self) -> Option<String> {
+        None
+    }
 }
 
 pub trait DiskFile: Send {
@@ -84,6 +89,10 @@ impl Disk for Directory {
 
     fn sync(&self) -> io::Result<()> {
         self.handle.sync_all()
+    }
+
+    fn machine_boot(&self) -> Option<String> {
+        Some(fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?.trim().to_owned())
     }
 }
 

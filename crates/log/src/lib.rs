@@ -8,6 +8,7 @@
 //! that tests can cut the power between any two operations.
 
 mod checkpoint;
+mod cut;
 mod disk;
 mod error;
 mod folder;

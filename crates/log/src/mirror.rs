@@ -15,6 +15,9 @@ use crate::{Disk, DiskFile, folder, frame};
 /// In a long outage the totals stand still. The oldest mirrors are then kept, since they hold what has been reported.
 const MOST_KEPT: usize = 15;
 
+/// Ends the name of an empty file, which vouches that a mirror has had every frame during one run of the machine.
+const WHOLE: &str = ".whole";
+
 /// The mirror of the segment that is being appended to.
 pub struct Mirror(Box<dyn DiskFile>);
 
@@ -22,6 +25,7 @@ impl Mirror {
     /// Begins with all that the segment holds.
     pub fn start(disk: &dyn Disk, number: u64, contents: &[u8]) -> io::Result<Mirror> {
         let name = folder::mirror_name(number);
+        vouch_for_none(disk)?;
         // A later one is left from a log that is gone.
         let (earlier, later): (Vec<_>, Vec<_>) = folder::mirrors(disk)?.into_iter().partition(|&it| it < number);
         // The segment before may have been ended just so that it can be repaired.
@@ -30,12 +34,28 @@ impl Mirror {
         unwanted.try_for_each(|&it| disk.remove(&folder::mirror_name(it)))?;
         // One that is left from before may go on where the segment no longer does.
         folder::replace(disk, &name, contents).inspect_err(|_| drop(disk.remove(&name)))?;
-        disk.open(&name).map(Mirror)
+        let mirror = disk.open(&name).map(Mirror)?;
+        voucher(disk, number).into_iter().for_each(|name| drop(disk.open(&name)));
+        Ok(mirror)
     }
 
-    pub fn append(mut self, offset: usize, frame: &[u8]) -> Option<Mirror> {
-        self.0.write(offset, frame).ok().map(|()| self)
+    pub fn append(mut self, disk: &dyn Disk, offset: usize, frame: &[u8]) -> Option<Mirror> {
+        self.0.write(offset, frame).inspect_err(|_| drop(vouch_for_none(disk))).ok().map(|()| self)
     }
+}
+
+fn voucher(disk: &dyn Disk, number: u64) -> Option<String> {
+    Some(format!("{number:010}.{}{WHOLE}", disk.machine_boot()?))
+}
+
+fn vouch_for_none(disk: &dyn Disk) -> io::Result<()> {
+    disk.list()?.iter().filter(|name| name.ends_with(WHOLE)).try_for_each(|name| disk.remove(name))
+}
+
+/// Whether the mirror proves that no batch past the first `bytes` of its segment was ever acknowledged.
+pub fn ends_by(disk: &dyn Disk, number: u64, bytes: usize) -> bool {
+    voucher(disk, number).is_some_and(|name| disk.list().is_ok_and(|names| names.contains(&name)))
+        && folder::read(disk, &folder::mirror_name(number), MAX_FILE).is_ok_and(|mirror| mirror.len() == bytes)
 }
 
 /// Removes the mirrors of the segments before this one, and returns how many there were.

@@ -14,7 +14,7 @@ use tiertrack_query::{Gap, Time};
 
 use crate::checkpoint::Checkpoint;
 use crate::segment::{self, Head, Segment};
-use crate::{Batch, Damage, Disk, Fault, folder, frame, mirror, repair};
+use crate::{Batch, Damage, Disk, Fault, cut, folder, frame, mirror, repair};
 
 /// Deals with the damage that would keep a log from being opened. Files of another format are left as they are.
 pub fn prepare(disk: &dyn Disk) -> io::Result<()> {
@@ -117,19 +117,27 @@ fn recover_last(disk: &dyn Disk, segments: Range<u64>) -> io::Result<bool> {
     if fixed != file && opens(&fixed) {
         return replace(disk, number, &file, &fixed, None).map(|()| true);
     }
-    if opens(&file) {
-        return Ok(true);
+    if let Ok((head, (_, end))) =
+        Segment::decode(number, file.clone()).and_then(|mut it| Ok((it.head.clone(), it.recover()?)))
+    {
+        if head.packed || is_only_torn(disk, &head, &file, end) {
+            return Ok(true);
+        }
+        return cut::begin(disk).and_then(|()| replace(disk, number, &file, &file[..end], None)).map(|()| true);
     }
 
     let (own_head, mut batches) = (head_of(disk, number)?, good_start(number, &file));
     let head = own_head.clone().map_or_else(|| new_head(disk, segments.start, number), Ok)?;
+    if frame::survivors(&file).last().is_none_or(|(_, payload)| payload.as_ptr_range().end != file.as_ptr_range().end) {
+        cut::begin(disk)?;
+    }
     let mut later = good_end(&file);
     let Some(&Batch { logged_at: to, boot, .. }) = later.first() else {
         if own_head.is_none() && (number > segments.start || number == 0) {
             tracing::error!(file = folder::segment_name(number), "set aside the last segment, which is unreadable");
             return folder::remove_to_aside(disk, number).map(|()| false);
         }
-        // Nothing says how far the damage runs, so it can only be cut off, as a torn write is.
+        // Nothing says how far the damage runs, so it can only be cut off.
         return replace(disk, number, &file, &encode(&head, &batches), head.gap).map(|()| true);
     };
     if let Some((checkpoint, _)) = folder::read_totals(disk).filter(|(saved, _)| saved.last_time >= Some(to)) {
@@ -149,6 +157,16 @@ fn recover_last(disk: &dyn Disk, segments: Range<u64>) -> io::Result<bool> {
     // A depot takes no reading that is more than a minute ahead of it.
     let newest = head.checkpoint.newest.unwrap_or(-1).max(to.saturating_add(60_000));
     rewrite(disk, &file, head, &batches, Gap { after, to, newest }).map(|()| true)
+}
+
+/// Whether what follows the last good frame cannot have been acknowledged. It is then too short for a batch, or stops short of
+/// the length in its own header, or is missing from a mirror that has every frame.
+fn is_only_torn(disk: &dyn Disk, head: &Head, file: &[u8], end: usize) -> bool {
+    /// A header, six bytes of log time, a boot, a count, and one byte for each part of a reading.
+    const SHORTEST_BATCH: usize = frame::HEADER + 11;
+    file.len() - end < SHORTEST_BATCH
+        || frame::header(head.salt, file, end).is_ok_and(|(wanted, _)| wanted > file.len())
+        || mirror::ends_by(disk, head.number, end)
 }
 
 /// Repairs the note, or else puts its copy in its place. With neither, the depot asks the root for a new one.

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use tiertrack_query::{Gap, Log, Reading, Time, Tip, Visitor, gone};
 
 use crate::checkpoint::Checkpoint;
+use crate::cut::Cuts;
 use crate::lookup::{self, Index, Lookup};
 use crate::mirror::{self, Mirror};
 use crate::recent::{Kept, Recent};
@@ -48,6 +49,7 @@ pub struct DiskLog {
     /// A replay passes over gaps in silence, so there is none unless `gaps` is up to date.
     knows_its_gaps: bool,
     damaged_files: u16,
+    cuts: Cuts,
     /// There is one once the log is [guarded](DiskLog::guarded).
     reserve: Option<Reserve>,
 }
@@ -64,7 +66,7 @@ struct Active {
 }
 
 impl Active {
-    fn append(&mut self, payload: &[u8]) -> io::Result<()> {
+    fn append(&mut self, disk: &dyn Disk, payload: &[u8]) -> io::Result<()> {
         self.clean()?;
         let frame = frame::encode(self.salt, self.end, payload);
         if let Err(error) = self.file.write(self.end, &frame).and_then(|()| self.file.sync()) {
@@ -73,7 +75,7 @@ impl Active {
             drop(self.clean());
             return Err(error);
         }
-        self.mirror = self.mirror.take().and_then(|mirror| mirror.append(self.end, &frame));
+        self.mirror = self.mirror.take().and_then(|mirror| mirror.append(disk, self.end, &frame));
         self.end += frame.len();
         Ok(())
     }
@@ -126,6 +128,12 @@ impl DiskLog {
         recovery::prepare(&*disk)?;
         let mut log = DiskLog::unsurveyed(disk, segment_bytes)?;
         log.survey()?;
+        let last_time = log.last_time().unwrap_or(-1);
+        log.cuts = Cuts::find(&*log.synced.disk, last_time)?;
+        if let Some(after) = log.cuts.open.filter(|&after| after < last_time) {
+            let next = log.synced.scan(after, last_time).ok().and_then(|mut scan| scan.next()?.ok());
+            log.cuts.end(&*log.synced.disk, next.map_or(last_time, |batch| batch.logged_at) - 1);
+        }
         // If the segment after a gap has been lost too, nothing may be logged into that gap.
         if let Some(end) = log.gaps.iter().map(|gap| gap.to).max().filter(|&end| Some(end) > log.last_time()) {
             log.append(end, log.tip().mark.boot, &[])?;
@@ -163,6 +171,7 @@ impl DiskLog {
             gaps: Vec::new(),
             knows_its_gaps: false,
             damaged_files: 0,
+            cuts: Cuts::default(),
             reserve: None,
         })
     }
@@ -331,12 +340,14 @@ impl Log for DiskLog {
         end.apply(&batch, |replayed| kept.readings.extend(keep.then_some(replayed)))
             .map_err(|fault: Fault| io::Error::new(io::ErrorKind::InvalidInput, fault))?;
 
-        let write = |log: &mut DiskLog| log.active(logged_at, boot)?.append(&batch.to_plain());
+        let disk = self.synced.disk.clone();
+        let write = |log: &mut DiskLog| log.active(logged_at, boot)?.append(&*disk, &batch.to_plain());
         let written = write(self).or_else(|error| if self.make_room(&error) { write(self) } else { Err(error) });
         self.fill_reserve();
         written?;
 
         self.synced.end = end;
+        self.cuts.end(&*disk, logged_at - 1);
         if !keep {
             self.recent = Recent::starting_after(Some(logged_at));
         } else if !readings.is_empty() {
@@ -453,6 +464,10 @@ impl Log for DiskLog {
 
     fn gaps(&self) -> Vec<Gap> {
         self.gaps.clone()
+    }
+
+    fn cut_ends(&self) -> Vec<Gap> {
+        self.cuts.ended.clone()
     }
 
     fn recover(&mut self, error: &io::Error) -> io::Result<bool> {

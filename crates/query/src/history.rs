@@ -139,6 +139,12 @@ pub trait Log {
     /// In order of their starts. They may overlap. What was trimmed is the first, and is after -1.
     fn gaps(&self) -> Vec<Gap>;
 
+    /// Stretches in which damage may have taken batches off what was then the end of the log. They hold none now, and the log
+    /// goes on as if they never had.
+    fn cut_ends(&self) -> Vec<Gap> {
+        Vec::new()
+    }
+
     /// If `error` came from this log and reports damage, repairs that or turns it into a gap. Returns whether it did.
     fn recover(&mut self, _error: &io::Error) -> io::Result<bool> {
         Ok(false)

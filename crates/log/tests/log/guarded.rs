@@ -199,3 +199,28 @@ fn a_short_mirror_does_not_pass_for_the_whole_of_a_segment_that_has_a_gap() {
         assert!(found.contains(&batch) || gaps.iter().any(|gap| gap.holds(batch.0)), "{} {gaps:?}", batch.0);
     }
 }
+
+#[test]
+fn damage_that_runs_to_the_end_past_the_mirror_is_a_cut_until_the_next_batch() {
+    let disk = FaultyDisk::default();
+    let mut log = sample(&disk, 5);
+    let before = disk.files();
+    (6..=10).for_each(|time| append(&mut log, time, 7).unwrap());
+    let (mut files, start) = (disk.files(), before["0000000000.log"].len());
+    files.insert("0000000000.mirror".into(), before["0000000000.mirror"].clone());
+    for into_frame in [0, 20] {
+        let mut damaged = files.clone();
+        damaged.get_mut("0000000000.log").unwrap()[start + into_frame..].fill(0);
+        let disk = FaultyDisk::holding(damaged);
+        drop(open(&disk).unwrap());
+        append(&mut open(&disk).unwrap(), 50, 8).unwrap();
+        let log = open(&disk).unwrap();
+        assert_eq!(Vec::from_iter(log.cut_ends().iter().map(|cut| (cut.after, cut.to))), [(5, 49)]);
+        assert_eq!((log.damaged_files(), log.gaps()), (1, vec![]));
+    }
+
+    files.get_mut("0000000000.log").unwrap().truncate(start + 24);
+    let mut log = open(&FaultyDisk::holding(files)).unwrap();
+    append(&mut log, 50, 8).unwrap();
+    assert_eq!((log.cut_ends(), log.damaged_files()), (vec![], 0), "a write that stops short is only torn");
+}

@@ -33,7 +33,10 @@ impl<'a> Counted<'a> {
         let mut left_out = Vec::from_iter(older.into_iter().flatten().copied().chain(cursor.losses.ranges()));
         let at = |time| log.settlement.map_or(time, |settlement| settlement.counted_at(time));
         let unplaced = history.unplaced.map(|(from, to)| Gap { after: at(from) - 1, to: at(to), newest: -1 });
-        let mut ahead = Vec::from_iter(gaps.iter().copied().chain(unplaced).filter(|gap| gap.to > cursor.time));
+        // What was logged again shares its new times with readings that count, and `reset_at` stands for a cut there.
+        let cuts = log.log.cut_ends().into_iter().filter(|cut| at(cut.after + 1) == cut.after + 1);
+        let mut ahead =
+            Vec::from_iter(gaps.iter().copied().chain(unplaced).chain(cuts).filter(|gap| gap.to > cursor.time));
         ahead.sort_unstable();
         for gap in ahead {
             match left_out.last_mut().filter(|last| last.1 > cursor.time && gap.after <= last.1) {

@@ -119,6 +119,40 @@ fn damage_to_readings_that_were_covered_a_moment_ago_changes_no_answer() {
 }
 
 #[test]
+fn damage_that_runs_to_the_end_of_the_log_is_listed_but_a_torn_write_is_not() {
+    let mut network = start(DEPOTS, SENSORS, QUERIES);
+    let (relays, from) = (network.relay("d1", ["h1", "h2"]), now() - 1000);
+    let segment = network.node("d1").data.join("0000000000.log");
+    log(&network, "d1", &[("t1", from, 1.0)]);
+    network.kill("d1");
+    fs::write(&segment, [fs::read(&segment).unwrap(), vec![0; 100]].concat()).unwrap();
+    network.restart("d1");
+    assert_eq!(state(&network).0["lost"], json!([]));
+
+    relays.iter().for_each(|relay| relay.set(Flow::Cut));
+    let kept = now();
+    until("no report can have covered what follows", || now() > kept + 3000);
+    log(&network, "d1", &[("t1", from + 1, 1.0)]);
+    let mut bytes = fs::read(&segment).unwrap();
+    let lost = Vec::from_iter((2..10).map(|n| {
+        std::thread::sleep(std::time::Duration::from_millis(5));
+        log(&network, "d1", &[("t1", from + n, 1.0)])
+    }));
+    network.kill("d1");
+    bytes.resize(fs::read(&segment).unwrap().len(), 0);
+    fs::write(&segment, bytes).and_then(|()| fs::remove_file(segment.with_extension("mirror"))).unwrap();
+    relays.iter().for_each(|relay| relay.set(Flow::Open));
+    network.restart("d1");
+    network.await_ready("d1");
+    log(&network, "d1", &[("t1", now(), 5.0)]);
+
+    let (d1, values) = state(&network);
+    let [[first, last]]: [[i64; 2]; 1] = serde_json::from_value(d1["lost"].clone()).unwrap();
+    assert!(lost.iter().all(|at| (first..=last).contains(at)), "{lost:?}: {d1}");
+    assert_eq!((&d1["reset_at"], values[0]), (&Value::Null, 3));
+}
+
+#[test]
 fn a_depot_that_cannot_write_is_not_ready_until_it_can() {
     let network = start(DEPOTS, SENSORS, QUERIES);
     network.limit_file_size("d1", Some(0));
