@@ -34,6 +34,8 @@ pub struct Progress {
     /// By hub, until when it was last down or out of the leader's reach; and by depot and hub, when they last had a link.
     lost_until: BTreeMap<usize, Instant>,
     linked_at: BTreeMap<(usize, usize), Instant>,
+    /// By depot, when the root last named others that it was waiting for.
+    waited_at: BTreeMap<usize, Instant>,
     /// When a hub last asked for depots from another.
     pub moved_at: Option<Instant>,
 }
@@ -132,17 +134,24 @@ impl World {
     }
 
     /// "If its hub was lost too, it may stay stale until that hub's other depots are back." Its hub is any that may have
-    /// spoken for it since its last covered report.
+    /// spoken for it since its last covered report. "An alarm then names the depots that it waits for."
     fn lost_with_their_hubs(&mut self) -> u64 {
+        for (name, _) in self.control.state.awaited_depots() {
+            if let Ok(Node::Depot(depot)) = name.parse() {
+                self.progress.waited_at.insert(depot, self.now);
+            }
+        }
         let mut depots = 0;
         for (depot, truth) in self.oracle.truths.iter().enumerate() {
+            let is_named = self.progress.waited_at.get(&depot).is_some_and(|&at| self.now - at < PATIENCE);
             for (&hub, &lost_until) in &self.progress.lost_until {
                 let linked_at = self.progress.linked_at.entry((depot, hub)).or_insert(-NEVER);
                 if self.net.is_linked(Node::Hub(hub), Node::Depot(depot)) {
                     *linked_at = self.now;
                 }
                 let was_lost = truth.confirmed_at.unwrap_or(0) <= lost_until.min(*linked_at + LOOK);
-                depots |= u64::from(was_lost && (truth.is_estranged() || truth.may_reset_for_a_gap())) << depot;
+                depots |=
+                    u64::from(is_named && was_lost && (truth.is_estranged() || truth.may_reset_for_a_gap())) << depot;
             }
         }
         depots

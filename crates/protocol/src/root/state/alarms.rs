@@ -55,6 +55,8 @@ pub enum Trouble {
     ArchiveBehind(String),
     /// The named depot has lately lost readings of which there is no other copy.
     ReadingsLost(String),
+    /// The named depot needs a reset, and cannot have it until other depots are back or retired.
+    Waiting(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -96,6 +98,9 @@ impl Trouble {
             Self::Stale(depot) => ("stale", "TiertrackDepotStale", "warning", "is stale", Depot(depot)),
             Self::Silent(depot) => ("silent", "TiertrackSensorsSilent", "warning", "has silent sensors", Depot(depot)),
             Self::Copied(depot) => ("copied", "TiertrackDepotCopied", "critical", "has a copy running", Depot(depot)),
+            Self::Waiting(depot) => {
+                ("waiting", "TiertrackDepotWaiting", "critical", "is waiting for other depots", Depot(depot))
+            }
             Self::HubDown(hub) => ("hub_down", "TiertrackHubDown", "warning", "is out of touch", Hub(hub)),
             Self::HubBypassed(hub) => ("hub_bypassed", "TiertrackHubBypassed", "warning", "is not in use", Hub(hub)),
             Self::HubThrottled(hub) => ("hub_throttled", "TiertrackHubThrottled", "warning", "is throttled", Hub(hub)),

@@ -234,7 +234,10 @@ impl State {
                 if self.is_live(cohort) || (has_others && !self.hubs[hub as usize].is_gone(self.now)) {
                     return;
                 }
-                self.orphan(hub);
+                // Even after that it may be back, with its memory. The cursor is frozen meanwhile, so that a new disk can log.
+                if !has_others || self.is_replaying_older {
+                    self.orphan(hub);
+                }
             }
         } else if self.catalog.depots[depot as usize].retired_at.is_none() {
             return; // Nothing of it is counted, so there is nothing to lose.
@@ -255,7 +258,7 @@ impl State {
         for depot in self.departing.clone() {
             match self.depots[depot as usize].cohort {
                 None if self.departing.contains(&depot) => self.release(depot),
-                Some(id) if self.cohorts[&id].members.is_subset(&self.departing) => {
+                Some(id) if self.hub_of(depot).is_none() && self.cohorts[&id].members.is_subset(&self.departing) => {
                     for (key, span) in self.cohorts[&id].intervals.iter().collect::<Vec<_>>() {
                         self.set_part(id, key, None);
                         self.enter(key, span);
@@ -267,6 +270,16 @@ impl State {
                 _ => {}
             }
         }
+    }
+
+    /// The depots that need a reset and cannot have it yet, each with the depots that it is waiting for.
+    pub fn awaited_depots(&self) -> impl Iterator<Item = (&str, Vec<&str>)> {
+        let entry = |id: DepotId| &self.catalog.depots[id as usize];
+        self.departing.iter().filter(move |&&id| entry(id).retired_at.is_none()).filter_map(move |&id| {
+            let members = self.cohorts[&self.depots[id as usize].cohort?].members.difference(&self.departing);
+            let names = Vec::from_iter(members.map(|&other| &*entry(other).name));
+            Some((&*entry(id).name, names)).filter(|it| !it.1.is_empty())
+        })
     }
 
     /// A depot that is back in the fleet was let go with its open windows, so it starts afresh as if it had lost its disk.

@@ -17,7 +17,8 @@ impl State {
             assert!(generation <= self.serial && generations.insert(generation), "a generation is never used twice");
         }
         for &depot in &self.departing {
-            assert!(self.hub_of(depot).is_none(), "no hub can move the cursor of departing depot {depot}");
+            let is_leaving = self.hub_of(depot).is_none() || self.depots[depot as usize].evicted;
+            assert!(is_leaving, "departing depot {depot} has no hub, or one that is told to park it");
         }
         assert!(self.placement.is_consistent(), "the indexes of standby links are out of date");
     }

@@ -47,6 +47,14 @@ impl State {
             );
             return self.orphan(hub);
         }
+        let thaws = |it: &MemberReport| self.departing.contains(&it.depot) && it.cursor != self.cursor(it.depot);
+        if report.members.iter().any(thaws) {
+            tracing::warn!(
+                hub = self.catalog.hubs[hub as usize].name,
+                "a hub is back with word of a disk that has been replaced since; recalling its depots"
+            );
+            return self.orphan(hub);
+        }
         self.charge_queries(&report, bytes);
         self.measure(id, &report, bytes);
 

@@ -24,16 +24,19 @@ const MOST_VERDICTS: usize = 2000;
 
 /// Blocks, and holds the state's lock only to copy each page.
 pub fn judge(root: &Root, judge: &mut Judge) -> Result<Verdicts, SelectionError> {
-    let (nodes, status, copied, record, queries, runs) = root.group.read(|state| {
+    let (nodes, status, (copied, waits), record, queries, runs) = root.group.read(|state| {
         let state = &state.0;
         let watched = state.catalog().queries.iter().filter(|(_, query)| query.alarm.is_some());
         let queries: Vec<_> = watched.map(|(&id, query)| (id, query.groups.len() * WINDOWS_SHOWN)).collect();
         let nodes = look(root, state, &[], Selection::default());
         let copied: Vec<_> = state.copied_depots().map(str::to_owned).collect();
-        (nodes, state.status(), copied, state.alarm_record(), queries, state.unjudged_windows())
+        let waits: Vec<_> = state.awaited_depots().map(|(it, others)| (it.to_owned(), others.join(", "))).collect();
+        (nodes, state.status(), (copied, waits), state.alarm_record(), queries, state.unjudged_windows())
     });
-    let mut signs =
-        Signs::read(&nodes?.snapshot.sources(), &status.hubs).with_copies(copied).with_roots(root.group.troubles());
+    let mut signs = Signs::read(&nodes?.snapshot.sources(), &status.hubs)
+        .with_copies(copied)
+        .with_waits(waits)
+        .with_roots(root.group.troubles());
     signs.add_certificates(crate::daemon::root::api::nodes::listed(root), root.registrar.warning());
     // That an Alertmanager is out of reach is one trouble, whichever root leads. It keeps the name of the first to meet it.
     let standing = record.latest.iter().filter(|(_, episode)| episode.stands()).map(|(trouble, _)| trouble);

@@ -33,6 +33,8 @@ const ARCHIVE_LAG: Millis = 120_000;
 const ARCHIVE_BEHIND_FOR: Millis = 30_000;
 /// A loss cannot be undone, so its alarm stands until every shift has seen it.
 const LOSS_STANDS_FOR: Millis = 86_400_000;
+/// Longer than the depots of a failed hub take to move.
+const WAITING_FOR: Millis = 30_000;
 const SENSORS_NAMED: usize = 10;
 /// The count is the depot's own word, and must not take all the room for causes in a round. Past this, only a loss is news.
 const MOST_DAMAGED_FILES: u16 = 200;
@@ -113,6 +115,18 @@ impl Signs {
         let reason = "two processes are running with its key; the one that was reporting first keeps its place";
         let sign = Sign::Present { reason: reason.into(), patience: 0 };
         self.of.extend(depots.into_iter().map(|depot| (Trouble::Copied(depot), sign.clone())));
+        self
+    }
+
+    /// Adds the depots that cannot be reset yet, each with those that it is waiting for.
+    pub fn with_waits(mut self, waits: Vec<(String, String)>) -> Self {
+        for (depot, others) in waits {
+            let reason = format!(
+                "its readings do not count until these are back, or are retired from the fleet: {others}. Its old values are \
+                 known only in a sum with theirs"
+            );
+            self.of.insert(Trouble::Waiting(depot), Sign::Present { reason, patience: WAITING_FOR });
+        }
         self
     }
 
