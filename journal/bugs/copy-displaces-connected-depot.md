@@ -13,12 +13,13 @@ twice, 5 s apart.
 - A hub says which members it hears though they are not confirming in. That goes ahead of its report, and stands until it is withdrawn.
 - Silence counts only up to the last report of the depot's own hub, and of every hub that has had to wait for credit.
 - A depot that is on its way to another hub, or is being adopted for the first time, keeps its place too.
-- A hub that hears two processes under one name says so, and keeps that word until it has credit.
+- A hub that has two processes under one name challenges both. If both answer it says so, and keeps that word until it has credit. Our first
+  version went by messages that merely came late, and named a copy that was a dead process on a link with 15 s of delay.
 - A request that had waited for credit kept a dead process's place for 10 s more. It now counts for the 3 s that a move takes.
 
 **Tests.** The four in [`sim/cases/copies.rs`](../../crates/lab/src/sim/cases/copies.rs), all of which failed before.
 
-**Cost.** Two new messages from hubs. A backlog costs two packets of about 80 bytes more, and a running copy one every 22 s. A depot
+**Cost.** Four new messages. A backlog costs two packets of about 80 bytes more, and a running copy at most one every 5 s. A depot
 that restarts after a power cut waits up to a beat longer, and while a hub is throttled, for that hub's next report. One that restarts
 during a move waits 10 s. A hub of release 0.2.0 does not vouch for its members.
 

@@ -82,6 +82,8 @@ pub enum DepotToHub {
         session: u32,
         offer: Offer,
     },
+    /// Answers [`HubToDepot::Challenge`], with its time.
+    Echo(Mono),
 }
 
 /// What a depot's log shows of its sensors, and restored roots have forgotten.
@@ -197,6 +199,8 @@ pub enum HubToDepot {
     Taken(Time),
     /// The roots with this restore id cannot take the depot's offer.
     Declined(u64),
+    /// Another process has this depot's name. Show that this one is still running at this time on the hub's clock.
+    Challenge(Mono),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

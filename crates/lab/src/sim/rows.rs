@@ -118,6 +118,10 @@ impl Watch {
                 let is_due = !is_forgotten && !entry.retired && self.group_of[depot][number].is_none();
                 if let Some(values) = self.question.group_of(&sensor.labels).filter(|_| is_due) {
                     self.group_of[depot][number] = Some(self.join(values, depot, number));
+                    // A depot that was retired when the query came may be back, with readings that were passed over.
+                    if sensor.retired_in.is_some() && std::mem::take(&mut self.folded[depot]) > 0 {
+                        self.running.retain(|key, _| key.1 != depot);
+                    }
                 }
             }
         }

@@ -320,7 +320,11 @@ impl<L: Log> Depot<L> {
 
     fn hear(&mut self, now: Now, conn: Conn, message: HubToDepot) -> io::Result<()> {
         match message {
-            HubToDepot::Welcome(welcome) => self.welcomed(now, conn, *welcome)?,
+            HubToDepot::Welcome(welcome) => {
+                let doubted_since = self.parents.doubted_since(now.mono, conn);
+                self.welcomed(now, conn, *welcome)?;
+                doubted_since.into_iter().for_each(|since| self.parents.go_on_doubting(conn, since));
+            }
             HubToDepot::Heartbeat(heartbeat) => {
                 self.on_heartbeat(now, conn, heartbeat);
                 if let Err(error) = self.lower_floor(conn, heartbeat) {
@@ -356,6 +360,7 @@ impl<L: Log> Depot<L> {
             HubToDepot::CheckLinks(home) => self.parents.check_links(now.mono, home.as_ref(), &mut self.out),
             HubToDepot::Released if self.parents.active() == Some(conn) => self.seek_again(now.mono, conn),
             HubToDepot::Released => {}
+            HubToDepot::Challenge(at) => self.parents.send(now.mono, conn, DepotToHub::Echo(at), &mut self.out),
             HubToDepot::Drain { cursor, restore_id } => self.drain(conn, *cursor, restore_id),
             HubToDepot::NextPiece => {
                 self.session.iter_mut().filter(|s| s.conn == conn).for_each(|s| s.piece_taken(now.mono))

@@ -155,7 +155,9 @@ impl Parents {
             | DepotToHub::Opening { .. }
             | DepotToHub::Lost { .. }
             | DepotToHub::Offer { .. } => true,
-            DepotToHub::Tell { .. } | DepotToHub::Rejections { .. } | DepotToHub::Archive(_) => false,
+            DepotToHub::Tell { .. } | DepotToHub::Rejections { .. } | DepotToHub::Archive(_) | DepotToHub::Echo(_) => {
+                false
+            }
         };
         // These come after much reading of the log, so they leave later than `mono` by an unknown time.
         let is_late = matches!(
@@ -192,6 +194,16 @@ impl Parents {
                 Vec::new()
             }
         }
+    }
+
+    /// When the question left that the active hub is failing to answer, if that is at this link.
+    pub fn doubted_since(&self, mono: Mono, conn: Conn) -> Option<Mono> {
+        self.links.get(&conn).filter(|link| self.active == Some(conn) && !link.is_answering(mono))?.left_at
+    }
+
+    /// A welcome shows that the hub can be heard, but not that it hears. So the depot goes on seeking until its opening is answered.
+    pub fn go_on_doubting(&mut self, conn: Conn, since: Mono) {
+        self.links.entry(conn).and_modify(|link| (link.asked_at, link.left_at) = (Some(since), Some(since)));
     }
 
     /// Declines a welcome that the last hub sent before it heard that the depot had left. Returns whether it did.

@@ -61,7 +61,7 @@ impl Format for DepotToHub {
     }
 
     fn is_new(&self) -> bool {
-        matches!(self, DepotToHub::Piece { .. } | DepotToHub::Offer { .. })
+        matches!(self, DepotToHub::Piece { .. } | DepotToHub::Offer { .. } | DepotToHub::Echo(_))
     }
 
     fn code(&mut self, coder: &mut Coder, model: &mut FromDepot) {

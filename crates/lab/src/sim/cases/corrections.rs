@@ -148,3 +148,19 @@ fn a_relabel_that_gives_a_trimmed_depot_its_first_part_in_a_window_causes_no_res
     assert!(world.shown.0.answers[0].rows.last().unwrap().value > Some(0.0), "{:?}", world.shown.0.answers);
     assert_eq!(world.shown.0.sources[0].reset_at, None);
 }
+
+/// Its hub is paused, so the root has not let it go by the time that it is back. The reading is dated in the new query's windows.
+#[test]
+fn a_reading_counts_in_a_query_that_was_added_while_its_depot_was_briefly_retired() {
+    let (mut world, node) = (network(1, 2), Node::Depot(1));
+    let batch = [tiertrack_query::Reading { sensor: 0, time: super::EPOCH + world.now + 30_000, value: 1000 }];
+    world.sites[1].send(world.now, &batch, &world.oracle.roster.depots[1], &mut world.oracle.truths[1], true).unwrap();
+    world.feeding = false;
+    world.run_for(5000).unwrap();
+    after(&mut world, Action::Pause { node: HOME }, 5000);
+    after(&mut world, Action::Retire { node }, 1000);
+    // A sum for each depot, in windows of 10 s.
+    after(&mut world, Action::PutQuery { number: 1, seed: 992_149 }, 2000);
+    after(&mut world, Action::BringBack { node }, 2000);
+    after(&mut world, Action::Start { node: HOME }, 60_000);
+}

@@ -78,3 +78,36 @@ fn a_row_is_not_held_when_two_disks_are_lost_in_one_window() {
         }
     }
 }
+
+/// Its reports are stuck on the way up, but a change of queries has its hub welcome it again.
+#[test]
+fn a_welcome_from_a_hub_that_cannot_hear_does_not_call_off_a_move() {
+    for wait in [2500, 3500] {
+        at_each_phase(&calm(2, 1), |world| {
+            let node = Node::Depot(0);
+            after(world, Action::Cut { node, other: Some(HOME), delay: None, deaf: false, mute: true }, wait);
+            for number in 1..4 {
+                after(world, Action::PutQuery { number, seed: 992_149 }, 1200);
+            }
+            world.run_for(15_000).unwrap();
+        });
+    }
+}
+
+/// Its restarts have used up the budget, so it has no second link.
+#[test]
+fn a_hub_that_is_waiting_for_credit_finds_another_root_when_its_own_stops() {
+    for phase in (0..12_000).step_by(3000) {
+        let mut plan = Plan { roots: 3, ..calm(1, 4) };
+        plan.tuning.limit_ppm = 6000;
+        let mut world = World::new(plan, false).unwrap();
+        for _ in 0..4 {
+            after(&mut world, Action::Kill { node: HOME }, 100);
+            after(&mut world, Action::Start { node: HOME }, 15_000);
+        }
+        world.run_for(phase).unwrap();
+        let is_linked = |&root: &Node| world.net.is_linked(HOME, root);
+        let node = (0..3).map(Node::Root).find(is_linked).unwrap_or(Node::Root(0));
+        after(&mut world, Action::Pause { node }, 90_000);
+    }
+}

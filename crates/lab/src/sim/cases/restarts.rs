@@ -78,6 +78,7 @@ fn a_new_disk_does_not_wait_for_an_absent_neighbour_once_their_hub_is_back_with_
 fn a_new_disk_whose_hub_was_lost_too_names_the_neighbour_that_it_waits_for_until_that_is_retired() {
     let mut world = lose_a_disk_and_a_neighbour(Action::Kill { node: HOME });
     assert_eq!(Vec::from_iter(world.control.state.awaited_depots()), [("d0", vec!["d1"])]);
-    after(&mut world, Action::Retire { node: Node::Depot(1) }, 15_000);
+    world.progress.interrupt(world.now, |_| true);
+    after(&mut world, Action::Retire { node: Node::Depot(1) }, 1500);
     assert!(!world.shown.0.sources[0].stale && world.control.state.awaited_depots().count() == 0);
 }

@@ -81,6 +81,9 @@ pub(crate) struct DepotLink {
     heard_before: Mono,
     /// When any bytes last came, which may be only part of a message.
     bytes_at: Mono,
+    /// When the challenge was sent that it has yet to answer, and the last that it did.
+    challenged_at: Option<Mono>,
+    echoed_at: Option<Mono>,
     is_owed_heartbeat: bool,
     /// While a long frame is arriving, when it began or was last answered.
     reassured_at: Option<Mono>,
@@ -194,6 +197,8 @@ impl Hub {
             heard_at: self.clock,
             heard_before: Mono::LONG_AGO,
             bytes_at: self.clock,
+            challenged_at: None,
+            echoed_at: None,
             is_owed_heartbeat: false,
             reassured_at: None,
             beat: -1,
@@ -297,7 +302,7 @@ impl Hub {
         }
         link.is_owed_heartbeat |= match &message {
             DepotToHub::Report(report) => report.wants_heartbeat,
-            message => !matches!(message, DepotToHub::Tell { .. } | DepotToHub::Archive(_)),
+            message => !matches!(message, DepotToHub::Tell { .. } | DepotToHub::Archive(_) | DepotToHub::Echo(_)),
         };
         let mut member = link.depot.and_then(|depot| self.members.get_mut(&depot));
         match (message, link.stage) {
@@ -313,6 +318,9 @@ impl Hub {
                 let is_prompt = link.called_at.take().is_some_and(|at| clock - at <= ANSWER);
                 self.end_session(conn);
                 self.hear_need(conn, need, is_prompt || stage == Stage::Welcomed);
+            }
+            (DepotToHub::Echo(at), _) => {
+                link.echoed_at = link.challenged_at.take_if(|sent| *sent == at).or(link.echoed_at)
             }
             (DepotToHub::Alive, _) => member.into_iter().for_each(|member| member.hear(clock)),
             (DepotToHub::Opening { session, values, silent }, Stage::Welcomed) if session == link.session => {
@@ -595,6 +603,13 @@ impl Hub {
     pub(super) fn is_expecting(&self) -> bool {
         let is_recent = |link: &DepotLink| self.clock - link.prompted_at < BURST_WAIT + GATHER / 4;
         self.links.values().any(|link| matches!(link.stage, Stage::Welcomed | Stage::Opened) && is_recent(link))
+    }
+
+    /// Whether a member has had time to answer its last welcome, and has not.
+    pub(super) fn ignores_welcome(&self, depot: DepotId) -> bool {
+        let is_late =
+            |link: &DepotLink| link.stage == Stage::Welcomed && self.clock - link.prompted_at >= ANSWER + GATHER;
+        self.links.values().any(|link| link.depot == Some(depot) && is_late(link))
     }
 
     /// Whether every depot that reported in the last beat has reported in this one.

@@ -112,9 +112,16 @@ impl Hub {
     pub(crate) fn call(&mut self, names: &[String]) {
         let is_called = |link: &DepotLink| link.stage == Stage::Idle && names.iter().any(|name| name == link.name());
         // A move takes the root's word twice, so a hub that hears the root slowly is no better for a depot that has another.
-        let called_at = self.clock - self.root_delay.min(2 * ANSWER);
+        let round_trip = self.uplink.slow_round_trip(self.clock, &mut self.out).unwrap_or_default();
+        let called_at = self.clock - self.root_delay.max(round_trip).min(2 * ANSWER);
         for conn in self.conns(is_called) {
-            self.links.entry(conn).and_modify(|link| link.called_at = link.called_at.or(Some(called_at)));
+            let link = self.links.get_mut(&conn).expect("it was there a moment ago");
+            if let Some(retry_at) = &mut link.retry_at {
+                // It has lost its disk, and is here waiting to ask again.
+                *retry_at = self.clock;
+                continue;
+            }
+            link.called_at = link.called_at.or(Some(called_at));
             self.send(conn, &HubToDepot::Call);
         }
     }
@@ -195,7 +202,7 @@ impl Hub {
 impl DepotLink {
     /// Whether each has gone on talking since the other's hello. The last words of a dead process can come late, but not
     /// with a pause between them.
-    pub(super) fn runs_beside(&self, other: &DepotLink) -> bool {
+    fn runs_beside(&self, other: &DepotLink) -> bool {
         self.heard_before >= other.hello_at && other.heard_before >= self.hello_at
     }
 

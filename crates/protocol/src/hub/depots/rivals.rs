@@ -6,15 +6,16 @@
 //! And a hub that hears two processes under one name says that. It keeps the word until it has credit, so a copy raises the
 //! alarm even if it has been switched off by then.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tiertrack_query::DepotId;
 
 use super::{DepotLink, Stage};
+use crate::Conn;
 use crate::hub::Hub;
 use crate::message::{HubToDepot, HubToRoot, Need, ProcessId};
 use crate::time::Mono;
-use crate::timing::{ANSWER, COPY_GONE, HUB_DOUBTED, OWNER_HOLD};
+use crate::timing::{ANSWER, HUB_DOUBTED, OWNER_HOLD};
 
 /// The most pairs that wait to be told. Any more are told once there is room, if they are still running.
 const MOST_PAIRS: usize = 256;
@@ -43,24 +44,29 @@ impl Hub {
             return;
         }
         self.rivals.looked_at = self.clock;
-        self.rivals.told_at.retain(|_, at| self.clock - *at < COPY_GONE / 2);
-        let asking = self.links.values().filter(|link| link.stage == Stage::Idle && link.need != Need::Standby);
-        let mut by_name: BTreeMap<&str, Vec<&DepotLink>> = BTreeMap::new();
-        for link in asking.filter(|link| !self.rivals.told_at.contains_key(link.name())) {
-            by_name.entry(link.name()).or_default().push(link);
+        self.rivals.told_at.retain(|_, at| self.clock - *at < OWNER_HOLD / 2);
+        let asking = self.links.iter().filter(|(_, link)| link.stage == Stage::Idle && link.need != Need::Standby);
+        let mut by_name: BTreeMap<&str, Vec<(Conn, &DepotLink)>> = BTreeMap::new();
+        for (&conn, link) in asking.filter(|(_, link)| !self.rivals.told_at.contains_key(link.name())) {
+            by_name.entry(link.name()).or_default().push((conn, link));
         }
-        let mut quiet = Vec::new();
+        let mut unproven = BTreeSet::new();
         for (&conn, link) in self.links.iter().filter(|(_, link)| link.stage != Stage::New) {
-            for rival in by_name.get(link.name()).into_iter().flatten().filter(|it| it.process != link.process) {
-                if link.runs_beside(rival) && self.rivals.untold.len() < MOST_PAIRS {
+            let rivals = by_name.get(link.name()).into_iter().flatten();
+            for &(other, rival) in rivals.filter(|(_, rival)| rival.process != link.process) {
+                // A dead process's last words can come very late, but it cannot answer what was asked after both had started.
+                let since = link.hello_at.max(rival.hello_at).max(self.clock - OWNER_HOLD / 2);
+                let in_doubt = [(conn, link), (other, rival)].into_iter().filter(|it| it.1.echoed_at < Some(since));
+                if in_doubt.clone().count() == 0 && self.rivals.untold.len() < MOST_PAIRS {
                     self.rivals.untold.insert(link.name().to_owned(), [link.process, rival.process]);
-                } else if link.stage == Stage::Idle && (ANSWER..OWNER_HOLD).contains(&(self.clock - rival.hello_at)) {
-                    // One that only stands by here says nothing unless it is asked.
-                    quiet.extend((link.need == Need::Standby).then_some(conn));
                 }
+                unproven.extend(in_doubt.filter(|it| it.1.challenged_at.is_none()).map(|it| it.0));
             }
         }
-        quiet.into_iter().for_each(|conn| self.send(conn, &HubToDepot::CheckLinks(None)));
+        for conn in unproven {
+            self.links.entry(conn).and_modify(|link| link.challenged_at = Some(self.clock));
+            self.send(conn, &HubToDepot::Challenge(self.clock));
+        }
     }
 
     /// Call before each report, while the link is free.

@@ -17,8 +17,8 @@ use crate::packets::{
 };
 use crate::time::{Duration, Mono};
 use crate::timing::{
-    ANSWER, DIAL_EVERY, DIAL_LIFE, GIVE_UP, PATIENT_DIALS, REDIAL_EVERY, ROOT_TO_HUB_HEARTBEAT, STALE_AFTER, TIMELY,
-    WIRED_LOSS,
+    ANSWER, DIAL_EVERY, DIAL_LIFE, GATHER, GIVE_UP, MINUTE, PATIENT_DIALS, REDIAL_EVERY, ROOT_TO_HUB_HEARTBEAT,
+    STALE_AFTER, TIMELY, WIRED_LOSS,
 };
 use crate::wire::{Decoder, Encoder};
 use crate::{Conn, Route};
@@ -47,6 +47,8 @@ struct RootLink {
     /// A first answer may have waited out a pause, and would make reports look old. So a late one is asked for again.
     late_answers: u8,
     is_timed: bool,
+    /// How long its last ping took to be answered.
+    round_trip: Duration,
     /// What has been taken from the dial bucket for it.
     dial_cost: u64,
     credit: Credit,
@@ -70,6 +72,8 @@ pub(super) struct Uplink {
     usage: (Usage, Mono),
     /// The same from before the last restore, which restored roots leave out until they have heard it.
     handed_on: (Usage, Mono),
+    /// When it last found that the roots had been restored, and the time before.
+    restored_at: [Mono; 2],
     /// The next root to dial, and when the last was.
     turn: usize,
     dialled_at: Mono,
@@ -95,6 +99,7 @@ impl Uplink {
             unspent: 0,
             usage: (Usage::default(), clock),
             handed_on: (Usage::default(), clock),
+            restored_at: [Mono::LONG_AGO; 2],
             turn,
             dialled_at: Mono::LONG_AGO,
             failed_dials: 0,
@@ -196,13 +201,21 @@ impl Uplink {
     pub fn start_afresh(&mut self, clock: Mono, out: &mut Outbox) {
         self.run = self.run.wrapping_add(1);
         // A root has just answered, so it has counted that link.
-        self.tokens.0 += 1000 * self.link().map_or(0, |link| link.dial_cost);
+        let has_room = self.used_percent(clock) < IN_USE_PERCENT;
+        self.tokens.0 += 1000 * self.link().filter(|_| has_room).map_or(0, |link| link.dial_cost);
         self.close_where(clock, out, |_| true);
     }
 
     pub fn answer_probe(&mut self, clock: Mono, out: &mut Outbox) {
         let link = self.links.iter_mut().find(|link| Some(link.conn) == self.active && link.held.0.is_empty());
         link.into_iter().for_each(|link| link.ping(clock, None, out));
+    }
+
+    /// The active link's round trip, if that was slow when last measured. It is then measured again.
+    pub fn slow_round_trip(&mut self, clock: Mono, out: &mut Outbox) -> Option<Duration> {
+        let round_trip = self.link().map(|link| link.round_trip).filter(|&it| it > GATHER)?;
+        self.answer_probe(clock, out);
+        Some(round_trip)
     }
 
     /// Asks the idle link for a sign of life. It is replaced if it gives none.
@@ -274,6 +287,9 @@ impl Uplink {
         link.credit.open(sync.share);
         // Roots that have been restored do not know what was sent in the last minute.
         let is_news = sync.restore_id != self.synced.0 || sync.generation < self.synced.1;
+        if is_news && self.synced.1 > 0 {
+            self.restored_at = [clock, self.restored_at[0]];
+        }
         self.handed_on = if is_news { self.usage } else { self.handed_on };
         // The hub leaves its first link to them at once, and what it said there may be overtaken by its next hello.
         let before = Some((self.handed_on.0, clock - self.handed_on.1)).filter(|it| it.0.after(it.1).percent() > 0);
@@ -297,21 +313,15 @@ impl Uplink {
         self.close_where(clock, out, |link| link.expires_at(Some(link.conn) == active).is_some_and(|at| at <= clock));
 
         // The root has entered the handshakes of open links in its own budget.
-        let has_room = |link: &RootLink| {
-            link.heartbeat.as_ref().is_some_and(|it| it.has_leader && it.usage.percent() < IN_USE_PERCENT)
-        };
-        if self.link().is_some_and(has_room) && self.usage.0.percent() < IN_USE_PERCENT {
+        let has_room = self.used_percent(clock) < IN_USE_PERCENT;
+        if has_room && self.heartbeat().is_some_and(|heartbeat| heartbeat.has_leader) {
             let counted = self.links.iter_mut().filter(|link| link.heartbeat.as_ref().is_some_and(|it| it.has_leader));
             self.tokens.0 += 1000 * counted.map(|link| std::mem::take(&mut link.dial_cost)).sum::<u64>();
         }
         // Dials that fail are never counted by a root, so they go slowly while the budget is in full use. But a hub that
         // loses its root must be able to afford the next.
         let is_short = self.tokens.0 < 1000 * HANDSHAKE_BYTES;
-        let rate = if is_short || self.heartbeat().is_none_or(|heartbeat| heartbeat.usage.percent() < IN_USE_PERCENT) {
-            DIAL_BYTES_PER_S
-        } else {
-            DIAL_BYTES_PER_S / 8
-        };
+        let rate = if is_short || has_room { DIAL_BYTES_PER_S } else { DIAL_BYTES_PER_S / 8 };
         let earned = rate * (clock - self.tokens.1).as_millis() as u64;
         self.tokens = ((self.tokens.0 + earned).min(1000 * DIAL_BURST_BYTES), clock);
 
@@ -338,8 +348,11 @@ impl Uplink {
         let hoped_for = self.links.iter().filter(is_hoped_for).count();
         let is_unlinked = |root: &usize| self.links.iter().all(|link| link.root != *root);
         let next = (self.turn..self.roots.len()).chain(0..self.turn).find(is_unlinked);
+        // A root that has stopped looks just like one that has no credit to give, and only another root can tell the hub which.
+        let is_in_doubt = |link: &RootLink| clock - link.heard_at >= ROOT_TO_HUB_HEARTBEAT / 2;
+        let is_urgent = hoped_for == 0 || (self.is_blocked() && self.link().is_some_and(is_in_doubt));
         if let Some(root) = next.filter(|_| hoped_for < wanted)
-            && self.may_dial(clock, hoped_for == 0)
+            && self.may_dial(clock, is_urgent)
         {
             let is_patient = self.failed_dials % PATIENT_DIALS == PATIENT_DIALS - 1;
             let mut link = RootLink { is_patient, ..RootLink::new(root, out.dial(&self.roots[root]), clock) };
@@ -360,7 +373,7 @@ impl Uplink {
         let is_ample = tokens >= DIAL_BURST_BYTES - HANDSHAKE_BYTES - 4 * SYN_BYTES;
         let is_first_try = self.failed_dials < self.roots.len();
         // A hub that has only just started may be in a crash loop, and have no disk to keep its bucket on.
-        let used = self.heartbeat().map_or(0, |heartbeat| heartbeat.usage.percent());
+        let used = self.used_percent(clock);
         let is_refunded =
             used < if clock - self.started_at < STALE_AFTER { IN_USE_PERCENT / 2 } else { IN_USE_PERCENT };
         match (is_ample, is_urgent) {
@@ -370,6 +383,13 @@ impl Uplink {
             (true, _) => since >= DIAL_EVERY / 2,
             (false, _) => is_urgent && tokens >= HANDSHAKE_BYTES && since >= 2 * DIAL_EVERY,
         }
+    }
+
+    /// How much of the limit is in use, as far as the hub knows.
+    fn used_percent(&self, clock: Mono) -> u64 {
+        // Each restore also forgets what was spent after the last heartbeat, and several in a minute outgrow the margin for that.
+        let forgotten = if clock.saturating_since(self.restored_at[1]) < MINUTE { 100 - IN_USE_PERCENT } else { 0 };
+        forgotten + self.heartbeat().map_or(0, |_| self.usage.0.percent())
     }
 
     /// The last generation that the hub knows of, if it has no active link that works.
@@ -403,6 +423,7 @@ impl RootLink {
             clock: None,
             late_answers: 0,
             is_timed: false,
+            round_trip: Duration::ZERO,
             dial_cost: 0,
             credit: Credit::default(),
             held: (Vec::new(), 0),
@@ -434,6 +455,7 @@ impl RootLink {
         let is_grant = heartbeat.granted > self.credit.granted;
         self.credit.granted = self.credit.granted.max(heartbeat.granted);
         self.heartbeat = Some(heartbeat.clone());
+        self.round_trip = self.asked_at.map_or(self.round_trip, |at| clock - at);
         if let Some(asked_at) = self.asked_at.take().filter(|_| !self.is_timed) {
             self.late_answers += 1;
             self.is_timed = clock - asked_at <= TIMELY || self.late_answers > 1 || !self.held.0.is_empty();

@@ -104,9 +104,12 @@ impl Hub {
             return next;
         }
         // A member that does not come back under a new rule is not waited for. The root then recalls them all.
-        let is_awaited =
-            |member: &Member| member.outruns_a_rule() && self.clock - member.reported_at() < period + 2 * ANSWER;
-        let has_configs = self.members.values().all(|member| member.has_latest_config() && !is_awaited(member));
+        let is_awaited = |depot, member: &Member| {
+            member.outruns_a_rule()
+                && self.clock - member.reported_at() < period + 2 * ANSWER
+                && !self.ignores_welcome(depot)
+        };
+        let has_configs = self.members.iter().all(|(&depot, it)| it.has_latest_config() && !is_awaited(depot, it));
         let is_ready = self.stream.is_some() && has_configs && self.uplink.root_clock().is_some();
         if is_ready {
             let beats = if is_routine { beat - self.schedule.reported } else { 0 };

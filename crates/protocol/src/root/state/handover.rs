@@ -16,6 +16,8 @@ use super::ledger::clamped;
 use super::revisions::CONFIGS_AT_ONCE;
 use super::rows::merge_parts;
 use crate::message::{Adoption, CohortId, Home, Place, ProcessId, RootToHub, Verdict};
+use crate::time::Duration;
+use crate::timing::GATHER;
 use crate::{Cursor, Last, Past, Silence, Silent};
 
 /// What the root has decided about a depot's link to a hub.
@@ -153,7 +155,13 @@ impl State {
             if !self.is_replaying_older {
                 depot.ownership.has_opened(opened_at);
             }
-            depot.liveness.adopted(self.now);
+            // Its first report is due as soon as its hub has heard of this, and not a beat later.
+            let head_start = self.tuning.depot_overdue() - 2 * GATHER;
+            depot.liveness.adopted(if self.is_replaying_older {
+                self.now
+            } else {
+                self.now - head_start.max(Duration::ZERO)
+            });
         }
         let Some(from) = adoption.from else {
             let cells = adoption.depots.iter().flat_map(|&(depot, _)| self.index.outline(depot).cells());
@@ -263,6 +271,7 @@ impl State {
                         self.set_part(id, key, None);
                         self.enter(key, span);
                     }
+                    self.end_waits(id);
                     self.cohorts[&id].members.clone().into_iter().for_each(|member| self.release(member));
                     self.unsettled.extend(self.cohorts[&id].grants.amounts().map(|(cell, _)| cell));
                     self.fence(id);

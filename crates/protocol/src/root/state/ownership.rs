@@ -24,7 +24,8 @@ use crate::message::{Applicant, ProcessId, RootToHub, Verdict};
 use crate::root::State;
 use crate::time::Duration;
 use crate::timing::{
-    ANSWER, COPY_GONE, LEADERLESS, OWNER_HOLD, OWNER_HOLD_AGAINST_COPY, OWNER_HOLD_WHEN_SHORT, REDIAL_EVERY, TICK,
+    ANSWER, COPY_GONE, HUB_DOUBTED, LEADERLESS, OWNER_HOLD, OWNER_HOLD_AGAINST_COPY, OWNER_HOLD_WHEN_SHORT,
+    REDIAL_EVERY, TICK,
 };
 
 /// A report's age is rounded down to ticks, and counts from the tick before it came.
@@ -61,6 +62,9 @@ struct Rival {
     refusals: u32,
     /// The tick at which each hub first refused it.
     refused_at: BTreeMap<HubId, u64>,
+    /// It has only had to wait for the holder, and has never been admitted.
+    #[serde(with = "tiertrack_query::format::added")]
+    has_only_waited: bool,
 }
 
 impl Rival {
@@ -156,13 +160,15 @@ impl Ownership {
     /// or two that are both running could keep each other out.
     fn admit_alone(&mut self, process: ProcessId, now: u64) -> Verdict {
         let others = Vec::from_iter(self.admitted.values().copied().filter(|&other| other != process));
-        let is_recent = |rival: &Rival| rival.process == process && now - rival.first_asked < ticks(OWNER_HOLD);
+        let is_recent = |rival: &Rival| {
+            rival.process == process && !rival.has_only_waited && now - rival.first_asked < ticks(OWNER_HOLD)
+        };
         if !others.is_empty() && self.rivals.iter().any(is_recent) {
             return Verdict::Wait;
         }
         self.admitted.retain(|_, other| *other == process);
         self.rivals.retain(|rival| rival.process != process);
-        others.into_iter().for_each(|other| _ = self.turn_away(other, now));
+        others.into_iter().for_each(|other| self.turn_away(other, now).has_only_waited = false);
         Verdict::Admitted
     }
 
@@ -205,6 +211,7 @@ impl Ownership {
             is_copy: false,
             refusals: 0,
             refused_at: BTreeMap::new(),
+            has_only_waited: false,
         };
         let rival = known.map_or(new, |at| self.rivals.remove(at));
         if self.rivals.len() == MOST_RIVALS {
@@ -246,7 +253,11 @@ impl State {
             _ if is_seeking && !self.is_replaying_older => ticks(OWNER_HOLD),
             _ => 0,
         };
-        let is_rival = !self.is_replaying_older && !self.depots[depot as usize].ownership.is_held_by(applicant.process);
+        let Ownership { holder, admitted, .. } = &self.depots[depot as usize].ownership;
+        let is_rival = !self.is_replaying_older && *holder != Some(applicant.process);
+        // One that has been admitted before has waited its time, and loses its turn only if the holder is heard again.
+        let is_chosen = is_rival && admitted.values().any(|&process| process == applicant.process);
+        let (hold, is_rival) = if is_chosen { (hold.min(ticks(OWNER_HOLD)), false) } else { (hold, is_rival) };
         let unheard = if is_rival && (is_seeking || !is_gone) { self.ticks - self.all_heard_to(own) } else { 0 };
         let hold = if unheard > 0 { hold.max(ticks(OWNER_HOLD) + unheard) } else { hold };
         let is_heard = own.is_some_and(|own| self.hubs[own as usize].witness.hears.contains(&depot));
@@ -261,6 +272,9 @@ impl State {
             Verdict::Wait if is_heard && ownership.rivals.last().is_some_and(Rival::is_running) => Verdict::Copy,
             verdict => verdict,
         };
+        if let Some(rival) = ownership.rivals.last_mut().filter(|it| is_new && it.process == applicant.process) {
+            rival.has_only_waited = !self.is_replaying_older;
+        }
         let is_successor = verdict == Verdict::Admitted && !ownership.is_held_by(applicant.process);
         match verdict {
             Verdict::Admitted if is_member => ownership.install(applicant.process, self.ticks),
@@ -287,7 +301,7 @@ impl State {
             let (since, is_over) = match self.hubs[hub as usize].health() {
                 Health::Up { .. } => (self.now, false),
                 Health::Unlinked { since, .. } => (since, false),
-                Health::Down { since } => (since, self.now - since >= OWNER_HOLD),
+                Health::Down { since } => (since, self.now - since >= 2 * HUB_DOUBTED),
             };
             !is_over && (Some(hub) == own || self.budget.was_refused(hub, since - 2 * self.tuning.beat))
         };

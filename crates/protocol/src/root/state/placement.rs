@@ -20,7 +20,7 @@ use super::handover::Decision;
 use super::hubs::Health;
 use super::liveness::Liveness;
 use super::ownership::Ownership;
-use crate::message::{Place, Presence, Request, RootToHub, Standby, Verdict, tag};
+use crate::message::{CohortId, Place, Presence, Request, RootToHub, Standby, Verdict, tag};
 use crate::time::{Duration, Mono};
 use crate::timing::{
     ANSWER, GIVE_UP, HOME_FIRST, HOME_FIRST_WHEN_STALE, LEADERLESS, LONGEST_WAIT_FOR_SPARE, STALE_AFTER, STEADY,
@@ -206,6 +206,17 @@ impl State {
                 self.tell(other, RootToHub::CheckLinks(depots, None));
             }
         }
+    }
+
+    /// A cohort is being let go. Members that were waiting for that would ask again only every few seconds.
+    pub(super) fn end_waits(&mut self, cohort: CohortId) {
+        let mut calls: BTreeMap<HubId, Vec<String>> = BTreeMap::new();
+        for &depot in &self.cohorts[&cohort].members {
+            if let Some(last) = self.placement.of(depot).filter(|it| it.1.is_tried).max_by_key(|it| it.1.since) {
+                calls.entry(last.0).or_default().push(self.catalog.depots[depot as usize].name.clone());
+            }
+        }
+        calls.into_iter().for_each(|(hub, names)| self.tell(hub, RootToHub::Call(names)));
     }
 
     /// Call when a hub's word for a beat has arrived in good time, with the depots that it `reported`. Whoever is old by
