@@ -121,6 +121,10 @@ pub(crate) mod tests {
 
     /// That of a depot with so many `sensors`, under `twins` queries that count each one's readings and so many `rules`.
     pub fn layout(sensors: usize, every: &str, twins: usize, rules: usize) -> Layout {
+        layout_under("SELECT sensor, count(*) FROM readings GROUP BY sensor", sensors, every, twins, rules)
+    }
+
+    pub fn layout_under(sql: &str, sensors: usize, every: &str, twins: usize, rules: usize) -> Layout {
         let sensor = |no| FleetSensor { name: format!("s{no}"), depot: "d".into(), labels: Vec::new() };
         let fleet = Fleet {
             hubs: vec![FleetHub { name: "h".into(), address: None }],
@@ -128,7 +132,7 @@ pub(crate) mod tests {
             sensors: (0..sensors).map(sensor).collect(),
             ..Fleet::default()
         };
-        let (sql, within) = ("SELECT sensor, count(*) FROM readings GROUP BY sensor".into(), Within::Absolute(0.0));
+        let (sql, within) = (sql.into(), Within::Absolute(1.0));
         let query = QueryText { sql, within, every: Some(every.into()), over: None, held_for: None, alarm: None };
         let rule = RuleText { when: "value = 1".into(), held_for: "5s".into(), unit: None };
         let catalog = Catalog::found(&fleet, &(0..twins).map(|no| (format!("q{no}"), query.clone())).collect());

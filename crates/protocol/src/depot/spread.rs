@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use tiertrack_query::{Layout, Millis, Monitor, Reading, SensorNo, Time};
+use tiertrack_query::{Fold, Layout, Millis, Monitor, Predicate, Reading, SensorNo, Time};
 
 use crate::root::kept_for;
 
@@ -21,6 +21,10 @@ pub(super) struct Spread<'a> {
     windows: HashSet<(Millis, i64)>,
     entries: usize,
     rows: usize,
+    /// The rows that are buckets of percentiles, by their windows. A reading is also in at most one for each such query.
+    buckets: usize,
+    percentiles: usize,
+    readings: usize,
     /// Each sensor's last value, and its run under each rule that applies to it.
     values: HashMap<SensorNo, i64>,
     runs: HashMap<SensorNo, Vec<Run<'a>>>,
@@ -30,6 +34,8 @@ pub(super) struct Spread<'a> {
 struct Measures {
     count: usize,
     rows: usize,
+    /// These are in neither of those.
+    buckets: usize,
     /// How many more of their windows the roots would keep.
     kept: i64,
 }
@@ -42,24 +48,46 @@ struct Run<'a> {
 
 impl<'a> Spread<'a> {
     pub fn new(layout: &'a Layout) -> Spread<'a> {
-        let mut measures = BTreeMap::new();
+        let (mut measures, mut percentiles) = (BTreeMap::new(), HashSet::new());
         for measure in &layout.measures {
             if let Some(every) = measure.rule.every.filter(|&every| every > 0) {
-                let alike =
-                    measures.entry(every).or_insert(Measures { count: 0, rows: 0, kept: kept_for(every) / every });
-                (alike.count, alike.rows) = (alike.count + 1, alike.rows + measure.feeds.len());
+                let alike = measures.entry(every).or_insert(Measures {
+                    count: 0,
+                    rows: 0,
+                    buckets: 0,
+                    kept: kept_for(every) / every,
+                });
+                let has_nulls = |&no: &u32| layout.predicates.get(no as usize).is_some_and(Predicate::has_nulls);
+                if measure.rule.fold == Fold::Count && measure.filter.iter().any(has_nulls) {
+                    alike.buckets += measure.feeds.len();
+                    percentiles.extend(measure.feeds.iter().map(|feed| feed.cell.query));
+                } else {
+                    (alike.count, alike.rows) = (alike.count + 1, alike.rows + measure.feeds.len());
+                }
             }
         }
-        let (windows, values, runs) = Default::default();
-        Spread { layout, measures, windows, entries: 0, rows: 0, values, runs, excursions: 0 }
+        let ((windows, values, runs), percentiles) = (Default::default(), percentiles.len());
+        Spread {
+            layout,
+            measures,
+            windows,
+            entries: 0,
+            rows: 0,
+            buckets: 0,
+            percentiles,
+            readings: 0,
+            values,
+            runs,
+            excursions: 0,
+        }
     }
 
     /// Takes in a reading, and returns whether the batch still fits. Once it does not, it never will.
     pub fn admits(&mut self, Reading { sensor, time, value }: Reading) -> bool {
-        let is_first = self.windows.is_empty();
+        self.readings += 1;
         for (&every, alike) in &mut self.measures {
             if self.windows.insert((every, time / every)) {
-                self.entries += alike.count;
+                (self.entries, self.buckets) = (self.entries + alike.count, self.buckets + alike.buckets);
                 self.rows += if alike.kept > 0 { alike.rows } else { 0 };
                 alike.kept -= 1;
             }
@@ -78,8 +106,9 @@ impl<'a> Spread<'a> {
                 *start = monitor.predicate.holds(value, Some(previous)).then(|| start.unwrap_or(time));
             }
         }
+        let buckets = self.buckets.min(self.readings * self.percentiles);
         // One reading cannot be divided, so the first is always taken.
-        let is_narrow = is_first || self.entries.max(self.rows) <= MOST_ENTRIES;
+        let is_narrow = self.readings == 1 || self.entries.max(self.rows) + buckets <= MOST_ENTRIES;
         is_narrow && self.excursions <= MOST_EXCURSIONS
     }
 }
@@ -87,7 +116,7 @@ impl<'a> Spread<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::backlog::tests::layout;
+    use crate::backlog::tests::{layout, layout_under};
 
     /// How many readings of one sensor, 10 s apart, a batch may have.
     fn taken(layout: &Layout, value: impl Fn(i64) -> i64) -> usize {
@@ -99,6 +128,12 @@ mod tests {
     fn a_batch_is_cut_short_by_the_rows_that_its_measures_feed() {
         assert_eq!(taken(&layout(1, "10s", 400, 0), |_| 0), 2500);
         assert_eq!(taken(&layout(1, "10s", 100, 0), |_| 0), 250_000, "only the windows that are kept count");
+    }
+
+    #[test]
+    fn a_reading_counts_as_one_bucket_of_each_percentile() {
+        let sql = "SELECT percentile_disc(value, 0.5) FROM readings WHERE value BETWEEN -500 AND 500";
+        assert_eq!(taken(&layout_under(sql, 1, "10s", 5, 0), |_| 0), 200_000);
     }
 
     #[test]

@@ -164,9 +164,9 @@ fn a_history_of_excursions_makes_no_other_depot_stale() {
 #[test]
 fn history_that_comes_in_small_batches_makes_no_other_depot_stale() {
     let mut world = network(plan(5, 20, by_sensor(HOUR)), 3);
-    deliver(&mut world, 3, 20 * 5 * 80, |world, second| {
-        let end = 5 * (81 - second) + 2;
-        (0..3).filter(|_| second < 80).for_each(|depot| upload(world, depot, end - 5..end, HOUR));
+    deliver(&mut world, 3, 20 * 12 * 80, |world, second| {
+        let end = 12 * (81 - second) + 2;
+        (0..3).filter(|_| second < 80).for_each(|depot| upload(world, depot, end - 12..end, HOUR));
     });
 }
 
@@ -224,4 +224,18 @@ fn a_backlog_makes_no_other_depot_stale_under_a_limit_that_is_a_few_pieces_a_min
     let mut world = network(plan, 1);
     upload(&mut world, 0, 1..2000, 600_000);
     deliver(&mut world, 1, 3 * 1999, |_, _| {});
+}
+
+/// Known issue. The root drops a backlog's pieces when its depot is adopted, as it is by a hub that has restarted.
+#[test]
+#[should_panic(expected = "it never arrived")]
+fn a_backlog_arrives_though_its_hub_restarts_every_minute() {
+    let mut world = network(plan(1, 8, by_sensor(600_000)), 1);
+    upload(&mut world, 0, 1..2000, 600_000);
+    deliver(&mut world, 1, 8 * 1999, |world, second| {
+        if second % 60 == 59 {
+            after(world, Action::Kill { node: Node::Hub(0) }, 0);
+            after(world, Action::Start { node: Node::Hub(0) }, 0);
+        }
+    });
 }
