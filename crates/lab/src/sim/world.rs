@@ -35,7 +35,7 @@ pub struct Relay {
     clock: Clock,
     wake_at: Instant,
     /// What its last run saved, and when.
-    dial_debt: (u64, Instant),
+    pub dial_debt: (u64, Instant),
 }
 
 enum Due {

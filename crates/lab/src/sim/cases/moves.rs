@@ -1,5 +1,7 @@
 //! Moves that used to start too late, or be undone. Each is tried at many phases of the beat, and nobody may be stale.
 
+use tiertrack_protocol::Now;
+
 use super::{HOME, after, calm};
 use crate::sim::action::Action;
 use crate::sim::gap::Gap;
@@ -110,4 +112,23 @@ fn a_hub_that_is_waiting_for_credit_finds_another_root_when_its_own_stops() {
         let node = (0..3).map(Node::Root).find(is_linked).unwrap_or(Node::Root(0));
         after(&mut world, Action::Pause { node }, 90_000);
     }
+}
+
+/// Each silent failure takes up to 3 s to notice, and a depot is stale from 7 s. Only reporting through two hubs at once would help.
+#[test]
+#[should_panic(expected = "StaleInDoubleFault")]
+fn known_issue_silent_failures_in_a_row_leave_a_depot_stale() {
+    let mut plan = Plan { commit_delay: 300, ..calm(4, 2) };
+    plan.weather.latency = 200;
+    at_each_phase(&plan, |world| {
+        for hub in (0..3).map(Node::Hub) {
+            after(world, Action::cut(hub, Some(Node::Root(0))), 0);
+            let status = |world: &World| world.sites[0].process.as_ref().unwrap().status(Now::from_millis(0, 0));
+            let given_up_at = world.now + 10_000;
+            while status(world).hub == Some(hub.to_string()) && world.now < given_up_at {
+                world.run_for(1).unwrap();
+            }
+        }
+        world.run_for(20_000).unwrap();
+    });
 }

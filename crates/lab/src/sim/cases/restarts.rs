@@ -82,3 +82,29 @@ fn a_new_disk_whose_hub_was_lost_too_names_the_neighbour_that_it_waits_for_until
     after(&mut world, Action::Retire { node: Node::Depot(1) }, 1500);
     assert!(!world.shown.0.sources[0].stale && world.control.state.awaited_depots().count() == 0);
 }
+
+/// The hub has heard more from the old disk than the root, whose cursor the new disk has been given. It knows only the later values.
+#[test]
+#[should_panic(expected = "it is still waiting")]
+fn known_issue_a_disk_that_is_lost_just_as_its_hub_is_cut_off_waits_for_an_absent_neighbour() {
+    let mut world = network(2, 2);
+    after(&mut world, Action::Unplug { node: Node::Depot(1) }, 0);
+    after(&mut world, Action::cut(Node::Depot(0), Some(Node::Hub(1))), 0);
+    after(&mut world, Action::cut(HOME, Some(Node::Root(0))), 2500);
+    after(&mut world, Action::Wipe { depot: 0 }, 0);
+    after(&mut world, Action::Mend { node: Node::Depot(0) }, 0);
+    after(&mut world, Action::Start { node: Node::Depot(0) }, 40_000);
+    after(&mut world, Action::Mend { node: HOME }, 60_000);
+    assert!(!world.shown.0.sources[0].stale, "it is still waiting");
+}
+
+#[test]
+#[should_panic(expected = "a minute is over the limit")]
+fn known_issue_a_lone_hub_in_a_crash_loop_breaks_the_limit_if_it_has_a_new_disk_each_time() {
+    let mut world = World::new(Plan { roots: 3, ..calm(1, 2) }, false).unwrap();
+    for _ in 0..60 {
+        after(&mut world, Action::Kill { node: HOME }, 100);
+        world.relays[0].dial_debt = (0, 0);
+        after(&mut world, Action::Start { node: HOME }, 900);
+    }
+}

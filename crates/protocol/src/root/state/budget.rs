@@ -409,6 +409,24 @@ mod tests {
         assert!(!budget.has_spare(later, LIMIT));
     }
 
+    /// The root cannot tell a dead hub from one that is spending its credit and dialling, so it has to count both.
+    #[test]
+    #[should_panic(expected = "a hub is throttled")]
+    fn known_issue_after_failures_reports_stop_a_little_below_three_quarters_of_the_limit() {
+        let (mut budget, now) = (Budget::default(), Mono::from_millis(35_000));
+        (0..4).for_each(|hub| budget.open(Mono::ZERO, hub, LIMIT));
+        (0..8).for_each(|it| budget.spend(Mono::ZERO, it / 2, 0).unwrap().note(&HubToRoot::Idle(None), 400));
+        budget.serve(Mono::ZERO, LIMIT, 0, false);
+        budget.charge(Mono::ZERO, 60 * LIMIT.bytes_per_s * 74 / 100);
+        for hub in [2, 3] {
+            budget.close(Mono::ZERO, hub, false);
+            budget.charge(now, 35 * LIMIT.dial_bytes_per_s());
+        }
+        budget.open(now, 0, LIMIT);
+        budget.serve(now, LIMIT, 0, false);
+        assert!(!budget.was_refused(0, now), "a hub is throttled");
+    }
+
     #[test]
     fn one_hub_may_use_what_the_others_do_not_and_nobody_waits() {
         let sent = run([2300, 100, 100, 100]);
