@@ -13,7 +13,7 @@ There was no one cause. We shrank and read about forty seeds, from several range
 | 77104177, 50001634 | Depots were sent home to a hub that heard the root slowly | The root's delay counts towards the second in which a call must be answered |
 | 194 | A slow hub adopted a depot, which then had a beat and a half before it was overdue | Its first report is due within 1.3 s |
 | 77107333 | A copy's refusal used up the real depot's idle link | It no longer does |
-| 31000782, 31004585, 31009269, 50001870, 50002986 | A restarted depot waited for its dead process for 10 s after a shortage of budget, or was made to wait twice | [A late request counts for 3 s](copy-displaces-connected-depot.md), and one that has waited is not judged afresh |
+| 31000782, 31004585, 31009269, 50001870, 50002986, 51000535 | A restarted depot waited for its dead process for 10 s after a shortage of budget, or was made to wait twice | [A late request counts for 3 s](copy-displaces-connected-depot.md), one from a process that has fallen silent is not passed on, and one that has waited is not judged afresh |
 | 1080 | Depots that had waited for a reset asked again only every 5 s | The root calls them when the wait is over |
 | 77106294 | A hub stopped reporting for 4 s for a paused depot that lacked a new rule | It waits 1.65 s for the answer to its welcome |
 | 77101972 | A hub with one link took a paused root for one that had no credit to give | It dials another after 5.5 s |

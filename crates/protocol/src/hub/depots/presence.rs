@@ -12,7 +12,7 @@ use crate::hub::Hub;
 use crate::hub::uplink::schedule::Burst;
 use crate::message::{Applicant, HubToDepot, HubToRoot, Need, Place, Presence, Request, Standby, Verdict, tag};
 use crate::time::Mono;
-use crate::timing::{ANSWER, BURST_WAIT, LEADERLESS};
+use crate::timing::{ANSWER, BURST_WAIT, LEADERLESS, REDIAL_EVERY};
 
 #[derive(Default)]
 pub(crate) struct Announcer {
@@ -67,7 +67,7 @@ impl Hub {
             let (name, holder) = (link.name(), holders.get(link.name()));
             if link.stage == Stage::Idle && holder != Some(&Some(link.process)) {
                 let has_holder = |other: &DepotLink| other.name() == name && holder == Some(&Some(other.process));
-                let standby = link.standby(holder.is_some() && !self.links.values().any(has_holder));
+                let standby = link.standby(holder.is_some() && !self.links.values().any(has_holder), self.clock);
                 let known = present.entry(name.to_owned()).or_default();
                 if standby.request.is_some()
                     && let Some((other, theirs)) = asking.insert(name, (link, standby))
@@ -206,8 +206,10 @@ impl DepotLink {
         self.heard_before >= other.hello_at && other.heard_before >= self.hello_at
     }
 
-    fn standby(&self, is_alone: bool) -> Standby {
-        let request = (self.need != Need::Standby && self.retry_at.is_none()).then(|| Request {
+    fn standby(&self, is_alone: bool, clock: Mono) -> Standby {
+        // One that is seeking says so at least every 10 s. A dead process's request would keep its successor waiting.
+        let is_dead = matches!(self.need, Need::Seeking(_)) && clock - self.heard_at > 2 * REDIAL_EVERY + 2 * ANSWER;
+        let request = (self.need != Need::Standby && self.retry_at.is_none() && !is_dead).then(|| Request {
             applicant: Applicant { process: self.process, is_alone },
             is_invited: matches!(self.need, Need::Called(_)),
             lost_at: self.lost.map(|lost| lost.0),
