@@ -9,7 +9,12 @@ which of its readings had counted before a reset.
 **Fix.** The real disk [settles](one-floor-for-a-depot.md) like any other, and logs those readings again. Its settlement says how much of each
 era it holds. The archive reads each era as that era counted, and first sends again what the copy had passed over as lost.
 
-**Test.** `all_that_a_displaced_depot_logged_counts_and_is_archived_when_it_returns`. At rest, the simulator demands in the archive every
+What a copy counts becomes part of the floors, and the root cannot say which readings those were. So a copy that is sent readings puts the depot's
+older ones in doubt. That is not fixed, only made rarer: a depot that is merely out of reach is not reset until the other process has asked for
+12 s. And a depot that was outrun by a copy which logged nothing is no longer taken for the copy itself, and kept out for an hour.
+
+**Tests.** `a_copy_that_is_on_for_a_moment_resets_nothing`, `a_depot_that_restarts_while_a_copy_has_its_place_gets_it_back_once_the_copy_is_off` and
+`all_that_a_displaced_depot_logged_counts_and_is_archived_when_it_returns`. At rest, the simulator demands in the archive every
 reading that counts and is on the disk.
 
-**Cost.** A few pieces are stored twice. The log is not trimmed until the archive has passed the reset, unless the disk is full.
+**Cost.** A new disk is current up to 17 s later, unless its hub saw the old process stop just before. A few pieces are stored twice. The log is not trimmed until the archive has passed the reset, unless the disk is full.

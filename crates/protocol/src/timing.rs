@@ -214,6 +214,10 @@ impl Tuning {
 
 /// The process that reports for a depot keeps its place until it would be shown as stale.
 pub(crate) const OWNER_HOLD: Duration = STALE_AFTER;
+/// A depot that is merely out of reach is not reset until another process has asked for its place for this long. An image that
+/// is switched on by mistake, and off again, then changes nothing. Promise 6 leaves room for no more: such a process repeats
+/// its claim only every [`REDIAL_EVERY`], and the reset and its first report follow.
+pub(crate) const RESET_WAIT: Duration = secs(12);
 /// Its silence proves less while its move, or a hub's word of it, may be waiting for budget.
 pub(crate) const OWNER_HOLD_WHEN_SHORT: Duration = LONGEST_WAIT_FOR_SPARE;
 /// Against a proven copy, or while its hub is throttled, it keeps its place through an outage of this length. A copy that

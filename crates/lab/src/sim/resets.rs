@@ -81,8 +81,7 @@ impl Plan {
             then(rng, (0, 20_000), Action::cut(node, None));
             if is_displaced {
                 then(rng, (5000, 20_000), Action::Displace { depot });
-                then(rng, (5000, 40_000), Action::StopCopy { depot });
-                then(rng, (0, 0), Action::Reboot { depot, error: 0 });
+                then(rng, (5000, 50_000), Action::StopCopy { depot });
             } else {
                 then(rng, (0, 3000), Action::Restore { depot });
                 then(rng, (0, 3000), Action::Start { node });

@@ -240,7 +240,10 @@ impl DepotTruth {
         // One that the disk has in doubt is not known to count.
         let is_in_doubt =
             |at: Time| self.resets.iter().any(|reset| reset.0 >= logged.logged_at && self.is_lost(at.max(reset.0 + 2)));
-        own.is_none_or(|own| gaps.any(|gap| gap.holds(own.logged_at)) || disk.is_copy && is_in_doubt(own.logged_at))
+        self.is_estranged()
+            || own.is_none_or(|own| {
+                gaps.any(|gap| gap.holds(own.logged_at)) || disk.is_copy && is_in_doubt(own.logged_at)
+            })
     }
 
     /// Restored roots do not know how far it was archived, and take what it has trimmed since for lost.
@@ -468,7 +471,7 @@ impl DepotTruth {
                 self.logged_again += usize::from(logged != first);
                 self.add_fact(logged);
             } else if !self.counted_keys.contains(&logged.key()) && !self.disks[number].has_destroyed(first.logged_at) {
-                let is_listed = self.is_lost(first.logged_at.max(floor + 1));
+                let is_listed = self.is_lost(first.logged_at.max(floor + 1)) || self.is_lost(first.logged_at);
                 let is_fair = logged.reading.time <= newest + DOUBT && self.may_doubt(&self.disks[number]);
                 ensure!(
                     self.doubted.contains(&logged.key()) || is_listed && is_fair,

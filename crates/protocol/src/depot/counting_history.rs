@@ -9,6 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Floor, Time};
 
+use super::settlement::Held;
 use super::{LogOrder, Settlement};
 use crate::past::MOST_ERAS;
 use crate::{Cursor, LostRange};
@@ -111,8 +112,11 @@ impl CountingHistory {
     /// Roots that were restored from before a reset have forgotten it. This is how far they may be told of the log, before they
     /// have to be told again that the rest of that era was lost.
     pub fn forgotten_reset(&self, cursor: Cursor) -> Option<Time> {
-        let later = self.settlements.iter().filter(|it| it.floor != cursor.floor).flat_map(|it| &it.eras);
-        let lacking = later.filter(|era| era.to < era.end && cursor.floor.logged_at < era.to.max(0));
+        let are_one_loss = |era: &Held, next: &Held| era.to < era.end && next.last <= next.floor.logged_at;
+        let later =
+            self.settlements.iter().filter(|it| it.floor != cursor.floor).flat_map(|it| it.eras.chunk_by(are_one_loss));
+        let lacking =
+            later.map(|eras| eras[0]).filter(|era| era.to < era.end && cursor.floor.logged_at < era.to.max(0));
         // A depot that was never covered cannot be reset.
         lacking.map(|era| if era.to.max(cursor.time) < 0 { era.end } else { era.to }).min()
     }

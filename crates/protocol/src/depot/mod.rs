@@ -419,9 +419,11 @@ impl<L: Log> Depot<L> {
     }
 
     /// Restored roots no longer know which of two processes is the copy, so the copy leaves the place to the original.
-    /// One hub's word is not enough for that, since a stolen one could keep any depot out for an hour.
+    /// One hub's word is not enough for that, since a stolen one could keep any depot out for an hour. And one that
+    /// has readings of its own may be the original, displaced.
     fn is_forgotten_copy(&self, now: Now, welcome: &Welcome) -> bool {
-        self.refused_by.len() >= self.parents.hubs_known().min(2)
+        self.log.tip().mark.boot != self.boot
+            && self.refused_by.len() >= self.parents.hubs_known().min(2)
             && now.mono - self.refused_at < OWNER_HOLD_AGAINST_COPY
             && self.note.as_ref().is_some_and(|note| note.restore_id != welcome.restore_id)
     }
@@ -478,9 +480,9 @@ impl<L: Log> Depot<L> {
         self.sealed = self.sealed.max(start.time);
         let is_final = intact || welcome.frozen;
         self.doubted = (!is_final).then_some(cursor.newest);
+        self.set_clock(now, conn, welcome.heartbeat);
+        self.clock.reach(now, start.time);
         if is_final {
-            self.set_clock(now, conn, welcome.heartbeat);
-            self.clock.reach(now, start.time);
             if !intact {
                 self.settle(&welcome, start.floor, &config, &numbering)?;
             }
@@ -577,6 +579,10 @@ impl<L: Log> Depot<L> {
         if loss <= from.time && from.time <= self.confirmed {
             // The welcome that this brings is answered with `Lost`.
             self.seek_again(now.mono, conn);
+            return Ok(());
+        } else if loss <= from.time {
+            session.postpone(now.mono);
+            self.parents.send(now.mono, conn, DepotToHub::Alive, &mut self.out);
             return Ok(());
         }
         let counted = Counted::new(&self.log, &self.numbering.layout, from, &self.history);

@@ -16,7 +16,7 @@ use std::io;
 use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Floor, Gap, Log, Millis, SensorNo, Time, Tip};
+use tiertrack_query::{Floor, Gap, Log, Logged, Millis, Reading, Replayed, SensorNo, Time, Tip};
 
 use super::counting_history::CountingHistory;
 use super::numbering::Numbering;
@@ -92,7 +92,15 @@ impl Settlement {
             let counted_at = |time| history.settlement(floor).map_or(time, |it| it.counted_at(time));
             let last =
                 shared.as_ref().filter(|it| it.0 > shared_to).map_or(-1, |it| counted_at(it.0)).max(floor.logged_at);
-            let to = if whole.is_some() { end } else { last.min(end) };
+            // Readings that were logged again share their log times with others, which this disk may lack.
+            let is_moved = shared.as_ref().is_some_and(|it| it.0 != last);
+            let to = if whole.is_some() {
+                end
+            } else if is_moved {
+                floor.logged_at
+            } else {
+                last.min(end)
+            };
             held.push(Held { floor, to, last, end, archived_to });
             shared_to = shared.map_or(-1, |shared| shared.0).max(shared_to);
         }
@@ -256,7 +264,21 @@ impl Search<'_> {
         let Some(((mark, seen_at), end)) = boots.iter().find_map(is_known) else { return Ok(None) };
         let to = end.min(seen_at);
         let count = self.near(to)?.1.mark.count.min(mark.count);
-        let (time, tip) = self.near(self.first(0, to, |tip| tip.mark.count >= count)?)?;
+        let (mut time, mut tip) = self.near(self.first(0, to, |tip| tip.mark.count >= count)?)?;
+        // An image may have been made between two batches of one log time.
+        if tip.mark.count > count && !self.gaps.iter().any(|gap| gap.holds(time)) {
+            (time, tip) = (time - 1, self.near(time - 1)?.1);
+            self.log.replay(time, time + 1, &mut |logged_at, batch| {
+                for &Replayed { reading: Reading { sensor, time, value }, .. } in batch {
+                    if tip.mark.count < count {
+                        tip.last.resize(tip.last.len().max(usize::from(sensor) + 1), None);
+                        tip.last[usize::from(sensor)] = Some(Logged { logged_at, time, value });
+                        tip.mark.count += 1;
+                    }
+                }
+                ControlFlow::Continue(())
+            })?;
+        }
         let mut is_whole = count == mark.count && era.marks.last().is_some_and(|last| last.0 == mark);
         // After damage at its end a log goes on as if the gap had held nothing, and its tips do not know what that did hold.
         for gap in self.gaps.iter().filter(|gap| (0..time).contains(&gap.after)) {

@@ -110,6 +110,16 @@ fn a_late_reading_on_a_disk_that_was_not_lost_counts_after_damage_or_a_return() 
     }
 }
 
+/// The root hears of the image's last readings only together with those of the next start.
+#[test]
+fn an_image_that_was_made_at_a_restart_has_nothing_in_doubt() {
+    let mut world = network(true);
+    play(&mut world, &[(CUT, 12_000), (BACKUP, 0), (Action::Reboot { depot: 1, error: 0 }, 5000), (MEND, 30_000)]);
+    play(&mut world, &[(RESTORE, 0), (START, 40_000)]);
+    let (source, _) = outcome(world);
+    assert!(source.reset_at.is_some() && source.lost.is_empty(), "{source:?}");
+}
+
 fn displace(world: &mut World) {
     play(world, &[(MEND, 50_000), (CUT, 15_000), (Action::Displace { depot: 1 }, 70_000)]);
     after(world, Action::StopCopy { depot: 1 }, 12_000);
@@ -124,6 +134,27 @@ fn all_that_a_displaced_depot_logged_counts_and_is_archived_when_it_returns() {
     assert!(world.store.excused > 0);
     let (source, logged_again) = outcome(world);
     assert!(logged_again > 100 && source.lost.is_empty(), "{logged_again}, {source:?}");
+}
+
+/// If the copy counted what the depot also has, the depot's older readings would be in doubt.
+#[test]
+fn a_copy_that_is_on_for_a_moment_resets_nothing() {
+    let mut world = network(true);
+    play(&mut world, &[(MEND, 10_000), (CUT, 15_000), (Action::Displace { depot: 1 }, 11_000)]);
+    play(&mut world, &[(Action::StopCopy { depot: 1 }, 0), (MEND, 30_000)]);
+    assert_eq!(outcome(world).0.reset_at, None);
+}
+
+#[test]
+fn a_depot_that_restarts_while_a_copy_has_its_place_gets_it_back_once_the_copy_is_off() {
+    for meanwhile in [MEND, Action::RestoreRoots] {
+        let mut world = network(true);
+        after(&mut world, Action::BackupRoots, 0);
+        play(&mut world, &[(MEND, 10_000), (CUT, 15_000), (Action::Displace { depot: 1 }, 30_000)]);
+        play(&mut world, &[(Action::Reboot { depot: 1, error: 0 }, 5000), (MEND, 30_000)]);
+        play(&mut world, &[(Action::StopCopy { depot: 1 }, 0), (meanwhile, 45_000)]);
+        assert!(!outcome(world).0.stale);
+    }
 }
 
 /// Weeks of history go up in many steps, so a fault finds the cursor among the readings that were logged again.
@@ -166,4 +197,18 @@ fn restored_roots_learn_again_of_a_reset_that_they_had_forgotten() {
     after(&mut world, Action::RestoreRoots, 45_000);
     let (source, _) = outcome(world);
     assert!(source.reset_at.is_some_and(|at| (copied_at - 2000..=copied_at).contains(&at)), "{source:?}");
+}
+
+/// Known issue. The root knows how new the copy's readings were, but not which they were, so the depot lists its own as in doubt.
+#[test]
+#[should_panic = "in doubt"]
+fn a_displaced_depots_readings_count_even_if_another_disk_has_since_counted_newer_ones() {
+    let mut world = network(false);
+    play(&mut world, &[(CUT, 0)]);
+    send(&mut world, 0, [0]);
+    play(&mut world, &[(BACKUP, 0), (Action::Wipe { depot: 1 }, 0), (MEND, 0), (START, 30_000)]);
+    send(&mut world, 0, [0]);
+    play(&mut world, &[(MEND, 10_000), (RESTORE, 0), (START, 30_000)]);
+    let (source, _) = outcome(world);
+    assert!(source.readings == 2, "a reading is in doubt: {source:?}");
 }

@@ -334,12 +334,11 @@ impl<'a> View<'a> {
         {
             summary = CoverageSummary::NOBODY;
         }
+        // A window that began after all its sensors were retired had nothing to lose.
+        let is_in_doubt = is_in_doubt && summary.time != Time::MAX;
         let is_past = |end| if summary.time == Time::MAX { snapshot.time > end } else { summary.time > end };
         let is_exact = || cells.iter().flatten().all(|span| span.width() == 0);
-        let settled = query.over.is_none()
-            && window_end.is_some_and(is_past)
-            && is_exact()
-            && (!is_in_doubt || summary.time == Time::MAX);
+        let settled = query.over.is_none() && window_end.is_some_and(is_past) && is_exact() && !is_in_doubt;
         let [low, value, high] = numbers(estimate);
         Row {
             group: group.labels.clone(),

@@ -17,7 +17,7 @@ use super::revisions::CONFIGS_AT_ONCE;
 use super::rows::merge_parts;
 use crate::message::{Adoption, CohortId, Home, Place, ProcessId, RootToHub, Verdict};
 use crate::time::Duration;
-use crate::timing::GATHER;
+use crate::timing::{GATHER, LEADERLESS, RESET_WAIT};
 use crate::{Cursor, Last, Past, Silence, Silent};
 
 /// What the root has decided about a depot's link to a hub.
@@ -32,8 +32,14 @@ pub(super) struct Decision {
 impl State {
     /// Tells a hub to welcome depots, or to refuse them.
     pub(super) fn send_places(&mut self, hub: HubId, depots: Vec<Decision>) {
-        let is_lost =
-            |it: &&Decision| it.verdict.1 == Verdict::Admitted && it.lost_at == Some(self.cursor(it.depot).time);
+        // A depot that may have had to wait for budget has no time left to wait for this too.
+        let may_wait = !self.budget.was_any_refused(self.now - 2 * RESET_WAIT - LEADERLESS);
+        let is_lost = |it: &&Decision| {
+            it.verdict.1 == Verdict::Admitted
+                && it.lost_at == Some(self.cursor(it.depot).time)
+                && !(may_wait
+                    && self.depots[it.depot as usize].ownership.may_be_a_passing_copy(it.verdict.0, self.ticks))
+        };
         let lost: Vec<_> = depots.iter().filter(is_lost).map(|it| it.depot).collect();
         if !lost.is_empty() {
             lost.into_iter().for_each(|depot| self.mark_departing(depot));

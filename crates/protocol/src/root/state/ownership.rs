@@ -20,12 +20,13 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{DepotId, HubId};
 
 use super::hubs::Health;
+use crate::Cursor;
 use crate::message::{Applicant, ProcessId, RootToHub, Verdict};
 use crate::root::State;
 use crate::time::Duration;
 use crate::timing::{
     ANSWER, COPY_GONE, HUB_DOUBTED, LEADERLESS, OWNER_HOLD, OWNER_HOLD_AGAINST_COPY, OWNER_HOLD_WHEN_SHORT,
-    REDIAL_EVERY, TICK,
+    REDIAL_EVERY, RESET_WAIT, TICK,
 };
 
 /// A report's age is rounded down to ticks, and counts from the tick before it came.
@@ -49,6 +50,9 @@ pub(crate) struct Ownership {
     admitted: BTreeMap<HubId, ProcessId>,
     /// The processes that have been turned away, the latest to ask last.
     rivals: Vec<Rival>,
+    /// The last process that asked for the holder's place, and the tick from which it may have the depot reset.
+    #[serde(with = "tiertrack_query::format::added")]
+    newcomer: Option<(ProcessId, u64)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -65,6 +69,9 @@ struct Rival {
     /// It has only had to wait for the holder, and has never been admitted.
     #[serde(with = "tiertrack_query::format::added")]
     has_only_waited: bool,
+    /// It was outrun only by holders that have logged nothing, as a copy with no sensors does not.
+    #[serde(with = "tiertrack_query::format::added")]
+    may_be_original: bool,
 }
 
 impl Rival {
@@ -90,6 +97,28 @@ impl Ownership {
     pub fn confirm(&mut self, tick: u64) {
         self.alive_at = self.alive_at.max(tick);
         self.rivals.iter_mut().for_each(|rival| rival.is_copy |= tick > rival.first_asked + ROUNDING);
+    }
+
+    /// Call before [`Ownership::confirm`], with the report's cursor.
+    pub fn weigh_holder(&mut self, cursor: Cursor) {
+        let has_logged = cursor.readings == 0 || cursor.mark.is_some_and(|it| self.is_held_by(it.boot as ProcessId));
+        for rival in &mut self.rivals {
+            rival.may_be_original = !has_logged && (rival.may_be_original || !rival.is_copy);
+        }
+    }
+
+    /// Notes that a process other than the holder asks for its place.
+    fn hear_newcomer(&mut self, process: ProcessId, has_holder_hung_up: bool, now: u64) {
+        // Two that ask in turn must not keep each other waiting.
+        let known = self.newcomer.filter(|&(other, until)| other == process || now < until + ticks(RESET_WAIT));
+        let has_stopped = has_holder_hung_up && now - self.alive_at < ticks(OWNER_HOLD);
+        self.newcomer =
+            Some((process, if has_stopped { now } else { known.map_or(now + ticks(RESET_WAIT), |it| it.1) }));
+    }
+
+    /// Whether it is too soon to believe that the depot has lost its disk.
+    pub fn may_be_a_passing_copy(&self, process: ProcessId, now: u64) -> bool {
+        self.newcomer.is_some_and(|(newcomer, until)| newcomer == process && now < until)
     }
 
     /// Notes a hub's word that these two are running at once. That keeps the holder's place and raises the alarm, but only
@@ -192,6 +221,7 @@ impl Ownership {
         // One that lost its place while it was cut off is more likely the original than a copy.
         let is_copy = known.is_some_and(|rival| rival.is_copy) && self.former != Some(process);
         let hold = match known {
+            Some(rival) if is_copy && rival.may_be_original => hold.max(ticks(OWNER_HOLD)),
             _ if is_copy => ticks(OWNER_HOLD_AGAINST_COPY),
             Some(rival) if !rival.is_copy && rival.refusals >= REFUSALS_TO_ALARM => hold.max(ticks(OWNER_HOLD)),
             _ => hold,
@@ -212,6 +242,7 @@ impl Ownership {
             refusals: 0,
             refused_at: BTreeMap::new(),
             has_only_waited: false,
+            may_be_original: false,
         };
         let rival = known.map_or(new, |at| self.rivals.remove(at));
         if self.rivals.len() == MOST_RIVALS {
@@ -265,6 +296,9 @@ impl State {
         let is_first = ownership.holder.is_none() && !self.is_replaying_older;
         if is_first && ownership.waits_for_first(applicant.process, self.ticks - unheard, self.ticks) {
             return Some((applicant.process, Verdict::Wait));
+        }
+        if is_rival && ownership.holder.is_some() {
+            ownership.hear_newcomer(applicant.process, is_gone, self.ticks);
         }
         let is_new = ownership.rivals.iter().all(|rival| rival.process != applicant.process);
         let verdict = match ownership.judge(applicant.process, hold, self.ticks) {
@@ -405,6 +439,19 @@ mod tests {
         ownership.admitted.insert(1, 2);
         assert_eq!(ownership.admit_alone(1, 101), Verdict::Wait);
         assert_eq!(ownership.admit_alone(1, 100 + ticks(OWNER_HOLD)), Verdict::Admitted);
+    }
+
+    #[test]
+    fn a_process_that_was_outrun_only_by_one_that_logs_nothing_is_not_kept_out_for_long() {
+        for (last_to_log, verdict) in [(9, Verdict::Admitted), (1, Verdict::Copy)] {
+            let mut ownership = held_by(1);
+            ownership.judge(2, ticks(OWNER_HOLD), 100);
+            let mark = Some(tiertrack_query::Mark { count: 5, boot: last_to_log });
+            ownership.weigh_holder(Cursor { readings: 5, mark, ..Cursor::START });
+            ownership.confirm(104);
+            assert_eq!(ownership.judge(2, 0, 105), Verdict::Copy);
+            assert_eq!(ownership.judge(2, 0, 104 + ticks(OWNER_HOLD)), verdict);
+        }
     }
 
     /// A later move to that hub would name the dead process, and be refused as a copy's.

@@ -92,6 +92,9 @@ impl State {
                     .note_lead(member.cursor.time, time + clock.mono.saturating_since(self.leader.clock.mono));
             }
             if member.age < u8::MAX {
+                if !self.is_replaying_older {
+                    depot.ownership.weigh_holder(member.cursor);
+                }
                 depot.ownership.confirm(self.ticks.saturating_sub((age / TICK) as u64));
             }
             // A hub that has yet to hear from a depot must not wipe out what an earlier leader knew of it. But new coverage

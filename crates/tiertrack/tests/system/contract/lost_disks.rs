@@ -43,11 +43,14 @@ fn an_empty_disk_loses_only_what_was_not_covered_and_starts_latest_afresh_each_t
         let (after, values) = state(&network);
         assert!((before["covered_to"].as_i64()..Some(lost)).contains(&after["reset_at"].as_i64()), "{after}");
         assert_eq!((&after["readings"], values), (&json!(2 * round), [0.0, 0.0]));
-        let receipt = post(&network, "d1", &[("t1", time, 2.0), ("door1", time, 1.0), ("t1", time + 1, 7.0)]);
+        let receipt = post(&network, "d1", &[("t1", time, 2.0), ("t1", time - 1, 1.0), ("t1", time + 1, 7.0)]);
         assert_eq!((&receipt["accepted"], list(&receipt["rejected"]).len()), (&json!(1), 2), "{receipt}");
         assert_eq!(state(&network).1, [7.0, 1.0]);
     }
     assert_eq!(settled(&network, "readings", window, now()), Some(5.0));
+    // Another sensor's floor is its own.
+    assert_eq!(post(&network, "d1", &[("door1", window - 10_000, 1.0)])["accepted"], 1);
+    assert_eq!(state(&network).0["readings"], 6);
 }
 
 #[test]
@@ -63,7 +66,7 @@ fn an_old_copy_counts_nothing_twice_even_if_it_logs_before_it_connects() {
 
     set(&relays, Flow::Cut);
     network.wipe("d1");
-    fs::rename(copy, data).unwrap();
+    fs::rename(copy, &data).unwrap();
     network.restart("d1");
     network.await_ready("d1");
     // As many readings as were lost, so that their number alone does not give the old copy away.
@@ -74,6 +77,13 @@ fn an_old_copy_counts_nothing_twice_even_if_it_logs_before_it_connects() {
     assert!(after["reset_at"].as_i64() >= before["covered_to"].as_i64(), "{after}");
     assert_eq!((&after["readings"], values), (&json!(4), [4.0, 1.0]));
     assert_eq!(settled(&network, "readings", window, now()), Some(4.0));
+
+    // The repeated reading is kept and listed, and the log shows the new one where it counts.
+    let [from, to] = [0, 1].map(|end| after["lost"][0][end].as_i64().unwrap());
+    let dump =
+        succeeded(Command::new(env!("CARGO_BIN_EXE_tiertrack")).args(["log", "dump"]).arg(data).output().unwrap());
+    let expected = [format!("{from},t1,{},3", window + 2), format!("{},t1,{},4", to + 1, window + 3)];
+    assert_eq!(Vec::from_iter(dump.lines().skip(2)), expected);
 }
 
 #[test]
