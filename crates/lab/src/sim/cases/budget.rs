@@ -211,10 +211,10 @@ fn depots_stay_at_home_when_their_hub_is_a_second_later_than_another_in_finding_
 /// Each restore has every hub dial three times, and the new roots know nothing of the minute. The oracle holds it to the limit.
 #[test]
 fn roots_that_are_restored_again_and_again_do_not_take_ingress_over_the_limit() {
-    for gap in [2500, 4000] {
+    for gap in [1500, 2000, 2500, 3000, 4000] {
         let mut world = World::new(Plan { roots: 3, ..Plan::quiet(&[2, 1], 2, BTreeMap::new()) }, false).unwrap();
         after(&mut world, Action::Heal, 20_000);
         after(&mut world, Action::BackupRoots, 5000);
-        (0..12).for_each(|_| after(&mut world, Action::RestoreRoots, gap));
+        (0..50_000 / gap).for_each(|_| after(&mut world, Action::RestoreRoots, gap));
     }
 }

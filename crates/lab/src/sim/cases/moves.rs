@@ -54,12 +54,22 @@ fn depots_are_not_sent_home_to_a_hub_that_hears_slowly() {
 /// The hubs have little credit, so they are slow to say that the real depot stands by there too.
 #[test]
 fn a_copy_that_is_refused_at_a_hub_does_not_keep_the_real_depot_from_moving_there() {
-    let mut plan = calm(2, 4);
-    plan.tuning.limit_ppm = 5000;
-    at_each_phase(&plan, |world| {
-        after(world, Action::StartCopy { depot: 0 }, 30_000);
-        after(world, Action::cut(HOME, Some(Node::Root(0))), 30_000);
-    });
+    for limit_ppm in [3600, 4000, 4400] {
+        let mut plan = calm(2, 4);
+        plan.tuning.limit_ppm = limit_ppm;
+        at_each_phase(&plan, |world| {
+            world.run_for(60_000).unwrap();
+            world.switch_on_copy(0, None).unwrap();
+            world.run_for(40_000).unwrap();
+            after(world, Action::cut(HOME, Some(Node::Root(0))), 0);
+            let is_moved = |world: &World, depot: usize| world.shown.0.sources[depot].hub == "h1";
+            while !is_moved(world, 1) {
+                world.run_for(100).unwrap();
+            }
+            world.run_for(3000).unwrap();
+            assert!(is_moved(world, 0) || !world.shown.0.throttled.is_empty(), "{limit_ppm}");
+        });
+    }
 }
 
 /// The first disk's interval takes all of the bound, so the second must be given none until that window has ended.
@@ -67,16 +77,23 @@ fn a_copy_that_is_refused_at_a_hub_does_not_keep_the_real_depot_from_moving_ther
 fn a_row_is_not_held_when_two_disks_are_lost_in_one_window() {
     let (aggregate, bound, group_by) = (Aggregate::Count, Bound::Absolute(3.0), vec![Column::Depot]);
     let question = Question { aggregate, bound, group_by, every: Some(60_000), ..Plan::history_question() };
-    for second_life in (1000..9000).step_by(1000) {
+    for second_life in (0..6000).step_by(1000) {
         let mut plan = Plan::quiet(&[2], 2, [("q0".to_owned(), question.clone())].into());
         plan.tuning.predict = false;
         let mut world = World::new(plan, false).unwrap();
-        after(&mut world, Action::SetTemper { depot: 0, temper: Temper::Walk }, 70_000);
+        after(&mut world, Action::SetTemper { depot: 0, temper: Temper::Walk }, 63_000);
         for life in [second_life, 120_000] {
             after(&mut world, Action::Wipe { depot: 0 }, 0);
             after(&mut world, Action::Kill { node: HOME }, 0);
             after(&mut world, Action::Start { node: HOME }, 0);
-            after(&mut world, Action::Start { node: Node::Depot(0) }, 10_000 + life);
+            after(&mut world, Action::Start { node: Node::Depot(0) }, 0);
+            // The new disk is granted its part before it has a reading in the window.
+            after(&mut world, Action::Silence { depot: 0, millis: 25_000 }, 24_000);
+            let readings = world.shown.0.sources[0].readings;
+            while world.shown.0.sources[0].readings == readings {
+                world.run_for(100).unwrap();
+            }
+            world.run_for(life).unwrap();
         }
     }
 }
@@ -99,18 +116,18 @@ fn a_welcome_from_a_hub_that_cannot_hear_does_not_call_off_a_move() {
 /// Its restarts have used up the budget, so it has no second link.
 #[test]
 fn a_hub_that_is_waiting_for_credit_finds_another_root_when_its_own_stops() {
-    for phase in (0..12_000).step_by(3000) {
+    for phase in (0..3000).step_by(1000) {
         let mut plan = Plan { roots: 3, ..calm(1, 4) };
         plan.tuning.limit_ppm = 6000;
         let mut world = World::new(plan, false).unwrap();
-        for _ in 0..4 {
+        let status = |world: &World| world.relays[0].process.as_ref().unwrap().status();
+        while !status(&world).throttled || status(&world).root.is_none() {
             after(&mut world, Action::Kill { node: HOME }, 100);
-            after(&mut world, Action::Start { node: HOME }, 15_000);
+            after(&mut world, Action::Start { node: HOME }, 1000 + phase);
         }
-        world.run_for(phase).unwrap();
-        let is_linked = |&root: &Node| world.net.is_linked(HOME, root);
-        let node = (0..3).map(Node::Root).find(is_linked).unwrap_or(Node::Root(0));
-        after(&mut world, Action::Pause { node }, 90_000);
+        let node: Node = status(&world).root.unwrap().parse().unwrap();
+        after(&mut world, Action::Pause { node }, 7000);
+        assert!((0..3).map(Node::Root).any(|root| root != node && world.net.is_linked(HOME, root)), "{phase}");
     }
 }
 
