@@ -22,4 +22,4 @@ though nothing was logged in it. No format changes.
 
 **Still open.** A loss is known only by log time. If the lost readings had been uploaded late, their own time shows as a gap only if
 the wait is long enough, and neither `record` nor the history flags that period. A merged object does not say when each
-reading was logged, and a new disk does not know what the old one held. `a_late_upload_that_was_lost_is_a_doubt_at_its_own_time` shows it.
+reading was logged, and a new disk does not know what the old one held. `known_issue_a_late_upload_that_was_lost_is_no_doubt_at_its_own_time` shows it.

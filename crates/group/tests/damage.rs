@@ -303,3 +303,52 @@ async fn an_entry_that_nobody_can_apply_is_reported_and_costs_nobody_their_data(
         assert!(cluster.names.iter().all(|name| cluster.restarts(name) <= 1 && !cluster.has_set_aside(name)));
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "a committed entry is lost")]
+async fn known_issue_a_disk_that_is_put_back_with_its_rollback_marker_votes() {
+    let mut cluster = Cluster::started(3).await;
+    cluster.expect_everywhere(&cluster.grow_to(2).await).await;
+    cluster.stop("r3").await;
+    cluster.stop("r2").await;
+    let old = image(&cluster, "r2");
+    cluster.start("r2");
+    let list = cluster.grow_to(4).await;
+    cluster.stop_all().await;
+    put_back(&old);
+    ["r2", "r3"].into_iter().for_each(|name| cluster.start(name));
+    assert_eq!(eventually(async || cluster.read("r2").await.ok()).await, list, "a committed entry is lost");
+}
+
+/// redb goes back to the transaction before a damaged one, as the copy does here.
+#[tokio::test]
+#[should_panic(expected = "a committed entry is lost")]
+async fn known_issue_a_lone_member_that_reboots_does_not_notice_that_its_last_write_is_gone() {
+    let mut cluster = Cluster::started(1).await;
+    cluster.grow_to(2).await;
+    cluster.copy_disk("r1").await;
+    let list = cluster.grow_to(3).await;
+    cluster.stop("r1").await;
+    cluster.put_copy_back("r1");
+    cluster.reboot("r1");
+    cluster.start("r1");
+    assert_eq!(eventually(async || cluster.read("r1").await.ok()).await, list, "a committed entry is lost");
+}
+
+#[tokio::test]
+#[should_panic(expected = "a member gives a wrong answer")]
+async fn known_issue_a_member_that_goes_wrong_in_memory_answers_until_the_next_comparison() {
+    let (cluster, _) = with_snapshots(3).await;
+    let odd = cluster.ranks().await[1].clone();
+    let list = skew(&cluster, std::slice::from_ref(&odd)).await;
+    assert_eq!(eventually(async || cluster.read(&odd).await.ok()).await, list, "a member gives a wrong answer");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the group has stopped")]
+async fn known_issue_an_entry_that_nobody_can_apply_stops_the_group() {
+    let cluster = Cluster::started(1).await;
+    drop(propose(&cluster, POISON).await);
+    eventually(async || (cluster.restarts("r1") == 1 && cluster.member("r1").is_faulty()).then_some(())).await;
+    assert!(cluster.read("r1").await.is_ok(), "the group has stopped");
+}

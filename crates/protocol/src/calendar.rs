@@ -81,4 +81,10 @@ mod tests {
         calendar.advance(Duration::ZERO, T + YEAR, T);
         assert_eq!(calendar.passed(), 0);
     }
+
+    #[test]
+    #[should_panic(expected = "a year is forgotten early")]
+    fn known_issue_a_wrong_date_that_all_clocks_and_sensors_keep_for_weeks_is_believed() {
+        assert_eq!(gain(2 * 168, YEAR, YEAR), 0, "a year is forgotten early");
+    }
 }

@@ -43,7 +43,7 @@ async fn a_depot_casts_no_doubt_on_a_sensor_that_is_reading_at_another() {
 /// A known issue. An object says when a loss was logged, and not which times its readings had.
 #[tokio::test]
 #[should_panic(expected = "the second hour is in no doubt")]
-async fn a_late_upload_that_was_lost_is_a_doubt_at_its_own_time() {
+async fn known_issue_a_late_upload_that_was_lost_is_no_doubt_at_its_own_time() {
     let folder = tempfile::tempdir().unwrap();
     let archive = in_folder(folder.path());
     // Three hours were uploaded a day late, and the depot lost the second.
@@ -53,4 +53,20 @@ async fn a_late_upload_that_was_lost_is_a_doubt_at_its_own_time() {
     (uploads[2].piece.after, uploads[2].piece.to) = (START + 26 * HOUR, START + 27 * HOUR);
     archive.store("h1", uploads).await.unwrap();
     assert!(!doubts(&archive, 0..3).await.lost.is_empty(), "the second hour is in no doubt");
+}
+
+#[tokio::test]
+#[should_panic(expected = "a forgery passes")]
+async fn known_issue_any_hub_can_replace_any_depots_record() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = in_folder(folder.path());
+    archive.store("h1", vec![upload("d1", &["a"], 0..2)]).await.unwrap();
+    let truth = crate::record(&archive, "a").await.unwrap();
+
+    crate::files(folder.path()).into_iter().for_each(|file| std::fs::remove_file(file).unwrap());
+    let mut forgery = upload("d1", &["b"], 0..2);
+    forgery.sensors = ["a".into()].into();
+    archive.store("h2", vec![forgery]).await.unwrap();
+    let is_noticed = !crate::problems(&archive, &[("d1", START + 2 * HOUR)]).await.is_empty();
+    assert!(is_noticed || crate::record(&archive, "a").await.unwrap() == truth, "a forgery passes");
 }

@@ -13,6 +13,7 @@ use tiertrack_query::{DepotId, Millis, RuleText, Time, Version};
 
 use super::action::Action;
 use super::clock::{DAY, Instant};
+use super::gap::{Gap, Gaps};
 use super::pick;
 use super::plan::{Ending, Plan};
 use super::question::{Condition, LONGEST_FOR};
@@ -119,6 +120,7 @@ pub struct Excursions {
     changes: u64,
     /// By depot: how many were checked in full, how many of those were cut, and how many readings that are gone excuse.
     tallies: Vec<[u64; 3]>,
+    pub gaps: Gaps,
 }
 
 impl Excursions {
@@ -195,7 +197,7 @@ impl Excursions {
                 let (everywhere, trail) = ((ruling.since, ruling.until), &ruling.trails[depot]);
                 (ruling.since, ruling.until) = (trail.since.or(ruling.since), trail.until.or(ruling.until));
                 ruling.follow(depot, cursor, scene);
-                let outcome = ruling.compare(depot, listed, scene, &mut self.tallies[depot]);
+                let outcome = ruling.judge(depot, listed, scene, &mut self.tallies[depot], &mut self.gaps);
                 (ruling.since, ruling.until) = everywhere;
                 outcome.with_context(|| {
                     format!("d{depot}, {:?} from {:?} to {:?}", ruling.rule.text(), ruling.since, ruling.until)
@@ -298,15 +300,32 @@ impl Ruling {
         self.trails[depot] = trail;
     }
 
-    fn compare(&self, depot: usize, mut listed: Listed, scene: &Scene, tally: &mut [u64; 3]) -> Result<()> {
+    fn judge(&self, depot: usize, listed: Listed, scene: &Scene, tally: &mut [u64; 3], gaps: &mut Gaps) -> Result<()> {
         let (trail, truth) = (&self.trails[depot], &scene.truths[depot]);
+        if trail.made_at.zip(self.since).is_some_and(|(made_at, since)| since < made_at && made_at < Time::MAX) {
+            gaps.insert(Gap::RuleBeganInCoveredTime);
+        }
         for (&(sensor, _), excursion) in listed.iter().filter(|(_, excursion)| excursion.end.is_none()) {
             ensure!(trail.running.contains_key(&sensor), "an excursion is left open: sensor {sensor}, {excursion:?}");
         }
         if truth.may_lack_covered_readings(self.since.is_some()) {
             tally[2] += listed.len() as u64;
+            let verdict = self.compare(depot, listed, scene, &mut [0; 3], gaps);
+            gaps.extend(verdict.is_err().then_some(Gap::ExcursionWrongAfterDamage));
             return Ok(());
         }
+        self.compare(depot, listed, scene, tally, gaps)
+    }
+
+    fn compare(
+        &self,
+        depot: usize,
+        mut listed: Listed,
+        scene: &Scene,
+        tally: &mut [u64; 3],
+        gaps: &mut Gaps,
+    ) -> Result<()> {
+        let (trail, truth) = (&self.trails[depot], &scene.truths[depot]);
         for run in trail.ended.iter().chain(trail.running.values()) {
             let (first, sensor) = (run.readings[0], usize::from(run.readings[0].reading.sensor));
             let verdict = self.is_excursion(run, &scene.roster.depots[depot].sensors[sensor]);
@@ -326,11 +345,9 @@ impl Ruling {
                 let kept =
                     run.readings.iter().find(|it| it.reading.time > last_trimmed.map_or(0, |it| it.reading.time));
                 let length = kept.map_or(0, |it| run.readings[run.readings.len() - 1].reading.time - it.reading.time);
-                ensure!(
-                    verdict.is_none() || trail.was_left_out || is_trimmed && length < self.rule.held_for,
-                    "an excursion is missing: from {first:?} to {:?}",
-                    run.end
-                );
+                let is_due = verdict.is_some() && !(is_trimmed && length < self.rule.held_for);
+                ensure!(!is_due || trail.was_left_out, "an excursion is missing: from {first:?} to {:?}", run.end);
+                gaps.extend(is_due.then_some(Gap::ExcursionMissingAfterReturn));
                 tally[2] += 1;
                 continue;
             };

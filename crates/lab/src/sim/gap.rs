@@ -1,16 +1,51 @@
 //! Where the product is known to fall short of the contract's letter.
 //!
 //! These are not violations, so that new bugs stand out. Nor are they hidden: the last line says how many seeds met each,
-//! and each is under "Known limits" in docs/api.md.
+//! and each names the test of its known issue in the README.
 
 use std::collections::BTreeSet;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Gap {
-    /// A second machine or link failed while a depot was being moved from the first, and it was stale for a few seconds.
-    StaleInDoubleFault,
-    /// "It may turn true from 6 s", but over a link that is always slow the root cannot prove how recent a report is.
+    /// An acknowledged reading is on a disk, and is listed as lost instead of counting:
+    /// `known_issue_an_old_copy_doubts_a_reading_that_is_just_newer_than_the_last_covered_one`
+    ReadingInDoubt,
+    /// A true reading was rejected by a clock that is behind, and that the root had confirmed:
+    /// `known_issue_a_wrong_clock_that_the_root_shares_rejects_true_readings`
+    RejectedByWrongClock,
+    /// An excursion is missing, since its rule ended while its depot was out of the fleet:
+    /// `known_issue_a_rule_that_ends_while_a_depot_is_out_of_the_fleet_misses_its_excursions`
+    ExcursionMissingAfterReturn,
+    /// A depot was reset although its disk was only damaged:
+    /// `known_issue_damage_to_both_copies_of_the_last_minute_resets_a_depot`
+    ResetForDamage,
+    /// An excursion is missing or wrong at a depot that no longer has some covered readings:
+    /// `known_issue_damage_to_the_covered_start_of_a_run_moves_its_excursion`
+    ExcursionWrongAfterDamage,
+    /// An old copy logged a reading under labels that a later query does not have:
+    /// `known_issue_a_query_added_after_a_relabel_misses_what_an_old_copy_logs`
+    ReadingInNoRow,
+    /// A depot was covered past a rule's `since` before the rule was made, so its excursions may be listed late:
+    /// `known_issue_a_new_rules_excursion_is_listed_late_at_an_offline_depot_whose_log_is_ahead`
+    RuleBeganInCoveredTime,
+    /// A sensor with a period has been quiet for too long, but not by its depot's log time:
+    /// `known_issue_a_slow_sensor_is_not_silent_for_the_time_that_a_log_which_is_ahead_was_off`
+    SlowSensorNotSilent,
+    /// "It may turn true from 6 s", but over a link that is always slow the root cannot prove how recent a report is:
+    /// `known_issue_a_depot_is_stale_early_on_a_link_that_is_always_slow`
     StaleEarlyOnSlowLink,
+    /// A depot whose disk was not lost waited for its old hub's other depots:
+    /// `known_issue_a_damaged_depot_waits_for_an_absent_neighbour_if_their_hub_has_restarted`
+    StaleWaitingWithOwnDisk,
+    /// A row is not current, and never will be, because of a lost disk:
+    /// `known_issue_a_new_querys_window_that_was_on_a_lost_disk_is_held_for_good`
+    HeldForGood,
+    /// A second machine or link failed while a depot was being moved from the first, and it was stale for a few seconds:
+    /// `known_issue_silent_failures_in_a_row_leave_a_depot_stale`
+    StaleInDoubleFault,
+    /// Under a limit that is tighter than the default, `throttled` excused a stale depot though the limit was not in use:
+    /// `known_issue_after_failures_reports_stop_a_little_below_three_quarters_of_the_limit`
+    ThrottledBelowThreeQuarters,
 }
 
 pub type Gaps = BTreeSet<Gap>;

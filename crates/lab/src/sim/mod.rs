@@ -147,6 +147,7 @@ fn run_seed(args: &Args, seed: u64) -> Outcome {
     let others = others.chain(plan.with_corrections()).chain(plan.with_history()).chain(plan.with_resets());
     let plans = [plan].into_iter().chain(others);
     let mut outcome = plans.map(|plan| run_plan(args, plan)).fold(rewind(args, seed), Outcome::and);
+    outcome.excused.values_mut().for_each(|plans| *plans = 1);
     // Other settings make another world of a seed.
     if args.tune.is_empty() && args.forbid.is_empty() {
         let issues = expected::set_aside(expected::EXPECTED_FAILURES, seed, &mut outcome.violations);

@@ -202,6 +202,7 @@ impl Oracle {
                 Ok(())
             });
             outcome.with_context(|| format!("{} = {:?}", answer.query, watch.question().text()))?;
+            self.gaps.extend(&watch.gaps);
             self.rows_checked += answer.rows.len() as u64;
             self.rows_held += held as u64;
         }
@@ -211,7 +212,9 @@ impl Oracle {
     /// Call after [`Oracle::check`].
     pub fn check_excursions(&mut self, state: &State, is_at_rest: bool) -> Result<()> {
         let Oracle { roster, truths, released, .. } = self;
-        self.excursions.check(state, &excursions::Scene { roster, truths, released: *released, is_at_rest })
+        self.excursions.check(state, &excursions::Scene { roster, truths, released: *released, is_at_rest })?;
+        self.gaps.extend(&self.excursions.gaps);
+        Ok(())
     }
 
     /// Promise 4, both by the times that are shown and by the time that has really passed.
@@ -238,13 +241,14 @@ impl Oracle {
                 }
                 None => {
                     // Log time is slowed by up to a twentieth while it is ahead.
+                    let is_really_recent = |last: Logged| now - last.at <= most * 20 / 19 + 10_000;
                     let is_recent = |last: Logged| {
                         // A period is promised by `logged_at`, and a log that is ahead leaves out the depot's downtime.
                         let is_dated_ahead = most > 0 && last.logged_at > time;
-                        time - last.logged_at <= most + 10_000
-                            && (is_dated_ahead || now - last.at <= most * 20 / 19 + 10_000)
+                        time - last.logged_at <= most + 10_000 && (is_dated_ahead || is_really_recent(last))
                     };
                     ensure!(last.is_some_and(is_recent), "a quiet sensor is not silent: {name} last sent {last:?}");
+                    self.gaps.extend((!last.is_some_and(is_really_recent)).then_some(Gap::SlowSensorNotSilent));
                     self.slow_sensors_not_silent += u64::from(last.is_some_and(|last| time - last.logged_at > 10_000));
                 }
             }

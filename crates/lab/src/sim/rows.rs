@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tiertrack_protocol::answers::{Answer, Row, Source};
 use tiertrack_query::{Time, Version};
 
+use super::gap::{Gap, Gaps};
 use super::question::{Aggregate, Bound, Question, Ranking, Tally};
 use super::roster::Roster;
 use super::truth::DepotTruth;
@@ -79,6 +80,7 @@ pub struct Watch {
     seen: HashMap<(Option<usize>, Option<Time>), Seen>,
     /// How many resets there have been, and the newest covered reading anywhere when the last was first seen.
     newest_at_reset: (usize, Time),
+    pub gaps: Gaps,
 }
 
 impl Watch {
@@ -98,6 +100,7 @@ impl Watch {
             heard_at,
             seen,
             newest_at_reset,
+            gaps: Gaps::new(),
         };
         watch.enrol(roster);
         watch
@@ -198,8 +201,9 @@ impl Watch {
                 let is_left_out = self.group_of[depot][sensor].is_none() && self.question.group_of(labels).is_some();
                 // A copy of a disk logs under the fleet of its day, until it connects.
                 let may_be_left_out = scene.roster.depots[depot].retired || truth.has_copied_disk();
-                let is_due = self.since.is_none_or(|(since, _)| reading.time >= since) && !may_be_left_out;
-                ensure!(!(is_left_out && is_due), "a retired sensor's reading is in no row: {fact:?}");
+                let is_missed = is_left_out && self.since.is_none_or(|(since, _)| reading.time >= since);
+                ensure!(!is_missed || may_be_left_out, "a retired sensor's reading is in no row: {fact:?}");
+                self.gaps.extend((is_missed && !scene.roster.depots[depot].retired).then_some(Gap::ReadingInNoRow));
                 if let Some(group) = self.group_of[depot][sensor] {
                     self.heard_at.entry((group, depot, reading.time / every * every)).or_insert(fact.logged.logged_at);
                 }
@@ -289,6 +293,8 @@ impl Watch {
             ensure!(least.is_none_or(|least| scene.time - least <= 10_000), "a row is not current: at {}", scene.time);
             let is_due = end.is_some_and(|end| scene.time - end > 10_000) && !self.has_unknown_part(group, row, scene);
             ensure!(row.settled || !is_due, "an ended window has not settled: at {}", scene.time);
+        } else if scene.must_be_current && least.is_some_and(|least| scene.time - least > 10_000) {
+            self.gaps.insert(Gap::HeldForGood);
         }
         self.seen.insert((number, row.window), seen.clone());
         Ok(seen)

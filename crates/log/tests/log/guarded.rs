@@ -12,26 +12,26 @@ use crate::faulty_disk::FaultyDisk;
 
 type Files = BTreeMap<String, Vec<u8>>;
 
-fn open(disk: &FaultyDisk) -> io::Result<DiskLog> {
+pub fn open(disk: &FaultyDisk) -> io::Result<DiskLog> {
     DiskLog::recovering(Arc::new(disk.clone()), 600).map(DiskLog::guarded)
 }
 
-fn append(log: &mut DiskLog, time: Time, boot: u64) -> io::Result<()> {
+pub fn append(log: &mut DiskLog, time: Time, boot: u64) -> io::Result<()> {
     log.append(time, boot, &[0, 1, 2].map(|sensor| Reading { sensor, time, value: time * 37 % 11 }))
 }
 
-fn sample(disk: &FaultyDisk, batches: Time) -> DiskLog {
+pub fn sample(disk: &FaultyDisk, batches: Time) -> DiskLog {
     let mut log = open(disk).unwrap();
     (1..=batches).for_each(|time| append(&mut log, time, 7).unwrap());
     log
 }
 
-fn named(files: &Files, suffix: &str) -> Vec<String> {
+pub fn named(files: &Files, suffix: &str) -> Vec<String> {
     files.keys().filter(|name| name.ends_with(suffix)).cloned().collect()
 }
 
 /// Reads from the files, as a depot would after a long outage, and hands each error back to the log.
-fn read(log: &mut DiskLog) -> Vec<(Time, Vec<Reading>)> {
+pub fn read(log: &mut DiskLog) -> Vec<(Time, Vec<Reading>)> {
     loop {
         match log.reader().scan(-1, Time::MAX).and_then(|scan| scan.collect::<io::Result<Vec<_>>>()) {
             Ok(batches) => return batches.into_iter().map(|batch| (batch.logged_at, batch.readings)).collect(),

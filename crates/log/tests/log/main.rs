@@ -5,6 +5,7 @@ mod damage;
 mod faults;
 mod faulty_disk;
 mod guarded;
+mod known_issues;
 mod real_disk;
 mod recovery;
 mod workload;

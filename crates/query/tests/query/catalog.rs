@@ -90,6 +90,15 @@ fn only_a_change_of_meaning_is_more_than_a_rewording() {
 }
 
 #[test]
+#[should_panic(expected = "the query starts afresh")]
+fn known_issue_a_condition_that_is_multiplied_out_is_taken_for_a_new_query() {
+    let mut catalog = catalog(&["SELECT max(value) FROM latest WHERE line = 'x' AND (kind = 'a' OR depot = 'd1')"]);
+    let mut new = catalog.queries[&0].text();
+    new.sql = "SELECT max(value) FROM latest WHERE line = 'x' AND kind = 'a' OR line = 'x' AND depot = 'd1'".into();
+    assert_eq!(catalog.reword_query("0", &new), Some(0), "the query starts afresh");
+}
+
+#[test]
 fn a_changed_fleet_keeps_every_number() {
     let mut catalog = catalog(&["SELECT count(*) FROM latest GROUP BY line"]);
     let mut changed = fleet(&["d3 h2 west", "d1 h2 north"], &["s4 d1 door bread", SENSORS[1]]);

@@ -1,8 +1,10 @@
-//! `PROMISES.md` names only tests that exist.
+//! `PROMISES.md` names only tests that exist, and the README names every one that is expected to fail.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::fs;
 use std::path::Path;
+
+const PREFIX: &str = "known_issue_";
 
 /// Adds the name of each function that follows a test attribute, in any Rust file under `folder`.
 fn collect_tests(folder: &Path, names: &mut HashSet<String>) {
@@ -41,4 +43,25 @@ fn every_promise_names_a_test_that_exists() {
         count += 1;
     }
     assert!(count > 50);
+}
+
+/// The names of expected failures that a file quotes.
+fn known_issues_in(path: &Path) -> BTreeSet<String> {
+    let text = fs::read_to_string(path).unwrap();
+    text.split('`').filter(|word| word.starts_with(PREFIX) && *word != PREFIX).map(str::to_owned).collect()
+}
+
+#[test]
+fn the_readme_names_every_expected_failure_and_no_other() {
+    let repository = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let mut tests = HashSet::new();
+    collect_tests(&repository.join("crates"), &mut tests);
+    let tests = BTreeSet::from_iter(tests.into_iter().filter(|name| name.starts_with(PREFIX)));
+    let listed = known_issues_in(&repository.join("README.md"));
+    let unmatched = Vec::from_iter(tests.symmetric_difference(&listed));
+    assert!(unmatched.is_empty(), "these are not both a test and a known issue in the README: {unmatched:?}");
+
+    let excused = known_issues_in(&repository.join("crates/lab/src/sim/gap.rs"));
+    let unlisted = Vec::from_iter(excused.difference(&listed));
+    assert!(!excused.is_empty() && unlisted.is_empty(), "the simulation excuses what is no known issue: {unlisted:?}");
 }

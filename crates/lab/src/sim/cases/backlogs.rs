@@ -229,7 +229,7 @@ fn a_backlog_makes_no_other_depot_stale_under_a_limit_that_is_a_few_pieces_a_min
 /// Known issue. The root drops a backlog's pieces when its depot is adopted, as it is by a hub that has restarted.
 #[test]
 #[should_panic(expected = "it never arrived")]
-fn a_backlog_arrives_though_its_hub_restarts_every_minute() {
+fn known_issue_a_backlog_begins_again_when_its_hub_restarts() {
     let mut world = network(plan(1, 8, by_sensor(600_000)), 1);
     upload(&mut world, 0, 1..2000, 600_000);
     deliver(&mut world, 1, 8 * 1999, |world, second| {

@@ -139,3 +139,24 @@ fn made_up_sensors_do_not_keep_a_depot_from_honest_hubs() {
     recover(&mut world).unwrap();
     assert!(world.sites[0].process.as_ref().unwrap().layout().unwrap().sensors.iter().any(|it| it.name == "s0-3"));
 }
+
+#[test]
+#[should_panic(expected = "a log is still ahead")]
+fn known_issue_a_stolen_hub_key_moves_a_log_ahead_for_good() {
+    let mut world = under_attack(THIEF_HUB, Welcomes(|welcome: &mut Welcome| welcome.cursor.time += DAY / 2));
+    recover(&mut world).unwrap();
+    assert!(world.sites[0].disk().last_time() < Some(EPOCH + DAY / 4), "a log is still ahead");
+}
+
+#[test]
+#[should_panic(expected = "a depot shuns a certificate that no root has revoked")]
+fn known_issue_a_stolen_hub_key_can_forge_revocations() {
+    let honest = config_of_first_depot();
+    let lie = move |welcome: &mut Welcome| {
+        let config = DepotConfig::new(honest.layout.clone(), honest.tokens.clone(), [7].into());
+        (welcome.digest, welcome.config) = (config.digest, Some(Arc::new(config)));
+    };
+    let world = under_attack(THIEF_HUB, Welcomes(lie));
+    let config = world.sites[0].process.as_ref().unwrap().config().unwrap();
+    assert!(config.revoked.is_empty(), "a depot shuns a certificate that no root has revoked");
+}

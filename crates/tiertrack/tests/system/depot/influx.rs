@@ -40,3 +40,13 @@ fn each_kind_of_client_can_write() {
         [format!("t1,{s}000,4.5"), format!("door1,{s}000,1"), format!("t1,{next}000,5"), format!("t1,{next}001,6")]
     );
 }
+
+#[test]
+#[should_panic(expected = "a line that was sent again counts twice")]
+fn known_issue_a_reading_without_a_time_counts_twice_if_it_is_sent_again() {
+    let network = Network::start();
+    for _ in 0..2 {
+        assert_eq!(post(&network, &format!("/write?p={}", network.token), &[], b"t1 value=4").0, 204);
+    }
+    assert_eq!(logged(&network).len(), 1, "a line that was sent again counts twice");
+}

@@ -324,3 +324,38 @@ fn killing_the_depot_loses_no_mapped_uplink_and_counts_none_twice() {
     network.await_source("d1", "has every reading covered", |source| source["readings"] == COUNT);
     assert!(logged(&network).into_iter().eq((0..COUNT).map(|n| format!("freezer7/temperature,{},{n}", start + n))));
 }
+
+/// The spare connects under the depot's name while that is down, and acknowledges a message.
+#[test]
+#[should_panic(expected = "an acknowledged message is not logged")]
+fn known_issue_a_spare_machine_takes_a_depots_messages() {
+    let mut network = Network::start();
+    let mut broker = Mosquitto::start(&mut network, false);
+    network.kill("d1");
+    let spare = TcpStream::connect(broker.stream.peer_addr().unwrap()).unwrap();
+    broker.publish("readings/t1", json!({ "time": T, "value": 1 }));
+    let publisher = std::mem::replace(&mut broker.stream, spare);
+    broker.send(Packet::Connect(Connect { keep_alive: 0, clean_session: false, ..Connect::new("tiertrack-d1") }));
+    let mut bytes = BytesMut::new();
+    loop {
+        match Packet::read(&mut bytes, usize::MAX) {
+            Ok(Packet::Publish(message)) => {
+                broker.send(Packet::PubAck(rumqttc::PubAck::new(message.pkid)));
+                broker.send(Packet::PingReq);
+            }
+            Ok(Packet::PingResp) => break,
+            Ok(_) => {}
+            Err(_) => {
+                let mut byte = [0];
+                std::io::Read::read_exact(&mut broker.stream, &mut byte).unwrap();
+                bytes.extend(byte);
+            }
+        }
+    }
+    broker.stream = publisher;
+    broker.publish("readings/t1", json!({ "time": T + 1, "value": 2 }));
+    network.restart("d1");
+    await_subscription(&network);
+    until("the second is logged", || logged(&network).contains(&format!("t1,{},2", T + 1)));
+    assert_eq!(logged(&network).len(), 2, "an acknowledged message is not logged");
+}

@@ -140,4 +140,16 @@ mod tests {
         fs::write(&spool.path, vec![0; sound.len()]).unwrap();
         assert!(Spool::open(dir.path()).unwrap().damage.is_some());
     }
+
+    #[test]
+    #[should_panic(expected = "an acknowledged reading is gone")]
+    fn known_issue_wide_damage_to_the_spool_loses_readings_that_no_source_lists() {
+        let dir = tempfile::tempdir().unwrap();
+        let readings = Vec::from_iter((0..4).map(|time| Spooled("t1".into(), time, 4250)));
+        let spool = Spool::open(dir.path()).unwrap().with(&readings).unwrap();
+        let mut bytes = fs::read(&spool.path).unwrap();
+        bytes[..64].fill(0);
+        fs::write(&spool.path, bytes).unwrap();
+        assert_eq!(spool.read().unwrap().0, readings, "an acknowledged reading is gone");
+    }
 }

@@ -1,0 +1,474 @@
+//! Bugs that are still open, in the order of the README's known issues. Each test ends by asserting what is promised, and is
+//! expected to fail just there. Once its bug is fixed, take away its `should_panic`, its prefix and its line in the README.
+
+use tiertrack_protocol::answers::{Row, Source};
+use tiertrack_protocol::depot::Incoming;
+use tiertrack_protocol::root::{Change, Command};
+use tiertrack_query::{Log, Millis, Profile, Reading, Time};
+
+use super::{HOME, after, calm};
+use crate::sim::action::Action;
+use crate::sim::clock::{DAY, EPOCH, HOUR, YEAR};
+use crate::sim::excursions::Rule;
+use crate::sim::gap::Gap;
+use crate::sim::oracle::Edit;
+use crate::sim::plan::Plan;
+use crate::sim::question::{Aggregate, Bound, Condition, Question};
+use crate::sim::roster::Node;
+use crate::sim::world::World;
+
+const ROOT: Node = Node::Root(0);
+const DEPOT: Node = Node::Depot(1);
+const CUT: Action = Action::Cut { node: DEPOT, other: None, delay: None, deaf: false, mute: false };
+const MEND: Action = Action::Mend { node: DEPOT };
+const START: Action = Action::Start { node: DEPOT };
+const BACKUP: Action = Action::Backup { depot: 1 };
+const RESTORE: Action = Action::Restore { depot: 1 };
+const WIPE: Action = Action::Wipe { depot: 1 };
+/// These satisfy the rule of [`put_rule`], and do not.
+const WARM: i64 = 0;
+const COLD: i64 = -900_000;
+
+/// One hub and two depots, which count their readings each minute.
+fn plan() -> Plan {
+    Plan { true_clocks: false, questions: [("q0".into(), count(60_000))].into(), ..calm(1, 2) }
+}
+
+fn count(every: Millis) -> Question {
+    let (over, held_for, ranking, condition, group_by) = Default::default();
+    let (aggregate, every, bound) = (Aggregate::Count, Some(every), Bound::Absolute(0.0));
+    Question { aggregate, every, over, held_for, ranking, condition, group_by, bound }
+}
+
+fn running(plan: Plan) -> World {
+    let mut world = World::new(plan, false).unwrap();
+    world.run_for(40_000).unwrap();
+    world
+}
+
+/// Its sensors say nothing until they are told to.
+fn hushed(plan: Plan) -> World {
+    let mut world = World::new(plan, false).unwrap();
+    world.feeding = false;
+    world.run_for(20_000).unwrap();
+    world
+}
+
+fn play(world: &mut World, actions: &[(Action, Millis)]) {
+    actions.iter().for_each(|&(action, millis)| after(world, action, millis));
+}
+
+fn now(world: &World) -> Time {
+    EPOCH + world.now
+}
+
+fn source(world: &mut World) -> Source {
+    world.control.answers(world.now, None).unwrap().sources.remove(1)
+}
+
+fn all_rows(world: &mut World, query: usize) -> Vec<Row> {
+    world.control.answers(world.now, Some(0)).unwrap().answers.remove(query).rows
+}
+
+/// Has the depot log a reading of its first sensor, dated this far ahead, and lets time pass.
+fn read(world: &mut World, ahead: Millis, value: i64, millis: Millis) {
+    let before = world.sites[1].disk().tip().mark.count;
+    let (batch, oracle) = ([Reading { sensor: 0, time: now(world) + ahead, value }], &mut world.oracle);
+    let verdict = world.sites[1].send(world.now, &batch, &oracle.roster.depots[1], &mut oracle.truths[1], false);
+    assert!(verdict.is_ok() || world.has_own_checker, "{verdict:?}");
+    assert_eq!(world.sites[1].disk().tip().mark.count, before + 1, "the depot did not log it");
+    world.run_for(millis).unwrap();
+}
+
+fn rejects_a_true_reading(world: &mut World) -> bool {
+    let reading = Incoming { sensor: "s1-0", time: now(world), value: 0 };
+    let site = &mut world.sites[1];
+    !site.process.as_mut().unwrap().ingest(site.clock.now(world.now), [Ok(reading)]).unwrap().rejected.is_empty()
+}
+
+fn change(world: &mut World, time: Time, change: Change, edit: Edit) {
+    world.control.administer(world.now, Command::Admin { who: "operator".into(), time, change }, Some(edit));
+    world.run_for(20).unwrap();
+}
+
+fn put_query(world: &mut World, time: Time, question: Question) {
+    let put = Change::PutQuery { name: "q1".into(), text: question.text() };
+    change(world, time, put, Edit::Put("q1".into(), question));
+}
+
+fn put_rule(world: &mut World, held_for: Millis) {
+    let (time, rule) = (world.control.time(world.now), Rule { condition: Condition::Between(-100, 100), held_for });
+    change(world, time, Change::PutRule { name: "x".into(), text: rule.text() }, Edit::Rule("x".into(), Some(rule)));
+}
+
+fn delete_rule(world: &mut World) {
+    let time = world.control.time(world.now);
+    change(world, time, Change::DeleteRule { name: "x".into() }, Edit::Rule("x".into(), None));
+}
+
+/// A network with a rule, whose depot has just been cut off.
+fn cut_off_under_a_rule() -> World {
+    let mut world = hushed(plan());
+    put_rule(&mut world, 5000);
+    play(&mut world, &[(MEND, 10_000), (CUT, 1000)]);
+    world
+}
+
+fn have_excursion(world: &mut World) {
+    [COLD, WARM, WARM, COLD].into_iter().for_each(|value| read(world, 0, value, 10_000));
+}
+
+fn excursion_starts(world: &World) -> Vec<Time> {
+    world.control.state.excursions().newest_first(None, false).map(|(id, _)| id.start).collect()
+}
+
+/// Lets time pass under the oracle, whose complaint is the panic's message.
+fn demand_promises(world: &mut World, millis: Millis) {
+    world.run_for(millis).unwrap_or_else(|error| panic!("{error:#}"));
+}
+
+#[test]
+#[should_panic(expected = "an acknowledged reading does not count")]
+fn known_issue_an_old_copy_doubts_a_reading_that_is_just_newer_than_the_last_covered_one() {
+    let mut world = hushed(plan());
+    after(&mut world, BACKUP, 0);
+    for _ in 0..20 {
+        world.run_for(1000).unwrap();
+        let batch = [(0, now(&world) - 500), (1, now(&world))].map(|(sensor, time)| Reading { sensor, time, value: 1 });
+        let oracle = &mut world.oracle;
+        world.sites[1].send(world.now, &batch, &oracle.roster.depots[1], &mut oracle.truths[1], false).unwrap();
+    }
+    play(&mut world, &[(CUT, 0), (RESTORE, 0), (START, 15_000)]);
+    let last = world.oracle.truths[1].chain(0, Time::MAX).next().unwrap().logged.reading.time;
+    let (ahead, before) = (last + 250 - now(&world), source(&mut world).readings);
+    read(&mut world, ahead, 2, 0);
+    after(&mut world, MEND, 40_000);
+    assert!(source(&mut world).reset_at.is_some());
+    assert_eq!(source(&mut world).readings, before + 1, "an acknowledged reading does not count");
+}
+
+#[test]
+#[should_panic(expected = "an acknowledged reading does not count")]
+fn known_issue_a_depot_doubts_its_readings_of_a_sensor_that_a_copy_has_heard_since() {
+    let mut world = hushed(plan());
+    play(&mut world, &[(BACKUP, 0), (CUT, 5000)]);
+    let copy = world.sites[1].backup.clone();
+    read(&mut world, 0, 1, 10_000);
+    after(&mut world, BACKUP, 0);
+    let original = std::mem::replace(&mut world.sites[1].backup, copy);
+    play(&mut world, &[(RESTORE, 0), (START, 0), (MEND, 40_000)]);
+    read(&mut world, 0, 2, 10_000);
+    world.sites[1].backup = original;
+    play(&mut world, &[(RESTORE, 15_000), (START, 40_000)]);
+    assert!(!source(&mut world).stale);
+    assert_eq!(source(&mut world).readings, 2, "an acknowledged reading does not count");
+}
+
+/// The depot is cut off, and boots with a clock that is fast. So is the gateway's.
+fn with_a_reading_from(ahead: Millis) -> World {
+    let mut world = hushed(plan());
+    world.has_own_checker = true;
+    play(&mut world, &[(CUT, 0), (Action::Reboot { depot: 1, error: ahead }, 15_000)]);
+    read(&mut world, ahead, 1, 0);
+    play(&mut world, &[(Action::SetClock { node: DEPOT, error: 0 }, 0), (MEND, 40_000)]);
+    assert_eq!(source(&mut world).readings, 1);
+    world
+}
+
+#[test]
+#[should_panic(expected = "a true reading is rejected")]
+fn known_issue_a_reading_that_a_fast_clock_let_in_shuts_out_its_sensor() {
+    assert!(!rejects_a_true_reading(&mut with_a_reading_from(3 * HOUR)), "a true reading is rejected");
+}
+
+/// As when they share a time server. The sensors keep true time.
+#[test]
+#[should_panic(expected = "a true reading is rejected")]
+fn known_issue_a_wrong_clock_that_the_root_shares_rejects_true_readings() {
+    let mut world = hushed(plan());
+    world.nodes().into_iter().for_each(|node| after(&mut world, Action::Unplug { node }, 0));
+    world.now += HOUR;
+    for node in world.nodes() {
+        play(&mut world, &[(Action::SetClock { node, error: -HOUR / 2 }, 0), (Action::Start { node }, 0)]);
+    }
+    world.run_for(60_000).unwrap();
+    assert!(!rejects_a_true_reading(&mut world), "a true reading is rejected");
+}
+
+#[test]
+#[should_panic(expected = "an excursion is never listed")]
+fn known_issue_a_rule_that_ends_while_a_depot_is_out_of_the_fleet_misses_its_excursions() {
+    let mut world = cut_off_under_a_rule();
+    have_excursion(&mut world);
+    after(&mut world, Action::Retire { node: DEPOT }, 60_000);
+    delete_rule(&mut world);
+    let change = Action::PutRule { number: 2, seed: 1 };
+    play(&mut world, &[(CUT, 20_000), (change, 5000), (Action::BringBack { node: DEPOT }, 5000), (MEND, 60_000)]);
+    assert_eq!(source(&mut world).readings, 4);
+    assert_eq!(excursion_starts(&world).len(), 1, "an excursion is never listed");
+}
+
+#[test]
+#[should_panic(expected = "an excursion is never listed")]
+fn known_issue_a_thousand_changes_of_rule_drop_an_offline_depots_excursions() {
+    let mut world = cut_off_under_a_rule();
+    have_excursion(&mut world);
+    world.has_own_checker = true;
+    for no in 0..1010 {
+        put_rule(&mut world, HOUR + no);
+        world.run_for(400).unwrap();
+    }
+    after(&mut world, MEND, 60_000);
+    assert_eq!(world.control.state.cursor(1).readings, 4);
+    assert_eq!(excursion_starts(&world).len(), 1, "an excursion is never listed");
+}
+
+#[test]
+#[should_panic(expected = "an excursion is never listed")]
+fn known_issue_a_log_that_leaps_ahead_in_an_outage_ends_a_rule_too_early() {
+    let mut world = cut_off_under_a_rule();
+    after(&mut world, Action::Reboot { depot: 1, error: 600_000 }, 15_000);
+    have_excursion(&mut world);
+    delete_rule(&mut world);
+    after(&mut world, MEND, 60_000);
+    assert_eq!(source(&mut world).readings, 4);
+    assert_eq!(excursion_starts(&world).len(), 1, "an excursion is never listed");
+}
+
+#[test]
+#[should_panic(expected = "readings that count are never archived")]
+fn known_issue_a_retired_depot_does_not_archive_its_last_readings_after_a_restore() {
+    let mut world = running(Plan { has_archive: true, ..plan() });
+    play(&mut world, &[(Action::ArchiveDown { millis: HOUR }, 60_000), (CUT, 0)]);
+    play(&mut world, &[(Action::Retire { node: DEPOT }, 60_000), (Action::BackupRoots, 5000)]);
+    play(&mut world, &[(Action::RestoreRoots, 20_000), (Action::Heal, 300_000)]);
+    let source = &world.shown.0.retired[0];
+    assert_eq!(source.archived_to, source.covered_to, "readings that count are never archived");
+}
+
+/// Damage in the simulation takes the mirror too.
+#[test]
+#[should_panic(expected = "damage to covered readings has changed an answer")]
+fn known_issue_damage_to_both_copies_of_the_last_minute_resets_a_depot() {
+    let max = Question { aggregate: Aggregate::Max, every: None, ..count(0) };
+    let mut world = hushed(Plan { questions: [("q0".into(), max), ("q1".into(), count(HOUR))].into(), ..plan() });
+    [1000, 2000, 3000].into_iter().for_each(|value| read(&mut world, 0, value, 3000));
+    assert_eq!(all_rows(&mut world, 0)[0].value, Some(3.0));
+    after(&mut world, Action::Damage { depot: 1, percent: 50, batches: 1 }, 40_000);
+    assert_eq!(all_rows(&mut world, 0)[0].value, Some(3.0), "damage to covered readings has changed an answer");
+}
+
+#[test]
+#[should_panic(expected = "an excursion does not start with its run")]
+fn known_issue_damage_to_the_covered_start_of_a_run_moves_its_excursion() {
+    let mut world = hushed(plan());
+    put_rule(&mut world, 15_000);
+    world.run_for(5000).unwrap();
+    let start = now(&world);
+    read(&mut world, 0, WARM, 5000);
+    after(&mut world, Action::Damage { depot: 1, percent: 0, batches: 1 }, 15_000);
+    (0..4).for_each(|_| read(&mut world, 0, WARM, 10_000));
+    assert_eq!(source(&mut world).readings, 5);
+    assert_eq!(excursion_starts(&world), [start], "an excursion does not start with its run");
+}
+
+#[test]
+#[should_panic(expected = "a reading that counts is in no row")]
+fn known_issue_a_query_added_after_a_relabel_misses_what_an_old_copy_logs() {
+    let mut world = hushed(plan());
+    play(&mut world, &[(BACKUP, 0), (Action::Relabel { depot: 1, sensor: 0 }, 20_000)]);
+    let time = world.control.time(world.now);
+    put_query(&mut world, time, count(10_000));
+    play(&mut world, &[(MEND, 20_000), (CUT, 0), (RESTORE, 0), (START, 15_000)]);
+    read(&mut world, 0, 1, 0);
+    after(&mut world, MEND, 60_000);
+    assert_eq!(source(&mut world).readings, 1);
+    let total: f64 = all_rows(&mut world, 1).iter().filter_map(|row| row.value).sum();
+    assert_eq!(total, 1.0, "a reading that counts is in no row");
+}
+
+#[test]
+#[should_panic(expected = "a window has settled before its end")]
+fn known_issue_a_depot_that_boots_hours_ahead_settles_windows_early() {
+    let mut world = running(plan());
+    (0..2).for_each(|depot| after(&mut world, Action::Reboot { depot, error: HOUR }, 20_000));
+    let time = world.shown.0.time;
+    let is_early = |row: &Row| row.settled && row.window > Some(time - 60_000);
+    assert!(!all_rows(&mut world, 0).iter().any(is_early), "a window has settled before its end");
+}
+
+#[test]
+#[should_panic(expected = "a quiet sensor is not silent")]
+fn known_issue_a_slow_sensor_is_not_silent_for_the_time_that_a_log_which_is_ahead_was_off() {
+    let mut plan = plan();
+    plan.roster.depots[1].sensors[0].profiles = vec![(Some(0), Profile { period: Some(60_000), ..Profile::default() })];
+    let mut world = hushed(plan);
+    after(&mut world, Action::Reboot { depot: 1, error: HOUR }, 20_000);
+    read(&mut world, 0, 1, 5000);
+    play(&mut world, &[(Action::Unplug { node: DEPOT }, 300_000), (Action::Reboot { depot: 1, error: 0 }, 20_000)]);
+    assert!(!source(&mut world).stale);
+    assert!(source(&mut world).silent.contains_key("s1-0"), "a quiet sensor is not silent");
+}
+
+/// The root and its only hub are off for so long, and boot with these errors. Returns the error of the root's time then.
+fn error_after_a_boot(off_for: Millis, root: Millis, hub: Millis) -> Millis {
+    let mut world = hushed(Plan { true_clocks: true, ..plan() });
+    world.has_own_checker = true;
+    world.nodes().into_iter().for_each(|node| after(&mut world, Action::Unplug { node }, 0));
+    world.now += off_for;
+    for (node, error) in [(ROOT, root), (HOME, hub)] {
+        play(&mut world, &[(Action::SetClock { node, error }, 0), (Action::Start { node }, 0)]);
+    }
+    world.run_for(60_000).unwrap();
+    world.control.time(world.now) - now(&world)
+}
+
+#[test]
+#[should_panic(expected = "a true clock is overruled")]
+fn known_issue_a_lone_hub_whose_clock_stood_still_overrules_a_lone_root() {
+    assert!(error_after_a_boot(30 * DAY, 0, -30 * DAY).abs() < 2000, "a true clock is overruled");
+}
+
+#[test]
+#[should_panic(expected = "one hub has set the root's time")]
+fn known_issue_a_hub_that_alone_answers_can_move_a_root_days_ahead() {
+    assert!(error_after_a_boot(60_000, -3 * YEAR, 3 * DAY) < DAY, "one hub has set the root's time");
+}
+
+#[test]
+#[should_panic(expected = "a depot is stale before 6 s")]
+fn known_issue_a_depot_is_stale_early_on_a_link_that_is_always_slow() {
+    for (node, delay) in [HOME, DEPOT].into_iter().flat_map(|node| [3000, 5000, 7000].map(|delay| (node, delay))) {
+        let slow = Action::Cut { node, other: None, delay: Some(delay), deaf: true, mute: false };
+        let mut world = World::new(Plan { steps: vec![(0, slow)], ..calm(1, 2) }, false).unwrap();
+        after(&mut world, slow, 180_000);
+        assert!(!world.oracle.gaps.contains(&Gap::StaleEarlyOnSlowLink), "a depot is stale before 6 s");
+    }
+}
+
+/// The thief runs a depot of their own with its key. The real one is then given a new disk.
+#[test]
+#[should_panic(expected = "a true reading is rejected")]
+fn known_issue_a_false_reading_from_next_week_outlasts_a_new_disk() {
+    let mut world = with_a_reading_from(6 * DAY);
+    play(&mut world, &[(WIPE, 0), (START, 60_000)]);
+    assert!(!rejects_a_true_reading(&mut world), "a true reading is rejected");
+}
+
+#[test]
+#[should_panic(expected = "a depot with a path is stale")]
+fn known_issue_a_depot_whose_readings_are_over_eight_days_ahead_is_stale() {
+    let mut world = hushed(plan());
+    world.has_own_checker = true;
+    after(&mut world, CUT, 0);
+    for error in [6 * DAY, 12 * DAY] {
+        after(&mut world, Action::Reboot { depot: 1, error }, 15_000);
+        read(&mut world, error, 1, 0);
+    }
+    after(&mut world, MEND, 120_000);
+    assert!(!source(&mut world).stale, "a depot with a path is stale");
+}
+
+#[test]
+#[should_panic(expected = "a depot whose disk was not lost is stale")]
+fn known_issue_a_damaged_depot_waits_for_an_absent_neighbour_if_their_hub_has_restarted() {
+    let mut world = running(plan());
+    play(&mut world, &[(Action::Unplug { node: Node::Depot(0) }, 0), (Action::Kill { node: HOME }, 0)]);
+    after(&mut world, Action::Damage { depot: 1, percent: 80, batches: 1 }, 5000);
+    after(&mut world, Action::Start { node: HOME }, 120_000);
+    assert!(!source(&mut world).stale, "a depot whose disk was not lost is stale");
+}
+
+#[test]
+#[should_panic(expected = "the log is not trimmed")]
+fn known_issue_a_dead_sensor_keeps_a_log_from_being_trimmed() {
+    let mut world = running(Plan { retention: 0, ..plan() });
+    world.sites[1].sensors.kill_first();
+    world.run_for(400_000).unwrap();
+    let mut trimmed_to = |depot: usize| world.sites[depot].disk().gaps().first().map_or(-1, |gap| gap.to);
+    assert!(trimmed_to(0) > EPOCH + 200_000);
+    assert!(trimmed_to(1) > EPOCH + 200_000, "the log is not trimmed");
+}
+
+#[test]
+#[should_panic(expected = "a row is held for good")]
+fn known_issue_a_new_querys_window_that_was_on_a_lost_disk_is_held_for_good() {
+    let mut world = hushed(plan());
+    read(&mut world, 50_000, 1, 5000);
+    play(&mut world, &[(WIPE, 0), (START, 15_000)]);
+    let time = world.control.time(world.now);
+    put_query(&mut world, time, count(10_000));
+    world.run_for(120_000).unwrap();
+    assert!(world.shown.1.current_rows);
+    assert!(all_rows(&mut world, 1).iter().all(|row| !row.held), "a row is held for good");
+}
+
+#[test]
+#[should_panic(expected = "a row is held for good")]
+fn known_issue_a_relative_bound_that_shrinks_after_a_lost_disk_holds_its_row() {
+    for seconds in [30, 100, 300] {
+        let sum = Question { aggregate: Aggregate::Sum, bound: Bound::Percent(5.0), ..count(HOUR) };
+        let mut plan = Plan { questions: [("q0".into(), sum)].into(), ..plan() };
+        plan.tuning.predict = false;
+        let mut world = running(plan);
+        world.run_for(seconds * 1000).unwrap();
+        world.feeding = false;
+        play(&mut world, &[(WIPE, 0), (Action::Kill { node: HOME }, 0), (Action::Start { node: HOME }, 0)]);
+        after(&mut world, START, 40_000);
+        let facts = world.oracle.truths.iter().flat_map(|truth| &truth.facts);
+        let total: i64 = facts.map(|fact| fact.logged.reading.value).sum();
+        read(&mut world, 0, 1 - total, 120_000);
+        assert!(world.shown.1.current_rows);
+        assert!(all_rows(&mut world, 0).iter().all(|row| !row.held), "a row is held for good");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a depot with a path is stale")]
+fn known_issue_a_depot_whose_standby_hubs_have_failed_is_slow_to_look_further() {
+    for phase in (0..4000).step_by(500) {
+        let mut world = running(calm(4, 2));
+        world.run_for(phase).unwrap();
+        (1..3).for_each(|hub| after(&mut world, Action::Unplug { node: Node::Hub(hub) }, 0));
+        after(&mut world, Action::Cut { node: HOME, other: Some(ROOT), delay: None, deaf: false, mute: true }, 0);
+        demand_promises(&mut world, 30_000);
+        assert!(!world.oracle.gaps.contains(&Gap::StaleInDoubleFault), "a depot with a path is stale");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a depot with a path is stale")]
+fn known_issue_a_depot_with_over_forty_fallbacks_is_slow_to_find_the_one_that_works() {
+    for mended in [20, 50, 80, 99] {
+        let mut world = running(calm(100, 2));
+        (0..100).for_each(|hub| after(&mut world, Action::cut(Node::Hub(hub), Some(ROOT)), 0));
+        world.run_for(60_000).unwrap();
+        after(&mut world, Action::Mend { node: Node::Hub(mended) }, 0);
+        demand_promises(&mut world, 35_000);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a depot with a path is stale")]
+fn known_issue_a_silent_hub_keeps_its_depots_while_commits_are_slow() {
+    let mut world = running(calm(3, 4));
+    world.control.commit_delay = 3000;
+    world.progress.interrupt(world.now, |_| true);
+    world.run_for(30_000).unwrap();
+    after(&mut world, Action::Pause { node: HOME }, 0);
+    demand_promises(&mut world, 25_000);
+}
+
+/// A hub needs no credit to acknowledge the packets that bring it each change.
+#[test]
+#[should_panic(expected = "a minute is over the limit")]
+fn known_issue_a_flood_of_changes_breaks_the_limit() {
+    let mut world = cut_off_under_a_rule();
+    world.has_own_checker = true;
+    for no in 0..3000 {
+        let text = Rule { condition: Condition::Between(-100, 100), held_for: HOUR + no }.text();
+        let (time, change) = (world.control.time(world.now), Change::PutRule { name: "x".into(), text });
+        world.control.administer(world.now, Command::Admin { who: "operator".into(), time, change }, None);
+        demand_promises(&mut world, 15);
+    }
+}
