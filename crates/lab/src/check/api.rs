@@ -40,6 +40,9 @@ pub struct Answer {
     pub query: String,
     pub since: Option<Ms>,
     pub rows: Vec<Row>,
+    /// Not in the contract: a change may name windows that are no longer shown.
+    #[serde(default)]
+    pub dropped_windows: Vec<Ms>,
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -39,10 +39,6 @@ pub struct View {
 impl View {
     /// Lays `frame` over this view; over an empty view, it must be a snapshot.
     pub fn apply(&mut self, frame: &Frame, moment: Ms, cx: &Context, found: &mut Violations) {
-        // A root whose clock has gone back stops showing the windows that have yet to begin again.
-        if frame.time < self.time {
-            self.rows.retain(|key, _| key.window.is_none_or(|start| start <= frame.time || start > self.time));
-        }
         (self.version, self.time, self.moment) = (frame.version, frame.time, moment);
         let number = |hubs: &Vec<String>| hubs.iter().map(|name| Some(cx.fleet.hub(name)? as u32)).collect();
         match frame.throttled.as_ref().map(number) {
@@ -74,6 +70,10 @@ impl View {
     fn apply_answer(&mut self, query: u32, answer: &api::Answer, cx: &Context, found: &mut Violations) {
         let question = &cx.questions[query as usize];
         self.since.insert(query, answer.since);
+        // A root whose clock has gone back stops showing the windows that have yet to begin again, and must say so.
+        for &start in answer.dropped_windows.iter().filter(|&&start| start > self.time) {
+            self.rows.retain(|key, _| (key.query, key.window) != (query, Some(start)));
+        }
         if let Some(ranking) = question.ranking {
             self.rows.retain(|key, _| key.query != query);
             if let Some(flaw) = ranking.flaw_on_its_face(&answer.rows) {
@@ -252,4 +252,25 @@ fn number_source(source: &api::Source, fleet: &Fleet) -> Option<(usize, Source)>
         depot,
         Source { hub, covered_to, step, readings, stale, silent, reset_at, lost: source.lost.clone(), archived_to },
     ))
+}
+
+#[test]
+fn a_window_that_has_yet_to_begin_leaves_the_view_only_when_the_root_says_so() {
+    use serde_json::{Value, from_value, json};
+
+    let fleet = Fleet::parse("depot,hub\nd1,h1\n", "sensor,depot\nt1,d1\n").unwrap();
+    let query = json!({"name": "n", "sql": "SELECT count(*) FROM readings", "within": {"Absolute": 0}, "every": "10s"});
+    let questions = Question::compile_all(&fleet, &[from_value(query).unwrap()]).unwrap();
+    let cx = Context { fleet: &fleet, questions: &questions, names: &[("n".to_owned(), Standing::Query(0))].into() };
+    let mut view = View::default();
+    let mut show = |time: Ms, rows: Value, dropped: Value| {
+        let answers = json!([{"query": "n", "rows": rows, "dropped_windows": dropped}]);
+        let frame = from_value(json!({"version": 1, "time": time, "answers": answers})).unwrap();
+        view.apply(&frame, 0, &cx, &mut Violations::default());
+        view.rows.len()
+    };
+    let row = json!({"group": {}, "window": 20_000, "settled": false, "stale_sources": 0, "coverage": {}});
+    assert_eq!(show(21_000, json!([row]), json!([])), 1);
+    assert_eq!(show(19_000, json!([]), json!([])), 1);
+    assert_eq!(show(19_100, json!([]), json!([20_000])), 0);
 }

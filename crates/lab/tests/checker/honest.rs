@@ -204,7 +204,7 @@ fn frame(fleet: &Fleet, sent: &[Sent], second: Ms, closing: bool) -> Frame {
                 coverage: stale.keys().filter(|_| is_held).map(earlier).collect(),
             });
         }
-        answers.push(Answer { query: name.into(), since: None, rows });
+        answers.push(Answer { query: name.into(), since: None, rows, dropped_windows: Vec::new() });
     }
     // They are about all the thermometers, as `total` is.
     answers.extend(richer::answers(&now, &answers[1].rows[0], second, closing));

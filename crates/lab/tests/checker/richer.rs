@@ -49,7 +49,7 @@ pub fn answers(db: &Connection, like: &Row, second: Ms, closing: bool) -> Vec<An
             };
             rows.extend(db.prepare(&sql).unwrap().query_map([], row).unwrap().map(Result::unwrap));
         }
-        Answer { query: name, since: None, rows }
+        Answer { query: name, since: None, rows, dropped_windows: Vec::new() }
     };
     definitions().zip(QUERIES).map(answer).collect()
 }
