@@ -45,6 +45,9 @@ fn an_old_image_is_refused_and_the_original_loses_nothing_even_if_it_restarts() 
     network.restart("copy");
     log_and_cover(&network, 3.0);
     await_alarm(&network);
+    // A hub's word is enough for the alarm, and the refusal waits for the original's next report.
+    let alarmed_at = now();
+    network.await_source("d1", "has reported twice more", |it| it["covered_to"].as_i64() > Some(alarmed_at + 4000));
 
     let batch = json!([{"sensor": "t1", "time": now(), "value": 9}]);
     assert_eq!(refusal(network.api("copy").post("/api/v1/readings", &batch)), 503);
