@@ -98,6 +98,10 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Starting 1,541 processes](starting-a-network.md)
 - [One library for each job](libraries.md)
 
+## Bugs
+
+[bugs/](bugs/README.md) has one entry for each bug that was found in release 0.2.0. Where one disagrees with an entry above, it is the newer.
+
 ## Replaced
 
 These mechanisms were last present at 523ac1b. They are kept for their numbers and their lessons. They grew from two

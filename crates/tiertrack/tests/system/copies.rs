@@ -1,6 +1,5 @@
 //! A depot's disk is imaged and the image is switched on, and roots are founded again under running hubs.
 
-use std::net::TcpListener;
 use std::process::Command;
 
 use serde_json::{Value, json};
@@ -10,7 +9,7 @@ use crate::common::{Network, now, refusal, succeeded, until};
 /// Images the disk of `d1`, for a node named `copy` that differs from it only in its folder and the port of its API.
 fn image(network: &mut Network) {
     let mut copy = network.node("d1").clone();
-    let (data, port) = (network.path("copy"), TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap());
+    let (data, port) = (network.path("copy"), crate::common::free_address());
     network.pause("d1");
     succeeded(Command::new("cp").arg("-r").args([&copy.data, &data]).output().unwrap());
     network.resume("d1");

@@ -81,7 +81,7 @@ fn a_new_depot_under_a_new_hub_joins_with_nothing_restarted() {
     let (depots, sensors) = (format!("{DEPOTS}d4,h3,west\n"), format!("{SENSORS}t4,d4,temperature\n"));
     succeeded(apply(&network, &depots, &sensors, &["--yes"]));
 
-    let free = || std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let free = || crate::common::free_address().to_string();
     let (root, hub) = (format!("r1={}", network.node("r1").listen.as_ref().unwrap()), free());
     let home = format!("h3={hub}");
     for (name, role, links) in

@@ -159,3 +159,10 @@ pub fn events(stream: impl std::io::Read) -> impl Iterator<Item = (String, serde
 pub fn bare_client() -> reqwest::blocking::Client {
     reqwest::blocking::ClientBuilder::from(client::builder()).build().unwrap()
 }
+
+/// An address that stays free until it is used. A port that the kernel chose could go to any outgoing connection meanwhile.
+pub fn free_address() -> std::net::SocketAddr {
+    use std::sync::{LazyLock, Mutex};
+    static PORTS: LazyLock<Mutex<tiertrack::cli::launch::Ports>> = LazyLock::new(Mutex::default);
+    ([127, 0, 0, 1], PORTS.lock().unwrap().take(1).unwrap()).into()
+}

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::Write;
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpStream;
 use std::process::{Child, Command, Stdio};
 use std::thread;
 use std::time::Duration;
@@ -30,8 +30,7 @@ struct Mosquitto {
 impl Mosquitto {
     /// Starts a broker, and restarts `d1` as its subscriber. With `tls`, that is over TLS.
     fn start(network: &mut Network, tls: bool) -> Mosquitto {
-        let ports = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-        let [plain, secure] = ports.map(|port| port.local_addr().unwrap().port());
+        let [plain, secure] = [(); 2].map(|()| crate::common::free_address().port());
         let (config, cert, key) =
             (network.path("mosquitto.conf"), network.path("broker.pem"), network.path("broker.key"));
         let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();

@@ -8,7 +8,6 @@ mod watch;
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::Read;
-use std::net::TcpListener;
 use std::path::Path;
 
 use self::watch::Watch;
@@ -242,7 +241,7 @@ fn a_revoked_root_is_shut_out_and_replaced_at_a_new_address() {
     succeeded(
         network.cli(second, &["cert", "issue", "--ca", authority, "--tls", tls, "--role", "root", "--name", stolen]),
     );
-    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let address = crate::common::free_address().to_string();
     let command = &mut network.node_mut(stolen).command;
     let at = command.iter().position(|word| word == "--peer-listen").unwrap();
     command[at + 1] = address.clone();
