@@ -17,6 +17,9 @@ seed in four has old copies whose logs ran ahead, copies that take a depot's pla
 **Cost.** Reports, places, welcomes, cursors, the root's state and the note each gain a field. Sensors that keep step cost no bytes. Others
 cost about six for each change of bound, from a bucket that refills at 0.36% of raw volume for a depot of 40. A reset reads the log from
 where the disks part, once. A depot that has logged readings again is current up to 3 s later, as after a restart.
+In one run of `bench calm --hubs 2 --workload hard`, with the other fixes of this release, steady ingress went from 0.464% to 0.468%.
 
 **What is left.** Exact floors for a disk that is gone would take about 3% of raw volume. So a reading up to 1.5 s newer than its sensor's
 last covered one may be rejected, or listed as in doubt. If a copy and the depot both took readings of one sensor, the depot's older ones are in doubt.
+So may some of an image's be, if its depot started twice more before the root heard from it again. Roots that are restored before an old copy
+has connected never learn that a disk was lost.
