@@ -22,10 +22,14 @@ pub struct Losses {
     /// that all of it has counted.
     #[serde(with = "tiertrack_query::format::added")]
     pub start: Option<Mark>,
+    /// The oldest reading time that has counted by a settlement. A disk that this one displaced may count what it has from before that.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub oldest: Option<Time>,
 }
 
 impl Losses {
-    pub const NONE: Losses = Losses { latest: [None; 4], damaged_files: 0, is_settled: false, start: None };
+    pub const NONE: Losses =
+        Losses { latest: [None; 4], damaged_files: 0, is_settled: false, start: None, oldest: None };
 
     pub fn ranges(self) -> impl DoubleEndedIterator<Item = LostRange> {
         self.latest.into_iter().flatten()

@@ -30,6 +30,8 @@ pub struct Era {
     /// No reading that counted in it is newer than its sensor's time here, or else than `newest`.
     pub lasts: BTreeMap<SensorNo, Time>,
     pub newest: Time,
+    /// Nor is any older than this, where it is known.
+    pub oldest: Option<Time>,
 }
 
 /// The eras in which anything counted, oldest first.
@@ -59,6 +61,7 @@ impl Era {
             marks,
             lasts,
             newest,
+            oldest: None,
         }
     }
 
@@ -66,7 +69,8 @@ impl Era {
         let of = |era: &Era, sensor| era.lasts.get(&sensor).copied().unwrap_or(era.newest);
         let sensors = self.lasts.keys().chain(next.lasts.keys());
         let lasts = sensors.map(|&sensor| (sensor, of(self, sensor).max(of(&next, sensor)))).collect();
-        *self = Era { floor: self.floor, marks: Vec::new(), lasts, newest: self.newest.max(next.newest), ..next };
+        let newest = self.newest.max(next.newest);
+        *self = Era { floor: self.floor, marks: Vec::new(), lasts, newest, oldest: None, ..next };
     }
 }
 
@@ -106,6 +110,7 @@ impl Chronicle {
                 marks,
                 lasts: lasts.0.iter().map(|(&sensor, &last)| (sensor, Last::at(Some(last), cursor))).collect(),
                 newest: cursor.newest,
+                oldest: cursor.losses.oldest,
             });
         }
         if eras.len() > MOST_ERAS {

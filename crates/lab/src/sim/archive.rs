@@ -60,6 +60,8 @@ pub struct Store {
     /// Readings that were checked to be stored, and that were excused.
     pub found: u64,
     pub excused: u64,
+    /// The depot, sensor and time of each reading that was stored, in a world with a checker of its own.
+    pub named: HashSet<(usize, String, Time)>,
 }
 
 fn key(Reading { sensor, time, value }: Reading) -> (u16, Time, i64) {
@@ -83,8 +85,8 @@ impl Plan {
 
 impl Store {
     pub fn new(seed: u64) -> Store {
-        let (writes, shelves) = Default::default();
-        Store { rng: Rng::with_seed(seed), down_until: -1, writes, shelves, found: 0, excused: 0 }
+        let (writes, shelves, named) = Default::default();
+        Store { rng: Rng::with_seed(seed), down_until: -1, writes, shelves, found: 0, excused: 0, named }
     }
 
     pub fn next_due(&self) -> Instant {
@@ -135,6 +137,14 @@ impl World {
     fn shelve(&mut self, Upload { depot, sensors, piece }: &Upload) -> Result<()> {
         self.note(format_args!("{depot} is stored from {} to {}, less {:?}", piece.after, piece.to, piece.lost));
         let number: usize = depot[1..].parse()?;
+        if self.has_own_checker {
+            for run in Decoder::new(piece.block.clone()) {
+                let run = run?;
+                let name = sensors.get(run.key as usize).context("the archive has a sensor with no name")?;
+                self.store.named.extend(run.points.iter().map(|point| (number, name.clone(), point.time)));
+            }
+            return Ok(());
+        }
         let (shelf, roster) = (self.store.shelves.get_mut(number), &self.oracle.roster.depots[number].sensors);
         let shelf = shelf.context("the archive has a depot that was never shown")?;
         for run in Decoder::new(piece.block.clone()) {

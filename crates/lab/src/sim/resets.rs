@@ -5,7 +5,7 @@ use anyhow::{Result, ensure};
 use fastrand::Rng;
 use tiertrack_protocol::Cursor;
 use tiertrack_protocol::depot::Settlement;
-use tiertrack_query::{Millis, Time};
+use tiertrack_query::{Millis, SensorNo, Time};
 
 use super::action::Action;
 use super::net::Host;
@@ -25,17 +25,19 @@ pub struct Claim {
     settlement: Settlement,
     /// By device.
     floors: Vec<Time>,
+    numbers: Vec<Vec<SensorNo>>,
 }
 
 impl Claim {
     pub fn of(site: &Site, entry: &roster::Depot, cursor: Cursor) -> Option<Claim> {
         let depot = site.process.as_ref()?;
         let (settlement, layout) = (depot.settlement(cursor.floor)?.clone(), depot.layout()?);
-        let floor = |device: &roster::Sensor| {
-            let numbers = (0..).zip(&layout.sensors).filter(|(_, sensor)| sensor.name == device.name);
-            numbers.map(|(no, _)| settlement.floor_of(no)).max().unwrap_or(-1)
+        let numbers = |device: &roster::Sensor| {
+            Vec::from_iter((0..).zip(&layout.sensors).filter(|(_, sensor)| sensor.name == device.name).map(|it| it.0))
         };
-        Some(Claim { floors: entry.sensors.iter().map(floor).collect(), settlement })
+        let numbers = Vec::from_iter(entry.sensors.iter().map(numbers));
+        let floor = |own: &Vec<SensorNo>| own.iter().map(|&no| settlement.floor_of(no)).max().unwrap_or(-1);
+        Some(Claim { floors: numbers.iter().map(floor).collect(), numbers, settlement })
     }
 
     pub fn counted_at(claim: Option<&Claim>, logged_at: Time) -> Time {
@@ -44,6 +46,11 @@ impl Claim {
 
     pub fn leaves_out(&self, logged: &Logged) -> bool {
         self.floors.get(logged.device).is_some_and(|&floor| logged.reading.time <= floor)
+    }
+
+    pub fn is_early(&self, logged: &Logged) -> bool {
+        let mut numbers = self.numbers.get(logged.device).into_iter().flatten();
+        numbers.any(|&no| self.settlement.is_early(no, logged.reading.time))
     }
 
     pub fn in_doubt(&self) -> Option<(Time, Time)> {

@@ -4,6 +4,9 @@
 //! knows only what each depot acknowledged and under which labels. Every covered reading must count under just those, in
 //! windows, in `latest` and in excursions, and nothing may be listed as lost.
 
+#[cfg(test)]
+mod lost_disks;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
@@ -80,6 +83,8 @@ pub struct Rewinds {
     /// By depot, name and number in the log.
     readings: BTreeMap<(usize, &'static str, SensorNo), Vec<Acknowledged>>,
     is_feeding: bool,
+    /// Whoever drives it sends the readings, and checks the answers.
+    has_own_checker: bool,
     /// When `throttled` last waived promise 6.
     throttled_at: Option<Millis>,
     /// The roots have no room for what they forgot, so readings may be listed as lost.
@@ -122,6 +127,11 @@ fn draw(rng: &mut Rng) -> Step {
 
 impl Rewinds {
     pub fn new(seed: u64, trace: bool) -> Result<Rewinds> {
+        let mut rewinds = Rewinds::unfed(seed, trace, &[Column::Kind, Column::Region], false)?;
+        rewinds.run_for(10_000).map(|()| rewinds)
+    }
+
+    fn unfed(seed: u64, trace: bool, windows_by: &[Column], has_archive: bool) -> Result<Rewinds> {
         let question = |aggregate, every, group_by: &[Column]| {
             let (group_by, bound) = (group_by.to_vec(), Bound::Absolute(0.0));
             Question { aggregate, every, group_by, bound, ..Plan::history_question() }
@@ -130,19 +140,19 @@ impl Rewinds {
             ("count", question(Aggregate::Count, None, &[Column::Depot, Column::Sensor])),
             ("latest", question(Aggregate::Sum, None, &[Column::Kind, Column::Region])),
             ("top", question(Aggregate::Max, None, &[Column::Kind, Column::Region])),
-            ("windows", question(Aggregate::Sum, Some(WINDOW), &[Column::Kind, Column::Region])),
+            ("windows", question(Aggregate::Sum, Some(WINDOW), windows_by)),
         ];
         let parts = [Condition::Is(Column::Kind, KINDS[0]), Condition::Value(std::cmp::Ordering::Greater, 4)];
         let rules = [("hot".to_owned(), Rule { condition: Condition::And(parts.into()), held_for: HELD_FOR })].into();
         let plan = Plan::quiet(&[2, 1], 2, questions.map(|(name, it)| (name.to_owned(), it)).into());
         let mut rng = Rng::with_seed(seed);
-        let plan = Plan { seed, rules, roots: pick(&mut rng, &[1, 3]), ..plan };
+        let plan = Plan { seed, rules, has_archive, roots: pick(&mut rng, &[1, 3]), ..plan };
         let (fleet, mut world) = (plan.roster.fleet(), World::new(plan, trace)?);
         (world.feeding, world.has_own_checker) = (false, true);
         let (applied, versions) = (fleet.clone(), vec![(0, fleet.clone())]);
         let (backups, readings) = (vec![(world.control.state.snapshot(), fleet.clone())], BTreeMap::new());
         let values = [1000; NAMES.len()];
-        let mut rewinds = Rewinds {
+        Ok(Rewinds {
             world,
             rng,
             fleet,
@@ -152,10 +162,10 @@ impl Rewinds {
             values,
             readings,
             is_feeding: true,
+            has_own_checker: false,
             throttled_at: None,
             may_lose: false,
-        };
-        rewinds.run_for(10_000).map(|()| rewinds)
+        })
     }
 
     /// Takes a step, and lets time pass.
@@ -209,6 +219,9 @@ impl Rewinds {
     }
 
     pub fn run_for(&mut self, millis: Millis) -> Result<()> {
+        if self.has_own_checker {
+            return self.world.run_for(millis);
+        }
         let end = self.world.now + millis;
         while self.world.now < end {
             self.world.run_for((1000 - self.world.now % 1000).min(end - self.world.now))?;

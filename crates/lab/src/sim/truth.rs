@@ -466,7 +466,10 @@ impl DepotTruth {
             let logged = Logged { logged_at: Claim::counted_at(claim.as_ref(), first.logged_at), ..first };
             let newest = self.newest_of.get(logged.device).copied().unwrap_or(-1);
             let is_old = logged.reading.time <= newest || claim.as_ref().is_some_and(|it| it.leaves_out(&logged));
-            if !is_old && logged.logged_at > floor && !self.is_lost(logged.logged_at) {
+            // It may count an older reading, but only one that never has.
+            let is_same = |it: &Fact| (it.logged.device, it.logged.reading.time) == (first.device, first.reading.time);
+            let is_early = claim.as_ref().is_some_and(|it| it.is_early(&logged)) && !self.facts.iter().any(is_same);
+            if (!is_old || is_early) && logged.logged_at > floor && !self.is_lost(logged.logged_at) {
                 ensure!(logged.logged_at > self.covered_to, "a reading appeared in covered time: {logged:?}");
                 self.logged_again += usize::from(logged != first);
                 self.add_fact(logged);

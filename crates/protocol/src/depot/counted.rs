@@ -70,11 +70,17 @@ impl<'a> Counted<'a> {
     }
 
     /// What a cursor at `time` has to say.
-    pub fn losses_at(&self, time: Time) -> Losses {
+    pub fn losses_at(&self, time: Time) -> io::Result<Losses> {
         let (damaged_files, is_settled) = (self.log.log.damaged_files(), self.log.settlement.is_some());
         let mut losses = Losses { damaged_files, is_settled, ..self.cursor.losses };
         self.ahead().take_while(|range| range.1 <= time).for_each(|range| losses.push(range));
-        losses
+        if is_settled {
+            self.replay_readings(self.cursor.time, time, &mut |_, batch| {
+                losses.oldest = batch.iter().map(|it| it.reading.time).chain(losses.oldest).min();
+                ControlFlow::Continue(())
+            })?;
+        }
+        Ok(losses)
     }
 
     /// A time no later than `time` at which to trim, so that whatever skips over a range can still find what is before it.

@@ -262,7 +262,7 @@ impl Session {
             newest: old.newest.max(step.newest.unwrap_or(-1)),
             mark: Some(tip.mark),
             floor: old.floor,
-            losses: Losses { start: if tip.mark.boot == boot { first_mark } else { None }, ..log.losses_at(time) },
+            losses: Losses { start: if tip.mark.boot == boot { first_mark } else { None }, ..log.losses_at(time)? },
             freshness: freshness(&self.numbering, &self.evaluator, fleet),
             archival: old.archival,
         };

@@ -63,6 +63,6 @@ impl Settled<'_> {
 }
 
 fn counted(settlement: &Settlement, sensor: SensorNo, reading: Option<Logged>) -> Option<Logged> {
-    let reading = reading.filter(|it| settlement.admits(it.logged_at, sensor, it.time))?;
+    let reading = settlement.last_admitted(sensor, reading?)?;
     Some(Logged { logged_at: settlement.counted_at(reading.logged_at), ..reading })
 }

@@ -8,15 +8,18 @@
 //! time. A reading at or below its floor that this disk logged by itself is **in doubt**, since the lost disk may have counted
 //! it. It stays in the log, and its log time is listed as lost. What shares that range and does count is logged again after it.
 //!
+//! A disk that comes back after others have had its place lacks their eras altogether. What it has that is older than all that
+//! they counted is **early**, and counts though it is under its floor.
+//!
 //! The log is never rewritten. A settlement is worked out once for each floor, and saved before anything rests on it. So values
 //! at a cursor are still a pure function of what is on the disk.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Floor, Gap, Log, Logged, Millis, Reading, Replayed, SensorNo, Time, Tip};
+use tiertrack_query::{Floor, Gap, Log, Logged, Mark, Millis, Reading, Replayed, SensorNo, Time, Tip};
 
 use super::counting_history::CountingHistory;
 use super::numbering::Numbering;
@@ -36,6 +39,8 @@ pub struct Settlement {
     pub(super) shared_to: Time,
     /// By the log's numbers. Sensors that came later have logged nothing that intake had not checked against these.
     floors: Vec<Time>,
+    /// For each sensor that has early readings, a time before the first, and the last.
+    early: BTreeMap<SensorNo, (Time, Logged)>,
     /// Nothing that was logged by this time counts again.
     pub(super) after: Time,
     /// The log times that are listed for the readings in doubt.
@@ -67,10 +72,14 @@ impl Settlement {
         eras: &[Era],
     ) -> io::Result<Settlement> {
         let search = Search { log, gaps: log.gaps() };
-        let (boots, mut floors) = (search.boots(eras)?, vec![-1; numbering.layout.sensors.len()]);
-        let (mut shared_to, mut held) = (-1, Vec::new());
+        let mut floors = vec![-1; numbering.layout.sensors.len()];
+        let (mut shared_to, mut held, mut opening) = (-1, Vec::new(), None::<(Vec<Time>, Time)>);
         for (place, era) in eras.iter().enumerate() {
-            let shared = search.shared(era, &boots)?;
+            let shared = search.shared(era)?;
+            let oldest = era.oldest.filter(|_| shared.as_ref().is_none_or(|it| it.0 <= shared_to));
+            opening = oldest.map(|oldest| {
+                opening.take().map_or_else(|| (floors.clone(), oldest), |(floors, before)| (floors, before.min(oldest)))
+            });
             let whole = shared.as_ref().and_then(|shared| shared.1.as_ref());
             for (name, floor) in numbering.layout.sensors.iter().map(|sensor| &sensor.name).zip(&mut floors) {
                 let numbers = numbering.all_of_name(name).iter();
@@ -104,9 +113,22 @@ impl Settlement {
             held.push(Held { floor, to, last, end, archived_to });
             shared_to = shared.map_or(-1, |shared| shared.0).max(shared_to);
         }
-        let (doubt, start, ends) = (None, floor.logged_at + 1, Vec::new());
-        let mut settlement =
-            Settlement { floor, restore_id, shared_to, floors, after: shared_to, doubt, start, ends, eras: held };
+        let (doubt, start, ends, early) = (None, floor.logged_at + 1, Vec::new(), BTreeMap::new());
+        let mut settlement = Settlement {
+            floor,
+            restore_id,
+            shared_to,
+            floors,
+            early,
+            after: shared_to,
+            doubt,
+            start,
+            ends,
+            eras: held,
+        };
+        if let Some((floors, before)) = opening {
+            settlement.find_early(log, &floors, before)?;
+        }
         settlement.find_doubt(&search)?;
         settlement.find_moves(&search)?;
         Ok(settlement)
@@ -119,7 +141,17 @@ impl Settlement {
 
     /// Whether a reading that is in the log at `logged_at` counts from the reset on.
     pub fn admits(&self, logged_at: Time, sensor: SensorNo, time: Time) -> bool {
-        logged_at > self.after && time > self.floor_of(sensor)
+        logged_at > self.after && (time > self.floor_of(sensor) || self.is_early(sensor, time))
+    }
+
+    pub fn is_early(&self, sensor: SensorNo, time: Time) -> bool {
+        self.early.get(&sensor).is_some_and(|&(after, last)| after < time && time <= last.time)
+    }
+
+    /// The last that counts of a sensor's reading and those before it.
+    pub(super) fn last_admitted(&self, sensor: SensorNo, reading: Logged) -> Option<Logged> {
+        let early = || Some(self.early.get(&sensor)?.1).filter(|last| last.time < reading.time);
+        Some(reading).filter(|it| self.admits(it.logged_at, sensor, it.time)).or_else(early)
     }
 
     /// The log time at which such a reading counts.
@@ -146,11 +178,25 @@ impl Settlement {
         self.after.max(self.start - 1 + self.ends.len() as Time)
     }
 
+    /// Finds the readings that are above the `floors` of the eras that this disk had a part in, and `before` all of the rest.
+    fn find_early(&mut self, log: &dyn Log, floors: &[Time], before: Time) -> io::Result<()> {
+        log.replay(self.after, log.last_time().unwrap_or(-1), &mut |logged_at, batch| {
+            for Reading { sensor, time, value } in batch.iter().map(|it| it.reading) {
+                let after = floors.get(usize::from(sensor)).copied().unwrap_or(-1);
+                if after < time && time < before && time <= self.floor_of(sensor) {
+                    self.early.insert(sensor, (after, Logged { logged_at, time, value }));
+                }
+            }
+            ControlFlow::Continue(())
+        })
+    }
+
     /// Moves `after` on to the first reading that counts, by a search, since an old copy may have years before that.
     fn find_doubt(&mut self, search: &Search) -> io::Result<()> {
         let (log, shared_to) = (search.log, self.after);
         let end = log.last_time().unwrap_or(-1).max(shared_to);
-        let counts = |tip: &Tip| (0..tip.last.len() as SensorNo).any(|no| last_time(tip, no) > self.floor_of(no));
+        let lowest = |no| self.early.get(&no).map_or(self.floor_of(no), |early| early.0);
+        let counts = |tip: &Tip| (0..tip.last.len() as SensorNo).any(|no| last_time(tip, no) > lowest(no));
         let count = search.near((search.first(shared_to, end + 1, counts)? - 1).max(shared_to))?.1.mark.count;
         let (shared, mut doubt) = (search.near(shared_to)?.1.mark.count, None);
         if count > shared {
@@ -158,7 +204,7 @@ impl Settlement {
             doubt = Some((search.first(shared_to, self.after, |tip| tip.mark.count > shared)?, self.after));
         }
         log.replay(self.after, end, &mut |logged_at, batch| {
-            if batch.iter().any(|it| it.reading.time <= self.floor_of(it.reading.sensor)) {
+            if batch.iter().any(|it| !self.admits(logged_at, it.reading.sensor, it.reading.time)) {
                 doubt.get_or_insert((logged_at, logged_at)).1 = logged_at;
             }
             ControlFlow::Continue(())
@@ -182,8 +228,11 @@ impl Settlement {
             if logged_at > last && taken.take_if(is_full).is_some() {
                 cuts.insert(last);
             }
-            for time in
-                batch.iter().map(|it| it.reading).filter(|it| it.time > self.floor_of(it.sensor)).map(|it| it.time)
+            for time in batch
+                .iter()
+                .map(|it| it.reading)
+                .filter(|it| self.admits(logged_at, it.sensor, it.time))
+                .map(|it| it.time)
             {
                 let (count, oldest, newest) = taken.unwrap_or((0, time, time));
                 taken = Some((count + 1, oldest.min(time), newest.max(time)));
@@ -240,29 +289,24 @@ impl Search<'_> {
         Ok(to)
     }
 
-    /// The boots that logged readings, last first, each with its last log time, as far back as these eras need.
-    fn boots(&self, eras: &[Era]) -> io::Result<Vec<(u64, Time)>> {
-        let (mut boots, mut end) = (Vec::<(u64, Time)>::new(), self.log.last_time().unwrap_or(-1));
-        loop {
-            let mark = self.near(end)?.1.mark;
-            if mark.count == 0 {
-                return Ok(boots);
+    /// The era's mark of the last boot that this log has too, and a log time by which all of that boot that they share was logged.
+    fn common_boot(&self, era: &Era) -> io::Result<Option<(Mark, Time)>> {
+        // A boot that began after the era's last mark was seen is not one of its own, however many there have been.
+        let mut end = era.marks.last().map_or(-1, |last| last.1).min(self.log.last_time().unwrap_or(-1));
+        for _ in 0..MOST_BOOTS {
+            let Mark { count: 1.., boot } = self.near(end)?.1.mark else { break };
+            if let Some(&(mark, seen_at)) = era.marks.iter().find(|known| known.0.boot == boot) {
+                return Ok(Some((mark, end.min(seen_at))));
             }
-            boots.push((mark.boot, end));
-            let is_found = |era: &Era| era.marks.iter().any(|known| boots.iter().any(|boot| boot.0 == known.0.boot));
-            if boots.len() == MOST_BOOTS || eras.iter().all(|era| era.marks.is_empty() || is_found(era)) {
-                return Ok(boots);
-            }
-            end = self.first(0, end, |tip| tip.mark.boot == mark.boot)? - 1;
+            end = self.first(0, end, |tip| tip.mark.boot == boot)? - 1;
         }
+        Ok(None)
     }
 
     /// The last log time of what this log has in common with an era's, and the tip there if that is all of the era. A boot
     /// appends to only one log, so two logs that have a boot in common are the same as far as both have it.
-    fn shared(&self, era: &Era, boots: &[(u64, Time)]) -> io::Result<Option<(Time, Option<Tip>)>> {
-        let is_known = |&(boot, end): &(u64, Time)| Some((*era.marks.iter().find(|it| it.0.boot == boot)?, end));
-        let Some(((mark, seen_at), end)) = boots.iter().find_map(is_known) else { return Ok(None) };
-        let to = end.min(seen_at);
+    fn shared(&self, era: &Era) -> io::Result<Option<(Time, Option<Tip>)>> {
+        let Some((mark, to)) = self.common_boot(era)? else { return Ok(None) };
         let count = self.near(to)?.1.mark.count.min(mark.count);
         let (mut time, mut tip) = self.near(self.first(0, to, |tip| tip.mark.count >= count)?)?;
         // An image may have been made between two batches of one log time.

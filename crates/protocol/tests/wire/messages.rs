@@ -89,6 +89,7 @@ fn cursor() -> BoxedStrategy<Cursor> {
             damaged_files: version as u16,
             is_settled: time > 0,
             start: mark,
+            oldest: mark.map(|mark| mark.count as i64),
         },
         archival: Archival { to: newest, is_on: mark.is_some(), missed: None },
     });

@@ -120,6 +120,27 @@ fn an_image_that_was_made_at_a_restart_has_nothing_in_doubt() {
     assert!(source.reset_at.is_some() && source.lost.is_empty(), "{source:?}");
 }
 
+/// The root learns where a boot ended only from the reports of the next.
+#[test]
+#[should_panic(expected = "readings that counted are listed")]
+fn known_issue_an_image_from_two_starts_before_a_report_lists_readings_that_counted() {
+    let mut world = network(true);
+    let reboot = (Action::Reboot { depot: 1, error: 0 }, 5000);
+    play(&mut world, &[(CUT, 12_000), (BACKUP, 0), reboot, reboot, (MEND, 30_000), (RESTORE, 0), (START, 40_000)]);
+    let (source, _) = outcome(world);
+    assert!(source.lost.is_empty(), "readings that counted are listed: {source:?}");
+}
+
+#[test]
+fn a_disk_shows_that_it_was_not_lost_however_often_it_has_started_since_its_last_report() {
+    let mut world = network(true);
+    play(&mut world, &[(CUT, 0), (Action::Retire { node: DEPOT }, 40_000)]);
+    play(&mut world, &[(Action::Reboot { depot: 1, error: 0 }, 5000); 40]);
+    play(&mut world, &[(Action::BringBack { node: DEPOT }, 5000), (MEND, 40_000)]);
+    let (source, _) = outcome(world);
+    assert!(source.reset_at.is_some() && source.lost.is_empty(), "{source:?}");
+}
+
 fn displace(world: &mut World) {
     play(world, &[(MEND, 50_000), (CUT, 15_000), (Action::Displace { depot: 1 }, 70_000)]);
     after(world, Action::StopCopy { depot: 1 }, 12_000);
@@ -199,16 +220,66 @@ fn restored_roots_learn_again_of_a_reset_that_they_had_forgotten() {
     assert!(source.reset_at.is_some_and(|at| (copied_at - 2000..=copied_at).contains(&at)), "{source:?}");
 }
 
-/// Known issue. The root knows how new the copy's readings were, but not which they were, so the depot lists its own as in doubt.
+/// The depot logs through an outage, in which an empty disk has its place for a while and is sent the same sensors' readings.
 #[test]
-#[should_panic = "in doubt"]
-fn a_displaced_depots_readings_count_even_if_another_disk_has_since_counted_newer_ones() {
+fn what_a_depot_logged_before_all_that_another_disk_counted_in_its_place_counts_when_it_returns() {
+    let mut world = network(true);
+    play(&mut world, &[(CUT, 60_000), (BACKUP, 0), (Action::Wipe { depot: 1 }, 0), (MEND, 0), (START, 40_000)]);
+    play(&mut world, &[(RESTORE, 0), (START, 30_000)]);
+    let (source, logged_again) = outcome(world);
+    assert!(logged_again >= 100 && source.lost.is_empty(), "{logged_again}, {source:?}");
+}
+
+/// The depot's own disk logs three readings, another disk has its place and counts those that are so old, and then comes a fourth.
+fn readings_after_rival_counts(ages: &[Millis]) -> Source {
     let mut world = network(false);
     play(&mut world, &[(CUT, 0)]);
-    send(&mut world, 0, [0]);
+    let logged_at = world.now;
+    send(&mut world, 0, [3000, 2000, 1000]);
     play(&mut world, &[(BACKUP, 0), (Action::Wipe { depot: 1 }, 0), (MEND, 0), (START, 30_000)]);
-    send(&mut world, 0, [0]);
+    let since = world.now - logged_at;
+    send(&mut world, 0, ages.iter().map(|age| since + age));
     play(&mut world, &[(MEND, 10_000), (RESTORE, 0), (START, 30_000)]);
-    let (source, _) = outcome(world);
-    assert!(source.readings == 2, "a reading is in doubt: {source:?}");
+    send(&mut world, 0, [0]);
+    play(&mut world, &[(Action::Reboot { depot: 1, error: 0 }, 20_000)]);
+    outcome(world).0
+}
+
+#[test]
+fn what_was_sent_to_both_disks_counts_once_and_so_does_what_came_before() {
+    let source = readings_after_rival_counts(&[2000, 1000]);
+    assert_eq!((source.readings, source.lost.len()), (4, 1));
+}
+
+/// The root knows how old and how new the other disk's readings were, but not which they were.
+#[test]
+#[should_panic(expected = "a reading is in doubt")]
+fn known_issue_a_reading_between_two_that_another_disk_counted_is_in_doubt() {
+    let source = readings_after_rival_counts(&[3000, 1000]);
+    assert!(source.readings == 4, "a reading is in doubt: {source:?}");
+}
+
+/// The sensor's later readings have counted, so this one is under its floor.
+#[test]
+#[should_panic(expected = "a reading on the disk does not count")]
+fn known_issue_a_backup_does_not_bring_back_readings_that_were_listed_as_lost() {
+    let mut world = network(false);
+    after(&mut world, CUT, 5000);
+    (0..3).for_each(|_| send(&mut world, 0, [0]));
+    play(&mut world, &[(BACKUP, 0), (Action::Damage { depot: 1, percent: 50, batches: 1 }, 0), (MEND, 30_000)]);
+    send(&mut world, 0, [0]);
+    play(&mut world, &[(MEND, 10_000), (RESTORE, 0), (START, 40_000)]);
+    let source = &world.shown.0.sources[1];
+    assert!(source.readings == 4, "a reading on the disk does not count: {source:?}");
+}
+
+/// Only a hub's memory still knows that more was once covered.
+#[test]
+#[should_panic(expected = "a lost disk is not shown")]
+fn known_issue_roots_that_are_restored_before_an_old_copy_reports_show_no_reset() {
+    let mut world = network(true);
+    play(&mut world, &[(Action::BackupRoots, 5000), (BACKUP, 20_000), (RESTORE, 0), (Action::RestoreRoots, 0)]);
+    after(&mut world, START, 45_000);
+    let source = &world.shown.0.sources[1];
+    assert!(source.reset_at.is_some(), "a lost disk is not shown: {source:?}");
 }
