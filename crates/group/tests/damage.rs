@@ -352,3 +352,28 @@ async fn known_issue_an_entry_that_nobody_can_apply_stops_the_group() {
     eventually(async || (cluster.restarts("r1") == 1 && cluster.member("r1").is_faulty()).then_some(())).await;
     assert!(cluster.read("r1").await.is_ok(), "the group has stopped");
 }
+
+#[tokio::test]
+#[should_panic(expected = "a committed entry is lost")]
+async fn known_issue_most_members_that_are_put_back_from_an_earlier_group_carry_on_with_it() {
+    let mut cluster = Cluster::started(3).await;
+    let old = cluster.grow_to(2).await;
+    cluster.expect_everywhere(&old).await;
+    for name in ["r2", "r3"] {
+        cluster.copy_disk(name).await;
+        cluster.expect_everywhere(&old).await;
+    }
+    cluster.stop_all().await;
+    cluster.restore("r1", &old).await;
+    ["r2", "r3"].into_iter().for_each(|name| cluster.wipe(name));
+    cluster.start_all();
+    cluster.healed().await;
+    let list = cluster.grow_to(4).await;
+    cluster.expect_everywhere(&list).await;
+
+    cluster.stop_all().await;
+    ["r2", "r3"].into_iter().for_each(|name| cluster.put_copy_back(name));
+    cluster.names.iter().for_each(|name| cluster.reboot(name));
+    cluster.start_all();
+    assert_eq!(eventually(async || cluster.read("r2").await.ok()).await, list, "a committed entry is lost");
+}

@@ -274,4 +274,29 @@ mod tests {
         assert_eq!(restored.unplaced(49, &tip), [true, false, true, true]);
         assert_eq!(restored.unplaced(50, &tip), [false; 4]);
     }
+
+    #[test]
+    #[should_panic(expected = "a door's readings count as temperatures")]
+    fn known_issue_a_note_without_labels_takes_a_restored_roots_sensor_for_its_own() {
+        let layout = |kind: &str| {
+            let fleet = Fleet {
+                hubs: vec![FleetHub { name: "h".into(), address: None }],
+                depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: Vec::new() }],
+                sensor_labels: vec!["kind".into()],
+                sensors: vec![FleetSensor { name: "a".into(), depot: "d".into(), labels: vec![kind.into()] }],
+                ..Fleet::default()
+            };
+            let catalog = Catalog::found(&fleet, &Default::default()).unwrap();
+            Layout { labels: catalog.labels_at(0).into(), ..catalog.compiler().layout(0) }
+        };
+        let is_taken_for_a_thermometer = |noted: Layout| {
+            let noted = Incarnations::default().follow(&noted, 1, 0).unwrap();
+            let restored = noted.follow(&layout("temperature"), 2, 90).unwrap();
+            let tip = Tip { last: vec![Some(Logged { logged_at: 50, time: 50, value: 0 })], ..Tip::default() };
+            restored.in_log == [0] && !restored.unplaced(0, &tip)[0]
+        };
+        assert!(!is_taken_for_a_thermometer(layout("door")));
+        let unlabelled = Layout { labels: Default::default(), ..layout("door") };
+        assert!(!is_taken_for_a_thermometer(unlabelled), "a door's readings count as temperatures");
+    }
 }

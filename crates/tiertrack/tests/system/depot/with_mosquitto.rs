@@ -358,3 +358,23 @@ fn known_issue_a_spare_machine_takes_a_depots_messages() {
     until("the second is logged", || logged(&network).contains(&format!("t1,{},2", T + 1)));
     assert_eq!(logged(&network).len(), 2, "an acknowledged message is not logged");
 }
+
+/// This broker has no limit on its queue. One that has drops what is behind.
+#[test]
+#[should_panic(expected = "a true reading is left with the broker")]
+fn known_issue_a_full_spool_holds_up_every_message() {
+    let mut network = Network::start();
+    let mut broker = Mosquitto::start(&mut network, false);
+    ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
+    network.restart("d1");
+    await_subscription(&network);
+    let ahead = now() + 3_600_000;
+    for part in 0..90 {
+        let readings = (0..3000).map(|n| json!({ "time": ahead + part * 3000 + n, "value": 1 }));
+        broker.publish("readings/door1", json!(Vec::from_iter(readings)));
+    }
+    broker.publish("readings/t1", json!({ "time": T, "value": 1 }));
+    let has_given_up = || fs::read_to_string(&network.node("d1").log).unwrap().contains("stay with the broker");
+    until("it has taken all that it will", || has_given_up() || !logged(&network).is_empty());
+    assert_eq!(logged(&network).len(), 1, "a true reading is left with the broker");
+}
