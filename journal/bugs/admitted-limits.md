@@ -8,7 +8,7 @@ So each is now fixed, shown not to be a bug, or *listed* among the README's [kno
 | What was admitted | Now |
 |---|---|
 | An old copy of a depot whose log had run ahead lost its new readings | [Fixed](one-floor-for-a-depot.md). A reading within 1.5 s of its sensor's last covered one is listed |
-| A copy took the place of a depot that was out of reach, whose readings then never counted | [Fixed](displaced-depot.md). Readings of a sensor that both took are listed |
+| A copy took the place of a depot that was out of reach, whose readings then never counted | [Fixed](displaced-depot.md). [Some readings](outage-in-doubt-after-a-copy.md) of a sensor that both took are listed |
 | A copy got in while the budget was short, or after an hour | [Fixed](copy-displaces-connected-depot.md) for a depot that is connected. One that is unheard for an hour still gives way, and loses nothing by it |
 | A depot that was retired and brought back lost its older uncovered readings | [Fixed](one-floor-for-a-depot.md) |
 | A reset for damage dropped undamaged readings | [Fixed](one-floor-for-a-depot.md) |
@@ -30,7 +30,7 @@ So each is now fixed, shown not to be a bug, or *listed* among the README's [kno
 | Damage to the last covered minute reset a depot | [Fixed](damage-to-recent-readings.md) unless the mirror is damaged too, which is listed |
 | A window said `no_readings` after a lost disk | [Fixed](rows-misstated-their-sources.md) |
 | After damage, an excursion had a later start, or was missing | The same mirrors fix it for one damaged file. The rest is listed |
-| Restored roots forgot `reset_at` | [Fixed](restore-forgets-reset.md) |
+| Restored roots forgot `reset_at` | [Fixed](restore-forgets-reset.md). A restore before an old copy has connected is listed |
 | Restoring an older backup and then a newer one merged excursions | [Fixed](restore-relabels.md) |
 | A query's `since` was an hour late after a root's clock stepped | [Fixed](one-roots-wrong-clock.md) |
 | A query added after a relabel misses what an old copy logs | Listed |
