@@ -94,7 +94,8 @@ impl Settlement {
                 && history.settlement(era.floor).is_none()
                 && shared.as_ref().is_some_and(|it| it.0 > shared_to)
             {
-                let earlier = Settlement::new(log, numbering, history, (era.floor, restore_id), &eras[..place])?;
+                let mut earlier = Settlement::new(log, numbering, history, (era.floor, restore_id), &eras[..place])?;
+                shared.iter().for_each(|shared| earlier.part_at(shared.0));
                 history.add(earlier);
             }
             let Era { floor, end, archived_to, .. } = *era;
@@ -189,6 +190,16 @@ impl Settlement {
             }
             ControlFlow::Continue(())
         })
+    }
+
+    /// Has what was logged after `time` count later than what was logged by then.
+    fn part_at(&mut self, time: Time) {
+        if let Some(place) =
+            self.ends.binary_search(&time).err().filter(|&it| time > self.after && it < self.ends.len())
+        {
+            self.ends.insert(place, time);
+            self.ends.last_mut().into_iter().for_each(|last| *last += 1);
+        }
     }
 
     /// Moves `after` on to the first reading that counts, by a search, since an old copy may have years before that.

@@ -141,6 +141,21 @@ fn a_disk_shows_that_it_was_not_lost_however_often_it_has_started_since_its_last
     assert!(source.reset_at.is_some() && source.lost.is_empty(), "{source:?}");
 }
 
+/// The image holds readings that counted after a reset which it never heard of. What it takes later must not pass for those.
+#[test]
+fn an_image_from_just_before_a_reset_archives_only_what_counted() {
+    let mut world = network(true);
+    run_ahead_and_restore(&mut world);
+    play(
+        &mut world,
+        &[(BACKUP, 0), (MEND, 20_000), (Action::ArchiveDown { millis: 60_000 }, 0), (CUT, 0), (RESTORE, 0)],
+    );
+    play(&mut world, &[(START, 3000)]);
+    send(&mut world, 1, [10_000]);
+    after(&mut world, MEND, 90_000);
+    outcome(world);
+}
+
 fn displace(world: &mut World) {
     play(world, &[(MEND, 50_000), (CUT, 15_000), (Action::Displace { depot: 1 }, 70_000)]);
     after(world, Action::StopCopy { depot: 1 }, 12_000);
