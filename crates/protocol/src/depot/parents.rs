@@ -66,6 +66,8 @@ struct Hub {
     dialled_at: Mono,
     /// Handshakes cost real bytes, so one that came to nothing is not repeated at once.
     not_before: Mono,
+    /// Its last handshake was broken off, as by a proxy whose hub is gone. So reaching it says nothing of the hub.
+    has_hung_up: bool,
 }
 
 pub(super) struct Parents {
@@ -232,7 +234,7 @@ impl Parents {
         let (hub, dialled_at) = (link.hub, link.dialled_at);
         // After an outage of its own link every hub answers, and each handshake would hold up the one that matters.
         let is_first = self.links.iter().all(|(&other, link)| other == conn || link.stage == Stage::Dialling);
-        let is_back = (hub == 0 || is_first) && self.is_long_without_hub(mono);
+        let is_back = (hub == 0 || is_first) && self.is_long_without_hub(mono) && !self.hubs[hub].has_hung_up;
         let is_needless = |other: &HubLink| other.hub == hub || (is_back && other.hub != 0);
         self.close_where(out, |_, other| match other.stage {
             Stage::Dialling => is_needless(other),
@@ -248,7 +250,7 @@ impl Parents {
     /// `config` is the one that the depot has.
     pub fn connected(&mut self, mono: Mono, conn: Conn, config: Option<Digest>, out: &mut Outbox) {
         let Some(hub) = self.links.get(&conn).map(|link| link.hub) else { return };
-        self.hubs[hub].not_before = mono + LEADERLESS;
+        (self.hubs[hub].not_before, self.hubs[hub].has_hung_up) = (mono + LEADERLESS, false);
         // A hub keeps only a depot's newest link, and the older one may have recovered since this was dialled.
         if self.links.values().any(|link| link.hub == hub && link.is_answering(mono)) {
             return self.close_where(out, |other, _| other == conn);
@@ -268,6 +270,7 @@ impl Parents {
     pub fn closed(&mut self, conn: Conn) {
         if let Some(link) = self.links.remove(&conn) {
             tracing::debug!(hub = self.hubs[link.hub].route.name, "a link or a dial ended");
+            self.hubs[link.hub].has_hung_up |= link.stage == Stage::Handshaking;
             self.active.take_if(|active| *active == conn);
         }
     }
@@ -511,7 +514,7 @@ impl Parents {
 
 impl Hub {
     fn new(route: Route) -> Hub {
-        Hub { route, dials: 0, dialled_at: Mono::LONG_AGO, not_before: Mono::LONG_AGO }
+        Hub { route, dials: 0, dialled_at: Mono::LONG_AGO, not_before: Mono::LONG_AGO, has_hung_up: false }
     }
 }
 
@@ -543,6 +546,32 @@ impl HubLink {
             Stage::Dialling => Some(self.dialled_at + if self.is_patient { GIVE_UP } else { DIAL_LIFE }),
             Stage::Handshaking => Some(self.dialled_at + if self.is_patient { 2 * GIVE_UP } else { GIVE_UP }),
             Stage::Open => Some(self.asked_at.and(self.left_at)? + GIVE_UP),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Effect;
+
+    /// Every address takes connections, but all except the last then hang up.
+    #[test]
+    fn a_depot_with_no_hub_finds_a_fallback_though_its_home_answers_and_hangs_up() {
+        for hubs in [2, 5] {
+            let routes = Vec::from_iter((0..hubs).map(|no| Route { name: format!("h{no}"), address: String::new() }));
+            let last = routes[hubs - 1].clone();
+            let (mut parents, mut out) = (Parents::new(1, routes, Mono::ZERO), Outbox::default());
+            let is_found = (0..6000).step_by(50).map(Mono::from_millis).any(|mono| {
+                parents.tend(mono, None, &mut out);
+                for action in out.finish(mono).actions {
+                    let Effect::Dial(conn, route) = action else { continue };
+                    parents.reached(mono, conn, &mut out);
+                    if route == last { parents.connected(mono, conn, None, &mut out) } else { parents.closed(conn) }
+                }
+                parents.idle().any(|(_, link)| link.hub == hubs - 1)
+            });
+            assert!(is_found, "of {hubs}, it never reached the last");
         }
     }
 }
