@@ -22,3 +22,5 @@ slow rate, under which a clock that stays wrong still erases windows early.
 
 **What is left.** A date that every machine and most sensors show for a week, or from the founding on, is believed. A state that release 0.2.0
 has already carried ahead stays there, since its windows are gone.
+A depot's restart loses what its calendar had gained since it was saved, so one that never runs for an hour lets nothing more expire.
+`known_issue_a_depot_that_never_runs_for_an_hour_stops_trimming_its_log` shows it.

@@ -144,14 +144,21 @@ impl Excursions {
     }
 
     /// Call after each edit. The root says where a change of rule falls in each log. That may
-    /// be later than the change only as far as the log is ahead.
-    pub fn place_changes(&mut self, now: Instant, state: &State, truths: &[DepotTruth]) -> Result<()> {
+    /// be later than the change only as far as the log is ahead, and not at all with `true_clocks`.
+    pub fn place_changes(
+        &mut self,
+        now: Instant,
+        state: &State,
+        truths: &[DepotTruth],
+        true_clocks: bool,
+    ) -> Result<()> {
         let mut latest = BTreeMap::<(String, usize), Option<Time>>::new();
         for (id, ruling) in (0..).zip(&mut self.rulings) {
             ruling.trails.resize_with(truths.len(), Trail::default);
             for (depot, (trail, truth)) in ruling.trails.iter_mut().zip(truths).enumerate() {
                 let earlier = latest.get(&(ruling.name.clone(), depot)).copied();
-                let log_time = truth.confirmed_at.map(|at| truth.covered_to + (now - at) + PLACING_ERROR);
+                let confirmed_at = truth.confirmed_at.filter(|_| !true_clocks);
+                let log_time = confirmed_at.map(|at| truth.covered_to + (now - at) + PLACING_ERROR);
                 let terms = state.catalog().rules.get(id).map(|rule| rule.terms_at(depot as DepotId));
                 if trail.since.is_none() {
                     trail.since = terms.map_or(ruling.since, |terms| terms.since);

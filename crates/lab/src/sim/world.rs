@@ -443,7 +443,12 @@ impl World {
         if let Some(edit) = proposal.edit {
             let is_fleet = matches!(edit, Edit::Fleet(_));
             self.oracle.edited(edit, asked_at, &self.control.state);
-            self.oracle.excursions.place_changes(self.now, &self.control.state, &self.oracle.truths)?;
+            self.oracle.excursions.place_changes(
+                self.now,
+                &self.control.state,
+                &self.oracle.truths,
+                self.plan.true_clocks,
+            )?;
             self.progress.disturb(self.now);
             if is_fleet {
                 self.follow_fleet()?;

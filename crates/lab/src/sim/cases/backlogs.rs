@@ -206,6 +206,37 @@ fn a_long_catch_up_waits_for_spare_budget_from_its_start() {
     deliver(&mut world, 2, 8 * 3999, |_, _| {});
 }
 
+/// Promise 6 excuses an upload only while ingress is at half the limit. But each piece waits for the last to be answered, and
+/// each backlog for the last to count, so on slow paths they take their time and leave the budget unused.
+#[test]
+#[should_panic(expected = "a depot with a path is stale")]
+fn known_issue_a_depot_that_uploads_history_over_a_slow_path_is_stale_with_budget_to_spare() {
+    let mut plan = plan(2, 3, by_sensor(60_000));
+    (plan.tuning.limit_ppm, plan.weather.latency, plan.commit_delay) = (1_000_000, 200, 300);
+    let mut world = network(plan, 1);
+    deliver(&mut world, 1, 3 * 600 * 10, |world, second| {
+        let end = 600 * (10 - second) + 1;
+        (second < 10).then(|| upload(world, 0, end - 600..end, 60_000));
+    });
+}
+
+/// The hub welcomes it at the cursor that is held, which no disk has any more. The oracle sees to it that none of that counts.
+#[test]
+fn a_backlog_is_dropped_with_its_disk_and_resets_nothing_if_the_roots_cursor_is_on_the_new_one() {
+    let mut world = network(plan(2, 8, by_sensor(600_000)), 1);
+    after(&mut world, Action::Pause { node: UPLOADER }, 1000);
+    after(&mut world, Action::Backup { depot: 0 }, 0);
+    after(&mut world, Action::Start { node: UPLOADER }, 0);
+    upload(&mut world, 0, 1..2000, 600_000);
+    world.run_for(10_000).unwrap();
+    after(&mut world, Action::Restore { depot: 0 }, 0);
+    after(&mut world, Action::Start { node: UPLOADER }, 30_000);
+    let source = &world.shown.0.sources[0];
+    assert_eq!((source.stale, source.readings, source.reset_at), (false, 0, None));
+    upload(&mut world, 0, 1..2000, 600_000);
+    deliver(&mut world, 1, 8 * 1999, |_, _| {});
+}
+
 /// It is overdue all the while, so the root calls it through its standby links.
 #[test]
 fn a_depot_that_comes_back_is_not_moved_away_from_its_backlog() {

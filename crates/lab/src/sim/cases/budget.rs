@@ -59,7 +59,6 @@ fn has_held_row(world: &World) -> bool {
     world.shown.0.answers.iter().flat_map(|answer| &answer.rows).any(|row| row.held)
 }
 
-/// The dead hub's width stays with the absent depot, while the number of open doors, and so each bound, comes and goes.
 #[test]
 fn a_flood_of_drill_downs_stays_within_the_limit_and_makes_nobody_stale() {
     let hottest = latest(Aggregate::Max, None, Bound::Absolute(0.5));
@@ -76,6 +75,7 @@ fn a_flood_of_drill_downs_stays_within_the_limit_and_makes_nobody_stale() {
     }
 }
 
+/// The dead hub's width stays with the absent depot, while the number of open doors, and so each bound, comes and goes.
 #[test]
 fn a_row_whose_bound_shrinks_is_not_held_by_a_depot_that_was_away_when_its_hub_died() {
     for phase in (0..16_000).step_by(2000) {

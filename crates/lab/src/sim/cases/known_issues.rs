@@ -390,6 +390,19 @@ fn known_issue_a_dead_sensor_keeps_a_log_from_being_trimmed() {
     assert!(trimmed_to(1) > EPOCH + 200_000, "the log is not trimmed");
 }
 
+/// The date that readings expire by is saved once an hour.
+#[test]
+#[should_panic(expected = "the log is not trimmed")]
+fn known_issue_a_depot_that_never_runs_for_an_hour_stops_trimming_its_log() {
+    let mut world = running(Plan { retention: 0, ..plan() });
+    for _ in 0..5 {
+        play(&mut world, &[(Action::Reboot { depot: 1, error: 0 }, 130_000)]);
+    }
+    let mut trimmed_to = |depot: usize| world.sites[depot].disk().gaps().first().map_or(-1, |gap| gap.to);
+    assert!(trimmed_to(0) > EPOCH + 400_000);
+    assert!(trimmed_to(1) > EPOCH + 400_000, "the log is not trimmed");
+}
+
 #[test]
 #[should_panic(expected = "a row is held for good")]
 fn known_issue_a_new_querys_window_that_was_on_a_lost_disk_is_held_for_good() {

@@ -532,6 +532,17 @@ fn a_hub_in_a_crash_loop_keeps_to_the_limit() {
     }
 }
 
+/// It starts with a full dial bucket each time, so the other hubs' shares must make up for that.
+#[test]
+fn one_hub_of_several_in_a_crash_loop_keeps_to_the_limit_with_a_new_disk_each_time() {
+    let mut world = World::new(Plan { roots: 3, ..calm(8, 2) }, false).unwrap();
+    for _ in 0..60 {
+        after(&mut world, Action::Kill { node: HOME }, 100);
+        world.relays[0].dial_debt = (0, 0);
+        after(&mut world, Action::Start { node: HOME }, 1900);
+    }
+}
+
 /// This needs a step that outlasts the ten minutes for which the root doubts it, and that its hub makes too.
 #[test]
 fn depots_stay_fresh_when_the_root_comes_to_believe_a_step() {

@@ -69,6 +69,16 @@ fn a_lone_roots_wrong_clock_is_overruled_by_its_hubs_for_as_long_as_it_is_wrong(
     }
 }
 
+#[test]
+fn a_lone_root_never_believes_a_step_that_its_only_hub_has_not_made() {
+    for error in [HOUR, -DAY] {
+        let mut world = network(1, 1);
+        after(&mut world, Action::SetClock { node: Node::Root(0), error }, 700_000);
+        assert_true_time(&mut world);
+        assert!(world.oracle.gaps.is_empty());
+    }
+}
+
 /// A root that is a day behind leads while no hub can overrule it, and passes its time to one that is years out. That one
 /// leads next, and the first comes back with a true clock.
 #[test]
