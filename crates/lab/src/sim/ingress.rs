@@ -48,7 +48,12 @@ impl Ingress {
     /// Whether `throttled` waives promise 6. The contract's rule is for the contract's limit. Under a tighter one, what must
     /// be kept back for handshakes can be over a quarter of it.
     pub fn excuses_throttling(&self, now: Instant) -> bool {
-        self.is_tighter || self.at_three_quarters.is_some_and(|at| now - at <= LATELY)
+        self.is_tighter || self.is_in_use(now)
+    }
+
+    /// The contract's rule.
+    pub fn is_in_use(&self, now: Instant) -> bool {
+        self.at_three_quarters.is_some_and(|at| now - at <= LATELY)
     }
 
     /// Whether a depot with over an hour of readings to report may be stale.

@@ -162,6 +162,7 @@ impl Oracle {
         for &(depot, source) in &listed {
             let is_retired = self.roster.depots[depot].retired;
             self.truths[depot].follow(source, state.cursor(depot as DepotId))?;
+            self.gaps.extend(&self.truths[depot].gaps);
             if released >> depot & 1 == 1 {
                 ensure!(is_retired, "a working depot is listed as retired: {source:?}");
             } else {

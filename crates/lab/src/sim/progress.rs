@@ -1,6 +1,6 @@
 //! Promise 6: who has had a path for 30 s, and so what a snapshot may be held to.
 //!
-//! What the promise says is worked out to the letter. One known [`Gap`] is counted apart.
+//! What the promise says is worked out to the letter. Each known [`Gap`] is counted apart.
 
 use std::collections::BTreeMap;
 
@@ -107,7 +107,15 @@ impl World {
                 || (has_backlog && self.ingress.excuses_backlog(self.now))
         };
         let mut fresh = connected & bits(&|depot| !source(depot).is_some_and(|it| is_waived(depot, it)));
+        let stale = bits(&|depot| source(depot).is_some_and(|it| it.stale));
+        let is_throttled = |depot| source(depot).is_some_and(|it| answers.throttled.iter().any(|hub| it.hub == hub));
+        if may_throttle && connected & stale & bits(&is_throttled) != 0 && !self.ingress.is_in_use(self.now) {
+            self.oracle.gaps.insert(Gap::ThrottledBelowThreeQuarters);
+        }
         if fresh != working {
+            if fresh & may_wait & stale & bits(&|depot| !self.oracle.truths[depot].is_estranged()) != 0 {
+                self.oracle.gaps.insert(Gap::StaleWaitingWithOwnDisk);
+            }
             fresh &= !may_wait;
         }
         // Known gap. A depot is stale from about 7 s after its coverage, and each silent failure can take 4 s of that.

@@ -16,7 +16,8 @@ use tiertrack_protocol::depot::Receipt;
 use tiertrack_protocol::{Cursor, LostRange};
 use tiertrack_query::{Gap, Millis, Reading, Time, Version};
 
-use super::clock::Instant;
+use super::clock::{EPOCH, Instant};
+use super::gap::{self, Gaps};
 use super::resets::Claim;
 
 const YEAR_2000: Time = 946_684_800_000;
@@ -105,6 +106,7 @@ pub struct DepotTruth {
     resets_for_returns: usize,
     /// By device, the newest time that was ever covered, even by roots that have since gone back.
     newest_ever: Vec<Time>,
+    pub gaps: Gaps,
 }
 
 type Key = (usize, Time, i64);
@@ -144,6 +146,7 @@ impl DepotTruth {
             returns: 0,
             resets_for_returns: 0,
             newest_ever: Vec::new(),
+            gaps: Gaps::new(),
         }
     }
 
@@ -191,6 +194,7 @@ impl DepotTruth {
             has_gone_back: true,
             is_at_backup: true,
             newest_ever: std::mem::take(&mut self.newest_ever),
+            gaps: std::mem::take(&mut self.gaps),
             current: self.current,
             rival: self.rival,
             rivals: self.rivals,
@@ -334,6 +338,9 @@ impl DepotTruth {
                     false => counts_as.is_none() || reading.time > may.clock + 60_000 || may_have_counted(),
                 };
                 ensure!(is_excused, "a good reading was rejected: {reading:?}: {why}");
+                // Clocks that are called true are up to a second out.
+                let is_true = (may.clock + 60_001..=EPOCH + at + 58_000).contains(&reading.time);
+                self.gaps.extend((is_true && !is_old && counts_as.is_some()).then_some(gap::Gap::RejectedByWrongClock));
             } else if is_old {
                 ensure!(is_logged, "an old reading was not rejected: {reading:?}");
                 duplicate += 1;
@@ -370,6 +377,8 @@ impl DepotTruth {
                     || is_for_a_gap && self.rivals == 0)
             {
                 ensure!(self.may_reset_for_a_gap(), "a reset without a lost disk: {source:?}");
+                let is_damaged = self.disks.iter().any(|disk| !disk.damaged.is_empty());
+                self.gaps.extend(is_damaged.then_some(gap::Gap::ResetForDamage));
                 self.resets_for_gaps += 1;
             }
             ensure!(source.reset_at == Some(self.covered_to), "reset_at is not the last covered time: {source:?}");
@@ -481,6 +490,7 @@ impl DepotTruth {
                     "a reading was left out: {first:?}"
                 );
                 self.doubted.insert(logged.key());
+                self.gaps.insert(gap::Gap::ReadingInDoubt);
             }
         }
         Ok(())
