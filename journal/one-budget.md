@@ -75,3 +75,5 @@ for dials and once when they are entered.
 We would keep back one routine report for each hub in every 5 s until the burst expires, and let a hub learn a message's price before it encodes it,
 so that one which must wait blocks nothing. We have not built that. Lending out the reserve for dials would be simpler, but a restarted hub
 has a full bucket that the root cannot see, and the limit is a gate while this is lateness.
+
+A backlog now [leaves room for the routine reports that will follow it](bugs/stale-seeds.md). The traffic of a recovery still does not.
