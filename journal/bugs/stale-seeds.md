@@ -15,7 +15,7 @@ There was no one cause. We shrank and read about forty seeds, from several range
 | 77107333 | A copy's refusal used up the real depot's idle link | It no longer does |
 | 31000782, 31004585, 31009269, 50001870, 50002986, 51000535 | A restarted depot waited for its dead process for 10 s after a shortage of budget, or was made to wait twice | [A late request counts for 3 s](copy-displaces-connected-depot.md), one from a process that has fallen silent is not passed on, and one that has waited is not judged afresh |
 | 1080 | Depots that had waited for a reset asked again only every 5 s | The root calls them when the wait is over |
-| 77106294 | A hub stopped reporting for 4 s for a paused depot that lacked a new rule | It waits 1.65 s for the answer to its welcome |
+| 77106294 | A hub stopped reporting for 4 s for a paused depot that lacked a new rule | It waits 1.65 s for the answer to its welcome. The seed still fails |
 | 77101972 | A hub with one link took a paused root for one that had no credit to give | It dials another after 5.5 s |
 | 20018119, 21001283 | After an outage a backlog took the budget that the routine reports would need before it expired | Those are counted in before anything is spare |
 | 77100443, 31012566 | A row was held for good. Two disks were lost in one window, and each was given the whole bound | A lost disk's width counts until its window has ended |
@@ -26,3 +26,11 @@ There was no one cause. We shrank and read about forty seeds, from several range
 
 **Cost.** A few more moves, since an overdue depot is not left to find its own hub. A hub whose round trip to the root is over a second is not given
 its depots back. A backlog that follows an outage pauses at 56% of the limit, and not at 65%.
+
+**Left.** The rate has fallen only a little, though the seeds now have more kinds of fault as well. At 67aee33, 4 of 4,000 seeds from 52000000 had a stale
+depot, and 10 of the 8,000 above, where 13 had before. We did not trace them all.
+
+- Several failures at once, or a hub whose link takes seconds (52000962, 77104291, 77107627).
+- The root's count of the budget errs high after it has been down (52001304).
+- A depot with no readings that a copy has displaced (52003344, 77103566, 77105565).
+- In 77105078 routine reports fill a limit of 0.6%, so a backlog gets one small piece a minute, and has not arrived after the 20 minutes allowed.
