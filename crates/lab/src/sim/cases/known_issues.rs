@@ -4,8 +4,10 @@
 use tiertrack_protocol::answers::{Row, Source};
 use tiertrack_protocol::depot::Incoming;
 use tiertrack_protocol::root::{Change, Command};
+use tiertrack_protocol::time::Duration;
 use tiertrack_query::{Log, Millis, Profile, Reading, Time};
 
+use super::budget::costly;
 use super::{HOME, after, calm};
 use crate::sim::action::Action;
 use crate::sim::clock::{DAY, EPOCH, HOUR, YEAR};
@@ -343,6 +345,36 @@ fn known_issue_a_depot_is_stale_early_on_a_link_that_is_always_slow() {
         let mut world = World::new(Plan { steps: vec![(0, slow)], ..calm(1, 2) }, false).unwrap();
         after(&mut world, slow, 180_000);
         assert!(!world.oracle.gaps.contains(&Gap::StaleEarlyOnSlowLink), "a depot is stale before 6 s");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a hub that is not being slowed is named")]
+fn known_issue_throttled_names_a_dead_hub_whose_depot_is_off() {
+    let mut plan = Plan::quiet(&[20, 1], 2, costly().zip(0..).map(|(it, no)| (format!("q{no}"), it)).collect());
+    plan.tuning.limit_ppm = 2000;
+    let mut world = running(plan);
+    [Node::Depot(20), Node::Hub(1)].into_iter().for_each(|node| after(&mut world, Action::Kill { node }, 30_000));
+    for _ in 0..60 {
+        world.run_for(1000).unwrap();
+        assert!(world.shown.0.throttled.iter().all(|hub| hub != "h1"), "a hub that is not being slowed is named");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a reset without a lost disk")]
+fn known_issue_new_roots_reset_a_damaged_and_trimmed_depot_for_nothing() {
+    for (first, second) in [94, 100].into_iter().flat_map(|first| [0, 90, 95, 100].map(|second| (first, second))) {
+        let mut plan = Plan { retention: 0, has_archive: true, ..plan() };
+        plan.questions.insert("q1".into(), Question { every: None, ..count(0) });
+        plan.tuning.archive_every = Duration::from_secs(20);
+        plan.rules.insert("x".into(), Rule { condition: Condition::Between(-100, 100), held_for: 5000 });
+        let mut world = running(plan);
+        world.run_for(32_000).unwrap();
+        after(&mut world, Action::Damage { depot: 1, percent: first, batches: 1 }, 64_000);
+        after(&mut world, Action::Damage { depot: 1, percent: second, batches: 3 }, 45_000);
+        after(&mut world, Action::RestoreRoots, 0);
+        demand_promises(&mut world, 30_000);
     }
 }
 
