@@ -12,3 +12,6 @@ where they test labels.
 **Tests.** `rewording_a_query_or_a_rule_keeps_its_past`, `only_a_change_of_meaning_is_more_than_a_rewording`.
 
 **Cost.** None. A log of 0.2.0 is replayed by the old rule.
+
+**The simulation's judge** took every rule in other words for a new one, and so failed about one seed in 2,000 once rules could be reworded. It now lets the root carry on with a rule
+only if the two agree on every label and value, which it tries for itself. See `only_a_rule_with_the_same_meaning_may_be_taken_for_a_rewording`.

@@ -17,7 +17,7 @@ use super::gap::{Gap, Gaps};
 use super::pick;
 use super::plan::{Ending, Plan};
 use super::question::{Condition, LONGEST_FOR};
-use super::roster::{Depot, Roster, Sensor};
+use super::roster::{Depot, KINDS, LIMITS, Labels, REGIONS, Roster, Sensor};
 use super::truth::{DepotTruth, Logged};
 
 /// A rule's notice, and the time between two ticks.
@@ -32,6 +32,21 @@ pub struct Rule {
 impl Rule {
     pub fn random(rng: &mut Rng) -> Rule {
         Rule { condition: Condition::random(rng, 1), held_for: pick(rng, &[5000, 5000, 8000, LONGEST_FOR]) }
+    }
+
+    /// Tries every label, and every value at or between the constants that conditions have.
+    fn means(&self, other: &Rule) -> bool {
+        let labels = |region, kind, limit| Labels { region, kind, limit, depot: String::new(), sensor: String::new() };
+        let all = REGIONS.into_iter().flat_map(|region| KINDS.map(|kind| LIMITS.map(|it| labels(region, kind, it))));
+        let values = || (-6..=14).map(|halves| halves * 500);
+        let agree = |labels: &Labels, value, previous| {
+            let holds = |rule: &Rule| rule.condition.holds(labels, value, previous) == Some(true);
+            holds(self) == holds(other)
+        };
+        self.held_for == other.held_for
+            && all.flatten().all(|labels| {
+                values().all(|value| values().map(Some).chain([None]).all(|previous| agree(&labels, value, previous)))
+            })
     }
 
     pub fn text(&self) -> RuleText {
@@ -143,6 +158,20 @@ impl Excursions {
         self.checked_at.clear();
     }
 
+    /// The root may carry on with a rule that has been put again in other words, but only if they mean the same.
+    fn undo_rewording(&mut self, state: &State) {
+        let Some((new, earlier)) = self.rulings.split_last_mut().filter(|(new, _)| new.trails.is_empty()) else {
+            return;
+        };
+        let Some((old, id)) = earlier.iter_mut().zip(0..).filter(|(old, _)| old.name == new.name).last() else {
+            return;
+        };
+        if state.catalog().rules.get(id).is_some_and(|rule| rule.terms.until.is_none()) && old.rule.means(&new.rule) {
+            old.until = None;
+            self.rulings.pop();
+        }
+    }
+
     /// Call after each edit. The root says where a change of rule falls in each log. That may
     /// be later than the change only as far as the log is ahead, and not at all with `true_clocks`.
     pub fn place_changes(
@@ -152,6 +181,7 @@ impl Excursions {
         truths: &[DepotTruth],
         true_clocks: bool,
     ) -> Result<()> {
+        self.undo_rewording(state);
         let mut latest = BTreeMap::<(String, usize), Option<Time>>::new();
         for (id, ruling) in (0..).zip(&mut self.rulings) {
             ruling.trails.resize_with(truths.len(), Trail::default);
@@ -381,4 +411,13 @@ impl Ruling {
         ensure!(listed.is_empty(), "an excursion is listed that did not happen: {:?}", listed.first_key_value());
         Ok(())
     }
+}
+
+#[test]
+fn only_a_rule_with_the_same_meaning_may_be_taken_for_a_rewording() {
+    let between = |low, high| Condition::Between(low, high);
+    let means =
+        |condition| Rule { condition, held_for: 5000 }.means(&Rule { condition: between(1, 3), held_for: 5000 });
+    assert!(means(Condition::Or([between(1, 2), between(2, 3)].into())));
+    assert!(!means(Condition::Or([between(1, 2), between(3, 3)].into())));
 }

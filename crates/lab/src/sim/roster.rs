@@ -11,7 +11,7 @@ use tiertrack_query::{Fleet, FleetDepot, FleetHub, FleetSensor, Profile, Version
 
 pub const REGIONS: [&str; 3] = ["north", "south", ""];
 /// Each sensor's own limit. One is no number.
-const LIMITS: [&str; 4] = ["2", "-1", "", "5"];
+pub const LIMITS: [&str; 4] = ["2", "-1", "", "5"];
 pub const KINDS: [&str; 3] = ["temperature", "door", "pallets"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

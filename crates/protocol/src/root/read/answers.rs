@@ -325,6 +325,9 @@ impl<'a> View<'a> {
         let is_in_doubt =
             no_readings && estimate.is_some() && (self.reset.iter().any(lost_it) || departed.iter().any(is_cut_short));
         let no_readings = no_readings && (lacks.is_empty() || !contributors.iter().any(is_cut_short));
+        // A fast sensor may also have read into a window that began after its depot was retired, where nothing is lacking.
+        let no_readings =
+            no_readings && !contributors.iter().any(|id| snapshot.depots[*id as usize].released && is_cut_short(id));
         // Retired sensors cannot contribute once their depots know of it. A depot that was slow to hear may have logged
         // readings for a window that began after the retirement, and such a row keeps its coverage.
         let is_empty = estimate == query.estimate(&[None]);
