@@ -177,10 +177,12 @@ fn meanings(recording: &Path) -> String {
 fn every_frozen_wire_version_is_still_spoken() {
     let recordings = fs::read_dir(folder()).unwrap().map(|entry| entry.unwrap().path());
     let recordings: Vec<_> = recordings.filter(|path| path.extension().is_some_and(|it| it == "bin")).collect();
-    assert!(
-        recordings.contains(&folder().join(format!("{OLDER_VERSION}.bin"))),
-        "wire {OLDER_VERSION} has no recording"
-    );
+    for version in [OLDER_VERSION, VERSION] {
+        assert!(
+            recordings.contains(&folder().join(format!("{version}.bin"))),
+            "run packaging/freeze for wire {version}"
+        );
+    }
     for recording in recordings {
         let (meant, file) = (meanings(&recording), recording.with_extension("txt"));
         if std::env::var_os("UPDATE_MEANINGS").is_some() {

@@ -20,6 +20,7 @@ const PARTS: i64 = 16;
 /// The date that readings expire by. It is saved, so that no restart lets it leap.
 pub(super) struct Ageing {
     calendar: Calendar,
+    started_at: Mono,
     advanced_at: Mono,
     /// What goes in the note.
     pub saved: Calendar,
@@ -29,7 +30,7 @@ impl Ageing {
     pub fn new(now: Mono, saved: Calendar, last_logged: Option<Time>) -> Ageing {
         let mut calendar = saved;
         calendar.start_from(last_logged.unwrap_or(0));
-        Ageing { calendar, advanced_at: now, saved }
+        Ageing { calendar, started_at: now, advanced_at: now, saved }
     }
 }
 
@@ -42,9 +43,11 @@ impl<L: Log> Depot<L> {
     fn advance_calendar(&mut self, now: Now) {
         let clock = self.earliest_clock(now);
         let newest = self.log.tip().last.iter().flatten().map(|last| last.time).max().unwrap_or(clock);
-        let Ageing { calendar, advanced_at, saved } = &mut self.ageing;
+        let Ageing { calendar, started_at, advanced_at, saved } = &mut self.ageing;
         calendar.advance(now.mono - std::mem::replace(advanced_at, now.mono), clock, newest);
-        if Duration::between(saved.passed(), calendar.passed()) >= SAVE_CALENDAR_EVERY {
+        // A restart loses what is not saved, so that is kept to a small part of any run, however short.
+        let may_lose = ((now.mono - *started_at) / 4).clamp(TRIM_EVERY / 2, SAVE_CALENDAR_EVERY);
+        if Duration::between(saved.passed(), calendar.passed()) >= may_lose {
             *saved = *calendar;
             if let Err(error) = self.save_history() {
                 tracing::warn!(%error, "cannot save the date that readings expire by");

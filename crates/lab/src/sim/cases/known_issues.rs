@@ -422,10 +422,9 @@ fn known_issue_a_dead_sensor_keeps_a_log_from_being_trimmed() {
     assert!(trimmed_to(1) > EPOCH + 200_000, "the log is not trimmed");
 }
 
-/// The date that readings expire by is saved once an hour.
+/// The date that readings expire by was once saved only every hour.
 #[test]
-#[should_panic(expected = "the log is not trimmed")]
-fn known_issue_a_depot_that_never_runs_for_an_hour_stops_trimming_its_log() {
+fn a_depot_that_never_runs_for_an_hour_still_trims_its_log() {
     let mut world = running(Plan { retention: 0, ..plan() });
     for _ in 0..5 {
         play(&mut world, &[(Action::Reboot { depot: 1, error: 0 }, 130_000)]);

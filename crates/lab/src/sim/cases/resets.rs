@@ -156,6 +156,21 @@ fn an_image_from_just_before_a_reset_archives_only_what_counted() {
     outcome(world);
 }
 
+/// The seed that showed it. The script above does not meet the case.
+#[test]
+fn an_image_archives_none_of_its_later_readings_with_an_era_that_it_shares() {
+    let args = crate::sim::Args {
+        seeds: 1,
+        first: 7_001_510,
+        trace: false,
+        shrink: false,
+        forbid: vec![],
+        tune: vec![],
+        cores: Some(1),
+    };
+    assert!(crate::sim::run(args).unwrap());
+}
+
 fn displace(world: &mut World) {
     play(world, &[(MEND, 50_000), (CUT, 15_000), (Action::Displace { depot: 1 }, 70_000)]);
     after(world, Action::StopCopy { depot: 1 }, 12_000);
