@@ -41,7 +41,7 @@ So each is now fixed, shown not to be a bug, or *listed* among the README's [kno
 | A slow sensor is not silent while a log that is ahead is off | Listed |
 | `stale` shows before 6 s on a slow link | Listed |
 | `throttled` names hubs that are not being slowed | Listed |
-| False alarms: `copied` after two restarts, and `readings_lost` after a restore | The first is [fixed](copy-displaces-connected-depot.md), by a challenge. The second is listed |
+| False alarms: `copied` after two restarts, and `readings_lost` after a restore | Both are listed |
 | No alarm for some copies, and for an outage of the archive | Fixed, [for copies](copy-displaces-connected-depot.md) and [for the archive](alarms-cleared-or-never-came.md). The run that missed the latter kept no trace, so its cause is inferred |
 | A reading without a time counts again if it is sent again | Listed. [The depot's own repeats](mqtt-untimed-message-repeated.md) are fixed |
 | An alert was dropped after a day without Alertmanager | [Fixed](late-alerts-paged-nobody.md) |
@@ -67,7 +67,7 @@ Six, in which an interval missed the truth, have been neither met again nor expl
 | A silent hub keeps its depots while commits are slow | Listed |
 | A restarted depot waits while the budget is short | [Shortened](copy-displaces-connected-depot.md), and listed with the burst of recoveries |
 | A hub whose handshakes break waits 20 s | Listed with the same |
-| A backlog is slow with no spare budget, and its depot was stale in the last step | The last step is [fixed](stale-at-the-end-of-a-backlog.md). The rest is no bug: promise 6 lets a backlog wait while half the limit is in use |
+| A backlog is slow with no spare budget, and its depot was stale in the last step | The last step is [fixed](stale-at-the-end-of-a-backlog.md). Promise 6 lets a backlog wait while half the limit is in use, but one that takes hours under a tight limit is listed |
 | Over forty fallbacks | Listed |
 | A beat of 3 s and a few lost packets | Listed |
 | A row is held until an absent depot is back | No bug. Rows must be current only once every depot has a path, and a held row says what it covers |
