@@ -304,6 +304,10 @@ impl Ruling {
                     continue;
                 }
                 self.wait_until(trail.running.get_mut(&sensor), logged.logged_at - 1, true);
+                let last = trail.running.get(&sensor).and_then(|run| run.readings.last()).map(|it| it.reading.time);
+                if let Some(last) = last.filter(|_| fact.previous.is_none()) {
+                    end(&mut trail, sensor, last, false);
+                }
                 if self.rule.condition.holds(
                     &sensors[sensor].labels,
                     logged.reading.value,

@@ -52,6 +52,8 @@ pub struct History {
 /// A reading that the root has covered.
 #[derive(Clone, Copy, Debug)]
 pub struct Fact {
+    /// It counted after newer readings of its sensor had, from another disk.
+    is_early: bool,
     pub logged: Logged,
     pub previous: Option<Reading>,
 }
@@ -434,7 +436,10 @@ impl DepotTruth {
     pub fn chain(&self, sensor: usize, time: Time) -> impl Iterator<Item = &Fact> {
         let since = self.resets.iter().rfind(|reset| reset.0 < time).map_or(-1, |reset| reset.0);
         let facts = self.by_sensor.get(sensor).into_iter().flatten().rev().map(|&index| &self.facts[index]);
-        facts.skip_while(move |fact| fact.logged.logged_at > time).take_while(move |fact| fact.logged.logged_at > since)
+        let mut is_linked = true;
+        facts.skip_while(move |fact| fact.logged.logged_at > time).take_while(move |fact| {
+            std::mem::replace(&mut is_linked, fact.previous.is_some()) && fact.logged.logged_at > since
+        })
     }
 
     /// Promise 1, for a depot that has been quiet for a while.
@@ -481,7 +486,7 @@ impl DepotTruth {
             if (!is_old || is_early) && logged.logged_at > floor && !self.is_lost(logged.logged_at) {
                 ensure!(logged.logged_at > self.covered_to, "a reading appeared in covered time: {logged:?}");
                 self.logged_again += usize::from(logged != first);
-                self.add_fact(logged);
+                self.add_fact(logged, is_early);
             } else if !self.counted_keys.contains(&logged.key()) && !self.disks[number].has_destroyed(first.logged_at) {
                 let is_listed = self.is_lost(first.logged_at.max(floor + 1)) || self.is_lost(first.logged_at);
                 let is_fair = logged.reading.time <= newest + DOUBT && self.may_doubt(&self.disks[number]);
@@ -496,17 +501,19 @@ impl DepotTruth {
         Ok(())
     }
 
-    fn add_fact(&mut self, logged: Logged) {
+    fn add_fact(&mut self, logged: Logged, is_early: bool) {
         for newest in [&mut self.newest_of, &mut self.newest_ever] {
             newest.resize(newest.len().max(logged.device + 1), -1);
             newest[logged.device] = newest[logged.device].max(logged.reading.time);
         }
         let sensor = usize::from(logged.reading.sensor);
-        let previous = self.chain(sensor, logged.logged_at).next().map(|fact| fact.logged.reading);
+        // What another disk counted lies between the early readings and the rest.
+        let previous = self.chain(sensor, logged.logged_at).next().filter(|fact| is_early || !fact.is_early);
+        let previous = previous.map(|fact| fact.logged.reading);
         self.by_sensor.resize(self.by_sensor.len().max(sensor + 1), Vec::new());
         self.by_sensor[sensor].push(self.facts.len());
         self.counted_keys.insert(logged.key());
-        self.facts.push(Fact { logged, previous });
+        self.facts.push(Fact { logged, previous, is_early });
     }
 
     fn disk(&self) -> &History {

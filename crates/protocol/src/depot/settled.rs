@@ -36,7 +36,10 @@ impl Settled<'_> {
             kept.clear();
             kept.extend(batch.iter().filter(counts).map(|&Replayed { reading, previous }| Replayed {
                 reading,
-                previous: counted(settlement, reading.sensor, previous),
+                // Another disk's readings came between a sensor's early ones and the rest, so it starts afresh there.
+                previous: counted(settlement, reading.sensor, previous).filter(|it| {
+                    !settlement.is_early(reading.sensor, it.time) || settlement.is_early(reading.sensor, reading.time)
+                }),
             }));
             if kept.is_empty() { ControlFlow::Continue(()) } else { visit(settlement.counted_at(logged_at), &kept) }
         })

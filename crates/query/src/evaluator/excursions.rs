@@ -322,6 +322,13 @@ impl Run {
 impl Track {
     fn add(&mut self, monitor: &Monitor, reading: Logged, previous: Option<Logged>, events: &mut Events) {
         self.wait_until(monitor, reading.logged_at - 1, events);
+        // The sensor starts afresh, so nothing is known of its run after the last reading in it.
+        if let Some(run) = self.run.filter(|_| previous.is_none()) {
+            if run.is_confirmed {
+                self.emit(monitor, reading.logged_at, Stage::Ended(run.last.time), events);
+            }
+            self.run = None;
+        }
         if monitor.predicate.holds(reading.value, previous.map(|it| it.value)) {
             let run = self.run.get_or_insert(Run::of(reading));
             let extremes = run.extremes.merge(Extremes::of(reading.value));

@@ -112,7 +112,7 @@ impl Latest {
         }
         for (index, watch) in plan.watches_of(sensor) {
             let passes = plan.predicate(watch.predicate).holds(reading.value, previous.map(|it| it.value));
-            self.runs[index] = passes.then(|| self.runs[index].unwrap_or(reading.time));
+            self.runs[index] = passes.then(|| previous.and(self.runs[index]).unwrap_or(reading.time));
         }
     }
 

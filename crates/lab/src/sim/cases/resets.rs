@@ -281,6 +281,28 @@ fn what_was_sent_to_both_disks_counts_once_and_so_does_what_came_before() {
     assert_eq!((source.readings, source.lost.len()), (4, 1));
 }
 
+/// The depot's own three readings span two seconds, which is too short for any rule. Its next comes a minute later.
+#[test]
+fn a_run_does_not_carry_on_across_what_another_disk_counted() {
+    let source = readings_after_rival_counts(&[-5000]);
+    assert_eq!((source.readings, source.lost.len()), (5, 0));
+}
+
+/// Until the sensor next reads, the last of its early readings passes for its latest.
+#[test]
+#[should_panic(expected = "an older reading is the latest")]
+fn known_issue_a_returning_depot_takes_its_own_older_reading_for_the_latest() {
+    let mut world = network(false);
+    after(&mut world, CUT, 0);
+    send(&mut world, 0, [0]);
+    play(&mut world, &[(BACKUP, 0), (Action::Wipe { depot: 1 }, 0), (MEND, 0), (START, 30_000)]);
+    send(&mut world, 0, [0]);
+    let newest = EPOCH + world.now - 100;
+    play(&mut world, &[(MEND, 10_000), (RESTORE, 0), (START, 40_000)]);
+    let latest = world.oracle.truths[1].chain(0, i64::MAX).next().map(|fact| fact.logged.reading.time);
+    assert!(latest.is_none_or(|time| time >= newest), "an older reading is the latest");
+}
+
 /// The root knows how old and how new the other disk's readings were, but not which they were.
 #[test]
 #[should_panic(expected = "a reading is in doubt")]
