@@ -261,8 +261,7 @@ fn what_a_depot_logged_before_all_that_another_disk_counted_in_its_place_counts_
 }
 
 /// The depot's own disk logs three readings, another disk has its place and counts those that are so old, and then comes a fourth.
-fn readings_after_rival_counts(ages: &[Millis]) -> Source {
-    let mut world = network(false);
+fn readings_after_rival_counts(mut world: World, ages: &[Millis]) -> Source {
     play(&mut world, &[(CUT, 0)]);
     let logged_at = world.now;
     send(&mut world, 0, [3000, 2000, 1000]);
@@ -277,14 +276,17 @@ fn readings_after_rival_counts(ages: &[Millis]) -> Source {
 
 #[test]
 fn what_was_sent_to_both_disks_counts_once_and_so_does_what_came_before() {
-    let source = readings_after_rival_counts(&[2000, 1000]);
+    let source = readings_after_rival_counts(network(false), &[2000, 1000]);
     assert_eq!((source.readings, source.lost.len()), (4, 1));
 }
 
 /// The depot's own three readings span two seconds, which is too short for any rule. Its next comes a minute later.
 #[test]
 fn a_run_does_not_carry_on_across_what_another_disk_counted() {
-    let source = readings_after_rival_counts(&[-5000]);
+    let is_warm = |&seed: &u64| Rule::random(&mut Rng::with_seed(seed)).text().when == "value > 5";
+    let mut world = network(false);
+    after(&mut world, Action::PutRule { number: 0, seed: (0..).find(is_warm).unwrap() }, 15_000);
+    let source = readings_after_rival_counts(world, &[-5000]);
     assert_eq!((source.readings, source.lost.len()), (5, 0));
 }
 
@@ -307,7 +309,7 @@ fn known_issue_a_returning_depot_takes_its_own_older_reading_for_the_latest() {
 #[test]
 #[should_panic(expected = "a reading is in doubt")]
 fn known_issue_a_reading_between_two_that_another_disk_counted_is_in_doubt() {
-    let source = readings_after_rival_counts(&[3000, 1000]);
+    let source = readings_after_rival_counts(network(false), &[3000, 1000]);
     assert!(source.readings == 4, "a reading is in doubt: {source:?}");
 }
 
