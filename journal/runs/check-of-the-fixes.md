@@ -61,6 +61,21 @@ It works out which disk's readings counted, and it was written before the fixes.
 Every J then goes, but for 2 s of one depot in 270131: a restore followed, so its log no longer shows where its readings had counted. Its `readings` were then
 6 fewer than it had acknowledged, and its rows could not be judged. The corrected judge has the same trouble with 2 s of 270121, which the first one passes. Nobody has reviewed the corrections.
 
+### After the last fix
+
+Six more runs were made at d39816a, on an idle machine, by someone who had written part of the code. The last two had only copies of depots that were cut off, and restores.
+
+| Seed | Verdict | By the corrected judge |
+|---|---|---|
+| 270140, 270143 | All held | |
+| 270141 | P1 18, P9 4, P55 49; P2, P4, P34, P39, P47 | A (80), C, and P2 914 and P9 2 at the displaced depot |
+| 270142 | P55 149 | C |
+| 270144 | P1 1,221, P10 147; P2, P34, P36, P39, P41 | A, B, P36 18 by 1 ms, and rows and counts for 2 s |
+| 270145 | P1 1,988, P9 4, P10 131; P2, P4, P34, P36, P39, P41, P47, P70 | A (1,788), B, P36 42 by 1 ms, P2 161 and P70 2 |
+
+**What the corrected judge still finds there has not been traced.** Less `elapsed` and an excursion that ends early fit [the last fix](../bugs/run-across-another-disks-readings.md), which
+starts a sensor afresh where the judge does not. The other rows of 270141 and 270144 may be the judge's mistakes, or wrong answers.
+
 ## Runs with chosen faults
 
 | Commit | Seed | Load | Faults | Verdict |
