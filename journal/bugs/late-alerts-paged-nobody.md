@@ -17,9 +17,7 @@ breach of a row has a label of its own, since Alertmanager would take it for the
 
 Grouping by every label would have hidden the first cause, but not on routes that are already deployed, and a regional thaw would be thousands of pages.
 
-**Still open.** Alertmanager does not say what it has delivered. If its receiver is down for all the time that a finished alert fires, nobody is paged.
-Its counters of failures do not name a receiver, so heeding them would let anybody's broken webhook keep every alert firing, and paging again.
-`known_issue_an_alert_counts_as_paged_while_every_notification_fails` shows it.
+A receiver that is down while the alert fires is [another bug](receiver-down-while-alert-fires.md).
 
 **Tests.** `what_was_over_still_fires_when_alertmanager_is_back_whatever_the_clocks_say`,
 `each_excursion_pages_once_even_if_it_was_over_before_the_uplink_came_back_with_alertmanager`,

@@ -52,7 +52,7 @@ impl Comparison {
             .fold(Predicate::constant(false), |whole, (_, from, to)| whole.or(&Predicate::range(column, from, to)))
     }
 
-    fn accepts(self, ordering: Ordering) -> bool {
+    pub fn accepts(self, ordering: Ordering) -> bool {
         match ordering {
             Ordering::Less => self.less,
             Ordering::Equal => self.equal,

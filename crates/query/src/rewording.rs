@@ -9,6 +9,9 @@ use crate::aggregate::Aggregate;
 use crate::condition::Condition;
 use crate::{Catalog, ExcursionRule, Predicate, Query, QueryId, QueryText, RuleId, RuleText, Version, Within};
 
+/// How much of two conditions, in characters of their printed forms, is looked at before they are taken to differ.
+const EFFORT: usize = 4_000_000;
+
 impl Catalog {
     /// Gives a query new words and a new alarm, if it would ask the same. Otherwise it changes nothing.
     pub fn reword_query(&mut self, name: &str, text: &QueryText) -> Option<QueryId> {
@@ -22,7 +25,7 @@ impl Catalog {
     /// Gives a rule new words and a new unit, if it would find the same. Otherwise it changes nothing.
     pub fn reword_rule(&mut self, name: &str, text: &RuleText) -> Option<RuleId> {
         let (new, (id, old)) = (ExcursionRule::compile(name, text, &self.schema).ok()?, self.rules.named(name)?);
-        if old.terms.held_for != new.terms.held_for || normal(&old.condition) != normal(&new.condition) {
+        if old.terms.held_for != new.terms.held_for || !agree(&old.condition, &new.condition) {
             return None;
         }
         self.version += Version::from(old.text != new.text);
@@ -42,13 +45,71 @@ impl Query {
         let columns = |it: &Query| BTreeSet::from_iter(it.group_by.clone());
         let same_aggregate = match (&self.aggregate, &other.aggregate) {
             (Aggregate::Share { holds, fails }, Aggregate::Share { holds: new_holds, fails: new_fails }) => {
-                (normal(holds), normal(fails)) == (normal(new_holds), normal(new_fails))
+                agree(holds, new_holds) && agree(fails, new_fails)
             }
             (old, new) => old == new,
         };
         same_aggregate
             && (terms(self), columns(self)) == (terms(other), columns(other))
-            && normal(&self.condition) == normal(&other.condition)
+            && agree(&self.condition, &other.condition)
+    }
+}
+
+/// Whether they hold for the same readings, whatever the labels are. It splits them into cases until both read alike.
+fn agree(old: &Condition, new: &Condition) -> bool {
+    let (old, new) = (normal(old), normal(new));
+    // The old one is what is kept, and it must need no column that the new words do not name.
+    if old.labels() != new.labels() {
+        return false;
+    }
+    let (mut cases, mut effort) = (vec![[old, new]], 0);
+    while let Some(pair) = cases.pop() {
+        if pair[0] == pair[1] {
+            continue;
+        }
+        let leaves = Vec::from_iter(pair.iter().flat_map(tests_of_labels));
+        let Some(&first) = leaves.first() else { return false };
+        let size = format!("{pair:?}").len();
+        let mut add = |outcome: &dyn Fn(&Condition) -> Option<bool>| {
+            effort += size;
+            cases.extend((effort <= EFFORT).then(|| pair.each_ref().map(|it| normal(&decided(it, outcome)))));
+        };
+        if let Condition::Text(label, ..) = first {
+            let of_label = |leaf: &Condition| match leaf {
+                Condition::Text(it, comparison, text) if it == label => Some((*comparison, text.clone())),
+                _ => None,
+            };
+            // Every text compares with the constants as one of these does: the least, a constant, or the next after one.
+            let constants = leaves.iter().filter_map(|leaf| of_label(leaf));
+            let texts = BTreeSet::from_iter(constants.flat_map(|(_, it)| [String::new(), format!("{it}\0"), it]));
+            for text in texts {
+                add(&|leaf| of_label(leaf).map(|(it, constant)| it.accepts(text.cmp(&constant))));
+            }
+        } else {
+            [false, true].into_iter().for_each(|holds| add(&|leaf| (leaf == first).then_some(holds)));
+        }
+        if effort > EFFORT {
+            return false;
+        }
+    }
+    true
+}
+
+fn tests_of_labels(condition: &Condition) -> Vec<&Condition> {
+    match condition {
+        Condition::All(parts) | Condition::Any(parts) => parts.iter().flat_map(tests_of_labels).collect(),
+        Condition::Numbers(_) => Vec::new(),
+        leaf => vec![leaf],
+    }
+}
+
+/// The condition with a constant in place of each comparison that has an `outcome`.
+fn decided(condition: &Condition, outcome: &dyn Fn(&Condition) -> Option<bool>) -> Condition {
+    let each = |parts: &[Condition]| Vec::from_iter(parts.iter().map(|part| decided(part, outcome))).into();
+    match condition {
+        Condition::All(parts) => Condition::All(each(parts)),
+        Condition::Any(parts) => Condition::Any(each(parts)),
+        leaf => outcome(leaf).map_or_else(|| leaf.clone(), Condition::constant),
     }
 }
 

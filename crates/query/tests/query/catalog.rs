@@ -90,12 +90,31 @@ fn only_a_change_of_meaning_is_more_than_a_rewording() {
 }
 
 #[test]
-#[should_panic(expected = "the query starts afresh")]
-fn known_issue_a_condition_that_is_multiplied_out_is_taken_for_a_new_query() {
-    let mut catalog = catalog(&["SELECT max(value) FROM latest WHERE line = 'x' AND (kind = 'a' OR depot = 'd1')"]);
-    let mut new = catalog.queries[&0].text();
-    new.sql = "SELECT max(value) FROM latest WHERE line = 'x' AND kind = 'a' OR line = 'x' AND depot = 'd1'".into();
-    assert_eq!(catalog.reword_query("0", &new), Some(0), "the query starts afresh");
+fn a_condition_that_is_rearranged_is_a_rewording_only_if_it_holds_for_the_same_readings() {
+    let factored = "line = 'x' AND (kind = 'a' OR depot = 'd1')";
+    for (old, new, is_same) in [
+        (factored, "line = 'x' AND kind = 'a' OR line = 'x' AND depot = 'd1'", true),
+        (factored, "line = 'x' AND kind = 'a' OR depot = 'd1'", false),
+        (factored, "line = 'x' AND kind = 'a' OR line >= 'x' AND depot = 'd1'", false),
+        ("kind = 'a' AND (value > 8 OR value < 2)", "kind = 'a' AND value > 8 OR kind = 'a' AND value < 2", true),
+        ("kind = 'a' AND (value > 8 OR value < 2)", "kind = 'a' AND value > 8 OR kind = 'a' AND value <= 2", false),
+        (
+            "value > line AND (kind = 'a' OR value < 2)",
+            "value > line AND kind = 'a' OR value > line AND value < 2",
+            true,
+        ),
+        ("value > line AND (kind = 'a' OR value < 2)", "value > line AND kind = 'a' OR value < 2", false),
+        ("kind >= 'a'", "kind = 'a' OR kind > 'a'", true),
+        // Other texts lie between these, and before them, whether or not a sensor has them today.
+        ("kind BETWEEN 'a' AND 'b'", "kind IN ('a', 'b')", false),
+        ("kind <= 'a'", "kind = 'a'", false),
+    ] {
+        let sql = |condition| format!("SELECT max(value) FROM latest WHERE {condition}");
+        let mut catalog = catalog(&[&sql(old)]);
+        let mut text = catalog.queries[&0].text();
+        text.sql = sql(new);
+        assert_eq!(catalog.reword_query("0", &text).is_some(), is_same, "{old} to {new}");
+    }
 }
 
 #[test]

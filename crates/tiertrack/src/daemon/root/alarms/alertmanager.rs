@@ -17,7 +17,7 @@ use tiertrack_query::{Millis, Time};
 use tokio::time::sleep;
 
 use super::ROUND;
-use super::contact::{Contact, period};
+use super::contact::{Contact, Notifications, period};
 use super::health::FAILING_FOR;
 use crate::daemon::root::Root;
 use crate::daemon::root::metrics::label_name;
@@ -125,10 +125,16 @@ impl Alertmanager {
             // A proxy may let only alerts through.
             anyhow::Ok((time, reply.json().await.unwrap_or_default()))
         };
+        let count = async {
+            let reply = self.client.get(self.url.join("../../metrics").ok()?).send().await.ok()?;
+            Notifications::read(&reply.text().await.ok()?)
+        };
+        // The time is asked for last, since it is taken to be from this moment.
+        let notifications = count.await;
         let (reply, mut known) = (ask.await, self.contact.lock());
         let last = known.take();
         let (time, status) = reply?;
-        Ok(known.insert(Contact::new(time, &status, last)).clone())
+        Ok(known.insert(Contact::new(time, &status, notifications, last)).clone())
     }
 
     /// An alert that Alertmanager refuses does not keep the later batches from it.
@@ -238,11 +244,8 @@ mod tests {
 
     use super::*;
 
-    /// Known issue: that an alert has paged is inferred from time. If Alertmanager cannot reach its receiver for all of that
-    /// time, an alert for something that is over is resolved, and pages nobody.
     #[tokio::test]
-    #[should_panic(expected = "it is taken to have paged")]
-    async fn known_issue_an_alert_counts_as_paged_while_every_notification_fails() {
+    async fn an_alert_has_not_paged_while_every_notification_fails() {
         static FAILURES: AtomicU32 = AtomicU32::new(0);
         let status =
             async || json!({"config": {"original": "route:\n  group_wait: 1s\n  group_interval: 1s\n"}}).to_string();

@@ -2,7 +2,7 @@
 //!
 //! Alertmanager does not say whom it has paged. It looks at a new group of alerts after `group_wait`, at an old one only
 //! every `group_interval`, and tells nobody of an alert that was resolved before it looked. So an alert is taken to have
-//! paged once it has fired, without a break, for twice the longest of those timers. That leaves room for a failed attempt.
+//! paged once it has fired, without a break, for twice the longest of those timers, and no notification has failed in that time.
 
 use std::time::{Duration, Instant};
 
@@ -17,6 +17,9 @@ const TIMERS: [(&str, Duration); 2] =
     [("group_wait:", Duration::from_secs(30)), ("group_interval:", Duration::from_secs(300))];
 /// However short its timers are, a receiver needs time to take the page.
 const FIRES_AT_LEAST: Duration = Duration::from_secs(10);
+/// Its counters do not say whose notification failed. While others succeed, it may be someone else's receiver that is broken,
+/// so an alert then waits only for this long. By default Alertmanager pages again after four hours.
+const WAITS_AMONG_SUCCESSES: Duration = Duration::from_secs(3 * 3600);
 /// Its time is known only to the second, and is that of a reply which took a while to come.
 const CLOCK_DOUBT: Millis = 2000;
 
@@ -30,15 +33,47 @@ pub struct Contact {
     /// Since when it has neither failed nor restarted.
     since: Instant,
     fires_for: Duration,
+    notifications: Option<Notifications>,
+    /// When each of those counts was last seen to have grown.
+    failed_at: Option<Instant>,
+    succeeded_at: Option<Instant>,
+}
+
+/// An Alertmanager's attempts to reach its receivers, since it started.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Notifications {
+    failed: f64,
+    succeeded: f64,
+}
+
+impl Notifications {
+    /// Reads its `/metrics`. A request may fail and be tried again, and a notification fails once none is left to try.
+    pub fn read(metrics: &str) -> Option<Notifications> {
+        let total = |name: &str| {
+            let lines = metrics.lines().filter_map(|line| line.strip_prefix("alertmanager_")?.strip_prefix(name));
+            lines.filter_map(|rest| rest.rsplit(' ').next()?.parse::<f64>().ok()).reduce(|a, b| a + b)
+        };
+        let [requests, refused] = ["notification_requests_total", "notification_requests_failed_total"].map(total);
+        let (requests, refused) = (requests.unwrap_or(0.0), refused.unwrap_or(0.0));
+        Some(Notifications { failed: total("notifications_failed_total")? + refused, succeeded: requests - refused })
+    }
 }
 
 impl Contact {
     /// `status` is its reply to `GET /api/v2/status`, or null. `last` is the contact before, if nothing has failed since.
-    pub fn new(time: Time, status: &Value, last: Option<Contact>) -> Contact {
+    pub fn new(time: Time, status: &Value, notifications: Option<Notifications>, last: Option<Contact>) -> Contact {
         let (asked_at, started) = (Instant::now(), status["uptime"].clone());
-        let since = last.filter(|last| last.started == started).map_or(asked_at, |last| last.since);
+        let last = last.filter(|last| last.started == started);
+        let since = last.as_ref().map_or(asked_at, |last| last.since);
         let fires_for = fires_for(status["config"]["original"].as_str().unwrap_or(""));
-        Contact { time, asked_at, started, since, fires_for }
+        let (before, mut failed_at, mut succeeded_at) =
+            last.map_or((None, None, None), |last| (last.notifications, last.failed_at, last.succeeded_at));
+        if let (Some(before), Some(now)) = (before, notifications) {
+            failed_at = (now.failed > before.failed).then_some(asked_at).or(failed_at);
+            succeeded_at = (now.succeeded > before.succeeded).then_some(asked_at).or(succeeded_at);
+        }
+        let notifications = notifications.or(before);
+        Contact { time, asked_at, started, since, fires_for, notifications, failed_at, succeeded_at }
     }
 
     pub fn age(&self) -> Duration {
@@ -56,7 +91,23 @@ impl Contact {
     }
 
     pub fn has_paged(&self, firing_since: Instant) -> bool {
-        firing_since >= self.since && firing_since.elapsed() >= self.fires_for
+        self.has_paged_by(firing_since, Instant::now())
+    }
+
+    fn has_paged_by(&self, firing_since: Instant, now: Instant) -> bool {
+        let fired_for = now.saturating_duration_since(firing_since);
+        // That nothing has failed is known only as far as the counts were read.
+        let is_quiet = self.failed_at.is_none_or(|at| self.asked_at - at >= self.fires_for);
+        // A receiver that hangs is not counted as failing until a whole interval has passed.
+        let is_read = self.notifications.is_none()
+            || self.fires_for <= FIRES_AT_LEAST
+            || self.asked_at.saturating_duration_since(firing_since) >= self.fires_for;
+        let may_be_anothers =
+            self.succeeded_at.is_some_and(|at| at.saturating_duration_since(firing_since) > self.fires_for);
+        firing_since >= self.since
+            && fired_for >= self.fires_for
+            && is_read
+            && (is_quiet || may_be_anothers && fired_for >= WAITS_AMONG_SUCCESSES)
     }
 }
 
@@ -101,12 +152,44 @@ mod tests {
     fn a_failure_or_a_restart_starts_an_alerts_time_afresh() {
         let contact = |uptime: u8, last| {
             std::thread::sleep(Duration::from_millis(1));
-            Contact { fires_for: Duration::ZERO, ..Contact::new(0, &json!({"uptime": uptime}), last) }
+            Contact { fires_for: Duration::ZERO, ..Contact::new(0, &json!({"uptime": uptime}), None, last) }
         };
         let first = contact(1, None);
         let since = first.firing_since(None);
         let later = [contact(1, Some(first.clone())), contact(2, Some(first)), contact(1, None)];
         assert_eq!(later.map(|it| it.has_paged(since)), [true, false, false]);
+    }
+
+    /// Whether an alert has paged after these counts of failures and successes, read an hour apart.
+    fn has_paged_after(counts: &[(u8, u8)]) -> bool {
+        let mut last = None::<Contact>;
+        for &(failed, succeeded) in counts {
+            let counts = Notifications { failed: failed.into(), succeeded: succeeded.into() };
+            let mut next = Contact::new(0, &Value::Null, Some(counts), last.clone());
+            let (real, pretended) = (next.asked_at, last.map_or(next.asked_at, |it| it.asked_at + HOUR));
+            let pretend = |at| if at == real { pretended } else { at };
+            (next.asked_at, next.failed_at) = (pretended, next.failed_at.map(pretend));
+            next.succeeded_at = next.succeeded_at.map(pretend);
+            last = Some(next);
+        }
+        last.is_some_and(|it| it.has_paged_by(it.since, it.asked_at))
+    }
+
+    const HOUR: Duration = Duration::from_secs(3600);
+
+    #[test]
+    fn an_alert_waits_for_a_receiver_that_is_down_but_not_for_ever_for_someone_elses() {
+        assert!(has_paged_after(&[(7, 0), (7, 1)]), "failures from before it fired");
+        assert!(!has_paged_after(&[(0, 0), (1, 0), (2, 0), (3, 0), (4, 0), (5, 0)]), "nobody has been reached");
+        assert!(has_paged_after(&[(0, 0), (1, 0), (2, 0), (2, 1)]), "the receiver is back");
+        assert!(!has_paged_after(&[(0, 0), (1, 1), (2, 2)]), "either receiver may be ours");
+    }
+
+    /// Known issue: the receiver that fails may be ours, and the one that works someone else's.
+    #[test]
+    #[should_panic(expected = "it is taken to have paged")]
+    fn known_issue_an_alert_counts_as_paged_after_hours_in_which_only_some_notifications_fail() {
+        assert!(!has_paged_after(&[(0, 0), (1, 1), (2, 2), (3, 3)]), "it is taken to have paged");
     }
 
     #[test]

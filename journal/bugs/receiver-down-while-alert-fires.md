@@ -1,0 +1,17 @@
+# An alert that was soon over paged nobody if its receiver was down
+
+**How it showed.** Found by reading. A short excursion's alert fired for ten minutes and was then resolved. If Alertmanager could not reach the pager's
+service for those ten minutes, nobody ever heard of it.
+
+**Cause.** That an alert had paged was inferred from time alone.
+
+**Fix.** The leader also reads Alertmanager's counters of failed and successful notifications. An alert has paged only once it has fired for the whole time with no
+failure counted. While nothing succeeds it waits for as long as that takes.
+
+**Still open.** The counters do not name a receiver. If some notifications fail and others succeed, the broken one may be anybody's, and waiting for it would keep every
+finished alert firing, and paging again, for ever. So an alert then waits for three hours, which is less than Alertmanager's default time between repeats. Behind a proxy that hides
+`/metrics`, only time is left to go by.
+
+**Tests.** `an_alert_has_not_paged_while_every_notification_fails`, `an_alert_waits_for_a_receiver_that_is_down_but_not_for_ever_for_someone_elses`.
+
+**Cost.** One more request to each Alertmanager every 10 s. A finished alert is resolved up to 10 s later, and up to three hours later while any receiver is failing.
