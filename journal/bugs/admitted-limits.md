@@ -34,7 +34,7 @@ So each is now fixed, shown not to be a bug, or *listed* among the README's [kno
 | Restoring an older backup and then a newer one merged excursions | [Fixed](restore-relabels.md) |
 | A query's `since` was an hour late after a root's clock stepped | [Fixed](one-roots-wrong-clock.md) |
 | A query added after a relabel misses what an old copy logs | Listed |
-| A new rule's excursions were late at a depot whose log was ahead | [Fixed](rule-change-at-fast-clock.md) for a connected depot. An offline one is listed |
+| A new rule's excursions were late at a depot whose log was ahead | [Fixed](rule-begins-in-covered-time.md) |
 | A rule ends while a depot is out of the fleet, or 1,000 end while it is away | Listed |
 | A root goes wrong in memory | Listed |
 | A clock that is up to 25 hours out at boot is believed | Misdated readings are [fixed](depot-clock-refuses-readings.md). Windows that settle early are listed |

@@ -16,9 +16,6 @@ checks that it is no later than the log's true lead allows.
 
 **What is left.**
 
-- A rule with a new name covers all that is logged after its `since`, as the contract says. A depot that is ahead may be covered past that already.
-  The roots hold no readings, so they cannot list its excursions until it next reports. The request now waits up to 8 s for that, which leaves
-  depots that are offline. Only a later `since` would avoid that, and one wrong clock
-  would then keep the rule from every depot. `known_issue_a_new_rules_excursion_is_listed_late_at_an_offline_depot_whose_log_is_ahead` shows it.
+- A new rule could [begin in time that was covered already](rule-begins-in-covered-time.md). That has since been fixed.
 - The root cannot know of a leap, or of time spent switched off, at a depot that it does not hear. The depot would have to choose the boundary itself and
   keep it on its disk. That was not built.

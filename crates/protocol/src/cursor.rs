@@ -80,9 +80,9 @@ impl Cursor {
         self.mark.is_none() && self.floor != Floor::NONE
     }
 
-    /// Whether a step here from `earlier` passes the start of a rule that the depot has not heard of.
+    /// Whether a step here from `earlier` covers more after the start of a rule that the depot has not heard of.
     pub(crate) fn outruns(self, rule: RuleTerms, earlier: Cursor) -> bool {
-        rule.born > self.version && rule.since.is_some_and(|since| (earlier.time..self.time).contains(&since))
+        rule.born > self.version && rule.since.is_some_and(|since| since.max(earlier.time) < self.time)
     }
 
     pub(crate) fn can_follow(self, earlier: Cursor) -> bool {

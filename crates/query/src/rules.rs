@@ -129,6 +129,11 @@ impl RuleSet {
         self.by_id.get(&id)
     }
 
+    /// Whether a rule with this id has ever been made.
+    pub fn has_had(&self, id: RuleId) -> bool {
+        id < self.next
+    }
+
     pub fn in_force(&self) -> impl Iterator<Item = (RuleId, &ExcursionRule)> {
         self.by_id.iter().map(|(&id, rule)| (id, rule)).filter(|(_, rule)| rule.is_in_force())
     }

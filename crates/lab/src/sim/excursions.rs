@@ -18,7 +18,7 @@ use super::pick;
 use super::plan::{Ending, Plan};
 use super::question::{Condition, LONGEST_FOR};
 use super::roster::{Depot, KINDS, LIMITS, Labels, REGIONS, Roster, Sensor};
-use super::truth::{DepotTruth, Logged};
+use super::truth::{DepotTruth, Fact, Logged};
 
 /// A rule's notice, and the time between two ticks.
 const PLACING_ERROR: Millis = 2000;
@@ -112,6 +112,8 @@ struct Ruling {
     born: Version,
     since: Option<Time>,
     until: Option<Time>,
+    /// The `since` that clients are told.
+    shown_since: Option<Time>,
     /// By depot.
     trails: Vec<Trail>,
 }
@@ -153,7 +155,15 @@ impl Excursions {
             }
             old.until = time;
         }
-        let ruling = |rule| Ruling { name: name.into(), rule, born, since: time, until: None, trails: Vec::new() };
+        let ruling = |rule| Ruling {
+            name: name.into(),
+            rule,
+            born,
+            since: time,
+            until: None,
+            shown_since: time,
+            trails: Vec::new(),
+        };
         self.rulings.extend(rule.map(ruling));
         self.checked_at.clear();
     }
@@ -229,12 +239,16 @@ impl Excursions {
                 of_rule.insert((id.sensor.into(), id.start), excursion);
                 ensure!(record.rule(id.rule).name == self.rulings[id.rule as usize].name, "a rule is misnamed: {id}");
             }
-            for (ruling, listed) in self.rulings.iter_mut().zip(listed) {
+            for ((ruling, listed), id) in self.rulings.iter_mut().zip(listed).zip(0..) {
                 ruling.trails.resize_with(depots, Trail::default);
+                if state.catalog().rules.get(id).is_some() {
+                    ruling.shown_since = record.later_since(id).or(ruling.since);
+                }
                 let (everywhere, trail) = ((ruling.since, ruling.until), &ruling.trails[depot]);
                 (ruling.since, ruling.until) = (trail.since.or(ruling.since), trail.until.or(ruling.until));
-                ruling.follow(depot, cursor, scene);
-                let outcome = ruling.judge(depot, listed, scene, &mut self.tallies[depot], &mut self.gaps);
+                let outcome = ruling
+                    .follow(depot, cursor, scene)
+                    .and_then(|()| ruling.judge(depot, listed, scene, &mut self.tallies[depot], &mut self.gaps));
                 (ruling.since, ruling.until) = everywhere;
                 outcome.with_context(|| {
                     format!("d{depot}, {:?} from {:?} to {:?}", ruling.rule.text(), ruling.since, ruling.until)
@@ -273,7 +287,7 @@ impl Ruling {
     }
 
     /// Takes in what has been covered since the last call.
-    fn follow(&mut self, depot: usize, cursor: Cursor, scene: &Scene) {
+    fn follow(&mut self, depot: usize, cursor: Cursor, scene: &Scene) -> Result<()> {
         let (mut trail, truth) = (std::mem::take(&mut self.trails[depot]), &scene.truths[depot]);
         let Depot { sensors, retired, .. } = &scene.roster.depots[depot];
         let end = |trail: &mut Trail, sensor: usize, time: Time, is_cut: bool| {
@@ -288,12 +302,23 @@ impl Ruling {
         if std::mem::replace(&mut trail.resets, truth.resets.len()) < truth.resets.len() {
             let (reset_at, _) = truth.resets[truth.resets.len() - 1];
             cut_all(&mut trail, reset_at);
-            trail.facts = truth.facts.partition_point(|fact| fact.logged.logged_at <= reset_at);
+            let gone = truth.facts.partition_point(|fact| fact.logged.logged_at <= reset_at);
+            let unseen = &truth.facts[std::mem::replace(&mut trail.facts, gone).min(gone)..gone];
+            let is_promised = |Fact { logged, previous, .. }: &Fact| {
+                let (sensor, previous) = (&sensors[usize::from(logged.reading.sensor)], previous.map(|it| it.value));
+                Some(logged.logged_at) > self.shown_since
+                    && self.until.is_none_or(|until| logged.logged_at <= until)
+                    && sensor.retired_in.is_none_or(|version| version > self.born)
+                    && self.rule.condition.holds(&sensor.labels, logged.reading.value, previous) == Some(true)
+            };
+            ensure!(!unseen.iter().any(is_promised), "a reading after `since` went unjudged with its disk");
         }
-        // A depot whose clock is ahead may have been covered past `since` before there was any such rule.
+        // A depot whose clock is ahead may have been covered past `since` before there was any such rule. The `since`
+        // that is shown must then allow for that, and the depot must be covered no further without the rule.
         // And a rule that is made once a depot has left the fleet is not for its sensors.
         let made_at = *trail.made_at.get_or_insert(if *retired { Time::MAX } else { truth.covered_to });
-        let is_due = self.since.is_some_and(|since| (made_at..truth.covered_to).contains(&since));
+        let promised_after = self.shown_since.min(self.since.max(Some(made_at)));
+        let is_due = self.since.is_some() && made_at < Time::MAX && promised_after < Some(truth.covered_to);
         if cursor.version >= self.born || is_due || (scene.is_at_rest && !retired) {
             trail.heard_at.get_or_insert(truth.covered_to);
         }
@@ -339,13 +364,11 @@ impl Ruling {
             trail.retired.extend(sensors[sensor].retired_in.filter(|&version| version <= cursor.fleet).map(|_| sensor));
         }
         self.trails[depot] = trail;
+        Ok(())
     }
 
     fn judge(&self, depot: usize, listed: Listed, scene: &Scene, tally: &mut [u64; 3], gaps: &mut Gaps) -> Result<()> {
         let (trail, truth) = (&self.trails[depot], &scene.truths[depot]);
-        if trail.made_at.zip(self.since).is_some_and(|(made_at, since)| since < made_at && made_at < Time::MAX) {
-            gaps.insert(Gap::RuleBeganInCoveredTime);
-        }
         for (&(sensor, _), excursion) in listed.iter().filter(|(_, excursion)| excursion.end.is_none()) {
             ensure!(trail.running.contains_key(&sensor), "an excursion is left open: sensor {sensor}, {excursion:?}");
         }

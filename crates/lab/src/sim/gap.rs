@@ -25,9 +25,6 @@ pub enum Gap {
     /// An old copy logged a reading under labels that a later query does not have:
     /// `known_issue_a_query_added_after_a_relabel_misses_what_an_old_copy_logs`
     ReadingInNoRow,
-    /// A depot was covered past a rule's `since` before the rule was made, so its excursions may be listed late:
-    /// `known_issue_a_new_rules_excursion_is_listed_late_at_an_offline_depot_whose_log_is_ahead`
-    RuleBeganInCoveredTime,
     /// A sensor with a period has been quiet for too long, but not by its depot's log time:
     /// `known_issue_a_slow_sensor_is_not_silent_for_the_time_that_a_log_which_is_ahead_was_off`
     SlowSensorNotSilent,

@@ -144,16 +144,44 @@ fn a_new_rule_is_awaited_until_a_log_that_is_ahead_has_its_excursions_listed() {
     }
     assert!(world.now > began && !world.control.state.awaits_excursions_of(0));
     assert!(world.control.state.excursions().newest_first(None, false).any(|(id, _)| id.depot == 0));
+    assert_eq!(world.control.state.excursions().later_since(0), None);
+}
+
+/// The oracle demands every excursion that is covered and after the `since` that is shown.
+#[test]
+fn a_new_rules_since_is_past_what_a_log_that_is_ahead_cannot_be_asked_about() {
+    let (cut, wipe) = (Action::cut(DEPOT, None), Action::Wipe { depot: 0 });
+    for faults in [&[cut][..], &[cut, wipe], &[wipe, Action::Start { node: DEPOT }]] {
+        let mut world = network();
+        after(&mut world, Action::Reboot { depot: 0, error: 600_000 }, 10_000);
+        have_excursion(&mut world);
+        let covered_to = world.shown.0.sources[0].covered_to;
+        faults.iter().for_each(|&fault| after(&mut world, fault, if fault == cut { 1000 } else { 30_000 }));
+        change_rule(&mut world, Some(5000));
+        world.run_for(8000).unwrap();
+        let since = world.control.state.excursions().later_since(0);
+        assert!(since >= covered_to && !world.control.state.awaits_excursions_of(0));
+
+        world.run_for(10_000).unwrap();
+        let is_listed_elsewhere = world.control.state.excursions().open().any(|id| id.depot == 1);
+        assert!(is_listed_elsewhere, "one wrong clock keeps the rule from another depot");
+        after(&mut world, Action::Heal, 60_000);
+        assert_eq!(world.control.state.excursions().later_since(0), since);
+    }
 }
 
 #[test]
-#[should_panic(expected = "listed late")]
-fn known_issue_a_new_rules_excursion_is_listed_late_at_an_offline_depot_whose_log_is_ahead() {
+fn a_log_that_is_ahead_is_covered_no_further_without_a_new_rule() {
     let mut world = network();
     after(&mut world, Action::Reboot { depot: 0, error: 600_000 }, 10_000);
-    have_excursion(&mut world);
-    after(&mut world, Action::cut(DEPOT, None), 1000);
+    let deaf =
+        Action::Cut { node: Node::Hub(0), other: Some(Node::Root(0)), delay: Some(5000), deaf: true, mute: false };
+    after(&mut world, deaf, 0);
     change_rule(&mut world, Some(5000));
-    world.run_for(10_000).unwrap();
-    assert!(world.control.state.excursions().newest_first(None, false).any(|(id, _)| id.depot == 0), "listed late");
+    let before = world.control.state.cursor(0);
+    for _ in 0..200 {
+        world.run_for(100).unwrap();
+        let cursor = world.control.state.cursor(0);
+        assert!(cursor.time == before.time || cursor.version > before.version);
+    }
 }

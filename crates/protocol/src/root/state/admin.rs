@@ -46,6 +46,11 @@ impl State {
             self.catalog.pin_ended_rules(&before);
         }
         self.revise(&before, is_new_fleet);
+        if let Outcome::Rule { id, .. } = outcome
+            && before.rules.get(id).is_none()
+        {
+            self.start_rule(id);
+        }
         if self.catalog.version != version {
             (0..self.depots.len() as DepotId).for_each(|depot| self.hold_forgotten_windows(depot, version + 1));
             self.backlog.follow(&self.catalog, time);

@@ -17,11 +17,12 @@ use tiertrack_query::{
 
 use super::fair_shares::Excess;
 use super::paging::Outbox;
+use super::rule_starts::LateStart;
 use crate::Cursor;
 use crate::answers::AuditEntry;
 use crate::root::{Outcome, State};
 use crate::time::Duration;
-use crate::timing::{CLOCKS_AGREE, STALE_AFTER};
+use crate::timing::CLOCKS_AGREE;
 
 /// The newest this many are kept, and so is each depot's fair share of this many. They take about 150 MB, or at worst twice that.
 const MOST_KEPT: usize = 1_000_000;
@@ -99,6 +100,8 @@ pub struct ExcursionRecord {
     count: usize,
     /// Counts every change, so that a reader can tell that there has been none.
     changes: u64,
+    #[serde(with = "tiertrack_query::format::added")]
+    pub(super) late_starts: BTreeMap<RuleId, LateStart>,
 }
 
 impl ExcursionRecord {
@@ -265,17 +268,6 @@ impl State {
         for id in Vec::from_iter(self.excursions.open_at(depot)) {
             self.excursions.end(id, end, true, self.ticked_at.unwrap_or(end));
         }
-    }
-
-    /// Whether a depot that is reporting was covered past a new rule's `since` before the rule existed, as it is if its log is
-    /// ahead, and has yet to say what excursions that gives it.
-    pub fn awaits_excursions_of(&self, rule: RuleId) -> bool {
-        let Some(rule) = self.catalog.rules.get(rule) else { return false };
-        (0..).zip(&self.depots).any(|(id, depot)| {
-            let (cursor, terms) = (depot.reported.cursor, rule.terms_at(id));
-            let is_unheard = cursor.version < terms.born && terms.born <= self.index.outline(id).version;
-            is_unheard && terms.since < Some(cursor.time) && !depot.liveness.is_older(self.now, STALE_AFTER)
-        })
     }
 
     /// Call when a rule that had the id `ended` has been changed at `time`, to take effect after `notice`.

@@ -44,6 +44,7 @@ mod report;
 mod review_queue;
 pub(super) mod revisions;
 pub(super) mod rows;
+mod rule_starts;
 mod staged;
 pub(super) mod timeline;
 mod vetting;
@@ -306,6 +307,7 @@ impl State {
         self.tend_hubs(elapsed);
         self.release_departing();
         self.review_allowances();
+        self.review_rule_starts();
         self.backlog.sweep(time, self.version);
         if self.ticks.is_multiple_of(120) {
             self.tidy_ledger(time);

@@ -163,10 +163,12 @@ impl State {
     }
 
     /// Whether a depot would be covered past a new rule's `since` without having heard of that rule, so that an excursion
-    /// could be covered and not listed. A rule is given notice, so here too only a hub that was slow or away meets this.
+    /// could be covered and not listed. A rule is given notice, so here too only a hub that was slow or away meets this,
+    /// or one with a log that is ahead.
     fn outruns_a_rule(&self, member: &MemberReport) -> bool {
         let (depot, new) = (member.depot, member.cursor);
-        let is_outrun = |terms: RuleTerms| new.outruns(terms, self.cursor(depot));
+        let was_allowed = |terms: RuleTerms| self.is_replaying_older && terms.since < Some(self.cursor(depot).time);
+        let is_outrun = |terms: RuleTerms| new.outruns(terms, self.cursor(depot)) && !was_allowed(terms);
         new.version < self.index.outline(depot).version
             && self.catalog.rules.terms_at(depot).any(is_outrun)
             && self.catalog.monitors(depot).iter().any(|monitor| is_outrun(monitor.terms))

@@ -7,8 +7,8 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tiertrack_protocol::root::{Change, Outcome};
-use tiertrack_protocol::timing::RULE_NOTICE;
+use tiertrack_protocol::root::{Change, ExcursionRecord, Outcome};
+use tiertrack_protocol::timing::{RULE_NOTICE, RULE_START_WAIT};
 use tiertrack_query::{Catalog, ExcursionRule, RuleId, RuleText};
 use utoipa::ToSchema;
 
@@ -17,8 +17,8 @@ use crate::daemon::root::Root;
 use crate::daemon::root::handle::blocking;
 use crate::http::ApiError;
 
-/// A depot has a new rule within a beat or two, and reports under it in the next. Clients commonly give up after 10 s.
-const LONGEST_WAIT: Duration = Duration::from_secs(8);
+/// The wait in the replicated state, and time for the tick that ends it.
+const LONGEST_WAIT: Duration = Duration::from_millis(RULE_START_WAIT.as_millis() as u64 + 1500);
 
 #[derive(Serialize, Deserialize, ToSchema)]
 pub(crate) struct StandingRule {
@@ -38,18 +38,19 @@ pub(crate) struct RuleList {
     pub rules: Vec<StandingRule>,
 }
 
-fn describe(catalog: &Catalog, (id, rule): (RuleId, &ExcursionRule)) -> StandingRule {
+fn describe(catalog: &Catalog, record: &ExcursionRecord, (id, rule): (RuleId, &ExcursionRule)) -> StandingRule {
     let (text, warnings) = (rule.text.clone(), catalog.rule_warnings(&rule.text));
-    StandingRule { name: rule.name.clone(), id, since: rule.terms.since, text, warnings }
+    StandingRule { name: rule.name.clone(), id, since: record.later_since(id).or(rule.terms.since), text, warnings }
 }
 
 /// Every rule, by name.
 #[utoipa::path(get, path = "/api/v1/rules", operation_id = "list_rules",
     responses((status = 200, body = RuleList), (status = "default", body = Refusal)))]
 pub(super) async fn list(State(root): State<Root>, viewer: Viewer) -> Result<Json<RuleList>, ApiError> {
-    let catalog = root.glance(|state| state.shared_catalog()).await;
-    let mut rules: Vec<_> =
-        viewer.scan(&root, move || catalog.rules.in_force().map(|it| describe(&catalog, it)).collect()).await?;
+    let (catalog, record) = root.glance(|state| (state.shared_catalog(), state.excursions())).await;
+    let mut rules: Vec<_> = viewer
+        .scan(&root, move || catalog.rules.in_force().map(|it| describe(&catalog, &record, it)).collect())
+        .await?;
     rules.sort_by(|a, b| a.name.cmp(&b.name));
     Ok(Json(RuleList { rules }))
 }
@@ -63,9 +64,9 @@ pub(super) async fn get(
     Path(name): Path<String>,
 ) -> Result<Json<StandingRule>, ApiError> {
     let missing = ApiError::not_found(format!("there is no rule named {name}"));
-    let catalog = root.glance(|state| state.shared_catalog()).await;
+    let (catalog, record) = root.glance(|state| (state.shared_catalog(), state.excursions())).await;
     viewer
-        .scan(&root, move || catalog.rules.named(&name).map(|it| describe(&catalog, it)))
+        .scan(&root, move || catalog.rules.named(&name).map(|it| describe(&catalog, &record, it)))
         .await?
         .map(Json)
         .ok_or(missing)
@@ -90,10 +91,14 @@ pub(super) async fn put(
             // So the rule covers whatever is logged after the reply.
             let wait = since.map_or(0, |since| since + 1 - root.time()).clamp(0, RULE_NOTICE.as_millis());
             tokio::time::sleep(Duration::from_millis(wait as u64)).await;
-            // And what it finds in logs that are ahead is listed by then.
+            // And what it finds in logs that are ahead is listed by then, or is before `since`.
             while asked.elapsed() < LONGEST_WAIT && root.glance(move |state| state.awaits_excursions_of(id)).await {
                 tokio::time::sleep(Duration::from_millis(100)).await;
             }
+            if !root.glance(move |state| state.catalog().rules.has_had(id)).await {
+                root.be_sure().await?;
+            }
+            let since = root.glance(move |state| state.excursions().later_since(id)).await.or(since);
             Ok(Json(StandingRule { name, id, since, text, warnings }))
         }
         other => Err(ApiError::internal(format!("the leader answered {other:?}"))),

@@ -1,0 +1,21 @@
+# A new rule began in time that was covered already
+
+**How it showed.** A depot's log was ten minutes ahead, and a rule was added while it was cut off. The depot was covered past the rule's `since`,
+and past what confirmed an excursion, but that was listed only when it came back. If its disk was lost first, it never was. A rule that replaced
+another showed a `since` that was not true of that depot either.
+
+**Cause.** `since` was the root's time, whatever was covered. The roots hold no readings, so they cannot judge a stretch without its depot.
+
+**Fix.** No design can list those excursions in time, so `since` has to be past them. The contract leaves a rule's `since` open. The root waits up to
+7 s for the depots that are covered past the making of the rule. It then fixes `since` at the end of what is still unjudged: a silent depot's coverage, a lost
+disk's, or where a replaced rule ends. A depot is covered no further until it has the rule. Before, only the report that crossed `since` was held.
+
+Each depot still applies the rule from when it was made, and one that comes back still judges its whole stretch. So nothing is listed later than
+before. Starting every depot at the later time was rejected, since one wrong clock would then let a thaw elsewhere page nobody. So was holding
+`covered_to` back to the root's time, which would delay all that depot's readings by its lead.
+
+**Tests.** `a_new_rules_since_is_past_what_a_log_that_is_ahead_cannot_be_asked_about` and `a_log_that_is_ahead_is_covered_no_further_without_a_new_rule`.
+The simulator has lost its excuse for this, and checks that no reading after `since` goes unjudged with a lost disk.
+
+**Cost.** A field in the snapshot, with an entry for each such rule. Such a rule also lists runs that were over before its `since`. A hub with a
+depot that is ahead may have one report voided when a rule is put.
