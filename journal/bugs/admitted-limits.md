@@ -16,7 +16,7 @@ So each is now fixed, shown not to be a bug, or *listed* among the README's [kno
 | Damage at the log's end was cut off and not listed | [Fixed](damage-at-the-end-unlisted.md). A log that is shortened with its mirror is listed |
 | A failed sync, a failed undo and a full disk left a batch that was not durable | Listed |
 | Restored roots forgot added, relabelled and moved sensors | [Fixed](restore-relabels.md). A note without labels is listed |
-| Counted readings on a disk were never archived after a copy, a return, a retirement or damage | Fixed, [for resets](displaced-depot.md) and [for retirements](retirement-strands-unarchived.md). A retirement with a restore is listed |
+| Counted readings on a disk were never archived after a copy, a return, a retirement or damage | Fixed, [for resets](displaced-depot.md) and [for retirements](retirement-strands-unarchived.md). So is [a retirement with a restore](retirement-and-restore.md) |
 | A root's data and its `witness` are put back together | Listed |
 | A lone root loses power, and its last write is damaged | Listed |
 | A file system that reports a full disk only at `fsync` | Listed, and still never tried |
@@ -30,7 +30,7 @@ So each is now fixed, shown not to be a bug, or *listed* among the README's [kno
 | Damage to the last covered minute reset a depot | [Fixed](damage-to-recent-readings.md) unless the mirror is damaged too, which is listed |
 | A window said `no_readings` after a lost disk | [Fixed](rows-misstated-their-sources.md) |
 | After damage, an excursion had a later start, or was missing | The same mirrors fix it for one damaged file. The rest is listed |
-| Restored roots forgot `reset_at` | [Fixed](restore-forgets-reset.md). A restore before an old copy has connected is listed |
+| Restored roots forgot `reset_at` | [Fixed](restore-forgets-reset.md). So is [a restore before an old copy has connected](restore-hides-a-lost-disk.md), unless its hub loses its disk too |
 | Restoring an older backup and then a newer one merged excursions | [Fixed](restore-relabels.md) |
 | A query's `since` was an hour late after a root's clock stepped | [Fixed](one-roots-wrong-clock.md) |
 | A query added after a relabel misses what an old copy logs | Listed |
@@ -41,7 +41,7 @@ So each is now fixed, shown not to be a bug, or *listed* among the README's [kno
 | A slow sensor is not silent while a log that is ahead is off | Listed |
 | `stale` shows before 6 s on a slow link | Listed |
 | `throttled` names hubs that are not being slowed | Listed |
-| False alarms: `copied` after two restarts, and `readings_lost` after a restore | Both are listed |
+| False alarms: `copied` after two restarts, and `readings_lost` after a restore | The first is listed, and the second [fixed](restore-hides-a-lost-disk.md) |
 | No alarm for some copies, and for an outage of the archive | Fixed, [for copies](copy-displaces-connected-depot.md) and [for the archive](alarms-cleared-or-never-came.md). The run that missed the latter kept no trace, so its cause is inferred |
 | A reading without a time counts again if it is sent again | Listed. [The depot's own repeats](mqtt-untimed-message-repeated.md) are fixed |
 | An alert was dropped after a day without Alertmanager | [Fixed](late-alerts-paged-nobody.md) |

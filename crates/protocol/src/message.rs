@@ -14,7 +14,7 @@ use crate::inquiry::{Question, Responses, Sample};
 use crate::rejections::Rejections;
 use crate::time::{ClockOffset, Duration, Mono, Wall};
 use crate::{Changes, Cursor, DepotConfig, Digest, Horizon, Intervals, Renumbering, Silence, Silent, Token, Tuning};
-use crate::{LastChanges, Lasts, Past};
+use crate::{LastChanges, Lasts, Past, Reported};
 
 /// The depots that one run of one hub speaks for, or one parked depot. Never reused.
 pub type CohortId = u64;
@@ -193,6 +193,8 @@ pub enum HubToDepot {
     Drain {
         cursor: Box<Cursor>,
         restore_id: u64,
+        /// As in the root's [`Drain`].
+        sensors: Arc<[String]>,
     },
     NextPiece,
     /// The report that ends at this log time, and was `behind`, has come. Heartbeats from now on say whether to hold after it.
@@ -201,6 +203,8 @@ pub enum HubToDepot {
     Declined(u64),
     /// Another process has this depot's name. Show that this one is still running at this time on the hub's clock.
     Challenge(Mono),
+    /// Comes before the answer to a hello: what other processes have reported to this hub under this depot's name.
+    Reported(Reported),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -5,8 +5,10 @@ use std::fmt;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use fastrand::Rng;
+use tiertrack_protocol::Reported;
 use tiertrack_protocol::answers::Answers;
 use tiertrack_protocol::hub::{self, ArchiveReply, Hub};
+use tiertrack_protocol::message::ProcessId;
 use tiertrack_protocol::message::{DepotToHub, HubToRoot};
 use tiertrack_protocol::root::{Command, Outcome};
 use tiertrack_protocol::time::Duration;
@@ -36,6 +38,7 @@ pub struct Relay {
     wake_at: Instant,
     /// What its last run saved, and when.
     pub dial_debt: (u64, Instant),
+    pub reported: BTreeMap<String, (ProcessId, Reported)>,
 }
 
 enum Due {
@@ -203,7 +206,8 @@ impl World {
                 let roots = (0..self.plan.roots).map(|root| Node::Root(root).route()).collect();
                 let config = hub::Config { roots, watched, run: self.rng.u64(..), has_archive: self.plan.has_archive };
                 let (debt, age) = (relay.dial_debt.0, Duration::from_millis(now - relay.dial_debt.1));
-                relay.process = Some(Hub::new(config, relay.clock.now(now)).with_dial_debt(debt, age));
+                let process = Hub::new(config, relay.clock.now(now)).with_dial_debt(debt, age);
+                relay.process = Some(process.with_reported(std::mem::take(&mut relay.reported)));
                 relay.wake_at = now;
             }
             Node::Root(root) => {
@@ -227,7 +231,8 @@ impl World {
             Node::Depot(depot) => self.sites[depot].stop(),
             Node::Copy(depot) => self.copy(depot).stop(),
             Node::Hub(hub) => {
-                self.relays[hub].process = None;
+                let relay = &mut self.relays[hub];
+                relay.process.take().into_iter().for_each(|it| relay.reported = it.reported().clone());
                 self.store.hub_stopped(hub);
             }
             Node::Root(root) => self.control.roots[root].sessions = None,
@@ -486,7 +491,13 @@ impl World {
         let roster = self.oracle.roster.clone();
         for hub in self.relays.len()..roster.hubs.len() {
             let clock = Clock::new(&mut self.rng, self.plan.true_clocks);
-            self.relays.push(Relay { process: None, clock, wake_at: NEVER, dial_debt: (0, 0) });
+            self.relays.push(Relay {
+                process: None,
+                clock,
+                wake_at: NEVER,
+                dial_debt: (0, 0),
+                reported: BTreeMap::new(),
+            });
             self.start(Node::Hub(hub))?;
         }
         for depot in self.sites.len()..roster.depots.len() {

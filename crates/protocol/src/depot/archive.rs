@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::ControlFlow;
 
-use tiertrack_query::{Floor, Log, Millis, Time, Tip};
+use tiertrack_query::{Floor, Log, Millis, SensorNo, Time, Tip};
 use tiertrack_series::{Encoder, MOST_STRETCHES, Piece, Point, Ranges};
 
 use super::counted::Counted;
@@ -49,10 +49,14 @@ pub(super) struct Archiver {
     confirmed: Time,
     /// The depot is retired, and the hub on this link will take its log up to the root's last cursor.
     pub draining: Option<(Conn, Cursor)>,
+    /// That root's number for each of the log's sensors.
+    drain_keys: Vec<Option<SensorNo>>,
     /// Stretches that count, that this disk has, and that another disk has passed over as lost. They go first.
     owed: Ranges,
     /// The floor that those were found for.
     owed_at: Floor,
+    /// Stretches that were archived after the roots' backup was made.
+    stored_before: Ranges,
     transfer: Option<Transfer>,
     next_at: Mono,
 }
@@ -67,18 +71,24 @@ impl Archiver {
             offered: -1,
             confirmed: -1,
             draining: None,
+            drain_keys: Vec::new(),
             owed,
             owed_at,
+            stored_before: Ranges::default(),
             transfer,
             next_at: mono,
         }
     }
 
-    pub fn welcomed(&mut self, mono: Mono, conn: Conn, welcome: &Welcome) {
-        // Restored roots may count other readings than those that were sent.
-        if welcome.restore_id != self.restore_id {
-            *self = Archiver { restore_id: welcome.restore_id, ..Archiver::new(mono) };
+    /// Restored roots may count other readings than those that were sent.
+    pub fn follow_roots(&mut self, mono: Mono, restore_id: u64) {
+        if restore_id != self.restore_id {
+            *self = Archiver { restore_id, ..Archiver::new(mono) };
         }
+    }
+
+    pub fn welcomed(&mut self, mono: Mono, conn: Conn, welcome: &Welcome) {
+        self.follow_roots(mono, welcome.restore_id);
         self.draining = None;
         self.every = welcome.has_archive.then_some(welcome.tuning.archive_every.as_millis());
         (self.stored, self.confirmed) = (self.stored.max(welcome.cursor.archival.to), -1);
@@ -96,7 +106,12 @@ impl Archiver {
         self.transfer.take_if(|transfer| transfer.is_owed || !self.owed.is_empty());
     }
 
-    pub fn drain(&mut self, conn: Conn, cursor: Cursor) {
+    pub fn learn_of(&mut self, stored: &Ranges) {
+        self.stored_before = self.stored_before.union(stored);
+    }
+
+    pub fn drain(&mut self, conn: Conn, cursor: Cursor, keys: Vec<Option<SensorNo>>) {
+        self.drain_keys = keys;
         // If it is all stored and the root does not know, a last small piece will tell it.
         self.stored = self.stored.max(cursor.archival.to).min(cursor.time - 1);
         (self.draining, self.every, self.confirmed) = (Some((conn, cursor)), Some(1), cursor.time);
@@ -153,7 +168,7 @@ impl Archiver {
         let unsent = Ranges::of(missed.map_or(to, |known| known.to.max(to)), cursor.time);
         // With no archive, trimming is meant, and damage has an alarm of its own.
         let gone = if self.every.is_some() { gone(log, history, cursor) } else { gone_at_reset(history, cursor) };
-        let news = gone.within(&unsent).span();
+        let news = gone.within(&unsent).without(&self.stored_before).span();
         Archival {
             to: to.max(self.stored.min(cursor.time)),
             is_on: self.every.is_some(),
@@ -183,6 +198,10 @@ impl Archiver {
         let (mut series, mut count, mut last) = (BTreeMap::<u32, Vec<Point>>::new(), 0, after);
         let gone = gone.union(&blind_stretch(log, history.last_lost_disk(cursor.floor), after, to)?);
         to = gone.within(&Ranges::of(after, to)).iter().nth(MOST_STRETCHES).map_or(to, |excess| excess.0);
+        let key_of = |sensor: SensorNo| match self.draining {
+            Some(_) => *self.drain_keys.get(usize::from(sensor))?,
+            None => numbering.at_root(sensor),
+        };
         for (floor, held_to) in history.held(cursor.floor) {
             let (from, counts) = (after.max(floor.logged_at), history.counting_floor(floor));
             if from >= to.min(held_to) {
@@ -196,7 +215,7 @@ impl Archiver {
                 }
                 for reading in batch.iter().map(|it| it.reading).filter(|it| counts.admits(logged_at, it.time)) {
                     // A hub can name only the sensors that the root knows.
-                    if let Some(key) = numbering.at_root(reading.sensor) {
+                    if let Some(key) = key_of(reading.sensor) {
                         series.entry(key.into()).or_default().push(Point { time: reading.time, value: reading.value });
                     }
                 }

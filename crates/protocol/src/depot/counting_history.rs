@@ -11,8 +11,8 @@ use tiertrack_query::{Floor, Time};
 
 use super::settlement::Held;
 use super::{LogOrder, Settlement};
-use crate::past::MOST_ERAS;
-use crate::{Cursor, LostRange};
+use crate::past::{MOST_ERAS, MOST_MARKS};
+use crate::{Cursor, LostRange, ReportedMark};
 
 /// As many lost ranges as the root lists. Beyond them the depot no longer knows, and the note stays small.
 const MOST_RANGES: usize = 256;
@@ -30,6 +30,12 @@ pub(super) struct CountingHistory {
     /// Oldest first. They outlast a restore, since restored roots may be at any of their floors.
     #[serde(with = "tiertrack_query::format::added")]
     settlements: Vec<Arc<Settlement>>,
+    /// The time of the first cursor that these roots welcomed it at.
+    #[serde(with = "tiertrack_query::format::added")]
+    first_welcomed_at: Option<Time>,
+    /// For each boot of which a hub remembers more than this disk has, where this disk parted from it. They outlast a restore too.
+    #[serde(with = "tiertrack_query::format::added")]
+    partings: Vec<(u64, Time)>,
 }
 
 impl CountingHistory {
@@ -37,7 +43,9 @@ impl CountingHistory {
         // Restored roots may count other readings.
         if restore_id != self.restore_id {
             let settlements = std::mem::take(&mut self.settlements);
-            *self = CountingHistory { restore_id, settlements, ..CountingHistory::default() };
+            let (first_welcomed_at, partings) = (Some(cursor.time), std::mem::take(&mut self.partings));
+            *self =
+                CountingHistory { restore_id, settlements, first_welcomed_at, partings, ..CountingHistory::default() };
         }
         if cursor.losses.oldest_if_full().is_none_or(|oldest| oldest.0 <= cursor.floor.logged_at) {
             self.older_losses.get_or_insert_default();
@@ -118,7 +126,24 @@ impl CountingHistory {
         let lacking =
             later.map(|eras| eras[0]).filter(|era| era.to < era.end && cursor.floor.logged_at < era.to.max(0));
         // A depot that was never covered cannot be reset.
-        lacking.map(|era| if era.to.max(cursor.time) < 0 { era.end } else { era.to }).min()
+        let partings = self.partings.iter().map(|it| it.1).filter(|&time| cursor.floor.logged_at < time);
+        lacking.map(|era| if era.to.max(cursor.time) < 0 { era.end } else { era.to }).chain(partings).min()
+    }
+
+    /// The restore id of the present roots, and how far they covered the depot when this disk first met them.
+    pub fn restored(&self) -> Option<(u64, Time)> {
+        self.first_welcomed_at.map(|time| (self.restore_id, time))
+    }
+
+    /// Whether this disk has found out already if it lacks that mark.
+    pub fn accounts_for(&self, known: &ReportedMark) -> bool {
+        self.partings.iter().any(|it| it.0 == known.mark.boot)
+            || self.settlements.iter().any(|it| it.floor.logged_at > known.seen_at)
+    }
+
+    pub fn add_parting(&mut self, boot: u64, time: Time) {
+        self.partings.push((boot, time));
+        self.partings.drain(..self.partings.len().saturating_sub(MOST_MARKS));
     }
 
     pub fn log_order(&self, floor: Floor) -> LogOrder {

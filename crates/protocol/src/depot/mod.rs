@@ -16,6 +16,7 @@ mod log_order;
 mod numbering;
 mod older_notes;
 mod parents;
+mod recall;
 mod reclaiming;
 mod rejection_log;
 mod reset;
@@ -47,6 +48,7 @@ use self::last_times::LastTimes;
 pub use self::log_order::{LogOrder, Pass};
 use self::numbering::Numbering;
 use self::parents::Parents;
+use self::recall::Recall;
 use self::rejection_log::RejectionLog;
 use self::session::Session;
 use self::settled::Settled;
@@ -159,6 +161,7 @@ pub struct Depot<L> {
     archiver: Archiver,
     last_times: LastTimes,
     suspicion: Suspicion,
+    recall: Recall,
     parents: Parents,
     session: Option<Session>,
     snapshots: Snapshots,
@@ -201,6 +204,7 @@ impl<L: Log> Depot<L> {
             archiver: Archiver::new(now.mono),
             last_times: LastTimes::default(),
             suspicion: Suspicion::new(now, log.last_time()),
+            recall: Recall::default(),
             parents: Parents::new(
                 config.boot as ProcessId,
                 config.hubs,
@@ -361,7 +365,9 @@ impl<L: Log> Depot<L> {
             HubToDepot::Released if self.parents.active() == Some(conn) => self.seek_again(now.mono, conn),
             HubToDepot::Released => {}
             HubToDepot::Challenge(at) => self.parents.send(now.mono, conn, DepotToHub::Echo(at), &mut self.out),
-            HubToDepot::Drain { cursor, restore_id } => self.drain(conn, *cursor, restore_id),
+            HubToDepot::Drain { cursor, restore_id, sensors } => {
+                self.drain(now.mono, conn, (*cursor, restore_id), &sensors)
+            }
             HubToDepot::NextPiece => {
                 self.session.iter_mut().filter(|s| s.conn == conn).for_each(|s| s.piece_taken(now.mono))
             }
@@ -369,6 +375,7 @@ impl<L: Log> Depot<L> {
                 self.session.iter_mut().filter(|s| s.conn == conn).for_each(|s| s.report_taken(to))
             }
             HubToDepot::Declined(restore_id) => self.declined_by = Some(restore_id),
+            HubToDepot::Reported(reported) => self.hear_reported(conn, reported)?,
             HubToDepot::NextChunk => self.archiver.chunk_taken(conn),
             HubToDepot::Archived(to) => self.archiver.piece_stored(to),
         }
@@ -451,6 +458,9 @@ impl<L: Log> Depot<L> {
         self.archiver.welcomed(now.mono, conn, &welcome);
         let cursor = welcome.cursor;
         self.history.welcomed(cursor, welcome.restore_id);
+        self.ask_other_hubs(now.mono, &welcome);
+        self.find_partings(cursor)?;
+        self.archiver.learn_of(&self.recall.archived(cursor));
         self.is_copy = false;
         self.refused_by.clear();
         // Restored roots cover less than they had confirmed.
@@ -552,7 +562,9 @@ impl<L: Log> Depot<L> {
         // The lease of a restart is waited out. Covering it early would put the next restart's further ahead.
         let clock = self.clock.at(now);
         let to = session.next_time(if self.sealed > clock + SEAL_LEASE { self.sealed } else { clock });
-        let is_too_soon = self.parents.is_out_of_touch(now.mono) || self.leans_on_earlier_boot(to)?;
+        let is_too_soon = self.parents.is_out_of_touch(now.mono)
+            || self.awaits_other_hubs(now.mono)
+            || self.leans_on_earlier_boot(to)?;
         let sealing = if is_too_soon { Ok(()) } else { self.seal(to) };
         let session = self.session.as_mut().expect("it was there a moment ago");
         if is_too_soon {

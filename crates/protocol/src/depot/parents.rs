@@ -126,6 +126,11 @@ impl Parents {
         self.hubs.len()
     }
 
+    /// Whether as many other hubs have answered as it keeps links to.
+    pub fn has_heard_standbys(&self) -> bool {
+        self.idle().filter(|(_, link)| link.clock.is_some()).count() >= STANDBYS.min(self.hubs.len() - 1)
+    }
+
     /// The hub's clock, and whether it is known well enough to confirm in by.
     pub fn clock(&self, conn: Conn) -> Option<(PeerClock, bool)> {
         let link = self.links.get(&conn)?;

@@ -4,12 +4,14 @@
 //! Only the root's word that it was *retired* does this. Roots that were restored from an old backup may not know a depot
 //! at all, and that one must go on logging. Any later welcome brings a config, and so undoes it.
 
+use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
-use tiertrack_query::Log;
+use tiertrack_query::{Log, Sensor, SensorNo};
 
 use super::Depot;
+use crate::time::Mono;
 use crate::{Conn, Cursor, DepotConfig};
 
 impl<L: Log> Depot<L> {
@@ -29,10 +31,20 @@ impl<L: Log> Depot<L> {
     }
 
     /// Only the disk that the cursor was made from knows which readings counted.
-    pub(super) fn drain(&mut self, conn: Conn, cursor: Cursor, restore_id: u64) {
-        let is_known = self.note.as_ref().is_some_and(|note| note.restore_id == restore_id);
-        if self.session.is_none() && is_known && cursor.time >= 0 && self.has_place(cursor).unwrap_or(false) {
-            self.archiver.drain(conn, cursor);
+    pub(super) fn drain(&mut self, mono: Mono, conn: Conn, (cursor, restore_id): (Cursor, u64), sensors: &[String]) {
+        if self.session.is_some() || self.note.is_none() || cursor.time < 0 || !self.has_place(cursor).unwrap_or(false)
+        {
+            return;
         }
+        self.history.welcomed(cursor, restore_id);
+        // Roots that were restored since its last config may number its sensors otherwise. The archive needs only their names.
+        let by_name: HashMap<_, _> = sensors.iter().zip(0..=SensorNo::MAX).collect();
+        let key = |(sensor, no): (&Sensor, SensorNo)| {
+            let is_same = |key: &SensorNo| sensors.get(usize::from(*key)) == Some(&sensor.name);
+            self.numbering.at_root(no).filter(is_same).or_else(|| by_name.get(&sensor.name).copied())
+        };
+        let keys = self.numbering.layout.sensors.iter().zip(0..=SensorNo::MAX).map(key).collect();
+        self.archiver.follow_roots(mono, restore_id);
+        self.archiver.drain(conn, cursor, keys);
     }
 }

@@ -29,7 +29,7 @@ use crate::{Era, LostRange};
 /// and readings whose own times are about this far apart.
 const AT_ONE_TIME: (usize, Millis) = (50_000, 3_600_000);
 /// Finding each of a log's boots takes a search. This many are enough for any copy that the root still has a mark of.
-const MOST_BOOTS: usize = 32;
+pub(super) const MOST_BOOTS: usize = 32;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Settlement {
@@ -274,14 +274,14 @@ fn last_time(tip: &Tip, sensor: SensorNo) -> Time {
 }
 
 /// Searches a log by its tips, so that a long one takes no longer than a short one.
-struct Search<'a> {
-    log: &'a dyn Log,
-    gaps: Vec<Gap>,
+pub(super) struct Search<'a> {
+    pub log: &'a dyn Log,
+    pub gaps: Vec<Gap>,
 }
 
 impl Search<'_> {
     /// The tip at `time`, or if that is in a gap, at the gap's end.
-    fn near(&self, mut time: Time) -> io::Result<(Time, Tip)> {
+    pub fn near(&self, mut time: Time) -> io::Result<(Time, Tip)> {
         if time < 0 {
             return Ok((-1, Tip::default()));
         }
@@ -292,7 +292,7 @@ impl Search<'_> {
     }
 
     /// The first time from `from` on at which something `holds` that then goes on holding, or `to` if there is none before.
-    fn first(&self, mut from: Time, mut to: Time, holds: impl Fn(&Tip) -> bool) -> io::Result<Time> {
+    pub fn first(&self, mut from: Time, mut to: Time, holds: impl Fn(&Tip) -> bool) -> io::Result<Time> {
         while from < to {
             let middle = from + (to - from) / 2;
             (from, to) = if holds(&self.near(middle)?.1) { (from, middle) } else { (middle + 1, to) };

@@ -1,6 +1,6 @@
 //! The hub: merges its depots' intervals, and forwards a cell only when it drifts outside the hub's own.
 //!
-//! It keeps nothing that cannot be had again, and on disk only what its dials have cost. The root's word settles every doubt: a sync replaces
+//! It keeps nothing that cannot be had again, and on disk only what its dials have cost and how far depots have reported. The root's word settles every doubt: a sync replaces
 //! the hub's idea of what the root holds, and the next report is the difference between that and what the depots say.
 //!
 //! `depots` has its links downwards and `uplink` its links upwards. Between them, `cohort` holds what the depots have said
@@ -39,10 +39,10 @@ use self::uplink::schedule::Schedule;
 use self::watch::Watch;
 pub use self::watch::to_watch;
 use crate::io::Outbox;
-use crate::message::{HubToRoot, Membership, Revision, RootHeartbeat, RootToHub, Sync};
+use crate::message::{HubToRoot, Membership, ProcessId, Revision, RootHeartbeat, RootToHub, Sync};
 use crate::time::{ClockOffset, Duration, Mono, Wall};
 use crate::timing::{CLOCK_GRAIN, CLOCKS_AGREE, CLOCKS_SECOND, LEADERLESS};
-use crate::{Conn, Effects, Event, Horizon, Now, Route, Traffic, Tuning};
+use crate::{Conn, Effects, Event, Horizon, Now, Reported, Route, Traffic, Tuning};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -99,6 +99,8 @@ pub struct Hub {
 
     links: BTreeMap<Conn, DepotLink>,
     members: BTreeMap<DepotId, Member>,
+    /// By the depots' names, with the process that reported last. It outlasts their membership, and a restore.
+    reported: BTreeMap<String, (ProcessId, Reported)>,
     arriving: BTreeMap<DepotId, Arriving>,
     announcer: Announcer,
     heavy_frames: Option<HeavyFrames>,
@@ -141,6 +143,7 @@ impl Hub {
             revisions: Vec::new(),
             links: BTreeMap::new(),
             members: BTreeMap::new(),
+            reported: BTreeMap::new(),
             arriving: BTreeMap::new(),
             announcer: Announcer::default(),
             heavy_frames: None,
@@ -168,6 +171,17 @@ impl Hub {
     /// Takes on the last run's [`Hub::dial_debt`], as it was `age` ago.
     pub fn with_dial_debt(mut self, bytes: u64, age: Duration) -> Hub {
         self.uplink.inherit_debt(bytes, age);
+        self
+    }
+
+    /// What depots have reported here. The driver should save it now and then, and give it to the next run. Only a lost disk
+    /// and a restore together need it, and it does no harm to lose it or to give an old one.
+    pub fn reported(&self) -> &BTreeMap<String, (ProcessId, Reported)> {
+        &self.reported
+    }
+
+    pub fn with_reported(mut self, reported: BTreeMap<String, (ProcessId, Reported)>) -> Hub {
+        self.reported = reported;
         self
     }
 

@@ -5,7 +5,7 @@ use tiertrack_query::Span;
 use super::{Fault, Horizon, LONGEST_NAME, has_sane_losses, is_time, require};
 use crate::message::{Home, HubHeartbeat, HubToDepot, Welcome};
 use crate::past::{MOST_ERAS, MOST_MARKS};
-use crate::{Cursor, DepotConfig, Era};
+use crate::{Cursor, DepotConfig, Era, Reported, ReportedMark};
 
 /// A depot cannot know the root's horizon, and goes by its own wall clock. Even a clock that is years out keeps it from
 /// being led to a log time that no hub would accept a report of.
@@ -15,6 +15,11 @@ pub(crate) fn from_hub_to_depot(message: &HubToDepot, horizon: Horizon) -> Resul
         HubToDepot::Heartbeat(heartbeat) => check_heartbeat(heartbeat, horizon),
         HubToDepot::Drain { cursor, .. } => check_cursor(cursor, horizon),
         HubToDepot::CheckLinks(Some(home)) => check_home(home),
+        HubToDepot::Reported(Reported(marks)) => {
+            let is_logged = |time| time >= -1 && horizon.admits_log_time(time);
+            let is_sane = |it: &ReportedMark| [it.seen_at, it.archived.0, it.archived.1].into_iter().all(is_logged);
+            require(marks.len() <= MOST_MARKS && marks.iter().all(is_sane), "what it remembers is at no time")
+        }
         _ => Ok(()),
     }
 }

@@ -118,11 +118,9 @@ fn a_retired_depot_archives_all_that_was_covered() {
     }
 }
 
-/// Known issue: how far a depot is archived is known only to its disk and to the roots. If the disk is lost and the roots go
-/// back to a backup, `readings_lost` names a stretch that the archive has.
+/// The disk is lost and the roots go back to a backup, so only the hub still knows how far the depot was archived.
 #[test]
-#[should_panic(expected = "the archive has some of these")]
-fn known_issue_restored_roots_take_archived_readings_for_lost() {
+fn restored_roots_do_not_take_archived_readings_for_lost() {
     let mut world = World::new(Plan { has_archive: true, ..calm(1, 2) }, false).unwrap();
     world.run_for(100_000).unwrap();
     after(&mut world, Action::BackupRoots, 200_000);
@@ -132,4 +130,16 @@ fn known_issue_restored_roots_take_archived_readings_for_lost() {
     after(&mut world, Action::Start { node: Node::Depot(0) }, 150_000);
     let missed = world.shown.0.sources[0].unarchived;
     assert!(missed.is_none_or(|it| it.from > archived_to), "the archive has some of these: {missed:?}");
+}
+
+#[test]
+fn a_retired_depot_archives_its_last_readings_after_a_restore() {
+    let (mut world, node) = (in_an_outage(), Node::Depot(1));
+    after(&mut world, Action::cut(node, None), 0);
+    after(&mut world, Action::Retire { node }, 60_000);
+    after(&mut world, Action::BackupRoots, 5000);
+    after(&mut world, Action::RestoreRoots, 20_000);
+    after(&mut world, Action::Heal, 300_000);
+    let source = &world.shown.0.retired[0];
+    assert_eq!((source.archived_to, source.unarchived), (source.covered_to, None));
 }

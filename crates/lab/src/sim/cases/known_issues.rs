@@ -237,17 +237,6 @@ fn known_issue_a_log_that_leaps_ahead_in_an_outage_ends_a_rule_too_early() {
     assert_eq!(excursion_starts(&world).len(), 1, "an excursion is never listed");
 }
 
-#[test]
-#[should_panic(expected = "readings that count are never archived")]
-fn known_issue_a_retired_depot_does_not_archive_its_last_readings_after_a_restore() {
-    let mut world = running(Plan { has_archive: true, ..plan() });
-    play(&mut world, &[(Action::ArchiveDown { millis: HOUR }, 60_000), (CUT, 0)]);
-    play(&mut world, &[(Action::Retire { node: DEPOT }, 60_000), (Action::BackupRoots, 5000)]);
-    play(&mut world, &[(Action::RestoreRoots, 20_000), (Action::Heal, 300_000)]);
-    let source = &world.shown.0.retired[0];
-    assert_eq!(source.archived_to, source.covered_to, "readings that count are never archived");
-}
-
 /// Damage in the simulation takes the mirror too.
 #[test]
 #[should_panic(expected = "damage to covered readings has changed an answer")]

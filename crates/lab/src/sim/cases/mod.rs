@@ -13,6 +13,7 @@ mod corrections;
 mod depot_clocks;
 mod known_issues;
 mod moves;
+mod recall;
 mod resets;
 mod restarts;
 mod restores;

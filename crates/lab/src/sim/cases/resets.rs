@@ -326,14 +326,3 @@ fn known_issue_a_backup_does_not_bring_back_readings_that_were_listed_as_lost() 
     let source = &world.shown.0.sources[1];
     assert!(source.readings == 4, "a reading on the disk does not count: {source:?}");
 }
-
-/// Only a hub's memory still knows that more was once covered.
-#[test]
-#[should_panic(expected = "a lost disk is not shown")]
-fn known_issue_roots_that_are_restored_before_an_old_copy_reports_show_no_reset() {
-    let mut world = network(true);
-    play(&mut world, &[(Action::BackupRoots, 5000), (BACKUP, 20_000), (RESTORE, 0), (Action::RestoreRoots, 0)]);
-    after(&mut world, START, 45_000);
-    let source = &world.shown.0.sources[1];
-    assert!(source.reset_at.is_some(), "a lost disk is not shown: {source:?}");
-}

@@ -311,6 +311,7 @@ impl Hub {
                 link.hello_at = clock;
                 self.replace_older_links(conn)?;
                 self.hear_need(conn, need, false);
+                self.tell_reported(conn);
             }
             (DepotToHub::Hello { .. }, _) | (_, Stage::New) => return Err("its hello is out of turn"),
             // One that was sent before the latest welcome arrived says nothing about that session.
@@ -405,6 +406,14 @@ impl Hub {
         Ok(())
     }
 
+    /// A process has all that it has reported itself.
+    fn tell_reported(&mut self, conn: Conn) {
+        let link = &self.links[&conn];
+        if let Some((_, reported)) = self.reported.get(link.name()).filter(|it| it.0 != link.process) {
+            self.post(conn, &HubToDepot::Reported(reported.clone()), true);
+        }
+    }
+
     /// A depot that is slow to answer a call would be no better off here.
     fn hear_need(&mut self, conn: Conn, need: Need, is_prompt: bool) {
         let link = self.links.get_mut(&conn).expect("the caller found it");
@@ -431,6 +440,9 @@ impl Hub {
         let (depot, member) = member.ok_or("it is not a member")?;
         let (was_behind, told_confirmed) = (member.is_behind(), member.told_confirmed());
         member.take_report(depot, (pieces, report), self.tuning, (horizon, today), clock)?;
+        let (process, reported) = self.reported.entry(link.peer.name.clone()).or_default();
+        *process = link.process;
+        reported.note(member.latest().cursor(), self.restore_id);
         // One that has missed the gathering would be two beats old before the next report, with no time left to move.
         let missed_beat = |at: Mono| clock - at >= self.tuning.beat + GATHER / 2;
         let is_straggler = self.schedule.has_reported(beat) && told_confirmed.is_some_and(missed_beat);

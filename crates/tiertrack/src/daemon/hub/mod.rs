@@ -6,6 +6,7 @@ mod archiver;
 mod dial_debt;
 mod readiness;
 mod relay;
+mod reported;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -24,6 +25,7 @@ use tokio::sync::mpsc;
 use self::archiver::Archiver;
 use self::dial_debt::DebtFile;
 use self::relay::Relay;
+use self::reported::ReportedFile;
 use crate::clock;
 use crate::enrolment::{Desk, Visit};
 use crate::http::{self, Server};
@@ -87,20 +89,21 @@ pub fn run(Args { node, listen, advertise, roots, watched, archive, no_archive }
         let roots = roots.into_iter().map(Into::into).collect();
         let config = Config { roots, watched, run: rand::random(), has_archive: archive.is_some() };
         let (debt_file, debt, age) = DebtFile::open(&node.data, clock::now());
-        let mut hub = Hub::new(config, clock::now()).with_dial_debt(debt, age);
+        let (reported_file, reported) = ReportedFile::open(&node.data);
+        let mut hub = Hub::new(config, clock::now()).with_dial_debt(debt, age).with_reported(reported);
         if !no_archive {
             hub.expect_archive();
         }
         tokio::select! {
             () = stop => Ok(()),
-            () = drive((hub, debt_file), links, (relay, visits), archiver, meters, &root_time) => Ok(()),
+            () = drive((hub, debt_file, reported_file), links, (relay, visits), archiver, meters, &root_time) => Ok(()),
             () = renewing => Ok(()),
         }
     })
 }
 
 async fn drive(
-    (mut hub, mut debt_file): (Hub, DebtFile),
+    (mut hub, mut debt_file, mut reported_file): (Hub, DebtFile, ReportedFile),
     mut links: Links,
     (mut relay, mut visits): (Relay, mpsc::Receiver<Visit>),
     mut archiver: Archiver,
@@ -122,6 +125,7 @@ async fn drive(
         };
         debt_file.save(hub.dial_debt(), clock::now());
         links.apply(effects);
+        reported_file.save_if_due(hub.reported());
         // Each has a thread of its own, so that no depot's frame waits for another's.
         while let Some(frame) = hub.next_heavy_frame() {
             let done = done.clone();

@@ -1,0 +1,133 @@
+//! Plans in which a depot loses its disk and the roots are restored before they hear of it. Only hubs know that more was covered.
+
+use tiertrack_query::{Millis, Time};
+
+use super::{HOME, after, calm};
+use crate::sim::action::Action;
+use crate::sim::clock::{DAY, EPOCH};
+use crate::sim::plan::Plan;
+use crate::sim::roster::Node;
+use crate::sim::trial::come_to_rest;
+use crate::sim::world::World;
+
+const DEPOT: Node = Node::Depot(0);
+const START: Action = Action::Start { node: DEPOT };
+const BACKUP: Action = Action::Backup { depot: 0 };
+const RESTORE: Action = Action::Restore { depot: 0 };
+const REBOOT: Action = Action::Reboot { depot: 0, error: 0 };
+
+/// Its roots were backed up a while ago.
+fn network(hubs: usize) -> World {
+    let plan = Plan { has_archive: true, true_clocks: false, retention: 30 * DAY, ..calm(hubs, 2) };
+    let mut world = World::new(plan, false).unwrap();
+    world.run_for(30_000).unwrap();
+    after(&mut world, Action::BackupRoots, 10_000);
+    world
+}
+
+fn play(world: &mut World, actions: &[(Action, Millis)]) {
+    actions.iter().for_each(|&(action, millis)| after(world, action, millis));
+}
+
+fn take_image(world: &mut World) -> Time {
+    after(world, BACKUP, 0);
+    EPOCH + world.now
+}
+
+fn assert_reset_at(world: &mut World, copied_at: Time) {
+    let source = &world.shown.0.sources[0];
+    let is_at_hole = |at| (copied_at - 2000..=copied_at + 1000).contains(&at);
+    assert!(
+        source.reset_at.is_some_and(is_at_hole),
+        "the disk that was copied at {copied_at} is not shown: {source:?}"
+    );
+    assert!(source.lost.is_empty() && !source.stale, "{source:?}");
+}
+
+#[test]
+fn roots_that_are_restored_before_an_old_copy_reports_show_where_its_disk_was_lost() {
+    for meanwhile in [&[][..], &[(REBOOT, 10_000)], &[(REBOOT, 10_000); 2]] {
+        let mut world = network(1);
+        play(&mut world, meanwhile);
+        let copied_at = take_image(&mut world);
+        play(&mut world, meanwhile);
+        world.run_for(20_000).unwrap();
+        play(&mut world, &[(RESTORE, 0), (Action::RestoreRoots, 0), (START, 45_000)]);
+        assert_reset_at(&mut world, copied_at);
+        come_to_rest(&mut world).unwrap();
+    }
+}
+
+#[test]
+fn an_old_copy_hears_of_its_lost_disk_from_a_hub_that_it_only_stands_by_at() {
+    let mut world = network(3);
+    after(&mut world, Action::Kill { node: HOME }, 15_000);
+    let copied_at = take_image(&mut world);
+    world.run_for(20_000).unwrap();
+    play(
+        &mut world,
+        &[(RESTORE, 0), (Action::RestoreRoots, 0), (Action::Start { node: HOME }, 15_000), (START, 45_000)],
+    );
+    assert_reset_at(&mut world, copied_at);
+    come_to_rest(&mut world).unwrap();
+}
+
+#[test]
+fn a_hub_that_has_restarted_still_knows_how_far_a_lost_disk_was_covered() {
+    let mut world = network(1);
+    let copied_at = take_image(&mut world);
+    world.run_for(20_000).unwrap();
+    play(&mut world, &[(RESTORE, 0), (Action::Kill { node: HOME }, 0), (Action::RestoreRoots, 0)]);
+    play(&mut world, &[(Action::Start { node: HOME }, 0), (START, 45_000)]);
+    assert_reset_at(&mut world, copied_at);
+}
+
+#[test]
+fn a_second_restore_shows_the_same_loss_though_the_hub_has_forgotten_it() {
+    let mut world = network(1);
+    let copied_at = take_image(&mut world);
+    world.run_for(20_000).unwrap();
+    play(
+        &mut world,
+        &[(RESTORE, 0), (Action::RestoreRoots, 0), (START, 45_000), (REBOOT, 0), (Action::Kill { node: HOME }, 0)],
+    );
+    world.relays[0].reported.clear();
+    play(&mut world, &[(Action::RestoreRoots, 0), (Action::Start { node: HOME }, 45_000)]);
+    assert_reset_at(&mut world, copied_at);
+}
+
+/// The lost log ran ahead, so what the hub remembers of it stays newer than any backup.
+#[test]
+fn what_a_hub_remembers_resets_a_depot_only_once() {
+    let mut world = network(1);
+    let copied_at = take_image(&mut world);
+    play(&mut world, &[(Action::Reboot { depot: 0, error: 900_000 }, 20_000), (RESTORE, 0), (Action::RestoreRoots, 0)]);
+    play(
+        &mut world,
+        &[(Action::SetClock { node: DEPOT, error: 0 }, 0), (START, 45_000), (Action::BackupRoots, 10_000)],
+    );
+    play(&mut world, &[(REBOOT, 10_000), (Action::RestoreRoots, 0), (REBOOT, 45_000)]);
+    assert_reset_at(&mut world, copied_at);
+}
+
+#[test]
+fn a_depot_that_only_restarts_around_a_restore_is_not_reset() {
+    let mut world = network(3);
+    play(&mut world, &[(REBOOT, 10_000), (Action::Kill { node: HOME }, 15_000), (REBOOT, 10_000)]);
+    play(&mut world, &[(Action::Start { node: HOME }, 0), (Action::RestoreRoots, 0), (REBOOT, 45_000)]);
+    assert_eq!(world.shown.0.sources[0].reset_at, None);
+    come_to_rest(&mut world).unwrap();
+}
+
+/// No node has any trace of the lost readings.
+#[test]
+#[should_panic(expected = "is not shown")]
+fn known_issue_a_lost_disk_is_not_shown_if_its_hub_and_the_roots_forget_it_too() {
+    let mut world = network(1);
+    let copied_at = take_image(&mut world);
+    world.run_for(20_000).unwrap();
+    play(&mut world, &[(RESTORE, 0), (Action::Kill { node: HOME }, 0), (Action::RestoreRoots, 0)]);
+    world.relays[0].reported.clear();
+    play(&mut world, &[(Action::Start { node: HOME }, 0), (START, 45_000)]);
+    assert_reset_at(&mut world, copied_at);
+}
