@@ -13,8 +13,8 @@ So each is now fixed, shown not to be a bug, or *listed* among the README's [kno
 | A depot that was retired and brought back lost its older uncovered readings | [Fixed](one-floor-for-a-depot.md) |
 | A reset for damage dropped undamaged readings | [Fixed](one-floor-for-a-depot.md) |
 | So did a restore of the roots from before a trim | [Fixed](one-floor-for-a-depot.md) |
-| Damage at the log's end was cut off and not listed | [Fixed](damage-at-the-end-unlisted.md). A log that is shortened with its mirror is listed |
-| A failed sync, a failed undo and a full disk left a batch that was not durable | Listed |
+| Damage at the log's end was cut off and not listed | [Fixed](damage-at-the-end-unlisted.md). So is [a log that is shortened with its mirror](damage-shortened-log.md) |
+| A failed sync, a failed undo and a full disk left a batch that was not durable | [Fixed](full-disk-leftovers.md) |
 | Restored roots forgot added, relabelled and moved sensors | [Fixed](restore-relabels.md). A note without labels is listed |
 | Counted readings on a disk were never archived after a copy, a return, a retirement or damage | Fixed, [for resets](displaced-depot.md) and [for retirements](retirement-strands-unarchived.md). So is [a retirement with a restore](retirement-and-restore.md) |
 | A root's data and its `witness` are put back together | Listed |
@@ -27,7 +27,7 @@ So each is now fixed, shown not to be a bug, or *listed* among the README's [kno
 
 | What was admitted | Now |
 |---|---|
-| Damage to the last covered minute reset a depot | [Fixed](damage-to-recent-readings.md) unless the mirror is damaged too, which is listed |
+| Damage to the last covered minute reset a depot | [Fixed](damage-to-recent-readings.md) unless [the same bytes of the mirror](damage-to-both-copies.md) are destroyed too, which is listed |
 | A window said `no_readings` after a lost disk | [Fixed](rows-misstated-their-sources.md) |
 | After damage, an excursion had a later start, or was missing | The same mirrors fix it for one damaged file. The rest is listed |
 | Restored roots forgot `reset_at` | [Fixed](restore-forgets-reset.md). So is [a restore before an old copy has connected](restore-hides-a-lost-disk.md), unless its hub loses its disk too |

@@ -20,7 +20,7 @@ remove the mirror as well, so that they still meet damage that cannot be made go
 
 **Cost.** Each batch is written twice, but synced once. Mirrors take 0.5 to 1 MiB, and up to 17 segments, about 9 MiB, in a long outage. A full disk gives up all but the newest.
 
-**What is left.** The mirror is not synced with each batch, so after a power cut it may lack the last half minute. If the same bytes are gone from both files, those readings are lost. At the log's end
+**What is left.** The mirror is [synced only before a report](damage-to-both-copies.md), so after a power cut it may lack readings that were not covered. If the same bytes are gone from both files, those readings are lost. At the log's end
 they are [listed](damage-at-the-end-unlisted.md). In the last covered minute the depot is still reset, which is a known issue.
 
 **Three faults that a review found in the first fix,** each now with a test in `guarded.rs`.

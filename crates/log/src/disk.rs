@@ -2,8 +2,9 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Read};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 /// One flat folder. Nothing is durable until it is synced: contents by [`DiskFile::sync`], names by [`Disk::sync`].
 pub trait Disk: Send + Sync {
@@ -19,6 +20,16 @@ pub trait Disk: Send + Sync {
     /// Names this run of the machine, if that can be known. Writes that were never synced last as long as it does.
     fn machine_boot(&self) -> Option<String> {
         None
+    }
+
+    /// Tells a file from any copy of it.
+    fn identity(&self, _name: &str) -> io::Result<u64> {
+        Ok(0)
+    }
+
+    /// Whether there is room that nothing is likely to want soon.
+    fn has_room_to_spare(&self) -> bool {
+        true
     }
 }
 
@@ -94,6 +105,19 @@ impl Disk for Directory {
     fn machine_boot(&self) -> Option<String> {
         Some(fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?.trim().to_owned())
     }
+
+    fn identity(&self, name: &str) -> io::Result<u64> {
+        let file = fs::metadata(self.path.join(name))?;
+        let born = file.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
+        Ok(file.ino() ^ born.as_nanos() as u64)
+    }
+
+    fn has_room_to_spare(&self) -> bool {
+        /// More than the largest batch and a full spool need. On a small disk it is a tenth.
+        const WANTED: u64 = 128 << 20;
+        rustix::fs::fstatvfs(&self.handle)
+            .map_or(true, |it| it.f_bavail * it.f_frsize >= WANTED.min(it.f_blocks * it.f_frsize / 10))
+    }
 }
 
 impl DiskFile for File {
@@ -116,4 +140,10 @@ fn quota_is_full(error: io::Error) -> io::Error {
         io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge => io::Error::new(io::ErrorKind::StorageFull, error),
         _ => error,
     }
+}
+
+/// Whether the disk as a whole is full, so that one file can make room for another.
+pub fn is_out_of_room(error: &io::Error) -> bool {
+    let cause = error.get_ref().and_then(|cause| cause.downcast_ref::<io::Error>());
+    error.kind() == io::ErrorKind::StorageFull && cause.is_none_or(|it| it.kind() != io::ErrorKind::FileTooLarge)
 }

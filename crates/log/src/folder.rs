@@ -18,6 +18,7 @@ const TOMBSTONE: &str = ".trimmed";
 /// An empty file that says which segment's head has a gap, so that opening a log need not read every head.
 const GAP: &str = ".gap";
 const MIRROR: &str = ".mirror";
+const COPY: &str = ".copy";
 const DAMAGED: &str = ".damaged";
 pub const NOTE: &str = "note";
 pub const NOTE_COPY: &str = "note.copy";
@@ -34,6 +35,14 @@ pub fn mirror_name(number: u64) -> String {
 
 pub fn mirrors(disk: &dyn Disk) -> io::Result<Vec<u64>> {
     Ok(numbered(&disk.list()?, MIRROR))
+}
+
+pub fn copy_name(number: u64) -> String {
+    format!("{number:010}{COPY}")
+}
+
+pub fn copies(disk: &dyn Disk) -> io::Result<Vec<u64>> {
+    Ok(numbered(&disk.list()?, COPY))
 }
 
 fn tombstone_name(number: u64) -> String {
@@ -95,7 +104,15 @@ pub fn set_aside(disk: &dyn Disk, name: &str, contents: &[u8]) -> io::Result<()>
     if contents.is_empty() && disk.rename(name, &aside).is_ok() {
         return disk.sync();
     }
-    replace(disk, &aside, contents)
+    match replace(disk, &aside, contents) {
+        Err(error) if error.kind() == io::ErrorKind::StorageFull => mark_damaged(disk, name),
+        outcome => outcome,
+    }
+}
+
+/// Raises the same alarm as setting a file aside does, with no need for room.
+pub fn mark_damaged(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    disk.open(&format!("{name}{DAMAGED}")).and_then(|_| disk.sync())
 }
 
 pub fn remove_to_aside(disk: &dyn Disk, number: u64) -> io::Result<()> {
@@ -132,6 +149,15 @@ pub fn replace(disk: &dyn Disk, name: &str, contents: &[u8]) -> io::Result<()> {
     disk.sync()
 }
 
+/// Durably changes a file from `old` to `new` where it lies, which needs no room. If it fails, each byte is one or the other.
+pub fn write_over(disk: &dyn Disk, name: &str, old: &[u8], new: &[u8]) -> io::Result<()> {
+    let same = old.iter().zip(new).take_while(|(old, new)| old == new).count();
+    let mut file = disk.open(name)?;
+    file.write(same, &new[same..])?;
+    file.truncate(new.len())?;
+    file.sync().and_then(|()| disk.sync())
+}
+
 /// Drops a segment, and with it all before it, from the log. [`sweep`] then frees the space.
 pub fn bury(disk: &dyn Disk, number: u64) -> io::Result<()> {
     disk.rename(&segment_name(number), &tombstone_name(number))
@@ -150,6 +176,7 @@ pub fn sweep(disk: &dyn Disk, first: u64) -> io::Result<()> {
         .chain(older(TOMBSTONE).map(tombstone_name))
         .chain(marks)
         .chain(numbered(&names, MIRROR).into_iter().filter(|&number| number < first).map(mirror_name))
+        .chain(numbered(&names, COPY).into_iter().filter(|&number| number < first).map(copy_name))
         .try_for_each(|name| disk.remove(&name))
 }
 

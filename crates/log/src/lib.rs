@@ -8,11 +8,13 @@
 //! that tests can cut the power between any two operations.
 
 mod checkpoint;
+mod copies;
 mod cut;
 mod disk;
 mod error;
 mod folder;
 mod frame;
+mod length;
 mod lookup;
 mod mirror;
 mod pack;

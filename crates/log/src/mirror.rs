@@ -5,12 +5,12 @@
 //! at the same offsets, until the totals have passed it.
 //!
 //! A frame is mirrored only once it is synced in its segment, so a mirror holds nothing that was not logged. The mirror itself
-//! is not synced with each frame, and failing to write it fails nothing. After a power cut it may lack the last half minute.
+//! is synced only before a report, and failing to write it fails nothing. After a power cut it may lack some readings that were not covered.
 
 use std::io;
 
 use crate::segment::{Head, MAX_FILE};
-use crate::{Disk, DiskFile, folder, frame};
+use crate::{Disk, DiskFile, copies, folder, frame};
 
 /// In a long outage the totals stand still. The oldest mirrors are then kept, since they hold what has been reported.
 const MOST_KEPT: usize = 15;
@@ -19,7 +19,10 @@ const MOST_KEPT: usize = 15;
 const WHOLE: &str = ".whole";
 
 /// The mirror of the segment that is being appended to.
-pub struct Mirror(Box<dyn DiskFile>);
+pub struct Mirror {
+    file: Box<dyn DiskFile>,
+    is_synced: bool,
+}
 
 impl Mirror {
     /// Begins with all that the segment holds.
@@ -34,13 +37,19 @@ impl Mirror {
         unwanted.try_for_each(|&it| disk.remove(&folder::mirror_name(it)))?;
         // One that is left from before may go on where the segment no longer does.
         folder::replace(disk, &name, contents).inspect_err(|_| drop(disk.remove(&name)))?;
-        let mirror = disk.open(&name).map(Mirror)?;
+        let mirror = Mirror { file: disk.open(&name)?, is_synced: true };
         voucher(disk, number).into_iter().for_each(|name| drop(disk.open(&name)));
         Ok(mirror)
     }
 
     pub fn append(mut self, disk: &dyn Disk, offset: usize, frame: &[u8]) -> Option<Mirror> {
-        self.0.write(offset, frame).inspect_err(|_| drop(vouch_for_none(disk))).ok().map(|()| self)
+        self.is_synced = false;
+        self.file.write(offset, frame).inspect_err(|_| drop(vouch_for_none(disk))).ok().map(|()| self)
+    }
+
+    pub fn synced(mut self, disk: &dyn Disk) -> Option<Mirror> {
+        let outcome = if std::mem::replace(&mut self.is_synced, true) { Ok(()) } else { self.file.sync() };
+        outcome.inspect_err(|_| drop(vouch_for_none(disk))).ok().map(|()| self)
     }
 }
 
@@ -52,10 +61,10 @@ fn vouch_for_none(disk: &dyn Disk) -> io::Result<()> {
     disk.list()?.iter().filter(|name| name.ends_with(WHOLE)).try_for_each(|name| disk.remove(name))
 }
 
-/// Whether the mirror proves that no batch past the first `bytes` of its segment was ever acknowledged.
-pub fn ends_by(disk: &dyn Disk, number: u64, bytes: usize) -> bool {
-    voucher(disk, number).is_some_and(|name| disk.list().is_ok_and(|names| names.contains(&name)))
-        && folder::read(disk, &folder::mirror_name(number), MAX_FILE).is_ok_and(|mirror| mirror.len() == bytes)
+/// A length of its segment past which the mirror proves that no batch was ever acknowledged.
+pub fn whole_length(disk: &dyn Disk, number: u64) -> Option<usize> {
+    voucher(disk, number).filter(|name| disk.list().is_ok_and(|names| names.contains(name)))?;
+    folder::read(disk, &folder::mirror_name(number), MAX_FILE).ok().map(|mirror| mirror.len())
 }
 
 /// Removes the mirrors of the segments before this one, and returns how many there were.
@@ -73,10 +82,12 @@ pub fn merged(disk: &dyn Disk, number: u64, file: &[u8]) -> Option<Vec<u8>> {
     let heads = [file, &mirror].map(|bytes| Head::decode(number, bytes).ok().map(|(head, end)| (head, &bytes[..end])));
     let salt = heads.iter().flatten().next()?.0.salt;
     let mut merged = agreed(heads.map(|head| Some(head?.1)))??.to_vec();
+    let spliced = copies::spliced(file, &mirror);
     loop {
         let offset = merged.len();
-        let frames = [file, &mirror].map(|bytes| Some(&bytes[offset..frame::decode(salt, bytes, offset).ok()?.1]));
-        let Some(frame) = agreed(frames)? else { break };
+        let frames = [file, &mirror, &spliced[0], &spliced[1]]
+            .map(|bytes| Some(&bytes[offset..frame::decode(salt, bytes, offset).ok()?.1]));
+        let Some(frame) = agreed([frames[0], frames[1]])?.or(frames[2]).or(frames[3]) else { break };
         merged.extend(frame);
     }
     merged.extend(file.get(merged.len()..).unwrap_or_default());

@@ -1,6 +1,6 @@
 //! What is done with a damaged file: it is set aside, and replaced by what can be saved of it.
 //!
-//! Small damage is [repaired](crate::repair), and so is any in a segment that has a [mirror]. Otherwise the replacement has a [`Gap`] in its head, and keeps the batches
+//! Small damage is [repaired](crate::repair), and so is any in a segment that has a [mirror] or a [copy](copies). Otherwise the replacement has a [`Gap`] in its head, and keeps the batches
 //! before the damage. The next segment's checkpoint says how the log goes on. The last segment is given a next one, if the
 //! checkpoint that was saved with the totals is past the damage. Failing that, it keeps the batches after the damage too,
 //! and goes on as if those between had never been logged.
@@ -13,8 +13,10 @@ use std::ops::Range;
 use tiertrack_query::{Gap, Time};
 
 use crate::checkpoint::Checkpoint;
+use crate::disk::is_out_of_room;
+use crate::reserve::with_room;
 use crate::segment::{self, Head, Segment};
-use crate::{Batch, Damage, Disk, Fault, cut, folder, frame, mirror, repair};
+use crate::{Batch, Damage, Disk, Fault, copies, cut, folder, frame, length, mirror, repair};
 
 /// Deals with the damage that would keep a log from being opened. Files of another format are left as they are.
 pub fn prepare(disk: &dyn Disk) -> io::Result<()> {
@@ -25,6 +27,7 @@ pub fn prepare(disk: &dyn Disk) -> io::Result<()> {
     recover_note(disk)?;
     // Last segments that are missing leave no other trace than their mirrors.
     let mut end = folder::mirrors(disk)?.into_iter().fold(segments.end, |end, it| end + u64::from(it == end));
+    length::check(disk, end.checked_sub(1))?;
     while end > segments.start && !recover_last(disk, segments.start..end)? {
         end -= 1;
     }
@@ -48,7 +51,7 @@ pub fn check(disk: &dyn Disk, number: u64) -> io::Result<Option<Head>> {
 
 /// Repairs a segment other than the last, if that can be done with no loss. Returns whether it did.
 pub fn repair_sealed(disk: &dyn Disk, number: u64) -> io::Result<bool> {
-    let (file, next) = (bytes_of(disk, number)?, head_of(disk, number + 1)?);
+    let (file, next) = (bytes_of(disk, number)?, head_or_copy(disk, number + 1)?);
     let joins_up = |file: &[u8]| {
         let (Some((head, end)), next) = (read_through(number, file), next.as_ref()) else { return false };
         head.gap.is_some() || next.is_none_or(|next| next.checkpoint.tip == end.tip)
@@ -63,7 +66,12 @@ pub fn repair_sealed(disk: &dyn Disk, number: u64) -> io::Result<bool> {
     let whole = |own: &[u8]| mirror::merged(disk, number, own).filter(is_whole);
     // A packed file that has lost its head would pass for another history.
     let mirrored = || whole(&file).or_else(|| whole(&[])).filter(|_| !joins_up(&file));
-    match fixed.or_else(mirrored) {
+    let copied = || {
+        let copy = Some(copies::read(disk, number)).filter(|copy| !copy.is_empty() && !joins_up(&file))?;
+        let spliced = copies::spliced(&file, &copy);
+        [repaired(number, copy)].into_iter().chain(spliced).find(|it| joins_up(it))
+    };
+    match fixed.or_else(mirrored).or_else(copied) {
         Some(fixed) => replace(disk, number, &file, &fixed, None).map(|()| true),
         None => Ok(false),
     }
@@ -84,7 +92,7 @@ pub fn recover_sealed(disk: &dyn Disk, segments: Range<u64>, number: u64) -> io:
         return Ok(false);
     }
 
-    let mut later = (number + 1..segments.end).filter_map(|later| head_of(disk, later).transpose());
+    let mut later = (number + 1..segments.end).filter_map(|later| head_or_copy(disk, later).transpose());
     let after = later.next().ok_or_else(|| Fault::Missing.at(&folder::segment_name(segments.end - 1), 0))??.checkpoint;
     let (head, mut batches) = (head_of(disk, number)?, good_start(number, &file));
     let head = head.map_or_else(|| new_head(disk, segments.start, number), Ok)?;
@@ -106,7 +114,7 @@ fn recover_last(disk: &dyn Disk, segments: Range<u64>) -> io::Result<bool> {
     if let Some(merged) = mirror::merged(disk, number, &file).filter(|merged| *merged != file && !is_packed) {
         match merged.starts_with(&file) {
             // A copy of a live folder may have taken the mirror a moment after the segment.
-            true => folder::replace(disk, &folder::segment_name(number), &merged)?,
+            true => mend(disk, number, &file, &merged)?,
             false => replace(disk, number, &file, &merged, None)?,
         }
         file = merged;
@@ -145,7 +153,7 @@ fn recover_last(disk: &dyn Disk, segments: Range<u64>) -> io::Result<bool> {
         let next =
             encode(&Head { number: number + 1, salt: boot ^ head.salt, packed: false, checkpoint, gap: None }, &rest);
         if read_through(number + 1, &next).is_some() {
-            folder::replace(disk, &folder::segment_name(number + 1), &next)?;
+            with_room(disk, number, || folder::replace(disk, &folder::segment_name(number + 1), &next))?;
             return recover_sealed(disk, segments.start..number + 2, number).map(|_| true);
         }
     }
@@ -166,7 +174,7 @@ fn is_only_torn(disk: &dyn Disk, head: &Head, file: &[u8], end: usize) -> bool {
     const SHORTEST_BATCH: usize = frame::HEADER + 11;
     file.len() - end < SHORTEST_BATCH
         || frame::header(head.salt, file, end).is_ok_and(|(wanted, _)| wanted > file.len())
-        || mirror::ends_by(disk, head.number, end)
+        || mirror::whole_length(disk, head.number) == Some(end)
 }
 
 /// Repairs the note, or else puts its copy in its place. With neither, the depot asks the root for a new one.
@@ -224,6 +232,10 @@ fn head_of(disk: &dyn Disk, number: u64) -> io::Result<Option<Head>> {
     let mut file = bytes_of(disk, number)?;
     repair::first(&mut file);
     Ok(Head::decode(number, &file).ok().map(|(head, _)| head))
+}
+
+fn head_or_copy(disk: &dyn Disk, number: u64) -> io::Result<Option<Head>> {
+    Ok(head_of(disk, number)?.or_else(|| Some(Head::decode(number, &copies::read(disk, number)).ok()?.0)))
 }
 
 /// A segment's head and the checkpoint at its end, if all of it can be read.
@@ -314,5 +326,23 @@ fn replace(disk: &dyn Disk, number: u64, old: &[u8], new: &[u8], gap: Option<Gap
         }
         None => tracing::error!(file, "set aside a damaged segment, and repaired it"),
     }
-    folder::replace(disk, &file, new)
+    if gap.is_none() {
+        return mend(disk, number, old, new);
+    }
+    let write = || with_room(disk, number, || folder::replace(disk, &file, new));
+    // Its mirror could not make it good.
+    write().or_else(|error| {
+        let has_made_room = is_out_of_room(&error) && disk.remove(&folder::mirror_name(number)).is_ok();
+        if has_made_room { disk.sync().and_then(|()| write()) } else { Err(error) }
+    })
+}
+
+/// Gives a segment back the bytes that it should have. Whatever those were worked out from is still there if this stops
+/// half way, so on a full disk it can be done in place.
+fn mend(disk: &dyn Disk, number: u64, old: &[u8], new: &[u8]) -> io::Result<()> {
+    let file = folder::segment_name(number);
+    match folder::replace(disk, &file, new) {
+        Err(error) if is_out_of_room(&error) => with_room(disk, number, || folder::write_over(disk, &file, old, new)),
+        outcome => outcome,
+    }
 }

@@ -2,7 +2,8 @@
 
 use std::io;
 
-use crate::Disk;
+use crate::disk::is_out_of_room;
+use crate::{Disk, copies};
 
 const NAME: &str = "reserve";
 /// Beside the note: a new segment's head and some seals, each of which may begin a block.
@@ -25,8 +26,8 @@ impl Reserve {
         had_any && disk.remove(NAME).and_then(|()| disk.sync()).is_ok()
     }
 
-    /// Grows until a note twice the size of this one would fit, or the disk is full.
-    pub fn fill(&mut self, disk: &dyn Disk, note_bytes: usize) {
+    /// Grows until a note twice the size of this one would fit, or the disk is full. It fails only in that case.
+    pub fn fill(&mut self, disk: &dyn Disk, note_bytes: usize) -> io::Result<()> {
         const BLOCK: usize = 4096;
         let wanted = SPARE_BYTES + 2 * note_bytes;
         let mut grow = || -> io::Result<()> {
@@ -41,10 +42,22 @@ impl Reserve {
             }
             Ok(())
         };
-        drop(grow());
+        grow().or_else(|error| if is_out_of_room(&error) { Err(error) } else { Ok(()) })
     }
 
     pub fn is_short(&self, note_bytes: usize) -> bool {
         self.bytes < SPARE_BYTES + 2 * note_bytes
+    }
+}
+
+/// Tries a write that recovers segment `number`, giving up the copies of others for it and then the reserve.
+pub fn with_room<T>(disk: &dyn Disk, number: u64, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    loop {
+        match write() {
+            Err(error)
+                if is_out_of_room(&error)
+                    && (copies::give_up_some(disk, Some(number))? || Reserve::find(disk).release(disk)) => {}
+            outcome => return outcome,
+        }
     }
 }

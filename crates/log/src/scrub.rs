@@ -4,8 +4,8 @@ use std::io;
 
 use tiertrack_query::{Log, Millis, Time};
 
-use crate::segment::Head;
-use crate::{Damage, DiskLog, folder, recovery};
+use crate::segment::{self, Head};
+use crate::{Damage, DiskLog, copies, folder, recovery};
 
 /// How long after one round began the next does, at least.
 const ROUND: Millis = 6 * 3_600_000;
@@ -44,6 +44,7 @@ impl Scrub {
         };
         if is_due(&mut self.small_files_at, SMALL_FILES) {
             log.survey()?;
+            log.renew_guards()?;
             check_note(log)?;
         }
         let reader = log.reader();
@@ -63,6 +64,9 @@ impl Scrub {
         match recovery::check(disk, number)? {
             Some(Head { gap: Some(gap), .. }) if gap.after < gap.to && !log.gaps().contains(&gap) => {
                 folder::mark_gap(disk, number).and_then(|()| log.survey())
+            }
+            Some(Head { packed: true, .. }) if log.is_guarded() && disk.has_room_to_spare() => {
+                segment::read_file(disk, number, segment::MAX_FILE).map(|file| copies::keep(disk, number, &file))
             }
             Some(_) => Ok(()),
             None => {

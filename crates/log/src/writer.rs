@@ -15,12 +15,14 @@ use tiertrack_query::{Gap, Log, Reading, Time, Tip, Visitor, gone};
 
 use crate::checkpoint::Checkpoint;
 use crate::cut::Cuts;
+use crate::disk::is_out_of_room;
+use crate::length::Length;
 use crate::lookup::{self, Index, Lookup};
 use crate::mirror::{self, Mirror};
 use crate::recent::{Kept, Recent};
-use crate::reserve::Reserve;
+use crate::reserve::{Reserve, with_room};
 use crate::segment::{Head, Segment};
-use crate::{Batch, Damage, Directory, Disk, DiskFile, Fault, MAX_BATCH, Reader, folder, frame, recovery};
+use crate::{Batch, Damage, Directory, Disk, DiskFile, Fault, MAX_BATCH, Reader, copies, folder, frame, recovery};
 
 /// A segment is full at this size, which is about 35 minutes of a 40-sensor depot. It bounds what opening the log
 /// reads, what a reader holds in memory, and how long compressing a segment keeps the writer.
@@ -29,7 +31,7 @@ pub const SEGMENT_BYTES: usize = 512 << 10;
 /// The evaluator asks about one reading time for each length of window.
 const MAX_FIRSTS: usize = 64;
 
-/// A [`Log`] on disk. It keeps three files open, and its memory does not grow with its length.
+/// A [`Log`] on disk. It keeps four files open, and its memory does not grow with its length.
 pub struct DiskLog {
     synced: Reader,
     /// The last segment, unless the next append has to start a new one.
@@ -52,6 +54,8 @@ pub struct DiskLog {
     cuts: Cuts,
     /// There is one once the log is [guarded](DiskLog::guarded).
     reserve: Option<Reserve>,
+    /// Likewise.
+    length: Option<Length>,
 }
 
 struct Active {
@@ -96,31 +100,69 @@ impl DiskLog {
         DiskLog::recovering(Arc::new(Directory::lock(path)?), SEGMENT_BYTES).map(DiskLog::guarded)
     }
 
-    /// From now on keeps a mirror of its newest segments, and some room in reserve.
+    /// From now on keeps a mirror of its newest segments, a copy of the others, its length, and some room in reserve.
     pub fn guarded(mut self) -> DiskLog {
+        self.reserve = Some(Reserve::find(&*self.synced.disk));
+        self.start_guards();
+        self
+    }
+
+    pub(crate) fn is_guarded(&self) -> bool {
+        self.reserve.is_some()
+    }
+
+    /// Starts whichever of the mirror and the note of its length is missing.
+    fn start_guards(&mut self) {
         let Reader { disk, segments, .. } = &self.synced;
-        if let Some(active) = &mut self.active {
+        if let Some(active) = self.active.as_mut().filter(|active| active.mirror.is_none()) {
             let number = segments.end - 1;
             let contents = crate::segment::read_file(&**disk, number, active.end);
             active.mirror = contents.and_then(|contents| Mirror::start(&**disk, number, &contents)).ok();
         }
-        self.reserve = Some(Reserve::find(&**disk));
-        self
+        self.length = self.length.take().or_else(|| Length::open(&**disk).ok());
+        self.note_length();
     }
 
-    /// Readings matter more than mirrors, so a full disk gives up all but the newest. Returns whether it did.
-    fn make_room(&self, error: &io::Error) -> bool {
-        let Reader { disk, segments, .. } = &self.synced;
-        error.kind() == io::ErrorKind::StorageFull
-            && mirror::forget_before(&**disk, segments.end.saturating_sub(1)).is_ok_and(|count| count > 0)
+    /// Takes up again what a full disk or a recovery has put an end to, and gives up copies if room is short.
+    pub(crate) fn renew_guards(&mut self) -> io::Result<()> {
+        let disk = self.synced.disk.clone();
+        if self.is_guarded() && !disk.has_room_to_spare() {
+            copies::give_up_some(&*disk, None)?;
+        }
+        let lacks_mirror = self.active.as_ref().is_some_and(|active| active.mirror.is_none());
+        // A damaged segment must not take the place of what is left of its mirror.
+        let is_sound = || recovery::check(&*disk, self.synced.segments.end - 1).is_ok_and(|head| head.is_some());
+        if self.is_guarded() && lacks_mirror && disk.has_room_to_spare() && is_sound() {
+            self.start_guards();
+        }
+        Ok(())
+    }
+
+    fn note_length(&mut self) {
+        if let Some((length, active)) = self.length.as_mut().zip(self.active.as_ref()) {
+            length.note(self.synced.segments.end - 1, active.end);
+        }
+    }
+
+    /// Readings matter more than copies and mirrors, so a full disk gives up all but the newest mirror, as far as it has to.
+    fn making_room(&mut self, write: impl Fn(&mut DiskLog) -> io::Result<()>) -> io::Result<()> {
+        loop {
+            let Err(error) = write(self) else { return Ok(()) };
+            let Reader { disk, segments, .. } = &self.synced;
+            let has_made_room = is_out_of_room(&error)
+                && (mirror::forget_before(&**disk, segments.end.saturating_sub(1)).is_ok_and(|count| count > 0)
+                    || copies::give_up_some(&**disk, None).unwrap_or(false));
+            if !has_made_room {
+                return Err(error);
+            }
+        }
     }
 
     /// Follows each write that the reserve may have been given up for, whether or not that worked.
-    fn fill_reserve(&mut self) {
+    fn fill_reserve(&mut self) -> io::Result<()> {
         let note_bytes = self.note.as_ref().map_or(0, Vec::len);
-        if let Some(reserve) = self.reserve.as_mut().filter(|reserve| reserve.is_short(note_bytes)) {
-            reserve.fill(&*self.synced.disk, note_bytes);
-        }
+        let short = self.reserve.as_mut().filter(|reserve| reserve.is_short(note_bytes));
+        short.map_or(Ok(()), |reserve| reserve.fill(&*self.synced.disk, note_bytes))
     }
 
     /// Like [`DiskLog::on`], but first repairs or sets aside any damaged file that opening needs.
@@ -173,6 +215,7 @@ impl DiskLog {
             damaged_files: 0,
             cuts: Cuts::default(),
             reserve: None,
+            length: None,
         })
     }
 
@@ -183,6 +226,8 @@ impl DiskLog {
                 return Err(error);
             }
         }
+        // A recovery may have used it.
+        self.reserve = self.reserve.take().map(|_| Reserve::find(&*self.synced.disk));
         Ok(())
     }
 
@@ -218,7 +263,9 @@ impl DiskLog {
     /// Ends the last segment early, so that a checkpoint from memory follows it.
     pub(crate) fn seal_last_segment(&mut self) -> io::Result<()> {
         let seed = self.active.as_ref().map_or(self.tip().mark.boot, |active| active.salt);
-        self.active = Some(self.start_segment(seed)?);
+        let (disk, last) = (self.synced.disk.clone(), self.synced.segments.end - 1);
+        self.active = Some(with_room(&*disk, last, || self.start_segment(seed))?);
+        self.note_length();
         Ok(())
     }
 
@@ -270,6 +317,7 @@ impl DiskLog {
     fn start_segment(&mut self, boot: u64) -> io::Result<Active> {
         // A failed attempt may leave the new segment behind, so the old one is never written again.
         self.active.iter_mut().try_for_each(Active::clean)?;
+        self.harden();
         self.active = None;
         let Reader { disk, segments, end } = &mut self.synced;
         let number = segments.end;
@@ -293,8 +341,10 @@ impl DiskLog {
             // Its mirror may be about to go.
             let packed =
                 pack().or_else(|error| if recovery::repair_sealed(&**disk, number)? { pack() } else { Err(error) });
-            match packed.and_then(|file| folder::replace(&**disk, &folder::segment_name(number), &file)) {
-                Ok(()) => {}
+            match packed.and_then(|file| folder::replace(&**disk, &folder::segment_name(number), &file).map(|()| file))
+            {
+                Ok(file) if self.is_guarded() => copies::keep(&**disk, number, &file),
+                Ok(_) => {}
                 Err(error) if Damage::of(&error).is_some() => tracing::error!(%error, "left a segment as it is"),
                 Err(error) => return tracing::warn!(%error, "will compress a segment later"),
             }
@@ -317,10 +367,22 @@ fn resume(disk: &dyn Disk, number: u64) -> io::Result<(Option<Active>, Checkpoin
         tracing::warn!(file = name, offset = end, bytes = segment.bytes().len() - end, "cutting off a torn write");
     }
     // The last frame may be whole only in the kernel's cache, and if its sync failed no later sync will write it. It
-    // is about to be relied on, so the segment is written afresh. With no room for that, a sync has to do.
-    match folder::replace(disk, &name, &segment.bytes()[..end]) {
+    // is about to be relied on, so the segment is written afresh. With no room for that, it is written where it lies.
+    let good = &segment.bytes()[..end];
+    match folder::replace(disk, &name, good).or_else(|error| match error.kind() {
+        io::ErrorKind::StorageFull => folder::write_over(disk, &name, &good[..start], good),
+        _ => Err(error),
+    }) {
         Err(error) if error.kind() != io::ErrorKind::StorageFull => return Err(error),
-        _ => {}
+        // Even that may need room. A frame that a whole mirror lacks was never synced, so nobody was told of it.
+        Err(_) => {
+            let is_last_frame = |&at: &usize| frame::decode(segment.head.salt, good, at).is_ok_and(|it| it.1 == end);
+            if let Some(length) = mirror::whole_length(disk, number).filter(is_last_frame) {
+                folder::write_over(disk, &name, good, &good[..length])?;
+                return resume(disk, number);
+            }
+        }
+        Ok(()) => {}
     }
     let mut active = Active { file: disk.open(&name)?, salt: segment.head.salt, start, end, dirty: true, mirror: None };
     active.clean()?;
@@ -341,11 +403,17 @@ impl Log for DiskLog {
             .map_err(|fault: Fault| io::Error::new(io::ErrorKind::InvalidInput, fault))?;
 
         let disk = self.synced.disk.clone();
-        let write = |log: &mut DiskLog| log.active(logged_at, boot)?.append(&*disk, &batch.to_plain());
-        let written = write(self).or_else(|error| if self.make_room(&error) { write(self) } else { Err(error) });
-        self.fill_reserve();
+        let written = self.making_room(|log| {
+            // Or readings would fill the rest of each block that a seal had begun with the reserve's room.
+            if !readings.is_empty() {
+                log.fill_reserve()?;
+            }
+            log.active(logged_at, boot)?.append(&*disk, &batch.to_plain())
+        });
+        drop(self.fill_reserve());
         written?;
 
+        self.note_length();
         self.synced.end = end;
         self.cuts.end(&*disk, logged_at - 1);
         if !keep {
@@ -448,10 +516,16 @@ impl Log for DiskLog {
     }
 
     fn save_note(&mut self, note: &[u8]) -> io::Result<()> {
-        let written = folder::write_note(&*self.synced.disk, folder::NOTE, note);
+        let written = self.making_room(|log| folder::write_note(&*log.synced.disk, folder::NOTE, note));
         let written = written.map(|()| self.note = Some(note.to_vec()));
-        self.fill_reserve();
+        drop(self.fill_reserve());
         written
+    }
+
+    fn harden(&mut self) {
+        if let Some(active) = &mut self.active {
+            active.mirror = active.mirror.take().and_then(|mirror| mirror.synced(&*self.synced.disk));
+        }
     }
 
     fn release_reserve(&mut self) -> bool {

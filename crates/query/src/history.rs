@@ -131,6 +131,10 @@ pub trait Log {
 
     fn note(&self) -> Option<&[u8]>;
 
+    /// Comes before a report. Makes durable any second copy of what has been logged, so that damage to one file changes no answer
+    /// even after a power cut.
+    fn harden(&mut self) {}
+
     /// Lets the next note or seal use the room that is kept back for a full disk. Returns whether there was any.
     fn release_reserve(&mut self) -> bool {
         false

@@ -33,6 +33,11 @@ pub struct State {
     /// These operations fail, having done part of their work.
     pub failing: std::ops::Range<usize>,
     pub capacity: Option<usize>,
+    /// Files take room in multiples of this, if it is not zero.
+    pub block: usize,
+    /// Writing over a file's bytes needs room too, as on a file system that copies on write.
+    pub copies_on_write: bool,
+    pub machine_boot: Option<String>,
 }
 
 impl State {
@@ -55,7 +60,7 @@ impl State {
     }
 
     pub fn used(&self) -> usize {
-        self.sizes().iter().sum()
+        self.sizes().iter().map(|size| size.next_multiple_of(self.block.max(1))).sum()
     }
 }
 
@@ -148,7 +153,7 @@ impl Disk for FaultyDisk {
             state.inodes.push(Inode::default());
             state.rename(vec![(name.to_owned(), Some(inode))]);
         }
-        Ok(Box::new(File { disk: self.clone(), inode: state.inode(name)? }))
+        Ok(Box::new(File { disk: self.clone(), inode: state.inode(name)?, is_length: name == "length" }))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -174,26 +179,35 @@ impl Disk for FaultyDisk {
         state.renamings.clear();
         Ok(())
     }
+
+    fn machine_boot(&self) -> Option<String> {
+        self.state().machine_boot.clone()
+    }
 }
 
 struct File {
     disk: FaultyDisk,
     inode: usize,
+    is_length: bool,
 }
 
 impl DiskFile for File {
     fn write(&mut self, offset: usize, bytes: &[u8]) -> io::Result<()> {
         let mut state = self.disk.state();
         let room = state.capacity.map_or(usize::MAX, |capacity| capacity.saturating_sub(state.used()));
+        let length = state.inodes[self.inode].cached.len();
+        let own = if state.copies_on_write { 0 } else { length.next_multiple_of(state.block.max(1)) - offset };
+        let room = room.saturating_add(own);
+        let may_write_over = self.is_length || state.capacity.is_some();
         let (len, outcome) = match state.step() {
             Err(error) => (bytes.len() / 2, Err(error)),
             Ok(()) if room < bytes.len() => (room, Err(ErrorKind::StorageFull.into())),
             Ok(()) => (bytes.len(), Ok(())),
         };
         let inode = &mut state.inodes[self.inode];
-        assert_eq!(offset, inode.cached.len(), "the log only ever appends");
-        inode.cached.extend(&bytes[..len]);
-        inode.touch(offset);
+        assert!(offset == length || (offset < length && may_write_over), "with room, the log only ever appends");
+        inode.cached.splice(offset..length.min(offset + len), bytes[..len].iter().copied());
+        inode.touch(if len == 0 { length } else { offset });
         outcome
     }
 

@@ -220,6 +220,7 @@ fn damage_that_runs_to_the_end_past_the_mirror_is_a_cut_until_the_next_batch() {
     }
 
     files.get_mut("0000000000.log").unwrap().truncate(start + 24);
+    files.insert("length".into(), before["length"].clone());
     let mut log = open(&FaultyDisk::holding(files)).unwrap();
     append(&mut log, 50, 8).unwrap();
     assert_eq!((log.cut_ends(), log.damaged_files()), (vec![], 0), "a write that stops short is only torn");

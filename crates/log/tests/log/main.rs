@@ -1,11 +1,12 @@
 //! The log, tested through its public interface against the one in memory.
 
 mod compression;
+mod copies;
 mod damage;
 mod faults;
 mod faulty_disk;
+mod full_disk;
 mod guarded;
-mod known_issues;
 mod real_disk;
 mod recovery;
 mod workload;

@@ -617,6 +617,7 @@ impl<L: Log> Depot<L> {
         );
         self.dead_end = report.as_ref().is_err_and(is_gone).then_some(from);
         let mut report = report?;
+        self.log.harden();
         assert!(report.cursor.time <= self.sealed, "a report covers only log time that has been sealed");
         self.snapshots.keep(&session.evaluator, session.cursor);
         if self.history.cursor_moved(from, report.cursor) {

@@ -19,10 +19,10 @@ fn fill(network: &Network, from: i64, value: f64) -> i64 {
     log(network, "d1", &Vec::from_iter((from..from + SEGMENT).map(|time| ("t1", time, value))))
 }
 
-/// Zeroes the second half of a segment, and takes away its mirror. Returns where the depot will set it aside.
+/// Zeroes the second half of a segment, and takes away its mirror and its copy. Returns where the depot will set it aside.
 fn ruin(network: &Network, number: u32) -> PathBuf {
     let path = ruin_segment(network, number);
-    drop(fs::remove_file(path.with_extension("").with_extension("mirror")));
+    ["mirror", "copy"].into_iter().for_each(|it| drop(fs::remove_file(path.with_extension("").with_extension(it))));
     path
 }
 

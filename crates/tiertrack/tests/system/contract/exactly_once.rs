@@ -34,12 +34,13 @@ fn a_batch_torn_by_a_power_cut_is_gone_whole_and_counts_once_when_sent_again() {
         relays.iter().for_each(|relay| relay.set(Flow::Cut));
         network.restart("d1");
         network.await_ready("d1");
-        let synced = fs::read(&segment).unwrap();
+        let (synced, length) = (fs::read(&segment).unwrap(), fs::read(segment.with_file_name("length")).unwrap());
         log(&network, "d1", &batch);
         network.kill("d1");
         let mut write = fs::read(&segment).unwrap().split_off(synced.len());
         tear(&mut write);
-        // A write that is never synced never reaches the mirror.
+        // A write that is never synced never reaches the mirror, or the note of the segment's length.
+        fs::write(segment.with_file_name("length"), length).unwrap();
         fs::write(segment.with_extension("mirror"), &synced).unwrap();
         fs::write(&segment, [synced, write].concat()).unwrap();
 

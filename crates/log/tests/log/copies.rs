@@ -1,0 +1,114 @@
+//! Damage that one mirror does not make good: in old segments, in two files at once, or after a power cut.
+
+use std::collections::BTreeMap;
+use std::fs;
+
+use fastrand::Rng;
+use tiertrack_log::{DiskLog, Scrub};
+use tiertrack_query::Log;
+
+use crate::faulty_disk::FaultyDisk;
+use crate::guarded::{append, named, open, read, sample};
+
+pub const SEGMENT: &str = "0000000000.log";
+pub const MIRROR: &str = "0000000000.mirror";
+pub const COPY: &str = "0000000000.copy";
+
+/// A log of 100 batches in many segments, of which only the last has a mirror.
+pub fn old_files() -> BTreeMap<String, Vec<u8>> {
+    let disk = FaultyDisk::default();
+    sample(&disk, 100).save_totals(100, b"totals").unwrap();
+    let files = disk.files();
+    assert!(named(&files, ".log").len() > 2 && named(&files, ".mirror").len() == 1);
+    files
+}
+
+/// Destroys `count` bytes that end `from_end` before the end.
+pub fn spoil(files: &mut BTreeMap<String, Vec<u8>>, name: &str, from_end: usize, count: usize) {
+    files.get_mut(name).unwrap().iter_mut().rev().skip(from_end).take(count).for_each(|byte| *byte ^= 0xAA);
+}
+
+fn batches_in(files: BTreeMap<String, Vec<u8>>) -> usize {
+    read(&mut open(&FaultyDisk::holding(files)).unwrap()).len()
+}
+
+#[test]
+fn damage_of_any_width_to_segments_with_no_mirror_loses_nothing() {
+    let sound = old_files();
+    for (from_end, count) in [(10, 20), (0, 60), (0, usize::MAX)] {
+        let mut files = sound.clone();
+        for name in [SEGMENT, "0000000001.log"] {
+            spoil(&mut files, name, from_end, count);
+            assert_eq!(batches_in(files.clone()), 100);
+        }
+        files.remove(SEGMENT);
+        assert_eq!(batches_in(files), 100);
+    }
+}
+
+#[test]
+fn damage_to_different_bytes_of_one_frame_in_both_files_loses_nothing() {
+    let disk = FaultyDisk::default();
+    drop(sample(&disk, 9));
+    for (mut files, other, batches) in [(old_files(), COPY, 100), (disk.files(), MIRROR, 9)] {
+        spoil(&mut files, SEGMENT, 0, 4);
+        spoil(&mut files, other, 8, 4);
+        assert_eq!(batches_in(files), batches, "{other}");
+    }
+}
+
+#[test]
+fn copies_that_are_missing_or_damaged_are_made_again_and_go_with_their_segments() {
+    let (sound, mut files) = (old_files(), old_files());
+    spoil(&mut files, COPY, 0, 30);
+    files.remove("0000000001.copy").unwrap();
+    let disk = FaultyDisk::holding(files);
+    let (mut log, mut scrub) = (open(&disk).unwrap(), Scrub::default());
+    (0..20).for_each(|now| scrub.step(&mut log, now, None).unwrap());
+    assert!(named(&sound, ".copy").iter().all(|name| disk.files()[name] == sound[name]));
+    log.trim(101).unwrap();
+    assert_eq!(named(&disk.files(), ".copy"), [""; 0]);
+}
+
+#[test]
+fn what_was_reported_outlasts_a_power_cut_that_also_damages_its_segment() {
+    let disk = FaultyDisk::default();
+    sample(&disk, 9).harden();
+    for seed in 0..20 {
+        let mut files = disk.after_power_cut(&mut Rng::with_seed(seed)).files();
+        spoil(&mut files, SEGMENT, 0, 100);
+        assert_eq!(batches_in(files), 9);
+    }
+}
+
+#[test]
+fn a_log_that_is_shortened_with_its_mirror_lists_the_loss() {
+    let disk = FaultyDisk::default();
+    let mut log = sample(&disk, 9);
+    let length = disk.files()[SEGMENT].len();
+    append(&mut log, 10, 7).unwrap();
+    for kept in [length, length + 15] {
+        let mut files = disk.files();
+        [SEGMENT, MIRROR].into_iter().for_each(|name| files.get_mut(name).unwrap().truncate(kept));
+        let disk = FaultyDisk::holding(files);
+        drop(open(&disk).unwrap());
+        append(&mut open(&disk).unwrap(), 50, 8).unwrap();
+        append(&mut open(&disk).unwrap(), 60, 9).unwrap();
+        let log = open(&disk).unwrap();
+        assert_eq!(Vec::from_iter(log.cut_ends().iter().map(|cut| (cut.after, cut.to))), [(9, 49)]);
+        assert_eq!(log.damaged_files(), 1);
+    }
+}
+
+#[test]
+fn a_backup_that_took_the_length_last_is_only_an_older_log() {
+    let [live, backup] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let mut log = DiskLog::open(live.path()).unwrap();
+    for (time, name) in (1..).zip([SEGMENT, MIRROR, "length"]) {
+        append(&mut log, time, 7).unwrap();
+        fs::copy(live.path().join(name), backup.path().join(name)).unwrap();
+    }
+    let mut log = DiskLog::open(backup.path()).unwrap();
+    append(&mut log, 50, 8).unwrap();
+    assert_eq!((log.cut_ends(), log.damaged_files()), (vec![], 0));
+}
