@@ -21,7 +21,7 @@ So each is now fixed, shown not to be a bug, or *listed* among the README's [kno
 | A lone root loses power, and its last write is damaged | Listed |
 | A file system that reports a full disk only at `fsync` | Listed, and still never tried |
 | A restore dropped acknowledgements, and undid revocations | Revocations are [fixed](restore-revives-revoked.md). The rest is no bug: a restore is asked for when the roots' disks, which alone had those acknowledgements, are gone |
-| A full MQTT spool blocks the broker, and an old topic's messages are rejected | Listed |
+| A full MQTT spool blocks the broker, and an old topic's messages are rejected | Fixed, [for the spool](mqtt-spool-damage.md) and [for topics](intake-forgot-at-a-restart.md) |
 
 ## Wrong answers
 
@@ -43,7 +43,7 @@ So each is now fixed, shown not to be a bug, or *listed* among the README's [kno
 | `throttled` names hubs that are not being slowed | Listed |
 | False alarms: `copied` after two restarts, and `readings_lost` after a restore | The first is listed, and the second [fixed](restore-hides-a-lost-disk.md) |
 | No alarm for some copies, and for an outage of the archive | Fixed, [for copies](copy-displaces-connected-depot.md) and [for the archive](alarms-cleared-or-never-came.md). The run that missed the latter kept no trace, so its cause is inferred |
-| A reading without a time counts again if it is sent again | Listed. [The depot's own repeats](mqtt-untimed-message-repeated.md) are fixed |
+| A reading without a time counts again if it is sent again | [Fixed](mqtt-untimed-message-repeated.md) for a broker's repeats. A sender's own are listed |
 | An alert was dropped after a day without Alertmanager | [Fixed](late-alerts-paged-nobody.md) |
 | Windows from 0.1.0 export a true zero as empty | Listed. [No fix is possible](archive-left-open.md) |
 | The page hid a link that was slow from the start | [Fixed](page-not-live.md) |

@@ -4,12 +4,17 @@
 
 **The cause.** Both have one client id, and a broker gives the session to whoever connected last. No hub ever heard the copy, so none refused it.
 
-**The fix is partial.** After three hang-ups in a minute, a depot reports `shared_session`, which raises the `rejecting` alarm. One that has no hub also leaves the session alone for 15 s at a time.
-In the same case 445 of 500 then counted, and the alarm stood.
+**The fix** is in `mqtt/takeovers.rs`. A process that has no hub neither logs nor acknowledges a message until it has kept the session for 5 s. The one that was taking messages is back within
+about a second, and the broker sends it the same ones. The one that loses such a trial stays away for 15 s. In the same case all 500 now count.
 
-It cannot be wholly prevented. A depot that restarts during an outage must take messages, and nothing on the site tells it from a copy. What the copy took is in its log, and
-`tiertrack log dump` prints it.
+After three takeovers in a minute, a depot reports `shared_session`, which raises the `rejecting` alarm. At first any three hang-ups did, even a proxy's. Now, after one hang-up, the depot opens an idle
+connection under another name, and counts the next only if that connection outlasts it.
 
-**Test.** `another_client_that_keeps_taking_the_depots_session_is_reported`.
+**What is left.** While the depot is off, the spare keeps the session, and it holds on to it until the depot has a hub. That cannot be prevented. A depot that restarts during an outage must take messages, or
+the broker drops them, and so must one whose card has been moved to another machine. The spare has the same bytes as either, and nobody to ask. What it took is in its log. At QoS 0, it also takes what is
+published in the second of each trial.
 
-**Cost.** `rejecting` has a new reason. A depot with no hub, whose broker keeps hanging up, takes its messages up to 15 s late.
+**Tests.** `a_depot_with_no_hub_acknowledges_nothing_until_it_has_kept_the_session_for_a_while`, `another_client_that_keeps_taking_the_depots_session_is_reported` and
+`a_proxy_that_hangs_up_on_every_connection_is_not_taken_for_a_copy`.
+
+**Cost.** `rejecting` has a new reason. A depot with no hub takes its messages 5 s late after it connects, and up to 20 s late if the broker hangs up meanwhile. Those at QoS 0 wait in memory for that time.

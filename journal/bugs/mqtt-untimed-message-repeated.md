@@ -12,3 +12,12 @@
 
 **Found in review.** A failure to empty the spool also ended the session between logging a message and acknowledging it. It is now tried again after 5 s, within the session.
 The test is `a_spool_that_cannot_be_emptied_does_not_end_the_session_in_which_messages_were_logged`.
+
+**A broker's repeats.** A depot that stopped between logging such a message and acknowledging it was sent it again, and gave it a new time. Now the times go on disk first, under the message's packet id and a
+checksum of its bytes (`mqtt/redeliveries.rs`). A message that is marked as a repeat and matches gets the same times, so the log knows it for a duplicate. A ping follows the acknowledgement, and its answer ends the record.
+The test is `a_message_without_a_time_counts_once_though_the_broker_sends_it_again`. It costs two syncs and a ping for each group of such messages.
+
+A broker that uses an id again at once could still have a new message taken for a repeat: one with the same bytes, lost in flight before that ping was answered. Mosquitto goes round all 65,535 ids.
+
+**No fix is possible for a sender's own repeats.** `t1 value=4`, posted twice, is byte for byte what a sensor sends when it reads 4 twice, and a counter of pulses sends nothing else. Any rule that drops
+the repeat drops that reading too.

@@ -10,5 +10,6 @@
 
 **Cost.** None.
 
-**Found in review.** A webhook's readings may have no time, and would count twice if they were sent again. Such a batch is answered 200, with only its first 32
-rejections. The rest still show among the depot's rejections. The test is `a_batch_that_would_count_twice_is_not_asked_for_again_when_its_receipt_does_not_fit`.
+**Found in review.** A webhook's readings may have no time, and would count twice if they were sent again. Such a batch was at first answered 200, with only its first 32
+rejections. Now room for its longest receipt is asked for before it is logged, so a busy depot may answer 429 to one of over 170 readings. The test is
+`a_batch_that_would_count_twice_has_room_for_its_whole_receipt_or_is_refused_before_it_is_logged`.

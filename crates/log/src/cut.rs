@@ -41,6 +41,12 @@ impl Cuts {
         Ok(cuts)
     }
 
+    pub fn add(&mut self, disk: &dyn Disk, to: Time) -> io::Result<()> {
+        folder::replace(disk, &format!("{NAME}.{}.{to}", to - 1), &[])?;
+        self.ended.push(Gap { after: to - 1, to, newest: -1 });
+        Ok(())
+    }
+
     /// Call once something has been logged just after `to`. If the new name does not last, the next start works it out again.
     pub fn end(&mut self, disk: &dyn Disk, to: Time) {
         let Some(after) = self.open.take() else { return };

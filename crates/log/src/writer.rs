@@ -544,6 +544,10 @@ impl Log for DiskLog {
         self.cuts.ended.clone()
     }
 
+    fn add_cut(&mut self, time: Time) -> io::Result<()> {
+        self.cuts.add(&*self.synced.disk, time)
+    }
+
     fn recover(&mut self, error: &io::Error) -> io::Result<bool> {
         self.damaged_segment(error).map_or(Ok(false), |number| self.recover_segment(number))
     }

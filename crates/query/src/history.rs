@@ -149,6 +149,11 @@ pub trait Log {
         Vec::new()
     }
 
+    /// Adds one log time to those. It must be sealed, and hold no batch.
+    fn add_cut(&mut self, _time: Time) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
     /// If `error` came from this log and reports damage, repairs that or turns it into a gap. Returns whether it did.
     fn recover(&mut self, _error: &io::Error) -> io::Result<bool> {
         Ok(false)

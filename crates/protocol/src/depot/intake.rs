@@ -10,7 +10,7 @@ use tiertrack_query::{Log, MAX_VALUE, Reading, Time, Version};
 
 use super::Depot;
 use super::spread::Spread;
-use crate::rejections::{Reason, Rejections};
+use crate::rejections::{Reason, Reasons, Rejections};
 use crate::timing::READING_AHEAD;
 use crate::{Now, YEAR_2000};
 
@@ -104,6 +104,25 @@ impl<L: Log> Depot<L> {
     /// What it has refused since it started.
     pub fn rejections(&self) -> Rejections {
         self.rejections.summary(|name| self.numbering.working(name).is_some())
+    }
+
+    /// What a restart would forget, unless it is handed to [`Depot::inherit_rejections`].
+    pub fn unconfirmed_rejections(&self) -> Reasons {
+        self.rejections.unconfirmed(self.confirmed)
+    }
+
+    pub fn inherit_rejections(&mut self, reasons: Reasons) {
+        let longest_period = || self.numbering.layout.sensors.iter().filter_map(|it| it.profile().period).max();
+        self.rejections.inherit(reasons, longest_period);
+    }
+
+    /// Lists the next millisecond as lost, for readings that were acknowledged and then destroyed before they had a log time.
+    pub fn list_loss(&mut self, now: Now) -> Result<(), IntakeError> {
+        self.check_ready()?;
+        let time = self.clock.at(now).max(self.sealed).max(self.log.last_time().unwrap_or(0)) + 1;
+        self.clock.commit();
+        self.seal(time)?;
+        Ok(self.log.add_cut(time)?)
     }
 
     /// Records a message that could not be split into items.

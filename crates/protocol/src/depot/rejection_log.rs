@@ -1,4 +1,4 @@
-//! Remembers what the depot has refused, in bounded memory. A restart forgets all but the reasons that the root holds.
+//! Remembers what the depot has refused, in bounded memory. A restart forgets all but the reasons.
 
 use std::collections::BTreeMap;
 
@@ -23,13 +23,19 @@ struct Entry {
     /// How long it is to be current from the next report, if it has been seen since the last. Counting from the report
     /// keeps what was refused during an outage from expiring unseen.
     unreported: Option<Millis>,
+    /// The time of the first of the reports that have carried it without a break.
+    carried_from: Option<Time>,
 }
 
 impl RejectionLog {
     /// `period` is the sensor's, if it has one. `what` is called only if the sample is kept.
     pub fn note(&mut self, at: Time, reason: Reason, period: Option<Millis>, why: &str, what: impl FnOnce() -> String) {
-        let blank =
-            || Entry { tally: ReasonTally { reason, count: 0, samples: Vec::new() }, until: -1, unreported: None };
+        let blank = || Entry {
+            tally: ReasonTally { reason, count: 0, samples: Vec::new() },
+            until: -1,
+            unreported: None,
+            carried_from: None,
+        };
         let Entry { tally, unreported, .. } = self.entries.entry(reason).or_insert_with(blank);
         *unreported = (*unreported).max(Some(REJECTION_CURRENT.as_millis() + 2 * period.unwrap_or(0)));
         tally.count += 1;
@@ -58,7 +64,12 @@ impl RejectionLog {
                     !matches!(reason, Reason::Malformed | Reason::UnknownSensor | Reason::RetiredSensor);
                 let period = longest().filter(|_| is_of_a_sensor).unwrap_or(0);
                 let unreported = Some(REJECTION_CURRENT.as_millis() + 2 * period);
-                Entry { tally: ReasonTally { reason, count: 0, samples: Vec::new() }, until: -1, unreported }
+                Entry {
+                    tally: ReasonTally { reason, count: 0, samples: Vec::new() },
+                    until: -1,
+                    unreported,
+                    carried_from: None,
+                }
             });
         }
     }
@@ -67,8 +78,15 @@ impl RejectionLog {
     pub fn report(&mut self, time: Time, confirmed: Time) -> Reasons {
         for entry in self.entries.values_mut() {
             entry.until = entry.until.max(entry.unreported.take().map_or(-1, |length| time + length));
+            entry.carried_from = entry.carried_from.or(Some(time)).filter(|_| confirmed < entry.until);
         }
         self.entries.iter().filter(|(_, entry)| confirmed < entry.until).map(|(&reason, _)| reason).collect()
+    }
+
+    /// The reasons that are current, and that the root's cursor may not have.
+    pub fn unconfirmed(&self, confirmed: Time) -> Reasons {
+        let is_news = |it: &Entry| it.carried_from.map_or(it.unreported.is_some(), |from| confirmed < from);
+        self.entries.iter().filter(|(_, entry)| is_news(entry)).map(|(&reason, _)| reason).collect()
     }
 
     /// It leaves out the names that have since been added to the fleet.

@@ -112,7 +112,7 @@ fn try_message(Trial { dir, message, topic, webhook, depot }: Trial) -> anyhow::
         println!("Left out, because they are not in sensors.csv: {}.", names.join(", "));
     }
     if (0..batch.iter().len()).any(|index| batch.is_undated(index)) {
-        println!("The message has no time, so it would count twice if it were delivered twice.");
+        println!("The message has no time, so it would count twice if it were sent twice.");
     }
     ensure!(rejected == 0, "{rejected} of its readings would be rejected");
     Ok(())

@@ -76,10 +76,8 @@ fn the_control_room_sees_what_a_depot_rejected_and_why() {
     assert!(succeeded(details).contains("valid range, -40 to 60"));
 }
 
-/// Known issue: a depot keeps its rejections only in memory until it has reported them. Their senders were told, but no alarm is.
 #[test]
-#[should_panic(expected = "the rejection is forgotten")]
-fn known_issue_a_rejection_in_an_outage_does_not_outlast_a_restart() {
+fn a_rejection_in_an_outage_outlasts_a_restart() {
     let mut network = Network::start_with(fleet, &["--no-sensors"]);
     ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
     assert_eq!(send(&network, "d1", "probe", now(), 327.67)["rejected"][0]["index"], 0);

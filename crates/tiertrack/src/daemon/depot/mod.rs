@@ -17,6 +17,7 @@ mod mqtt;
 pub mod offline;
 pub mod parse;
 mod task;
+mod unreported;
 mod vocabulary;
 
 use std::path::Path;
@@ -33,7 +34,7 @@ use tiertrack_protocol::enrolment::Reply;
 use tiertrack_query::Millis;
 
 use self::metrics::Metrics;
-use self::mqtt::{Broker, DeadLetters, Spool};
+use self::mqtt::{Broker, DeadLetters};
 use self::task::DepotTask;
 use crate::clock;
 use crate::enrolment::{self, Ask, renewal};
@@ -83,7 +84,7 @@ pub fn run(Args { node, hubs, retention, mqtt }: Args) -> anyhow::Result<()> {
         let links = Links::new(Some((dialer.clone(), Role::Hub)), None);
         let mut registry = http::node_registry(&dialer.identity);
         links.register(&mut registry);
-        let (task, handle) = DepotTask::new(depot, Metrics::register(&mut registry));
+        let (task, handle) = DepotTask::new(depot, Metrics::register(&mut registry), &node.data);
         let log_time = handle.log_clock();
         dialer.identity.set_network_time(move || Some(log_time()));
 
@@ -96,7 +97,7 @@ pub fn run(Args { node, hubs, retention, mqtt }: Args) -> anyhow::Result<()> {
                 let dead_letters = DeadLetters::new(&node.data);
                 let routes = api::router(handle.clone(), dead_letters.clone());
                 if let Some(broker) = broker {
-                    tokio::spawn(mqtt::subscribe(broker, handle.clone(), dead_letters, Spool::open(&node.data)?));
+                    tokio::spawn(mqtt::subscribe(broker, handle.clone(), dead_letters, &node.data)?);
                 }
                 let operations = http::operations(registry, move || handle.is_working());
                 server.serve(routes.merge(http::unready_if_damaged(operations, identity))).await;

@@ -4,6 +4,7 @@
 //! Between any two of them it attends to the link and the clock, so a report is late by one batch at most.
 
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicI64};
@@ -21,6 +22,7 @@ use tokio::sync::{mpsc, oneshot};
 use super::background::Background;
 use super::metrics::Metrics;
 use super::parse::Batch;
+use super::unreported::Unreported;
 use super::vocabulary::Vocabulary;
 use crate::clock;
 use crate::link::Links;
@@ -36,6 +38,7 @@ pub struct DepotTask {
     shown: Arc<Shown>,
     metrics: Metrics,
     scrub: Scrub,
+    unreported: Unreported,
     /// The log time of the log's end when a write last failed. The disk works again once the log has grown.
     failed_at: Option<Option<Time>>,
 }
@@ -70,7 +73,9 @@ pub struct Handle {
 }
 
 impl DepotTask {
-    pub fn new(depot: Depot<DiskLog>, metrics: Metrics) -> (DepotTask, Handle) {
+    pub fn new(mut depot: Depot<DiskLog>, metrics: Metrics, data: &Path) -> (DepotTask, Handle) {
+        let unreported = Unreported::find(data);
+        depot.inherit_rejections(unreported.reasons);
         let (sender, calls) = mpsc::channel(QUEUE);
         let shown = Arc::<Shown>::default();
         let handle = Handle {
@@ -79,7 +84,7 @@ impl DepotTask {
             background: Background::default(),
             metrics: metrics.clone().into(),
         };
-        let mut task = DepotTask { depot, calls, shown, metrics, scrub: Scrub::default(), failed_at: None };
+        let mut task = DepotTask { depot, calls, shown, metrics, scrub: Scrub::default(), unreported, failed_at: None };
         task.show();
         (task, handle)
     }
@@ -132,6 +137,7 @@ impl DepotTask {
     fn show(&mut self) {
         let now = clock::now();
         let status = self.depot.status(now);
+        self.unreported.set(self.depot.unconfirmed_rejections());
         self.shown.clock.store(ClockOffset::new(status.log_time, now.mono).as_millis(), Relaxed);
         self.shown.date.store(ClockOffset::new(self.depot.date(now), now.mono).as_millis(), Relaxed);
         let takes_readings = self.shown.warm.load(Relaxed) && self.depot.check_ready().is_ok();
@@ -160,6 +166,7 @@ impl DepotTask {
         batch.extras.iter().for_each(|name| self.depot.note_unused_field(now, name));
         let outcome = self.depot.ingest_what_fits(now, batch.for_intake(), batch.is_divisible);
         self.metrics.ingest.observe(started.elapsed().as_secs_f64());
+        self.unreported.set(self.depot.unconfirmed_rejections());
         match &outcome {
             Ok(receipt) => {
                 self.metrics.accepted.inc_by(receipt.accepted as u64);
@@ -230,6 +237,21 @@ impl Handle {
     /// See [`Depot::can_judge_to`].
     pub async fn can_judge_to(&self) -> Time {
         self.call(|task| task.depot.can_judge_to(clock::now())).await
+    }
+
+    /// The batch with the times that its readings would be given now.
+    pub async fn dated(&self, mut batch: Batch) -> Result<Batch, IntakeError> {
+        self.call(move |DepotTask { depot, .. }| {
+            depot.check_ready()?;
+            batch.date(depot.date(clock::now()), |name| depot.last_time_of(name));
+            Ok(batch)
+        })
+        .await
+    }
+
+    /// See [`Depot::list_loss`].
+    pub async fn list_loss(&self) -> Result<(), IntakeError> {
+        self.call(|task| task.depot.list_loss(clock::now())).await
     }
 
     /// Logs a batch. `held` travels with it, so that whatever accounts for its memory lasts as long as it does.

@@ -1,8 +1,8 @@
 //! A depot subscribed to a real broker.
 
 use std::fs;
-use std::io::Write;
-use std::net::TcpStream;
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::{Child, Command, Stdio};
 use std::thread;
 use std::time::Duration;
@@ -327,7 +327,7 @@ fn killing_the_depot_loses_no_mapped_uplink_and_counts_none_twice() {
 /// The spare connects under the depot's name while that is down, and acknowledges a message.
 #[test]
 #[should_panic(expected = "an acknowledged message is not logged")]
-fn known_issue_a_spare_machine_takes_a_depots_messages() {
+fn known_issue_a_spare_machine_takes_the_messages_of_a_depot_that_is_off() {
     let mut network = Network::start();
     let mut broker = Mosquitto::start(&mut network, false);
     network.kill("d1");
@@ -346,7 +346,7 @@ fn known_issue_a_spare_machine_takes_a_depots_messages() {
             Ok(_) => {}
             Err(_) => {
                 let mut byte = [0];
-                std::io::Read::read_exact(&mut broker.stream, &mut byte).unwrap();
+                broker.stream.read_exact(&mut byte).unwrap();
                 bytes.extend(byte);
             }
         }
@@ -359,10 +359,9 @@ fn known_issue_a_spare_machine_takes_a_depots_messages() {
     assert_eq!(logged(&network).len(), 2, "an acknowledged message is not logged");
 }
 
-/// This broker has no limit on its queue. One that has drops what is behind.
+/// They are more than one part of the spool holds.
 #[test]
-#[should_panic(expected = "a true reading is left with the broker")]
-fn known_issue_a_full_spool_holds_up_every_message() {
+fn many_readings_from_the_future_hold_up_no_message() {
     let mut network = Network::start();
     let mut broker = Mosquitto::start(&mut network, false);
     ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
@@ -377,4 +376,140 @@ fn known_issue_a_full_spool_holds_up_every_message() {
     let has_given_up = || fs::read_to_string(&network.node("d1").log).unwrap().contains("stay with the broker");
     until("it has taken all that it will", || has_given_up() || !logged(&network).is_empty());
     assert_eq!(logged(&network).len(), 1, "a true reading is left with the broker");
+    network.restart_with_clock("d1", 3_900_000);
+    await_subscription(&network);
+    until("all are logged", || network.metrics("d1").contains("readings_accepted_total 270000"));
+}
+
+/// Has `d1` use a listener of the test's own as its broker.
+fn stand_in_for_broker(network: &mut Network) -> TcpListener {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    network.node_mut("d1").command.push(format!("--mqtt={}", listener.local_addr().unwrap()));
+    network.restart("d1");
+    listener
+}
+
+/// `None` once the depot has hung up, or has been silent for as long as the stream waits.
+fn next_packet(stream: &mut TcpStream) -> Option<Packet> {
+    let (mut bytes, mut byte) = (BytesMut::new(), [0]);
+    loop {
+        stream.read_exact(&mut byte).ok()?;
+        bytes.extend(byte);
+        if let Ok(packet) = Packet::read(&mut bytes, usize::MAX) {
+            return Some(packet);
+        }
+    }
+}
+
+fn send_packet(stream: &mut TcpStream, packet: Packet) {
+    let mut bytes = BytesMut::new();
+    packet.write(&mut bytes, usize::MAX).unwrap();
+    drop(stream.write_all(&bytes));
+}
+
+/// Accepts connections, and keeps them in `others`, until one is for the depot's session.
+fn accept_session(listener: &TcpListener, others: &mut Vec<TcpStream>) -> TcpStream {
+    loop {
+        let mut stream = listener.accept().unwrap().0;
+        stream.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        let Some(Packet::Connect(connect)) = next_packet(&mut stream) else { continue };
+        // A CONNACK that accepts, with the session present.
+        drop(stream.write_all(&[0x20, 2, 1, 0]));
+        if !connect.clean_session {
+            return stream;
+        }
+        others.push(stream);
+    }
+}
+
+fn await_acknowledgement(stream: &mut TcpStream) {
+    while !matches!(next_packet(stream).expect("the depot hung up"), Packet::PubAck(_)) {}
+}
+
+/// As a spare machine would be, it is hung up on when the real depot comes back.
+#[test]
+fn a_depot_with_no_hub_acknowledges_nothing_until_it_has_kept_the_session_for_a_while() {
+    let mut network = Network::start();
+    ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
+    let listener = stand_in_for_broker(&mut network);
+    let payload = |n: i64| json!({"time": T + n, "value": n}).to_string();
+    let message = Publish { pkid: 1, ..Publish::new("readings/t1", QoS::AtLeastOnce, payload(2)) };
+    let mut stream = accept_session(&listener, &mut Vec::new());
+    send_packet(&mut stream, Packet::Publish(Publish::new("readings/t1", QoS::AtMostOnce, payload(1))));
+    send_packet(&mut stream, Packet::Publish(message.clone()));
+    stream.shutdown(Shutdown::Write).unwrap();
+    while let Some(packet) = next_packet(&mut stream) {
+        assert!(!matches!(packet, Packet::PubAck(_)), "it took a message from the real depot");
+    }
+    let mut stream = accept_session(&listener, &mut Vec::new());
+    assert_eq!(logged(&network), [format!("t1,{},1", T + 1)]);
+    send_packet(&mut stream, Packet::Publish(message));
+    await_acknowledgement(&mut stream);
+    assert_eq!(logged(&network).len(), 2);
+}
+
+/// The acknowledgement is lost twice: once with the connection, and once with the depot.
+#[test]
+fn a_message_without_a_time_counts_once_though_the_broker_sends_it_again() {
+    let mut network = Network::start_with(write_mapped_fleet, &["--no-sensors"]);
+    let listener = stand_in_for_broker(&mut network);
+    let message = Publish { pkid: 1, ..Publish::new("zigbee2mqtt/fridge", QoS::AtLeastOnce, r#"{"temperature": 4}"#) };
+    for (round, (dup, count)) in [(false, 1), (true, 1), (true, 1), (false, 2)].into_iter().enumerate() {
+        let mut stream = accept_session(&listener, &mut Vec::new());
+        send_packet(&mut stream, Packet::Publish(Publish { dup, ..message.clone() }));
+        await_acknowledgement(&mut stream);
+        assert_eq!(logged(&network).len(), count, "round {round}");
+        if round == 1 {
+            network.restart("d1");
+        }
+    }
+    assert_eq!(network.api("d1").get("/api/v1/mqtt/unusable").unwrap(), json!([]));
+}
+
+#[test]
+fn a_proxy_that_hangs_up_on_every_connection_is_not_taken_for_a_copy() {
+    let mut network = Network::start();
+    let listener = stand_in_for_broker(&mut network);
+    for _ in 0..4 {
+        let mut others = Vec::new();
+        let mut stream = accept_session(&listener, &mut others);
+        next_packet(&mut stream);
+        drop(others);
+    }
+    let _session = accept_session(&listener, &mut Vec::new());
+    let time = now();
+    let source = network.await_source("d1", "has reported", |source| source["covered_to"].as_i64() > Some(time));
+    assert_eq!(source["rejecting"], json!(null));
+}
+
+#[test]
+fn a_filter_that_goes_while_the_depot_restarts_is_still_taken_back_from_the_broker() {
+    let mut network = Network::start();
+    network.node_mut("d1").command.push("--mqtt-topic=old/#".into());
+    let listener = stand_in_for_broker(&mut network);
+    let mut stream = accept_session(&listener, &mut Vec::new());
+    assert!(matches!(next_packet(&mut stream), Some(Packet::Subscribe(_))));
+    network.node_mut("d1").command.retain(|word| !word.starts_with("--mqtt-topic"));
+    network.restart("d1");
+    let mut stream = accept_session(&listener, &mut Vec::new());
+    let second = next_packet(&mut stream).and_then(|_| next_packet(&mut stream));
+    assert!(matches!(&second, Some(Packet::Unsubscribe(it)) if it.topics == ["old/#"]), "{second:?}");
+}
+
+#[test]
+fn readings_that_are_destroyed_in_the_spool_are_listed_as_lost_once() {
+    let mut network = Network::start();
+    let _broker = Mosquitto::start(&mut network, false);
+    network.kill("d1");
+    for name in ["spool", "spool.copy"] {
+        fs::write(network.node("d1").data.join(name), [0; 100]).unwrap();
+    }
+    for _ in 0..2 {
+        network.restart("d1");
+        await_subscription(&network);
+        let time = network.log("d1", "t1", 1.0);
+        let source = network.await_source("d1", "is covered", |source| source["covered_to"].as_i64() >= Some(time));
+        assert_eq!((source["lost"].as_array().unwrap().len(), &source["reset_at"]), (1, &json!(null)), "{source}");
+    }
+    network.await_source("d1", "has both readings", |source| source["readings"] == 2);
 }

@@ -23,8 +23,8 @@ use crate::http::ApiError;
 pub const EXPORTS: usize = 32;
 /// How long one more export waits for its turn.
 const EXPORT_WAIT: Duration = Duration::from_secs(10);
-/// A receipt with so many is within the memory that any request may have.
-const FEW_REJECTIONS: usize = 32;
+/// No rejection takes more of a receipt.
+const REJECTION_BYTES: usize = 192;
 
 /// Describes the body for OpenAPI. The parser reads the same fields as raw text.
 #[derive(Serialize, ToSchema)]
@@ -73,8 +73,8 @@ pub async fn post(State(api): State<Api>, _: MaySend, request: Request) -> Resul
 }
 
 /// Logs a batch, and makes the reply.
-pub async fn log_batch(api: &Api, batch: Batch, account: Account) -> Result<impl IntoResponse + use<>, ApiError> {
-    let is_repeatable = !(0..batch.iter().len()).any(|index| batch.is_undated(index));
+pub async fn log_batch(api: &Api, batch: Batch, mut account: Account) -> Result<impl IntoResponse + use<>, ApiError> {
+    let is_repeatable = make_room_for_receipt(&batch, &mut account)?;
     let (receipt, account) = api.task.ingest(batch, account).await?;
     let receipt = Receipt {
         logged_at: receipt.logged_at,
@@ -86,14 +86,20 @@ pub async fn log_batch(api: &Api, batch: Batch, account: Account) -> Result<impl
     Ok(([(CONTENT_TYPE, "application/json")], reply(receipt, account, is_repeatable)?))
 }
 
-fn reply(mut receipt: Receipt, account: Account, is_repeatable: bool) -> Result<Bytes, ApiError> {
+/// Readings without a time would count twice if they were sent again, so a batch that has any is refused now or never.
+/// Returns whether it has none.
+fn make_room_for_receipt(batch: &Batch, account: &mut Account) -> Result<bool, ApiError> {
+    let count = batch.iter().len();
+    if !(0..count).any(|index| batch.is_undated(index)) {
+        return Ok(true);
+    }
+    account.hold(batch.bytes().max((count + 1) * REJECTION_BYTES)).map(|()| false)
+}
+
+fn reply(receipt: Receipt, account: Account, is_repeatable: bool) -> Result<Bytes, ApiError> {
     let encode = |receipt: &Receipt| serde_json::to_vec(receipt).map_err(ApiError::internal);
     match account.hold_reply(encode(&receipt)?) {
-        // Readings without a time would count twice if they were sent again.
-        Err(_) if receipt.accepted > 0 && !is_repeatable => {
-            receipt.rejected.truncate(FEW_REJECTIONS);
-            encode(&receipt).map(Bytes::from)
-        }
+        Err(_) if receipt.accepted > 0 && !is_repeatable => encode(&receipt).map(Bytes::from),
         // A 4xx promises that nothing changed.
         Err(_) if receipt.accepted > 0 => {
             Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "logged, but too busy for the receipt; send it again"))
@@ -140,12 +146,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_batch_that_would_count_twice_is_not_asked_for_again_when_its_receipt_does_not_fit() {
+    fn a_batch_that_would_count_twice_has_room_for_its_whole_receipt_or_is_refused_before_it_is_logged() {
         let budget = Budget::default();
+        let lines = "t1 value=1\n".repeat(500);
+        let batch = parse::line_protocol(lines.as_bytes(), parse::Precision::default(), 0, &|_| true).unwrap();
         let mut uploads = budget.open_account();
         uploads.hold(FREE + 2 * MAX_BODY).unwrap();
+        let refusal = make_room_for_receipt(&batch, &mut budget.open_account()).unwrap_err();
+        assert_eq!(refusal.status, StatusCode::TOO_MANY_REQUESTS);
+
         let rejected = (1..5000).map(|index| Rejection { index, reason: "unknown sensor".into() }).collect();
         let receipt = Receipt { logged_at: Some(7), fleet: 0, accepted: 1, duplicate: 0, rejected };
-        assert!(reply(receipt, budget.open_account(), false).is_ok_and(|bytes| bytes.len() < FREE));
+        let sent: serde_json::Value =
+            serde_json::from_slice(&reply(receipt, budget.open_account(), false).unwrap()).unwrap();
+        assert_eq!(sent["rejected"].as_array().unwrap().len(), 4999);
     }
 }

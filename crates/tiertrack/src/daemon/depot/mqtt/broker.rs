@@ -99,6 +99,18 @@ impl Broker {
     ///
     /// Its certificate is judged at `log_time`, which is right even when the machine's clock is not.
     pub async fn connect(&self, log_time: Time) -> anyhow::Result<(Connection, bool)> {
+        self.connect_as(self.connect.clone(), log_time).await
+    }
+
+    /// An idle connection under a name of its own. It outlasts a takeover of the session, but not a fault of the broker or the way to it.
+    pub async fn connect_bystander(&self, log_time: Time) -> anyhow::Result<Connection> {
+        let client_id = format!("{}-{:04x}", self.connect.client_id, rand::random::<u16>());
+        let connect =
+            Connect { client_id, clean_session: true, keep_alive: 2 * self.connect.keep_alive, ..self.connect.clone() };
+        Ok(self.connect_as(connect, log_time).await?.0)
+    }
+
+    async fn connect_as(&self, connect: Connect, log_time: Time) -> anyhow::Result<(Connection, bool)> {
         let tcp = TcpStream::connect(&self.address).await?;
         tcp.set_nodelay(true)?;
         let stream = match &self.tls {
@@ -110,7 +122,7 @@ impl Broker {
             None => Either::Left(tcp),
         };
         let mut connection = Framed::new(stream, Framing::default());
-        connection.send(Packet::Connect(self.connect.clone())).await?;
+        connection.send(Packet::Connect(connect)).await?;
         let Some(Frame::Whole(Packet::ConnAck(reply))) = connection.next().await.transpose()? else {
             bail!("the broker did not answer as MQTT 3.1.1 does");
         };

@@ -4,7 +4,7 @@
 //! again, in order, on the next connection. A message is acknowledged only once its readings are synced to the log or the
 //! spool, or it is on the dead-letter file, and any failure simply drops the connection. So nothing is lost. A reading that
 //! carries its own time is a duplicate to the log if it comes again, so it never counts twice. Only a mapping takes one
-//! without a time.
+//! without a time, and that is [given the same time again](redeliveries).
 //!
 //! A publisher cannot be told that its reading was rejected. So one that seems to come from the future waits in
 //! the spool until the root has confirmed that the depot's own clock is not slow.
@@ -12,25 +12,29 @@
 mod broker;
 mod dead_letters;
 mod framing;
+mod redeliveries;
 mod spool;
 mod store;
 mod subscriptions;
 mod takeovers;
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use rumqttc::{Packet, PubAck, Publish, QoS};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use self::broker::Connection;
 pub use self::broker::{Args, Broker};
 pub use self::dead_letters::{DeadLetters, Unusable};
 use self::framing::{Frame, MAX_PACKET};
-pub use self::spool::Spool;
+use self::redeliveries::Redeliveries;
+use self::spool::Spool;
 use self::store::Store;
 use self::subscriptions::Subscriptions;
 use self::takeovers::Takeovers;
@@ -42,6 +46,8 @@ const RETRY: Duration = Duration::from_secs(1);
 const SPOOL_RETRY: Duration = Duration::from_secs(5);
 /// Messages that have already arrived share one sync, up to this many and about `MAX_PACKET` bytes.
 const MAX_GROUP: usize = 256;
+/// While it may not take messages, it reads this many bytes of them, so as to see whether the broker hangs up.
+const MOST_HELD: usize = 2 << 20;
 
 #[derive(Debug, thiserror::Error)]
 #[error("the broker hung up")]
@@ -50,46 +56,87 @@ struct HungUp;
 /// A message, and why it is unusable if it is.
 type Message = (Publish, Option<String>);
 
-pub async fn subscribe(broker: Broker, task: Handle, dead_letters: DeadLetters, spool: Spool) {
-    let mut store = Store { task: task.clone(), dead_letters, spool, unkept: Vec::new() };
+/// Reads what it keeps in the `data` folder, and returns the work that then goes on for good.
+pub fn subscribe(
+    broker: Broker,
+    task: Handle,
+    dead_letters: DeadLetters,
+    data: &Path,
+) -> std::io::Result<impl Future<Output = ()> + use<>> {
+    let (spools, redeliveries) = (Spool::open_all(data)?, Redeliveries::open(data));
+    let store = Store { task: task.clone(), dead_letters, spools, redeliveries, unkept: Vec::new(), listed: None };
+    let subscriptions = Subscriptions::new(broker.topics.clone(), data);
+    Ok(keep_connected(broker, task, store, subscriptions))
+}
+
+async fn keep_connected(broker: Broker, task: Handle, mut store: Store, mut subscriptions: Subscriptions) {
     let mut takeovers = Takeovers::default();
     let mut last_complaint = String::new();
-    let mut subscriptions = Subscriptions::new(broker.topics.clone());
     loop {
-        if task.is_ready() {
-            let Err(error) = session(&broker, &mut subscriptions, &task, &mut store).await;
-            let complaint = format!("{error:#}");
-            if task.metrics.mqtt_connected.set(0) == 1 || complaint != last_complaint {
-                tracing::warn!(broker = broker.address, "MQTT: {complaint}; trying again");
-            }
-            last_complaint = complaint;
-            if takeovers.is_one_too_many(Instant::now(), error.is::<HungUp>()) {
-                task.note_shared_session(broker.address.clone()).await;
-                // A process that no hub hears may be the copy, so it gives way for a while.
-                let until = Instant::now() + takeovers::GIVE_WAY;
-                while task.metrics.connected.get() == 0 && Instant::now() < until {
-                    sleep(RETRY).await;
-                }
-            }
+        if !task.is_ready() {
+            sleep(RETRY).await;
+            continue;
         }
-        sleep(RETRY).await;
+        let bystander = match takeovers.are_suspected() {
+            true => timeout(2 * RETRY, broker.connect_bystander(task.log_time())).await.ok().and_then(Result::ok),
+            false => None,
+        };
+        let mut held = VecDeque::new();
+        let Err(error) = session(&broker, &mut subscriptions, &task, &mut store, &mut takeovers, &mut held).await;
+        let complaint = format!("{error:#}");
+        if task.metrics.mqtt_connected.set(0) == 1 || complaint != last_complaint {
+            tracing::warn!(broker = broker.address, "MQTT: {complaint}; trying again");
+        }
+        last_complaint = complaint;
+        // The broker sends these to nobody again.
+        for mut messages in held {
+            messages.retain(|(message, _)| message.qos == QoS::AtMostOnce);
+            drop(store.take(messages).await);
+        }
+        let is_alone = outlasts_retry(bystander).await;
+        let must_give_way = takeovers.ended(Instant::now(), is_alone && error.is::<HungUp>());
+        if takeovers.are_too_many() {
+            task.note_shared_session(broker.address.clone()).await;
+        }
+        let until = Instant::now() + takeovers::GIVE_WAY;
+        while must_give_way && task.metrics.connected.get() == 0 && Instant::now() < until {
+            sleep(RETRY).await;
+        }
     }
 }
 
+/// Waits until it is time to try again, and says whether nothing has hung up on the bystander too.
+async fn outlasts_retry(bystander: Option<Connection>) -> bool {
+    sleep(RETRY).await;
+    bystander.is_none_or(|mut connection| connection.next().now_or_never().is_none())
+}
+
+/// `held` has the messages that it has received and not yet taken.
 async fn session(
     broker: &Broker,
     subscriptions: &mut Subscriptions,
     task: &Handle,
     store: &mut Store,
+    takeovers: &mut Takeovers,
+    held: &mut VecDeque<Vec<Message>>,
 ) -> anyhow::Result<Infallible> {
     store.empty_spool_if_confirmed().await?;
     let (mut connection, resumed) =
         timeout(KEEP_ALIVE, broker.connect(task.log_time())).await.context("no answer")??;
     let (mut ping_at, mut heard) = (Instant::now() + KEEP_ALIVE / 2, true);
     subscriptions.reconnected();
+    store.redeliveries.connected(resumed);
+    takeovers.connected(Instant::now());
     let (mut replies, mut spool_at) = (Vec::new(), Instant::now());
+    // The acknowledgements of what is held, and its size.
+    let (mut unsent, mut held_bytes) = (Vec::new(), 0);
     loop {
         replies.extend(subscriptions.update(task.vocabulary()));
+        if let Some(save) = subscriptions.save()
+            && let Err(error) = task.background.run(save).await
+        {
+            tracing::warn!("MQTT: cannot save the list of filters: {error}");
+        }
         let mut packets = futures_util::stream::iter(std::mem::take(&mut replies)).map(Ok);
         timeout(KEEP_ALIVE, connection.send_all(&mut packets))
             .await
@@ -98,15 +145,27 @@ async fn session(
 
         // It wakes now and then, to see whether the mappings have changed.
         let wake_at = ping_at.min(Instant::now() + RETRY / 2);
-        if let Ok(messages) = timeout_at(wake_at, receive(&mut connection, subscriptions, task)).await {
+        let receiving = receive(&mut connection, subscriptions, &mut store.redeliveries, task);
+        if held_bytes >= MOST_HELD {
+            drop(receiving);
+            sleep_until(wake_at).await;
+        } else if let Ok(messages) = timeout_at(wake_at, receiving).await {
             heard = true;
             let mut messages = messages?;
             let owed = messages.iter().filter(|(message, _)| message.qos != QoS::AtMostOnce);
-            replies.extend(owed.map(|(message, _)| Packet::PubAck(PubAck::new(message.pkid))));
+            unsent.extend(owed.map(|(message, _)| Packet::PubAck(PubAck::new(message.pkid))));
+            held_bytes += messages.iter().map(|(message, _)| size_of::<Message>() + message.size()).sum::<usize>();
             // A retained message is a copy of one that a resumed session gets anyway. If it jumped the queue, the
             // older readings behind it would be rejected.
             messages.retain(|(message, _)| !(resumed && message.retain));
-            store.take(messages).await?;
+            held.extend((!messages.is_empty()).then_some(messages));
+        }
+        if takeovers.may_take(Instant::now(), task.metrics.connected.get() == 1) {
+            while let Some(messages) = held.pop_front() {
+                store.take(messages).await?;
+            }
+            replies.append(&mut unsent);
+            held_bytes = 0;
         }
         // If the session ended here, the broker would send again what has just been logged.
         if Instant::now() >= spool_at
@@ -115,9 +174,13 @@ async fn session(
             tracing::warn!("MQTT: {error:#}; trying again");
             spool_at = Instant::now() + SPOOL_RETRY;
         }
-        if Instant::now() >= ping_at {
+        let is_ping_due = Instant::now() >= ping_at;
+        if is_ping_due {
             ensure!(heard, "the broker fell silent");
             (ping_at, heard) = (Instant::now() + KEEP_ALIVE / 2, false);
+        }
+        if is_ping_due || store.redeliveries.wants_ping() {
+            store.redeliveries.ping_sent();
             replies.push(Packet::PingReq);
         }
     }
@@ -134,6 +197,7 @@ fn hung_up_if_reset(error: impl Into<anyhow::Error>) -> anyhow::Error {
 async fn receive(
     connection: &mut Connection,
     subscriptions: &mut Subscriptions,
+    redeliveries: &mut Redeliveries,
     task: &Handle,
 ) -> anyhow::Result<Vec<Message>> {
     let (mut messages, mut bytes) = (Vec::<Message>::new(), 0);
@@ -156,7 +220,7 @@ async fn receive(
                 task.metrics.mqtt_connected.set(1);
             }
             Frame::Whole(Packet::UnsubAck(reply)) => subscriptions.unsubscribed(reply.pkid),
-            Frame::Whole(Packet::PingResp) => {}
+            Frame::Whole(Packet::PingResp) => redeliveries.ping_answered(),
             Frame::Whole(_) => bail!("the broker sent a packet that it should not"),
         }
         let room = messages.len() < MAX_GROUP && bytes < MAX_PACKET;

@@ -1,15 +1,16 @@
 //! Puts each message somewhere safe before it is acknowledged: in the log, in the spool, or among the dead letters.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
-use anyhow::{Context, ensure};
-use rumqttc::Publish;
+use anyhow::Context;
+use rumqttc::{Publish, QoS};
 use tiertrack_log::MAX_BATCH;
 use tiertrack_mapping::Route;
 use tiertrack_protocol::depot::Incoming;
 use tiertrack_query::Time;
 
-use super::spool::{Spool, Spooled};
+use super::redeliveries::Redeliveries;
+use super::spool::{Damage, Spool, Spooled};
 use super::{DeadLetters, MAX_GROUP, Message, RETRY, Unusable};
 use crate::daemon::depot::parse::{self, BadBody, Batch};
 use crate::daemon::depot::task::Handle;
@@ -21,7 +22,11 @@ const SPOOLED_AT_ONCE: usize = 4096;
 pub struct Store {
     pub task: Handle,
     pub dead_letters: DeadLetters,
-    pub spool: Spool,
+    /// The parts of the spool, oldest first. There is at least one.
+    pub spools: Vec<Spool>,
+    /// The part whose loss has been listed, until it has been written afresh.
+    pub listed: Option<u64>,
+    pub redeliveries: Redeliveries,
     /// Dead letters that the disk had no room for: the latest `MAX_GROUP`.
     pub unkept: Vec<Unusable>,
 }
@@ -50,7 +55,7 @@ impl Store {
         for (why, excerpt) in malformed {
             task.note_malformed(why, excerpt).await;
         }
-        if !self.spool.is_empty()
+        if !self.spools.iter().all(Spool::is_empty)
             || batch.iter().flatten().any(|reading| reading.time > task.log_time().min(task.date()))
         {
             let spooled = self.spool_early_readings(&mut batch).await?;
@@ -58,6 +63,8 @@ impl Store {
             sources = kept.map(|(_, &source)| source).collect();
             self.log_spooled_before(&batch).await?;
         }
+        let batch = self.date_for_good(batch, &sources, &messages).await?;
+        self.redeliveries.taken(&messages);
         if !sources.is_empty() || !batch.extras.is_empty() {
             for (index, reason) in self.log(batch).await? {
                 messages[sources[index]].1.get_or_insert(reason);
@@ -71,6 +78,36 @@ impl Store {
         self.keep_unusable(messages.iter().filter_map(describe).collect()).await;
         task.metrics.mqtt_messages.inc_by(messages.len() as u64);
         Ok(())
+    }
+
+    /// Dates the readings that have no time, if the broker may send them again, and saves those times.
+    async fn date_for_good(
+        &mut self,
+        mut batch: Batch,
+        sources: &[usize],
+        messages: &[Message],
+    ) -> anyhow::Result<Batch> {
+        let mut undated = BTreeMap::<usize, Vec<usize>>::new();
+        for (index, &source) in sources.iter().enumerate() {
+            if batch.is_undated(index) && messages[source].0.qos != QoS::AtMostOnce {
+                undated.entry(source).or_default().push(index);
+            }
+        }
+        if undated.is_empty() {
+            return Ok(batch);
+        }
+        for (&source, indexes) in &undated {
+            let times = self.redeliveries.times_of(&messages[source].0).unwrap_or_default();
+            indexes.iter().zip(times).for_each(|(&index, &time)| batch.fix_date(index, time));
+        }
+        let mut batch = self.task.dated(batch).await?;
+        for (source, indexes) in undated {
+            let times = Vec::from_iter(indexes.iter().map(|&index| batch.time_of(index)));
+            indexes.iter().zip(&times).for_each(|(&index, &time)| batch.fix_date(index, time));
+            self.redeliveries.note(&messages[source].0, times);
+        }
+        self.task.background.run(self.redeliveries.save()).await.context("cannot save the times of messages")?;
+        Ok(batch)
     }
 
     /// Logs a batch, in parts if it is too wide for one. Returns the items that were rejected.
@@ -93,23 +130,30 @@ impl Store {
         }
     }
 
-    /// Says so if the spool is damaged. One wrong byte costs nothing, but more may have.
-    async fn note_spool_damage(&mut self, line: Option<Vec<u8>>) {
-        let Some(line) = line else { return };
-        let why = "the spool is damaged, so readings that were ahead of the depot's clock may be lost";
+    /// Says so if a part of the spool is damaged, and has the source list a loss if that may have cost readings.
+    async fn note_spool_damage(&mut self, number: u64, Damage { line, is_loss }: Damage) -> anyhow::Result<()> {
+        let why = match is_loss {
+            true => "the spool is damaged, so readings that were ahead of the depot's clock may be lost",
+            false => "the spool was damaged, and has been made good from its copy",
+        };
+        if is_loss && self.listed != Some(number) {
+            self.task.list_loss().await.context("cannot list the spool's loss")?;
+            self.listed = Some(number);
+        }
         self.task.note_malformed(why.to_owned(), parse::excerpt(&line)).await;
         self.keep_unusable(vec![Unusable::new(self.task.log_time(), b"", &line, why)]).await;
+        Ok(())
     }
 
     pub async fn empty_spool_if_confirmed(&mut self) -> anyhow::Result<()> {
-        let damage = self.spool.damage.take().filter(|_| self.spool.is_empty());
-        self.note_spool_damage(damage).await;
         self.keep_unusable(Vec::new()).await;
-        if let Some(earliest) = self.spool.earliest() {
-            // Each pass rewrites the spool, so while the doubt lasts, readings leave it a minute's worth at a time.
+        self.log_spooled(|spool| spool.needs_mending, |_| false).await?;
+        if let Some(earliest) = self.spools.iter().filter_map(Spool::earliest).min() {
+            // Each pass rewrites a part, so while the doubt lasts, readings leave it a minute's worth at a time.
             let limit = self.task.can_judge_to().await;
             if limit == Time::MAX || earliest <= self.task.date().min(limit) {
-                self.log_spooled(|reading| reading.time <= limit).await?;
+                let has_some = |spool: &Spool| spool.earliest().is_some_and(|earliest| earliest <= limit);
+                self.log_spooled(has_some, |reading| reading.time <= limit).await?;
             }
         }
         Ok(())
@@ -127,13 +171,13 @@ impl Store {
             is_known
         });
         if !early.is_empty() {
-            ensure!(
-                !self.spool.is_full(),
-                "too many readings are ahead of the depot's clock, so messages stay with the broker until a hub confirms the time"
-            );
-            let spool = self.spool.clone();
-            self.spool =
-                self.task.background.run(move || spool.with(&early)).await.context("cannot write the spool")?;
+            if let Some(full) = self.spools.last().filter(|spool| spool.is_full()) {
+                let why = "the disk is nearly full of readings that are ahead of the depot's clock, so messages stay with the broker";
+                self.spools.push(full.next().context(why)?);
+            }
+            let last = self.spools.last_mut().expect("there is always a part");
+            let spool = last.clone();
+            *last = self.task.background.run(move || spool.with(&early)).await.context("cannot write the spool")?;
         }
         Ok(indexes)
     }
@@ -145,17 +189,31 @@ impl Store {
             let time = if batch.is_undated(index) { self.task.date() } else { reading.time };
             newest.entry(reading.sensor).and_modify(|newest| *newest = time.max(*newest)).or_insert(time);
         }
-        if newest.iter().any(|(sensor, &time)| self.spool.has_before(sensor, time)) {
-            self.log_spooled(|reading| newest.get(reading.sensor).is_some_and(|&time| reading.time < time)).await?;
+        let has_some = |spool: &Spool| newest.iter().any(|(sensor, &time)| spool.has_before(sensor, time));
+        self.log_spooled(has_some, |reading| newest.get(reading.sensor).is_some_and(|&time| reading.time < time)).await
+    }
+
+    async fn log_spooled(
+        &mut self,
+        has_some: impl Fn(&Spool) -> bool,
+        is_due: impl Fn(Incoming) -> bool,
+    ) -> anyhow::Result<()> {
+        for part in 0..self.spools.len() {
+            if has_some(&self.spools[part]) {
+                self.log_part(part, &is_due).await?;
+            }
         }
+        self.spools.retain(|spool| spool.number == 0 || !spool.is_empty());
         Ok(())
     }
 
     /// They leave the spool last, so after a crash they are at worst duplicates.
-    async fn log_spooled(&mut self, is_due: impl Fn(Incoming) -> bool) -> anyhow::Result<()> {
-        let spool = self.spool.clone();
+    async fn log_part(&mut self, part: usize, is_due: impl Fn(Incoming) -> bool) -> anyhow::Result<()> {
+        let spool = self.spools[part].clone();
         let (all, damage) = self.task.background.run(move || spool.read()).await.context("cannot read the spool")?;
-        self.note_spool_damage(damage).await;
+        if let Some(damage) = damage {
+            self.note_spool_damage(self.spools[part].number, damage).await?;
+        }
         let (due, rest): (Vec<_>, Vec<_>) = all.into_iter().partition(|it| is_due(it.reading()));
         for readings in due.chunks(SPOOLED_AT_ONCE) {
             let mut batch = Batch::default();
@@ -168,9 +226,10 @@ impl Store {
             let unusable = self.log(batch).await?.into_iter().map(describe).collect();
             self.keep_unusable(unusable).await;
         }
-        let spool = self.spool.clone();
-        self.spool =
+        let spool = self.spools[part].clone();
+        self.spools[part] =
             self.task.background.run(move || spool.with_only(&rest)).await.context("cannot write the spool")?;
+        self.listed = None;
         Ok(())
     }
 

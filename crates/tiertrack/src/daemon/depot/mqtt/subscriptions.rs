@@ -1,14 +1,17 @@
 //! The filters that the broker has been asked for: the depot's own, and those of the fleet's mappings.
 
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::{fs, io};
 
 use anyhow::ensure;
 use rumqttc::{Packet, QoS, SubAck, Subscribe, SubscribeFilter, SubscribeReasonCode, Unsubscribe};
 use tiertrack_mapping::without_overlap;
 
 use crate::daemon::depot::vocabulary::Vocabulary;
+use crate::files::{self, Readers};
 
-/// It outlives a connection, as the broker's session does.
+/// It outlives a connection and a restart, as the broker's session does.
 pub struct Subscriptions {
     own: Vec<String>,
     /// What they were last worked out from, on this connection.
@@ -18,11 +21,28 @@ pub struct Subscriptions {
     last_id: u16,
     /// Dropped, and not yet acknowledged as such.
     dropped: Vec<String>,
+    path: PathBuf,
+    /// All that the broker may have, as that file lists them.
+    saved: Vec<String>,
 }
 
 impl Subscriptions {
-    pub fn new(own: Vec<String>) -> Subscriptions {
-        Subscriptions { own, vocabulary: None, asked: Vec::new(), last_id: 0, dropped: Vec::new() }
+    pub fn new(own: Vec<String>, data: &Path) -> Subscriptions {
+        let path = data.join("mqtt-filters");
+        let read = |file: Vec<u8>| serde_json::from_slice(&file).ok();
+        let mut saved: Vec<String> = fs::read(&path).ok().and_then(read).unwrap_or_default();
+        saved.retain(|filter| rumqttc::valid_filter(filter) && !filter.contains(char::is_control));
+        Subscriptions { own, vocabulary: None, asked: Vec::new(), last_id: 0, dropped: saved.clone(), path, saved }
+    }
+
+    /// The work of saving them, for another thread, if they have changed. It comes before the broker is asked.
+    pub fn save(&mut self) -> Option<impl FnOnce() -> io::Result<()> + use<>> {
+        if self.asked.iter().chain(&self.dropped).eq(&self.saved) {
+            return None;
+        }
+        self.saved = [&self.asked[..], &self.dropped[..]].concat();
+        let (path, json) = (self.path.clone(), serde_json::json!(self.saved).to_string());
+        Some(move || files::replace(&path, json, Readers::Everyone))
     }
 
     pub fn reconnected(&mut self) {

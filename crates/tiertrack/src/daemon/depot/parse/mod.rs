@@ -71,6 +71,8 @@ struct Item {
     value: i64,
     /// It came without a time, so [`Batch::date`] gives it one.
     is_undated: bool,
+    /// It has been given one for good.
+    is_fixed: bool,
 }
 
 /// Readings in order, some perhaps flawed. It owns its data, so it can cross threads.
@@ -137,7 +139,7 @@ impl Batch {
             let start = self.names.len();
             // One long name can stand for thousands of readings. What is kept of it is still too long to be any sensor's.
             self.names.push_str(&sensor[..sensor.ceil_char_boundary(MAX_NAME + 1)]);
-            Item { sensor: start..self.names.len(), time, value, is_undated: false }
+            Item { sensor: start..self.names.len(), time, value, is_undated: false, is_fixed: false }
         }));
         Ok(())
     }
@@ -171,9 +173,18 @@ impl Batch {
         for item in self.items.iter_mut().flatten().filter(|item| item.is_undated) {
             let name = &self.names[item.sensor.clone()];
             let last = lasts.entry(name).or_insert_with(|| last_logged(name).unwrap_or(0));
-            item.time = now.max(*last + 1);
-            *last = item.time;
+            item.time = if item.is_fixed { item.time } else { now.max(*last + 1) };
+            *last = item.time.max(*last);
         }
+    }
+
+    pub fn time_of(&self, index: usize) -> Time {
+        self.items[index].as_ref().map_or(0, |item| item.time)
+    }
+
+    /// Gives a reading that came without a time one that [`Batch::date`] leaves alone.
+    pub fn fix_date(&mut self, index: usize, time: Time) {
+        self.items[index].iter_mut().for_each(|item| (item.time, item.is_fixed) = (time, true));
     }
 
     fn note_extra(&mut self, name: &str) {
