@@ -75,7 +75,7 @@ Six, in which an interval missed the truth, have been neither met again nor expl
 | A restarted root was silent for over 10 s | [One cause](restarted-root-goes-silent.md) is fixed. The run that saw 10.4 s was never traced, and is listed |
 | An entry that no root can apply | [The known way to make one](duration-kills-every-root.md) is fixed. The rest is listed |
 | Two roots wait for a third after a power cut | Listed. [No fix is safe](root-reboot-with-one-down.md) |
-| A dead sensor stops a log from being trimmed | Listed. Retiring it [now works on a full disk](full-disk-refuses-configs.md) |
+| A dead sensor stops a log from being trimmed | [Fixed](dead-sensor-pins-the-log.md) |
 | A depot whose readings are over 8 days ahead is stale | Listed |
 | A current depot was archived 156 s behind | Listed, and [not met again](archive-left-open.md) |
 | A hub that kept restarting broke the limit | [Fixed](hub-restarts-break-limit.md) unless it can keep no file, which is listed |

@@ -21,6 +21,7 @@ mod pack;
 mod reader;
 mod recent;
 mod recovery;
+mod remnants;
 mod repair;
 mod reserve;
 mod scrub;

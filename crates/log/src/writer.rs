@@ -11,7 +11,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use tiertrack_query::{Gap, Log, Reading, Time, Tip, Visitor, gone};
+use tiertrack_query::{Gap, Log, Reading, Remnant, SensorNo, Time, Tip, Visitor, gone};
 
 use crate::checkpoint::Checkpoint;
 use crate::cut::Cuts;
@@ -22,7 +22,9 @@ use crate::mirror::{self, Mirror};
 use crate::recent::{Kept, Recent};
 use crate::reserve::{Reserve, with_room};
 use crate::segment::{Head, Segment};
-use crate::{Batch, Damage, Directory, Disk, DiskFile, Fault, MAX_BATCH, Reader, copies, folder, frame, recovery};
+use crate::{
+    Batch, Damage, Directory, Disk, DiskFile, Fault, MAX_BATCH, Reader, copies, folder, frame, recovery, remnants,
+};
 
 /// A segment is full at this size, which is about 35 minutes of a 40-sensor depot. It bounds what opening the log
 /// reads, what a reader holds in memory, and how long compressing a segment keeps the writer.
@@ -56,6 +58,8 @@ pub struct DiskLog {
     reserve: Option<Reserve>,
     /// Likewise.
     length: Option<Length>,
+    /// A write has found the disk full. Under a quota nothing else shows that room is short.
+    has_run_out: bool,
 }
 
 struct Active {
@@ -148,6 +152,7 @@ impl DiskLog {
     fn making_room(&mut self, write: impl Fn(&mut DiskLog) -> io::Result<()>) -> io::Result<()> {
         loop {
             let Err(error) = write(self) else { return Ok(()) };
+            self.has_run_out |= is_out_of_room(&error);
             let Reader { disk, segments, .. } = &self.synced;
             let has_made_room = is_out_of_room(&error)
                 && (mirror::forget_before(&**disk, segments.end.saturating_sub(1)).is_ok_and(|count| count > 0)
@@ -216,6 +221,7 @@ impl DiskLog {
             cuts: Cuts::default(),
             reserve: None,
             length: None,
+            has_run_out: false,
         })
     }
 
@@ -513,6 +519,18 @@ impl Log for DiskLog {
         self.recent = Recent::starting_after(end.last_time);
         self.firsts.get_mut().clear();
         folder::sweep(&**disk, first)
+    }
+
+    fn is_short_of_room(&self) -> bool {
+        self.has_run_out || !self.synced.disk.has_room_to_spare()
+    }
+
+    fn save_remnant(&mut self, sensor: SensorNo, remnant: &Remnant) -> io::Result<()> {
+        self.making_room(|log| remnants::write(&*log.synced.disk, sensor, remnant))
+    }
+
+    fn remnant(&self, sensor: SensorNo) -> io::Result<Option<Remnant>> {
+        remnants::read(&*self.synced.disk, sensor)
     }
 
     fn save_note(&mut self, note: &[u8]) -> io::Result<()> {

@@ -33,6 +33,15 @@ pub struct Replayed {
     pub previous: Option<Logged>,
 }
 
+/// The readings of a silent sensor that a new query could need, kept so that the log around them can be trimmed.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Remnant {
+    /// Each is the `previous` of the one before it here.
+    pub readings: Vec<Logged>,
+    /// The oldest has no `previous`.
+    pub is_whole: bool,
+}
+
 /// Tells one log's prefix from another's. A boot appends to only one log, so two prefixes of equal length that end in
 /// the same boot are the same prefix.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -125,6 +134,20 @@ pub trait Log {
 
     /// Lets the log forget batches logged before `time`. Tips at `time` and later are unaffected.
     fn trim(&mut self, time: Time) -> io::Result<()>;
+
+    /// Whether its disk will soon be full.
+    fn is_short_of_room(&self) -> bool {
+        false
+    }
+
+    /// Atomically replaces a sensor's remnant.
+    fn save_remnant(&mut self, _sensor: SensorNo, _remnant: &Remnant) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    fn remnant(&self, _sensor: SensorNo) -> io::Result<Option<Remnant>> {
+        Ok(None)
+    }
 
     /// Atomically replaces a small blob that is kept beside the readings.
     fn save_note(&mut self, note: &[u8]) -> io::Result<()>;

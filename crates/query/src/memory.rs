@@ -2,10 +2,11 @@
 //!
 //! Each reading is kept with its sensor's reading before it, so an earlier tip is found by undoing batches from the end.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use crate::{Gap, Log, Logged, Mark, Reading, Replayed, Time, Tip, Visitor, gone};
+use crate::{Gap, Log, Logged, Mark, Reading, Remnant, Replayed, SensorNo, Time, Tip, Visitor, gone};
 
 /// A clone stands for a copy of the disk.
 #[derive(Clone, Debug, Default)]
@@ -18,6 +19,7 @@ pub struct MemoryLog {
     damaged: Vec<Gap>,
     totals: Option<Vec<u8>>,
     note: Option<Vec<u8>>,
+    remnants: BTreeMap<SensorNo, Remnant>,
 }
 
 #[derive(Clone, Debug)]
@@ -125,6 +127,15 @@ impl Log for MemoryLog {
             self.trimmed = Some(Gap { after: -1, to: last.logged_at, newest: last.newest });
         }
         Ok(())
+    }
+
+    fn save_remnant(&mut self, sensor: SensorNo, remnant: &Remnant) -> io::Result<()> {
+        self.remnants.insert(sensor, remnant.clone());
+        Ok(())
+    }
+
+    fn remnant(&self, sensor: SensorNo) -> io::Result<Option<Remnant>> {
+        Ok(self.remnants.get(&sensor).cloned())
     }
 
     fn save_note(&mut self, note: &[u8]) -> io::Result<()> {

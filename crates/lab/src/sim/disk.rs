@@ -2,12 +2,13 @@
 
 use std::io;
 
-use tiertrack_query::{Gap, Log, MemoryLog, Reading, Time, Tip, Visitor};
+use tiertrack_query::{Gap, Log, MemoryLog, Reading, Remnant, SensorNo, Time, Tip, Visitor};
 
 #[derive(Clone, Debug, Default)]
 pub struct Disk {
     log: MemoryLog,
     pub full: bool,
+    pub is_nearly_full: bool,
     /// Whether it keeps room in reserve, and whether the next write may use that.
     pub has_reserve: bool,
     is_reserve_released: bool,
@@ -53,6 +54,18 @@ impl Log for Disk {
 
     fn save_note(&mut self, note: &[u8]) -> io::Result<()> {
         self.write(|disk| disk.log.save_note(note))
+    }
+
+    fn is_short_of_room(&self) -> bool {
+        self.is_nearly_full
+    }
+
+    fn save_remnant(&mut self, sensor: SensorNo, remnant: &Remnant) -> io::Result<()> {
+        self.write(|disk| disk.log.save_remnant(sensor, remnant))
+    }
+
+    fn remnant(&self, sensor: SensorNo) -> io::Result<Option<Remnant>> {
+        self.log.remnant(sensor)
     }
 
     fn release_reserve(&mut self) -> bool {

@@ -5,7 +5,7 @@ use std::fs;
 
 use fastrand::Rng;
 use tiertrack_log::{DiskLog, Scrub};
-use tiertrack_query::Log;
+use tiertrack_query::{Log, Logged, Remnant};
 
 use crate::faulty_disk::FaultyDisk;
 use crate::guarded::{append, named, open, read, sample};
@@ -111,4 +111,18 @@ fn a_backup_that_took_the_length_last_is_only_an_older_log() {
     let mut log = DiskLog::open(backup.path()).unwrap();
     append(&mut log, 50, 8).unwrap();
     assert_eq!((log.cut_ends(), log.damaged_files()), (vec![], 0));
+}
+
+#[test]
+fn a_remnant_outlasts_damage_to_either_of_its_files() {
+    let disk = FaultyDisk::default();
+    let readings = (1..50).rev().map(|n| Logged { logged_at: 1000 * n + n % 7, time: 990 * n, value: n * n % 13 - 6 });
+    let remnant = Remnant { readings: readings.collect(), is_whole: true };
+    sample(&disk, 1).save_remnant(2, &remnant).unwrap();
+    for name in ["remnant.2", "remnant.2.copy"] {
+        let mut files = disk.files();
+        spoil(&mut files, name, 10, 20);
+        let log = open(&FaultyDisk::holding(files)).unwrap();
+        assert_eq!((log.remnant(2).unwrap().as_ref(), log.remnant(1).unwrap()), (Some(&remnant), None));
+    }
 }

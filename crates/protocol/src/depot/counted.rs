@@ -8,7 +8,7 @@
 use std::io;
 use std::ops::ControlFlow;
 
-use tiertrack_query::{Gap, Layout, Log, Logged, Reading, SensorNo, Time, Tip, Visitor, gone, is_gone};
+use tiertrack_query::{Gap, Layout, Log, Logged, Reading, Remnant, SensorNo, Time, Tip, Visitor, gone, is_gone};
 
 use super::counting_history::CountingHistory;
 use super::settled::Settled;
@@ -192,6 +192,17 @@ impl Log for Counted<'_> {
 
     fn contains(&self, reading: Reading) -> io::Result<bool> {
         self.log.log.contains(reading)
+    }
+
+    /// It was made from the log as it counted then. Restored roots may have left out some of that.
+    fn remnant(&self, sensor: SensorNo) -> io::Result<Option<Remnant>> {
+        Ok(self.log.log.remnant(sensor)?.map(|mut remnant| {
+            if let Some(place) = remnant.readings.iter().position(|it| self.range_at(it.logged_at).is_some()) {
+                remnant.readings.truncate(place);
+                remnant.is_whole = false;
+            }
+            remnant
+        }))
     }
 
     fn note(&self) -> Option<&[u8]> {

@@ -1,9 +1,10 @@
 //! Forgetting old readings: only those that no answer needs, and that are in the archive unless the disk is full.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::ControlFlow;
 
-use tiertrack_query::{Evaluator, Log, Time, is_gone};
+use tiertrack_query::{Evaluator, Log, Logged, SensorNo, Time, is_gone};
 
 use super::Depot;
 use super::archive::needed_from;
@@ -24,13 +25,15 @@ pub(super) struct Ageing {
     advanced_at: Mono,
     /// What goes in the note.
     pub saved: Calendar,
+    /// The newest reading of each remnant that is known to be on disk.
+    remnants: BTreeMap<SensorNo, Logged>,
 }
 
 impl Ageing {
     pub fn new(now: Mono, saved: Calendar, last_logged: Option<Time>) -> Ageing {
         let mut calendar = saved;
         calendar.start_from(last_logged.unwrap_or(0));
-        Ageing { calendar, started_at: now, advanced_at: now, saved }
+        Ageing { calendar, started_at: now, advanced_at: now, saved, remnants: BTreeMap::new() }
     }
 }
 
@@ -43,7 +46,7 @@ impl<L: Log> Depot<L> {
     fn advance_calendar(&mut self, now: Now) {
         let clock = self.earliest_clock(now);
         let newest = self.log.tip().last.iter().flatten().map(|last| last.time).max().unwrap_or(clock);
-        let Ageing { calendar, started_at, advanced_at, saved } = &mut self.ageing;
+        let Ageing { calendar, started_at, advanced_at, saved, .. } = &mut self.ageing;
         calendar.advance(now.mono - std::mem::replace(advanced_at, now.mono), clock, newest);
         // A restart loses what is not saved, so that is kept to a small part of any run, however short.
         let may_lose = ((now.mono - *started_at) / 4).clamp(TRIM_EVERY / 2, SAVE_CALENDAR_EVERY);
@@ -76,7 +79,7 @@ impl<L: Log> Depot<L> {
     }
 
     /// A time before which every reading has expired, and none is needed for an answer from this confirmed cursor on.
-    fn trimmable(&self, now: Now, is_full: bool) -> io::Result<Option<(Time, Cursor)>> {
+    fn trimmable(&mut self, now: Now, is_full: bool) -> io::Result<Option<(Time, Cursor)>> {
         // An older layout cannot say what this one's windows need.
         let confirmed = self.snapshots.at_or_before(self.confirmed);
         let Some((evaluator, cursor)) = confirmed.filter(|(evaluator, _)| evaluator.is_of(&self.numbering.layout))
@@ -88,6 +91,27 @@ impl<L: Log> Depot<L> {
         // A query that is yet to be added may start with a window that a reading from the future is already in.
         let log = Counted::new(&self.log, &self.numbering.layout, *cursor, &self.history);
         let expired = expired.min(log.before(expired));
+        let mut silent = evaluator.long_silent(&log, cursor.fleet, expired, self.longest_for)?;
+        // The log is of more use than a remnant, which only queries read. One is made each time, since that is slow.
+        let (remnants, mut new) = (&mut self.ageing.remnants, None);
+        for &(sensor, last) in &silent {
+            if remnants.get(&sensor) == Some(&last)
+                || log.remnant(sensor)?.is_some_and(|it| it.readings.first() == Some(&last))
+            {
+                remnants.insert(sensor, last);
+            } else if new.is_none() && self.log.is_short_of_room() {
+                new = Some((sensor, last, evaluator.remnant(&log, sensor, last, self.longest_for)?));
+            }
+        }
+        if let Some((sensor, last, remnant)) = new {
+            match self.log.save_remnant(sensor, &remnant) {
+                Ok(()) => drop(remnants.insert(sensor, last)),
+                Err(error) => tracing::warn!(%error, "cannot set aside the last readings of a silent sensor"),
+            }
+        }
+        silent.retain(|(sensor, last)| remnants.get(sensor) == Some(last));
+        let evaluator = &evaluator.sparing(&Vec::from_iter(silent.iter().map(|it| it.0)));
+        let log = Counted::new(&self.log, &self.numbering.layout, *cursor, &self.history);
         let search = if is_full { Evaluator::most_trimmable } else { Evaluator::trimmable };
         let time = search(evaluator, &log, cursor.version, cursor.fleet, expired, self.longest_for)?;
         time.map(|time| log.trimmable(time).map(|time| (time, *cursor))).transpose()

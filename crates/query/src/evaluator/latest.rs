@@ -116,6 +116,10 @@ impl Latest {
         }
     }
 
+    pub fn forget(&mut self, sensor: SensorNo) {
+        self.last.get_mut(usize::from(sensor)).into_iter().for_each(|last| *last = None);
+    }
+
     pub fn last(&self, sensor: SensorNo) -> Option<Logged> {
         *self.last.get(usize::from(sensor))?
     }
@@ -146,7 +150,7 @@ pub(super) fn admitted(reading: Option<Logged>, floor: Floor) -> Option<Logged> 
 }
 
 /// Visits each sensor's readings backward from its entry in `chains`, for as long as `visit` says to go on. With each
-/// reading comes its `previous`, or `None` if the reading is in a gap. Stretches of the log that no chain points
+/// reading comes its `previous`, or `None` if the reading is in a gap and in no remnant. Stretches of the log that no chain points
 /// into are skipped, so a sensor that fell silent a year ago costs no more than one that did not.
 pub(super) fn follow_chains(
     log: &dyn Log,
@@ -175,7 +179,16 @@ pub(super) fn follow_chains(
             };
         }
         for (sensor, trimmed) in chains.extract_if(.., |_, head| head.logged_at > after) {
-            visit(sensor, trimmed, None);
+            let remnant = log.remnant(sensor)?.unwrap_or_default();
+            let mut older = remnant.readings.iter().copied().skip_while(|&it| it != trimmed);
+            let (is_whole, mut next) = (older.next().is_some() && remnant.is_whole, Some(trimmed));
+            while let Some(reading) = next {
+                let previous = older.next().map(|it| admitted(Some(it), floor)).or(is_whole.then_some(None));
+                next = previous.flatten();
+                if !visit(sensor, reading, previous) {
+                    break;
+                }
+            }
         }
         reach = (reach * 2).min(LONGEST_REACH);
     }

@@ -3,16 +3,52 @@
 //! What is kept must serve queries that nobody has asked yet. Whatever its `WHERE`, a query over `latest` with a `for` of
 //! `d` is decided by a sensor's readings back to the first that is `d` older than its last. So each working sensor keeps
 //! its readings back to one that is older than its last by the longest `for` there can be. Its last reading only gets
-//! newer, so that is enough for ever.
+//! newer, so that is enough for ever. A sensor that has fallen silent would so hold the whole log, unless it has a [`Remnant`].
 
 use std::io;
 
 use super::excursions::last_checkpoint;
-use super::latest::admitted;
+use super::latest::{admitted, follow_chains};
 use super::{Evaluator, first_open};
-use crate::{Log, Millis, SensorNo, Time, Version, is_gone};
+use crate::{Log, Logged, Millis, Remnant, SensorNo, Time, Version, is_gone};
 
 impl Evaluator {
+    /// The working sensors that logged nothing for `longest_for` up to `time`, with their last readings before that.
+    pub fn long_silent(
+        &self,
+        log: &dyn Log,
+        fleet: Version,
+        time: Time,
+        longest_for: Millis,
+    ) -> io::Result<Vec<(SensorNo, Logged)>> {
+        let tip = match log.tip_at(time.min(self.time)) {
+            Err(error) if is_gone(&error) => return Ok(Vec::new()),
+            tip => tip?,
+        };
+        let lasts = (0..=SensorNo::MAX).zip(tip.last).filter_map(|(no, last)| Some((no, admitted(last, self.floor)?)));
+        let is_silent = |last: &Logged| last.logged_at < time.min(self.time) - longest_for;
+        Ok(lasts.filter(|(no, last)| is_silent(last) && !self.plan.layout.is_over(*no, fleet, self.time)).collect())
+    }
+
+    /// A sensor's readings from `last` back to one that is `longest_for` older, and that one's `previous`.
+    pub fn remnant(&self, log: &dyn Log, sensor: SensorNo, last: Logged, longest_for: Millis) -> io::Result<Remnant> {
+        let mut remnant = Remnant { readings: vec![last], is_whole: false };
+        follow_chains(log, self.floor, [(sensor, last)].into(), |_, reading, previous| {
+            remnant.readings.extend(previous.flatten());
+            remnant.is_whole = previous == Some(None);
+            last.time - reading.time < longest_for
+        })?;
+        Ok(remnant)
+    }
+
+    /// One that is good only for saying what may be trimmed, and that keeps nothing for these sensors.
+    #[must_use]
+    pub fn sparing(&self, sensors: &[SensorNo]) -> Evaluator {
+        let mut evaluator = self.clone();
+        sensors.iter().for_each(|&sensor| evaluator.latest.forget(sensor));
+        evaluator
+    }
+
     /// A log time, no later than `wish`, before which the log may be trimmed. [`Evaluator::at`] can then still rebuild
     /// this state or a later one, for `version` or a later one, even with a new `for` of up to `longest_for`, and
     /// [`Evaluator::backfill`] can bring it up from `version`. It keeps nothing for the sensors that were retired by `fleet`.

@@ -400,15 +400,28 @@ fn known_issue_a_damaged_depot_waits_for_an_absent_neighbour_if_their_hub_has_re
     assert!(!source(&mut world).stale, "a depot whose disk was not lost is stale");
 }
 
+/// Its last readings go up and then stand still, and queries that are added after the trim still see that.
 #[test]
-#[should_panic(expected = "the log is not trimmed")]
-fn known_issue_a_dead_sensor_keeps_a_log_from_being_trimmed() {
-    let mut world = running(Plan { retention: 0, ..plan() });
-    world.sites[1].sensors.kill_first();
-    world.run_for(400_000).unwrap();
-    let mut trimmed_to = |depot: usize| world.sites[depot].disk().gaps().first().map_or(-1, |gap| gap.to);
-    assert!(trimmed_to(0) > EPOCH + 200_000);
-    assert!(trimmed_to(1) > EPOCH + 200_000, "the log is not trimmed");
+fn a_dead_sensor_does_not_keep_a_disk_that_is_short_of_room_from_being_trimmed() {
+    let held = |held_for| (Some(held_for), Some(Condition::Between(1, 100)));
+    let previous = (None, Some(Condition::Previous(std::cmp::Ordering::Greater, 0)));
+    for ((held_for, condition), expected) in [(held(12_000), 1.0), (held(18_000), 0.0), (previous, 1.0)] {
+        let mut world = hushed(Plan { retention: 0, ..plan() });
+        [COLD, COLD, COLD, 5000, 5000, 5000, 5000].into_iter().for_each(|value| read(&mut world, 0, value, 5000));
+        let died_at = now(&world);
+        let trimmed_to = |world: &mut World| world.sites[1].disk().gaps().first().map_or(-1, |gap| gap.to);
+        world.run_for(200_000).unwrap();
+        assert!(trimmed_to(&mut world) < died_at - 20_000, "with room, its last readings stay in the log");
+        world.sites[1].disk().is_nearly_full = true;
+        world.run_for(130_000).unwrap();
+        assert!(trimmed_to(&mut world) >= died_at - 6000, "the log is not trimmed");
+
+        after(&mut world, Action::Reboot { depot: 1, error: 0 }, 20_000);
+        let time = world.control.time(world.now);
+        put_query(&mut world, time, Question { every: None, held_for, condition, ..count(0) });
+        world.run_for(20_000).unwrap();
+        assert_eq!((all_rows(&mut world, 1)[0].value, source(&mut world).reset_at), (Some(expected), None));
+    }
 }
 
 /// The date that readings expire by was once saved only every hour.
