@@ -211,7 +211,7 @@ impl Observer {
         view.check_agrees(&cx, found);
         self.check_since(&view);
 
-        self.note_sources(&view, &mut request.showing);
+        self.note_sources(&view, at, &mut request.showing);
         self.record.uptakes.iter_mut().for_each(|uptake| uptake.note(&view, at));
         let (held_rows, held_by) = self.note_reach(&view, at);
         let (time, throttled, unsettled) = (view.time, view.throttled.clone(), self.unsettled(&view));
@@ -283,7 +283,7 @@ impl Observer {
 
     /// Records each state of each source once, however many clients see it. But a current state is recorded again once
     /// any client has seen the depot stale, or a wrong answer could hide between two right ones in the same state.
-    fn note_sources(&mut self, view: &View, showing: &mut Vec<usize>) {
+    fn note_sources(&mut self, view: &View, at: Ms, showing: &mut Vec<usize>) {
         showing.resize(view.sources.len(), usize::MAX);
         let restores = self.record.restores;
         let depots = self.record.depots.iter_mut().zip(&mut self.last_stale);
@@ -306,6 +306,7 @@ impl Observer {
                 Some(seen) => {
                     (seen.first, seen.last) = (seen.first.min(time), seen.last.max(time));
                     (seen.from, seen.until) = (seen.from.min(moment), seen.until.max(moment));
+                    seen.received[1] = seen.received[1].max(at);
                 }
                 None => sightings.push(Sighting {
                     source: source.clone(),
@@ -314,6 +315,7 @@ impl Observer {
                     last: time,
                     from: moment,
                     until: moment,
+                    received: [at, at],
                 }),
             }
         }

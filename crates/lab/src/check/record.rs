@@ -85,6 +85,8 @@ pub struct Sighting {
     pub last: Ms,
     pub from: Ms,
     pub until: Ms,
+    /// When the first and last of them came.
+    pub received: [Ms; 2],
 }
 
 /// An entry of `sources`, with numbers in place of names.

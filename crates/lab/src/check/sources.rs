@@ -31,6 +31,7 @@ struct Case<'a> {
     logged: HashMap<usize, Vec<Ms>>,
     silences: Vec<Range<Ms>>,
     wrong_clocks: Vec<Range<Ms>>,
+    wrong_root_clocks: Vec<Range<Ms>>,
     /// When the contract lets it stay stale although it has a path. A wrong clock is no such excuse.
     excused: Vec<Range<Ms>>,
 }
@@ -67,6 +68,7 @@ pub fn check(
             logged,
             silences,
             wrong_clocks,
+            wrong_root_clocks: faults.wrong_clocks(None),
             excused,
         };
         for seen in watched.depots[depot].sightings.iter().filter(|seen| restores.contains(&seen.restores)) {
@@ -186,9 +188,16 @@ impl Case<'_> {
         }
     }
 
-    fn check_fresh(&self, Sighting { source, first, last, from, until, .. }: &Sighting, found: &mut Violations) {
-        let name = self.name;
-        let long_gone = |gap: &&Range<Ms>| overdue(gap).contains(from) || overdue(gap).contains(until);
+    /// When an answer was really given. By a root's clock that is a few seconds behind, it passes for one that has waited in
+    /// its stream, so then only its arrival tells.
+    fn given_at(&self, moment: Ms, received: Ms) -> Ms {
+        if may_be_mistimed(&self.wrong_root_clocks, received, false) { received } else { moment }
+    }
+
+    fn check_fresh(&self, seen: &Sighting, found: &mut Violations) {
+        let (name, Sighting { source, first, last, from, until, received, .. }) = (self.name, seen);
+        let ends = [self.given_at(*from, received[0]), self.given_at(*until, received[1])];
+        let long_gone = |gap: &&Range<Ms>| ends.iter().any(|end| overdue(gap).contains(end));
         if let Some(gap) = self.silences.iter().find(long_gone) {
             found.add(Kind::HiddenStale, *until, || format!("{name} is gone since {}, but {source:?}", gap.start));
         }
@@ -241,7 +250,8 @@ impl Case<'_> {
             let overdue = overdue(gap);
             let hides =
                 |answer: &&Answered| !stale.iter().any(|seen| (seen.from..=seen.until).contains(&answer.moment));
-            for answer in self.watched.answers.iter().filter(|it| overdue.contains(&it.moment)).filter(hides) {
+            let is_overdue = |answer: &&Answered| overdue.contains(&self.given_at(answer.moment, answer.received));
+            for answer in self.watched.answers.iter().filter(is_overdue).filter(hides) {
                 found.add(Kind::HiddenStale, answer.moment, || format!("{name} is gone since {}", gap.start));
             }
         }

@@ -15,6 +15,7 @@ use tiertrack_series::{Decoder, Ranges, Upload};
 
 use super::action::Action;
 use super::clock::{EPOCH, Instant, NEVER};
+use super::gap::Gaps;
 use super::net::Host;
 use super::oracle::Demands;
 use super::pick;
@@ -171,7 +172,8 @@ impl World {
             ensure!(self.plan.has_archive || source.archived_to.is_none(), "there is no archive: {source:?}");
             let (shelf, truth) = (&mut shelves[depot], &self.oracle.truths[depot]);
             let had_room = !self.sites[depot].was_full;
-            shelf.follow(source, truth, had_room, found, excused).with_context(|| format!("{source:?}"))?;
+            let gaps = shelf.follow(source, truth, had_room, found, excused).with_context(|| format!("{source:?}"))?;
+            self.oracle.gaps.extend(gaps);
 
             let lag = source.covered_to.unwrap_or(EPOCH) - source.archived_to.unwrap_or(EPOCH);
             let leaps = source.covered_to > shelf.covered_to.map(|before| before + 10_000);
@@ -185,18 +187,21 @@ impl World {
         Ok(())
     }
 
-    /// For a network at rest.
-    pub fn check_all_archived(&self) -> Result<()> {
+    /// For a network at rest. Returns the gaps that it met.
+    pub fn check_all_archived(&self) -> Result<Gaps> {
+        let mut gaps = Gaps::new();
         for depot in self.oracle.roster.working_depots().filter(|_| self.plan.has_archive) {
             let (checked, facts) = (self.store.shelves[depot].checked, &self.oracle.truths[depot].facts);
             ensure!(checked == facts.len(), "a reading was never archived: d{depot} {:?}", facts[checked]);
             // A copy may have passed over what the depot's own disk has.
-            let mut missing =
-                facts.iter().filter(|it| !self.store.shelves[depot].stored.contains(&key(it.logged.reading)));
-            let owed = missing.find(|it| !self.oracle.truths[depot].may_have_lost(&it.logged, false));
-            ensure!(owed.is_none(), "a reading on the disk was never archived: d{depot} {owed:?}");
+            for fact in facts.iter().filter(|it| !self.store.shelves[depot].stored.contains(&key(it.logged.reading))) {
+                let gap = self.oracle.truths[depot].may_have_lost(&fact.logged, false);
+                gaps.extend(
+                    gap.with_context(|| format!("a reading on the disk was never archived: d{depot} {fact:?}"))?,
+                );
+            }
         }
-        Ok(())
+        Ok(gaps)
     }
 }
 
@@ -208,7 +213,8 @@ impl Shelf {
         had_room: bool,
         found: &mut u64,
         excused: &mut u64,
-    ) -> Result<()> {
+    ) -> Result<Gaps> {
+        let mut gaps = Gaps::new();
         ensure!(source.archived_to >= self.shown, "archived_to moved backward: from {:?}", self.shown);
         ensure!(source.archived_to <= source.covered_to, "archived_to has passed covered_to");
         self.shown = source.archived_to;
@@ -223,12 +229,13 @@ impl Shelf {
                 continue;
             }
             let at = fact.logged.logged_at;
-            ensure!(truth.may_have_lost(&fact.logged, had_room), "the archive lacks a reading: {:?}", fact.logged);
+            let gap = truth.may_have_lost(&fact.logged, had_room);
+            gaps.extend(gap.with_context(|| format!("the archive lacks a reading: {:?}", fact.logged))?);
             let is_owned_up_to = Ranges::of(at - 1, at).without(&self.lost).is_empty();
             ensure!(is_owned_up_to, "the archive hides that it lacks a reading: {:?}", fact.logged);
             ensure!(source.unarchived.is_some_and(|it| it.to >= at), "a loss is not shown: {:?}", fact.logged);
             *excused += 1;
         }
-        Ok(())
+        Ok(gaps)
     }
 }

@@ -417,8 +417,13 @@ impl Ruling {
             };
             let describe = || format!("from {first:?} to {:?} is {excursion:?}", run.end);
             let end = run.end.map(|(end, is_cut)| (end.max(run.readings[skipped].reading.time), is_cut));
+            // Restored roots may be told when the depot heard of a retirement, which is before the report that shows it.
+            let is_told = truth.has_gone_back && scene.roster.depots[depot].sensors[sensor].retired_in.is_some();
+            let last = run.readings[run.readings.len() - 1].logged_at;
+            let is_sooner = |(end, is_cut)| is_told && is_cut && (Some(last)..Some(end)).contains(&excursion.end);
             ensure!(
-                excursion.end.map(|end| (end, excursion.is_cut)) == end,
+                excursion.end.map(|end| (end, excursion.is_cut)) == end
+                    || excursion.is_cut && end.is_some_and(is_sooner),
                 "an excursion ends wrongly: {}",
                 describe()
             );

@@ -10,6 +10,18 @@ pub enum Gap {
     /// An acknowledged reading is on a disk, and is listed as lost instead of counting:
     /// `known_issue_an_old_copy_doubts_a_reading_that_is_just_newer_than_the_last_covered_one`
     ReadingInDoubt,
+    /// After a lost disk, a reading was rejected though it is newer than all that its sensor has had covered:
+    /// `known_issue_an_old_copy_doubts_a_reading_that_is_just_newer_than_the_last_covered_one`
+    RejectedInDoubt,
+    /// A reading that counted from one disk is never archived, though the depot's present disk has it too:
+    /// `known_issue_a_depot_doubts_its_readings_of_a_sensor_that_a_copy_has_heard_since`
+    UnarchivedThoughOnDisk,
+    /// A backup has readings that damage destroyed, but they do not come to count, or to be archived:
+    /// `known_issue_a_backup_does_not_bring_back_readings_that_were_listed_as_lost`
+    DamageOutlastsBackup,
+    /// A sensor's `latest` is older than a reading of it that another disk has counted:
+    /// `known_issue_a_returning_depot_takes_its_own_older_reading_for_the_latest`
+    OlderReadingIsLatest,
     /// A true reading was rejected by a clock that is behind, and that the root had confirmed:
     /// `known_issue_a_wrong_clock_that_the_root_shares_rejects_true_readings`
     RejectedByWrongClock,
@@ -34,6 +46,8 @@ pub enum Gap {
     /// A depot whose disk was not lost waited for its old hub's other depots:
     /// `known_issue_a_damaged_depot_waits_for_an_absent_neighbour_if_their_hub_has_restarted`
     StaleWaitingWithOwnDisk,
+    /// A depot with a path is stale because its disk is full: `known_issue_a_depot_with_a_full_disk_is_stale`
+    StaleWithFullDisk,
     /// A row is not current, and never will be, because of a lost disk:
     /// `known_issue_a_new_querys_window_that_was_on_a_lost_disk_is_held_for_good`
     HeldForGood,

@@ -21,6 +21,7 @@ mod expected;
 mod gap;
 pub mod hostile;
 mod ingress;
+mod mixtures;
 mod net;
 #[cfg(test)]
 mod older_logs;
@@ -50,7 +51,7 @@ use anyhow::Result;
 use rayon::prelude::*;
 use serde_json::json;
 
-use self::gap::Gap;
+use self::gap::{Gap, Gaps};
 use self::plan::Plan;
 use self::trial::{Counts, Summary, Violation};
 
@@ -145,8 +146,10 @@ fn run_seed(args: &Args, seed: u64) -> Outcome {
     let others =
         plan.with_wrong_boots().into_iter().chain(plan.with_storage_faults()).chain(plan.with_richer_queries());
     let others = others.chain(plan.with_corrections()).chain(plan.with_history()).chain(plan.with_resets());
+    let others = others.chain(plan.with_everything());
     let plans = [plan].into_iter().chain(others);
     let mut outcome = plans.map(|plan| run_plan(args, plan)).fold(rewind(args, seed), Outcome::and);
+    outcome = outcome.and(rewind_with_lost_disks(args, seed));
     outcome.excused.values_mut().for_each(|plans| *plans = 1);
     // Other settings make another world of a seed.
     if args.tune.is_empty() && args.forbid.is_empty() {
@@ -166,6 +169,17 @@ fn rewind(args: &Args, seed: u64) -> Outcome {
     }
 }
 
+fn rewind_with_lost_disks(args: &Args, seed: u64) -> Outcome {
+    match trial::guard(|| rewinds::lost_disks::run_seed(seed, args.trace)) {
+        Ok(gaps) => Outcome { excused: count(&gaps), ..Outcome::default() },
+        Err(violation) => Outcome { violations: vec![(seed, violation)], ..Outcome::default() },
+    }
+}
+
+fn count(gaps: &Gaps) -> Counts {
+    gaps.iter().map(|gap| (format!("{gap:?}"), 1)).collect()
+}
+
 fn run_plan(args: &Args, mut plan: Plan) -> Outcome {
     let seed = plan.seed;
     if args.shrink {
@@ -177,10 +191,7 @@ fn run_plan(args: &Args, mut plan: Plan) -> Outcome {
         println!("{plan}");
     }
     match trial::run(&plan, args.trace) {
-        Ok(Summary { exercised, gaps }) => {
-            let excused = gaps.iter().map(|gap| (format!("{gap:?}"), 1)).collect();
-            Outcome { exercised, excused, ..Outcome::default() }
-        }
+        Ok(Summary { exercised, gaps }) => Outcome { exercised, excused: count(&gaps), ..Outcome::default() },
         Err(violation) => Outcome { violations: vec![(seed, violation)], ..Outcome::default() },
     }
 }

@@ -16,6 +16,8 @@ use super::roster::Node;
 const USER_TIMEOUT: Millis = 2500;
 const FIRST_RETRY: Millis = 200;
 const DIAL_RETRY: Millis = 1000;
+/// A link that adds this much each way is still a path, in the sense of promise 6.
+const SLIGHT_DELAY: Millis = 600;
 const LONGEST_RETRY: Millis = 120_000;
 /// How long the kernel keeps trying for a socket that its process has closed.
 const LINGER: Millis = 50_000;
@@ -138,9 +140,11 @@ impl Net {
         self.hosts.get(&node).copied().unwrap_or_default()
     }
 
-    /// Whether both nodes run, and nothing troubles the path between them either way.
+    /// Whether both nodes run, and nothing troubles the path between them either way, but for a slight delay on a wide link.
     pub fn is_clear(&self, a: Node, b: Node) -> bool {
-        let is_troubled = self.troubles.iter().any(|trouble| trouble.applies(a, b) || trouble.applies(b, a));
+        let is_narrow = [a, b].iter().any(|node| self.speeds.contains_key(node));
+        let mut troubles = self.troubles.iter().filter(|it| is_narrow || it.delay.is_none_or(|it| it > SLIGHT_DELAY));
+        let is_troubled = troubles.any(|trouble| trouble.applies(a, b) || trouble.applies(b, a));
         !is_troubled && self.host(a) == Host::Up && self.host(b) == Host::Up
     }
 

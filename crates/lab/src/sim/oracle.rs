@@ -142,6 +142,7 @@ impl Oracle {
     pub fn go_back_to(&mut self, backup: Oracle) {
         self.truths.iter_mut().zip(backup.truths).for_each(|(truth, then)| truth.go_back_to(then));
         (self.watches, self.excursions, self.version) = (backup.watches, backup.excursions, backup.version);
+        self.heard = backup.heard;
     }
 
     pub fn check(&mut self, now: Instant, state: &State, answers: &Answers, all: bool, demands: Demands) -> Result<()> {
@@ -230,7 +231,8 @@ impl Oracle {
         let entry = &self.roster.depots[depot];
         let shown = || entry.sensors.iter().enumerate().filter(|&(no, _)| entry.shows(no, source.fleet));
         for (number, sensor) in shown().filter(|_| !is_retired) {
-            let (name, last) = (&sensor.name, truth.chain(number, truth.covered_to).next().map(|fact| fact.logged));
+            let fact = truth.chain(number, truth.covered_to).next();
+            let (name, last) = (&sensor.name, fact.map(|fact| fact.logged));
             // The depot may have heard of a later profile than its cursor's.
             let later = sensor.profiles.iter().filter(|it| it.0 > Some(source.fleet)).map(|it| it.1);
             let graces = later.chain([sensor.profile_in(source.fleet)]).map(|it| 2 * it.period.unwrap_or(0));
@@ -242,7 +244,9 @@ impl Oracle {
                 }
                 None => {
                     // Log time is slowed by up to a twentieth while it is ahead.
-                    let is_really_recent = |last: Logged| now - last.at <= most * 20 / 19 + 10_000;
+                    // A period goes by `logged_at`, and "a reading that is logged again gets a later `logged_at`".
+                    let is_redated = most > 0 && fact.is_some_and(|fact| fact.is_logged_again);
+                    let is_really_recent = |last: Logged| is_redated || now - last.at <= most * 20 / 19 + 10_000;
                     let is_recent = |last: Logged| {
                         // A period is promised by `logged_at`, and a log that is ahead leaves out the depot's downtime.
                         let is_dated_ahead = most > 0 && last.logged_at > time;

@@ -45,6 +45,7 @@ pub struct Plan {
     pub has_archive: bool,
     pub true_clocks: bool,
     pub unruly_sensors: bool,
+    pub may_damage_nothing: bool,
     /// Each with when it is due, not counting outages. In order.
     pub steps: Vec<(Millis, Action)>,
     pub ending: Ending,
@@ -83,6 +84,7 @@ impl Plan {
             has_archive: false,
             true_clocks: true,
             unruly_sensors: false,
+            may_damage_nothing: false,
             steps: Vec::new(),
             ending: Ending::Healed,
             forbidden: Vec::new(),
@@ -130,6 +132,7 @@ impl Plan {
             has_archive: false,
             true_clocks: rng.u32(0..3) > 0,
             unruly_sensors: rng.bool(),
+            may_damage_nothing: false,
             steps: Vec::new(),
             ending,
             forbidden: Vec::new(),

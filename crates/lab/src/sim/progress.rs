@@ -34,6 +34,8 @@ pub struct Progress {
     /// By hub, until when it was last down or out of the leader's reach; and by depot and hub, when they last had a link.
     lost_until: BTreeMap<usize, Instant>,
     linked_at: BTreeMap<(usize, usize), Instant>,
+    /// By depot, until when its disk was last full.
+    full_until: BTreeMap<usize, Instant>,
     /// By depot, when the root last named others that it was waiting for.
     waited_at: BTreeMap<usize, Instant>,
     /// When a hub last asked for depots from another.
@@ -69,7 +71,9 @@ impl World {
         }
         for (depot, site) in self.sites.iter_mut().enumerate() {
             // A depot that is not in the fleet is refused by every hub.
-            let can_log = !site.disk().full && !self.oracle.roster.depots[depot].retired;
+            let can_log = !self.oracle.roster.depots[depot].retired;
+            let until = self.progress.full_until.entry(depot).or_insert(-NEVER);
+            *until = if site.disk().full { NEVER } else { self.now.min(*until) };
             // Nor has one a way in while a copy may hold its place.
             let can_log = can_log && self.oracle.truths[depot].rival.is_none();
             for hub in 0..self.relays.len() {
@@ -108,6 +112,9 @@ impl World {
         };
         let mut fresh = connected & bits(&|depot| !source(depot).is_some_and(|it| is_waived(depot, it)));
         let stale = bits(&|depot| source(depot).is_some_and(|it| it.stale));
+        let was_full = bits(&|depot| self.progress.full_until.get(&depot).is_some_and(|&at| at > self.now - PATIENCE));
+        self.oracle.gaps.extend((fresh & stale & was_full != 0).then_some(Gap::StaleWithFullDisk));
+        fresh &= !was_full;
         let is_throttled = |depot| source(depot).is_some_and(|it| answers.throttled.iter().any(|hub| it.hub == hub));
         if may_throttle && connected & stale & bits(&is_throttled) != 0 && !self.ingress.is_in_use(self.now) {
             self.oracle.gaps.insert(Gap::ThrottledBelowThreeQuarters);

@@ -89,6 +89,9 @@ impl Plan {
             if is_displaced {
                 then(rng, (5000, 20_000), Action::Displace { depot });
                 then(rng, (5000, 50_000), Action::StopCopy { depot });
+                if rng.bool() {
+                    then(rng, (0, 0), Action::Reboot { depot, error: 0 });
+                }
             } else {
                 then(rng, (0, 3000), Action::Restore { depot });
                 then(rng, (0, 3000), Action::Start { node });

@@ -4,8 +4,7 @@
 //! knows only what each depot acknowledged and under which labels. Every covered reading must count under just those, in
 //! windows, in `latest` and in excursions, and nothing may be listed as lost.
 
-#[cfg(test)]
-mod lost_disks;
+pub mod lost_disks;
 
 use std::collections::{BTreeMap, BTreeSet};
 

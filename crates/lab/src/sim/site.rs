@@ -145,12 +145,6 @@ impl Site {
         };
         let is_outdated = |&reading: &Reading| sensor_for(reading).is_some_and(|no| entry.sensors[no].retired);
         self.logged_under_old_labels += u64::from(receipt.rejected.is_empty() && batch.iter().any(is_outdated));
-        truth.receipt(
-            batch,
-            &receipt,
-            boot,
-            at,
-            Excuses { sensor_for, clock, has_gaps: !depot.log().gaps().is_empty() },
-        )
+        truth.receipt(batch, &receipt, boot, at, Excuses { sensor_for, clock, gaps: depot.log().gaps() })
     }
 }

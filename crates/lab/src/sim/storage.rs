@@ -74,13 +74,18 @@ impl World {
             times.push(logged_at);
             ControlFlow::Continue(())
         })?;
+        // A disk that has just been replaced may have nothing to damage.
+        if times.is_empty() && self.plan.may_damage_nothing {
+            return if was_up { self.start(node) } else { Ok(()) };
+        }
         let first = times.len().saturating_sub(1) * usize::from(percent.min(100)) / 100;
         let hit = times.get(first).zip(times[first..].iter().take(batches).next_back());
         let gap = hit
             .and_then(|(from, to)| disk.damage(from - 1, *to))
             .context("a fault had no effect: no batch to damage")?;
         // A new query may need readings that the saved totals do not stand in for.
-        let changes_needs = |step: &(Millis, Action)| matches!(step.1, Action::PutQuery { .. });
+        let changes_needs =
+            |step: &(Millis, Action)| matches!(step.1, Action::PutQuery { .. } | Action::PutRicherQuery { .. });
         let is_harmless = Some(gap.to) <= saved_to && !self.plan.steps.iter().any(changes_needs);
         self.oracle.truths[depot].damaged(gap, is_harmless);
         if was_up { self.start(node) } else { Ok(()) }

@@ -94,7 +94,7 @@ pub fn come_to_rest(world: &mut World) -> Result<()> {
     }
 }
 
-fn check_rest(world: &World) -> Result<()> {
+fn check_rest(world: &mut World) -> Result<()> {
     let (answers, demands) = &world.shown;
     // Below the default limit, empty reports alone can be too much. Everything must then arrive all the same.
     let may_lag = world.plan.tuning.limit_ppm < Tuning::default().limit_ppm;
@@ -107,7 +107,8 @@ fn check_rest(world: &World) -> Result<()> {
     }
     world.check_damage_is_shown()?;
     world.check_corrections_are_shown()?;
-    world.check_all_archived()?;
+    let gaps = world.check_all_archived()?;
+    world.oracle.gaps.extend(gaps);
     world.control.state.audit_allowances(true).map_err(|why| anyhow!("allowance has leaked: {why}"))
 }
 

@@ -44,6 +44,8 @@ pub struct History {
     last_times: Vec<Option<Time>>,
     /// It was restored from a backup, so the depot may not know what has been covered.
     is_copy: bool,
+    /// How many readings it held when it was put in.
+    inherited: usize,
     /// What was damaged, each with whether its saved totals stood in for that.
     damaged: Vec<(Gap, bool)>,
     trimmed: Option<Gap>,
@@ -54,6 +56,7 @@ pub struct History {
 pub struct Fact {
     /// It counted after newer readings of its sensor had, from another disk.
     is_early: bool,
+    pub is_logged_again: bool,
     pub logged: Logged,
     pub previous: Option<Reading>,
 }
@@ -64,7 +67,8 @@ pub struct Excuses<'a> {
     /// value is outside its range.
     pub sensor_for: &'a dyn Fn(Reading) -> Option<usize>,
     pub clock: Time,
-    pub has_gaps: bool,
+    /// What its log no longer has.
+    pub gaps: Vec<Gap>,
 }
 
 #[derive(Clone)]
@@ -91,6 +95,8 @@ pub struct DepotTruth {
     /// The keys of the readings that count, and of those that have been listed as in doubt.
     counted_keys: HashSet<Key>,
     doubted: HashSet<Key>,
+    /// Those that were destroyed, and are listed as lost at the time where they would have counted.
+    listed: HashSet<Key>,
     /// By device, the newest time that is covered.
     newest_of: Vec<Time>,
     logged_again: usize,
@@ -98,7 +104,7 @@ pub struct DepotTruth {
     pub confirmed_at: Option<Instant>,
     lost: Vec<LostRange>,
     /// The roots have been restored, so they may ask for what it had every right to forget.
-    has_gone_back: bool,
+    pub has_gone_back: bool,
     /// And they have counted nothing since.
     is_at_backup: bool,
     /// How many of `resets` were not for a lost disk.
@@ -130,6 +136,7 @@ impl DepotTruth {
             rivals: 0,
             counted_keys: HashSet::new(),
             doubted: HashSet::new(),
+            listed: HashSet::new(),
             newest_of: Vec::new(),
             logged_again: 0,
             displaced: 0,
@@ -153,7 +160,7 @@ impl DepotTruth {
     }
 
     pub fn backup(&self) -> History {
-        History { is_copy: true, ..self.disk().clone() }
+        History { is_copy: true, inherited: self.disk().logged.len(), ..self.disk().clone() }
     }
 
     pub fn replace_disk(&mut self, history: History) {
@@ -238,18 +245,25 @@ impl DepotTruth {
         self.disks.iter().filter_map(|disk| Some(disk.trimmed?.to)).max()
     }
 
-    /// Whether a reading that counts is missing from the disk that was last counted from. One that always had room trims none early.
-    pub fn may_have_lost(&self, logged: &Logged, had_room: bool) -> bool {
-        let disk = &self.disks[self.counted.0];
-        let own = disk.logged.iter().find(|own| (own.key(), own.boot) == (logged.key(), logged.boot));
-        let mut gaps = disk.damaged.iter().map(|it| it.0).chain(disk.trimmed.filter(|_| !had_room));
-        // One that the disk has in doubt is not known to count.
+    /// Whether a reading that counts may be missing from the archive, and the gap if that rests on one. Some disk that can be
+    /// speaking for the depot must lack it. One that always had room trims none early.
+    pub fn may_have_lost(&self, logged: &Logged, had_room: bool) -> Option<Option<gap::Gap>> {
         let is_in_doubt =
             |at: Time| self.resets.iter().any(|reset| reset.0 >= logged.logged_at && self.is_lost(at.max(reset.0 + 2)));
-        self.is_estranged()
-            || own.is_none_or(|own| {
-                gaps.any(|gap| gap.holds(own.logged_at)) || disk.is_copy && is_in_doubt(own.logged_at)
-            })
+        let excuse = |disk: &History| {
+            let Some(own) = disk.logged.iter().find(|own| own.key() == logged.key()) else { return Some(None) };
+            let mut gaps = disk.damaged.iter().map(|it| it.0).chain(disk.trimmed.filter(|_| !had_room));
+            if gaps.any(|gap| gap.holds(own.logged_at)) {
+                return Some(None);
+            }
+            if self.was_damaged(own) {
+                return Some(Some(gap::Gap::DamageOutlastsBackup));
+            }
+            let is_moved = own.logged_at != logged.logged_at;
+            let is_unknown = own.boot != logged.boot || disk.is_copy && (is_moved || is_in_doubt(own.logged_at));
+            is_unknown.then_some(Some(gap::Gap::UnarchivedThoughOnDisk))
+        };
+        [self.counted.0, self.current].into_iter().chain(self.rival).filter_map(|no| excuse(&self.disks[no])).min()
     }
 
     /// Restored roots do not know how far it was archived, and take what it has trimmed since for lost.
@@ -263,7 +277,21 @@ impl DepotTruth {
     fn may_doubt(&self, disk: &History) -> bool {
         let own: HashSet<_> = disk.logged.iter().map(|it| (it.key(), it.boot)).collect();
         let lacks_some = self.facts.iter().any(|fact| !own.contains(&(fact.logged.key(), fact.logged.boot)));
-        lacks_some || disk.trimmed.is_some() && self.has_gone_back
+        // An empty disk takes no reading until it knows what is covered.
+        let may_be_unaware = disk.is_copy || self.rivals > 0 || self.has_gone_back;
+        may_be_unaware && lacks_some || disk.trimmed.is_some() && self.has_gone_back
+    }
+
+    /// The newest time that a device's reading may have and still be in doubt, if these are the newest that are covered.
+    fn doubt_ends(newest_of: &[Time], device: usize) -> Time {
+        let own = newest_of.get(device).map_or(-1, |newest| newest + DOUBT);
+        own.min(newest_of.iter().copied().fold(-1, Time::max))
+    }
+
+    /// Whether damage has destroyed this reading on any disk.
+    fn was_damaged(&self, logged: &Logged) -> bool {
+        let is_hit = |disk: &&History| disk.damaged.iter().any(|it| it.0.holds(logged.logged_at));
+        self.disks.iter().filter(is_hit).any(|disk| disk.logged.contains(logged))
     }
 
     fn is_lost(&self, logged_at: Time) -> bool {
@@ -328,18 +356,21 @@ impl DepotTruth {
             let (disk, sensor) = (self.disk(), usize::from(reading.sensor));
             let is_old = Some(reading.time) <= disk.last_times.get(sensor).copied().flatten();
             let is_same =
-                |it: &Logged| (it.device, it.reading.time, it.reading.value) == (sensor, reading.time, reading.value);
-            let (is_logged, counts_as) = (is_old && disk.logged.iter().rev().any(is_same), (may.sensor_for)(reading));
+                |it: &&Logged| (it.device, it.reading.time, it.reading.value) == (sensor, reading.time, reading.value);
+            let logged_at = disk.logged.iter().rev().take_while(|_| is_old).find(is_same).map(|it| it.logged_at);
+            let (is_logged, counts_as) = (logged_at.is_some(), (may.sensor_for)(reading));
             if let Some((_, why)) = receipt.rejected.iter().find(|rejected| rejected.0 == index) {
-                let newest = self.newest_ever.get(sensor).map_or(-1, |newest| newest + DOUBT);
-                let may_have_counted =
-                    || reading.time <= newest && (self.disks.len() > 1 || self.has_gone_back && disk.trimmed.is_some());
-                let is_excused = match is_old {
+                let is_bad = match is_old {
                     _ if reading.time < YEAR_2000 => true,
-                    true => !is_logged || may.has_gaps,
-                    false => counts_as.is_none() || reading.time > may.clock + 60_000 || may_have_counted(),
+                    true => logged_at.is_none_or(|at| may.gaps.iter().any(|gap| gap.holds(at))),
+                    false => counts_as.is_none() || reading.time > may.clock + 60_000,
                 };
-                ensure!(is_excused, "a good reading was rejected: {reading:?}: {why}");
+                let may_have_counted = !is_old
+                    && reading.time <= DepotTruth::doubt_ends(&self.newest_ever, sensor)
+                    && (self.disks.len() > 1 || self.has_gone_back && disk.trimmed.is_some());
+                ensure!(is_bad || may_have_counted, "a good reading was rejected: {reading:?}: {why}");
+                let is_in_doubt = !is_bad && Some(&reading.time) > self.newest_ever.get(sensor);
+                self.gaps.extend(is_in_doubt.then_some(gap::Gap::RejectedInDoubt));
                 // Clocks that are called true are up to a second out.
                 let is_true = (may.clock + 60_001..=EPOCH + at + 58_000).contains(&reading.time);
                 self.gaps.extend((is_true && !is_old && counts_as.is_some()).then_some(gap::Gap::RejectedByWrongClock));
@@ -368,19 +399,24 @@ impl DepotTruth {
         if source.reset_at != self.resets.last().map(|reset| reset.0) {
             // Disks that are lost in a row may share one reset, so their number does not always tell. But once the present
             // disk has been counted from, no earlier one can explain a reset.
-            let is_for_a_gap = !self.is_estranged();
-            // A copy may cause one reset as it comes, and one as it goes. Restored roots are told again of a lost disk.
-            let is_repeated = self.has_gone_back && self.disks.len() > 1;
+            // Restored roots are told again of a lost disk, before they count anything that the next one logged.
+            let mut own = self.disk().logged.iter().take(self.counted.1).skip(self.disk().inherited);
+            let is_repeated =
+                self.has_gone_back && self.current > 0 && own.all(|it| !self.counted_keys.contains(&it.key()));
+            let is_for_a_gap = !self.is_estranged() && !is_repeated;
+            // A copy may cause one reset as it comes, and one as it goes.
             if self.resets_for_returns < self.returns {
                 self.resets_for_returns = self.returns;
                 self.resets_for_gaps += 1;
-            } else if !is_repeated
-                && (self.resets.len() - self.resets_for_gaps + 1 >= self.disks.len() + self.rivals
-                    || is_for_a_gap && self.rivals == 0)
+            } else if self.resets.len() - self.resets_for_gaps + 1 >= self.disks.len() + self.rivals
+                || is_for_a_gap && self.rivals == 0
             {
                 ensure!(self.may_reset_for_a_gap(), "a reset without a lost disk: {source:?}");
                 let is_damaged = self.disks.iter().any(|disk| !disk.damaged.is_empty());
                 self.gaps.extend(is_damaged.then_some(gap::Gap::ResetForDamage));
+                self.resets_for_gaps += 1;
+            } else if self.is_at_backup && self.may_reset_for_a_gap() {
+                // The lost disk may yet have its own reset, after the gap.
                 self.resets_for_gaps += 1;
             }
             ensure!(source.reset_at == Some(self.covered_to), "reset_at is not the last covered time: {source:?}");
@@ -446,10 +482,13 @@ impl DepotTruth {
     pub fn check_all_counted(&self) -> Result<()> {
         let (disk, last_reset) = (self.disk(), self.resets.last().map_or(-1, |reset| reset.0));
         // `reset_at` stands for what was destroyed before it.
-        let is_gone = |at: Time| disk.has_destroyed(at) && (self.is_lost(at) || at <= last_reset + 1);
-        let is_due = |it: &&Logged| !self.doubted.contains(&it.key()) && !is_gone(it.logged_at);
+        let is_shown = |it: &Logged| {
+            self.is_lost(it.logged_at) || self.listed.contains(&it.key()) || it.logged_at <= last_reset + 1
+        };
+        let is_gone = |it: &Logged| disk.has_destroyed(it.logged_at) && is_shown(it);
+        let is_due = |it: &&Logged| !self.doubted.contains(&it.key()) && !is_gone(it);
         match disk.logged.iter().filter(|logged| !self.counted_keys.contains(&logged.key())).find(is_due) {
-            Some(lost) => bail!("an acknowledged reading was never counted: {lost:?}"),
+            Some(lost) => bail!("an acknowledged reading was never counted: {lost:?}, and {:?} is lost", self.lost),
             None => Ok(()),
         }
     }
@@ -486,10 +525,18 @@ impl DepotTruth {
             if (!is_old || is_early) && logged.logged_at > floor && !self.is_lost(logged.logged_at) {
                 ensure!(logged.logged_at > self.covered_to, "a reading appeared in covered time: {logged:?}");
                 self.logged_again += usize::from(logged != first);
-                self.add_fact(logged, is_early);
-            } else if !self.counted_keys.contains(&logged.key()) && !self.disks[number].has_destroyed(first.logged_at) {
+                self.add_fact(logged, logged != first);
+            } else if self.disks[number].has_destroyed(first.logged_at) {
+                self.listed.extend(self.is_lost(logged.logged_at).then_some(logged.key()));
+            } else if !self.counted_keys.contains(&logged.key()) {
                 let is_listed = self.is_lost(first.logged_at.max(floor + 1)) || self.is_lost(first.logged_at);
-                let is_fair = logged.reading.time <= newest + DOUBT && self.may_doubt(&self.disks[number]);
+                if (is_listed || self.listed.contains(&logged.key())) && self.was_damaged(&first) {
+                    self.doubted.insert(logged.key());
+                    self.gaps.insert(gap::Gap::DamageOutlastsBackup);
+                    continue;
+                }
+                let is_fair = logged.reading.time <= DepotTruth::doubt_ends(&self.newest_of, logged.device)
+                    && self.may_doubt(&self.disks[number]);
                 ensure!(
                     self.doubted.contains(&logged.key()) || is_listed && is_fair,
                     "a reading was left out: {first:?}"
@@ -498,10 +545,13 @@ impl DepotTruth {
                 self.gaps.insert(gap::Gap::ReadingInDoubt);
             }
         }
+        let is_outdated = (0..self.by_sensor.len()).any(|no| self.chain(no, to).next().is_some_and(|it| it.is_early));
+        self.gaps.extend(is_outdated.then_some(gap::Gap::OlderReadingIsLatest));
         Ok(())
     }
 
-    fn add_fact(&mut self, logged: Logged, is_early: bool) {
+    fn add_fact(&mut self, logged: Logged, is_logged_again: bool) {
+        let is_early = self.newest_of.get(logged.device).is_some_and(|&newest| logged.reading.time < newest);
         for newest in [&mut self.newest_of, &mut self.newest_ever] {
             newest.resize(newest.len().max(logged.device + 1), -1);
             newest[logged.device] = newest[logged.device].max(logged.reading.time);
@@ -513,7 +563,7 @@ impl DepotTruth {
         self.by_sensor.resize(self.by_sensor.len().max(sensor + 1), Vec::new());
         self.by_sensor[sensor].push(self.facts.len());
         self.counted_keys.insert(logged.key());
-        self.facts.push(Fact { logged, previous, is_early });
+        self.facts.push(Fact { logged, previous, is_early, is_logged_again });
     }
 
     fn disk(&self) -> &History {

@@ -210,6 +210,30 @@ fn rejects_a_depot_that_turns_current_again_while_it_is_cut_off() {
 }
 
 #[test]
+fn a_cut_is_timed_by_the_true_clock_while_a_roots_is_a_little_behind() {
+    let hidden = |stale: Range<usize>| {
+        let mut run = ahead_and_cut_off(&[(111, 135)], |second| stale.contains(&second));
+        run.outages.push(Outage { node: "r1".into(), fault: Fault::Clock, from: at(100), to: at(145) });
+        // One stream is open throughout, so none of its changes is too old to have waited in it.
+        let fall_behind = |events: &mut Vec<Event>| {
+            let during = at(101)..at(145);
+            events.retain(|it| match it {
+                Event::Asking { at, .. } => !during.contains(at),
+                Event::Received { at, form, .. } => !during.contains(at) || *form == Form::Change,
+                _ => true,
+            });
+            for event in events {
+                if let Event::Received { at, frame, .. } = event {
+                    frame.time -= if during.contains(at) { 1500 } else { 0 };
+                }
+            }
+        };
+        run.judge_events(1, fall_behind).violations.to_string().contains("d1 is gone since")
+    };
+    assert_eq!([122..135, 123..135, 122..134].map(hidden), [false, true, true]);
+}
+
+#[test]
 fn rejects_a_cut_that_only_one_root_shows() {
     let mut run = ahead_and_cut_off(&[(110, 135)], |second| (120..135).contains(&second));
     run.second_root = run.frames[105..145].to_vec();

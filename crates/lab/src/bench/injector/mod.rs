@@ -22,7 +22,7 @@ use tokio::task::{JoinSet, block_in_place};
 
 use self::clone::DepotClone;
 use self::files::Bit;
-use self::proof::{Canary, ClockProbe, Contents, Drops};
+use self::proof::{Canary, ClockProbe, Contents, Drops, Process};
 use self::restore::Restore;
 use super::client::{Node, Role};
 use super::clock::{Stopwatch, now};
@@ -67,7 +67,7 @@ struct Active {
     node: usize,
     from: Option<Ms>,
     /// The process that was running when it began.
-    pid: Option<i32>,
+    process: Option<Process>,
     /// How many of the node's bytes had been dropped by then.
     dropped: u64,
     /// Whether the node was dead or paused for some of the time.
@@ -255,7 +255,7 @@ impl Injector<'_> {
 
     async fn begin(&self, schedule: &[Planned], id: usize, node: usize, books: &mut Books) -> Result<Active> {
         let Planned { target, fault, ref during } = schedule[id];
-        let mut active = Active { node, pid: proof::running(self.network.pid(node)), ..Active::default() };
+        let mut active = Active { node, process: proof::running(self.network.pid(node)), ..Active::default() };
         let (nodes, mut dice, mut detail) = (&self.network.nodes, self.plan.dice(Dice::Steps, id), String::new());
         let Node { name, data, .. } = &nodes.nodes[node];
         match fault {
@@ -291,7 +291,7 @@ impl Injector<'_> {
                 let mut feed = self.hold_feeder(target).await?;
                 self.network.signal(node, Signal::KILL);
                 // A process that is still dying may write. If it does not die, the proof at the end says so.
-                let _ = block_in_place(|| proof::dead(active.pid));
+                let _ = block_in_place(|| proof::dead(active.process));
                 let offline = |it: &Planned| (it.target, it.fault, it.during.end) == (target, Fault::Drop, during.end);
                 let bit = block_in_place(|| Bit::choose(data, schedule.iter().any(offline), &mut dice))?;
                 if let Some((feed, [after, until])) = feed.as_mut().zip(files::span(data, &bit.file)?) {
@@ -323,9 +323,9 @@ impl Injector<'_> {
                 let ran = active.from.filter(|_| !active.was_stopped).map_or(0, |from| now() - from);
                 drops.prove(active.node, fault, active.dropped, ran)
             }
-            Fault::Pause => block_in_place(|| proof::paused(active.pid)),
+            Fault::Pause => block_in_place(|| proof::paused(active.process)),
             Fault::Kill | Fault::Wipe | Fault::OldCopy | Fault::PowerLoss | Fault::Restore | Fault::Damage => {
-                block_in_place(|| proof::dead(active.pid))
+                block_in_place(|| proof::dead(active.process))
             }
             Fault::Clock | Fault::WrongYear => active.clock.as_ref().context("its clock was not set")?.saw_it(),
             Fault::Clone => active.clone.as_ref().context("no copy was started")?.prove().await,

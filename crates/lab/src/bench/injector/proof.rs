@@ -25,30 +25,45 @@ const CLOCK_POLL: Duration = Duration::from_millis(200);
 /// The metric is in whole milliseconds, as the lab's own clock is.
 const CLOCK_SLACK: Ms = 20;
 
-/// The letter that the kernel gives a process's state, or none if it is dead.
-fn state(pid: i32) -> Option<char> {
+/// A kill is proved at the end of its fault. By then the kernel may have given the id to another process, or to a thread.
+#[derive(Clone, Copy)]
+pub struct Process {
+    pub pid: i32,
+    /// In the kernel's ticks since it booted.
+    pub started: u64,
+}
+
+/// The letter that the kernel gives the state of whatever has this id, and when that started. None if it is dead.
+fn stat(pid: i32) -> Option<(char, u64)> {
     let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    stat.rsplit_once(") ")?.1.chars().next().filter(|state| !matches!(state, 'Z' | 'X'))
+    let mut fields = stat.rsplit_once(") ")?.1.split(' ');
+    let state = fields.next()?.chars().next().filter(|state| !matches!(state, 'Z' | 'X'))?;
+    Some((state, fields.nth(18)?.parse().ok()?))
+}
+
+fn state(process: Process) -> Option<char> {
+    stat(process.pid).filter(|it| it.1 == process.started).map(|it| it.0)
 }
 
 /// The process, if it is alive and not paused.
-pub fn running(pid: Option<i32>) -> Option<i32> {
-    pid.filter(|&pid| state(pid).is_some_and(|state| state != 'T'))
+pub fn running(pid: Option<i32>) -> Option<Process> {
+    let (state, started) = stat(pid?)?;
+    (state != 'T').then_some(Process { pid: pid?, started })
 }
 
-/// `pid` is the process that was running when the fault began.
-pub fn dead(pid: Option<i32>) -> Result<()> {
-    reaches(pid, None)
+/// `process` is the one that was running when the fault began.
+pub fn dead(process: Option<Process>) -> Result<()> {
+    reaches(process, None)
 }
 
-pub fn paused(pid: Option<i32>) -> Result<()> {
-    reaches(pid, Some('T'))
+pub fn paused(process: Option<Process>) -> Result<()> {
+    reaches(process, Some('T'))
 }
 
-fn reaches(pid: Option<i32>, wanted: Option<char>) -> Result<()> {
-    let (pid, began) = (pid.context("it was not running when the fault began")?, Instant::now());
-    while state(pid) != wanted {
-        ensure!(began.elapsed() < SIGNAL_WITHIN, "its process is in the state {:?}", state(pid));
+fn reaches(process: Option<Process>, wanted: Option<char>) -> Result<()> {
+    let (process, began) = (process.context("it was not running when the fault began")?, Instant::now());
+    while state(process) != wanted {
+        ensure!(began.elapsed() < SIGNAL_WITHIN, "its process is in the state {:?}", state(process));
         std::thread::sleep(Duration::from_millis(5));
     }
     Ok(())

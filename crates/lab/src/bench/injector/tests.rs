@@ -72,7 +72,9 @@ async fn a_signal_is_proved_only_if_it_reached_a_running_process() {
         assert_eq!(inject(&hub(real.path(), &["sleep", "600"]), &Pretender::default(), fault, 10).await, "");
 
         let network = hub(absent.path(), &["true"]);
-        proof::dead(network.pid(0)).unwrap();
+        while proof::running(network.pid(0)).is_some() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
         assert!(inject(&network, &Pretender::default(), fault, 10).await.contains("was not running"));
     }
 }
@@ -89,10 +91,20 @@ async fn a_cut_that_the_kernel_does_not_hold_or_that_drops_nothing_is_a_violatio
 }
 
 #[test]
+fn a_later_process_with_the_same_id_is_not_taken_for_one_that_was_killed() {
+    let dir = tempfile::tempdir().unwrap();
+    let network = hub(dir.path(), &["sleep", "600"]);
+    let [earlier, later] = [Some(std::process::id() as i32), network.pid(0)].map(|pid| proof::running(pid).unwrap());
+    assert!(0 < earlier.started && earlier.started <= later.started);
+    proof::dead(Some(Process { started: later.started - 1, ..later })).unwrap();
+}
+
+#[test]
 fn a_process_that_carries_on_and_a_disk_that_keeps_its_files_prove_nothing() {
     let dir = tempfile::tempdir().unwrap();
     let network = hub(dir.path(), &["sleep", "600"]);
-    assert!(proof::dead(network.pid(0)).is_err() && proof::paused(network.pid(0)).is_err());
+    let process = proof::running(network.pid(0));
+    assert!(process.is_some() && proof::dead(process).is_err() && proof::paused(process).is_err());
 
     let data = dir.path().join("data");
     let old = Contents::of(&data).unwrap();

@@ -79,8 +79,8 @@ fn flap(up: i64, down: i64) -> impl FnMut(&mut World, i64) {
 
 /// 16 kbit/s. The oracle is told that the link is slow.
 fn slow_down(world: &mut World) {
-    after(world, Action::Cut { node: UPLOADER, other: None, delay: Some(1), deaf: false, mute: false }, 0);
     world.net.speeds.insert(UPLOADER, 2000);
+    after(world, Action::Cut { node: UPLOADER, other: None, delay: Some(1), deaf: false, mute: false }, 0);
 }
 
 /// The oracle sees to it that nobody is stale.

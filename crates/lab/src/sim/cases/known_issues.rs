@@ -436,6 +436,16 @@ fn a_depot_that_never_runs_for_an_hour_still_trims_its_log() {
     assert!(trimmed_to(1) > EPOCH + 400_000, "the log is not trimmed");
 }
 
+/// It may vouch for no time that it has not first written to its log.
+#[test]
+#[should_panic(expected = "a depot with a path is stale")]
+fn known_issue_a_depot_with_a_full_disk_is_stale() {
+    let mut world = running(plan());
+    world.sites[1].disk().has_reserve = true;
+    after(&mut world, Action::FillDisk { depot: 1 }, 60_000);
+    assert!(!world.oracle.gaps.contains(&Gap::StaleWithFullDisk), "a depot with a path is stale");
+}
+
 #[test]
 #[should_panic(expected = "a row is held for good")]
 fn known_issue_a_new_querys_window_that_was_on_a_lost_disk_is_held_for_good() {

@@ -13,6 +13,7 @@ use tiertrack_query::{Millis, Time};
 
 use super::{NAMES, Rewinds, Step, WINDOW, compare, draw, rows};
 use crate::sim::action::Action;
+use crate::sim::gap::{Gap, Gaps};
 use crate::sim::net::Host;
 use crate::sim::pick;
 use crate::sim::question::Column;
@@ -179,7 +180,7 @@ impl Trial {
         Ok(counted)
     }
 
-    fn come_to_rest(&mut self) -> Result<()> {
+    fn come_to_rest(&mut self) -> Result<Gaps> {
         self.after(Turn::Step(Step::Fault(Action::Heal)), 180_000)?;
         self.rewinds.run_for(90_000)?;
         let answers = self.rewinds.answers()?;
@@ -196,6 +197,8 @@ impl Trial {
         let is_owed = |key: &&Key| self.disks[key.0].contains_key(key) && self.acknowledged[key].len() == 1;
         let missing = counted.keys().filter(is_owed).find(|key| !is_stored(key));
         ensure!(missing.is_none(), "a reading on the disk was never archived: {missing:?}: {:?}", answers.sources);
+        let is_unarchived = counted.keys().any(|key| self.disks[key.0].contains_key(key) && !is_stored(key));
+        let mut gaps = Gaps::from_iter(is_unarchived.then_some(Gap::UnarchivedThoughOnDisk));
         let mut latest = BTreeMap::new();
         for (&(_, name, time), [kind, region]) in &counted {
             if NAMES.iter().zip(SKEWS).any(|it| *it.0 == name && Some(&(time - it.1)) == self.seconds.back()) {
@@ -211,9 +214,10 @@ impl Trial {
                 ensure!(is_listed, "a reading was left out: {key:?}, logged at {logged_at}: {source:?}");
                 let newer = counted.range((depot, name, time - DOUBT)..(depot, name, Time::MAX)).next();
                 ensure!(newer.is_some(), "a reading is listed in vain: {key:?}, logged at {logged_at}: {source:?}");
+                gaps.insert(Gap::ReadingInDoubt);
             }
         }
-        Ok(())
+        Ok(gaps)
     }
 }
 
@@ -251,15 +255,22 @@ fn steps(seed: u64) -> Vec<(Turn, Millis)> {
     steps
 }
 
-fn play(seed: u64, steps: &[(Turn, Millis)], trace: bool) -> Result<()> {
+fn play(seed: u64, steps: &[(Turn, Millis)], trace: bool) -> Result<Gaps> {
     let mut trial = Trial::new(seed, trace)?;
     steps.iter().try_for_each(|&(step, millis)| trial.after(step, millis))?;
     trial.come_to_rest()
 }
 
+/// One seed in sixteen has such a world.
+pub fn run_seed(seed: u64, trace: bool) -> Result<Gaps> {
+    if seed % 16 == 5 { play(seed, &steps(seed), trace) } else { Ok(Gaps::new()) }
+}
+
 #[test]
 fn no_mix_of_restores_lost_disks_and_changes_of_fleet_loses_repeats_or_mislabels_a_reading() {
-    (0..24).for_each(|seed| play(seed, &steps(seed), false).unwrap_or_else(|error| panic!("seed {seed}: {error:#}")));
+    for seed in 0..24 {
+        play(seed, &steps(seed), false).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+    }
 }
 
 /// The damaged disk has passed over the reading, and an old copy sends only what comes after `archived_to`.

@@ -1,0 +1,73 @@
+//! Faults that the other worlds keep apart, all at one depot: lost disks, old copies, damage, a copy that runs before, through
+//! and after an outage, clocks that are days out, and roots that are restored again and again. They come on top of a seed's own
+//! faults, corrections and richer queries.
+//!
+//! The oracle follows one history of the fleet, so where roots are restored, that changes only before their first backup.
+//! [`super::rewinds`] has the rest.
+
+use fastrand::Rng;
+use tiertrack_query::Millis;
+
+use super::action::Action;
+use super::clock::{DAY, HOUR};
+use super::pick;
+use super::plan::{Ending, Plan};
+use super::roster::Node;
+
+/// On both sides of the rules at 25 hours and at 7 days.
+const CLOCK_ERRORS: [Millis; 6] = [-40 * DAY, -26 * HOUR, 5 * HOUR, 26 * HOUR, 8 * DAY, 40 * DAY];
+/// A change that was asked for this long before a backup is in it.
+const COMMITTED_WITHIN: Millis = 5000;
+
+impl Plan {
+    /// One seed in eight has such a world.
+    pub fn with_everything(&self) -> Option<Plan> {
+        let rng = &mut Rng::with_seed(self.seed ^ 0xe7e2_7000);
+        let depot = Some(rng.usize(0..self.roster.depots.len().min(3))).filter(|_| rng.u32(0..8) == 0)?;
+        let plan = self.with_corrections().or_else(|| self.with_richer_queries()).unwrap_or_else(|| self.clone());
+        let mut plan = plan.with_wrong_boots().unwrap_or(plan);
+        let (mut at, restores) = (rng.i64(15_000..70_000), rng.bool());
+        plan.steps.retain(|&(time, action)| {
+            let is_undone =
+                restores && time > at - COMMITTED_WITHIN && (action.changes_the_fleet() || action.corrects());
+            !is_undone && !matches!(action, Action::StartCopy { .. })
+        });
+        plan.steps.extend([(rng.i64(0..at), Action::Backup { depot }), (at, Action::BackupRoots)]);
+        for _ in 0..rng.u32(2..=7) {
+            for action in plan.episode(rng, depot, restores) {
+                let longest = pick(rng, &[300, 3000, 15_000, 40_000]);
+                at += rng.i64(0..longest);
+                plan.true_clocks &= !matches!(action, Action::SetClock { .. });
+                plan.steps.push((at, action));
+            }
+        }
+        plan.steps.sort_by_key(|step| step.0);
+        (plan.ending, plan.may_damage_nothing) = (Ending::Healed, true);
+        Some(plan)
+    }
+
+    fn episode(&self, rng: &mut Rng, depot: usize, restores: bool) -> Vec<Action> {
+        let node = Node::Depot(depot);
+        let (cut, mend, start) = (Action::cut(node, None), Action::Mend { node }, Action::Start { node });
+        let loss = pick(rng, &[Action::Restore { depot }, Action::Restore { depot }, Action::Wipe { depot }]);
+        let damage = Action::Damage { depot, percent: pick(rng, &[0, 50, 90, 100]), batches: pick(rng, &[1, 3, 20]) };
+        let (displace, stop_copy) = (Action::Displace { depot }, Action::StopCopy { depot });
+        match rng.u32(0..if restores { 14 } else { 10 }) {
+            0 => vec![Action::Backup { depot }],
+            1 | 2 => vec![loss, start],
+            3 => vec![cut, loss, start, Action::Resend { depot }, mend],
+            4 => vec![damage],
+            5 => vec![cut, damage, mend],
+            6 => vec![cut, displace, mend, stop_copy],
+            7 => vec![displace, cut, mend, stop_copy],
+            8 => vec![Action::Reboot { depot, error: pick(rng, &CLOCK_ERRORS) }, Action::SetClock { node, error: 0 }],
+            9 => {
+                let (node, error) = (self.any_node(rng), pick(rng, &CLOCK_ERRORS));
+                vec![Action::SetClock { node, error }, Action::SetClock { node, error: 0 }]
+            }
+            10 => vec![Action::BackupRoots],
+            11 => vec![loss, Action::RestoreRoots, start],
+            _ => vec![Action::RestoreRoots],
+        }
+    }
+}
