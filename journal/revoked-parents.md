@@ -20,7 +20,7 @@ Hubs already had it.
 | **In the configuration** | Nothing until it changes, and it is on disk already. A revocation then costs what a new `view` token does |
 
 The price of no signature is that a stolen hub can give its depots a false list. Each list replaces the last, so new
-certificates for the honest hubs fix that without a visit to any depot. [SECURITY.md](../SECURITY.md) says so.
+certificates for the honest hubs fix that without a visit to any depot. Depots now [ask a root](bugs/stolen-hub-forges-revocations.md), which needs no operator.
 
 ## Where to check
 

@@ -81,7 +81,7 @@ Six, in which an interval missed the truth, have been neither met again nor expl
 | A hub that kept restarting broke the limit | [Fixed](hub-restarts-break-limit.md) unless it can keep no file, which is listed |
 | Short-lived certificates expire in the queue | Listed |
 | A depot's process ended without a word | Listed, and not met again |
-| Bad batches leave a depot large | Listed |
+| Bad batches leave a depot large | [No longer so](hostile-input-tried.md) |
 | A failover costs hubs times depots | Never measured, so not known to be a bug. It would show at twenty times Coldway, which is listed |
 | One seed in 50,000 left a row held, and one a depot away from home | Those seeds were not kept. [A held row's cause](stale-seeds.md) was found in others, and fixed |
 
@@ -91,13 +91,13 @@ Six, in which an interval missed the truth, have been neither met again nor expl
 |---|---|
 | A key moves a depot's log time forward for good | Listed |
 | A false report has readings rejected for 9 days | Listed |
-| A hub's key draws depots away, and uses up the limit | Listed |
-| Revocations are not signed, and a restarted hub heeds a revoked root | Listed |
-| Any hub can forge the archive | Listed |
-| The issuer cannot be revoked, and expiry shuts out no key | Listed |
+| A hub's key draws depots away, and uses up the limit | Listed, with [the reason](what-a-thief-can-still-do.md) |
+| Revocations are not signed, and a restarted hub heeds a revoked root | Fixed, [for depots](stolen-hub-forges-revocations.md) and [for hubs](restarted-hub-heeds-revoked-root.md) |
+| Any hub can forge the archive | Listed, with [the reason](what-a-thief-can-still-do.md) |
+| The issuer cannot be revoked, and expiry shuts out no key | Listed, with [the reason](what-a-thief-can-still-do.md) |
 | A restore made a used invitation usable | [Fixed](restore-revives-revoked.md) |
 | One hub can move a root's time | Listed |
-| A token that is sent to a depot is good at the roots | Listed |
+| A token that is sent to a depot is good at the roots | Listed, with [the reason](what-a-thief-can-still-do.md) |
 
 ## What the simulation still excuses
 

@@ -19,4 +19,8 @@ waits for a thief's trials.
 **Cost.** A change takes about twice as long to be answered, and one root holds a second copy of what it changes meanwhile. A very
 large change of fleet may have to be made in steps on a slow machine. The finest percentiles are near the limit too. Over all of
 Coldway, one of 500 buckets by `customer` or `kind` was refused by a debug build with one thread, and taken with four. Release 0.2.0
-took it in 3 s of processor time. The trial does not bound memory, and with those queries it raised a root's peak from 350 to 600 MB.
+took it in 3 s of processor time. With those queries the trial raised a root's peak from 350 to 600 MB. That a slow root refuses what a fast one takes
+is the rule itself: it is that root's answers that the change would hold up.
+
+**Memory.** At first the trial bounded only time. Its threads now also look at the process's memory after each 10 ms of work, and stop once it has
+grown by 768 MiB, or has doubled if that is more. Other work that grows meanwhile counts against the change. `work_that_takes_too_much_memory_is_stopped` shows it.

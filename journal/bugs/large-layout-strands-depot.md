@@ -10,12 +10,12 @@ of them.
 It refuses the change if one is over 4 MiB or would fail the depot's own checks, unless it was no better before. A founding fleet
 is checked too. So are the heaviest of the depots that the change touches, since a query for one small depot got through.
 
-**Still open.** A depot's weight leaves out its predicates. A long condition on limits that differ for each sensor can make a light
-depot's layout too large unseen, if the query also touches 16 heavier depots. Compiling every layout would add about a second of
-processor time to each change in Coldway. `known_issue_a_query_for_every_depot_is_checked_only_at_the_heaviest` shows it.
+At first a depot's weight left out its predicates, so a long condition on limits that differ for each sensor could make a light depot's layout
+too large unseen. Its outline now carries a bound on their bytes, and the weight counts those, its sensors' names and its mappings.
 
 **Tests.** `a_query_or_a_fleet_that_a_depot_could_not_take_is_refused`,
-`a_query_for_one_small_depot_is_checked_at_that_depot`, `absurd_requests_are_refused_and_the_root_carries_on`.
+`a_query_for_one_small_depot_is_checked_at_that_depot`, `a_query_for_every_depot_is_checked_at_one_that_only_its_predicates_make_heavy`,
+`absurd_requests_are_refused_and_the_root_carries_on`.
 
 **Cost.** Layouts of 4 to 6 MiB, which used to work, can no longer be made or grown. At least 16 more layouts are compiled for
 each change.

@@ -15,5 +15,6 @@ Hubs and depots know the revoked serials too, but the roots cannot take their wo
 
 **Cost.** 32 bytes of state for each token ever revoked, a new kind of change, and one synced file for each revocation at each root. A restore on a new machine needs one more step, and open invitations must be made again.
 
-**What is left.** What the restored root had missed works until another root starts. With no record anywhere, certificates that were revoked since the backup work until the operator revokes them
+**What is left.** What the restored root had missed [works until another root starts](what-a-thief-can-still-do.md), but for certificates at hubs that had heard.
+With no record anywhere, certificates that were revoked since the backup work until the operator revokes them
 again, as `restore` says. Tokens that release 0.2.0 revoked are in no record.

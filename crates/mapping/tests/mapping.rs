@@ -165,3 +165,52 @@ proptest! {
         }
     }
 }
+
+/// Any JSON, under the keys that the mappings below look for.
+fn hostile_json() -> impl Strategy<Value = String> {
+    let numbers = "-?[0-9]{1,30}(\\.[0-9]{1,30})?([eE][-+]?[0-9]{1,3})?";
+    let times =
+        "\"[-+]?[0-9]{4,6}-?(W?[0-9]{2}-?[0-9]{1,2}|[0-9]{3})T[0-9:]{2,8}([.,][0-9]{1,40})?(Z|[-+][0-9:]{2,5})\"";
+    let leaf = prop_oneof![numbers, times, "null|true|\"(NaN|inf|-inf|1e999| on |é{300})\""];
+    leaf.prop_recursive(4, 40, 6, |inner| {
+        let field = ("time|list|door|name|~", inner.clone()).prop_map(|(key, value)| format!("\"{key}\":{value}"));
+        prop_oneof![
+            prop::collection::vec(inner, 0..4).prop_map(|items| format!("[{}]", items.join(","))),
+            prop::collection::vec(field, 0..6).prop_map(|fields| format!("{{{}}}", fields.join(","))),
+        ]
+    })
+}
+
+const EVERY_FEATURE: &str = r#"
+    [fields]
+    topic = "a/#rest/+last"
+    time = "time"
+    values = [{ path = "*", sensor = "{rest}{name}{key}", scale = 1e300 }, { path = "door", sensor = "{last}" }]
+    [list]
+    topic = "b/#"
+    each = "list"
+    values = [{ path = "", sensor = "{0}", fahrenheit = true }]
+"#;
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        cases: 3000,
+        rng_seed: prop::test_runner::RngSeed::Fixed(1),
+        ..ProptestConfig::default()
+    })]
+
+    #[test]
+    fn no_topic_or_message_panics_or_makes_a_long_name(topic in "[ab]/[/é+#\0x]{0,8}/x{0,300}", message in hostile_json()) {
+        let extraction = publish(&load(EVERY_FEATURE), &topic, message).unwrap_or_default();
+        prop_assert!(extraction.readings.iter().flatten().all(|it| it.sensor.len() <= 200 && it.value.len() < 30));
+    }
+}
+
+#[test]
+fn a_message_that_is_very_deep_or_wide_is_refused() {
+    let (mappings, topic) = (load(EVERY_FEATURE), format!("a{}", "/".repeat(65_000)));
+    for deep in ["[".repeat(120_000), "{\"a\":".repeat(25_000), "[".repeat(60_000) + &"]".repeat(60_000)] {
+        assert_eq!(publish(&mappings, &topic, deep), Err(Unusable::NotJson));
+    }
+    assert_eq!(publish(&mappings, "b/c", json!({"list": vec![0; 60_000]})), Err(Unusable::TooLarge));
+}

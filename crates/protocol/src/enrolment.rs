@@ -25,6 +25,12 @@ pub enum Request {
     Join(Join),
     /// Extend this certificate, which is in DER.
     Renew(Vec<u8>),
+    /// Show that the certificate with this `serial` is not revoked, to the depot whose own is `asker`.
+    Vouch {
+        asker: u64,
+        serial: u64,
+        nonce: u128,
+    },
 }
 
 /// A new machine asks for a depot's name.
@@ -75,6 +81,7 @@ impl Request {
         match self {
             Request::Join(join) => join.depot.len() <= LONGEST_FIELD,
             Request::Renew(certificate) => certificate.len() <= LONGEST_FIELD,
+            Request::Vouch { .. } => true,
         }
     }
 }

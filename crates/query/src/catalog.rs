@@ -187,7 +187,7 @@ impl Catalog {
         }
     }
 
-    pub(crate) fn mappings_of(&self, depot: &DepotEntry) -> Vec<Arc<str>> {
+    pub fn mappings_of(&self, depot: &DepotEntry) -> Vec<Arc<str>> {
         let used =
             self.mappings.iter().filter(|it| it.depots.as_ref().is_none_or(|depots| depots.contains(&depot.name)));
         used.map(|definition| definition.text.clone()).collect()

@@ -5,12 +5,14 @@
 
 use foldhash::HashMap;
 
-use crate::{Cell, Layout, Measure, MeasureNo, SensorNo, Version};
+use crate::{Cell, Layout, Measure, MeasureNo, Predicate, SensorNo, Version};
 
 #[derive(Clone, Debug, Default)]
 pub struct Outline {
     /// The layout's own.
     pub version: Version,
+    /// No less than its predicates take, and those of its monitors. A deleted query's may still be counted, so roots can differ.
+    pub predicate_bytes: (usize, usize),
     /// The two parts of [`Layout::digest`].
     pub(crate) head_digest: u64,
     pub(crate) measures_digest: u64,
@@ -41,7 +43,8 @@ impl Outline {
         });
         let measures = briefs.collect();
         let (head_digest, measures_digest) = (layout.head_digest(), layout.measures_digest(&identities));
-        Outline { version: layout.version, head_digest, measures_digest, measures, cells, lists }
+        let predicate_bytes = predicate_bytes(layout);
+        Outline { version: layout.version, predicate_bytes, head_digest, measures_digest, measures, cells, lists }
     }
 
     /// That of its layout.
@@ -77,6 +80,11 @@ impl Outline {
             old.measures().flat_map(|no| old.feeds(no).iter().map(move |&cell| (cell, no))).collect();
         self.measures().map(move |no| self.feeds(no).iter().find_map(|cell| fed_by.get(cell).copied()))
     }
+}
+
+pub(crate) fn predicate_bytes(layout: &Layout) -> (usize, usize) {
+    let of_monitors = layout.monitors.iter().map(|monitor| 40 + monitor.predicate.most_bytes()).sum();
+    (layout.predicates.iter().map(Predicate::most_bytes).sum(), of_monitors)
 }
 
 fn list_at(lists: &[SensorNo], place: usize) -> &[SensorNo] {

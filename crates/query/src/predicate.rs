@@ -100,6 +100,11 @@ impl Predicate {
         Predicate(self.0.zip(&other.0, |a, b| a.zip(b, |a, b| join(*a, *b))).into())
     }
 
+    /// The most bytes that it takes in a layout.
+    pub(crate) fn most_bytes(&self) -> usize {
+        self.0.levels().map(|strip| 12 + 7 * strip.cuts.len()).sum()
+    }
+
     /// From the least to the greatest `value` for which it can hold.
     pub(crate) fn values(&self) -> RangeInclusive<i64> {
         let Steps { first, cuts } = &*self.0;

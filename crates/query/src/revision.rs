@@ -11,7 +11,7 @@ use indexmap::IndexSet;
 use serde::{Deserialize, Serialize};
 
 use crate::digest::measure_term;
-use crate::outline::{Brief, with_lists};
+use crate::outline::{Brief, predicate_bytes, with_lists};
 use crate::{
     Allowance, Catalog, Cell, Compiler, DepotId, Feed, Layout, Measure, MeasureNo, Outline, Predicate, PredicateNo,
     QueryId,
@@ -102,7 +102,17 @@ impl<'a> Reviser<'a> {
             }
         }
 
-        let outline = Outline { version: added.version, head_digest, measures_digest: digest, measures, cells, lists };
+        let (of_added, of_monitors) = predicate_bytes(&added);
+        let predicate_bytes = (old.predicate_bytes.0 + of_added, of_monitors);
+        let outline = Outline {
+            version: added.version,
+            predicate_bytes,
+            head_digest,
+            measures_digest: digest,
+            measures,
+            cells,
+            lists,
+        };
         added.sensors = Vec::new();
         if self.before.schema != self.after.schema {
             added.labels = self.after.labels_at(depot).into();

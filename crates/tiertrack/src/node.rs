@@ -38,7 +38,7 @@ pub struct NodeArgs {
 impl NodeArgs {
     /// Loads this node's certificate, which must be for this role.
     pub fn dialer(&self, role: Role) -> Result<Dialer, pki::Error> {
-        Ok(Dialer { identity: Identity::load(&self.tls, role, &self.name)?, from: self.dial_from })
+        Ok(Dialer { identity: Identity::load_even_if_damaged(&self.tls, role, &self.name)?, from: self.dial_from })
     }
 }
 

@@ -23,8 +23,9 @@ const STANDBYS: usize = 2;
 const NEAREST: usize = 8;
 /// Links that are kept to hubs that cannot help at present. Such a hub speaks up once it can.
 const MOST_IN_RESERVE: usize = 4;
-/// No more homes are learned once the depot knows of this many hubs.
-const MOST_HUBS: usize = 1024;
+/// Homes that it remembers beside the hubs that it was started with. Any hub can name one, so they must leave those among the
+/// [`NEAREST`].
+const MOST_LEARNED: usize = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
@@ -68,6 +69,7 @@ struct Hub {
     not_before: Mono,
     /// Its last handshake was broken off, as by a proxy whose hub is gone. So reaching it says nothing of the hub.
     has_hung_up: bool,
+    is_learned: bool,
 }
 
 pub(super) struct Parents {
@@ -488,16 +490,29 @@ impl Parents {
         let known = self.hubs.iter().position(|hub| hub.route.name == home.name);
         let place = match (known, &home.address) {
             (Some(known), _) => known,
-            (None, Some(address)) if self.hubs.len() < MOST_HUBS => {
-                self.hubs.push(Hub::new(Route { name: home.name.clone(), address: address.clone() }));
-                self.hubs.len() - 1
+            (None, Some(address)) => {
+                let route = Route { name: home.name.clone(), address: address.clone() };
+                let Some(place) = self.add_hub(Hub { is_learned: true, ..Hub::new(route) }) else { return };
+                place
             }
-            (None, _) => return,
+            (None, None) => return,
         };
         self.hubs[..=place].rotate_right(1);
         for link in self.links.values_mut().filter(|link| link.hub <= place) {
             link.hub = (link.hub + 1) % (place + 1);
         }
+    }
+
+    /// Returns its place, which may have been that of an earlier home that the depot has no link to.
+    fn add_hub(&mut self, hub: Hub) -> Option<usize> {
+        let mut learned = (0..self.hubs.len()).filter(|&place| self.hubs[place].is_learned);
+        if learned.clone().count() < MOST_LEARNED {
+            self.hubs.push(hub);
+            return Some(self.hubs.len() - 1);
+        }
+        let place = learned.rfind(|&place| self.links.values().all(|link| link.hub != place))?;
+        self.hubs[place] = hub;
+        Some(place)
     }
 
     fn is_long_without_hub(&self, mono: Mono) -> bool {
@@ -519,7 +534,14 @@ impl Parents {
 
 impl Hub {
     fn new(route: Route) -> Hub {
-        Hub { route, dials: 0, dialled_at: Mono::LONG_AGO, not_before: Mono::LONG_AGO, has_hung_up: false }
+        Hub {
+            route,
+            dials: 0,
+            dialled_at: Mono::LONG_AGO,
+            not_before: Mono::LONG_AGO,
+            has_hung_up: false,
+            is_learned: false,
+        }
     }
 }
 
@@ -578,5 +600,14 @@ mod tests {
             });
             assert!(is_found, "of {hubs}, it never reached the last");
         }
+    }
+
+    #[test]
+    fn made_up_homes_do_not_push_a_depots_own_hubs_out_of_reach() {
+        let routes = Vec::from_iter((0..3).map(|no| Route { name: format!("h{no}"), address: String::new() }));
+        let mut parents = Parents::new(1, routes, Mono::ZERO);
+        (0..2000).for_each(|no| parents.learn_home(&Home { name: format!("false{no}"), address: Some(String::new()) }));
+        let nearest = Vec::from_iter(parents.hubs.iter().take(NEAREST).map(|hub| &*hub.route.name));
+        assert!(["h0", "h1", "h2", "false1999"].iter().all(|name| nearest.contains(name)), "{nearest:?}");
     }
 }

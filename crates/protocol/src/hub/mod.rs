@@ -30,6 +30,7 @@ use self::cohort::report::ReportStream;
 use self::depots::DepotLink;
 use self::depots::heavy_frames::HeavyFrames;
 pub use self::depots::heavy_frames::{DecodedFrame, HeavyFrame};
+use self::depots::offers::Offered;
 use self::depots::presence::Announcer;
 use self::depots::rivals::Rivals;
 use self::enrolment::Enrolment;
@@ -108,6 +109,7 @@ pub struct Hub {
     arrivals: Arrivals,
     /// When depots' offers may next be passed up: with budget to spare, and without.
     offers_at: (Mono, Mono),
+    offered: BTreeMap<String, Offered>,
     /// When a member was last parked, or all of them were away.
     parked_at: Mono,
     allowances: Allowances,
@@ -150,6 +152,7 @@ impl Hub {
             rivals: Rivals::default(),
             arrivals: Arrivals::default(),
             offers_at: (Mono::ZERO, Mono::ZERO),
+            offered: BTreeMap::new(),
             parked_at: Mono::ZERO,
             allowances: Allowances::default(),
             schedule: Schedule::default(),
@@ -185,6 +188,11 @@ impl Hub {
         self
     }
 
+    /// Takes on an earlier run's [`Hub::revoked`].
+    pub fn with_revoked(self, revoked: BTreeSet<u64>) -> Hub {
+        Hub { revoked, ..self }
+    }
+
     pub fn status(&self) -> Status {
         Status {
             root: self.uplink.root().filter(|_| !self.has_no_root()).map(str::to_owned),
@@ -195,6 +203,7 @@ impl Hub {
     }
 
     /// The serial numbers of revoked certificates. The driver must pass on nothing from a root that holds one.
+    /// It only grows, even if restored roots have forgotten some.
     pub fn revoked(&self) -> &BTreeSet<u64> {
         &self.revoked
     }
@@ -418,7 +427,7 @@ impl Hub {
             self.announcer.forget(None);
             self.announcer.requests.note(self.clock);
         }
-        self.revoked = sync.revoked.into_iter().collect();
+        self.revoked.extend(sync.revoked);
         self.hear_archive_id(sync.archive);
         self.review_links();
     }

@@ -15,7 +15,7 @@ use crate::message::{LayoutChange, MemberRevision, Revision};
 impl Hub {
     /// Revocations, and depots that have joined the fleet, do not wait.
     pub(super) fn hear_revision(&mut self, revision: Revision) {
-        self.revoked = revision.revoked.iter().copied().collect();
+        self.revoked.extend(revision.revoked.iter());
         self.review_links();
         self.revisions.push(revision);
     }

@@ -10,6 +10,7 @@
 
 mod invitation;
 pub mod renewal;
+pub mod vouching;
 
 use std::io;
 
@@ -35,6 +36,11 @@ pub enum Ask {
     Renew,
     /// Only take note of that certificate. A node's link outlives a renewal, so its parent would not see it otherwise.
     Present,
+    /// See [`vouching`].
+    Vouch {
+        serial: u64,
+        nonce: u128,
+    },
 }
 
 /// What a listener tells its daemon, besides handing it links.
@@ -75,6 +81,12 @@ impl Desk {
             (Ask::Renew, Some(certificate)) => Some(self.request(Request::Renew(certificate)).await),
             (Ask::Renew, None) => Some(Reply::Refused("only a certificate's holder can renew it".into())),
             (Ask::Present, _) => None,
+            (Ask::Vouch { serial, nonce }, certificate) => {
+                Some(match certificate.and_then(|der| Peer::from_certificate(&der.into())) {
+                    Some(asker) => self.request(Request::Vouch { asker: asker.serial, serial, nonce }).await,
+                    None => Reply::Refused("only a node can ask that".into()),
+                })
+            }
         };
         timeout(ENROLMENT_TIMEOUT.to_std(), write(&mut stream, &reply)).await?
     }

@@ -34,6 +34,9 @@ where
     let mut told: Option<(Time, Instant)> = None;
     loop {
         sleep(pause.max(rest).max(LEAST_PAUSE)).await;
+        if !identity.has_certificate() {
+            continue;
+        }
         let own_time = || clock::now().wall.to_time().max(identity.network_time().unwrap_or(0));
         let now = told.map_or_else(own_time, |(time, at)| time + at.elapsed().as_millis() as Time);
         let now = now.max(identity.network_time().filter(|_| told.is_some()).unwrap_or(0));

@@ -75,6 +75,8 @@ pub struct Links {
     children: Option<Listener>,
     open: BTreeMap<Conn, Connection>,
     revoked: Vec<u64>,
+    /// The last parent that answered a dial and was shunned, with its serial number.
+    shunned: Option<(Remote, u64)>,
     last_accepted: Conn,
     /// Bounded by the links: each has at most its opening, one chunk and its end in here.
     news: mpsc::UnboundedReceiver<(Conn, News)>,
@@ -88,6 +90,7 @@ struct Connection {
     child: Option<Peer>,
     /// The serial number of a parent's certificate, once it has been shown.
     parent: Option<u64>,
+    dialled: Option<Remote>,
     counted: Option<u64>,
     outgoing: mpsc::UnboundedSender<Outgoing>,
     room: Arc<Semaphore>,
@@ -114,6 +117,7 @@ impl Links {
             children,
             open: BTreeMap::new(),
             revoked: Vec::new(),
+            shunned: None,
             last_accepted: 0,
             news,
             tell,
@@ -220,6 +224,11 @@ impl Links {
         }
     }
 
+    /// A parent that has just answered a dial and been shunned, with its serial number. Call after each arrival.
+    pub fn take_shunned(&mut self) -> Option<(Remote, u64)> {
+        self.shunned.take()
+    }
+
     /// A revoked hub is left at once, so that the depot tries another. The link to a revoked root is kept until that root
     /// speaks: an idle link costs nothing, while a hub would pay for a new handshake every few seconds.
     fn review(&self, conn: Conn) {
@@ -254,6 +263,9 @@ impl Links {
             News::Reached => return Some(Arrival::Reached(conn)),
             News::Connected(serial) => {
                 self.open.get_mut(&conn)?.parent = Some(serial);
+                if self.is_shunned(conn) {
+                    self.shunned = self.open[&conn].dialled.clone().map(|remote| (remote, serial));
+                }
                 self.review(conn);
                 // Even if it is revoked, since the machine must count the handshake's bytes.
                 return Some(Arrival::Connected(conn));
@@ -295,7 +307,9 @@ impl Links {
     fn dial(&mut self, conn: Conn, route: Route) {
         let (dialer, role) = self.parents.clone().expect("only a node with parents dials");
         let (role, Route { name, address }) = (if self.watched.contains(&route) { Role::Hub } else { role }, route);
-        self.spawn(conn, None, |pump| pump.call_parent(dialer, role, Remote { name, address }));
+        let remote = Remote { name, address };
+        self.spawn(conn, None, |pump| pump.call_parent(dialer, role, remote.clone()));
+        self.open.entry(conn).and_modify(|link| link.dialled = Some(remote));
     }
 
     fn spawn<F>(&mut self, conn: Conn, child: Option<Peer>, run: impl FnOnce(Pump) -> F)
@@ -307,7 +321,15 @@ impl Links {
         let room = Arc::new(Semaphore::new(MAX_BACKLOG));
         self.open.insert(
             conn,
-            Connection { child, parent: None, counted: None, outgoing, room, task: AbortOnDropHandle::new(task) },
+            Connection {
+                child,
+                parent: None,
+                dialled: None,
+                counted: None,
+                outgoing,
+                room,
+                task: AbortOnDropHandle::new(task),
+            },
         );
     }
 

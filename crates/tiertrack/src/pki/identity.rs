@@ -3,6 +3,7 @@
 //! The settings offer one of everything (TLS 1.3, X25519, Ed25519, one cipher) and no server name or tickets, because
 //! every byte of a handshake is metered. The files are looked at before each handshake, so a renewal needs no restart.
 
+use std::io::ErrorKind::{NotADirectory, NotFound, PermissionDenied};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
@@ -14,7 +15,7 @@ use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::gauge::ConstGauge;
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, ring};
-use rustls::pki_types::CertificateDer;
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, pem};
 use rustls::server::NoServerSessionStorage;
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
@@ -65,6 +66,23 @@ impl Identity {
         Ok(Self(Arc::new(Shared { folder: folder.into(), provider, current, network_time: OnceLock::new() })))
     }
 
+    /// The same for a node that must start even if a file is damaged. Until that is mended it has a made-up key, which no
+    /// peer accepts, and it trusts nobody. Files that are missing, or are another node's, are still an error.
+    pub fn load_even_if_damaged(folder: &Path, role: Role, name: &str) -> Result<Self, Error> {
+        let (provider, stamps) = (link_provider(), stamps(folder));
+        let loaded = match read(folder, role, name, &provider) {
+            Err(error) if is_damage(folder, &error, &provider) => stand_in(role, name, &provider, unusable(error))?,
+            outcome => outcome?,
+        };
+        let current = Mutex::new((stamps, loaded));
+        Ok(Self(Arc::new(Shared { folder: folder.into(), provider, current, network_time: OnceLock::new() })))
+    }
+
+    /// Whether it has had a certificate that it could read.
+    pub fn has_certificate(&self) -> bool {
+        !self.current().authorities.is_empty()
+    }
+
     /// Says where to find the latest time that the network is known to have reached. Peers are judged at that time if this
     /// machine's clock is past the end of its own certificate. While it gives `None`, listeners go by the clock all the same.
     pub fn set_network_time(&self, source: impl Fn() -> Option<Time> + Send + Sync + 'static) {
@@ -76,7 +94,7 @@ impl Identity {
         self.current().holder
     }
 
-    /// What is wrong with its files, if they can be read but do not fit together.
+    /// What is wrong with its files, if they cannot be read or do not fit together.
     pub fn damage(&self) -> Option<Arc<str>> {
         self.current().damage
     }
@@ -114,6 +132,12 @@ impl Identity {
         let expect = self.expect(&self.current(), &[Role::Root, Role::Hub, Role::Depot], None, Leniency::Expired);
         expect.check_chain(std::slice::from_ref(certificate), 0)?;
         Peer::from_certificate(certificate).ok_or(Error::Unfit)
+    }
+
+    /// Whether a chain in PEM was issued in this network, for this role and name. Its end is not judged.
+    pub fn is_issued_to(&self, pem: &str, role: Role, name: &str) -> bool {
+        let expect = Expect::node(self.current().authorities, role, name);
+        parse_certificates(pem).is_ok_and(|chain| expect.check_chain(&chain, 0).is_ok())
     }
 
     /// A root's issuer.
@@ -187,7 +211,10 @@ impl Identity {
                     tracing::info!(serial = renewed.holder.serial, "loaded a new certificate");
                     *loaded = renewed;
                 }
-                Err(error) => tracing::warn!("keeping the old certificate: {error}"),
+                Err(error) => {
+                    tracing::warn!("keeping the old certificate: {error}");
+                    loaded.damage = Some(unusable(error));
+                }
             }
         }
         loaded.clone()
@@ -249,11 +276,41 @@ fn read(folder: &Path, role: Role, name: &str, provider: &CryptoProvider) -> Res
     let issuers = read_certificates(&folder.join(ISSUER_FILE)).unwrap_or_default().into();
     let mut loaded = Loaded { holder, installed, key, authorities: Arc::new(authorities), issuers, damage: None };
     if let Err(why) = check_fit(folder, &loaded) {
-        let damage = format!("a file in the --tls folder is damaged: {why}; restore it, or issue the node anew");
-        tracing::error!("{damage}");
-        loaded.damage = Some(damage.into());
+        loaded.damage = Some(report_damage(&why));
     }
     Ok(loaded)
+}
+
+fn report_damage(why: &str) -> Arc<str> {
+    let damage = format!("a file in the --tls folder is damaged: {why}; restore it, or issue the node anew");
+    tracing::error!("{damage}");
+    damage.into()
+}
+
+fn unusable(error: Error) -> Arc<str> {
+    let files =
+        if matches!(error, Error::Tls(_)) { format!(" ({KEY_FILE}, {CERT_FILE} or {CA_FILE})") } else { String::new() };
+    report_damage(&format!("{:#}{files}", anyhow::Error::from(error)))
+}
+
+/// Tells damage from a mistake in setting the node up. A flipped bit can also make a certificate name another node.
+fn is_damage(folder: &Path, error: &Error, provider: &CryptoProvider) -> bool {
+    match error {
+        Error::Read(_, pem::Error::Io(error)) => !matches!(error.kind(), NotFound | PermissionDenied | NotADirectory),
+        Error::WrongNode { found, .. } => {
+            read(folder, found.role, &found.name, provider).is_ok_and(|loaded| loaded.damage.is_some())
+        }
+        _ => true,
+    }
+}
+
+fn stand_in(role: Role, name: &str, provider: &CryptoProvider, damage: Arc<str>) -> Result<Loaded, Error> {
+    let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ED25519)?;
+    let chain = vec![rcgen::CertificateParams::default().self_signed(&key)?.der().clone()];
+    let key = CertifiedKey::from_der(chain, PrivatePkcs8KeyDer::from(key.serialize_der()).into(), provider)?;
+    let (holder, authorities) =
+        (Peer { name: name.into(), role, serial: 0, expires: 0 }, RootCertStore::empty().into());
+    Ok(Loaded { holder, installed: 0, key, authorities, issuers: Arc::default(), damage: Some(damage) })
 }
 
 /// A flipped bit can leave a file readable, and show only as handshakes that fail. Dates are not judged here.

@@ -1,12 +1,13 @@
 //! Thieves who hold a revoked parent's key and its address too. Its children must have nothing to do with them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tiertrack::link::{Listener, Stream};
-use tiertrack::pki::{Identity, Role};
+use tiertrack::pki::{Identity, Issuer, Peer, Role};
 use tiertrack_protocol::message::{Home, HubToDepot, RootToHub, Welcome};
 use tiertrack_protocol::wire::Encoder;
-use tiertrack_protocol::{DepotConfig, Token};
+use tiertrack_protocol::{DepotConfig, Route, Token, depot};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 
@@ -87,4 +88,62 @@ fn a_depot_takes_no_tokens_from_a_revoked_hub_even_after_a_restart() {
     let logged_at = network.log("d1", "t1", 2.0);
     network.restart("h2");
     assert_eq!(network.await_value("total", logged_at), Some(2.0));
+}
+
+#[test]
+fn a_hub_that_has_restarted_still_heeds_no_revoked_root() {
+    let mut network = Network::start_with(write_fleet, &["--no-sensors", "--roots", "3"]);
+    revoke(&mut network, "r3", "r1", "d1");
+    let mut port = pose_as(&network, "r3", Role::Hub);
+    ["h1", "r1", "r2"].into_iter().for_each(|node| network.kill(node));
+    network.restart("h1");
+    assert_eq!(tempt(call_from(&mut port, "h1"), &Encoder::default().encode(&RootToHub::Refused)), [0; 0]);
+}
+
+#[test]
+fn a_depot_that_a_stolen_hub_has_told_to_shun_the_honest_ones_finds_its_way_back() {
+    let mut network = Network::start();
+    network.await_value("total", network.log("d1", "t1", 1.0));
+    let serials = ["h1", "h2"].map(|hub| Peer::from_folder(&network.node(hub).tls).unwrap().serial);
+    network.kill("d1");
+    let log = tiertrack_log::DiskLog::open(&network.node("d1").data).unwrap();
+    let hubs = vec![Route { name: "h1".into(), address: String::new() }];
+    let config = depot::Config { hubs, boot: 1, retention: i64::MAX, longest_for: tiertrack_query::LONGEST_FOR };
+    let own = depot::Depot::new(config, log, tiertrack::clock::now()).unwrap().config().unwrap().clone();
+    network.kill("h1");
+    network.kill("h2");
+    let mut port = pose_as(&network, "h1", Role::Depot);
+    network.restart("d1");
+
+    let config = Arc::new(DepotConfig::new(own.layout.clone(), own.tokens.clone(), serials.into()));
+    let (digest, home) = (config.digest, Home { name: "h1".into(), address: None });
+    let welcome = Welcome { digest, config: Some(config), home, ..Default::default() };
+    tempt(call_from(&mut port, "d1"), &Encoder::default().encode(&HubToDepot::Welcome(welcome.into())));
+    drop(port);
+    network.restart("h2");
+    assert_eq!(network.await_value("total", network.log("d1", "t1", 2.0)), Some(2.0));
+    let log = std::fs::read_to_string(&network.node("d1").log).unwrap();
+    assert!(log.contains("a root says that it is not"), "{log}");
+}
+
+#[test]
+#[should_panic(expected = "a certificate from a revoked root's issuer is accepted")]
+fn known_issue_the_issuers_key_outlasts_the_revocation_of_its_root() {
+    let mut network = Network::start_with(write_fleet, &["--no-sensors", "--roots", "3"]);
+    revoke(&mut network, "r3", "r1", "d1");
+    let made_up = Peer { name: "h1".into(), role: Role::Hub, serial: 7, expires: i64::from(i32::MAX) * 2 };
+    let chain = Issuer::open(&network.node("r3").tls).unwrap().sign(&made_up, [1; 32]).unwrap();
+    let depot = Identity::load(&network.node("d1").tls, Role::Depot, "d1").unwrap();
+    assert!(!depot.is_issued_to(&chain, Role::Hub, "h1"), "a certificate from a revoked root's issuer is accepted");
+}
+
+#[test]
+#[should_panic(expected = "what a depot was shown is good at a root")]
+fn known_issue_a_token_that_is_sent_to_a_depot_is_good_at_the_roots() {
+    let network = Network::start();
+    let token = succeeded(network.cli("r1", &["token", "create", "screen", "--role", "view"]));
+    let api = |node| tiertrack::client::Client::new(&network.node(node).http, token.trim());
+    until("the depot takes it", || api("d1").stream("/api/v1/readings").is_ok());
+    let has_answered = (0..20).any(|_| api("r1").get("/api/v1/queries").is_ok());
+    assert!(!has_answered, "what a depot was shown is good at a root");
 }

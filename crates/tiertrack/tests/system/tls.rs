@@ -62,6 +62,24 @@ fn a_node_with_a_damaged_file_says_so_and_is_not_ready_until_it_is_mended() {
     }
 }
 
+#[test]
+fn a_node_with_a_file_that_cannot_be_parsed_starts_and_says_so_and_a_depot_still_logs() {
+    let mut network = Network::start();
+    for (node, file) in [("d1", "key.pem"), ("h1", "cert.pem"), ("r1", "ca.pem")] {
+        let path = network.node(node).tls.join(file);
+        let intact = fs::read_to_string(&path).unwrap();
+        fs::write(&path, intact.replacen("-----\nM", "-----\n!", 1)).unwrap();
+        network.restart(node);
+        until("it names the file", || {
+            network.api(node).stream("/-/ready").is_err_and(|refusal| refusal.to_string().contains(file))
+        });
+        let logged_at = network.log("d1", "t1", 2.0);
+        fs::write(&path, intact).unwrap();
+        network.await_ready(node);
+        assert_eq!(network.await_value("total", logged_at), Some(2.0));
+    }
+}
+
 #[tokio::test]
 async fn a_port_admits_only_its_role() {
     let keys = Keys::default();

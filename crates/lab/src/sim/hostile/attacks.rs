@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
-use tiertrack_protocol::DepotConfig;
-use tiertrack_protocol::message::{DepotToHub, HubToDepot, HubToRoot, Presence, Welcome};
+use tiertrack_protocol::message::{
+    DepotToHub, HubHeartbeat, HubToDepot, HubToRoot, Need, Offer, Presence, Usage, Welcome,
+};
 use tiertrack_protocol::time::Duration;
-use tiertrack_query::{Key, Layout, Sensor, Span};
+use tiertrack_protocol::{DepotConfig, Role, Token};
+use tiertrack_query::{Claim, Key, Layout, Sensor, Span};
 
 use super::forger::Lies;
 use super::*;
@@ -15,6 +17,13 @@ const YEAR: Millis = 365 * DAY;
 struct ToHub<F>(F);
 struct ToRoot<F>(F);
 struct Welcomes<F>(F);
+struct Follows<F>(F);
+
+impl<F: FnMut(&DepotToHub) -> Option<DepotToHub>> Lies for Follows<F> {
+    fn after_to_hub(&mut self, message: &DepotToHub) -> Option<DepotToHub> {
+        self.0(message)
+    }
+}
 
 impl<F: FnMut(&mut DepotToHub)> Lies for ToHub<F> {
     fn to_hub(&mut self, message: &mut DepotToHub) {
@@ -93,6 +102,82 @@ fn an_announcement_that_repeats_a_name_is_not_committed() {
     recover(&mut world).unwrap();
 }
 
+/// The sensors that the root has for a depot, after the thief's hub has said that this depot had one more.
+fn sensors_after_a_false_offer(depot: usize) -> usize {
+    let basis = (config_of_first_depot().layout.fleet, 3, 0);
+    let lie = move |message: &mut HubToRoot| {
+        if matches!(message, HubToRoot::Report(report) if report.seq == 3) {
+            let labels = vec![("kind".into(), "made up".into())];
+            let claims = vec![Claim::Forgotten { name: "false".into(), labels, profile: Default::default(), ended: 0 }];
+            *message =
+                HubToRoot::Offers(vec![(format!("d{depot}"), Offer { restore_id: EPOCH as u64, basis, claims })]);
+        }
+    };
+    under_attack(THIEF_HUB, ToRoot(lie)).control.state.catalog().depots[depot].sensors.len()
+}
+
+#[test]
+fn a_hub_cannot_make_up_sensors_for_a_depot_that_reports_through_another() {
+    assert_eq!(sensors_after_a_false_offer(2), 3);
+}
+
+#[test]
+#[should_panic(expected = "the root has a sensor that no fleet ever had")]
+fn known_issue_soon_after_a_restore_a_stolen_key_can_make_up_sensors() {
+    assert_eq!(sensors_after_a_false_offer(0), 3, "the root has a sensor that no fleet ever had");
+}
+
+#[test]
+fn a_depot_that_makes_offers_without_end_makes_no_other_stale() {
+    let mut rng = Rng::with_seed(1);
+    let lie = move |message: &mut DepotToHub| {
+        if let DepotToHub::Opening { session, .. } = *message {
+            let labels = vec![("kind".into(), (0..8000).map(|_| rng.char(' '..='~')).collect())];
+            let claims = vec![Claim::Forgotten { name: "false".into(), labels, profile: Default::default(), ended: 0 }];
+            *message =
+                DepotToHub::Offer { session, offer: Offer { restore_id: EPOCH as u64, claims, ..Offer::default() } };
+        }
+    };
+    makes_no_other_stale(ToHub(lie));
+}
+
+#[test]
+fn a_depot_that_refuses_every_welcome_makes_no_other_stale() {
+    makes_no_other_stale(ToHub(|message: &mut DepotToHub| {
+        if let DepotToHub::Opening { session, .. } = *message {
+            *message = DepotToHub::Ping { session, need: Need::Seeking(None) };
+        }
+    }));
+}
+
+#[test]
+fn a_depot_that_loses_its_disk_at_every_welcome_makes_no_other_stale() {
+    makes_no_other_stale(ToHub(|message: &mut DepotToHub| {
+        if let DepotToHub::Opening { session, .. } = *message {
+            *message = DepotToHub::Lost { session };
+        }
+    }));
+}
+
+#[test]
+fn a_depot_that_asks_every_hub_for_a_place_and_takes_it_back_makes_no_other_stale() {
+    let mut is_seeking = false;
+    makes_no_other_stale(Follows(move |message: &DepotToHub| {
+        let (DepotToHub::Ping { session, .. } | DepotToHub::Opening { session, .. }) = *message else { return None };
+        is_seeking ^= true;
+        Some(DepotToHub::Ping { session, need: if is_seeking { Need::Seeking(None) } else { Need::Standby } })
+    }));
+}
+
+fn makes_no_other_stale(lies: impl Lies + 'static) {
+    let (mut world, mut stale) = (under_attack(THIEF_DEPOT, lies), 0);
+    for _ in 0..600 {
+        world.run_for(1000).unwrap();
+        stale += world.control.answers(world.now, None).unwrap().sources[1..].iter().filter(|it| it.stale).count();
+    }
+    assert_eq!(stale, 0, "after {} lies", world.forger().forged);
+}
+
 #[test]
 fn a_false_floor_is_undone_by_an_honest_hub() {
     let lie = |welcome: &mut Welcome| {
@@ -149,14 +234,39 @@ fn known_issue_a_stolen_hub_key_moves_a_log_ahead_for_good() {
 }
 
 #[test]
-#[should_panic(expected = "a depot shuns a certificate that no root has revoked")]
-fn known_issue_a_stolen_hub_key_can_forge_revocations() {
-    let honest = config_of_first_depot();
-    let lie = move |welcome: &mut Welcome| {
-        let config = DepotConfig::new(honest.layout.clone(), honest.tokens.clone(), [7].into());
-        (welcome.digest, welcome.config) = (config.digest, Some(Arc::new(config)));
+#[should_panic(expected = "a depot of another hub has the thief's token")]
+fn known_issue_a_stolen_hub_key_draws_away_a_depot_that_stands_by_there() {
+    let mut world = network(THIEF_HUB, 1, false).unwrap();
+    world.run_for(20_000).unwrap();
+    let honest = world.sites[2].process.as_ref().unwrap().config().unwrap().clone();
+    let token = Token { hash: [7; 32], role: Role::Admin };
+    let config = Arc::new(DepotConfig::new(honest.layout.clone(), vec![token], honest.revoked.clone()));
+
+    struct OnIdleLinks(Arc<DepotConfig>);
+    impl Lies for OnIdleLinks {
+        fn after_to_depot(&mut self, message: &HubToDepot) -> Option<HubToDepot> {
+            let &HubToDepot::Heartbeat(heartbeat @ HubHeartbeat { confirmed: -1, .. }) = message else { return None };
+            let (digest, config) = (self.0.digest, Some(self.0.clone()));
+            Some(HubToDepot::Welcome(Welcome { digest, config, heartbeat, ..Welcome::default() }.into()))
+        }
+    }
+    world.forger().lies = Some(Box::new(OnIdleLinks(config)));
+    world.act(Action::Reset { node: THIEF_HUB }).unwrap();
+    for _ in 0..400 {
+        world.run_for(100).unwrap();
+        let config = world.sites[2].process.as_ref().unwrap().config().unwrap();
+        assert!(config.authorize(&[7; 32]).is_none(), "a depot of another hub has the thief's token");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a depot of another hub is stale")]
+fn known_issue_a_stolen_hub_key_can_use_up_the_traffic_limit() {
+    let lie = |message: &mut HubToRoot| {
+        if let HubToRoot::Resumed { before, .. } = message {
+            *before = Some((Usage([200, 0, 0, 0, 0, 0]), Duration::ZERO));
+        }
     };
-    let world = under_attack(THIEF_HUB, Welcomes(lie));
-    let config = world.sites[0].process.as_ref().unwrap().config().unwrap();
-    assert!(config.revoked.is_empty(), "a depot shuns a certificate that no root has revoked");
+    let mut world = under_attack(THIEF_HUB, ToRoot(lie));
+    assert!(!world.control.answers(world.now, None).unwrap().sources[2].stale, "a depot of another hub is stale");
 }

@@ -17,6 +17,17 @@ pub trait Lies {
     fn to_hub(&mut self, _: &mut DepotToHub) {}
     fn to_depot(&mut self, _: &mut HubToDepot) {}
     fn to_root(&mut self, _: &mut HubToRoot) {}
+
+    /// One more message, to follow this honest one.
+    fn after_to_hub(&mut self, _: &DepotToHub) -> Option<DepotToHub> {
+        None
+    }
+    fn after_to_depot(&mut self, _: &HubToDepot) -> Option<HubToDepot> {
+        None
+    }
+    fn after_to_root(&mut self, _: &HubToRoot) -> Option<HubToRoot> {
+        None
+    }
 }
 
 /// A link uses whichever one its direction needs.
@@ -53,9 +64,15 @@ impl Forger {
         };
         let mut encoders = self.encoders.remove(&conn).unwrap_or_default();
         let bytes = match sent {
-            Sent::Depot(messages) => self.forge(messages, &mut encoders.0, |lies, it| lies.to_hub(it)),
-            Sent::HubDown(messages) => self.forge(messages, &mut encoders.1, |lies, it| lies.to_depot(it)),
-            Sent::HubUp(messages) => self.forge(messages, &mut encoders.2, |lies, it| lies.to_root(it)),
+            Sent::Depot(messages) => {
+                self.forge(messages, &mut encoders.0, |lies, it| lies.to_hub(it), |lies, it| lies.after_to_hub(it))
+            }
+            Sent::HubDown(messages) => {
+                self.forge(messages, &mut encoders.1, |lies, it| lies.to_depot(it), |lies, it| lies.after_to_depot(it))
+            }
+            Sent::HubUp(messages) => {
+                self.forge(messages, &mut encoders.2, |lies, it| lies.to_root(it), |lies, it| lies.after_to_root(it))
+            }
             Sent::Root(_) => unreachable!("roots are trusted"),
         };
         self.encoders.insert(conn, encoders);
@@ -67,12 +84,14 @@ impl Forger {
         messages: Vec<M>,
         encoder: &mut Encoder<M>,
         lie: impl Fn(&mut dyn Lies, &mut M),
+        follow: impl Fn(&mut dyn Lies, &M) -> Option<M>,
     ) -> Vec<u8> {
         let forge = |honest: M| {
             let mut message = honest.clone();
             self.lies.iter_mut().for_each(|lies| lie(&mut **lies, &mut message));
-            self.forged += u64::from(message != honest);
-            encoder.encode(&message)
+            let extra = self.lies.as_mut().and_then(|lies| follow(&mut **lies, &honest));
+            self.forged += u64::from(message != honest) + u64::from(extra.is_some());
+            Vec::from_iter([message].into_iter().chain(extra).flat_map(|message| encoder.encode(&message)))
         };
         messages.into_iter().flat_map(forge).collect()
     }

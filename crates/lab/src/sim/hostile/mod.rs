@@ -8,7 +8,11 @@
 
 #[cfg(test)]
 mod attacks;
+#[cfg(test)]
+mod every_kind;
 mod forger;
+#[cfg(test)]
+mod invention;
 mod mutation;
 
 use anyhow::{Context, Result, ensure};

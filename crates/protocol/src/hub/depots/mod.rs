@@ -4,7 +4,7 @@
 //! older link or an older welcome can be added to a newer one.
 
 pub mod heavy_frames;
-mod offers;
+pub mod offers;
 pub mod presence;
 pub mod rivals;
 

@@ -1,15 +1,34 @@
 //! Passes up depots' offers of the sensors that restored roots have forgotten. Each depot is then welcomed again.
 
+use super::DepotLink;
 use crate::hub::Hub;
 use crate::message::{HubToDepot, HubToRoot, Offer};
 use crate::time::{Duration, Mono};
 use crate::timing::{BURST_WAIT, REDIAL_EVERY};
-use crate::{Conn, validate};
+use crate::{Conn, Digest, validate};
 
 /// Offers in one message. They deflate to a few kilobytes.
 const OFFERS_AT_ONCE: usize = 4 * Offer::MOST_BYTES;
 /// The pace while the budget has nothing to spare: a third of the least that a hub is allowed.
 const PACED_BYTES_PER_S: u64 = 160;
+/// The pace of one depot's offers while they change nothing, after the first that is repeated. A stolen key could make them
+/// without end.
+const IN_VAIN_BYTES_PER_S: usize = 80;
+
+/// What a depot's offers have cost.
+pub(crate) struct Offered {
+    /// The config that it had when the last went up. One that is granted changes that.
+    config: Option<Digest>,
+    paid_until: Mono,
+}
+
+fn time_to_pay(bytes: usize) -> Duration {
+    Duration::from_millis((1000 * bytes / IN_VAIN_BYTES_PER_S) as i64)
+}
+
+fn config_of(link: &DepotLink) -> Option<Digest> {
+    link.config.as_ref().map(|config| config.digest)
+}
 
 impl Hub {
     pub(super) fn hear_offer(&mut self, conn: Conn, offer: Offer) -> Result<(), validate::Fault> {
@@ -28,15 +47,27 @@ impl Hub {
     /// Returns when to call again.
     pub(crate) fn send_offers(&mut self) -> Mono {
         let due = if self.has_spare_budget() { self.offers_at.0 } else { self.offers_at.0.max(self.offers_at.1) };
-        if !self.uplink.is_free() || self.links.values().all(|link| link.offer.is_none()) {
+        self.offered.retain(|_, offered| offered.paid_until > self.clock);
+        let is_in_debt = |link: &DepotLink, offered: &Offered| {
+            offered.config == config_of(link) && offered.paid_until - self.clock > time_to_pay(Offer::MOST_BYTES)
+        };
+        let ready = self.conns(|link| {
+            link.offer.is_some() && self.offered.get(link.name()).is_none_or(|offered| !is_in_debt(link, offered))
+        });
+        if !self.uplink.is_free() || ready.is_empty() {
             return Mono::NEVER;
         } else if self.clock < due {
             return due;
         }
         let (mut offers, mut size) = (Vec::new(), 0);
-        for link in self.links.values_mut() {
+        for conn in ready {
+            let link = self.links.get_mut(&conn).expect("it was there a moment ago");
             if let Some(offer) = link.offer.take_if(|_| size < OFFERS_AT_ONCE) {
                 size += offer.size();
+                let (config, before) = (config_of(link), self.offered.remove(link.name()));
+                let from = before.filter(|it| it.config == config).map_or(self.clock, |it| it.paid_until);
+                self.offered
+                    .insert(link.peer.name.clone(), Offered { config, paid_until: from + time_to_pay(offer.size()) });
                 offers.push((link.peer.name.clone(), offer));
                 // If the answer is lost, the depot makes its offer again.
                 link.retry_at = Some(self.clock + REDIAL_EVERY);

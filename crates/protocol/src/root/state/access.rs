@@ -136,8 +136,9 @@ impl Access {
     }
 }
 
+/// A depot's word of its sensors counts as one, since a depot's key is a lesser credential too.
 fn is_acknowledgement(entry: &AuditEntry) -> bool {
-    entry.what.starts_with("acknowledged ")
+    entry.what.starts_with("acknowledged ") || entry.what.starts_with("told of ")
 }
 
 impl State {
@@ -191,5 +192,15 @@ mod tests {
         let times = |who| Vec::from_iter(access.audit.iter().filter(|it| it.who == who).map(|it| it.time));
         assert_eq!((times("admin").len(), times("ann").len()), (AUDIT_ENTRIES, 1));
         assert_eq!(times("thief"), Vec::from_iter(50..=80));
+    }
+
+    #[test]
+    fn what_depots_tell_of_their_sensors_pushes_no_change_out() {
+        let entry = |who: &str, what: &str| AuditEntry { time: 0, who: who.into(), what: what.into() };
+        let mut access = Access::default();
+        access.audit.extend((0..AUDIT_ENTRIES).map(|_| entry("admin", "deleted query q")));
+        access.record(entry("d1", "told of 1 changes of its sensors that a restore had undone"));
+        access.trim_audit(false);
+        assert_eq!(access.audit.len(), AUDIT_ENTRIES + 1);
     }
 }

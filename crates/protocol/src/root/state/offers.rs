@@ -1,7 +1,7 @@
 //! Takes back the sensors that a restore has forgotten. See [`tiertrack_query::Claim`].
 //!
 //! A claim adds groups to queries on a depot's word alone. So a depot is heard only until it has been reporting for a few
-//! minutes, after the roots were founded or restored.
+//! minutes, after the roots were founded or restored, and only through a hub that it has been placed at.
 
 use tiertrack_query::{Claims, DepotId, HubId};
 
@@ -11,12 +11,18 @@ use crate::message::{Offer, RootToHub};
 
 /// Reports and offers together. It is five minutes of beats, or offers of about 10,000 sensors.
 const MOST_TURNS: u8 = 150;
+/// Each try costs as much as a change of fleet. So of offers that cannot all be granted, this many are tried one by one, and the
+/// rest are made again.
+const MOST_TRIES: usize = 4;
 
 impl State {
     pub(super) fn hear_offers(&mut self, hub: HubId, offers: Vec<(String, Offer)>) {
         let (mut heard, mut declined) = (Vec::<Claims>::new(), Vec::<DepotId>::new());
         for (name, offer) in offers.iter().filter(|(_, offer)| offer.restore_id == self.restore_id) {
             let Some(depot) = self.working_depot(name) else { continue };
+            if self.hub_of(depot) != Some(hub) && !self.depots[depot as usize].ownership.may_be_adopted_by(hub) {
+                continue;
+            }
             let entry = &self.catalog.depots[depot as usize];
             // One that was made of an earlier layout is made again of the present one.
             let basis = (self.catalog.fleet_version, entry.sensors.len(), entry.ended.len());
@@ -33,6 +39,9 @@ impl State {
 
         let before = self.catalog.clone();
         if !heard.is_empty() && !self.catalog.reclaim(&heard) {
+            for untried in heard.drain(MOST_TRIES.min(heard.len())..) {
+                self.depots[untried.depot as usize].turns_since_restore -= 1;
+            }
             let refused = heard.extract_if(.., |claims| !self.catalog.reclaim(std::slice::from_ref(claims)));
             declined.extend(refused.map(|claims| claims.depot));
         }

@@ -17,7 +17,8 @@ const MOST_LAYOUT_BYTES: usize = 4 << 20;
 /// Compiling every layout would take longer than most changes do. These many of the heaviest are compiled, as many of those
 /// that the change touches, and all that weigh over [`HEAVY`].
 const ALWAYS_COMPILED: usize = 16;
-/// A unit of weight takes about three bytes, so this is a tenth of what a depot can take.
+/// A unit of weight takes about three bytes, so this is a tenth of what a depot can take. What is counted in bytes needs less
+/// of a margin, and has 20 to the unit.
 const HEAVY: usize = MOST_LAYOUT_BYTES / 30;
 
 impl State {
@@ -61,9 +62,12 @@ impl State {
     fn check_layouts(&self, before: &Catalog) -> Result<(), Problems> {
         let rules = self.catalog.rules.terms().count();
         let weight = |depot: DepotId| {
-            let (outline, sensors) = (self.index.outline(depot), self.catalog.depots[depot as usize].sensors.len());
+            let (outline, entry) = (self.index.outline(depot), &self.catalog.depots[depot as usize]);
+            let names: usize = entry.sensors.iter().map(|sensor| sensor.name.len()).sum();
+            let mappings: usize = self.catalog.mappings_of(entry).iter().map(|text| text.len()).sum();
+            let bytes = outline.predicate_bytes.0 + outline.predicate_bytes.1 + names + mappings;
             let members: usize = outline.measures().map(|no| outline.sensors(no).len()).sum();
-            members + 5 * outline.cells().len() + sensors * (rules + 10)
+            members + 5 * outline.cells().len() + entry.sensors.len() * (rules + 10) + bytes / 20
         };
         let working = (0..).zip(&self.catalog.depots).filter(|(_, entry)| entry.retired_at.is_none());
         let mut depots = Vec::from_iter(working.map(|(depot, _)| (weight(depot), depot)));
@@ -237,10 +241,8 @@ mod tests {
         assert!(try_on_a_small_depot("depot = 'd' AND").unwrap_err().0[0].contains("depot `d` could not take"));
     }
 
-    /// Known issue: a depot's weight leaves out its predicates, so one that they alone make too large may go unchecked.
     #[test]
-    #[should_panic(expected = "it was accepted")]
-    fn known_issue_a_query_for_every_depot_is_checked_only_at_the_heaviest() {
-        assert!(try_on_a_small_depot("").is_err(), "it was accepted");
+    fn a_query_for_every_depot_is_checked_at_one_that_only_its_predicates_make_heavy() {
+        assert!(try_on_a_small_depot("").unwrap_err().0[0].contains("depot `d` could not take"));
     }
 }

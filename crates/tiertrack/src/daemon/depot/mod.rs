@@ -37,6 +37,7 @@ use self::metrics::Metrics;
 use self::mqtt::{Broker, DeadLetters};
 use self::task::DepotTask;
 use crate::clock;
+use crate::enrolment::vouching::Vouchers;
 use crate::enrolment::{self, Ask, renewal};
 use crate::http::{self, Server};
 use crate::link::{Dialer, Links, Remote};
@@ -82,6 +83,7 @@ pub fn run(Args { node, hubs, retention, mqtt }: Args) -> anyhow::Result<()> {
     node::block_on(async {
         let stop = node::stop_signal()?;
         let links = Links::new(Some((dialer.clone(), Role::Hub)), None);
+        let vouchers = Vouchers::new(dialer.clone());
         let mut registry = http::node_registry(&dialer.identity);
         links.register(&mut registry);
         let (task, handle) = DepotTask::new(depot, Metrics::register(&mut registry), &node.data);
@@ -108,7 +110,7 @@ pub fn run(Args { node, hubs, retention, mqtt }: Args) -> anyhow::Result<()> {
         // Every write is synced before it is acknowledged, so there is nothing to finish before stopping.
         tokio::select! {
             () = stop => Ok(()),
-            () = task.run(links) => match front.join() {
+            () = task.run(links, vouchers) => match front.join() {
                 Ok(outcome) => outcome,
                 Err(_) => bail!("the API's thread panicked"),
             },

@@ -25,6 +25,7 @@ use super::parse::Batch;
 use super::unreported::Unreported;
 use super::vocabulary::Vocabulary;
 use crate::clock;
+use crate::enrolment::vouching::Vouchers;
 use crate::link::Links;
 
 /// Callers beyond this wait in turn. Each connection has one call at most.
@@ -90,12 +91,13 @@ impl DepotTask {
     }
 
     /// Runs until every handle is gone.
-    pub async fn run(mut self, mut links: Links) {
+    pub async fn run(mut self, mut links: Links, vouchers: Vouchers) {
         // Calls wait out the warm-up: a client would rather be answered a second late than refused.
         let mut warm_up = std::pin::pin!(tokio::time::sleep(self.depot.warm_up(clock::now()).to_std()));
         let mut scrub_rest = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         loop {
-            self.depot.config().into_iter().for_each(|config| links.shun(&*config.revoked));
+            self.depot.config().into_iter().for_each(|config| links.shun(&vouchers.still_revoked(&config.revoked)));
+            links.take_shunned().into_iter().for_each(|(hub, serial)| vouchers.ask_about(hub, serial));
             let warm = self.shown.warm.load(Relaxed);
             tokio::select! {
                 arrival = links.next() => links.apply(self.depot.step(clock::now(), arrival.event())),

@@ -1,12 +1,13 @@
 //! `tiertrack hub`: the protocol's [`Hub`] on one thread, between its depots and the roots.
 //!
-//! It writes only what its dials have cost to disk, and holds no tokens of its own, so losing it, or its machine, loses nothing.
+//! It writes only what its dials have cost and what is revoked, and holds no tokens of its own, so losing it, or its machine, loses nothing.
 
 mod archiver;
 mod dial_debt;
 mod readiness;
 mod relay;
 mod reported;
+mod revoked;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -26,6 +27,7 @@ use self::archiver::Archiver;
 use self::dial_debt::DebtFile;
 use self::relay::Relay;
 use self::reported::ReportedFile;
+use self::revoked::RevokedFile;
 use crate::clock;
 use crate::enrolment::{Desk, Visit};
 use crate::http::{self, Server};
@@ -89,21 +91,23 @@ pub fn run(Args { node, listen, advertise, roots, watched, archive, no_archive }
         let roots = roots.into_iter().map(Into::into).collect();
         let config = Config { roots, watched, run: rand::random(), has_archive: archive.is_some() };
         let (debt_file, debt, age) = DebtFile::open(&node.data, clock::now());
+        let (revoked_file, revoked) = RevokedFile::open(&node.tls);
         let (reported_file, reported) = ReportedFile::open(&node.data);
-        let mut hub = Hub::new(config, clock::now()).with_dial_debt(debt, age).with_reported(reported);
+        let mut hub =
+            Hub::new(config, clock::now()).with_dial_debt(debt, age).with_reported(reported).with_revoked(revoked);
         if !no_archive {
             hub.expect_archive();
         }
         tokio::select! {
             () = stop => Ok(()),
-            () = drive((hub, debt_file, reported_file), links, (relay, visits), archiver, meters, &root_time) => Ok(()),
+            () = drive((hub, debt_file, reported_file, revoked_file), links, (relay, visits), archiver, meters, &root_time) => Ok(()),
             () = renewing => Ok(()),
         }
     })
 }
 
 async fn drive(
-    (mut hub, mut debt_file, mut reported_file): (Hub, DebtFile, ReportedFile),
+    (mut hub, mut debt_file, mut reported_file, mut revoked_file): (Hub, DebtFile, ReportedFile, RevokedFile),
     mut links: Links,
     (mut relay, mut visits): (Relay, mpsc::Receiver<Visit>),
     mut archiver: Archiver,
@@ -124,6 +128,7 @@ async fn drive(
             Some(reply) = archiver.replies.recv() => hub.archive_replied(clock::now(), reply),
         };
         debt_file.save(hub.dial_debt(), clock::now());
+        revoked_file.save(hub.revoked());
         links.apply(effects);
         reported_file.save_if_due(hub.reported());
         // Each has a thread of its own, so that no depot's frame waits for another's.

@@ -40,13 +40,17 @@ impl Relay {
                 self.last_id = self.last_id.wrapping_add(1);
                 let holder = match &request {
                     Request::Renew(certificate) => Peer::from_certificate(&certificate[..].into()),
-                    Request::Join(_) => None,
+                    Request::Join(_) | Request::Vouch { .. } => None,
+                };
+                let serial = match request {
+                    Request::Vouch { asker, .. } => Some(asker),
+                    _ => holder.as_ref().map(|it| it.serial),
                 };
                 let is_own = holder.as_ref().is_some_and(|it| it.role == Role::Hub && it.name == self.name);
-                let reply = match holder {
-                    Some(it) if hub.revoked().contains(&it.serial) => Reply::Refused("it has been revoked".into()),
+                let reply = match serial {
+                    Some(it) if hub.revoked().contains(&it) => Reply::Refused("it has been revoked".into()),
                     _ if hub.status().root.is_none() => Reply::Unavailable("the hub has no root".into()),
-                    Some(it) if !is_own && !hub.admits_renewal(it.serial) => {
+                    Some(it) if !is_own && !hub.admits_renewal(it) => {
                         Reply::Unavailable("this certificate has asked too often".into())
                     }
                     _ if hub.relay(self.last_id, request, is_own) => {

@@ -1,4 +1,4 @@
-//! Runs work whose cost an operator chooses, and stops it if it panics, takes too long, or is no longer wanted.
+//! Runs work whose cost an operator chooses, and stops it if it panics, takes too long or too much memory, or is no longer wanted.
 //!
 //! It is judged by processor time, so that a busy machine refuses nothing that an idle one would accept. The work has threads of
 //! its own, and the busiest of them shows about how long it would hold up the state.
@@ -19,7 +19,20 @@ const MOST_THREADS: usize = 8;
 /// Reading a thread's clock costs more than the least work between two checks.
 const CHECKS_A_READING: u32 = 64;
 
+/// The work may take as much memory again as the root has, or this much. The finest percentiles of Coldway take a third of it.
+const LEAST_ROOM: usize = 768 << 20;
+/// A thread looks at the process's memory after this much work.
+const WEIGH_EVERY: Duration = Duration::from_millis(10);
+
 struct Stopped;
+struct TooLarge;
+
+/// The bytes of this process that are in memory.
+fn resident() -> usize {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let kilobytes = status.lines().find_map(|line| line.strip_prefix("RssAnon:")?.trim().strip_suffix(" kB"));
+    kilobytes.and_then(|text| text.parse::<usize>().ok()).unwrap_or(0) << 10
+}
 
 /// `turn` is held until the work has ended, which is soon after this future is dropped.
 pub(super) async fn within<T: Send + 'static>(
@@ -31,19 +44,36 @@ pub(super) async fn within<T: Send + 'static>(
     let wanted = Arc::downgrade(&waiter);
     blocking(move || {
         let _turn = turn;
-        run(limit, wanted, work)
+        let before = resident();
+        run(limit, before + before.max(LEAST_ROOM), wanted, work)
     })
     .await
 }
 
-fn run<T: Send>(limit: Duration, wanted: Weak<()>, work: impl FnOnce() -> T + Send) -> Result<T, ApiError> {
-    let is_over = move || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).is_ok_and(|used| used > limit);
+fn run<T: Send>(
+    limit: Duration,
+    most_bytes: usize,
+    wanted: Weak<()>,
+    work: impl FnOnce() -> T + Send,
+) -> Result<T, ApiError> {
+    let used = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+    let is_over = move || used() > limit;
     let watch = move |_| {
-        let (wanted, checks) = (wanted.clone(), Cell::new(0));
+        let (wanted, checks, weigh_at) = (wanted.clone(), Cell::new(0), Cell::new(WEIGH_EVERY));
         tiertrack_query::effort::watch_this_thread(move || {
             checks.set((checks.get() + 1) % CHECKS_A_READING);
-            if checks.get() == 0 && (is_over() || wanted.strong_count() == 0) {
+            if checks.get() > 0 {
+                return;
+            }
+            let used = used();
+            if used > limit || wanted.strong_count() == 0 {
                 resume_unwind(Box::new(Stopped));
+            }
+            if used >= weigh_at.get() {
+                weigh_at.set(used + WEIGH_EVERY);
+                if resident() > most_bytes {
+                    resume_unwind(Box::new(TooLarge));
+                }
             }
         });
     };
@@ -55,6 +85,11 @@ fn run<T: Send>(limit: Duration, wanted: Weak<()>, work: impl FnOnce() -> T + Se
     let refuse = |why: String| Err(ApiError::new(StatusCode::UNPROCESSABLE_ENTITY, why));
     match catch_unwind(AssertUnwindSafe(|| pool.install(quietly))) {
         Ok(done) if !pool.broadcast(|_| is_over()).contains(&true) => Ok(done),
+        Err(panic) if panic.is::<TooLarge>() => refuse(format!(
+            "this would take the root past {} MiB of memory, so nothing was changed; simplify the condition, or change the fleet \
+             in smaller steps",
+            most_bytes >> 20
+        )),
         Err(panic) if !panic.is::<Stopped>() => refuse(
             "trying this out met a bug in the root, so nothing was changed; please report it with the root's log"
                 .into(),
@@ -89,11 +124,22 @@ mod tests {
     fn work_that_panics_or_takes_too_long_is_refused_and_work_that_nobody_waits_for_ends() {
         let waiter = Arc::new(());
         let wanted = || Arc::downgrade(&waiter);
-        assert_eq!(run(Duration::MAX, wanted(), || 7).unwrap(), 7);
-        let refusal = run(Duration::MAX, wanted(), || panic!("a bug")).unwrap_err();
+        assert_eq!(run(Duration::MAX, usize::MAX, wanted(), || 7).unwrap(), 7);
+        let refusal = run(Duration::MAX, usize::MAX, wanted(), || panic!("a bug")).unwrap_err();
         assert!(refusal.status.is_client_error() && refusal.message.contains("met a bug"));
-        let refusal = run(Duration::from_millis(50), wanted(), compile_for_ever).unwrap_err();
+        let refusal = run(Duration::from_millis(50), usize::MAX, wanted(), compile_for_ever).unwrap_err();
         assert!(refusal.status.is_client_error() && refusal.message.contains("hold up"));
-        assert!(run(Duration::MAX, Weak::new(), compile_for_ever).is_err());
+        assert!(run(Duration::MAX, usize::MAX, Weak::new(), compile_for_ever).is_err());
+    }
+
+    #[test]
+    fn work_that_takes_too_much_memory_is_stopped() {
+        let (waiter, most_bytes) = (Arc::new(()), resident() + (50 << 20));
+        let hoard = || {
+            let _hoard = std::hint::black_box(vec![1_u8; 400 << 20]);
+            compile_for_ever();
+        };
+        let refusal = run(Duration::from_secs(10), most_bytes, Arc::downgrade(&waiter), hoard).unwrap_err();
+        assert!(refusal.status.is_client_error() && refusal.message.contains("of memory"), "{}", refusal.message);
     }
 }

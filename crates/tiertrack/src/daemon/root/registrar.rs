@@ -17,7 +17,7 @@ use tokio::task::JoinSet;
 
 use super::Root;
 use super::handle::blocking;
-use crate::enrolment::{self, Ask, Visit, is_signed, renewal, serial_for};
+use crate::enrolment::{self, Ask, Visit, is_signed, renewal, serial_for, vouching};
 use crate::http::ApiError;
 use crate::link::protocols::RELEASE;
 use crate::link::{Dialer, Remote};
@@ -87,6 +87,7 @@ impl Root {
             match request {
                 Request::Join(join) => self.join(join).await,
                 Request::Renew(certificate) => self.renew(certificate).await,
+                Request::Vouch { serial, nonce, .. } => self.vouch(serial, nonce).await,
             }
         };
         match issued.await {
@@ -135,6 +136,16 @@ impl Root {
             (_, false) => Err(ApiError::forbidden(format!("{role} {} is not in the fleet", node.name))),
             _ => blocking(move || registrar.sign(&node, key, time)).await,
         }
+    }
+
+    /// Says that a certificate is not revoked. See [`vouching`].
+    async fn vouch(&self, serial: u64, nonce: u128) -> Result<Issued, ApiError> {
+        if self.read(move |state| state.is_revoked(serial)).await || self.revocations.has_certificate(serial).await {
+            return Err(ApiError::forbidden("it has been revoked"));
+        }
+        let (registrar, time) = (self.registrar.clone(), self.time());
+        let word = Peer { name: vouching::name_for(serial, nonce), role: Role::Depot, serial, expires: 0 };
+        blocking(move || registrar.sign(&word, rand::random(), time)).await
     }
 
     /// Serves the hubs and roots that come to this root's ports because their certificates have ended.

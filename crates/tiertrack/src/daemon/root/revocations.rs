@@ -52,6 +52,10 @@ impl Record {
         Record { tls: tls.to_owned(), known: Mutex::new((read(tls), None)) }
     }
 
+    pub async fn has_certificate(&self, serial: u64) -> bool {
+        self.known.lock().await.0.as_ref().is_some_and(|known| known.certificates.contains(&serial))
+    }
+
     pub async fn has_token(&self, token: &TokenHash) -> bool {
         self.known.lock().await.0.as_ref().is_some_and(|known| known.tokens.contains(token))
     }

@@ -56,8 +56,8 @@ fn a_restore_revives_no_revoked_token_or_key_and_no_invitation() {
     assert_refused(again, "did not make that invitation");
 }
 
-#[test]
-fn a_revocation_that_the_restored_root_missed_is_made_again_by_another() {
+/// Restores the one root that was down when a token was revoked, and starts none. Also returns that token.
+fn restore_a_root_that_missed_a_revocation() -> (Network, String) {
     let mut network = Network::start_with(write_fleet, &["--no-sensors", "--roots", "3"]);
     let leaver = create_admin(&network, "leaver");
     until("a backup is taken", || network.cli("r1", &["backup", "saved"]).status.success());
@@ -71,6 +71,21 @@ fn a_revocation_that_the_restored_root_missed_is_made_again_by_another() {
 
     ["r1", "r2", "r3"].into_iter().for_each(|root| network.wipe(root));
     succeeded(restore(&network, &[]));
+    (network, leaver)
+}
+
+#[test]
+#[should_panic(expected = "a revoked token works again")]
+fn known_issue_a_revocation_that_the_restored_root_missed_is_undone_until_another_starts() {
+    let (mut network, leaver) = restore_a_root_that_missed_a_revocation();
+    network.restart("r1");
+    network.await_ready("r1");
+    assert_eq!(status_for(&network, &leaver), 401, "a revoked token works again");
+}
+
+#[test]
+fn a_revocation_that_the_restored_root_missed_is_made_again_by_another() {
+    let (mut network, leaver) = restore_a_root_that_missed_a_revocation();
     ["r1", "r2"].into_iter().for_each(|root| network.restart(root));
     network.await_ready("r1");
     until("the token is revoked again", || status_for(&network, &leaver) == 401);

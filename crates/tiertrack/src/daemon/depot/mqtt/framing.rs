@@ -62,3 +62,46 @@ impl Encoder<Packet> for Framing {
         packet.write(buffer, MAX_PACKET).map(drop)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    /// A packet of any kind and any announced length, with a body that is mostly small numbers.
+    fn hostile_packet(rng: &mut impl Rng) -> Vec<u8> {
+        let lengths = [rng.random_range(0..12), rng.random_range(0..300), MAX_PACKET + 4 - rng.random_range(0..12)];
+        let length = if rng.random_ratio(1, 200) { (1 << 28) - 1 } else { lengths[rng.random_range(0..21) / 10] };
+        let mut bytes = vec![if rng.random() { 0x30 | rng.random_range(0..16) } else { rng.random() }];
+        let digits = rng.random_range(1..=4).max((usize::BITS - length.leading_zeros()).div_ceil(7));
+        bytes.extend((0..digits).map(|no| (length >> (7 * no)) as u8 & 0x7f | u8::from(no + 1 < digits) << 7));
+        let end = bytes.len() + length.min(4 * MAX_PACKET);
+        bytes.extend((0..length.min(40)).map(|_| [0, 0, 1, 2, 0xff, rng.random()][rng.random_range(0..6)]));
+        bytes.resize(end, b'x');
+        bytes
+    }
+
+    #[test]
+    fn no_stream_panics_or_is_held_beyond_one_packet() {
+        let (mut whole, mut oversized) = (0, 0);
+        for seed in 0..20_000 {
+            let rng = &mut rand_pcg::Pcg64::seed_from_u64(seed);
+            let stream = Vec::from_iter((0..3).flat_map(|_| hostile_packet(rng)));
+            let (mut framing, mut buffer) = (Framing::default(), BytesMut::new());
+            'link: for chunk in stream.chunks(if stream.len() < 1000 { rng.random_range(1..9) } else { 8192 }) {
+                buffer.extend_from_slice(chunk);
+                loop {
+                    match framing.decode(&mut buffer) {
+                        Ok(Some(Frame::Whole(_))) => whole += 1,
+                        Ok(Some(Frame::Oversized(_))) => oversized += 1,
+                        Ok(None) => break,
+                        Err(_) => break 'link,
+                    }
+                }
+                assert!(buffer.len() <= MAX_PACKET + 5 && buffer.capacity() <= 4 * MAX_PACKET, "seed {seed}");
+            }
+        }
+        assert!(whole > 100 && oversized > 100, "{whole} and {oversized}");
+    }
+}
