@@ -35,7 +35,7 @@ So each is now fixed, shown not to be a bug, or *listed* among the README's [kno
 | A query's `since` was an hour late after a root's clock stepped | [Fixed](one-roots-wrong-clock.md) |
 | A query added after a relabel misses what an old copy logs | Listed |
 | A new rule's excursions were late at a depot whose log was ahead | [Fixed](rule-begins-in-covered-time.md) |
-| A rule ends while a depot is out of the fleet, or 1,000 end while it is away | Listed |
+| A rule ends while a depot is out of the fleet, or 1,000 end while it is away | [Fixed](ended-rule-forgotten.md) |
 | A root goes wrong in memory | Listed |
 | A clock that is up to 25 hours out at boot is believed | Misdated readings are [fixed](depot-clock-refuses-readings.md). Windows that settle early are listed |
 | A slow sensor is not silent while a log that is ahead is off | Listed |

@@ -3,7 +3,7 @@
 //! A rule that is changed or deleted stays in the catalog, with the time that it ended, until every depot has reported up
 //! to that time. A depot that was offline therefore still finds the excursions that it had while the rule was in force.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
@@ -20,8 +20,8 @@ pub type Rules = BTreeMap<String, RuleText>;
 
 /// Every rule costs each depot one test for each reading that it could apply to.
 pub const MAX_RULES: usize = 1_000;
-/// Ended rules that wait for a depot. One that never returns must not make them pile up for ever.
-const MAX_ENDED_RULES: usize = 1_000;
+/// Ended rules that wait for a depot in the fleet. They are in every layout, so no rule is put while there are more.
+pub const MAX_ENDED_RULES: usize = 1_000;
 const SHORTEST_FOR: Millis = 5_000;
 const LONGEST_UNIT: usize = 16;
 
@@ -53,6 +53,9 @@ pub struct ExcursionRule {
     later_since: BTreeMap<DepotId, Time>,
     #[serde(with = "crate::format::added")]
     later_until: BTreeMap<DepotId, Time>,
+    /// Once only depots that had left the fleet have yet to report to its end, those depots. No other is given it.
+    #[serde(with = "crate::format::added")]
+    kept_for: BTreeSet<DepotId>,
 }
 
 /// All that a depot needs to know of a rule, apart from its condition.
@@ -102,8 +105,9 @@ impl ExcursionRule {
             return Err(blame("unit")(format!("`unit` is not a short symbol; use up to {LONGEST_UNIT} bytes")));
         }
         let terms = RuleTerms { held_for, ..RuleTerms::default() };
-        let (pinned, later_since, later_until) = Default::default();
-        Ok(ExcursionRule { name: name.into(), text: text.clone(), terms, condition, pinned, later_since, later_until })
+        let (name, text) = (name.into(), text.clone());
+        let (pinned, later_since, later_until, kept_for) = Default::default();
+        Ok(ExcursionRule { name, text, terms, condition, pinned, later_since, later_until, kept_for })
     }
 
     /// Its terms in one depot's log time.
@@ -114,6 +118,10 @@ impl ExcursionRule {
 
     pub fn is_in_force(&self) -> bool {
         self.terms.until.is_none()
+    }
+
+    fn is_for(&self, depot: DepotId) -> bool {
+        self.kept_for.is_empty() || self.kept_for.contains(&depot)
     }
 }
 
@@ -171,8 +179,12 @@ impl RuleSet {
         self.in_force().find(|(_, rule)| rule.name == name)
     }
 
-    /// Forgets the ended rules that no depot has anything more to say about, and the oldest if there are too many.
-    /// Layouts must be compiled again afterwards.
+    /// The ended rules that are still in every layout.
+    pub fn awaited(&self) -> impl Iterator<Item = &ExcursionRule> {
+        self.by_id.values().filter(|rule| !rule.is_in_force() && rule.kept_for.is_empty())
+    }
+
+    /// What release 0.2.0 did for [`Catalog::retire_rules`]. It dropped the oldest if there were too many.
     pub fn forget_ended(&mut self, is_reported: impl Fn(RuleTerms) -> bool) {
         let mut excess = (self.by_id.len() - self.in_force().count()).saturating_sub(MAX_ENDED_RULES);
         self.by_id.retain(|_, rule| {
@@ -236,6 +248,27 @@ impl Catalog {
         Some(id)
     }
 
+    /// Forgets the ended rules that no depot has anything more to say about. `is_reported` speaks for the depots in the fleet.
+    /// Those that have `left` it may yet come back with what they logged, and each is given with its covered time and version.
+    /// Layouts must be compiled again afterwards.
+    pub fn retire_rules(&mut self, is_reported: impl Fn(RuleTerms) -> bool, left: &BTreeMap<DepotId, (Time, Version)>) {
+        let depots = &self.depots;
+        self.rules.by_id.retain(|_, rule| {
+            if rule.is_in_force() || !is_reported(rule.terms) {
+                return true;
+            }
+            let owes = |(&id, &(time, version)): (&DepotId, &(Time, Version))| {
+                let (depot, born) = (&depots[id as usize], rule.terms.born);
+                let is_owed = rule.is_for(id)
+                    && (rule.terms_at(id).until > Some(time) || version < born)
+                    && depot.sensors.iter().any(|sensor| !depot.retirements.leave_out(sensor, born, None));
+                is_owed.then_some(id)
+            };
+            rule.kept_for = left.iter().filter_map(owes).collect();
+            !rule.kept_for.is_empty()
+        });
+    }
+
     /// The rules as they apply to one depot, in order of id.
     pub fn monitors(&self, depot: DepotId) -> Vec<Monitor> {
         MonitorCompiler::new(self).monitors(depot)
@@ -264,7 +297,7 @@ impl<'a> MonitorCompiler<'a> {
 
     pub fn monitors(&mut self, id: DepotId) -> Vec<Monitor> {
         let (depot, mut monitors) = (&self.catalog.depots[id as usize], Vec::<Monitor>::new());
-        for &mut (rule, whole, ref mut residues) in &mut self.rules {
+        for &mut (rule, whole, ref mut residues) in self.rules.iter_mut().filter(|it| it.1.is_for(id)) {
             let (first, terms, pinned) = (monitors.len(), whole.terms_at(id), whole.pinned.as_deref());
             let by_labels = pinned.is_none().then(|| residues.at(depot)).into_iter().flatten();
             for (sensor, predicate) in by_labels.chain(pinned.into_iter().flat_map(|pinned| pinned.at(id))) {

@@ -98,7 +98,7 @@ struct Trail {
     /// The excursions that have ended.
     ended: Vec<Run>,
     retired: BTreeSet<usize>,
-    /// The depot was out of the fleet after the rule had ended, so the root may have dropped the rule without it.
+    /// The rule was made and ended while the depot was out of the fleet, so it never was for its sensors.
     was_left_out: bool,
     /// Where the rule begins and ends in this depot's log, which is later if that was ahead at a change of the rule.
     since: Option<Time>,
@@ -350,7 +350,7 @@ impl Ruling {
                 }
             }
         }
-        trail.was_left_out |= scene.released >> depot & 1 == 1 && self.until > Some(truth.covered_to);
+        trail.was_left_out |= made_at == Time::MAX && scene.released >> depot & 1 == 1 && self.until.is_some();
         let is_gone = |sensor: usize| {
             sensors[sensor].retired_in.is_some_and(|version| version <= cursor.fleet)
                 || scene.released >> depot & 1 == 1
@@ -374,21 +374,14 @@ impl Ruling {
         }
         if truth.may_lack_covered_readings(self.since.is_some()) {
             tally[2] += listed.len() as u64;
-            let verdict = self.compare(depot, listed, scene, &mut [0; 3], gaps);
+            let verdict = self.compare(depot, listed, scene, &mut [0; 3]);
             gaps.extend(verdict.is_err().then_some(Gap::ExcursionWrongAfterDamage));
             return Ok(());
         }
-        self.compare(depot, listed, scene, tally, gaps)
+        self.compare(depot, listed, scene, tally)
     }
 
-    fn compare(
-        &self,
-        depot: usize,
-        mut listed: Listed,
-        scene: &Scene,
-        tally: &mut [u64; 3],
-        gaps: &mut Gaps,
-    ) -> Result<()> {
+    fn compare(&self, depot: usize, mut listed: Listed, scene: &Scene, tally: &mut [u64; 3]) -> Result<()> {
         let (trail, truth) = (&self.trails[depot], &scene.truths[depot]);
         for run in trail.ended.iter().chain(trail.running.values()) {
             let (first, sensor) = (run.readings[0], usize::from(run.readings[0].reading.sensor));
@@ -411,7 +404,6 @@ impl Ruling {
                 let length = kept.map_or(0, |it| run.readings[run.readings.len() - 1].reading.time - it.reading.time);
                 let is_due = verdict.is_some() && !(is_trimmed && length < self.rule.held_for);
                 ensure!(!is_due || trail.was_left_out, "an excursion is missing: from {first:?} to {:?}", run.end);
-                gaps.extend(is_due.then_some(Gap::ExcursionMissingAfterReturn));
                 tally[2] += 1;
                 continue;
             };

@@ -25,9 +25,6 @@ pub enum Gap {
     /// A true reading was rejected by a clock that is behind, and that the root had confirmed:
     /// `known_issue_a_wrong_clock_that_the_root_shares_rejects_true_readings`
     RejectedByWrongClock,
-    /// An excursion is missing, since its rule ended while its depot was out of the fleet:
-    /// `known_issue_a_rule_that_ends_while_a_depot_is_out_of_the_fleet_misses_its_excursions`
-    ExcursionMissingAfterReturn,
     /// A depot was reset although its disk was only damaged:
     /// `known_issue_damage_to_both_copies_of_the_last_minute_resets_a_depot`
     ResetForDamage,

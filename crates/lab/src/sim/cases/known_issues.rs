@@ -198,21 +198,20 @@ fn known_issue_a_wrong_clock_that_the_root_shares_rejects_true_readings() {
 }
 
 #[test]
-#[should_panic(expected = "an excursion is never listed")]
-fn known_issue_a_rule_that_ends_while_a_depot_is_out_of_the_fleet_misses_its_excursions() {
+fn a_rule_that_ends_while_a_depot_is_out_of_the_fleet_is_kept_for_it() {
     let mut world = cut_off_under_a_rule();
     have_excursion(&mut world);
     after(&mut world, Action::Retire { node: DEPOT }, 60_000);
     delete_rule(&mut world);
-    let change = Action::PutRule { number: 2, seed: 1 };
-    play(&mut world, &[(CUT, 20_000), (change, 5000), (Action::BringBack { node: DEPOT }, 5000), (MEND, 60_000)]);
+    play(&mut world, &[(CUT, 20_000), (Action::PutRule { number: 2, seed: 1 }, 5000)]);
+    assert!(world.control.state.catalog().monitors(0).iter().all(|monitor| monitor.rule != 0));
+    play(&mut world, &[(Action::BringBack { node: DEPOT }, 5000), (MEND, 60_000)]);
     assert_eq!(source(&mut world).readings, 4);
     assert_eq!(excursion_starts(&world).len(), 1, "an excursion is never listed");
 }
 
 #[test]
-#[should_panic(expected = "an excursion is never listed")]
-fn known_issue_a_thousand_changes_of_rule_drop_an_offline_depots_excursions() {
+fn a_thousand_changes_of_rule_drop_no_excursion_of_an_offline_depot() {
     let mut world = cut_off_under_a_rule();
     have_excursion(&mut world);
     world.has_own_checker = true;

@@ -12,7 +12,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{
-    DepotId, ExcursionEvent, Extremes, Limit, Millis, RuleId, RuleTerms, SensorNo, Shared, Stage, Time,
+    DepotId, ExcursionEvent, Extremes, Limit, MAX_ENDED_RULES, Millis, Problems, RuleId, RuleTerms, SensorNo, Shared,
+    Stage, Time,
 };
 
 use super::fair_shares::Excess;
@@ -281,8 +282,7 @@ impl State {
         if self.is_replaying_older || ended == begun {
             return;
         }
-        let working = (0..).zip(&self.depots).filter(|(_, depot)| !depot.released);
-        let ahead = working.filter_map(|(id, depot)| {
+        let ahead = (0..).zip(&self.depots).filter_map(|(id, depot)| {
             let covered = depot.reported.cursor.covered_to()?;
             let log_time = depot.liveness.log_time(covered, self.now, time);
             (covered > time + notice || log_time > time + CLOCKS_AGREE).then_some((id, log_time + notice))
@@ -294,11 +294,13 @@ impl State {
     /// Call after a change of rules, and before layouts are revised, since they lose the rules that this forgets.
     pub(super) fn follow_rules(&mut self) {
         let (mut covered_to, mut heard_of) = (Time::MAX, self.catalog.version - 1);
-        let mut awaited = BTreeSet::new();
+        let (mut awaited, mut left) = (BTreeSet::new(), BTreeMap::new());
         for id in 0..self.depots.len() as DepotId {
             self.cut_overtaken(id);
             let cursor = self.cursor(id);
-            if !self.depots[id as usize].released {
+            if self.depots[id as usize].released {
+                left.insert(id, (cursor.time, cursor.version));
+            } else {
                 covered_to = covered_to.min(cursor.time);
                 let at_depot = self.catalog.rules.terms().zip(self.catalog.rules.terms_at(id));
                 let is_later = |(all, own): &(RuleTerms, RuleTerms)| own.until > all.until.max(Some(cursor.time));
@@ -310,12 +312,29 @@ impl State {
                 });
             }
         }
-        self.catalog.rules.forget_ended(|terms| {
+        let is_reported = |terms: RuleTerms| {
             terms.until <= Some(covered_to) && terms.born <= heard_of && !awaited.contains(&(terms.born, terms.until))
-        });
+        };
+        match self.is_replaying_older {
+            true => self.catalog.rules.forget_ended(is_reported),
+            false => self.catalog.retire_rules(is_reported, &left),
+        }
         for (id, rule) in self.catalog.rules.in_force() {
             self.excursions.rules.entry(id).and_modify(|caption| caption.unit.clone_from(&rule.text.unit));
         }
+    }
+
+    /// Refuses one more rule if too many that have ended wait for a depot. Forgetting them would lose its excursions.
+    pub(super) fn check_ended_rules(&self) -> Result<(), Problems> {
+        if self.catalog.rules.awaited().count() <= MAX_ENDED_RULES {
+            return Ok(());
+        }
+        let working = self.depots.iter().zip(&self.catalog.depots).filter(|(depot, _)| !depot.released);
+        let last = working.min_by_key(|(depot, _)| depot.reported.cursor.time).map_or("", |(_, entry)| &entry.name);
+        Err(Problems(vec![format!(
+            "{MAX_ENDED_RULES} rules have ended that depot `{last}` has yet to report its excursions under; connect it, or \
+             retire it until it can be"
+        )]))
     }
 
     pub(super) fn acknowledge(&mut self, ids: &[ExcursionId], given: Acknowledgement) -> Outcome {

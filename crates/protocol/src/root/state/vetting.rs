@@ -47,6 +47,9 @@ impl State {
             (matches!(&command, Command::Admin { change, .. } if adds(change)), self.catalog.clone());
         match self.apply(command).outcome {
             Outcome::Refused(problems) => Err(problems),
+            Outcome::Rule { id, .. } if !before.rules.has_had(id) => {
+                self.check_ended_rules().and_then(|()| self.check_layouts(&before))
+            }
             _ if may_grow && self.catalog.version != before.version => self.check_layouts(&before),
             _ => Ok(()),
         }
@@ -144,6 +147,22 @@ mod tests {
 
     fn vetted(token: TokenHash, tried_on: Option<Version>, command: Command) -> Command {
         Command::Vetted { token, tried_on, command: command.into() }
+    }
+
+    #[test]
+    fn a_rule_is_refused_rather_than_make_a_depot_lose_an_ended_one() {
+        let mut state = founded(1);
+        let put = |no: usize| {
+            let text = RuleText { when: format!("value > {no}"), held_for: "5s".into(), unit: None };
+            admin(Change::PutRule { name: "r".into(), text })
+        };
+        (0..1000).for_each(|no| drop(state.apply(put(no))));
+        assert_eq!(state.duplicate().rehearse(put(1000)), Ok(()));
+        state.apply(put(1000));
+        assert!(state.duplicate().rehearse(put(1001)).is_err_and(|why| why.0[0].contains("depot `d`")));
+        for harmless in [put(1000), admin(Change::DeleteRule { name: "r".into() })] {
+            assert_eq!(state.duplicate().rehearse(harmless), Ok(()));
+        }
     }
 
     #[test]
