@@ -322,12 +322,18 @@ impl Run {
 impl Track {
     fn add(&mut self, monitor: &Monitor, reading: Logged, previous: Option<Logged>, events: &mut Events) {
         self.wait_until(monitor, reading.logged_at - 1, events);
+        // A period that the sensor no longer has may have confirmed a run that has stood for so long.
+        let is_periodic = monitor.has_period(self.sensor, reading.logged_at, reading.logged_at);
+        let has_stood = |run: Run| !is_periodic && reading.logged_at > run.first.logged_at + monitor.terms.held_for;
+        let may_be_open =
+            |track: &Track| track.is_in_doubt || track.run.is_some_and(|it| it.is_confirmed || has_stood(it));
         // The sensor starts afresh, so nothing is known of its run after the last reading in it.
-        if let Some(run) = self.run.filter(|_| previous.is_none()) {
-            if run.is_confirmed {
-                self.emit(monitor, reading.logged_at, Stage::Ended(run.last.time), events);
+        if previous.is_none() {
+            if may_be_open(self) {
+                let end = self.run.map_or(reading.time, |run| run.last.time);
+                self.emit(monitor, reading.logged_at, Stage::Ended(end), events);
             }
-            self.run = None;
+            (self.run, self.is_in_doubt) = (None, false);
         }
         if monitor.predicate.holds(reading.value, previous.map(|it| it.value)) {
             let run = self.run.get_or_insert(Run::of(reading));
@@ -337,13 +343,10 @@ impl Track {
             return self.wait_until(monitor, reading.logged_at - 1, events);
         }
         let has_lasted = |run: &Run| reading.time - run.first.time >= monitor.terms.held_for && run.is_covered(monitor);
-        let is_periodic = monitor.has_period(self.sensor, reading.logged_at, reading.logged_at);
         if is_periodic && self.run.as_ref().is_some_and(|run| !run.is_confirmed && has_lasted(run)) {
             self.confirm(monitor, reading.logged_at, events);
         }
-        // A period that the sensor no longer has may have confirmed a run that has stood for so long.
-        let has_stood = |run: Run| !is_periodic && reading.logged_at > run.first.logged_at + monitor.terms.held_for;
-        if self.is_in_doubt || self.run.is_some_and(|run| run.is_confirmed || has_stood(run)) {
+        if may_be_open(self) {
             self.emit(monitor, reading.logged_at, Stage::Ended(reading.time), events);
         }
         (self.run, self.is_in_doubt) = (None, false);
@@ -406,5 +409,26 @@ impl Track {
         };
         self.is_in_doubt = !new && !is_enough && before.is_none();
         !is_enough
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Predicate, RuleTerms};
+
+    /// The root has an open excursion in both cases, which nothing else would end.
+    #[test]
+    fn a_sensor_that_starts_afresh_ends_a_run_that_is_no_longer_known_to_be_confirmed() {
+        let (terms, predicate) = (RuleTerms { held_for: 5000, ..RuleTerms::default() }, Predicate::constant(true));
+        let monitor =
+            Monitor { rule: 0, terms, predicate, is_periodic: false, sensors: vec![0], period_changes: Vec::new() };
+        let at = |time| Logged { logged_at: time, time, value: 1 };
+        for (last, is_in_doubt) in [(1000, false), (59_000, true)] {
+            let mut track = Track { sensor: 0, monitor: 0, run: Some(Run::of(at(last))), is_in_doubt };
+            let mut events = Events::default();
+            track.add(&monitor, at(60_000), None, &mut events);
+            assert_eq!(Vec::from_iter(events.list.iter().map(|event| event.stage)), [Stage::Ended(last)]);
+        }
     }
 }
