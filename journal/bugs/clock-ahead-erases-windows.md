@@ -20,7 +20,7 @@ slow rate, under which a clock that stays wrong still erases windows early.
 
 **Cost.** One field in the snapshot and one in the note, which is written once an hour. After a node has been off, it keeps that much more for up to two weeks.
 
-**What is left.** A date that every machine and most sensors show for a week, or from the founding on, is believed. A state that release 0.2.0
+**What is left.** A date that every machine and most sensors showed for a week was believed, which has [since been fixed](wrong-date-for-weeks.md). A state that release 0.2.0
 has already carried ahead stays there, since its windows are gone.
 A depot's restart loses what its calendar had gained since it was saved. At first that was saved hourly, so a depot that never ran for an hour let nothing more expire.
 It is now saved more often early in a run, which takes about fifteen more writes of the note. See `a_depot_that_never_runs_for_an_hour_still_trims_its_log`.

@@ -2,8 +2,9 @@
 //!
 //! Forgetting cannot be undone, and every clock in a network can be wrong at once: they may share a time server, or a
 //! machine. So this date follows no wall clock. It runs on the time that has been seen to pass, which leaves out whatever
-//! the node was off for. That is made up later, once the clocks and the sensors have all been ahead of it for a whole week.
-//! Until then things are kept longer than they need be.
+//! the node was off for. That is made up later, once the clocks and the sensors have all been ahead of it for as long as
+//! things are kept. By then all that was dated before the lead is old enough, even if the lead is false. Until then things
+//! are kept longer than they need be.
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::Time;
@@ -27,6 +28,10 @@ impl Calendar {
         self.passed
     }
 
+    pub fn watched(self) -> Duration {
+        self.watched
+    }
+
     /// Gives it a time that was trusted before there was a calendar, unless it has one.
     pub fn start_from(&mut self, time: Time) {
         if self.passed == 0 && time >= YEAR_2000 {
@@ -35,7 +40,8 @@ impl Calendar {
     }
 
     /// `elapsed` is by a monotonic clock, `clock` is wall time, and `newest` is the time that readings have reached.
-    pub fn advance(&mut self, elapsed: Duration, clock: Time, newest: Time) {
+    /// What is forgotten by this calendar is kept for at most `kept_for`.
+    pub fn advance(&mut self, elapsed: Duration, clock: Time, newest: Time, kept_for: Duration) {
         let shown = clock.min(newest);
         if self.passed > 0 {
             self.passed = self.passed + elapsed - elapsed / DRIFT;
@@ -45,7 +51,9 @@ impl Calendar {
         let lead = Duration::between(self.passed, shown).max(Duration::ZERO);
         let least_lead = self.least_lead.map_or(lead, |least| least.min(lead));
         *self = match self.watched + elapsed {
-            watched if watched < LEAD_BELIEVED_AFTER => Calendar { watched, least_lead: Some(least_lead), ..*self },
+            watched if watched < kept_for.max(LEAD_BELIEVED_AFTER) => {
+                Calendar { watched, least_lead: Some(least_lead), ..*self }
+            }
             _ => Calendar { passed: self.passed + least_lead, ..Calendar::default() },
         };
     }
@@ -62,9 +70,9 @@ mod tests {
     /// Whole hours by which it has gained on the time that it saw pass, after this many with these errors.
     fn gain(hours: i64, clock: i64, sensors: i64) -> i64 {
         let mut calendar = Calendar::default();
-        calendar.advance(Duration::ZERO, T, T);
+        calendar.advance(Duration::ZERO, T, T, Duration::ZERO);
         for now in (1..=hours).map(|hour| T + hour * HOUR) {
-            calendar.advance(Duration::from_millis(HOUR), now + clock, now + sensors);
+            calendar.advance(Duration::from_millis(HOUR), now + clock, now + sensors, Duration::ZERO);
         }
         (calendar.passed() - (T + hours * HOUR) + HOUR / 2) / HOUR
     }
@@ -78,13 +86,18 @@ mod tests {
     #[test]
     fn it_does_not_start_from_a_clock_that_the_sensors_contradict() {
         let mut calendar = Calendar::default();
-        calendar.advance(Duration::ZERO, T + YEAR, T);
+        calendar.advance(Duration::ZERO, T + YEAR, T, Duration::ZERO);
         assert_eq!(calendar.passed(), 0);
     }
 
     #[test]
-    #[should_panic(expected = "a year is forgotten early")]
-    fn known_issue_a_wrong_date_that_all_clocks_and_sensors_keep_for_weeks_is_believed() {
-        assert_eq!(gain(2 * 168, YEAR, YEAR), 0, "a year is forgotten early");
+    fn a_wrong_date_that_all_clocks_and_sensors_keep_lets_nothing_expire_early() {
+        let (mut calendar, kept_for) = (Calendar::default(), 2000 * HOUR);
+        calendar.start_from(T);
+        for age in (1..=4000).map(|hour| hour * HOUR) {
+            let wrong = T + age + YEAR;
+            calendar.advance(Duration::from_millis(HOUR), wrong, wrong, Duration::from_millis(kept_for));
+            assert_eq!(calendar.passed() - kept_for >= T, age >= kept_for);
+        }
     }
 }

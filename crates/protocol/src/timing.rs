@@ -245,7 +245,7 @@ pub(crate) const SUSPICION_LAPSES: Duration = secs(45);
 pub(crate) const LONGEST_LEAP: Duration = hours(25);
 /// A clock that says that its machine was off for longer than this is not believed without a second opinion.
 pub(crate) const LONGEST_DOWNTIME: Duration = hours(7 * 24);
-/// Nothing is forgotten by a clock's lead on the time that has been seen to pass, until that lead has lasted this long.
+/// Nothing is forgotten by a clock's lead on the time that has been seen to pass, until that lead has lasted at least this long.
 pub(crate) const LEAD_BELIEVED_AFTER: Duration = hours(7 * 24);
 /// A depot that restarts keeps its readings up to this much longer, until that is made up.
 pub(crate) const SAVE_CALENDAR_EVERY: Duration = hours(1);

@@ -63,7 +63,6 @@ use crate::message::{DepotToHub, HubHeartbeat, HubToDepot, Need, ProcessId, Welc
 use crate::time::{Duration, Mono};
 use crate::timing::{
     CLOCK_WAIT, FIRST_START_WAIT, MAY_BE_STALE, OWNER_HOLD_AGAINST_COPY, RESTART_WAIT, SEAL_LEASE, SENSOR_QUIET,
-    TRIM_EVERY,
 };
 use crate::{Conn, Cursor, DepotConfig, Effects, Event, Horizon, Now, Route, validate};
 
@@ -152,7 +151,6 @@ pub struct Depot<L> {
     confirmed: Time,
     /// The root's wall time, when last heard.
     root_time: Time,
-    trim_at: Mono,
     ageing: Ageing,
     /// A write has failed for want of room, since the log was last trimmed.
     is_full: bool,
@@ -197,7 +195,6 @@ impl<L: Log> Depot<L> {
             lacks_labels: false,
             confirmed: -1,
             root_time: -1,
-            trim_at: now.mono + TRIM_EVERY,
             ageing: Ageing::new(now.mono, note.as_ref().map(|it| it.calendar).unwrap_or_default(), log.last_time()),
             is_full: false,
             is_note_unsaved: false,

@@ -44,12 +44,15 @@ impl<L: Log> Depot<L> {
     }
 
     fn advance_calendar(&mut self, now: Now) {
-        let clock = self.earliest_clock(now);
+        // A start with no hub in reach must not undo all the time for which a lead has been watched.
+        let clock =
+            if self.root_time < 0 { self.clock.at(now).min(now.wall.to_time()) } else { self.earliest_clock(now) };
         let newest = self.log.tip().last.iter().flatten().map(|last| last.time).max().unwrap_or(clock);
+        let kept_for = Duration::from_millis(self.retention);
         let Ageing { calendar, started_at, advanced_at, saved, .. } = &mut self.ageing;
-        calendar.advance(now.mono - std::mem::replace(advanced_at, now.mono), clock, newest);
+        calendar.advance(now.mono - std::mem::replace(advanced_at, now.mono), clock, newest, kept_for);
         // A restart loses what is not saved, so that is kept to a small part of any run, however short.
-        let may_lose = ((now.mono - *started_at) / 4).clamp(TRIM_EVERY / 2, SAVE_CALENDAR_EVERY);
+        let may_lose = ((now.mono - *started_at) / 4).clamp(TRIM_EVERY / 16, SAVE_CALENDAR_EVERY);
         if Duration::between(saved.passed(), calendar.passed()) >= may_lose {
             *saved = *calendar;
             if let Err(error) = self.save_history() {
@@ -64,12 +67,18 @@ impl<L: Log> Depot<L> {
     }
 
     pub(super) fn trim_if_due(&mut self, now: Now) {
-        if now.mono < if self.is_full { self.trim_at - (TRIM_EVERY - TRIM_WHEN_FULL_EVERY) } else { self.trim_at } {
+        // The calendar is kept early in a run as well, so that short runs add up to a round of trimming.
+        let Ageing { started_at, advanced_at: last, .. } = self.ageing;
+        let early = [8, 4, 2, 1].map(|part| started_at + TRIM_EVERY / part).into_iter().find(|&at| at > last);
+        if now.mono < if self.is_full { last + TRIM_WHEN_FULL_EVERY } else { early.unwrap_or(last + TRIM_EVERY) } {
             return;
         }
-        self.trim_at = now.mono + TRIM_EVERY;
+        let rounds = self.ageing.calendar.watched() / TRIM_EVERY;
         self.advance_calendar(now);
         let is_full = std::mem::take(&mut self.is_full);
+        if !is_full && now.mono - started_at < TRIM_EVERY && self.ageing.calendar.watched() / TRIM_EVERY == rounds {
+            return;
+        }
         let outcome = self
             .trimmable(now, is_full)
             .and_then(|it| it.map_or(Ok(()), |(time, cursor)| self.trim(time, cursor, is_full)));

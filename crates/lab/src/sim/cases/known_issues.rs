@@ -423,6 +423,13 @@ fn a_dead_sensor_does_not_keep_a_disk_that_is_short_of_room_from_being_trimmed()
     }
 }
 
+#[test]
+fn a_depot_that_never_runs_for_a_minute_still_trims_its_log() {
+    let mut world = running(Plan { retention: 0, ..plan() });
+    (0..20).for_each(|_| after(&mut world, Action::Reboot { depot: 1, error: 0 }, 35_000));
+    assert!(world.sites[1].disk().gaps().first().is_some_and(|gap| gap.to > EPOCH + 400_000), "the log is not trimmed");
+}
+
 /// The date that readings expire by was once saved only every hour.
 #[test]
 fn a_depot_that_never_runs_for_an_hour_still_trims_its_log() {

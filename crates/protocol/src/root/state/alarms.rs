@@ -320,11 +320,10 @@ impl State {
     pub(super) fn tidy_alarms(&mut self) {
         let queries = self.catalog.queries.values().filter(|query| query.alarm.is_some());
         let lengths: BTreeMap<_, _> = queries.filter_map(|it| Some((it.name.as_str(), it.rule.every?))).collect();
-        let today = self.ledger.today();
         self.alarms.reported.retain(|trouble, windows| {
             let Subject::Row(row) = trouble.describe().subject else { return false };
             let Some(&every) = lengths.get(row.query.as_str()) else { return false };
-            windows.remove(Time::MIN..today - kept_for(every) - 3 * every);
+            windows.remove(Time::MIN..self.ledger.today(every) - kept_for(every) - 3 * every);
             !windows.is_empty()
         });
     }

@@ -12,11 +12,14 @@ use tiertrack_query::{Cell, Fold, Key, MAX_SLIDING_WINDOWS, Millis, QueryId, Spa
 
 use super::State;
 use crate::calendar::Calendar;
-use crate::time::Mono;
+use crate::time::{Duration, Mono};
+use crate::timing::LEAD_BELIEVED_AFTER;
 use crate::{Shared, YEAR_2000};
 
 pub(crate) const KEPT_WINDOWS: i64 = 10_000;
 const KEPT_TIME: Millis = 400 * 86_400_000;
+/// The last waits 256 weeks, which is longer than any window is kept.
+const SLOWER_CALENDARS: usize = 8;
 
 /// How long windows of this length are kept, at least. The longest sliding row can reach back further than 400 days.
 pub fn kept_for(every: Millis) -> Millis {
@@ -36,6 +39,9 @@ pub(crate) struct Ledger {
     /// It keeps `today` from following clocks that leap. With it, the state's clock when it was last advanced.
     #[serde(with = "tiertrack_query::format::added")]
     calendar: Option<(Calendar, Mono)>,
+    /// For windows that are kept for longer than that one waits: up to twice as long, four times, and so on.
+    #[serde(with = "tiertrack_query::format::added")]
+    slower: Vec<Calendar>,
 }
 
 /// One window of one query, by group.
@@ -66,13 +72,28 @@ impl Page {
 }
 
 impl Ledger {
-    pub fn today(&self) -> Time {
-        self.today
+    /// The date that windows of this length are forgotten by.
+    pub fn today(&self, every: Millis) -> Time {
+        let is_too_quick = |no: &u32| LEAD_BELIEVED_AFTER.as_millis() << no < kept_for(every);
+        let slower = self.slower.iter().take((0..).take_while(is_too_quick).count());
+        slower.map(|calendar| calendar.passed()).fold(self.today, Time::min)
+    }
+
+    /// Returns the date of the quickest.
+    fn advance_calendars(&mut self, now: Mono, time: Time, newest: Time) -> Time {
+        let (quickest, advanced_at) = self.calendar.get_or_insert((Calendar::default(), now));
+        self.slower.resize(SLOWER_CALENDARS, *quickest);
+        let elapsed = now - std::mem::replace(advanced_at, now);
+        for (calendar, no) in [&mut *quickest].into_iter().chain(&mut self.slower).zip(0..) {
+            calendar.start_from(self.today);
+            calendar.advance(elapsed, time, newest, Duration::from_millis(LEAD_BELIEVED_AFTER.as_millis() << no));
+        }
+        quickest.passed()
     }
 
     /// The start of the oldest window that is kept.
     pub fn horizon(&self, every: Millis) -> Time {
-        oldest_kept(self.today, every)
+        oldest_kept(self.today(every), every)
     }
 
     pub fn first_window(&self, query: QueryId) -> Option<Time> {
@@ -114,8 +135,10 @@ pub(super) fn clamped(span: Span) -> Span {
 }
 
 impl State {
+    /// No query's windows are forgotten by an earlier date than this.
     pub(crate) fn ledger_today(&self) -> Time {
-        self.ledger.today
+        let longest = self.catalog.queries.values().filter_map(|query| query.rule.every).max();
+        longest.map_or(self.ledger.today, |every| self.ledger.today(every))
     }
 
     /// How far half of the depots are covered, and the time that half of those with readings have one as new as.
@@ -142,13 +165,11 @@ impl State {
         self.ledger.today = if self.is_replaying_older {
             today
         } else {
-            let (calendar, advanced_at) = self.ledger.calendar.get_or_insert((Calendar::default(), self.now));
-            calendar.start_from(self.ledger.today);
             // It starts no later than the network's age allows.
-            let latest = self.founded_at.filter(|_| calendar.passed() == 0).map(|at| at + (self.now - Mono::ZERO));
+            let has_begun = self.ledger.today >= YEAR_2000 || self.ledger.calendar.is_some_and(|it| it.0.passed() > 0);
+            let latest = self.founded_at.filter(|_| !has_begun).map(|at| at + (self.now - Mono::ZERO));
             let time = latest.map_or(time, |latest| latest.min(time));
-            calendar.advance(self.now - std::mem::replace(advanced_at, self.now), time, newest);
-            today.min(calendar.passed()).max(self.ledger.today)
+            today.min(self.ledger.advance_calendars(self.now, time, newest)).max(self.ledger.today)
         };
 
         let every = |query| self.catalog.queries.get(&query).and_then(|query| query.rule.every);
@@ -164,5 +185,24 @@ impl State {
             }
             is_kept(query, window)
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_window_is_forgotten_early_however_long_every_clock_is_wrong() {
+        let (start, hour) = (1_800_000_000_000, 3_600_000);
+        let mut ledger = Ledger { today: start, ..Ledger::default() };
+        for age in (0..4000 * 24).map(|hours| hours * hour) {
+            let wrong = start + age + 100_000 * hour;
+            ledger.today = ledger.advance_calendars(Mono::ZERO + Duration::from_millis(age), wrong, wrong);
+            for every in [10_000, 120_000, hour, 24 * hour] {
+                assert!(age >= kept_for(every) || ledger.horizon(every) < start, "{every} at {age}");
+                assert!(age < 3 * kept_for(every).max(168 * hour) || ledger.today(every) > wrong - 48 * hour);
+            }
+        }
     }
 }
