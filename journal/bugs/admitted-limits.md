@@ -37,8 +37,8 @@ So each is now fixed, shown not to be a bug, or *listed* among the README's [kno
 | A new rule's excursions were late at a depot whose log was ahead | [Fixed](rule-begins-in-covered-time.md) |
 | A rule ends while a depot is out of the fleet, or 1,000 end while it is away | [Fixed](ended-rule-forgotten.md) |
 | A root goes wrong in memory | Listed |
-| A clock that is up to 25 hours out at boot is believed | Misdated readings are [fixed](depot-clock-refuses-readings.md). Windows that settle early are listed |
-| A slow sensor is not silent while a log that is ahead is off | Listed |
+| A clock that is up to 25 hours out at boot is believed | Misdated readings are [fixed](depot-clock-refuses-readings.md). So are [windows that settled early](log-ahead-ends-windows-early.md) |
+| A slow sensor is not silent while a log that is ahead is off | [No bug](log-ahead-ends-windows-early.md#a-slow-sensor): silence is promised by `logged_at` |
 | `stale` shows before 6 s on a slow link | Listed |
 | `throttled` names hubs that are not being slowed | Listed |
 | False alarms: `copied` after two restarts, and `readings_lost` after a restore | The first is listed, and the second [fixed](restore-hides-a-lost-disk.md) |

@@ -34,9 +34,6 @@ pub enum Gap {
     /// An old copy logged a reading under labels that a later query does not have:
     /// `known_issue_a_query_added_after_a_relabel_misses_what_an_old_copy_logs`
     ReadingInNoRow,
-    /// A sensor with a period has been quiet for too long, but not by its depot's log time:
-    /// `known_issue_a_slow_sensor_is_not_silent_for_the_time_that_a_log_which_is_ahead_was_off`
-    SlowSensorNotSilent,
     /// "It may turn true from 6 s", but over a link that is always slow the root cannot prove how recent a report is:
     /// `known_issue_a_depot_is_stale_early_on_a_link_that_is_always_slow`
     StaleEarlyOnSlowLink,

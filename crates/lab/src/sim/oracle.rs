@@ -253,7 +253,6 @@ impl Oracle {
                         time - last.logged_at <= most + 10_000 && (is_dated_ahead || is_really_recent(last))
                     };
                     ensure!(last.is_some_and(is_recent), "a quiet sensor is not silent: {name} last sent {last:?}");
-                    self.gaps.extend((!last.is_some_and(is_really_recent)).then_some(Gap::SlowSensorNotSilent));
                     self.slow_sensors_not_silent += u64::from(last.is_some_and(|last| time - last.logged_at > 10_000));
                 }
             }

@@ -278,8 +278,7 @@ fn known_issue_a_query_added_after_a_relabel_misses_what_an_old_copy_logs() {
 }
 
 #[test]
-#[should_panic(expected = "a window has settled before its end")]
-fn known_issue_a_depot_that_boots_hours_ahead_settles_windows_early() {
+fn a_depot_that_boots_hours_ahead_settles_no_window_early() {
     let mut world = running(plan());
     (0..2).for_each(|depot| after(&mut world, Action::Reboot { depot, error: HOUR }, 20_000));
     let time = world.shown.0.time;
@@ -288,8 +287,7 @@ fn known_issue_a_depot_that_boots_hours_ahead_settles_windows_early() {
 }
 
 #[test]
-#[should_panic(expected = "a quiet sensor is not silent")]
-fn known_issue_a_slow_sensor_is_not_silent_for_the_time_that_a_log_which_is_ahead_was_off() {
+fn a_slow_sensor_in_a_log_that_is_ahead_is_silent_by_log_time() {
     let mut plan = plan();
     plan.roster.depots[1].sensors[0].profiles = vec![(Some(0), Profile { period: Some(60_000), ..Profile::default() })];
     let mut world = hushed(plan);
@@ -297,6 +295,8 @@ fn known_issue_a_slow_sensor_is_not_silent_for_the_time_that_a_log_which_is_ahea
     read(&mut world, 0, 1, 5000);
     play(&mut world, &[(Action::Unplug { node: DEPOT }, 300_000), (Action::Reboot { depot: 1, error: 0 }, 20_000)]);
     assert!(!source(&mut world).stale);
+    assert!(!source(&mut world).silent.contains_key("s1-0"), "it is silent before twice its period after `logged_at`");
+    world.run_for(120_000).unwrap();
     assert!(source(&mut world).silent.contains_key("s1-0"), "a quiet sensor is not silent");
 }
 

@@ -30,6 +30,8 @@ pub struct Lifetime {
     pub times: Range<Time>,
     /// The greatest coverage among its depots.
     pub furthest: Time,
+    /// A window that ends after this is still open, however far its depots are covered.
+    pub latest_end: Time,
 }
 
 /// What the rows that share one set of contributors have in common.
@@ -117,7 +119,7 @@ impl ReadSnapshot {
                 (first.unwrap_or(Time::MAX), furthest.unwrap_or(-1))
             });
             let start = first.max(self.timeline.time_of(group.versions.added)).max(slides_from.unwrap_or(Time::MIN));
-            Lifetime { times: start..self.retired_at(group), furthest }
+            Lifetime { times: start..self.retired_at(group), furthest, latest_end: self.latest_end }
         };
         self.index.groups[&query].iter().step_by(asked.cells_per_group()).map(of_group).collect()
     }
@@ -339,7 +341,10 @@ impl<'a> View<'a> {
         }
         // A window that began after all its sensors were retired had nothing to lose.
         let is_in_doubt = is_in_doubt && summary.time != Time::MAX;
-        let is_past = |end| if summary.time == Time::MAX { snapshot.time > end } else { summary.time > end };
+        let is_past = |end| match summary.time {
+            Time::MAX => snapshot.time > end,
+            covered_to => covered_to > end && end <= snapshot.latest_end,
+        };
         let is_exact = || cells.iter().flatten().all(|span| span.width() == 0);
         let settled = query.over.is_none() && window_end.is_some_and(is_past) && is_exact() && !is_in_doubt;
         let [low, value, high] = numbers(estimate);

@@ -40,6 +40,8 @@ pub enum SelectionError {
 pub struct ReadSnapshot {
     pub(super) version: u64,
     pub(super) time: Time,
+    /// A window that ends after this is still open, even if logs that are ahead are covered past it. It never moves back.
+    pub(super) latest_end: Time,
     pub(super) catalog: Shared<Catalog>,
     pub(super) index: Shared<Index>,
     pub(super) timeline: Shared<Timeline>,
@@ -161,6 +163,7 @@ impl State {
         Ok(ReadSnapshot {
             version: self.version,
             time,
+            latest_end: self.horizon.0.max(time) + crate::timing::CLOCKS_AGREE,
             catalog: self.catalog.clone(),
             index: self.index.clone(),
             timeline: self.timeline.clone(),

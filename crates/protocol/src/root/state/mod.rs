@@ -101,7 +101,7 @@ pub struct State {
     /// The leader's time at the last tick.
     ticked_at: Option<Time>,
     restore_id: u64,
-    horizon: Horizon,
+    pub(super) horizon: Horizon,
     pub(super) tuning: Tuning,
     pub(super) catalog: Shared<Catalog>,
     access: Access,

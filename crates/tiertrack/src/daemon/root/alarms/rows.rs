@@ -155,7 +155,8 @@ impl Test<'_> {
 
     /// Whether every depot has contributed, up to the end of the window if there is one.
     fn is_complete(&self, row: &Row) -> bool {
-        row.settled || (row.covered_to.is_some() && row.covered_to >= self.end(row))
+        let covered_to = row.covered_to.map(|time| time.min(self.life.latest_end));
+        row.settled || (covered_to.is_some() && covered_to >= self.end(row))
     }
 
     /// Why a current row is worth an alarm, and after how long.
@@ -227,7 +228,7 @@ mod tests {
         serde_json::from_value(row).unwrap()
     }
 
-    const ALWAYS: Lifetime = Lifetime { times: Time::MIN..Time::MAX, furthest: 25_000 };
+    const ALWAYS: Lifetime = Lifetime { times: Time::MIN..Time::MAX, furthest: 25_000, latest_end: 27_000 };
 
     /// What a count's rows say of a certain breach, and of a possible one.
     fn signs(alarm: Alarm, rows: &[Row]) -> [&'static str; 2] {
@@ -270,6 +271,12 @@ mod tests {
             )]);
             assert_eq!(matches!(sign, Sign::Present { patience: 0, .. }), is_raised, "{alarm:?} from {window}");
         }
+    }
+
+    #[test]
+    fn a_window_that_has_just_begun_is_not_too_low_because_a_log_is_ahead() {
+        let window = |start: Time, count| row(count, count, json!({"window": start, "covered_to": 3_600_000}));
+        assert_eq!(signs(BELOW, &[window(10_000, 9), window(20_000, 0)]), ["no"; 2]);
     }
 
     #[test]
