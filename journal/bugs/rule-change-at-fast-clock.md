@@ -17,5 +17,4 @@ checks that it is no later than the log's true lead allows.
 **What is left.**
 
 - A new rule could [begin in time that was covered already](rule-begins-in-covered-time.md). That has since been fixed.
-- The root cannot know of a leap, or of time spent switched off, at a depot that it does not hear. The depot would have to choose the boundary itself and
-  keep it on its disk. That was not built.
+- A leap, or time spent switched off, that the root had not heard of has [since been allowed for](log-leaps-past-a-rules-end.md).

@@ -13,6 +13,7 @@ use crate::enrolment::{self, NodeFacts, RequestId};
 use crate::inquiry::{Question, Responses, Sample};
 use crate::rejections::Rejections;
 use crate::time::{ClockOffset, Duration, Mono, Wall};
+use crate::validate::is_time;
 use crate::{Changes, Cursor, DepotConfig, Digest, Horizon, Intervals, Renumbering, Silence, Silent, Token, Tuning};
 use crate::{LastChanges, Lasts, Past, Reported};
 
@@ -93,6 +94,19 @@ pub struct Offer {
     /// The layout that it is made of: its fleet, how many sensors it has, and how many of those have ended.
     pub basis: (Version, usize, usize),
     pub claims: Vec<Claim>,
+    /// An offer of these has no claims.
+    pub log_times: Option<LogTimes>,
+}
+
+/// Where a depot's log stands in time, since its last start.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LogTimes {
+    /// It comes back in [`HubToDepot::Declined`], in place of a restore id, to say that they need not be offered again.
+    pub boot: u64,
+    pub began: Time,
+    pub now: Time,
+    /// How far `now` is ahead of the root's time. Any delay in hearing that makes this too much.
+    pub most_lead: Duration,
 }
 
 impl Offer {
@@ -108,11 +122,13 @@ impl Offer {
     }
 
     pub(crate) fn size(&self) -> usize {
-        self.claims.iter().map(Offer::size_of).sum()
+        self.claims.iter().map(Offer::size_of).sum::<usize>() + self.log_times.map_or(0, |it| size_of_val(&it))
     }
 
     pub(crate) fn is_bounded(&self) -> bool {
+        let are_times = |it: LogTimes| [it.began, it.now, it.most_lead.as_millis()].into_iter().all(is_time);
         (1..=Offer::MOST_BYTES).contains(&self.size())
+            && self.log_times.is_none_or(|it| self.claims.is_empty() && are_times(it))
     }
 }
 

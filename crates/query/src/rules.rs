@@ -4,6 +4,7 @@
 //! to that time. A depot that was offline therefore still finds the excursions that it had while the rule was in force.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
@@ -56,6 +57,9 @@ pub struct ExcursionRule {
     /// Once only depots that had left the fleet have yet to report to its end, those depots. No other is given it.
     #[serde(with = "crate::format::added")]
     kept_for: BTreeSet<DepotId>,
+    /// The depots at whose word its end has been moved. That changes the catalog, so each is heard once.
+    #[serde(with = "crate::format::added")]
+    moved_by: BTreeSet<DepotId>,
 }
 
 /// All that a depot needs to know of a rule, apart from its condition.
@@ -106,8 +110,8 @@ impl ExcursionRule {
         }
         let terms = RuleTerms { held_for, ..RuleTerms::default() };
         let (name, text) = (name.into(), text.clone());
-        let (pinned, later_since, later_until, kept_for) = Default::default();
-        Ok(ExcursionRule { name, text, terms, condition, pinned, later_since, later_until, kept_for })
+        let (pinned, later_since, later_until, kept_for, moved_by) = Default::default();
+        Ok(ExcursionRule { name, text, terms, condition, pinned, later_since, later_until, kept_for, moved_by })
     }
 
     /// Its terms in one depot's log time.
@@ -173,6 +177,32 @@ impl RuleSet {
             }
             self.by_id.entry(begun).and_modify(|rule| rule.later_since = later_since);
         }
+    }
+
+    /// The rules that end in the wrong place in a depot's log, past what is `covered`, each with the right one. The log has had
+    /// the times of `run` since the depot last started, and is ahead of the root's time by something within `lead`.
+    pub fn misplaced_ends(
+        &self,
+        depot: DepotId,
+        covered: Time,
+        run: RangeInclusive<Time>,
+        lead: RangeInclusive<Millis>,
+    ) -> Vec<(RuleId, Time)> {
+        let right_end = |(&id, rule): (&RuleId, &ExcursionRule)| {
+            let (ended_at, until) = rule.terms.until.zip(rule.terms_at(depot).until)?;
+            // Of a rule that ended before this run, it is known only that it had ended by then.
+            let latest = (ended_at + lead.end()).max(*run.start()).max(ended_at).max(covered + 1);
+            let earliest = Some(ended_at + lead.start()).filter(|time| time >= run.start()).unwrap_or(until);
+            // A rule that follows it is promised every reading after its `since`.
+            let next = || self.by_id.range(id + 1..).map(|it| it.1).find(|it| it.name == rule.name);
+            let end = match until {
+                _ if until <= covered || !rule.is_for(depot) || rule.moved_by.contains(&depot) => until,
+                _ if until >= earliest => until.min(latest),
+                _ => earliest.min(next().and_then(|it| it.terms_at(depot).since).unwrap_or(*run.end())).max(until),
+            };
+            (end != until).then_some((id, end))
+        };
+        self.by_id.iter().filter_map(right_end).collect()
     }
 
     pub fn named(&self, name: &str) -> Option<(RuleId, &ExcursionRule)> {
@@ -267,6 +297,23 @@ impl Catalog {
             rule.kept_for = left.iter().filter_map(owes).collect();
             !rule.kept_for.is_empty()
         });
+    }
+
+    /// Takes [`RuleSet::misplaced_ends`]. A rule that began where one of them ended begins where that now does.
+    pub fn move_ends(&mut self, depot: DepotId, ends: Vec<(RuleId, Time)>) {
+        self.version += 1;
+        for (id, end) in ends {
+            let mut rules = self.rules.by_id.range_mut(id..).map(|it| it.1);
+            let Some(rule) = rules.next() else { continue };
+            let old = rule.terms_at(depot);
+            let end = old.since.map_or(end, |since| since.max(end));
+            rule.later_until.insert(depot, end);
+            rule.moved_by.insert(depot);
+            let next = rules.find(|it| it.name == rule.name).filter(|it| it.terms_at(depot).since == old.until);
+            if let Some(next) = next {
+                next.later_since.insert(depot, end);
+            }
+        }
     }
 
     /// The rules as they apply to one depot, in order of id.

@@ -103,6 +103,8 @@ struct Trail {
     /// Where the rule begins and ends in this depot's log, which is later if that was ahead at a change of the rule.
     since: Option<Time>,
     until: Option<Time>,
+    /// What the depot's log time really was when the rule ended, if it was running.
+    log_time_at_end: Option<Time>,
 }
 
 #[derive(Clone)]
@@ -135,6 +137,7 @@ pub struct Excursions {
     /// By depot, what it was last checked at.
     checked_at: Vec<Option<(Time, Version, bool)>>,
     changes: u64,
+    catalog_version: Version,
     /// By depot: how many were checked in full, how many of those were cut, and how many readings that are gone excuse.
     tallies: Vec<[u64; 3]>,
     pub gaps: Gaps,
@@ -189,6 +192,7 @@ impl Excursions {
         now: Instant,
         state: &State,
         truths: &[DepotTruth],
+        log_times: &[Option<Time>],
         true_clocks: bool,
     ) -> Result<()> {
         self.undo_rewording(state);
@@ -207,10 +211,36 @@ impl Excursions {
                 }
                 if trail.until.is_none() {
                     trail.until = terms.map_or(ruling.until, |terms| terms.until);
+                    trail.log_time_at_end = log_times.get(depot).copied().flatten().filter(|_| !true_clocks);
                     let most = ruling.until.max(trail.since).max(log_time);
                     ensure!((ruling.until..=most).contains(&trail.until), "a rule ends wrongly: d{depot}, {terms:?}");
                 }
                 latest.insert((ruling.name.clone(), depot), trail.until);
+            }
+        }
+        Ok(())
+    }
+
+    /// A depot that has started again may have a change of rule moved, where it is not yet covered. That may be earlier, as far
+    /// as the change itself, or later, as far as where its log really was.
+    fn follow_moves(&mut self, state: &State, truths: &[DepotTruth]) -> Result<()> {
+        for (id, ruling) in (0..).zip(&mut self.rulings) {
+            let Some(rule) = state.catalog().rules.get(id) else { continue };
+            for (depot, (trail, truth)) in (0..).zip(ruling.trails.iter_mut().zip(truths)) {
+                let (terms, covered_to) = (rule.terms_at(depot), Some(truth.covered_to));
+                let latest = trail.until.max(trail.log_time_at_end.map(|time| time + PLACING_ERROR));
+                let moves = [
+                    (&mut trail.until, terms.until, ruling.until..=latest),
+                    (&mut trail.since.clone(), terms.since, ruling.since..=trail.since),
+                ];
+                for (old, new, allowed) in moves.into_iter().filter(|(old, new, _)| old.is_some() && **old != *new) {
+                    ensure!(
+                        allowed.contains(&new) && covered_to < new.min(*old),
+                        "a rule moves wrongly: d{depot}, {terms:?}"
+                    );
+                    *old = new;
+                }
+                trail.since = trail.since.and(terms.since);
             }
         }
         Ok(())
@@ -222,6 +252,9 @@ impl Excursions {
     }
 
     pub fn check(&mut self, state: &State, scene: &Scene) -> Result<()> {
+        if std::mem::replace(&mut self.catalog_version, state.catalog().version) != state.catalog().version {
+            self.follow_moves(state, scene.truths)?;
+        }
         let (record, depots) = (state.excursions(), scene.truths.len());
         let has_changed = std::mem::replace(&mut self.changes, record.changes()) != record.changes();
         self.checked_at.resize(depots, None);

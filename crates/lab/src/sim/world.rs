@@ -448,10 +448,12 @@ impl World {
         if let Some(edit) = proposal.edit {
             let is_fleet = matches!(edit, Edit::Fleet(_));
             self.oracle.edited(edit, asked_at, &self.control.state);
+            let log_time = |site: &Site| Some(site.process.as_ref()?.status(site.clock.now(self.now)).log_time);
             self.oracle.excursions.place_changes(
                 self.now,
                 &self.control.state,
                 &self.oracle.truths,
+                &Vec::from_iter(self.sites.iter().map(log_time)),
                 self.plan.true_clocks,
             )?;
             self.progress.disturb(self.now);

@@ -21,6 +21,7 @@ mod reclaiming;
 mod rejection_log;
 mod reset;
 mod retirement;
+mod rule_ends;
 mod session;
 mod settled;
 mod settlement;
@@ -131,6 +132,8 @@ pub struct Depot<L> {
     /// It is saved with the note, before any report that rests on it.
     history: CountingHistory,
     clock: LogClock,
+    /// The log time of this start, until the root has answered an offer of it.
+    untold_start: Option<Time>,
     /// Nothing more may be logged at or before this.
     sealed: Time,
     /// The last log time of earlier boots, or of readings that were logged again.
@@ -177,13 +180,15 @@ impl<L: Log> Depot<L> {
         let numbering = note.as_ref().map(SavedConfig::numbering).transpose()?.unwrap_or_default();
         let fleet_changed_at = note.as_ref().map_or(-1, |note| note.fleets.last_change());
         let settled_to = note.as_ref().and_then(|note| note.history.settlement(note.floor)).map_or(-1, Settlement::end);
+        let clock = LogClock::new(now, log.last_time());
         Ok(Depot {
             boot: config.boot,
             retention: config.retention,
             longest_for: config.longest_for,
             numbering: numbering.into(),
             history: note.as_ref().map(|note| note.history.clone()).unwrap_or_default(),
-            clock: LogClock::new(now, log.last_time()),
+            clock,
+            untold_start: Some(clock.at(now)),
             sealed: log.last_time().map_or(-1, |last| last + SEAL_LEASE).max(fleet_changed_at).max(settled_to),
             inherited: log.last_time().unwrap_or(-1).max(settled_to),
             first_mark: Some(log.tip().mark).filter(|mark| mark.count > 0),
@@ -371,6 +376,7 @@ impl<L: Log> Depot<L> {
             HubToDepot::Taken(to) => {
                 self.session.iter_mut().filter(|s| s.conn == conn).for_each(|s| s.report_taken(to))
             }
+            HubToDepot::Declined(id) if id == self.boot => self.untold_start = None,
             HubToDepot::Declined(restore_id) => self.declined_by = Some(restore_id),
             HubToDepot::Reported(reported) => self.hear_reported(conn, reported)?,
             HubToDepot::NextChunk => self.archiver.chunk_taken(conn),
@@ -505,6 +511,9 @@ impl<L: Log> Depot<L> {
             self.parents.send(now.mono, conn, DepotToHub::Lost { session: welcome.session }, &mut self.out);
             return Ok(());
         };
+        if self.offers_log_times(now, conn, hub, &welcome) {
+            return Ok(());
+        }
 
         self.session = Some(session);
         // A clock that waited out a pause would make a new report look old. The opening fetches a better one.

@@ -57,7 +57,7 @@ impl<L: Log> Depot<L> {
             return Ok(false);
         }
         tracing::warn!(claims = claims.len(), "offering the root sensors that it has forgotten");
-        let offer = Offer { restore_id: welcome.restore_id, basis: Offer::basis_of(layout), claims };
+        let offer = Offer { restore_id: welcome.restore_id, basis: Offer::basis_of(layout), claims, log_times: None };
         self.parents.send(now.mono, conn, DepotToHub::Offer { session: welcome.session, offer }, &mut self.out);
         Ok(true)
     }

@@ -41,7 +41,7 @@ fn require(holds: bool, fault: Fault) -> Result<(), Fault> {
 }
 
 /// Whether sums and differences of a few such times are safe.
-fn is_time(time: Time) -> bool {
+pub(crate) fn is_time(time: Time) -> bool {
     (-END_OF_TIME..END_OF_TIME).contains(&time)
 }
 

@@ -225,12 +225,46 @@ fn a_thousand_changes_of_rule_drop_no_excursion_of_an_offline_depot() {
 }
 
 #[test]
+fn a_log_that_leaps_ahead_in_an_outage_ends_a_rule_when_it_was_deleted() {
+    let mut world = cut_off_under_a_rule();
+    after(&mut world, Action::Reboot { depot: 1, error: 600_000 }, 15_000);
+    let start = now(&world) + 10_000;
+    have_excursion(&mut world);
+    delete_rule(&mut world);
+    have_excursion(&mut world);
+    after(&mut world, MEND, 30_000);
+    assert_eq!((source(&mut world).readings, excursion_starts(&world)), (8, vec![start]));
+}
+
+#[test]
+fn a_log_that_is_ahead_and_switched_off_does_not_keep_a_rule_that_has_ended() {
+    for is_replaced in [false, true] {
+        let mut world = hushed(plan());
+        put_rule(&mut world, 5000);
+        after(&mut world, Action::Reboot { depot: 1, error: 600_000 }, 15_000);
+        play(&mut world, &[(CUT, 0), (Action::Unplug { node: DEPOT }, 300_000)]);
+        if is_replaced {
+            put_rule(&mut world, 6000)
+        } else {
+            delete_rule(&mut world)
+        }
+        play(&mut world, &[(Action::Reboot { depot: 1, error: 300_000 }, 10_000)]);
+        have_excursion(&mut world);
+        after(&mut world, MEND, 30_000);
+        let rules = Vec::from_iter(world.control.state.excursions().newest_first(None, false).map(|(id, _)| id.rule));
+        assert_eq!((source(&mut world).readings, rules), (4, Vec::from_iter(is_replaced.then_some(1))));
+    }
+}
+
+/// Nothing then shows which of its starts had the wrong clock.
+#[test]
 #[should_panic(expected = "an excursion is never listed")]
-fn known_issue_a_log_that_leaps_ahead_in_an_outage_ends_a_rule_too_early() {
+fn known_issue_a_log_that_leaps_ahead_and_starts_again_in_one_outage_ends_a_rule_too_early() {
     let mut world = cut_off_under_a_rule();
     after(&mut world, Action::Reboot { depot: 1, error: 600_000 }, 15_000);
     have_excursion(&mut world);
     delete_rule(&mut world);
+    play(&mut world, &[(CUT, 20_000), (Action::Reboot { depot: 1, error: 600_000 }, 15_000)]);
     after(&mut world, MEND, 60_000);
     assert_eq!(source(&mut world).readings, 4);
     assert_eq!(excursion_starts(&world).len(), 1, "an excursion is never listed");

@@ -8,6 +8,7 @@ use tiertrack_query::{Claims, DepotId, HubId};
 use super::State;
 use crate::answers::AuditEntry;
 use crate::message::{Offer, RootToHub};
+use crate::timing::{CLOCKS_AGREE, TICK};
 
 /// Reports and offers together. It is five minutes of beats, or offers of about 10,000 sensors.
 const MOST_TURNS: u8 = 150;
@@ -16,9 +17,29 @@ const MOST_TURNS: u8 = 150;
 const MOST_TRIES: usize = 4;
 
 impl State {
+    /// Moves the ends of rules in logs that have started again since the root last heard how far ahead they are.
+    fn hear_log_times(&mut self, offers: &[(String, Offer)]) {
+        let before = self.catalog.clone();
+        for (name, offer) in offers {
+            let Some((depot, times)) = self.working_depot(name).zip(offer.log_times) else { continue };
+            // Delay makes this too little, and the horizon is not taken back by a step of the root's clock.
+            let (least, most) = (times.now - self.horizon.0, times.most_lead.as_millis());
+            let lead = least.min(most) - TICK.as_millis()..=most + CLOCKS_AGREE.as_millis();
+            let ends = self.catalog.rules.misplaced_ends(depot, self.cursor(depot).time, times.began..=times.now, lead);
+            if !ends.is_empty() {
+                self.catalog.move_ends(depot, ends);
+            }
+        }
+        if self.catalog.version != before.version {
+            self.revise(&before, false);
+        }
+    }
+
     pub(super) fn hear_offers(&mut self, hub: HubId, offers: Vec<(String, Offer)>) {
         let (mut heard, mut declined) = (Vec::<Claims>::new(), Vec::<DepotId>::new());
-        for (name, offer) in offers.iter().filter(|(_, offer)| offer.restore_id == self.restore_id) {
+        self.hear_log_times(&offers);
+        for (name, offer) in offers.iter().filter(|(_, it)| it.restore_id == self.restore_id && it.log_times.is_none())
+        {
             let Some(depot) = self.working_depot(name) else { continue };
             if self.hub_of(depot) != Some(hub) && !self.depots[depot as usize].ownership.may_be_adopted_by(hub) {
                 continue;
@@ -53,9 +74,9 @@ impl State {
             }
             self.revise(&before, true);
         }
-        let answer = |(name, _): (String, Offer)| {
+        let answer = |(name, offer): (String, Offer)| {
             let is_declined = self.working_depot(&name).is_some_and(|depot| declined.contains(&depot));
-            (name, is_declined.then_some(self.restore_id))
+            (name, offer.log_times.map(|it| it.boot).or(is_declined.then_some(self.restore_id)))
         };
         let answers = offers.into_iter().map(answer).collect();
         self.tell(hub, RootToHub::Answered(answers));

@@ -1,0 +1,19 @@
+# A restart that the root had not heard of misplaced the end of a rule
+
+**How it showed.** A depot that was cut off booted ten minutes fast and had an excursion. Its rule was then deleted, and the excursion was never listed.
+A depot whose log was ahead, and which was switched off for five minutes, kept a deleted rule for five minutes too long.
+
+**Cause.** The root places a rule's end in each log by the lead that it last heard. A start changes that lead.
+
+**Fix.** If a rule ends in its uncovered log, and either that end or the log is over 5 s ahead, a depot that has just started first offers the root its log times.
+The root moves the end, and the depot is welcomed again. Delay makes the depot's measure of its lead too great and the root's too small, so an end moves only
+if it is outside both, and never with true clocks. It never moves into covered time, nor past the `since` of a rule that follows it, which has been promised.
+
+**Tests.** `a_log_that_leaps_ahead_in_an_outage_ends_a_rule_when_it_was_deleted` and `a_log_that_is_ahead_and_switched_off_does_not_keep_a_rule_that_has_ended`.
+The simulator checks each move against the log time that the depot really had.
+
+**Cost.** A field in the offer and one in the catalog. Such a depot is current one round trip to the root later.
+
+**What is left.** A depot that starts twice in one outage, with the deletion in between. Take one whose first start had the fast clock, and one that was
+really off for that long and whose second start had it. If the first was off for as much longer before its second start, the two have the same log and the same lead,
+and the deletion falls at different places in it. So no rule is right for both, and the end stays where true clocks would put it.
