@@ -14,6 +14,10 @@ Each depot still applies the rule from when it was made, and one that comes back
 before. Starting every depot at the later time was rejected, since one wrong clock would then let a thaw elsewhere page nobody. So was holding
 `covered_to` back to the root's time, which would delay all that depot's readings by its lead.
 
+**What it takes back.** The documents said that `since` is always 1.5 s after the request. That and promise 7 cannot both hold. Take two depots that are covered
+ten minutes ahead and then cut off, with the same reports, of which only one has had a run that the new rule would list. The roots hold the same state for
+both, so they give the same list, and with that `since` it is wrong for one. `since` is still 1.5 s after the request in all but the three cases above.
+
 **Tests.** `a_new_rules_since_is_past_what_a_log_that_is_ahead_cannot_be_asked_about` and `a_log_that_is_ahead_is_covered_no_further_without_a_new_rule`.
 The simulator has lost its excuse for this, and checks that no reading after `since` goes unjudged with a lost disk.
 
