@@ -8,7 +8,7 @@ So each is now fixed, shown not to be a bug, or *listed* among the README's [kno
 | What was admitted | Now |
 |---|---|
 | An old copy of a depot whose log had run ahead lost its new readings | [Fixed](one-floor-for-a-depot.md). A reading within 1.5 s of its sensor's last covered one is listed |
-| A copy took the place of a depot that was out of reach, whose readings then never counted | [Fixed](displaced-depot.md). [Some readings](outage-in-doubt-after-a-copy.md) of a sensor that both took are listed |
+| A copy took the place of a depot that was out of reach, whose readings then never counted | [Fixed](displaced-depot.md). So is [a copy that is sent readings](readings-between-a-copys.md), for its first 20,000 |
 | A copy got in while the budget was short, or after an hour | [Fixed](copy-displaces-connected-depot.md) for a depot that is connected. One that is unheard for an hour still gives way, and loses nothing by it |
 | A depot that was retired and brought back lost its older uncovered readings | [Fixed](one-floor-for-a-depot.md) |
 | A reset for damage dropped undamaged readings | [Fixed](one-floor-for-a-depot.md) |

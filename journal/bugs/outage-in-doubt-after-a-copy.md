@@ -13,5 +13,4 @@ The worlds of `sim/rewinds/lost_disks.rs` mix swapped disks with restores, relab
 
 **Cost.** A field in the cursor, which is sent when it changes: mostly once after a reset. A depot that has been reset reads each report's readings a second time, mostly from memory.
 
-**What is left.** Readings between the copy's oldest and their sensor's floor are still in doubt. Telling those apart would take the time of every reading that the
-copy counted (`known_issue_a_reading_between_two_that_another_disk_counted_is_in_doubt`). And a copy that was so fresh that it carried on with no reset has no era of its own, and so no such time.
+**What was left.** Readings between the copy's oldest and their sensor's floor were still in doubt, until [the root learned which the copy had counted](readings-between-a-copys.md).

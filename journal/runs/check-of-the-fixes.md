@@ -73,8 +73,12 @@ Six more runs were made at d39816a, on an idle machine, by someone who had writt
 | 270144 | P1 1,221, P10 147; P2, P34, P36, P39, P41 | A, B, P36 18 by 1 ms, and rows and counts for 2 s |
 | 270145 | P1 1,988, P9 4, P10 131; P2, P4, P34, P36, P39, P41, P47, P70 | A (1,788), B, P36 42 by 1 ms, P2 161 and P70 2 |
 
-**What the corrected judge still finds there has not been traced.** Less `elapsed` and an excursion that ends early fit [the last fix](../bugs/run-across-another-disks-readings.md), which
-starts a sensor afresh where the judge does not. The other rows of 270141 and 270144 may be the judge's mistakes, or wrong answers.
+What the corrected judge still finds there was traced later, from the same records:
+
+- Every row of 270141 and 270145 holds once the judge [starts a sensor afresh](../bugs/run-across-another-disks-readings.md) where another disk has counted a reading between two of its own.
+  What is left of P70 is the product's: such an excursion was not marked `cut`.
+- The rows and counts of 270144, and P36, are from before a restore. The restored roots reset the depot at another time, so its readings were logged again at another time, and the
+  judge sees only the log as it ends up. In the case that was followed, `silent` gave the first time after `lost`, which is where the reading then counted.
 
 ## Runs with chosen faults
 

@@ -174,6 +174,9 @@ pub struct DepotReport {
     /// The first report of a session starts from no bounds.
     #[serde(with = "tiertrack_query::format::added")]
     pub lasts: Option<LastChanges>,
+    /// The last so many readings that count since the last cursor, for a [`crate::Tally`].
+    #[serde(with = "tiertrack_query::format::added")]
+    pub times: crate::Times,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -371,6 +374,9 @@ pub struct Request {
     pub is_invited: bool,
     /// It says that the cursor at this time is not in its log.
     pub lost_at: Option<Time>,
+    /// It says so, and has been at this hub for less than the wait before a reset.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub is_new: bool,
 }
 
 /// A process that has said hello to a hub, and asks to speak for a depot.
@@ -463,6 +469,9 @@ pub struct MemberReport {
     /// They are heeded only if the cursor has moved.
     #[serde(with = "tiertrack_query::format::added")]
     pub lasts: Option<LastChanges>,
+    /// The last so many readings that count since the cursor that the root holds.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub times: crate::Times,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

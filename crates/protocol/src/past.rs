@@ -4,11 +4,12 @@
 //! disk can find out how much of each era it holds, and needs the root's bounds only for the eras of which it lacks some.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Floor, Mark, SensorNo, Time, Version};
 
-use crate::{Cursor, Last, Lasts};
+use crate::{Cursor, Last, Lasts, Tally, Times};
 
 /// Beyond this many, the oldest two are joined, and no disk can then show that it holds them.
 pub(crate) const MOST_ERAS: usize = 8;
@@ -32,6 +33,7 @@ pub struct Era {
     pub newest: Time,
     /// Nor is any older than this, where it is known.
     pub oldest: Option<Time>,
+    pub tally: Option<Arc<Tally>>,
 }
 
 /// The eras in which anything counted, oldest first.
@@ -46,6 +48,7 @@ pub(crate) struct Chronicle {
     start: Option<(Floor, u64)>,
     /// Of the present era.
     marks: Vec<(Mark, Time)>,
+    tally: Option<Arc<Tally>>,
 }
 
 impl Era {
@@ -62,6 +65,7 @@ impl Era {
             lasts,
             newest,
             oldest: None,
+            tally: None,
         }
     }
 
@@ -70,7 +74,7 @@ impl Era {
         let sensors = self.lasts.keys().chain(next.lasts.keys());
         let lasts = sensors.map(|&sensor| (sensor, of(self, sensor).max(of(&next, sensor)))).collect();
         let newest = self.newest.max(next.newest);
-        *self = Era { floor: self.floor, marks: Vec::new(), lasts, newest, oldest: None, ..next };
+        *self = Era { floor: self.floor, marks: Vec::new(), lasts, newest, oldest: None, tally: None, ..next };
     }
 }
 
@@ -85,6 +89,26 @@ impl Chronicle {
         self.marks.drain(..self.marks.len().saturating_sub(MOST_MARKS));
     }
 
+    /// Call with the `times` of each report that moves the cursor from `old` to `new`.
+    pub fn tally(&mut self, old: Cursor, new: Cursor, times: &Times, has_room: impl FnOnce() -> bool) {
+        for tally in self.past.0.iter_mut().map(|era| &mut era.tally).chain([&mut self.tally]) {
+            tally.take_if(|tally| tally.is_outweighed_at(new));
+        }
+        if times.is_empty() || times.len() as u64 > new.readings.wrapping_sub(old.readings) {
+            return;
+        }
+        let before_era = self.start.filter(|start| start.0 == new.floor).map_or(0, |start| start.1);
+        if !self.tally.as_ref().is_some_and(|tally| tally.is_followed_by(times, new)) {
+            let Some(tally) = Tally::begin(times, new, before_era) else { return };
+            self.tally = Some(tally.into());
+        }
+        Arc::make_mut(self.tally.as_mut().expect("it has one now")).extend(times, has_room);
+    }
+
+    pub fn tallied_bytes(&self) -> usize {
+        self.past.0.iter().map(|era| &era.tally).chain([&self.tally]).flatten().map(|tally| tally.bytes()).sum()
+    }
+
     /// The past as it would be if the present era ended at `cursor`.
     pub fn ending_at(&self, cursor: Cursor, lasts: &Lasts) -> Past {
         let mut ended = self.clone();
@@ -96,6 +120,7 @@ impl Chronicle {
         self.cursor_moved(cursor);
         let (eras, marks) = (&mut self.past.0, std::mem::take(&mut self.marks));
         let start = self.start.filter(|start| start.0 == cursor.floor);
+        let tally = self.tally.take().map(|tally| Arc::unwrap_or_clone(tally).ending_at(cursor).into());
         // Release 0.2.0 made this floor.
         if start.is_none() && cursor.floor.time >= 0 {
             *eras = vec![Era::before(cursor.floor)];
@@ -111,6 +136,7 @@ impl Chronicle {
                 lasts: lasts.0.iter().map(|(&sensor, &last)| (sensor, Last::at(Some(last), cursor))).collect(),
                 newest: cursor.newest,
                 oldest: cursor.losses.oldest,
+                tally,
             });
         }
         if eras.len() > MOST_ERAS {

@@ -187,6 +187,13 @@ impl World {
         Ok(())
     }
 
+    /// How many of the readings that count at a depot are not in the archive.
+    #[cfg(test)]
+    pub fn unstored(&self, depot: usize) -> usize {
+        let facts = self.oracle.truths[depot].facts.iter();
+        facts.filter(|it| !self.store.shelves[depot].stored.contains(&key(it.logged.reading))).count()
+    }
+
     /// For a network at rest. Returns the gaps that it met.
     pub fn check_all_archived(&self) -> Result<Gaps> {
         let mut gaps = Gaps::new();

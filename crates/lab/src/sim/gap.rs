@@ -14,7 +14,7 @@ pub enum Gap {
     /// `known_issue_an_old_copy_doubts_a_reading_that_is_just_newer_than_the_last_covered_one`
     RejectedInDoubt,
     /// A reading that counted from one disk is never archived, though the depot's present disk has it too:
-    /// `known_issue_a_depot_doubts_its_readings_of_a_sensor_that_a_copy_has_heard_since`
+    /// `known_issue_a_depot_doubts_its_readings_among_those_that_a_copy_counted_after_its_tally`
     UnarchivedThoughOnDisk,
     /// A backup has readings that damage destroyed, but they do not come to count, or to be archived:
     /// `known_issue_a_backup_does_not_bring_back_readings_that_were_listed_as_lost`

@@ -53,6 +53,12 @@ impl Claim {
         numbers.any(|&no| self.settlement.is_early(no, logged.reading.time))
     }
 
+    /// Whether another disk may have counted a reading between these.
+    pub fn parts(&self, earlier: Time, later: &Logged) -> bool {
+        let mut numbers = self.numbers.get(later.device).into_iter().flatten();
+        numbers.any(|&no| !self.settlement.can_precede(no, earlier, later.reading.time))
+    }
+
     pub fn in_doubt(&self) -> Option<(Time, Time)> {
         self.settlement.in_doubt()
     }

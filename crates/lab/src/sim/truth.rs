@@ -525,7 +525,7 @@ impl DepotTruth {
             if (!is_old || is_early) && logged.logged_at > floor && !self.is_lost(logged.logged_at) {
                 ensure!(logged.logged_at > self.covered_to, "a reading appeared in covered time: {logged:?}");
                 self.logged_again += usize::from(logged != first);
-                self.add_fact(logged, logged != first);
+                self.add_fact(logged, logged != first, claim.as_ref());
             } else if self.disks[number].has_destroyed(first.logged_at) {
                 self.listed.extend(self.is_lost(logged.logged_at).then_some(logged.key()));
             } else if !self.counted_keys.contains(&logged.key()) {
@@ -550,16 +550,21 @@ impl DepotTruth {
         Ok(())
     }
 
-    fn add_fact(&mut self, logged: Logged, is_logged_again: bool) {
+    fn add_fact(&mut self, logged: Logged, is_logged_again: bool, claim: Option<&Claim>) {
         let is_early = self.newest_of.get(logged.device).is_some_and(|&newest| logged.reading.time < newest);
         for newest in [&mut self.newest_of, &mut self.newest_ever] {
             newest.resize(newest.len().max(logged.device + 1), -1);
             newest[logged.device] = newest[logged.device].max(logged.reading.time);
         }
         let sensor = usize::from(logged.reading.sensor);
-        // What another disk counted lies between the early readings and the rest.
-        let previous = self.chain(sensor, logged.logged_at).next().filter(|fact| is_early || !fact.is_early);
-        let previous = previous.map(|fact| fact.logged.reading);
+        // A sensor starts afresh where another disk has counted a reading of it, or may have.
+        let is_next = |fact: &&Fact| {
+            let (from, to) = (fact.logged.reading.time, logged.reading.time);
+            let is_between =
+                |it: &Fact| it.logged.device == logged.device && (from + 1..to).contains(&it.logged.reading.time);
+            !(fact.is_early && self.facts.iter().any(is_between) || claim.is_some_and(|it| it.parts(from, &logged)))
+        };
+        let previous = self.chain(sensor, logged.logged_at).next().filter(is_next).map(|fact| fact.logged.reading);
         self.by_sensor.resize(self.by_sensor.len().max(sensor + 1), Vec::new());
         self.by_sensor[sensor].push(self.facts.len());
         self.counted_keys.insert(logged.key());

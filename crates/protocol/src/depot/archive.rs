@@ -8,13 +8,14 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::ControlFlow;
 
-use tiertrack_query::{Floor, Log, Millis, SensorNo, Time, Tip};
+use tiertrack_query::{Floor, Log, Millis, Reading, SensorNo, Time, Tip};
 use tiertrack_series::{Encoder, MOST_STRETCHES, Piece, Point, Ranges};
 
 use super::counted::Counted;
 use super::counting_history::CountingHistory;
 use super::numbering::Numbering;
 use super::settled::Settled;
+use super::settlement::Settlement;
 use crate::answers::Unarchived;
 use crate::message::{Chunk, Welcome};
 use crate::time::Mono;
@@ -224,6 +225,10 @@ impl Archiver {
             })?;
         }
 
+        for settlement in history.held(cursor.floor).into_iter().filter_map(|(floor, _)| history.settlement(floor)) {
+            add_counted_elsewhere(&mut series, log, settlement, key_of, (after, to))?;
+        }
+
         let mut encoder = Encoder::default();
         series.iter().for_each(|(&key, points)| encoder.push(key, points));
         let piece = Piece { after, to, lost: gone.within(&Ranges::of(after, to)), block: encoder.finish() };
@@ -231,6 +236,31 @@ impl Archiver {
         let bytes = postcard::to_stdvec(&piece).expect("a piece can be serialised");
         Ok(Transfer { conn, to, bytes, sent: 0, is_waiting: false, is_owed: !self.owed.is_empty() })
     }
+}
+
+/// Nothing says when another disk counted such a reading, so they all go with each piece of the time that this disk lacks.
+fn add_counted_elsewhere(
+    series: &mut BTreeMap<u32, Vec<Point>>,
+    log: &dyn Log,
+    settlement: &Settlement,
+    key_of: impl Fn(SensorNo) -> Option<SensorNo>,
+    (after, to): (Time, Time),
+) -> io::Result<()> {
+    let lacks_some = settlement.eras.iter().any(|era| era.to < era.end.min(to)) && after <= settlement.floor.logged_at;
+    let Some(end) = settlement.elsewhere.end().filter(|_| lacks_some) else { return Ok(()) };
+    log.replay(settlement.after, end, &mut |_, batch| {
+        for Reading { sensor, time, value } in batch.iter().map(|it| it.reading) {
+            if let Some(key) = key_of(sensor).filter(|_| settlement.has_counted_elsewhere(sensor, time)) {
+                series.entry(key.into()).or_default().push(Point { time, value });
+            }
+        }
+        ControlFlow::Continue(())
+    })?;
+    for points in series.values_mut() {
+        points.sort_unstable_by_key(|point| point.time);
+        points.dedup_by_key(|point| point.time);
+    }
+    Ok(())
 }
 
 /// Whether the archive has yet to account for the last reset.

@@ -159,7 +159,10 @@ impl Log for Counted<'_> {
             }
             let mut batch = batch.to_vec();
             outcome = batch.iter_mut().try_for_each(|replayed| {
-                self.skip_back(replayed.reading.sensor, replayed.previous).map(|previous| replayed.previous = previous)
+                let Reading { sensor, time, .. } = replayed.reading;
+                let can_precede =
+                    |it: &Logged| self.log.settlement.is_none_or(|by| by.can_precede(sensor, it.time, time));
+                self.skip_back(sensor, replayed.previous).map(|last| replayed.previous = last.filter(can_precede))
             });
             if outcome.is_ok() { visit(logged_at, &batch) } else { ControlFlow::Break(()) }
         })?;

@@ -15,24 +15,36 @@ pub struct Pass {
     pub after: Time,
     pub to: Time,
     settlement: Option<Arc<Settlement>>,
-    /// It shows the readings in doubt, which come before those that were logged again.
-    is_of_doubt: bool,
+    part: Part,
+}
+
+/// What a settlement makes of a reading, in the order in which they are shown.
+#[derive(Clone, Copy, PartialEq)]
+enum Part {
+    /// It counted from another disk, and so by the floor.
+    Elsewhere,
+    InDoubt,
+    Rest,
 }
 
 impl LogOrder {
     /// The scans that, one after another, show what is in `after < time <= to`.
     pub fn passes(&self, after: Time, to: Time) -> Vec<Pass> {
         let end_before = |next: usize| self.0.get(next).map_or(Time::MAX, |it| it.shared_to);
-        let mut passes = vec![Pass { after, to: to.min(end_before(0)), settlement: None, is_of_doubt: false }];
+        let mut passes = vec![Pass { after, to: to.min(end_before(0)), settlement: None, part: Part::Rest }];
         for (settlement, next) in self.0.iter().zip(1..) {
-            let mut pass = |after: Time, to: Time, is_of_doubt| {
+            let mut pass = |after: Time, to: Time, part| {
                 let (after, to) = (after.max(settlement.shared_to), to.min(end_before(next)));
-                passes.push(Pass { after, to, settlement: Some(settlement.clone()), is_of_doubt });
+                passes.push(Pass { after, to, settlement: Some(settlement.clone()), part });
             };
-            if let Some(doubt) = settlement.doubt.filter(|doubt| after < doubt.to && doubt.after < to) {
-                pass(if after > doubt.after { after } else { Time::MIN }, to.min(doubt.to), true);
+            let floor = settlement.floor.logged_at;
+            if let Some(end) = settlement.elsewhere.end().filter(|_| after < floor && floor <= to) {
+                pass(Time::MIN, end.min(floor), Part::Elsewhere);
             }
-            pass(settlement.logged_by(after), settlement.logged_by(to), false);
+            if let Some(doubt) = settlement.doubt.filter(|doubt| after < doubt.to && doubt.after < to) {
+                pass(if after > doubt.after { after } else { Time::MIN }, to.min(doubt.to), Part::InDoubt);
+            }
+            pass(settlement.logged_by(after), settlement.logged_by(to), Part::Rest);
         }
         passes.retain(|pass| pass.after < pass.to);
         passes
@@ -43,9 +55,14 @@ impl Pass {
     /// The log time to show a reading at, if this pass shows it.
     pub fn shown_at(&self, logged_at: Time, Reading { sensor, time, .. }: Reading) -> Option<Time> {
         let Some(settlement) = &self.settlement else { return Some(logged_at) };
-        match settlement.doubt.filter(|doubt| logged_at <= doubt.to && !settlement.admits(logged_at, sensor, time)) {
-            Some(doubt) => self.is_of_doubt.then_some(logged_at.max(doubt.after + 1)),
-            None => (!self.is_of_doubt).then(|| settlement.counted_at(logged_at)),
-        }
+        let floor = settlement.floor.logged_at;
+        let doubt =
+            settlement.doubt.filter(|doubt| logged_at <= doubt.to && !settlement.admits(logged_at, sensor, time));
+        let (part, shown_at) = match doubt {
+            _ if logged_at <= floor && settlement.has_counted_elsewhere(sensor, time) => (Part::Elsewhere, floor),
+            Some(doubt) => (Part::InDoubt, logged_at.max(doubt.after + 1)),
+            None => (Part::Rest, settlement.counted_at(logged_at)),
+        };
+        (part == self.part).then_some(shown_at)
     }
 }

@@ -7,6 +7,7 @@ mod archive;
 mod counted;
 mod counting_history;
 mod drill_down;
+mod elsewhere;
 mod fleet_history;
 mod full_disk;
 mod incarnations;
@@ -29,6 +30,7 @@ mod silence;
 mod snapshots;
 mod spread;
 mod suspicion;
+mod tallying;
 mod trimming;
 mod upload;
 
@@ -56,6 +58,7 @@ use self::settled::Settled;
 pub use self::settlement::Settlement;
 use self::snapshots::Snapshots;
 use self::suspicion::Suspicion;
+use self::tallying::Tallying;
 use self::trimming::Ageing;
 use crate::calendar::Calendar;
 use crate::clock::{LogClock, PeerClock};
@@ -63,7 +66,8 @@ use crate::io::Outbox;
 use crate::message::{DepotToHub, HubHeartbeat, HubToDepot, Need, ProcessId, Welcome};
 use crate::time::{Duration, Mono};
 use crate::timing::{
-    CLOCK_WAIT, FIRST_START_WAIT, MAY_BE_STALE, OWNER_HOLD_AGAINST_COPY, RESTART_WAIT, SEAL_LEASE, SENSOR_QUIET,
+    CLOCK_WAIT, FIRST_START_WAIT, MAY_BE_STALE, OWNER_HOLD_AGAINST_COPY, RESET_WAIT, RESTART_WAIT, SEAL_LEASE,
+    SENSOR_QUIET,
 };
 use crate::{Conn, Cursor, DepotConfig, Effects, Event, Horizon, Now, Route, validate};
 
@@ -161,6 +165,10 @@ pub struct Depot<L> {
     is_note_unsaved: bool,
     archiver: Archiver,
     last_times: LastTimes,
+    tallying: Tallying,
+    started_at: Mono,
+    /// It reports nothing before this.
+    waits_until: Mono,
     suspicion: Suspicion,
     recall: Recall,
     parents: Parents,
@@ -205,6 +213,9 @@ impl<L: Log> Depot<L> {
             is_note_unsaved: false,
             archiver: Archiver::new(now.mono),
             last_times: LastTimes::default(),
+            tallying: Tallying::default(),
+            started_at: now.mono,
+            waits_until: now.mono,
             suspicion: Suspicion::new(now, log.last_time()),
             recall: Recall::default(),
             parents: Parents::new(
@@ -456,6 +467,10 @@ impl<L: Log> Depot<L> {
             self.parents.hang_up(now.mono, conn, &mut self.out);
             return Ok(());
         }
+        // Any image that is newer than their backup fits restored roots' cursor, so no wait for a reset keeps a brief one out.
+        if self.note.as_ref().is_some_and(|note| note.restore_id != welcome.restore_id) {
+            self.waits_until = self.started_at + RESET_WAIT;
+        }
         self.session = None;
         self.parents.welcomed(now.mono, conn, &welcome, &mut self.out);
         self.archiver.welcomed(now.mono, conn, &welcome);
@@ -516,6 +531,7 @@ impl<L: Log> Depot<L> {
         }
 
         self.session = Some(session);
+        self.tallying.welcomed(cursor, (self.boot, self.first_mark.map_or(0, |mark| mark.count)), now.wall.to_time());
         // A clock that waited out a pause would make a new report look old. The opening fetches a better one.
         self.on_heartbeat(now, conn, HubHeartbeat { hold: welcome.heartbeat.hold || !is_timely, ..welcome.heartbeat });
         // Only now, or the welcome's own heartbeat would pass for the answer to it.
@@ -598,7 +614,7 @@ impl<L: Log> Depot<L> {
             // The welcome that this brings is answered with `Lost`.
             self.seek_again(now.mono, conn);
             return Ok(());
-        } else if loss <= from.time {
+        } else if loss <= from.time || now.mono < self.waits_until {
             session.postpone(now.mono);
             self.parents.send(now.mono, conn, DepotToHub::Alive, &mut self.out);
             return Ok(());
@@ -616,7 +632,7 @@ impl<L: Log> Depot<L> {
         let report = session.report(
             now.mono,
             (&self.log, &self.history),
-            (&self.archiver, &mut self.last_times),
+            (&self.archiver, &mut self.last_times, &mut self.tallying),
             (to, limit),
             (self.boot, self.first_mark),
             (fleets, rejecting),

@@ -16,6 +16,7 @@ use super::fleet_history::FleetHistory;
 use super::last_times::LastTimes;
 use super::numbering::Numbering;
 use super::silence::{freshness, silent};
+use super::tallying::Tallying;
 use super::upload::{Trickle, Upload};
 use crate::backlog::{MOST_LATE, STEP_ENTRIES, is_backlog};
 use crate::clock::PeerClock;
@@ -219,7 +220,7 @@ impl Session {
         &mut self,
         mono: Mono,
         (disk, history): (&dyn Log, &CountingHistory),
-        (archiver, last_times): (&Archiver, &mut LastTimes),
+        (archiver, last_times, tallying): (&Archiver, &mut LastTimes, &mut Tallying),
         (to, limit): (Time, Time),
         (boot, first_mark): (u64, Option<Mark>),
         (fleets, rejecting): (&FleetHistory, Reasons),
@@ -300,6 +301,7 @@ impl Session {
             behind: false,
             wants_heartbeat: false,
             lasts: Some(lasts),
+            times: tallying.times(log, &self.numbering, old, self.cursor)?,
         };
         self.is_backlog = self.trickle.overflows(layout, &report, old.time, mono)
             || is_backlog(layout, &report, old.time)

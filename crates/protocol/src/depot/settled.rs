@@ -34,12 +34,12 @@ impl Settled<'_> {
         self.log.replay(self.logged_by(after).max(settlement.after), self.logged_by(to), &mut |logged_at, batch| {
             let counts = |it: &&Replayed| settlement.admits(logged_at, it.reading.sensor, it.reading.time);
             kept.clear();
-            kept.extend(batch.iter().filter(counts).map(|&Replayed { reading, previous }| Replayed {
-                reading,
-                // Another disk's readings came between a sensor's early ones and the rest, so it starts afresh there.
-                previous: counted(settlement, reading.sensor, previous).filter(|it| {
-                    !settlement.is_early(reading.sensor, it.time) || settlement.is_early(reading.sensor, reading.time)
-                }),
+            kept.extend(batch.iter().filter(counts).map(|&Replayed { reading, previous }| {
+                Replayed {
+                    reading,
+                    previous: counted(settlement, reading.sensor, previous)
+                        .filter(|it| settlement.can_precede(reading.sensor, it.time, reading.time)),
+                }
             }));
             if kept.is_empty() { ControlFlow::Continue(()) } else { visit(settlement.counted_at(logged_at), &kept) }
         })

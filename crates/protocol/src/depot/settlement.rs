@@ -8,13 +8,13 @@
 //! time. A reading at or below its floor that this disk logged by itself is **in doubt**, since the lost disk may have counted
 //! it. It stays in the log, and its log time is listed as lost. What shares that range and does count is logged again after it.
 //!
-//! A disk that comes back after others have had its place lacks their eras altogether. What it has that is older than all that
-//! they counted is **early**, and counts though it is under its floor.
+//! A disk that comes back after another has had its place may have readings under its floors that are [known](super::elsewhere)
+//! never to have counted. Those are **early**, and count all the same. Those that are known to have counted are not in doubt.
 //!
 //! The log is never rewritten. A settlement is worked out once for each floor, and saved before anything rests on it. So values
 //! at a cursor are still a pure function of what is on the disk.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::ops::ControlFlow;
 
@@ -22,8 +22,9 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{Floor, Gap, Log, Logged, Mark, Millis, Reading, Replayed, SensorNo, Time, Tip};
 
 use super::counting_history::CountingHistory;
+use super::elsewhere::{Evidence, Stretches};
 use super::numbering::Numbering;
-use crate::{Era, LostRange};
+use crate::{Era, LostRange, Tally};
 
 /// No cursor can fall inside one log time, so what is logged again is spread over several. Each takes about this many readings,
 /// and readings whose own times are about this far apart.
@@ -39,8 +40,8 @@ pub struct Settlement {
     pub(super) shared_to: Time,
     /// By the log's numbers. Sensors that came later have logged nothing that intake had not checked against these.
     floors: Vec<Time>,
-    /// For each sensor that has early readings, a time before the first, and the last.
-    early: BTreeMap<SensorNo, (Time, Logged)>,
+    early: Stretches,
+    pub(super) elsewhere: Stretches,
     /// Nothing that was logged by this time counts again.
     pub(super) after: Time,
     /// The log times that are listed for the readings in doubt.
@@ -73,38 +74,31 @@ impl Settlement {
     ) -> io::Result<Settlement> {
         let search = Search { log, gaps: log.gaps() };
         let mut floors = vec![-1; numbering.layout.sensors.len()];
-        let (mut shared_to, mut held, mut opening) = (-1, Vec::new(), None::<(Vec<Time>, Time)>);
+        let mut evidence = vec![Vec::new(); floors.len()];
+        let (mut shared_to, mut held, mut may_know_more) = (-1, Vec::new(), false);
         for (place, era) in eras.iter().enumerate() {
             let shared = search.shared(era)?;
-            let oldest = era.oldest.filter(|_| shared.as_ref().is_none_or(|it| it.0 <= shared_to));
-            opening = oldest.map(|oldest| {
-                opening.take().map_or_else(|| (floors.clone(), oldest), |(floors, before)| (floors, before.min(oldest)))
-            });
-            let whole = shared.as_ref().and_then(|shared| shared.1.as_ref());
-            for (name, floor) in numbering.layout.sensors.iter().map(|sensor| &sensor.name).zip(&mut floors) {
-                let numbers = numbering.all_of_name(name).iter();
-                let bound = numbers.clone().filter_map(|&no| era.lasts.get(&numbering.at_root(no)?)).copied().min();
-                let is_later = |&no: &SensorNo| numbering.layout.sensors[usize::from(no)].added > era.version;
-                let bound = if numbers.clone().all(is_later) { Some(-1) } else { bound };
-                let exact = whole.map(|tip| numbers.map(|&no| last_time(tip, no)).fold(-1, Time::max));
-                *floor = bound.into_iter().chain(exact).fold(era.newest, Time::min).max(*floor);
+            let whole = shared.as_ref().is_some_and(|it| it.is_whole);
+            let is_foreign = era.oldest.is_some() && shared.as_ref().is_none_or(|it| it.time <= shared_to);
+            may_know_more |=
+                is_foreign || !whole && era.tally.as_ref().is_some_and(|it| it.after == 0 || shared.is_some());
+            for ((of_era, all), floor) in weigh(era, shared.as_ref(), numbering).zip(&mut evidence).zip(&mut floors) {
+                *floor = of_era.newest.max(*floor);
+                all.push(of_era);
             }
+            let shared = shared.map(|it| it.time);
             // This disk is an image of the one that settled that era, from before it did. It comes to the same floors.
-            if era.is_settled
-                && history.settlement(era.floor).is_none()
-                && shared.as_ref().is_some_and(|it| it.0 > shared_to)
-            {
+            if era.is_settled && history.settlement(era.floor).is_none() && shared > Some(shared_to) {
                 let mut earlier = Settlement::new(log, numbering, history, (era.floor, restore_id), &eras[..place])?;
-                shared.iter().for_each(|shared| earlier.part_at(shared.0));
+                shared.into_iter().for_each(|time| earlier.part_at(time));
                 history.add(earlier);
             }
             let Era { floor, end, archived_to, .. } = *era;
             let counted_at = |time| history.settlement(floor).map_or(time, |it| it.counted_at(time));
-            let last =
-                shared.as_ref().filter(|it| it.0 > shared_to).map_or(-1, |it| counted_at(it.0)).max(floor.logged_at);
+            let last = shared.filter(|&time| time > shared_to).map_or(-1, counted_at).max(floor.logged_at);
             // Readings that were logged again share their log times with others, which this disk may lack.
-            let is_moved = shared.as_ref().is_some_and(|it| it.0 != last);
-            let to = if whole.is_some() {
+            let is_moved = shared.is_some_and(|time| time != last);
+            let to = if whole {
                 end
             } else if is_moved {
                 floor.logged_at
@@ -112,24 +106,24 @@ impl Settlement {
                 last.min(end)
             };
             held.push(Held { floor, to, last, end, archived_to });
-            shared_to = shared.map_or(-1, |shared| shared.0).max(shared_to);
+            shared_to = shared.unwrap_or(-1).max(shared_to);
         }
-        let (doubt, start, ends, early) = (None, floor.logged_at + 1, Vec::new(), BTreeMap::new());
+        let [early, elsewhere] =
+            if may_know_more { Stretches::sort_out(log, shared_to, &evidence)? } else { Default::default() };
+        let (doubt, start, ends) = (None, floor.logged_at + 1, Vec::new());
         let mut settlement = Settlement {
             floor,
             restore_id,
             shared_to,
             floors,
             early,
+            elsewhere,
             after: shared_to,
             doubt,
             start,
             ends,
             eras: held,
         };
-        if let Some((floors, before)) = opening {
-            settlement.find_early(log, &floors, before)?;
-        }
         settlement.find_doubt(&search)?;
         settlement.find_moves(&search)?;
         Ok(settlement)
@@ -146,12 +140,21 @@ impl Settlement {
     }
 
     pub fn is_early(&self, sensor: SensorNo, time: Time) -> bool {
-        self.early.get(&sensor).is_some_and(|&(after, last)| after < time && time <= last.time)
+        self.early.holding(sensor, time).is_some()
+    }
+
+    pub fn has_counted_elsewhere(&self, sensor: SensorNo, time: Time) -> bool {
+        self.elsewhere.holding(sensor, time).is_some()
+    }
+
+    /// Whether one reading that counts can be the `previous` of another, which it cannot if another disk's may lie between them.
+    pub fn can_precede(&self, sensor: SensorNo, earlier: Time, later: Time) -> bool {
+        self.early.holding(sensor, earlier).is_none_or(|stretch| later <= stretch.last.time)
     }
 
     /// The last that counts of a sensor's reading and those before it.
     pub(super) fn last_admitted(&self, sensor: SensorNo, reading: Logged) -> Option<Logged> {
-        let early = || Some(self.early.get(&sensor)?.1).filter(|last| last.time < reading.time);
+        let early = || Some(self.early.by(sensor, reading.time)?.last).filter(|last| last.time < reading.time);
         Some(reading).filter(|it| self.admits(it.logged_at, sensor, it.time)).or_else(early)
     }
 
@@ -179,19 +182,6 @@ impl Settlement {
         self.after.max(self.start - 1 + self.ends.len() as Time)
     }
 
-    /// Finds the readings that are above the `floors` of the eras that this disk had a part in, and `before` all of the rest.
-    fn find_early(&mut self, log: &dyn Log, floors: &[Time], before: Time) -> io::Result<()> {
-        log.replay(self.after, log.last_time().unwrap_or(-1), &mut |logged_at, batch| {
-            for Reading { sensor, time, value } in batch.iter().map(|it| it.reading) {
-                let after = floors.get(usize::from(sensor)).copied().unwrap_or(-1);
-                if after < time && time < before && time <= self.floor_of(sensor) {
-                    self.early.insert(sensor, (after, Logged { logged_at, time, value }));
-                }
-            }
-            ControlFlow::Continue(())
-        })
-    }
-
     /// Has what was logged after `time` count later than what was logged by then.
     fn part_at(&mut self, time: Time) {
         if let Some(place) =
@@ -206,7 +196,8 @@ impl Settlement {
     fn find_doubt(&mut self, search: &Search) -> io::Result<()> {
         let (log, shared_to) = (search.log, self.after);
         let end = log.last_time().unwrap_or(-1).max(shared_to);
-        let lowest = |no| self.early.get(&no).map_or(self.floor_of(no), |early| early.0);
+        let known = |no| self.early.first(no).into_iter().chain(self.elsewhere.first(no));
+        let lowest = |no| known(no).map(|first| first - 1).fold(self.floor_of(no), Time::min);
         let counts = |tip: &Tip| (0..tip.last.len() as SensorNo).any(|no| last_time(tip, no) > lowest(no));
         let count = search.near((search.first(shared_to, end + 1, counts)? - 1).max(shared_to))?.1.mark.count;
         let (shared, mut doubt) = (search.near(shared_to)?.1.mark.count, None);
@@ -215,7 +206,10 @@ impl Settlement {
             doubt = Some((search.first(shared_to, self.after, |tip| tip.mark.count > shared)?, self.after));
         }
         log.replay(self.after, end, &mut |logged_at, batch| {
-            if batch.iter().any(|it| !self.admits(logged_at, it.reading.sensor, it.reading.time)) {
+            let is_in_doubt = |&Replayed { reading: Reading { sensor, time, .. }, .. }| {
+                !self.admits(logged_at, sensor, time) && !self.has_counted_elsewhere(sensor, time)
+            };
+            if batch.iter().any(is_in_doubt) {
                 doubt.get_or_insert((logged_at, logged_at)).1 = logged_at;
             }
             ControlFlow::Continue(())
@@ -269,6 +263,54 @@ impl Settlement {
     }
 }
 
+/// What an era can have counted of each of the log's sensors, by name.
+fn weigh(era: &Era, shared: Option<&Shared>, numbering: &Numbering) -> impl Iterator<Item = Evidence> {
+    let (sensors, whole) = (&numbering.layout.sensors, shared.is_some_and(|it| it.is_whole));
+    let tip = shared.and_then(|it| it.tip.as_ref());
+    let tallied = era.tally.as_deref().filter(|_| !whole).and_then(|tally| Some((tally, by_name(tally, numbering)?)));
+    sensors.iter().map(move |sensor| {
+        let numbers = numbering.all_of_name(&sensor.name).iter();
+        let bound = numbers.clone().filter_map(|&no| era.lasts.get(&numbering.at_root(no)?)).copied().min();
+        let is_later = |&no: &SensorNo| sensors[usize::from(no)].added > era.version;
+        let bound = if numbers.clone().all(is_later) { Some(-1) } else { bound };
+        let own = tip.map(|tip| numbers.map(|&no| last_time(tip, no)).fold(-1, Time::max));
+        let (mut newest, mut exact, mut named) = (own.filter(|_| whole), (Time::MAX, -1), Vec::new());
+        if let Some((tally, times)) = &tallied {
+            named = times.get(&*sensor.name).cloned().unwrap_or_default();
+            // What counted before the tally began must be in this log. A sensor's times rise in an era, so what came after is newer.
+            let has_the_rest = shared.is_some_and(|it| it.count >= tally.after);
+            if let Some(before) = if tally.after == 0 { Some(-1) } else { own.filter(|_| has_the_rest) } {
+                exact = (before, named.last().map_or(before, |last| last.0.max(before)));
+                newest = tally.is_to_the_end.then_some(exact.1);
+            }
+        }
+        let newest = bound.into_iter().chain(newest).fold(era.newest, Time::min);
+        Evidence { oldest: era.oldest.unwrap_or(-1), newest, named, exact }
+    })
+}
+
+/// A tally's times in order, or `None` if it has a sensor that this depot has yet to hear of.
+fn by_name<'a>(tally: &Tally, numbering: &'a Numbering) -> Option<HashMap<&'a str, Vec<(Time, u8)>>> {
+    let (mut times, mut by_name) = (tally.times()?, HashMap::<_, Vec<_>>::new());
+    times.sort_unstable();
+    for of_sensor in times.chunk_by(|a, b| a.0 == b.0) {
+        let name = &numbering.layout.sensors[usize::from(numbering.in_log(of_sensor[0].0)?)].name;
+        by_name.entry(name.as_str()).or_default().extend(of_sensor.iter().map(|it| (it.1, it.2)));
+    }
+    by_name.values_mut().for_each(|times| times.sort_unstable());
+    Some(by_name)
+}
+
+/// What a log has in common with an era's.
+struct Shared {
+    /// How many readings, and their last log time.
+    count: u64,
+    time: Time,
+    /// The tip there, unless damage has left that short.
+    tip: Option<Tip>,
+    is_whole: bool,
+}
+
 fn last_time(tip: &Tip, sensor: SensorNo) -> Time {
     tip.last.get(usize::from(sensor)).copied().flatten().map_or(-1, |last| last.time)
 }
@@ -314,9 +356,8 @@ impl Search<'_> {
         Ok(None)
     }
 
-    /// The last log time of what this log has in common with an era's, and the tip there if that is all of the era. A boot
-    /// appends to only one log, so two logs that have a boot in common are the same as far as both have it.
-    fn shared(&self, era: &Era) -> io::Result<Option<(Time, Option<Tip>)>> {
+    /// A boot appends to only one log, so two logs that have a boot in common are the same as far as both have it.
+    fn shared(&self, era: &Era) -> io::Result<Option<Shared>> {
         let Some((mark, to)) = self.common_boot(era)? else { return Ok(None) };
         let count = self.near(to)?.1.mark.count.min(mark.count);
         let (mut time, mut tip) = self.near(self.first(0, to, |tip| tip.mark.count >= count)?)?;
@@ -334,12 +375,13 @@ impl Search<'_> {
                 ControlFlow::Continue(())
             })?;
         }
-        let mut is_whole = count == mark.count && era.marks.last().is_some_and(|last| last.0 == mark);
+        let mut is_true = true;
         // After damage at its end a log goes on as if the gap had held nothing, and its tips do not know what that did hold.
         for gap in self.gaps.iter().filter(|gap| (0..time).contains(&gap.after)) {
             let (before, after) = (self.near(gap.after)?, self.near(gap.to)?);
-            is_whole &= before.0 > gap.after || before.1.mark.count < after.1.mark.count;
+            is_true &= before.0 > gap.after || before.1.mark.count < after.1.mark.count;
         }
-        Ok(Some((time, is_whole.then_some(tip))))
+        let is_whole = is_true && count == mark.count && era.marks.last().is_some_and(|last| last.0 == mark);
+        Ok(Some(Shared { count, time, tip: is_true.then_some(tip), is_whole }))
     }
 }

@@ -27,6 +27,7 @@ use self::cohort::adoption::Arrivals;
 use self::cohort::backlog::Arriving;
 use self::cohort::member::Member;
 use self::cohort::report::ReportStream;
+use self::cohort::tallies::Ration;
 use self::depots::DepotLink;
 use self::depots::heavy_frames::HeavyFrames;
 pub use self::depots::heavy_frames::{DecodedFrame, HeavyFrame};
@@ -106,6 +107,7 @@ pub struct Hub {
     announcer: Announcer,
     heavy_frames: Option<HeavyFrames>,
     rivals: Rivals,
+    ration: Ration,
     arrivals: Arrivals,
     /// When depots' offers may next be passed up: with budget to spare, and without.
     offers_at: (Mono, Mono),
@@ -150,6 +152,7 @@ impl Hub {
             announcer: Announcer::default(),
             heavy_frames: None,
             rivals: Rivals::default(),
+            ration: Ration::default(),
             arrivals: Arrivals::default(),
             offers_at: (Mono::ZERO, Mono::ZERO),
             offered: BTreeMap::new(),

@@ -108,6 +108,7 @@ impl FromDepot {
             behind,
             wants_heartbeat,
             lasts,
+            times,
         } = report;
         self.cursors.code(coder, 0, &Cursors::default(), cursor);
         self.confirmed.code(coder, Field::Clock, 0, confirmed.millis_mut());
@@ -124,6 +125,7 @@ impl FromDepot {
         silences(coder, cursor.time, silent);
         excursions::code(coder, cursor.time, events);
         last_changes(coder, cursor.time, lasts);
+        tallied(coder, *cursor, times);
     }
 }
 
@@ -254,12 +256,13 @@ impl FromHub {
                     *config = Some(coder.raw(16, config.unwrap_or(0).into()) as u16);
                 }
                 if is(coder, 4, last.request.is_some(), request.is_some()) {
-                    let Request { applicant, is_invited, lost_at } = request.get_or_insert_default();
+                    let Request { applicant, is_invited, lost_at, is_new } = request.get_or_insert_default();
                     let (Applicant { process, is_alone }, last) = (applicant, last.request.unwrap_or_default());
                     *process = coder.raw(32, (*process).into()) as u32;
                     *is_alone = is(coder, 5, last.applicant.is_alone, *is_alone);
                     *is_invited = is(coder, 6, last.is_invited, *is_invited);
                     coder.usually(context!(Field::Depot, 7), &None, lost_at);
+                    *is_new = coder.is_current() && lost_at.is_some() && is(coder, 8, true, *is_new);
                 }
             }
             previous = *link;
@@ -325,7 +328,7 @@ impl FromHub {
         previous: &mut (DepotId, Cursors, u8),
         report: &mut MemberReport,
     ) {
-        let MemberReport { depot, cursor, age, per_depot, excursions: events, silent, lasts } = report;
+        let MemberReport { depot, cursor, age, per_depot, excursions: events, silent, lasts, times } = report;
         let next = self.members.range(previous.0..).map(|(&id, member)| (id, member.seen_in));
         let next = next.take(8).find(|&(_, seen_in)| seen_in != self.reports && seen_in + 4 > self.reports);
         let guess = next.map_or(i128::from(previous.0) + 1, |(id, _)| id.into());
@@ -343,6 +346,7 @@ impl FromHub {
         silences(coder, cursor.time, silent);
         excursions::code(coder, cursor.time, events);
         last_changes(coder, cursor.time, lasts);
+        tallied(coder, *cursor, times);
         (member.age, member.seen_in, *previous) = (*age, self.reports, (*depot, member.cursors, *age));
     }
 }
@@ -374,6 +378,25 @@ pub(super) fn silences(coder: &mut Coder, time: Time, changes: &mut Vec<(SensorN
             (*silence, last_time) = (Some(Silence { since: Some(since) }), since);
         }
         (last_sensor, last_kind) = (*sensor, silence.map_or(1, |silence| 2 + u8::from(silence.since.is_some())));
+    });
+}
+
+/// Sensors tend to have as many readings in a report as each other.
+fn tallied(coder: &mut Coder, cursor: crate::Cursor, times: &mut crate::Times) {
+    let on = |part: u8| context!(Field::Present, Field::Clock, part);
+    if !coder.is_current() || !coder.is(Field::Flag, &[on(0)], !times.is_empty()) {
+        return;
+    }
+    let (mut guesser, mut last_sensor, mut lengths) = (crate::tally::TimeGuesser::new(cursor), 0, (0_u32, 0));
+    coder.list(on(1), times, |coder, (sensor, time, check)| {
+        let contexts = [context!(on(2), lengths.0 == lengths.1), context!(on(2), last_sensor, lengths.0)];
+        let is_next = coder.int(Field::NewKey, &contexts, last_sensor.into(), sensor) != 0;
+        lengths = if is_next { (1, lengths.0) } else { (lengths.0 + 1, lengths.1) };
+        let contexts = [context!(on(3), lengths.0.min(3)), context!(on(3), lengths.0.min(3), *sensor)];
+        coder.int(Field::Clock, &contexts, guesser.guess(*sensor).into(), time);
+        *check = coder.raw(crate::tally::CHECK_BITS, (*check).into()) as u8;
+        guesser.learn(*sensor, *time);
+        last_sensor = *sensor;
     });
 }
 

@@ -117,6 +117,10 @@ fn lasts_like(silent: &[(u16, Option<Silence>)]) -> Option<LastChanges> {
     (silent.len() != 1).then(|| silent.iter().map(|&(sensor, silence)| (sensor, silence.map(last_like))).collect())
 }
 
+fn times_like(silent: &[(u16, Option<Silence>)]) -> Vec<(u16, i64, u8)> {
+    silent.iter().filter_map(|&(sensor, silence)| Some((sensor, silence?.since?, sensor as u8 % 16))).collect()
+}
+
 fn events() -> BoxedStrategy<Vec<ExcursionEvent>> {
     let stage = prop_oneof![
         Just(Stage::Continuing),
@@ -145,6 +149,7 @@ pub fn depot_to_hub() -> impl Strategy<Value = DepotToHub> {
                 entries,
                 excursions,
                 lasts: lasts_like(&silent),
+                times: times_like(&silent),
                 silent,
                 loan,
                 behind,
@@ -166,6 +171,7 @@ pub fn hub_to_root() -> impl Strategy<Value = HubToRoot> {
     let member = (number!(u32), cursor(), number!(u8), changes(number!(u32)), silences(), events()).prop_map(
         |(depot, cursor, age, per_depot, silent, excursions)| MemberReport {
             lasts: lasts_like(&silent),
+            times: times_like(&silent),
             depot,
             cursor,
             age,
@@ -206,6 +212,7 @@ pub fn hub_to_root() -> impl Strategy<Value = HubToRoot> {
             applicant: Applicant { process, is_alone },
             is_invited,
             lost_at,
+            is_new: lost_at.is_some() && is_alone,
         });
     let standby = (number!(u8), of(number!(u16)), of(request)).prop_map(|(rank, config, request)| Standby {
         rank,
@@ -356,6 +363,7 @@ pub fn report_after_sync() -> impl Strategy<Value = HubReport> {
     let member = (0..3_u32, cursor(), number!(u8), changes(measure()), silences(), events()).prop_map(
         |(depot, cursor, age, per_depot, silent, excursions)| MemberReport {
             lasts: lasts_like(&silent),
+            times: times_like(&silent),
             depot,
             cursor,
             age,

@@ -239,6 +239,7 @@ fn absurd_values_crash_nothing() {
         let (time, mark) = (now(), cursor.mark.or(Some(Mark::default())));
         let report = DepotReport {
             lasts: None,
+            times: Vec::new(),
             cursor: Cursor { time, readings: u64::MAX, mark, ..cursor },
             confirmed: heartbeat.clock,
             beats: 1,

@@ -150,8 +150,7 @@ fn known_issue_an_old_copy_doubts_a_reading_that_is_just_newer_than_the_last_cov
 }
 
 #[test]
-#[should_panic(expected = "an acknowledged reading does not count")]
-fn known_issue_a_depot_doubts_its_readings_of_a_sensor_that_a_copy_has_heard_since() {
+fn a_depot_counts_its_readings_of_a_sensor_that_a_copy_has_heard_since() {
     let mut world = hushed(plan());
     play(&mut world, &[(BACKUP, 0), (CUT, 5000)]);
     let copy = world.sites[1].backup.clone();

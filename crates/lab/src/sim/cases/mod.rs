@@ -21,6 +21,7 @@ mod restores;
 mod richer_queries;
 mod root_clocks;
 mod storage;
+mod tallies;
 mod traces;
 
 use std::collections::BTreeMap;

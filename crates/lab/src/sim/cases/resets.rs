@@ -13,15 +13,15 @@ use crate::sim::roster::Node;
 use crate::sim::trial::come_to_rest;
 use crate::sim::world::World;
 
-const DEPOT: Node = Node::Depot(1);
-const CUT: Action = Action::Cut { node: DEPOT, other: None, delay: None, deaf: false, mute: false };
-const MEND: Action = Action::Mend { node: DEPOT };
-const START: Action = Action::Start { node: DEPOT };
-const BACKUP: Action = Action::Backup { depot: 1 };
-const RESTORE: Action = Action::Restore { depot: 1 };
+pub(super) const DEPOT: Node = Node::Depot(1);
+pub(super) const CUT: Action = Action::Cut { node: DEPOT, other: None, delay: None, deaf: false, mute: false };
+pub(super) const MEND: Action = Action::Mend { node: DEPOT };
+pub(super) const START: Action = Action::Start { node: DEPOT };
+pub(super) const BACKUP: Action = Action::Backup { depot: 1 };
+pub(super) const RESTORE: Action = Action::Restore { depot: 1 };
 
 /// A network with an archive and some rules, whose second depot has just been backed up.
-fn network(is_fed: bool) -> World {
+pub(super) fn network(is_fed: bool) -> World {
     let mut plan = Plan { has_archive: true, true_clocks: false, retention: 30 * DAY, ..calm(1, 2) };
     plan.questions.insert("q1".into(), Plan::history_question());
     plan.rules.extend((0..6).map(|seed| (format!("x{seed}"), Rule::random(&mut Rng::with_seed(seed)))));
@@ -32,12 +32,12 @@ fn network(is_fed: bool) -> World {
     world
 }
 
-fn play(world: &mut World, actions: &[(Action, Millis)]) {
+pub(super) fn play(world: &mut World, actions: &[(Action, Millis)]) {
     actions.iter().for_each(|&(action, millis)| after(world, action, millis));
 }
 
 /// Sends readings of one sensor that are so long before now, and lets a moment pass.
-fn send(world: &mut World, sensor: u16, ages: impl IntoIterator<Item = Millis>) {
+pub(super) fn send(world: &mut World, sensor: u16, ages: impl IntoIterator<Item = Millis>) {
     let batch =
         Vec::from_iter(ages.into_iter().map(|age| Reading { sensor, time: EPOCH + world.now - age, value: 9000 }));
     let oracle = &mut world.oracle;
@@ -277,16 +277,20 @@ fn readings_after_rival_counts(mut world: World, ages: &[Millis]) -> Source {
 #[test]
 fn what_was_sent_to_both_disks_counts_once_and_so_does_what_came_before() {
     let source = readings_after_rival_counts(network(false), &[2000, 1000]);
-    assert_eq!((source.readings, source.lost.len()), (4, 1));
+    assert_eq!((source.readings, source.lost.len()), (4, 0));
+}
+
+pub(super) fn with_a_rule_for_warmth() -> World {
+    let is_warm = |&seed: &u64| Rule::random(&mut Rng::with_seed(seed)).text().when == "value > 5";
+    let mut world = network(false);
+    after(&mut world, Action::PutRule { number: 0, seed: (0..).find(is_warm).unwrap() }, 15_000);
+    world
 }
 
 /// The depot's own three readings span two seconds, which is too short for any rule. Its next comes a minute later.
 #[test]
 fn a_run_does_not_carry_on_across_what_another_disk_counted() {
-    let is_warm = |&seed: &u64| Rule::random(&mut Rng::with_seed(seed)).text().when == "value > 5";
-    let mut world = network(false);
-    after(&mut world, Action::PutRule { number: 0, seed: (0..).find(is_warm).unwrap() }, 15_000);
-    let source = readings_after_rival_counts(world, &[-5000]);
+    let source = readings_after_rival_counts(with_a_rule_for_warmth(), &[-5000]);
     assert_eq!((source.readings, source.lost.len()), (5, 0));
 }
 
@@ -305,12 +309,10 @@ fn known_issue_a_returning_depot_takes_its_own_older_reading_for_the_latest() {
     assert!(latest.is_none_or(|time| time >= newest), "an older reading is the latest");
 }
 
-/// The root knows how old and how new the other disk's readings were, but not which they were.
 #[test]
-#[should_panic(expected = "a reading is in doubt")]
-fn known_issue_a_reading_between_two_that_another_disk_counted_is_in_doubt() {
+fn a_reading_between_two_that_another_disk_counted_counts() {
     let source = readings_after_rival_counts(network(false), &[3000, 1000]);
-    assert!(source.readings == 4, "a reading is in doubt: {source:?}");
+    assert_eq!((source.readings, source.lost.len()), (4, 0));
 }
 
 /// The sensor's later readings have counted, so this one is under its floor.

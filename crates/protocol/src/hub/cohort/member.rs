@@ -11,6 +11,7 @@ use std::sync::Arc;
 use tiertrack_query::{Cell, DepotId, ExcursionEvent, Key, MeasureNo, Span, Spans, Time};
 
 use super::backlog::{Backlog, rows_of};
+use super::tallies::Lists;
 use crate::backlog::{Items, is_backlog};
 use crate::clock::DRIFT;
 use crate::depot_config::{ancestors, by_cell};
@@ -59,6 +60,7 @@ pub(crate) struct Member {
     lasts: Lasts,
     /// It has not reported since its opening, so its next changes to `lasts` are from none.
     is_opening: bool,
+    pub lists: Lists,
     /// From the root's last place for it.
     pub past: Option<Arc<Past>>,
     batches: VecDeque<(Time, Spans<Cell>, Vec<ExcursionEvent>)>,
@@ -102,6 +104,7 @@ impl Member {
             silent: Silent::default(),
             lasts: Lasts::default(),
             is_opening: true,
+            lists: Lists::default(),
             past: place.past,
             batches: VecDeque::new(),
             backlog: None,
@@ -207,6 +210,7 @@ impl Member {
         tuning: Tuning,
         horizon: Horizon,
     ) -> Result<(), Fault> {
+        self.lists.opened();
         if let Some(backlog) = &mut self.backlog {
             return backlog.ahead.open(values, silent, tuning, horizon);
         }
@@ -297,6 +301,7 @@ impl Member {
 
     fn catch_up_with(&mut self, mut ahead: Member) {
         self.batches.append(&mut ahead.batches);
+        self.lists.append(ahead.lists);
         (self.lasts, self.is_opening) = (ahead.lasts, ahead.is_opening);
         (self.cursor, self.confirmed, self.reported_at) = (ahead.cursor, ahead.confirmed, ahead.reported_at);
         (self.intervals, self.silent, self.loan, self.behind) =
@@ -360,6 +365,7 @@ impl Member {
             self.lasts = Lasts::default();
         }
         self.lasts.apply(report.lasts.as_ref());
+        self.lists.push(report.cursor, report.times);
         self.intervals.jumps(report.beats, &report.changes).for_each(|(measure, jump)| self.loan.note(measure, jump));
         self.loan.confirm(report.loan);
         (self.cursor, self.intervals, self.behind, self.heard) = (report.cursor, intervals, report.behind, clock);
@@ -414,6 +420,7 @@ impl Member {
     pub fn acknowledge(&mut self, time: Time) {
         self.acknowledged = self.acknowledged.max(time);
         self.batches.retain(|batch| batch.0 > time);
+        self.lists.acknowledge(time);
         self.published.take_if(|id| id.through <= time);
     }
 
@@ -573,6 +580,7 @@ impl Member {
             } else {
                 self.told.lasts.changes_to(&self.lasts)
             }),
+            times: self.lists.between(self.told.cursor, self.cursor),
         })
     }
 

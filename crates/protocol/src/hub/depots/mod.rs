@@ -430,7 +430,7 @@ impl Hub {
         }
     }
 
-    fn hear_report(&mut self, conn: Conn, report: DepotReport) -> Result<(), Fault> {
+    fn hear_report(&mut self, conn: Conn, mut report: DepotReport) -> Result<(), Fault> {
         let (clock, beat, horizon, has_spare) = (self.clock, self.beat(), self.horizon(), self.has_spare_budget());
         let pieces = self.links[&conn].depot.and_then(|depot| self.take_pieces(depot));
         let (today, time) = (self.uplink.heartbeat().map_or(0, |it| it.today), report.cursor.time);
@@ -439,6 +439,7 @@ impl Hub {
         let member = link.depot.and_then(|depot| Some((depot, self.members.get_mut(&depot)?)));
         let (depot, member) = member.ok_or("it is not a member")?;
         let (was_behind, told_confirmed) = (member.is_behind(), member.told_confirmed());
+        self.ration.charge(&mut member.lists, (&mut report.times, report.cursor), self.tuning, clock);
         member.take_report(depot, (pieces, report), self.tuning, (horizon, today), clock)?;
         let (process, reported) = self.reported.entry(link.peer.name.clone()).or_default();
         *process = link.process;

@@ -12,7 +12,7 @@ use crate::hub::Hub;
 use crate::hub::uplink::schedule::Burst;
 use crate::message::{Applicant, HubToDepot, HubToRoot, Need, Place, Presence, Request, Standby, Verdict, tag};
 use crate::time::Mono;
-use crate::timing::{ANSWER, BURST_WAIT, LEADERLESS, REDIAL_EVERY};
+use crate::timing::{ANSWER, BURST_WAIT, LEADERLESS, REDIAL_EVERY, RESET_WAIT};
 
 #[derive(Default)]
 pub(crate) struct Announcer {
@@ -213,6 +213,7 @@ impl DepotLink {
             applicant: Applicant { process: self.process, is_alone },
             is_invited: matches!(self.need, Need::Called(_)),
             lost_at: self.lost.map(|lost| lost.0),
+            is_new: self.lost.is_some() && clock - self.hello_at < RESET_WAIT,
         });
         Standby { rank: self.rank, config: self.config.as_ref().map(|config| tag(config.digest)), request }
     }

@@ -26,6 +26,8 @@ pub(super) struct Decision {
     pub verdict: (ProcessId, Verdict),
     /// The cursor that the depot says it has lost.
     pub lost_at: Option<Time>,
+    /// It has only just come to its hub, so it has not been kept waiting.
+    pub is_new: bool,
     pub has_config: bool,
 }
 
@@ -37,7 +39,7 @@ impl State {
         let is_lost = |it: &&Decision| {
             it.verdict.1 == Verdict::Admitted
                 && it.lost_at == Some(self.cursor(it.depot).time)
-                && !(may_wait
+                && !((may_wait || it.is_new)
                     && self.depots[it.depot as usize].ownership.may_be_a_passing_copy(it.verdict.0, self.ticks))
         };
         let lost: Vec<_> = depots.iter().filter(is_lost).map(|it| it.depot).collect();

@@ -101,6 +101,8 @@ impl Ownership {
 
     /// Call before [`Ownership::confirm`], with the report's cursor.
     pub fn weigh_holder(&mut self, cursor: Cursor) {
+        // One that has reported is no newcomer, and the next must not be let off with what is left of its wait.
+        self.newcomer.take_if(|newcomer| cursor.mark.is_some_and(|mark| mark.boot as ProcessId == newcomer.0));
         let has_logged = cursor.readings == 0 || cursor.mark.is_some_and(|it| self.is_held_by(it.boot as ProcessId));
         for rival in &mut self.rivals {
             rival.may_be_original = !has_logged && (rival.may_be_original || !rival.is_copy);

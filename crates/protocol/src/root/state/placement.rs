@@ -338,9 +338,15 @@ impl State {
                 self.placement.moves.insert(depot, Move { to: hub, at: self.now, reserved });
                 room -= reserved;
             }
-            let lost_at = standby.request.and_then(|request| request.lost_at);
+            let Request { lost_at, is_new, .. } = standby.request.unwrap_or_default();
             let has_config = has_config || is_member;
-            placed.entry(hub).or_default().push(Decision { depot, verdict: (process, verdict), lost_at, has_config });
+            placed.entry(hub).or_default().push(Decision {
+                depot,
+                verdict: (process, verdict),
+                lost_at,
+                is_new,
+                has_config,
+            });
         }
         for (hub, mut depots) in placed {
             depots.sort_unstable_by_key(|it| it.depot);

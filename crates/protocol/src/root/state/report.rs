@@ -11,6 +11,7 @@ use crate::intervals::is_sane;
 use crate::message::{AGE_UNIT, CohortId, HubReport, MemberReport, Staging};
 use crate::root::command::Mail;
 use crate::root::{LeaderClock, State};
+use crate::tally::MOST_BYTES_IN_ALL;
 use crate::time::Duration;
 use crate::timing::TICK;
 use crate::validate::{MOST_OPEN_WINDOWS, are_sane_events, has_few_windows};
@@ -73,6 +74,7 @@ impl State {
             self.move_depot(member.depot, member.cursor, &member.per_depot);
             self.take_excursions(member.depot, before, &member.excursions);
             self.drop_staged(member.depot, false);
+            self.take_times(member, before);
             let depot = &mut self.depots[member.depot as usize];
             depot.reported.silent.apply(&member.silent);
             if has_moved && !self.is_replaying_older {
@@ -115,6 +117,13 @@ impl State {
             self.fence(id);
             self.release_departing();
         }
+    }
+
+    fn take_times(&mut self, member: &MemberReport, before: Cursor) {
+        let mut chronicle = std::mem::take(&mut self.depots[member.depot as usize].chronicle);
+        let has_room = || self.depots.iter().map(|it| it.chronicle.tallied_bytes()).sum::<usize>() < MOST_BYTES_IN_ALL;
+        chronicle.tally(before, member.cursor, &member.times, has_room);
+        self.depots[member.depot as usize].chronicle = chronicle;
     }
 
     /// Moves a depot's cursor, together with the values that the root keeps for it alone.
