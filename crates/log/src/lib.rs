@@ -25,6 +25,7 @@ mod remnants;
 mod repair;
 mod reserve;
 mod scrub;
+mod sealed;
 mod segment;
 mod writer;
 

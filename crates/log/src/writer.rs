@@ -24,6 +24,7 @@ use crate::reserve::{Reserve, with_room};
 use crate::segment::{Head, Segment};
 use crate::{
     Batch, Damage, Directory, Disk, DiskFile, Fault, MAX_BATCH, Reader, copies, folder, frame, recovery, remnants,
+    sealed,
 };
 
 /// A segment is full at this size, which is about 35 minutes of a 40-sensor depot. It bounds what opening the log
@@ -60,6 +61,8 @@ pub struct DiskLog {
     length: Option<Length>,
     /// A write has found the disk full. Under a quota nothing else shows that room is short.
     has_run_out: bool,
+    /// The time of the seal that is only a [name](sealed), if there is one.
+    sealed: Option<Time>,
 }
 
 struct Active {
@@ -185,6 +188,10 @@ impl DiskLog {
         if let Some(end) = log.gaps.iter().map(|gap| gap.to).max().filter(|&end| Some(end) > log.last_time()) {
             log.append(end, log.tip().mark.boot, &[])?;
         }
+        // This comes last, since a cut begins where the segment ends. With no segment it is left from a log that is gone.
+        log.sealed = sealed::find(&*log.synced.disk)?;
+        let last_time = &mut log.synced.end.last_time;
+        *last_time = last_time.and((*last_time).max(log.sealed));
         Ok(log)
     }
 
@@ -222,6 +229,7 @@ impl DiskLog {
             reserve: None,
             length: None,
             has_run_out: false,
+            sealed: None,
         })
     }
 
@@ -420,6 +428,7 @@ impl Log for DiskLog {
         written?;
 
         self.note_length();
+        self.sealed.take_if(|_| sealed::remove(&*disk).is_ok());
         self.synced.end = end;
         self.cuts.end(&*disk, logged_at - 1);
         if !keep {
@@ -519,6 +528,19 @@ impl Log for DiskLog {
         self.recent = Recent::starting_after(end.last_time);
         self.firsts.get_mut().clear();
         folder::sweep(&**disk, first)
+    }
+
+    fn seal_without_room(&mut self, time: Time) -> io::Result<()> {
+        if self.last_time().is_none_or(|last| time < last) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let disk = self.synced.disk.clone();
+        // A batch that failed must not come to light in time that has been sealed.
+        self.active.iter_mut().try_for_each(Active::clean)?;
+        sealed::make(&*disk, self.sealed, time)?;
+        (self.sealed, self.synced.end.last_time) = (Some(time), Some(time));
+        self.cuts.end(&*disk, time - 1);
+        Ok(())
     }
 
     fn is_short_of_room(&self) -> bool {

@@ -135,6 +135,11 @@ pub trait Log {
     /// Lets the log forget batches logged before `time`. Tips at `time` and later are unaffected.
     fn trim(&mut self, time: Time) -> io::Result<()>;
 
+    /// Does what appending a seal does, in a way that is slower but works on a full disk. The log must not be empty.
+    fn seal_without_room(&mut self, _time: Time) -> io::Result<()> {
+        Err(io::ErrorKind::StorageFull.into())
+    }
+
     /// Whether its disk will soon be full.
     fn is_short_of_room(&self) -> bool {
         false

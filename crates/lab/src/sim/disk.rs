@@ -9,6 +9,8 @@ pub struct Disk {
     log: MemoryLog,
     pub full: bool,
     pub is_nearly_full: bool,
+    /// For want of room it has refused its last note, or the first seal of an empty log.
+    pub has_refused: bool,
     /// Whether it keeps room in reserve, and whether the next write may use that.
     pub has_reserve: bool,
     is_reserve_released: bool,
@@ -53,7 +55,17 @@ impl Log for Disk {
     }
 
     fn save_note(&mut self, note: &[u8]) -> io::Result<()> {
-        self.write(|disk| disk.log.save_note(note))
+        let outcome = self.write(|disk| disk.log.save_note(note));
+        self.has_refused = outcome.is_err();
+        outcome
+    }
+
+    fn seal_without_room(&mut self, time: Time) -> io::Result<()> {
+        self.is_reserve_released = self.log.last_time().is_some();
+        self.has_refused |= !self.is_reserve_released;
+        let outcome = self.append(time, 0, &[]);
+        self.is_reserve_released = false;
+        outcome
     }
 
     fn is_short_of_room(&self) -> bool {

@@ -40,7 +40,8 @@ pub enum Gap {
     /// A depot whose disk was not lost waited for its old hub's other depots:
     /// `known_issue_a_damaged_depot_waits_for_an_absent_neighbour_if_their_hub_has_restarted`
     StaleWaitingWithOwnDisk,
-    /// A depot with a path is stale because its disk is full: `known_issue_a_depot_with_a_full_disk_is_stale`
+    /// A depot with a path is stale because its disk has no room for its note:
+    /// `known_issue_a_depot_that_has_no_room_for_a_new_config_is_stale`
     StaleWithFullDisk,
     /// A row is not current, and never will be, because of a lost disk:
     /// `known_issue_a_new_querys_window_that_was_on_a_lost_disk_is_held_for_good`

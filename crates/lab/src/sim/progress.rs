@@ -69,11 +69,9 @@ impl World {
             let until = self.progress.lost_until.entry(hub).or_insert(-1);
             *until = if is_lost { NEVER } else { self.now.min(*until) };
         }
-        for (depot, site) in self.sites.iter_mut().enumerate() {
+        for depot in 0..self.sites.len() {
             // A depot that is not in the fleet is refused by every hub.
             let can_log = !self.oracle.roster.depots[depot].retired;
-            let until = self.progress.full_until.entry(depot).or_insert(-NEVER);
-            *until = if site.disk().full { NEVER } else { self.now.min(*until) };
             // Nor has one a way in while a copy may hold its place.
             let can_log = can_log && self.oracle.truths[depot].rival.is_none();
             for hub in 0..self.relays.len() {
@@ -93,6 +91,10 @@ impl World {
         let may_throttle = !answers.throttled.is_empty() && self.ingress.excuses_throttling(self.now);
         if may_throttle {
             self.progress.disturb(self.now);
+        }
+        for (depot, site) in self.sites.iter_mut().enumerate() {
+            let disk = site.disk();
+            self.progress.full_until.extend((disk.full && disk.has_refused).then_some((depot, self.now)));
         }
         let may_wait = self.lost_with_their_hubs();
         let is_lasting = |&(&(depot, hub), &since): &(&(usize, usize), &Instant)| {

@@ -88,3 +88,20 @@ fn readings_do_not_use_up_the_blocks_that_seals_begin() {
     }
     assert!(disk.files()["reserve"].len() >= 56 << 10);
 }
+
+#[test]
+fn a_seal_that_needs_no_room_outlasts_a_power_cut() {
+    let disk = FaultyDisk::default();
+    let mut log = sample(&disk, 5);
+    disk.state().capacity = Some(0);
+    for time in [10, 20] {
+        assert_eq!(log.append(time, 7, &[]).unwrap_err().kind(), ErrorKind::StorageFull);
+        log.seal_without_room(time).unwrap();
+    }
+    let disk = disk.after_power_cut(&mut Rng::with_seed(1));
+    let mut log = open(&disk).unwrap();
+    assert!(log.last_time() == Some(20) && append(&mut log, 19, 8).is_err());
+    (21..100).for_each(|time| append(&mut log, time, 8).unwrap());
+    assert_eq!(read(&mut open(&disk).unwrap()).len(), 84);
+    assert!(disk.files().keys().all(|name| !name.starts_with("sealed")));
+}

@@ -1,6 +1,7 @@
 //! A full disk must not keep out the config that would let it be trimmed, nor a revocation.
 //!
-//! The log keeps some room in reserve. That goes to a new note, and to the seal of a report that trimming is waiting for. If
+//! Seals can do without room, so the depot goes on reporting. The log also keeps some room in reserve. That goes to a new note,
+//! and failing all else to the seal of a report that trimming is waiting for. If
 //! even so a config cannot be saved, it is used from memory. That is safe while nothing more is logged or sealed: all that is
 //! reported then was logged under the note that a restart would find.
 
@@ -53,7 +54,16 @@ impl<L: Log> Depot<L> {
         let (layout, boot) = (&self.numbering.layout, self.boot);
         let last = self.snapshots.at_or_before(Time::MAX);
         let can_trim = last.is_some_and(|(evaluator, cursor)| evaluator.is_of(layout) && cursor.fleet >= layout.fleet);
-        self.write(!can_trim && time > self.sealed, |log| log.append(time, boot, &[]))
+        let may_use_reserve = !can_trim && time > self.sealed;
+        let outcome = self.write(false, |log| log.append(time, boot, &[]));
+        self.has_no_room = outcome.as_ref().is_err_and(is_full);
+        if !self.has_no_room {
+            return outcome;
+        }
+        match self.log.seal_without_room(time) {
+            Err(error) if is_full(&error) => self.write(may_use_reserve, |log| log.append(time, boot, &[])),
+            outcome => outcome,
+        }
     }
 
     fn write(&mut self, may_use_reserve: bool, write: impl Fn(&mut L) -> io::Result<()>) -> io::Result<()> {

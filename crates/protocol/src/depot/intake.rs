@@ -203,6 +203,7 @@ impl<L: Log> Depot<L> {
             let logged_at = clock.max(self.sealed + 1).max(self.log.last_time().unwrap_or(0));
             self.clock.commit();
             self.log.append(logged_at, self.boot, &fresh).inspect_err(|error| self.note_if_full(error))?;
+            self.has_no_room = false;
             (receipt.logged_at, receipt.accepted) = (Some(logged_at), fresh.len());
         }
         Ok(receipt)

@@ -123,6 +123,8 @@ pub struct Status {
     pub totals_saved_to: Option<Time>,
     /// Why its last attempt to report failed, if none has succeeded since.
     pub fault: Option<String>,
+    /// Its disk is full, though it may still report.
+    pub has_no_room: bool,
 }
 
 pub struct Depot<L> {
@@ -161,6 +163,8 @@ pub struct Depot<L> {
     ageing: Ageing,
     /// A write has failed for want of room, since the log was last trimmed.
     is_full: bool,
+    /// There was none for the last seal, and nothing has been logged since.
+    has_no_room: bool,
     /// The note has a config that the disk had no room for. Nothing is logged until it has been saved.
     is_note_unsaved: bool,
     archiver: Archiver,
@@ -210,6 +214,7 @@ impl<L: Log> Depot<L> {
             root_time: -1,
             ageing: Ageing::new(now.mono, note.as_ref().map(|it| it.calendar).unwrap_or_default(), log.last_time()),
             is_full: false,
+            has_no_room: false,
             is_note_unsaved: false,
             archiver: Archiver::new(now.mono),
             last_times: LastTimes::default(),
@@ -283,6 +288,7 @@ impl<L: Log> Depot<L> {
             confirmed: (self.confirmed >= 0).then_some(self.confirmed),
             totals_saved_to: self.snapshots.saved_to(),
             fault: self.fault.clone(),
+            has_no_room: self.has_no_room,
         }
     }
 

@@ -477,11 +477,26 @@ fn a_depot_that_never_runs_for_an_hour_still_trims_its_log() {
 
 /// It may vouch for no time that it has not first written to its log.
 #[test]
-#[should_panic(expected = "a depot with a path is stale")]
-fn known_issue_a_depot_with_a_full_disk_is_stale() {
+fn a_depot_with_a_full_disk_stays_current() {
     let mut world = running(plan());
     world.sites[1].disk().has_reserve = true;
     after(&mut world, Action::FillDisk { depot: 1 }, 60_000);
+    assert!(!source(&mut world).stale);
+    let time = world.control.time(world.now);
+    put_query(&mut world, time, count(10_000));
+    play(&mut world, &[(MEND, 40_000), (Action::Reboot { depot: 1, error: -20_000 }, 60_000)]);
+    assert!(!source(&mut world).stale && !world.oracle.gaps.contains(&Gap::StaleWithFullDisk));
+}
+
+/// Its reserve is of no use, as under a limit on the size of files.
+#[test]
+#[should_panic(expected = "a depot with a path is stale")]
+fn known_issue_a_depot_that_has_no_room_for_a_new_config_is_stale() {
+    let mut world = running(plan());
+    after(&mut world, Action::FillDisk { depot: 1 }, 5000);
+    let time = world.control.time(world.now);
+    put_query(&mut world, time, count(10_000));
+    world.run_for(60_000).unwrap();
     assert!(!world.oracle.gaps.contains(&Gap::StaleWithFullDisk), "a depot with a path is stale");
 }
 

@@ -145,7 +145,7 @@ impl DepotTask {
         let takes_readings = self.shown.warm.load(Relaxed) && self.depot.check_ready().is_ok();
         self.shown.takes_readings.store(takes_readings, Release);
         self.failed_at.take_if(|end| *end != self.depot.log().last_time());
-        self.shown.failing.store(status.fault.is_some() || self.failed_at.is_some(), Relaxed);
+        self.shown.failing.store(status.fault.is_some() || status.has_no_room || self.failed_at.is_some(), Relaxed);
         self.metrics.damaged_files.set(self.depot.log().damaged_files().into());
         self.metrics.connected.set(status.hub.is_some().into());
         self.metrics.confirmed.set(status.confirmed.unwrap_or(0) / 1000);

@@ -1,0 +1,13 @@
+# A depot with a full disk was stale
+
+**How it showed.** A depot's disk filled. It reported what it had, and was then stale until there was room, though it had a path. No window that it had a part in could settle.
+
+**The cause.** A report covers only log time that is sealed, and a seal was a frame in the log.
+
+**The fix** is in `log/src/sealed.rs`. A seal for which there is no room becomes the name of an empty file, and the next one renames it. The depot stays current, its sensors show as silent, and it is not ready.
+
+**Tests.** `a_depot_with_a_full_disk_stays_current` and `a_seal_that_needs_no_room_outlasts_a_power_cut`. The simulation now excuses a full disk only after it has refused a note.
+
+**Cost.** A full disk shows in the control room as silent sensors, and no longer as a stale depot. Windows settle without the readings that it refuses, which amend them when they are sent again.
+
+**What is left.** A config that cannot be saved even with the reserve [stops all seals](full-disk-refuses-configs.md), since a restart would log under the old one. So does a file system that has no room to rename a file.
