@@ -40,7 +40,7 @@ So each is now fixed, shown not to be a bug, or *listed* among the README's [kno
 | A clock that is up to 25 hours out at boot is believed | Misdated readings are [fixed](depot-clock-refuses-readings.md). So are [windows that settled early](log-ahead-ends-windows-early.md) |
 | A slow sensor is not silent while a log that is ahead is off | [No bug](log-ahead-ends-windows-early.md#a-slow-sensor): silence is promised by `logged_at` |
 | `stale` shows before 6 s on a slow link | Listed |
-| `throttled` names hubs that are not being slowed | Listed |
+| `throttled` names hubs that are not being slowed | [Fixed](throttled-below-three-quarters.md), as far as the root can know |
 | False alarms: `copied` after two restarts, and `readings_lost` after a restore | The first is listed, and the second [fixed](restore-hides-a-lost-disk.md) |
 | No alarm for some copies, and for an outage of the archive | Fixed, [for copies](copy-displaces-connected-depot.md) and [for the archive](alarms-cleared-or-never-came.md). The run that missed the latter kept no trace, so its cause is inferred |
 | A reading without a time counts again if it is sent again | [Fixed](mqtt-untimed-message-repeated.md) for a broker's repeats. A sender's own are listed |
@@ -56,19 +56,19 @@ Six, in which an interval missed the truth, have been neither met again nor expl
 | What was admitted | Now |
 |---|---|
 | Long runs failed: depots were stale for another's backlog, and for 200 s after a lost disk | The causes that were found are fixed, [for backlogs](history-stales-others.md) and [for lost disks](lost-disk-waits-for-neighbours.md). [BENCHMARKS.md](../../BENCHMARKS.md) has the latest runs |
-| A burst of recoveries stops all reports | [Partly fixed](stale-seeds.md), and listed |
+| A burst of recoveries stops all reports | [Fixed](throttled-below-three-quarters.md) unless half the hubs are cut off or the limit is set low, which is listed |
 | Overload feeds itself on starved machines | Listed |
 | Twenty times Coldway | Listed |
 | A depot that needs a reset waits for its hub's other depots | [Fixed](lost-disk-waits-for-neighbours.md) where the hub has its memory. The rest is listed |
 | A depot in no cohort was never called away from a hub that the root could not hear | [Fixed](stale-seeds.md) |
-| Two failures in a row leave a depot stale | Listed |
-| A depot whose standby hubs have failed is slow to look further, and one was sent home to a slow hub | The first is listed, and the second [fixed](stale-seeds.md) |
+| Two failures in a row leave a depot stale | Listed. [There is no time to do better](stale-in-a-double-fault.md) |
+| A depot whose standby hubs have failed is slow to look further, and one was sent home to a slow hub | Fixed, [the first](stale-in-a-double-fault.md) and [the second](stale-seeds.md) |
 | Depots were stale after a root restarted an hour ahead | [Fixed](one-roots-wrong-clock.md) |
 | A silent hub keeps its depots while commits are slow | Listed |
 | A restarted depot waits while the budget is short | [Shortened](copy-displaces-connected-depot.md), and listed with the burst of recoveries |
 | A hub whose handshakes break waits 20 s | Listed with the same |
 | A backlog is slow with no spare budget, and its depot was stale in the last step | The last step is [fixed](stale-at-the-end-of-a-backlog.md). Promise 6 lets a backlog wait while half the limit is in use, but one that takes hours under a tight limit is listed |
-| Over forty fallbacks | Listed |
+| Over forty fallbacks | [Fixed](stale-in-a-double-fault.md) |
 | A beat of 3 s and a few lost packets | Listed |
 | A row is held until an absent depot is back | No bug. Rows must be current only once every depot has a path, and a held row says what it covers |
 | A row is held for good after a lost disk | Listed. [Two lost disks in one window](stale-seeds.md) are fixed |

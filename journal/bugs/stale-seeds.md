@@ -27,10 +27,14 @@ There was no one cause. We shrank and read about forty seeds, from several range
 **Cost.** A few more moves, since an overdue depot is not left to find its own hub. A hub whose round trip to the root is over a second is not given
 its depots back. A backlog that follows an outage pauses at 56% of the limit, and not at 65%.
 
-**Left.** The rate has fallen only a little, though the seeds now have more kinds of fault as well. At 67aee33, 4 of 4,000 seeds from 52000000 had a stale
-depot, and 10 of the 8,000 above, where 13 had before. We did not trace them all.
+**The second sweep.** At 6689140 nine of the 8,000 seeds above still had a stale depot, and one of 7,500 new ones.
 
-- Several failures at once, or a hub whose link takes seconds (52000962, 77104291, 77107627).
-- The root's count of the budget errs high after it has been down (52001304).
-- A depot with no readings that a copy has displaced (52003344, 77103566, 77105565).
-- In 77105078 routine reports fill a limit of 0.6%, so a backlog gets one small piece a minute, and has not arrived after the 20 minutes allowed.
+| Seed | Cause | Fix | Test |
+|---|---|---|---|
+| 77101480, 77102061, 52001304 | The budget's minute stood still while the roots were down | [It is made up](throttled-below-three-quarters.md) | `what_was_sent_before_the_roots_were_down_does_not_hold_up_reports_afterwards` |
+| 77103566, 77105565, 52003344, 90001320 | A copy took the place of a depot that had never logged a reading. The real one then passed for the copy, and was shut out for an hour | Where nothing has been logged, a process that was running first waits only 10 s for a silent holder. Its hello says whether it has long been cut off | `a_depot_with_no_readings_gets_its_place_back_from_a_copy_that_has_been_switched_off` |
+| 77107627, 52000962 | A new disk asked for its reset only every 5 s, and had to ask twice | The root calls it when its wait is over, and when its hub has parked it | `a_depot_with_a_new_disk_is_reset_as_soon_as_its_hub_has_set_its_old_values_apart` |
+| 77101692 | A hub's machine rebooted without closing its links, and its depots found out a beat later | A hello from a new run declares the last one down | `depots_do_not_wait_on_a_hub_whose_machine_has_rebooted` |
+| | A hub waited for credit that was queued behind a minute of delayed heartbeats | It leaves such a link after 6 s | |
+
+That costs a bit in each request, and a move for the depots of a hub that reboots within 3 s. A depot with no readings at all that restarts while a copy has its place still waits for the hour.

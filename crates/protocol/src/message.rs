@@ -36,6 +36,9 @@ pub enum DepotToHub {
         serial: u64,
         rank: u8,
         need: Need,
+        /// As in [`Applicant`].
+        #[serde(with = "tiertrack_query::format::added")]
+        was_cut_off: bool,
     },
     /// The link is idle, and any session up to this one is over. Answered with a heartbeat.
     Ping {
@@ -302,6 +305,9 @@ pub enum HubToRoot {
         unspent: u64,
         /// If the roots have been restored or founded anew, what their predecessors last said, and how long ago.
         before: Option<(Usage, Duration)>,
+        /// As in [`HubToRoot::Elapsed`].
+        #[serde(with = "tiertrack_query::format::added")]
+        elapsed: Option<(Mono, Duration)>,
     },
     /// The next message costs this much, which is more than the hub's balance.
     Want(u64),
@@ -342,6 +348,10 @@ pub enum HubToRoot {
     BothRunning(Vec<(String, [ProcessId; 2])>),
     /// By the depots' names.
     Offers(Vec<(String, Offer)>),
+    /// The budget's clock has fallen behind since a heartbeat gave this reading of it, so long ago.
+    Elapsed(Mono, Duration),
+    /// The hub cannot carry on with the cohort that it was synced, and has dropped its members. Answered with the sync of a new one.
+    Afresh,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -385,6 +395,9 @@ pub struct Applicant {
     pub process: ProcessId,
     /// The depot is the hub's member, and the process that was reporting has no link to it any more.
     pub is_alone: bool,
+    /// It ran for long before any hub could answer it, so it may have been running before the process that has its place.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub was_cut_off: bool,
 }
 
 /// The root's answer to an [`Applicant`].
@@ -513,6 +526,8 @@ pub enum RootToHub {
     Drain(Box<Drain>),
     /// These depots' offers have been dealt with. One that was declined has the roots' restore id.
     Answered(Vec<(String, Option<u64>)>),
+    /// The root does not hear this hub, and knows of no other for these members. They must look for one.
+    Stranded(Vec<DepotId>),
 }
 
 /// What a hub needs to take a retired depot's last pieces for the archive.
@@ -668,4 +683,10 @@ pub struct RootHeartbeat {
     pub today: Time,
     /// Counts the leaders that there have been, and the next if this root has lost the last.
     pub leaders: u64,
+    /// The budget's clock, which stands still while there is no leader.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub budget_clock: Option<Mono>,
+    /// Half of the hub's reserve for dials has been granted as credit.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub is_borrowing: bool,
 }

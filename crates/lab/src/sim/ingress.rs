@@ -51,6 +51,12 @@ impl Ingress {
         self.is_tighter || self.is_in_use(now)
     }
 
+    /// How much of the limit the last minute has used.
+    pub fn percent(&self, now: Instant) -> f64 {
+        let minute = self.all.sent.iter().filter(|sent| now - sent.0 < MINUTE).map(|sent| sent.1);
+        minute.sum::<u64>() as f64 / (0.6 * self.limit)
+    }
+
     /// The contract's rule.
     pub fn is_in_use(&self, now: Instant) -> bool {
         self.at_three_quarters.is_some_and(|at| now - at <= LATELY)

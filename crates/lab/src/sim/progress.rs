@@ -106,11 +106,13 @@ impl World {
         };
         let working = bits(&|_| true);
         let source = |depot| answers.sources.iter().find(|source| source.depot.parse() == Ok(Node::Depot(depot)));
-        let is_waived = |depot: usize, source: &Source| {
+        let waits_with_backlog = |depot: usize, source: &Source| {
             let has_backlog = source.covered_to.is_some_and(|covered| answers.time - covered > HOUR)
                 || self.sites[depot].history_logged_at > Some(self.oracle.truths[depot].covered_to);
-            (may_throttle && answers.throttled.iter().any(|hub| source.hub == hub))
-                || (has_backlog && self.ingress.excuses_backlog(self.now))
+            has_backlog && self.ingress.excuses_backlog(self.now)
+        };
+        let is_waived = |depot: usize, source: &Source| {
+            (may_throttle && answers.throttled.iter().any(|hub| source.hub == hub)) || waits_with_backlog(depot, source)
         };
         let mut fresh = connected & bits(&|depot| !source(depot).is_some_and(|it| is_waived(depot, it)));
         let stale = bits(&|depot| source(depot).is_some_and(|it| it.stale));
@@ -118,7 +120,9 @@ impl World {
         self.oracle.gaps.extend((fresh & stale & was_full != 0).then_some(Gap::StaleWithFullDisk));
         fresh &= !was_full;
         let is_throttled = |depot| source(depot).is_some_and(|it| answers.throttled.iter().any(|hub| it.hub == hub));
-        if may_throttle && connected & stale & bits(&is_throttled) != 0 && !self.ingress.is_in_use(self.now) {
+        let excused = may_wait | bits(&|depot| source(depot).is_some_and(|it| waits_with_backlog(depot, it)));
+        if may_throttle && connected & stale & bits(&is_throttled) & !excused != 0 && !self.ingress.is_in_use(self.now)
+        {
             self.oracle.gaps.insert(Gap::ThrottledBelowThreeQuarters);
         }
         if fresh != working {

@@ -433,6 +433,9 @@ impl World {
         let proposal = self.control.take_committed().expect("one was due");
         let asked_at = if let Command::Admin { time, .. } = proposal.command { time } else { 0 };
         match &proposal.command {
+            Command::Tick { .. } if self.tracer.is_some() && !self.shown.0.throttled.is_empty() => {
+                self.note(format_args!("ingress is at {:.1}% of the limit", self.ingress.percent(self.now)));
+            }
             Command::Tick { .. } => {}
             command => self.note(format_args!("commit {:.400}", format!("{command:?}"))),
         }

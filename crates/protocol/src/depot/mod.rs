@@ -369,6 +369,7 @@ impl<L: Log> Depot<L> {
                 );
                 (self.is_copy, self.refused_at) = (true, now.mono);
                 self.refused_by.extend(self.parents.hub_at(conn).map(str::to_owned));
+                self.parents.refused();
                 self.parents.hang_up(now.mono, conn, &mut self.out);
             }
             HubToDepot::Retired => self.retire(conn)?,

@@ -26,6 +26,8 @@ const MOST_IN_RESERVE: usize = 4;
 /// Homes that it remembers beside the hubs that it was started with. Any hub can name one, so they must leave those among the
 /// [`NEAREST`].
 const MOST_LEARNED: usize = 4;
+/// A depot with a longer list than this dials several at a time, so that it still goes round in 24 s.
+const TURNS_A_ROUND: usize = 40;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
@@ -84,6 +86,8 @@ pub(super) struct Parents {
     turn_at: Mono,
     /// When it last heard from a hub that it was reporting to.
     served_at: Mono,
+    /// When it could first have been served, until a hub has welcomed or refused it.
+    unanswered_since: Option<Mono>,
 }
 
 impl Parents {
@@ -100,6 +104,7 @@ impl Parents {
             turn: Some(1),
             turn_at: fall_back_at,
             served_at: Mono::LONG_AGO,
+            unanswered_since: Some(fall_back_at),
         }
     }
 
@@ -268,7 +273,8 @@ impl Parents {
         (link.stage, link.heard_at) = (Stage::Open, mono);
         link.expect_round_trip(mono - link.dialled_at);
         let (process, rank) = (self.process, hub.try_into().unwrap_or(u8::MAX));
-        self.send(mono, conn, DepotToHub::Hello { process, serial: conn, rank, need }, out);
+        let was_cut_off = self.unanswered_since.is_some_and(|at| mono - at >= REDIAL_EVERY);
+        self.send(mono, conn, DepotToHub::Hello { process, serial: conn, rank, need, was_cut_off }, out);
         if matches!(need, Need::Seeking(Some(_))) {
             out.send_tail_probe(conn);
         }
@@ -280,6 +286,11 @@ impl Parents {
             self.hubs[link.hub].has_hung_up |= link.stage == Stage::Handshaking;
             self.active.take_if(|active| *active == conn);
         }
+    }
+
+    /// The root has taken this process for a copy.
+    pub fn refused(&mut self) {
+        self.unanswered_since = None;
     }
 
     /// Closes a link after a failure that a new one might repeat.
@@ -298,7 +309,7 @@ impl Parents {
 
     /// Makes a link the active one. The hub of the last is told that its session is over.
     pub fn welcomed(&mut self, mono: Mono, conn: Conn, welcome: &Welcome, out: &mut Outbox) {
-        self.tuning = welcome.tuning;
+        (self.tuning, self.unanswered_since) = (welcome.tuning, None);
         self.learn_home(&welcome.home);
         let last = self.active.replace(conn);
         self.links.entry(conn).and_modify(|link| link.told = Need::Standby);
@@ -394,7 +405,8 @@ impl Parents {
             _ => link.works(mono),
         };
         let working = self.links.values().filter(is_hoped_for).count();
-        if mono >= self.turn_at && working < STANDBYS {
+        let is_due = mono >= self.turn_at && working < STANDBYS;
+        for _ in (0..(self.hubs.len() - 1).div_ceil(TURNS_A_ROUND)).filter(|_| is_due) {
             let (turn, count) = (self.turn.unwrap_or(1), self.hubs.len());
             // A hub that has just failed to answer on its link is less likely to help than one that has not been tried.
             let is_silent = |hub: &usize| self.links.values().any(|link| link.hub == *hub && link.stage == Stage::Open);

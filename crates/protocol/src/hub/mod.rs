@@ -301,6 +301,7 @@ impl Hub {
     /// Whether depots should keep links to other hubs than this.
     fn has_no_root(&self) -> bool {
         self.uplink.heartbeat().map_or(self.clock - self.rooted_at >= LEADERLESS, |heartbeat| !heartbeat.has_leader)
+            || self.uplink.is_ignored(self.clock)
     }
 
     fn hear_root(&mut self, conn: Conn, message: RootToHub) {
@@ -317,6 +318,7 @@ impl Hub {
             RootToHub::Revise(revision) => self.hear_revision(revision),
             RootToHub::Call(names) => self.call(&names),
             RootToHub::CheckLinks(depots, home) => self.check_links(&depots, &home),
+            RootToHub::Stranded(depots) => self.strand(&depots),
             RootToHub::Probe => self.uplink.answer_probe(self.clock, &mut self.out),
             RootToHub::CheckStandby => self.uplink.check_standby(self.clock, &mut self.out),
             RootToHub::Ask { id, question, depots, sensor } => self.open_inquiry(id, question, depots, sensor),
@@ -388,9 +390,16 @@ impl Hub {
             let time = membership.reported.cursor.time;
             self.members.get(depot).is_some_and(|member| member.can_carry_on_from(time))
         };
-        if has_branched || !sync.members.iter().all(is_ours) {
+        let is_foreign = has_branched || !sync.members.iter().all(is_ours);
+        if is_foreign {
             tracing::warn!("the root's copy of this hub's cohort is not one that it sent; starting afresh");
-            return self.start_afresh();
+            self.members.clear();
+            std::mem::take(&mut self.links).into_keys().for_each(|conn| self.out.close(conn));
+            // A new link has nothing in flight, so it can be kept. After a restore, every hub's handshakes would empty the budget.
+            if !is_first || !self.uplink.is_free() {
+                return self.uplink.start_afresh(self.clock, &mut self.out);
+            }
+            self.uplink.say(&HubToRoot::Afresh, &mut self.out);
         }
 
         tracing::debug!(members = sync.members.len(), answers_adoption = sync.answers, "synced");
@@ -417,7 +426,8 @@ impl Hub {
         gone.into_iter().for_each(|depot| self.dismiss(depot));
 
         let in_flight = self.members.values().any(Member::is_adoption_sent);
-        self.stream = (!in_flight).then(|| ReportStream::new(sync.generation, sync.intervals, sync.staged));
+        self.stream =
+            (!in_flight && !is_foreign).then(|| ReportStream::new(sync.generation, sync.intervals, sync.staged));
         if has_news {
             self.schedule.hurry();
         }
@@ -433,12 +443,5 @@ impl Hub {
         self.revoked.extend(sync.revoked);
         self.hear_archive_id(sync.archive);
         self.review_links();
-    }
-
-    /// Becomes a new run, as a restart would.
-    fn start_afresh(&mut self) {
-        self.members.clear();
-        std::mem::take(&mut self.links).into_keys().for_each(|conn| self.out.close(conn));
-        self.uplink.start_afresh(self.clock, &mut self.out);
     }
 }

@@ -24,6 +24,9 @@ pub(crate) fn from_hub_to_root(message: &HubToRoot) -> Result<(), Fault> {
         }
         HubToRoot::Suspect(name) => require(name.len() <= LONGEST_NAME, "it suspects a name that is too long"),
         HubToRoot::Want(bytes) => require(*bytes <= MOST_WANTED, "it wants more than any message costs"),
+        HubToRoot::Elapsed(read, ago) | HubToRoot::Resumed { elapsed: Some((read, ago)), .. } => {
+            require(is_time(read.as_millis()) && is_time(ago.as_millis()), "its count of the budget's clock is no time")
+        }
         HubToRoot::WallClock(time) => require(is_time(time.to_time()), "its clock tells no time"),
         HubToRoot::Adopt(adoptions) => check_adoptions(adoptions),
         HubToRoot::Report(report) => check_report(report),

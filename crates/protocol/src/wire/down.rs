@@ -90,6 +90,7 @@ impl ToDepot {
 pub struct ToHub {
     clock: Trend,
     wall_offset: i128,
+    budget_offset: i128,
     generation: u64,
     seq: Trend,
     grant: u64,
@@ -116,6 +117,7 @@ impl Format for RootToHub {
 
     fn is_new(&self) -> bool {
         matches!(self, RootToHub::Archive(_) | RootToHub::Drain(_) | RootToHub::Answered(_))
+            || matches!(self, RootToHub::Stranded(_))
     }
 
     fn code(&mut self, coder: &mut Coder, model: &mut ToHub) {
@@ -135,6 +137,8 @@ impl Format for RootToHub {
                 has_leader,
                 today,
                 leaders,
+                budget_clock,
+                is_borrowing,
             }) => {
                 model.clock.code(coder, Field::Clock, 0, clock.millis_mut());
                 coder.int(Field::Clock, &[1], i128::from(clock.as_millis()) + model.wall_offset, wall);
@@ -150,6 +154,14 @@ impl Format for RootToHub {
                 coder.int(Field::Serial, &[3], model.leaders.into(), leaders);
                 coder.int(Field::Clock, &[2], model.today.into(), today);
                 model.today = *today;
+                if coder.is_current() {
+                    *is_borrowing = coder.is(Field::Flag, &[4], *is_borrowing);
+                    if coder.is(Field::Flag, &[5], budget_clock.is_some()) {
+                        let (read, clock) = (budget_clock.get_or_insert_default(), i128::from(clock.as_millis()));
+                        coder.int(Field::Clock, &[3], clock + model.budget_offset, read.millis_mut());
+                        model.budget_offset = i128::from(read.as_millis()) - clock;
+                    }
+                }
                 (model.granted, model.leaders) = (*granted, *leaders);
                 (model.wall_offset, model.generation) =
                     (i128::from(*wall) - i128::from(clock.as_millis()), *generation);

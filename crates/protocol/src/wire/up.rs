@@ -193,6 +193,7 @@ impl Format for HubToRoot {
 
     fn is_new(&self) -> bool {
         matches!(self, HubToRoot::OfferArchive(_) | HubToRoot::Drained { .. })
+            || matches!(self, HubToRoot::Elapsed(..) | HubToRoot::Afresh)
             || matches!(self, HubToRoot::Hears(_) | HubToRoot::BothRunning(_) | HubToRoot::Offers(_))
     }
 
@@ -257,9 +258,13 @@ impl FromHub {
                 }
                 if is(coder, 4, last.request.is_some(), request.is_some()) {
                     let Request { applicant, is_invited, lost_at, is_new } = request.get_or_insert_default();
-                    let (Applicant { process, is_alone }, last) = (applicant, last.request.unwrap_or_default());
+                    let (Applicant { process, is_alone, was_cut_off }, last) =
+                        (applicant, last.request.unwrap_or_default());
                     *process = coder.raw(32, (*process).into()) as u32;
                     *is_alone = is(coder, 5, last.applicant.is_alone, *is_alone);
+                    if coder.is_current() {
+                        *was_cut_off = is(coder, 9, last.applicant.was_cut_off, *was_cut_off);
+                    }
                     *is_invited = is(coder, 6, last.is_invited, *is_invited);
                     coder.usually(context!(Field::Depot, 7), &None, lost_at);
                     *is_new = coder.is_current() && lost_at.is_some() && is(coder, 8, true, *is_new);

@@ -209,7 +209,7 @@ pub fn hub_to_root() -> impl Strategy<Value = HubToRoot> {
         .prop_map(|(from, depots, values)| Adoption { from, depots, values });
     let request =
         (any::<(u32, bool, bool)>(), of(number!(i64))).prop_map(|((process, is_alone, is_invited), lost_at)| Request {
-            applicant: Applicant { process, is_alone },
+            applicant: Applicant { process, is_alone, was_cut_off: process % 2 == 1 },
             is_invited,
             lost_at,
             is_new: lost_at.is_some() && is_alone,
@@ -305,6 +305,8 @@ pub fn to_hub() -> impl Strategy<Value = Vec<RootToHub>> {
                     today: wall / 2,
                     has_leader,
                     leaders,
+                    budget_clock: has_leader.then(|| Mono::from_millis(wall / 3)),
+                    is_borrowing: is_busy,
                 })
             },
         );

@@ -17,7 +17,8 @@ use crate::common::{Network, PATIENCE, RUNTIME, now, succeeded, until};
 
 /// Shorter than the 10 s after which a hub drops a silent link anyway.
 const PROMPTLY: Duration = Duration::from_secs(6);
-const HELLO: DepotToHub = DepotToHub::Hello { process: 0, serial: 0, rank: 0, need: Need::Seeking(None) };
+const HELLO: DepotToHub =
+    DepotToHub::Hello { process: 0, serial: 0, rank: 0, need: Need::Seeking(None), was_cut_off: false };
 
 /// Somebody with a node's key, on a link to another.
 struct Intruder {

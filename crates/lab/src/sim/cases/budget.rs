@@ -218,3 +218,41 @@ fn roots_that_are_restored_again_and_again_do_not_take_ingress_over_the_limit() 
         (0..50_000 / gap).for_each(|_| after(&mut world, Action::RestoreRoots, gap));
     }
 }
+
+/// The state's clock stands still meanwhile, so the minute before the outage once counted for a minute after it.
+#[test]
+fn what_was_sent_before_the_roots_were_down_does_not_hold_up_reports_afterwards() {
+    for stop in [|node| Action::Kill { node }, |node| Action::Pause { node }] {
+        let mut world = network_of(1, 60, 10_000, Temper::Walk, costly());
+        assert!(!world.shown.0.throttled.is_empty());
+        (0..60).for_each(|depot| after(&mut world, Action::SetTemper { depot, temper: Temper::Still }, 0));
+        (0..3).map(Node::Root).for_each(|node| after(&mut world, stop(node), 0));
+        world.run_for(70_000).unwrap();
+        (0..3).map(Node::Root).for_each(|node| after(&mut world, Action::Start { node }, 0));
+        world.run_for(15_000).unwrap();
+        assert_all_fresh_through(&world, HOME);
+        assert!(world.shown.0.throttled.is_empty());
+    }
+}
+
+/// Two roots refuse at first, as when they are started after the one that was restored. Each restore once cost a hub three handshakes.
+#[test]
+fn a_busy_network_is_current_soon_after_each_of_three_restores() {
+    for (hubs, phase) in [(1, 0), (1, 2000), (1, 4000), (2, 6000)] {
+        let questions = costly().zip(0..).map(|(it, no)| (format!("q{no}"), it)).collect();
+        let mut world = World::new(Plan { roots: 3, ..Plan::quiet(&vec![14; hubs], 2, questions) }, false).unwrap();
+        (0..14 * hubs).for_each(|depot| after(&mut world, Action::SetTemper { depot, temper: Temper::Walk }, 0));
+        world.run_for(30_000).unwrap();
+        after(&mut world, Action::BackupRoots, 40_000 + phase);
+        for _ in 0..3 {
+            after(&mut world, Action::RestoreRoots, 0);
+            (1..3).map(Node::Root).for_each(|node| after(&mut world, Action::Kill { node }, 0));
+            world.run_for(1000).unwrap();
+            (1..3).map(Node::Root).for_each(|node| after(&mut world, Action::Start { node }, 0));
+            world.run_for(6000).unwrap();
+            assert!(world.shown.0.sources.iter().all(|source| !source.stale), "{hubs} hubs, at {}", world.now);
+            world.run_for(8000).unwrap();
+        }
+        world.run_for(20_000).unwrap();
+    }
+}

@@ -71,3 +71,19 @@ fn a_copy_does_not_displace_a_depot_however_long_its_move_waits_for_budget() {
         world.run_for(180_000).unwrap_or_else(|error| panic!("after {wait} ms: {error:#}"));
     }
 }
+
+/// Neither has logged anything, so only the order in which they started tells the original from the copy.
+#[test]
+fn a_depot_with_no_readings_gets_its_place_back_from_a_copy_that_has_been_switched_off() {
+    for has_asked in [false, true] {
+        let mut world = World::new(Plan::quiet(&[2, 0], 0, Default::default()), false).unwrap();
+        world.run_for(30_000).unwrap();
+        let node = Node::Depot(1);
+        after(&mut world, Action::cut(node, Some(HOME).filter(|_| has_asked)), 0);
+        after(&mut world, Action::Reboot { depot: 1, error: 0 }, 4000);
+        after(&mut world, Action::cut(node, None), 15_000);
+        after(&mut world, Action::Displace { depot: 1 }, 20_000);
+        after(&mut world, Action::Mend { node }, 20_000);
+        after(&mut world, Action::StopCopy { depot: 1 }, 40_000);
+    }
+}

@@ -370,8 +370,7 @@ fn known_issue_a_depot_is_stale_early_on_a_link_that_is_always_slow() {
 }
 
 #[test]
-#[should_panic(expected = "a hub that is not being slowed is named")]
-fn known_issue_throttled_names_a_dead_hub_whose_depot_is_off() {
+fn throttled_does_not_name_a_dead_hub_whose_depot_is_off() {
     let mut plan = Plan::quiet(&[20, 1], 2, costly().zip(0..).map(|(it, no)| (format!("q{no}"), it)).collect());
     plan.tuning.limit_ppm = 2000;
     let mut world = running(plan);
@@ -534,8 +533,7 @@ fn known_issue_a_relative_bound_that_shrinks_after_a_lost_disk_holds_its_row() {
 }
 
 #[test]
-#[should_panic(expected = "a depot with a path is stale")]
-fn known_issue_a_depot_whose_standby_hubs_have_failed_is_slow_to_look_further() {
+fn a_depot_whose_standby_hubs_have_failed_looks_further_in_time() {
     for phase in (0..4000).step_by(500) {
         let mut world = running(calm(4, 2));
         world.run_for(phase).unwrap();
@@ -547,8 +545,7 @@ fn known_issue_a_depot_whose_standby_hubs_have_failed_is_slow_to_look_further() 
 }
 
 #[test]
-#[should_panic(expected = "a depot with a path is stale")]
-fn known_issue_a_depot_with_over_forty_fallbacks_is_slow_to_find_the_one_that_works() {
+fn a_depot_with_a_hundred_fallbacks_finds_the_one_that_works_in_time() {
     for mended in [20, 50, 80, 99] {
         let mut world = running(calm(100, 2));
         (0..100).for_each(|hub| after(&mut world, Action::cut(Node::Hub(hub), Some(ROOT)), 0));

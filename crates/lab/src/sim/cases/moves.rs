@@ -1,6 +1,7 @@
 //! Moves that used to start too late, or be undone. Each is tried at many phases of the beat, and nobody may be stale.
 
 use tiertrack_protocol::Now;
+use tiertrack_protocol::time::Duration;
 
 use super::{HOME, after, calm};
 use crate::sim::action::Action;
@@ -129,6 +130,65 @@ fn a_hub_that_is_waiting_for_credit_finds_another_root_when_its_own_stops() {
         after(&mut world, Action::Pause { node }, 7000);
         assert!((0..3).map(Node::Root).any(|root| root != node && world.net.is_linked(HOME, root)), "{phase}");
     }
+}
+
+/// Its depots would find out only when they next report.
+#[test]
+fn depots_do_not_wait_on_a_hub_whose_machine_has_rebooted() {
+    let mut plan = calm(2, 3);
+    plan.tuning.beat = Duration::from_secs(3);
+    at_each_phase(&plan, |world| {
+        let time = world.shown.0.time;
+        after(world, Action::Unplug { node: HOME }, 0);
+        after(world, Action::Start { node: HOME }, 1200);
+        assert!(world.shown.0.sources.iter().all(|source| source.covered_to > Some(time)));
+    });
+}
+
+/// Its depots' standby hubs are as deaf, so nothing that the root says can reach them.
+#[test]
+fn a_hub_whose_credit_runs_out_unanswered_sends_its_depots_looking() {
+    for phase in (0..12_000).step_by(1500) {
+        let mut world = super::network(4, 2);
+        world.run_for(phase).unwrap();
+        world.progress.interrupt(world.now, |_| true);
+        for node in (0..3).map(Node::Hub) {
+            after(
+                &mut world,
+                Action::Cut { node, other: Some(Node::Root(0)), delay: None, deaf: true, mute: false },
+                0,
+            );
+        }
+        while !world.relays[0].process.as_ref().unwrap().status().throttled {
+            world.run_for(100).unwrap();
+        }
+        world.run_for(4500).unwrap();
+        assert_eq!(world.relays[0].process.as_ref().unwrap().status().root, None, "{phase}");
+        world.run_for(10_000).unwrap();
+        super::assert_all_fresh_through(&world, Node::Hub(3));
+    }
+}
+
+/// It asks by itself only every 5 s.
+#[test]
+fn a_depot_with_a_new_disk_is_reset_as_soon_as_its_hub_has_set_its_old_values_apart() {
+    at_each_phase(&calm(2, 2), |world| {
+        after(world, Action::Wipe { depot: 0 }, 0);
+        after(world, Action::cut(Node::Depot(0), Some(HOME)), 0);
+        after(world, Action::Pause { node: HOME }, 0);
+        after(world, Action::Pause { node: Node::Depot(1) }, 0);
+        after(world, Action::Start { node: Node::Depot(0) }, 14_000);
+        after(world, Action::Start { node: HOME }, 0);
+        let members = |world: &World| world.relays[0].process.as_ref().unwrap().status().members;
+        while members(world) == 2 {
+            world.run_for(100).unwrap();
+        }
+        let parked_at = world.now;
+        while world.shown.0.sources[0].reset_at.is_none() {
+            world.run_for(100).unwrap();
+        }
+        assert!(world.now - parked_at < 1000);
+    });
 }
 
 /// Each silent failure takes up to 3 s to notice, and a depot is stale from 7 s. Only reporting through two hubs at once would help.

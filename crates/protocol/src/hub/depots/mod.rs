@@ -55,6 +55,9 @@ pub(crate) struct DepotLink {
     process: ProcessId,
     serial: u64,
     rank: u8,
+    was_cut_off: bool,
+    /// Until when it is told that this hub has no root, on the root's own word.
+    stranded_until: Mono,
     need: Need,
     /// When it was called, if it has yet to answer.
     called_at: Option<Mono>,
@@ -181,6 +184,8 @@ impl Hub {
             process: 0,
             serial: 0,
             rank: 0,
+            was_cut_off: false,
+            stranded_until: Mono::ZERO,
             need: Need::Standby,
             called_at: None,
             config: None,
@@ -306,9 +311,9 @@ impl Hub {
         };
         let mut member = link.depot.and_then(|depot| self.members.get_mut(&depot));
         match (message, link.stage) {
-            (DepotToHub::Hello { process, serial, rank, need }, Stage::New) => {
+            (DepotToHub::Hello { process, serial, rank, need, was_cut_off }, Stage::New) => {
                 (link.process, link.serial, link.rank, link.stage) = (process, serial, rank, Stage::Idle);
-                link.hello_at = clock;
+                (link.hello_at, link.was_cut_off) = (clock, was_cut_off);
                 self.replace_older_links(conn)?;
                 self.hear_need(conn, need, false);
                 self.tell_reported(conn);
@@ -602,6 +607,12 @@ impl Hub {
         }
     }
 
+    /// Sends members looking for another hub, for long enough to find that their standbys are dead and to dial past them.
+    pub(super) fn strand(&mut self, depots: &[DepotId]) {
+        let links = self.links.values_mut().filter(|link| link.depot.is_some_and(|depot| depots.contains(&depot)));
+        links.for_each(|link| link.stranded_until = self.clock + GIVE_UP);
+    }
+
     /// A depot that has been away waits before it dials its standbys, in case the whole fleet is arriving with it. Only its
     /// hub can see that it came alone. Call once a beat.
     pub(super) fn prompt_standbys(&mut self) {
@@ -660,7 +671,7 @@ impl Hub {
         };
         let waits = |member: &Member| member.must_hold() || (member.is_behind() && !is_its_turn(member));
         let hold = link.depot.and_then(|depot| self.members.get(&depot)).is_some_and(waits);
-        News { hold, no_root: self.has_no_root() || link.stage == Stage::Unknown }
+        News { hold, no_root: self.has_no_root() || link.stage == Stage::Unknown || self.clock < link.stranded_until }
     }
 
     fn make_heartbeat(&mut self, conn: Conn) -> HubHeartbeat {

@@ -110,6 +110,11 @@ impl Hub {
 
     /// Asks depots whether they can come to this hub.
     pub(crate) fn call(&mut self, names: &[String]) {
+        // One whose word that it has lost its disk is on the way will ask again at once.
+        let crossing = self.links.values_mut().filter(|link| link.stage == Stage::Welcomed);
+        for link in crossing.filter(|link| names.iter().any(|name| name == link.name())) {
+            link.lost.iter_mut().for_each(|(_, times)| *times = 1);
+        }
         let is_called = |link: &DepotLink| link.stage == Stage::Idle && names.iter().any(|name| name == link.name());
         // A move takes the root's word twice, so a hub that hears the root slowly is no better for a depot that has another.
         let round_trip = self.uplink.slow_round_trip(self.clock, &mut self.out).unwrap_or_default();
@@ -210,7 +215,7 @@ impl DepotLink {
         // One that is seeking says so at least every 10 s. A dead process's request would keep its successor waiting.
         let is_dead = matches!(self.need, Need::Seeking(_)) && clock - self.heard_at > 2 * REDIAL_EVERY + 2 * ANSWER;
         let request = (self.need != Need::Standby && self.retry_at.is_none() && !is_dead).then(|| Request {
-            applicant: Applicant { process: self.process, is_alone },
+            applicant: Applicant { process: self.process, is_alone, was_cut_off: self.was_cut_off },
             is_invited: matches!(self.need, Need::Called(_)),
             lost_at: self.lost.map(|lost| lost.0),
             is_new: self.lost.is_some() && clock - self.hello_at < RESET_WAIT,

@@ -8,17 +8,18 @@
 
 pub mod schedule;
 
-use crate::clock::PeerClock;
+use crate::clock::{DRIFT, PeerClock};
 use crate::credit::Credit;
 use crate::io::Outbox;
 use crate::message::{HubToRoot, RootHeartbeat, RootToHub, Sync, Usage};
 use crate::packets::{
-    CLIENT_HELLO_BYTES, DIAL_BURST_BYTES, DIAL_BYTES_PER_S, HANDSHAKE_BYTES, IN_USE_PERCENT, SYN_BYTES, ip_bytes,
+    CLIENT_HELLO_BYTES, DIAL_BURST_BYTES, DIAL_BYTES_PER_S, DIAL_LOAN_BYTES, HANDSHAKE_BYTES, IN_USE_PERCENT,
+    SYN_BYTES, ip_bytes,
 };
 use crate::time::{Duration, Mono};
 use crate::timing::{
-    ANSWER, DIAL_EVERY, DIAL_LIFE, GATHER, GIVE_UP, MINUTE, PATIENT_DIALS, REDIAL_EVERY, ROOT_TO_HUB_HEARTBEAT,
-    STALE_AFTER, TIMELY, WIRED_LOSS,
+    ANSWER, DIAL_EVERY, DIAL_LIFE, GATHER, GIVE_UP, LEADERLESS, MINUTE, PATIENT_DIALS, REDIAL_EVERY,
+    ROOT_TO_HUB_HEARTBEAT, STALE_AFTER, TIMELY, WIRED_LOSS,
 };
 use crate::wire::{Decoder, Encoder};
 use crate::{Conn, Route};
@@ -54,6 +55,8 @@ struct RootLink {
     credit: Credit,
     /// The rest of a message that is waiting for credit, and what that will cost.
     held: (Vec<u8>, u64),
+    /// Part of that message has gone, so nothing else can.
+    is_half_sent: bool,
     encoder: Encoder<HubToRoot>,
     decoder: Decoder<RootToHub>,
 }
@@ -74,6 +77,10 @@ pub(super) struct Uplink {
     handed_on: (Usage, Mono),
     /// When it last found that the roots had been restored, and the time before.
     restored_at: [Mono; 2],
+    /// The last reading of the budget's clock that a root with a leader gave, and when.
+    budget_clock: Option<(Mono, Mono)>,
+    /// Since when it has been waiting for credit.
+    blocked_at: Option<Mono>,
     /// The next root to dial, and when the last was.
     turn: usize,
     dialled_at: Mono,
@@ -100,6 +107,8 @@ impl Uplink {
             usage: (Usage::default(), clock),
             handed_on: (Usage::default(), clock),
             restored_at: [Mono::LONG_AGO; 2],
+            budget_clock: None,
+            blocked_at: None,
             turn,
             dialled_at: Mono::LONG_AGO,
             failed_dials: 0,
@@ -144,6 +153,12 @@ impl Uplink {
     /// Whether the hub is waiting for credit.
     pub fn is_blocked(&self) -> bool {
         self.link().is_some_and(|link| !link.held.0.is_empty() || link.credit.is_blocked())
+    }
+
+    /// Whether a root with budget to spare has let the hub's credit run out, and said nothing for long since. One that works does not.
+    pub fn is_ignored(&self, clock: Mono) -> bool {
+        let link = self.link().filter(|link| link.heartbeat.as_ref().is_some_and(|heartbeat| heartbeat.has_spare));
+        link.zip(self.blocked_at).is_some_and(|(link, at)| clock - at.max(link.heard_at) >= LEADERLESS)
     }
 
     /// Sends a message on the active link, which must be free. Returns what it costs.
@@ -275,7 +290,13 @@ impl Uplink {
             }
             _ => {}
         }
-        messages.extend((self.active == Some(conn)).then_some(message));
+        if self.active == Some(conn) {
+            let may_speak = matches!(message, RootToHub::Heartbeat(_)) && !link.is_half_sent;
+            if let Some((read, ago)) = may_speak.then(|| link.lost_time(clock, &mut self.budget_clock)).flatten() {
+                link.say(&HubToRoot::Elapsed(read, ago), out);
+            }
+            messages.push(message);
+        }
         Ok(())
     }
 
@@ -290,11 +311,13 @@ impl Uplink {
         if is_news && self.synced.1 > 0 {
             self.restored_at = [clock, self.restored_at[0]];
         }
+        self.budget_clock.take_if(|_| is_news);
         self.handed_on = if is_news { self.usage } else { self.handed_on };
-        // The hub leaves its first link to them at once, and what it said there may be overtaken by its next hello.
+        // What the hub said on its first link to them may have been overtaken by its next hello.
         let before = Some((self.handed_on.0, clock - self.handed_on.1)).filter(|it| it.0.after(it.1).percent() > 0);
         let said = link.heartbeat.as_ref().map(|heartbeat| heartbeat.usage).unwrap_or_default();
-        link.say(&HubToRoot::Resumed { unspent: std::mem::take(&mut self.unspent), before }, out);
+        let elapsed = link.lost_time(clock, &mut self.budget_clock);
+        link.say(&HubToRoot::Resumed { unspent: std::mem::take(&mut self.unspent), before, elapsed }, out);
         self.usage = (self.whole_usage(said, clock), clock);
     }
 
@@ -312,6 +335,11 @@ impl Uplink {
         let active = self.active;
         self.close_where(clock, out, |link| link.expires_at(Some(link.conn) == active).is_some_and(|at| at <= clock));
 
+        // Credit that is queued behind words from long ago would come sooner on a new link.
+        let has_waited = self.blocked_at.is_some_and(|at| clock - at >= GIVE_UP) && self.is_blocked();
+        self.close_where(clock, out, |link| has_waited && Some(link.conn) == active && link.delay() > 2 * GIVE_UP);
+        self.blocked_at = self.blocked_at.or(Some(clock)).filter(|_| self.is_blocked());
+
         // The root has entered the handshakes of open links in its own budget.
         let has_room = self.used_percent(clock) < IN_USE_PERCENT;
         if has_room && self.heartbeat().is_some_and(|heartbeat| heartbeat.has_leader) {
@@ -323,7 +351,8 @@ impl Uplink {
         let is_short = self.tokens.0 < 1000 * HANDSHAKE_BYTES;
         let rate = if is_short || has_room { DIAL_BYTES_PER_S } else { DIAL_BYTES_PER_S / 8 };
         let earned = rate * (clock - self.tokens.1).as_millis() as u64;
-        self.tokens = ((self.tokens.0 + earned).min(1000 * DIAL_BURST_BYTES), clock);
+        let lent = if self.heartbeat().is_some_and(|heartbeat| heartbeat.is_borrowing) { DIAL_LOAN_BYTES } else { 0 };
+        self.tokens = ((self.tokens.0 + earned).min(1000 * (DIAL_BURST_BYTES - lent)), clock);
 
         let seeking = self.seeking();
         for link in self.links.iter_mut().filter(|link| Some(link.conn) != active && link.stage == Stage::Open) {
@@ -427,6 +456,7 @@ impl RootLink {
             dial_cost: 0,
             credit: Credit::default(),
             held: (Vec::new(), 0),
+            is_half_sent: false,
             encoder: Encoder::default(),
             decoder: Decoder::default(),
         }
@@ -468,6 +498,20 @@ impl RootLink {
         self.release(is_grant, out);
     }
 
+    /// How much longer than the quickest its last heartbeat took to come.
+    fn delay(&self) -> Duration {
+        let both = self.clock.zip(self.heartbeat.as_ref());
+        both.map_or(Duration::ZERO, |(root, heartbeat)| root.at(self.heard_at).saturating_since(heartbeat.clock))
+    }
+
+    /// Replaces the `last` reading of the budget's clock. Returns that one and its age, if the clock has stood still since.
+    fn lost_time(&self, clock: Mono, last: &mut Option<(Mono, Mono)>) -> Option<(Mono, Duration)> {
+        let reads = self.heartbeat.as_ref().filter(|heartbeat| heartbeat.has_leader)?.budget_clock?;
+        let (read, at) = last.replace((reads, clock))?;
+        let (ago, moved) = (clock - at, reads.saturating_since(read).max(Duration::ZERO));
+        (moved < ago - self.delay().min(ago) - LEADERLESS).then_some((read, ago - ago / DRIFT))
+    }
+
     /// Sends the held message if the balance allows. After a grant that was not enough, it sends as much as it can.
     fn release(&mut self, is_after_grant: bool, out: &mut Outbox) {
         let ((bytes, cost), balance) = (&mut self.held, self.credit.balance());
@@ -475,11 +519,12 @@ impl RootLink {
             return;
         }
         if balance >= *cost {
-            self.credit.spent += *cost;
+            (self.credit.spent, self.is_half_sent) = (self.credit.spent + *cost, false);
             out.send(self.conn, std::mem::take(bytes));
         } else if is_after_grant && balance > 0 && bytes.len() > 1 {
             let part = (balance as usize).min(bytes.len() - 1);
             (self.credit.spent, *cost) = (self.credit.spent + part as u64, *cost - part as u64);
+            self.is_half_sent = true;
             out.send(self.conn, bytes.drain(..part).collect());
         }
     }

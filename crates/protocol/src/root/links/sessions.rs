@@ -622,6 +622,8 @@ impl Sessions {
             today: state.ledger_today(),
             has_leader,
             leaders,
+            budget_clock: Some(state.budget_clock()),
+            is_borrowing: state.is_borrowing(link.hub),
         };
         let messages = std::mem::take(&mut link.waiting);
         for draft in &messages {

@@ -6,17 +6,24 @@
 //! While demand fits, each hub is topped up before it runs out, and nobody waits. When it does not, reports are spaced so
 //! that what is left of the minute lasts, and the hub that has waited longest goes first. Work that can wait, such as a
 //! long backlog or a move home, is allowed only while there is [spare](Budget::has_spare).
+//!
+//! The count errs high after failures, since bytes that may have been sent have to be taken as sent. But depots may be left stale
+//! only while the limit is really in use. So reports are spaced that far apart only by what is [certain](Budget::is_in_use). Until
+//! then a hub that would have to wait may also *borrow* half of its reserve for dials, which it then no longer dials with.
+
+mod standstills;
 
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::HubId;
 
+use self::standstills::Standstills;
 use crate::credit::Credit;
 use crate::message::Usage;
-use crate::packets::{ACK_BYTES, DIAL_BURST_BYTES, DIAL_BYTES_PER_S, IN_USE_PERCENT, ip_bytes};
+use crate::packets::{ACK_BYTES, DIAL_BURST_BYTES, DIAL_BYTES_PER_S, DIAL_LOAN_BYTES, IN_USE_PERCENT, ip_bytes};
 use crate::time::{Duration, Mono};
-use crate::timing::{ANSWER, MINUTE, STALE_AFTER};
+use crate::timing::{ANSWER, LEAST_FRESHNESS, MINUTE, STALE_AFTER, TICK, WIRED_LOSS};
 
 /// A byte counts for a minute, and for as long as it can have been on its way before it was entered.
 const WINDOW: Duration = MINUTE.plus(ANSWER);
@@ -35,6 +42,8 @@ const FLOAT_REPORTS: u64 = 6;
 const FLOAT_SHARE: u64 = 12;
 /// A message that needs more than this part of a minute is granted in parts, each once the last has come.
 const LARGEST_PART: u64 = 4;
+/// Routine reports overtake a large message if the fewest that keep depots fresh need less than this much of the limit.
+const LIGHT_PERCENT: u64 = 40;
 
 /// The limit, and what it is shared among.
 #[derive(Clone, Copy)]
@@ -51,6 +60,16 @@ impl Limit {
     fn usable(self) -> u64 {
         let minute = 60 * self.bytes_per_s;
         minute - minute * MARGIN_PERCENT / 100 - (self.hubs * DIAL_BURST_BYTES).min(minute * DIAL_PERCENT / 100)
+    }
+
+    /// What one hub may borrow.
+    fn loan(self) -> u64 {
+        DIAL_LOAN_BYTES.min(60 * self.bytes_per_s * DIAL_PERCENT / 100 / self.hubs / 2)
+    }
+
+    /// How far apart reports may be without making a depot stale. They cover it to a beat ago, and wait for a tick.
+    fn fresh_spacing(self) -> Duration {
+        (LEAST_FRESHNESS - self.beat - TICK - WIRED_LOSS).max(self.beat)
     }
 
     fn usage_unit(self) -> u64 {
@@ -84,6 +103,14 @@ struct Account {
     /// When it last sent anything on credit, and when it last had to wait.
     spent_at: Mono,
     refused_at: Option<Mono>,
+    #[serde(with = "tiertrack_query::format::added")]
+    borrowed_at: Option<Mono>,
+}
+
+impl Account {
+    fn is_borrowing(&self, now: Mono) -> bool {
+        self.credit.is_some() && self.borrowed_at.is_some_and(|at| now - at <= WINDOW)
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -93,6 +120,19 @@ pub(super) struct Budget {
     accounts: BTreeMap<HubId, Account>,
     /// The part of a minute that has been entered on hubs' word, in the units of a [`Usage`].
     inherited: u64,
+    /// The part of `spent` that may never have been sent, or not so lately.
+    #[serde(with = "tiertrack_query::format::added")]
+    in_doubt: VecDeque<(Mono, u64)>,
+    #[serde(with = "tiertrack_query::format::added")]
+    standstills: Standstills,
+}
+
+fn enter(entries: &mut VecDeque<(Mono, u64)>, at: Mono, bytes: u64) {
+    let place = entries.partition_point(|entry| entry.0 < at);
+    match entries.get_mut(place) {
+        Some(entry) if entry.0 == at => entry.1 += bytes,
+        _ => entries.insert(place, (at, bytes)),
+    }
 }
 
 fn is_low(credit: &Credit) -> bool {
@@ -102,7 +142,7 @@ fn is_low(credit: &Credit) -> bool {
 impl Budget {
     /// Forgets the minute in which a backup was made, and the credit of links that ended long ago.
     pub fn forget(&mut self) {
-        (self.spent, self.inherited) = Default::default();
+        (self.spent, self.in_doubt, self.inherited, self.standstills) = Default::default();
         for account in self.accounts.values_mut() {
             *account = Account { credit: account.credit.map(|_| Credit::default()), ..Account::default() };
         }
@@ -117,7 +157,18 @@ impl Budget {
         while self.spent.pop_front_if(|oldest| now - oldest.0 > WINDOW).is_some() {}
     }
 
-    /// The same, but a figure below zero is taken off the latest entries.
+    /// The same for bytes that may not have been sent.
+    pub fn assume(&mut self, now: Mono, bytes: u64) {
+        self.charge(now, bytes);
+        enter(&mut self.in_doubt, now, bytes);
+        while self.in_doubt.pop_front_if(|oldest| now - oldest.0 > WINDOW).is_some() {}
+    }
+
+    fn enter_in_doubt(&mut self, at: Mono, bytes: u64) {
+        [&mut self.spent, &mut self.in_doubt].into_iter().for_each(|entries| enter(entries, at, bytes));
+    }
+
+    /// Like [`Budget::charge`], but a figure below zero is taken off the latest entries.
     pub fn correct(&mut self, now: Mono, bytes: i64) {
         self.charge(now, bytes.max(0) as u64);
         let mut excess = bytes.min(0).unsigned_abs();
@@ -153,7 +204,7 @@ impl Budget {
         let bytes = if was_closed { credit.balance().min(credit.usual()) } else { credit.balance() };
         account.written_off.retain(|it| now - it.0 <= WINDOW);
         account.written_off.push((now, bytes));
-        self.charge(now, bytes);
+        self.assume(now, bytes);
     }
 
     /// The hub says how much of its old credit it had left, which was therefore not spent after all.
@@ -162,19 +213,38 @@ impl Budget {
         for (at, bytes) in written_off.into_iter().flatten() {
             let refund = bytes.min(unspent);
             unspent -= refund;
-            self.spent.iter_mut().rfind(|spent| spent.0 == at).into_iter().for_each(|it| it.1 -= refund.min(it.1));
+            for entries in [&mut self.spent, &mut self.in_doubt] {
+                entries.iter_mut().rfind(|spent| spent.0 == at).into_iter().for_each(|it| it.1 -= refund.min(it.1));
+            }
         }
     }
 
     /// How much more may be granted now.
     pub fn room(&self, now: Mono, limit: Limit) -> u64 {
         let mut since = self.unspent();
-        let mut room = limit.most(Duration::ZERO).saturating_sub(since);
+        let borrowed = limit.loan() * self.accounts.values().filter(|it| it.is_borrowing(now)).count() as u64;
+        let mut room = (limit.most(Duration::ZERO) + borrowed).saturating_sub(since);
         for &(at, bytes) in self.spent.iter().rev().take_while(|spent| now - spent.0 <= WINDOW) {
             since += bytes;
-            room = room.min(limit.most(now - at).saturating_sub(since));
+            room = room.min((limit.most(now - at) + borrowed).saturating_sub(since));
         }
         room
+    }
+
+    /// Whether a hub must keep less in its dial bucket.
+    pub fn is_borrowing(&self, now: Mono, hub: HubId) -> bool {
+        self.accounts.get(&hub).is_some_and(|account| account.is_borrowing(now))
+    }
+
+    /// Whether so much has certainly been sent in the last minute that depots may be left stale.
+    fn is_in_use(&self, now: Mono, limit: Limit) -> bool {
+        let spent = if limit.is_older { self.spent_within(now, MINUTE) } else { self.certainly_spent(now) };
+        100 * spent >= IN_USE_PERCENT * 60 * limit.bytes_per_s
+    }
+
+    fn certainly_spent(&self, now: Mono) -> u64 {
+        let in_doubt = self.in_doubt.iter().rev().take_while(|entry| now - entry.0 <= MINUTE);
+        self.spent_within(now, MINUTE).saturating_sub(in_doubt.map(|entry| entry.1).sum())
     }
 
     pub fn has_spare(&self, now: Mono, limit: Limit) -> bool {
@@ -226,6 +296,7 @@ impl Budget {
             more -= part;
             if part > 0 {
                 self.spent.insert(self.spent.partition_point(|spent| spent.0 < at), (at, part * limit.usage_unit()));
+                enter(&mut self.in_doubt, at, part * limit.usage_unit());
             }
         }
     }
@@ -258,9 +329,24 @@ impl Budget {
             return Vec::new();
         }
         queue.sort_unstable();
+        let must_go_on = !limit.is_older && !self.is_in_use(now, limit);
         let (mut room, spacing) = (self.room(now, limit).saturating_sub(reserved), self.spacing(now, limit));
+        let fewest = 100_000 * self.demand() / limit.fresh_spacing().as_millis() as u64;
+        let is_light = !limit.is_older && fewest < LIGHT_PERCENT * limit.bytes_per_s;
+        // Each part costs a packet, but room that lies unused does not excuse the wait.
+        let smallest_part = limit.share() / if must_go_on { 64 } else { 8 };
+        // A grant's own acknowledgement, and the header of one more packet if the message has to go in parts.
+        let overhead = ACK_BYTES + ip_bytes(1);
         let (mut grants, mut is_short) = (Vec::new(), false);
         for (served_at, hub) in queue {
+            let report = self.accounts[&hub].credit.map_or(0, |credit| credit.threshold());
+            if must_go_on && (is_short || room < smallest_part.max(report) + overhead) && self.borrow(now, hub) {
+                // It hears of its loan with a grant, even if that is of nothing.
+                let granted = self.accounts[&hub].credit.map_or(0, |credit| credit.granted);
+                let unpaid = (grants.len() as u64 + 1) * overhead;
+                room = self.room(now, limit).saturating_sub(reserved + unpaid);
+                grants.push((hub, granted));
+            }
             let account = self.accounts.get_mut(&hub).expect("it was there a moment ago");
             let credit = account.credit.as_mut().expect("only open accounts are low");
             let (balance, report, shortfall) = (credit.balance(), credit.threshold(), credit.shortfall());
@@ -270,8 +356,8 @@ impl Budget {
                 .max(7 * report / 2);
             // The least that is of any use, and all that is wanted.
             let (least, wanted) = match (shortfall, spacing > limit.beat || is_behind) {
-                (1.., true) => (shortfall.min(limit.share() / 8), shortfall),
-                (1.., false) => (shortfall.min(limit.share() / 8), shortfall + float),
+                (1.., true) => (shortfall.min(smallest_part), shortfall),
+                (1.., false) => (shortfall.min(smallest_part), shortfall + float),
                 (0, true) if balance >= report || (spacing > limit.beat && now - served_at < spacing) => (0, 0),
                 (0, true) => (report - balance, credit.usual().min(room).max(report) * 5 / 4 - balance),
                 (0, false) => (report.saturating_sub(balance).max(report / 2), float - balance),
@@ -283,11 +369,16 @@ impl Budget {
                 1.. => wanted.min(limit.usable() / LARGEST_PART),
                 0 => wanted,
             };
-            // The grant's own acknowledgement, and the header of one more packet if the message has to go in parts.
-            let overhead = ACK_BYTES + ip_bytes(1);
             is_short |= wanted > 0 && room < least + overhead;
-            if wanted > 0 && !is_short {
-                let grant = wanted.min(room - overhead);
+            // One that is waiting for much keeps the others from saving up, but not from staying fresh.
+            let one_report = if shortfall > 0 { shortfall } else { (report * 5 / 4).saturating_sub(balance) };
+            let overtakes = is_short
+                && is_light
+                && credit.is_blocked()
+                && (shortfall > 0 || now - served_at >= limit.fresh_spacing())
+                && (1..=(2 * credit.usual()).min(room.saturating_sub(overhead))).contains(&one_report);
+            if overtakes || (wanted > 0 && !is_short) {
+                let grant = if overtakes { one_report } else { wanted.min(room - overhead) };
                 (credit.granted, room) = (credit.granted + grant, room - overhead - grant);
                 account.served_at = now;
                 grants.push((hub, credit.granted));
@@ -299,6 +390,14 @@ impl Budget {
             }
         }
         grants
+    }
+
+    /// Returns whether the loan is new.
+    fn borrow(&mut self, now: Mono, hub: HubId) -> bool {
+        let Some(account) = self.accounts.get_mut(&hub) else { return false };
+        let is_new = !account.is_borrowing(now);
+        account.borrowed_at = Some(now);
+        is_new
     }
 
     /// How far apart each hub's reports must be, at the greatest rate that can be kept up for the coming minute.
@@ -316,12 +415,12 @@ impl Budget {
             free += bytes as i64;
         }
         // Depots may be left to go stale only while the limit is in use, which a thin stream after a burst is not.
-        let longest = if 100 * self.spent_within(now, MINUTE) >= IN_USE_PERCENT * 60 * limit.bytes_per_s {
+        let longest = if self.is_in_use(now, limit) {
             MINUTE
         } else {
             Duration::from_millis((100_000 * demand / (IN_USE_PERCENT * limit.bytes_per_s)) as i64)
         };
-        spacing.min(longest.max(STALE_AFTER / 2))
+        spacing.min(longest.max(if limit.is_older { STALE_AFTER / 2 } else { limit.fresh_spacing() }))
     }
 
     fn spent_within(&self, now: Mono, window: Duration) -> u64 {
@@ -339,7 +438,7 @@ mod tests {
     use super::*;
     use crate::message::HubToRoot;
 
-    const LIMIT: Limit = Limit { bytes_per_s: 4 * 480, hubs: 4, beat: Duration::from_secs(2), is_older: false };
+    pub const LIMIT: Limit = Limit { bytes_per_s: 4 * 480, hubs: 4, beat: Duration::from_secs(2), is_older: false };
 
     /// Each hub reports at every beat that it has credit for. Returns every report's time, hub and cost.
     fn run(costs: [u64; 4]) -> Vec<(Mono, HubId, u64)> {
@@ -420,11 +519,45 @@ mod tests {
         budget.charge(Mono::ZERO, 60 * LIMIT.bytes_per_s * 74 / 100);
         for hub in [2, 3] {
             budget.close(Mono::ZERO, hub, false);
-            budget.charge(now, 35 * LIMIT.dial_bytes_per_s());
+            budget.assume(now, 35 * LIMIT.dial_bytes_per_s());
         }
         budget.open(now, 0, LIMIT);
         budget.serve(now, LIMIT, 0, false);
         assert!(!budget.was_refused(0, now), "a hub is throttled");
+    }
+
+    /// Four hubs whose reports cost 100 bytes, after a burst of this many percent of the limit.
+    fn after_a_burst(percent: u64) -> Budget {
+        let mut budget = Budget::default();
+        (0..4).for_each(|hub| budget.open(Mono::ZERO, hub, LIMIT));
+        (0..8).for_each(|it| budget.spend(Mono::ZERO, it / 2, 0).unwrap().note(&HubToRoot::Idle(None), 100));
+        budget.charge(Mono::ZERO, 60 * LIMIT.bytes_per_s * percent / 100);
+        budget
+    }
+
+    #[test]
+    fn routine_reports_do_not_wait_behind_a_large_message() {
+        let mut budget = after_a_burst(80);
+        budget.spend(Mono::ZERO, 0, 0).unwrap().note(&HubToRoot::Want(20_000), 0);
+        let mut reported_at = [Mono::from_millis(28_000); 4];
+        for now in (30_000..60_000).step_by(500).map(Mono::from_millis) {
+            for (hub, _) in budget.serve(now, LIMIT, 0, false) {
+                let balance = budget.spend(now, hub, 0).unwrap().balance();
+                budget.spend(now, hub, balance + ACK_BYTES);
+                reported_at[hub as usize] = now;
+            }
+            assert!(
+                reported_at[1..].iter().all(|&at| now - at <= Duration::from_secs(5)),
+                "{reported_at:?} at {now:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn reports_are_not_spaced_far_apart_for_bytes_that_may_never_have_been_sent() {
+        let (mut budget, now) = (after_a_burst(72), Mono::from_millis(10_000));
+        budget.assume(now, 60 * LIMIT.bytes_per_s * 14 / 100);
+        assert!(budget.spacing(now, LIMIT) < STALE_AFTER / 2);
     }
 
     #[test]

@@ -216,8 +216,11 @@ impl State {
 
     /// Gives an absent member a cohort of its own, so that its old hub's fate no longer hangs on it.
     pub(super) fn park(&mut self, from: CohortId, depot: DepotId, spans: Spans<MeasureNo>) {
-        let to = self.new_cohort(None);
+        let (to, was_evicted) = (self.new_cohort(None), self.depots[depot as usize].evicted);
         self.transfer(depot, Some(to));
+        if was_evicted {
+            self.end_waits(to);
+        }
         for (key, span) in self.index.by_cell(depot, self.cursor(depot).version, spans).collect::<BTreeMap<_, _>>() {
             self.set_part(to, key, Some(span));
         }

@@ -141,6 +141,7 @@ impl State {
         if hub as usize >= self.hubs.len() {
             return self.applied.mail.push((link, Mail::Close));
         }
+        self.follow_leader(clock);
         let is_active = self.hubs[hub as usize].link == Some(link);
         let (on_credit, overhead) = (u64::from(event.on_credit), i64::from(event.overhead));
         self.meter.charge(hub, on_credit.saturating_add_signed(overhead));
@@ -204,12 +205,15 @@ impl State {
             _ => BTreeSet::new(),
         };
         match message {
-            HubToRoot::Resumed { unspent, before } => {
+            HubToRoot::Resumed { unspent, before, elapsed } => {
+                elapsed.into_iter().for_each(|(read, ago)| self.budget.hear_elapsed(read, ago));
                 self.budget.settle(hub, unspent);
                 if let Some((usage, age)) = before {
                     self.budget.inherit(self.now, usage, age.max(Duration::ZERO), self.limit());
                 }
             }
+            HubToRoot::Elapsed(read, ago) => self.budget.hear_elapsed(read, ago),
+            HubToRoot::Afresh => self.orphan(hub),
             HubToRoot::Presence(changes) => self.hear_presence(hub, changes),
             HubToRoot::Gone(depots) => self.hear_gone(hub, depots),
             HubToRoot::Hears(depots) => self.hubs[hub as usize].witness.hears = depots,
@@ -249,6 +253,12 @@ impl State {
             return self.applied.mail.push((link, Mail::Close));
         }
         if record.cohort.is_none() || record.run != run {
+            // If its machine has rebooted, its depots do not know yet.
+            let was_well = matches!(record.health, Health::Up { .. } | Health::Unlinked { was_closed: true, .. });
+            if was_well && !self.is_replaying_older {
+                self.declare_down(hub, "it has restarted");
+            }
+            let record = &mut self.hubs[hub as usize];
             record.past_runs.extend(record.cohort.map(|_| record.run));
             record.past_runs.drain(..record.past_runs.len().saturating_sub(PAST_RUNS));
             record.run = run;
@@ -348,10 +358,13 @@ impl State {
     /// Call at each tick, with the time since the last.
     pub(super) fn tend_hubs(&mut self, elapsed: Duration) {
         let limit = self.limit();
+        self.follow_leader(self.leader.clock);
+        self.budget.make_up_time(self.now, limit);
         for hub in 0..self.hubs.len() as HubId {
+            self.hubs[hub as usize].witness.tick(self.ticks);
             let record = &self.hubs[hub as usize];
             if record.link.is_none() && !self.catalog.hubs[hub as usize].retired {
-                self.budget.charge(self.now, limit.dial_bytes_per_s() * elapsed.min(ANSWER).as_millis() as u64 / 1000);
+                self.budget.assume(self.now, limit.dial_bytes_per_s() * elapsed.min(ANSWER).as_millis() as u64 / 1000);
             }
             let patience = |was_closed| if was_closed { ANSWER } else { LEADERLESS };
             if matches!(record.health, Health::Unlinked { since, was_closed } if self.now - since >= patience(was_closed))
@@ -359,9 +372,24 @@ impl State {
                 self.declare_down(hub, "it has no link");
             }
         }
+        self.end_newcomers_waits();
         self.placement.renew_calls_home(self.is_behind);
         self.place_depots();
         self.grant_credit();
+    }
+
+    fn follow_leader(&mut self, clock: LeaderClock) {
+        if !self.is_replaying_older {
+            self.budget.follow_leader(self.now, clock.epoch);
+        }
+    }
+
+    pub(crate) fn budget_clock(&self) -> Mono {
+        self.budget.clock(self.now)
+    }
+
+    pub(crate) fn is_borrowing(&self, hub: HubId) -> bool {
+        self.budget.is_borrowing(self.now, hub)
     }
 
     pub(super) fn grant_credit(&mut self) {

@@ -25,8 +25,8 @@ use crate::message::{Applicant, ProcessId, RootToHub, Verdict};
 use crate::root::State;
 use crate::time::Duration;
 use crate::timing::{
-    ANSWER, COPY_GONE, HUB_DOUBTED, LEADERLESS, OWNER_HOLD, OWNER_HOLD_AGAINST_COPY, OWNER_HOLD_WHEN_SHORT,
-    REDIAL_EVERY, RESET_WAIT, TICK,
+    ANSWER, COPY_GONE, HOME_FIRST_WHEN_STALE, HUB_DOUBTED, LEADERLESS, OWNER_HOLD, OWNER_HOLD_AGAINST_COPY,
+    OWNER_HOLD_WHEN_SHORT, REDIAL_EVERY, RESET_WAIT, TICK,
 };
 
 /// A report's age is rounded down to ticks, and counts from the tick before it came.
@@ -72,6 +72,9 @@ struct Rival {
     /// It was outrun only by holders that have logged nothing, as a copy with no sensors does not.
     #[serde(with = "tiertrack_query::format::added")]
     may_be_original: bool,
+    /// It was running before the holder, or its first request said that it may have been.
+    #[serde(with = "tiertrack_query::format::added")]
+    was_cut_off: bool,
 }
 
 impl Rival {
@@ -90,6 +93,19 @@ pub(super) struct Witness {
     pub holding_since: Option<u64>,
     /// The members that it hears, though they are not confirming in.
     pub hears: Vec<DepotId>,
+    /// The last tick in which a message of its had waited so long that a request may have been kept behind it.
+    pub held_up_at: Option<u64>,
+}
+
+impl Witness {
+    pub fn tick(&mut self, now: u64) {
+        let is_held_up = self.holding_since.is_some_and(|since| now - since >= ticks(HOME_FIRST_WHEN_STALE));
+        self.held_up_at = if is_held_up { Some(now) } else { self.held_up_at };
+    }
+
+    pub fn was_held_up(&self, now: u64, within: Duration) -> bool {
+        self.held_up_at.is_some_and(|at| now - at <= ticks(within))
+    }
 }
 
 impl Ownership {
@@ -103,9 +119,11 @@ impl Ownership {
     pub fn weigh_holder(&mut self, cursor: Cursor) {
         // One that has reported is no newcomer, and the next must not be let off with what is left of its wait.
         self.newcomer.take_if(|newcomer| cursor.mark.is_some_and(|mark| mark.boot as ProcessId == newcomer.0));
-        let has_logged = cursor.readings == 0 || cursor.mark.is_some_and(|it| self.is_held_by(it.boot as ProcessId));
+        let has_logged = cursor.mark.is_some_and(|it| self.is_held_by(it.boot as ProcessId));
         for rival in &mut self.rivals {
-            rival.may_be_original = !has_logged && (rival.may_be_original || !rival.is_copy);
+            // Where nothing has ever been logged, the original is the one that was running first.
+            let is_original = if cursor.readings == 0 { !rival.was_cut_off } else { has_logged };
+            rival.may_be_original = !is_original && (rival.may_be_original || !rival.is_copy);
         }
     }
 
@@ -121,6 +139,11 @@ impl Ownership {
     /// Whether it is too soon to believe that the depot has lost its disk.
     pub fn may_be_a_passing_copy(&self, process: ProcessId, now: u64) -> bool {
         self.newcomer.is_some_and(|(newcomer, until)| newcomer == process && now < until)
+    }
+
+    /// Whether that has just changed, for a process that has been placed and not adopted.
+    pub fn ends_wait(&self, now: u64) -> bool {
+        self.newcomer.is_some_and(|(process, until)| now == until && self.admitted.values().any(|&it| it == process))
     }
 
     /// Notes a hub's word that these two are running at once. That keeps the holder's place and raises the alarm, but only
@@ -172,6 +195,7 @@ impl Ownership {
         if self.holder != Some(process) {
             (self.former, self.alive_at) = (self.holder.replace(process), now);
             self.rivals.retain(|rival| rival.process != process);
+            self.rivals.iter_mut().for_each(|rival| rival.was_cut_off |= !rival.is_copy);
             self.admitted.retain(|_, other| *other == process);
         }
     }
@@ -245,6 +269,7 @@ impl Ownership {
             refused_at: BTreeMap::new(),
             has_only_waited: false,
             may_be_original: false,
+            was_cut_off: false,
         };
         let rival = known.map_or(new, |at| self.rivals.remove(at));
         if self.rivals.len() == MOST_RIVALS {
@@ -269,7 +294,7 @@ impl State {
         let Ownership { holder, admitted, .. } = &self.depots[depot as usize].ownership;
         let is_placed = admitted.values().any(|&process| *holder == Some(process));
         let (holder, has_asked) = (admitted.get(&hub).copied().or(*holder), applicant.is_some());
-        let applicant = applicant.or(holder.map(|process| Applicant { process, is_alone: false }))?;
+        let applicant = applicant.or(holder.map(|process| Applicant { process, ..Applicant::default() }))?;
         let (cohort, own) = (self.depots[depot as usize].cohort, self.hub_of(depot));
         let is_member = own == Some(hub);
         // A hub that is short of budget may be holding back the holder's reports. It parks one that has really gone.
@@ -309,7 +334,7 @@ impl State {
             verdict => verdict,
         };
         if let Some(rival) = ownership.rivals.last_mut().filter(|it| is_new && it.process == applicant.process) {
-            rival.has_only_waited = !self.is_replaying_older;
+            (rival.has_only_waited, rival.was_cut_off) = (!self.is_replaying_older, applicant.was_cut_off);
         }
         let is_successor = verdict == Verdict::Admitted && !ownership.is_held_by(applicant.process);
         match verdict {

@@ -210,8 +210,18 @@ impl State {
 
     /// A cohort is being let go. Members that were waiting for that would ask again only every few seconds.
     pub(super) fn end_waits(&mut self, cohort: CohortId) {
+        self.call_waiting(self.cohorts[&cohort].members.iter().copied().collect());
+    }
+
+    /// So would one that has just waited long enough to be no passing copy. Call at each tick.
+    pub(super) fn end_newcomers_waits(&mut self) {
+        let is_over = |&id: &DepotId| self.depots[id as usize].ownership.ends_wait(self.ticks);
+        self.call_waiting((0..self.depots.len() as DepotId).filter(is_over).collect());
+    }
+
+    fn call_waiting(&mut self, depots: Vec<DepotId>) {
         let mut calls: BTreeMap<HubId, Vec<String>> = BTreeMap::new();
-        for &depot in &self.cohorts[&cohort].members {
+        for depot in depots {
             if let Some(last) = self.placement.of(depot).filter(|it| it.1.is_tried).max_by_key(|it| it.1.since) {
                 calls.entry(last.0).or_default().push(self.catalog.depots[depot as usize].name.clone());
             }
@@ -275,6 +285,29 @@ impl State {
         let has_down = self.hubs.iter().any(|record| record.is_down());
         let adrift = (0..if has_down { self.depots.len() as DepotId } else { 0 }).filter(|&it| self.is_adrift(it));
         self.place(displaced.chain(&self.placement.asking).copied().chain(adrift).collect());
+        if has_down && !self.is_replaying_older {
+            self.warn_the_stranded();
+        }
+    }
+
+    /// A hub that the root does not hear may still hear the root. Its depots think that all is well, and may have no other link.
+    fn warn_the_stranded(&mut self) {
+        for hub in 0..self.hubs.len() as HubId {
+            let record = &self.hubs[hub as usize];
+            let Some(cohort) = record.cohort().filter(|_| record.is_down() && record.active_link().is_some()) else {
+                continue;
+            };
+            let is_stranded = |&id: &DepotId| {
+                !self.depots[id as usize].liveness.is_older(self.now, STEADY)
+                    && self.placement.of(id).all(|(other, _)| !self.hubs[other as usize].is_up())
+                    && self.placement.called.get(&id).is_none_or(|&at| self.now - at >= GIVE_UP)
+            };
+            let depots = Vec::from_iter(self.cohorts[&cohort].members.iter().copied().filter(is_stranded));
+            if !depots.is_empty() {
+                self.placement.called.extend(depots.iter().map(|&id| (id, self.now)));
+                self.tell(hub, RootToHub::Stranded(depots));
+            }
+        }
     }
 
     /// Whether a depot that is no hub's member may be counting on one that is down. No report would show it to be
@@ -411,7 +444,16 @@ impl State {
 
     /// Whether a depot that is stale may be so because its reports or its move have had to wait for budget.
     pub(crate) fn is_held_up_by_limit(&self, depot: DepotId) -> bool {
-        self.was_held_up_by_limit(depot, STALE_AFTER)
+        let (record, since) = (&self.depots[depot as usize], self.now - STALE_AFTER);
+        // Nothing of one that is long gone can be waiting, unless it has asked, or some hub has been unable to say so.
+        let is_waiting_at = |hub| self.budget.was_refused(hub, since);
+        let may_have_asked = |hub: HubId| self.hubs[hub as usize].witness.was_held_up(self.ticks, STALE_AFTER);
+        let may_be_back = !record.liveness.is_older(self.now, 3 * STALE_AFTER)
+            || self.placement.asking.contains(&depot)
+            || self.placement.short_at >= Some(since)
+            || record.ownership.placed_at().chain(self.hub_of(depot)).any(is_waiting_at)
+            || (0..self.hubs.len() as HubId).any(|hub| may_have_asked(hub) && is_waiting_at(hub));
+        may_be_back && self.was_held_up_by_limit(depot, STALE_AFTER)
     }
 
     pub(super) fn was_held_up_by_limit(&self, depot: DepotId, within: Duration) -> bool {
