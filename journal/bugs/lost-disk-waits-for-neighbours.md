@@ -15,12 +15,4 @@ retire. The simulation now excuses such a wait only while the root names them.
 
 **Cost.** A new kind of alarm.
 
-**Left.** The depot still waits, with the alarm, whenever nobody knows its values at the root's cursor. Its readings are logged meanwhile, and count later.
-
-- The hub has restarted, and the disk is lost. Or the disk is there, but the readings that made those values are not: they are damaged, or were
-  trimmed before the roots were restored.
-- The hub is back, but had heard more from the old disk than the root had. It then knows only later values, and the new disk has been promised the
-  earlier cursor. This needs the disk to be lost within seconds of the hub's failure, since the depot would otherwise have moved.
-
-We considered letting the depot start afresh all the same. Its old values would then be counted beside its new ones, so every `latest` row that it
-shares with the absent depot would have to be held. That would stop national figures for the sake of one depot.
+**Left.** The depot still waited whenever nobody knew its values at the root's cursor. [A later fix](reset-waits-for-absent-depots.md) ended that.

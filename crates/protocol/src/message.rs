@@ -418,6 +418,28 @@ pub struct Adoption {
     pub depots: Vec<(DepotId, Time)>,
     /// Their exact values there, merged. Not needed if nobody stays behind.
     pub values: Option<Spans<Cell>>,
+    /// The hub is leaving out what is [`Withheld`] of them. One of release 0.2.0 cannot.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub withholds: bool,
+}
+
+/// Cells over `latest` that a depot's values are left out of, because those from before its reset are still there.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Withheld {
+    /// They count again at cursors that are later than this.
+    pub until: Time,
+    /// The first and last of each run, in order.
+    pub cells: Vec<(Cell, Cell)>,
+}
+
+impl Withheld {
+    pub(crate) fn has(&self, cell: Cell, cursor: Time) -> bool {
+        cursor <= self.until && self.lists(cell)
+    }
+
+    pub(crate) fn lists(&self, cell: Cell) -> bool {
+        self.cells.get(self.cells.partition_point(|run| run.1 < cell)).is_some_and(|run| run.0 <= cell)
+    }
 }
 
 /// Names the entries and events between two of a depot's cursors, which are too many for one report.
@@ -466,6 +488,9 @@ pub struct HubReport {
     pub grant: u64,
     /// Somebody is waiting for the acknowledgement.
     pub ack_now: bool,
+    /// The open windows of all the depots that the last sync said were left behind. Answered with a sync.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub remains: Option<Spans<Cell>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -595,6 +620,12 @@ pub struct Sync {
     /// The id of the network's archive, once a hub has offered one.
     #[serde(with = "tiertrack_query::format::added")]
     pub archive: Option<u64>,
+    /// By member, for those that have any.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub withheld: BTreeMap<DepotId, Vec<Withheld>>,
+    /// Depots that were reset while the hub was away. Their values at the cursors of these times are still in `intervals`.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub left_behind: Vec<(DepotId, Time)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -641,6 +672,8 @@ pub struct Place {
     /// What has counted so far, if the depot is frozen or has just been reset.
     #[serde(with = "tiertrack_query::format::added")]
     pub past: Option<Arc<Past>>,
+    #[serde(with = "tiertrack_query::format::added")]
+    pub withheld: Vec<Withheld>,
 }
 
 /// What has been spent or granted in each 10 s of the last minute, the latest first, in 200ths of a minute's limit.

@@ -37,9 +37,6 @@ pub enum Gap {
     /// "It may turn true from 6 s", but over a link that is always slow the root cannot prove how recent a report is:
     /// `known_issue_a_depot_is_stale_early_on_a_link_that_is_always_slow`
     StaleEarlyOnSlowLink,
-    /// A depot whose disk was not lost waited for its old hub's other depots:
-    /// `known_issue_a_damaged_depot_waits_for_an_absent_neighbour_if_their_hub_has_restarted`
-    StaleWaitingWithOwnDisk,
     /// A depot with a path is stale because its disk has no room for its note:
     /// `known_issue_a_depot_that_has_no_room_for_a_new_config_is_stale`
     StaleWithFullDisk,

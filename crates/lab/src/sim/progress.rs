@@ -7,9 +7,8 @@ use std::collections::BTreeMap;
 use tiertrack_protocol::answers::{Answers, Source};
 use tiertrack_query::Millis;
 
-use super::clock::{Instant, NEVER};
+use super::clock::Instant;
 use super::gap::Gap;
-use super::net::Host;
 use super::oracle::Demands;
 use super::plan::Ending;
 use super::roster::Node;
@@ -22,8 +21,6 @@ const JUST_BEFORE: Millis = 8000;
 const HOUR: Millis = 3_600_000;
 /// A move leaves a mean's width, or a maximum's ceilings, at the old hub until that has reported: a beat, and a resent packet.
 const AFTER_MOVE: Millis = 4000;
-/// Links are seen only when a command is committed, which is about this often.
-const LOOK: Millis = 1000;
 
 #[derive(Default)]
 pub struct Progress {
@@ -31,13 +28,8 @@ pub struct Progress {
     paths: BTreeMap<(usize, usize), Instant>,
     /// When a query, the fleet or the throttling last changed what rows have to catch up with.
     disturbed_at: Instant,
-    /// By hub, until when it was last down or out of the leader's reach; and by depot and hub, when they last had a link.
-    lost_until: BTreeMap<usize, Instant>,
-    linked_at: BTreeMap<(usize, usize), Instant>,
     /// By depot, until when its disk was last full.
     full_until: BTreeMap<usize, Instant>,
-    /// By depot, when the root last named others that it was waiting for.
-    waited_at: BTreeMap<usize, Instant>,
     /// When a hub last asked for depots from another.
     pub moved_at: Option<Instant>,
 }
@@ -46,12 +38,6 @@ impl Progress {
     /// Starts the 30 s again for some depots.
     pub fn interrupt(&mut self, now: Instant, is_hit: impl Fn(usize) -> bool) {
         self.paths.iter_mut().filter(|(path, _)| is_hit(path.0)).for_each(|(_, since)| *since = now);
-    }
-
-    /// Hubs start afresh under restored roots, just as if each had lost its memory.
-    pub fn lose_every_hub(&mut self, now: Instant) {
-        self.lost_until.values_mut().for_each(|until| *until = now.max(*until));
-        self.disturb(now);
     }
 
     pub fn disturb(&mut self, now: Instant) {
@@ -63,12 +49,6 @@ impl World {
     /// Notes which depots have a path to a working root, and through which hubs.
     pub fn survey_paths(&mut self) {
         let leader = self.control.leader.map(Node::Root);
-        for hub in 0..self.relays.len() {
-            let is_cut_off = leader.is_some_and(|root| !self.net.is_clear(Node::Hub(hub), root));
-            let is_lost = is_cut_off || self.net.host(Node::Hub(hub)) != Host::Up || !self.oracle.roster.hubs[hub];
-            let until = self.progress.lost_until.entry(hub).or_insert(-1);
-            *until = if is_lost { NEVER } else { self.now.min(*until) };
-        }
         for depot in 0..self.sites.len() {
             // A depot that is not in the fleet is refused by every hub.
             let can_log = !self.oracle.roster.depots[depot].retired;
@@ -96,7 +76,6 @@ impl World {
             let disk = site.disk();
             self.progress.full_until.extend((disk.full && disk.has_refused).then_some((depot, self.now)));
         }
-        let may_wait = self.lost_with_their_hubs();
         let is_lasting = |&(&(depot, hub), &since): &(&(usize, usize), &Instant)| {
             self.now - since >= PATIENCE && self.sites[depot].hubs.contains(&hub)
         };
@@ -120,16 +99,10 @@ impl World {
         self.oracle.gaps.extend((fresh & stale & was_full != 0).then_some(Gap::StaleWithFullDisk));
         fresh &= !was_full;
         let is_throttled = |depot| source(depot).is_some_and(|it| answers.throttled.iter().any(|hub| it.hub == hub));
-        let excused = may_wait | bits(&|depot| source(depot).is_some_and(|it| waits_with_backlog(depot, it)));
+        let excused = bits(&|depot| source(depot).is_some_and(|it| waits_with_backlog(depot, it)));
         if may_throttle && connected & stale & bits(&is_throttled) & !excused != 0 && !self.ingress.is_in_use(self.now)
         {
             self.oracle.gaps.insert(Gap::ThrottledBelowThreeQuarters);
-        }
-        if fresh != working {
-            if fresh & may_wait & stale & bits(&|depot| !self.oracle.truths[depot].is_estranged()) != 0 {
-                self.oracle.gaps.insert(Gap::StaleWaitingWithOwnDisk);
-            }
-            fresh &= !may_wait;
         }
         // Known gap. A depot is stale from about 7 s after its coverage, and each silent failure can take 4 s of that.
         let in_double_fault = bits(&|depot| {
@@ -152,29 +125,5 @@ impl World {
             is_prompt: !self.plan.slows_a_link(),
             no_holds: (self.plan.ending == Ending::Calm || self.faulted_at.is_none()) && !has_just_moved,
         }
-    }
-
-    /// "If its hub was lost too, it may stay stale until that hub's other depots are back." Its hub is any that may have
-    /// spoken for it since its last covered report. "An alarm then names the depots that it waits for."
-    fn lost_with_their_hubs(&mut self) -> u64 {
-        for (name, _) in self.control.state.awaited_depots() {
-            if let Ok(Node::Depot(depot)) = name.parse() {
-                self.progress.waited_at.insert(depot, self.now);
-            }
-        }
-        let mut depots = 0;
-        for (depot, truth) in self.oracle.truths.iter().enumerate() {
-            let is_named = self.progress.waited_at.get(&depot).is_some_and(|&at| self.now - at < PATIENCE);
-            for (&hub, &lost_until) in &self.progress.lost_until {
-                let linked_at = self.progress.linked_at.entry((depot, hub)).or_insert(-NEVER);
-                if self.net.is_linked(Node::Hub(hub), Node::Depot(depot)) {
-                    *linked_at = self.now;
-                }
-                let was_lost = truth.confirmed_at.unwrap_or(0) <= lost_until.min(*linked_at + LOOK);
-                depots |=
-                    u64::from(is_named && was_lost && (truth.is_estranged() || truth.may_reset_for_a_gap())) << depot;
-            }
-        }
-        depots
     }
 }

@@ -107,7 +107,7 @@ impl World {
         ensure!(!is_in_vain, "a fault had no effect: the roots had nothing to forget");
         self.oracle.go_back_to(oracle);
         self.store.roots_restored();
-        self.progress.lose_every_hub(self.now);
+        self.progress.disturb(self.now);
         roots.into_iter().try_for_each(|root| self.start(root))
     }
 

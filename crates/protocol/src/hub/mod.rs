@@ -26,7 +26,7 @@ pub use self::archive::{ArchiveReply, ArchiveRequest, Recorded};
 use self::cohort::adoption::Arrivals;
 use self::cohort::backlog::Arriving;
 use self::cohort::member::Member;
-use self::cohort::report::ReportStream;
+use self::cohort::report::{Remains, ReportStream};
 use self::cohort::tallies::Ration;
 use self::depots::DepotLink;
 use self::depots::heavy_frames::HeavyFrames;
@@ -103,6 +103,7 @@ pub struct Hub {
     members: BTreeMap<DepotId, Member>,
     /// By the depots' names, with the process that reported last. It outlasts their membership, and a restore.
     reported: BTreeMap<String, (ProcessId, Reported)>,
+    remains: Remains,
     arriving: BTreeMap<DepotId, Arriving>,
     announcer: Announcer,
     heavy_frames: Option<HeavyFrames>,
@@ -148,6 +149,7 @@ impl Hub {
             links: BTreeMap::new(),
             members: BTreeMap::new(),
             reported: BTreeMap::new(),
+            remains: Remains::new(),
             arriving: BTreeMap::new(),
             announcer: Announcer::default(),
             heavy_frames: None,
@@ -411,13 +413,15 @@ impl Hub {
         let answered = is_first || sync.answers;
         let mut gone = Vec::new();
         // Most syncs follow a parking or another hub's adoption, and leave the hub with nothing new to say.
-        let mut has_news = answered;
+        let mut has_news = answered || !sync.left_behind.is_empty();
+        self.keep_remains(&sync.left_behind);
         for (&depot, member) in &mut self.members {
             if let Some(membership) = sync.members.remove(&depot) {
                 if !member.is_adopted() {
                     self.announcer.forget(Some(member.name()));
                 }
                 has_news |= member.sync(membership, is_first);
+                member.withheld = sync.withheld.remove(&depot).unwrap_or_default();
             } else if member.is_adopted() || (member.is_adoption_sent() && answered) {
                 gone.push(depot);
             }

@@ -289,6 +289,7 @@ impl FromHub {
             parked,
             grant,
             ack_now,
+            remains,
         } = report;
         let is_new_generation = coder.int(Field::Serial, &[0], self.generation.into(), generation) != 0;
         if is_new_generation {
@@ -316,6 +317,9 @@ impl FromHub {
             coder.int(Field::Depot, &[0], 0, depot);
             Table::new(Sort::Parked, 0).spans(coder, Purpose::Change, spans);
         });
+        if coder.is_current() && coder.is(Field::Flag, &[context!(Sort::Parked, 11)], remains.is_some()) {
+            Table::new(Sort::Adopted, 0).spans(coder, Purpose::Change, remains.get_or_insert_default());
+        }
 
         self.cells.limit(HUB_SLOTS);
         self.members.retain(|_, member| self.reports - member.seen_in < MEMBER_IDLE);
@@ -356,7 +360,7 @@ impl FromHub {
     }
 }
 
-fn adoption(coder: &mut Coder, Adoption { from, depots, values }: &mut Adoption) {
+fn adoption(coder: &mut Coder, Adoption { from, depots, values, withholds }: &mut Adoption) {
     coder.plain(from);
     let mut previous = (0, 0);
     coder.list(context!(Sort::Adopted, 8), depots, |coder, (depot, time)| {
@@ -366,6 +370,9 @@ fn adoption(coder: &mut Coder, Adoption { from, depots, values }: &mut Adoption)
     });
     if coder.is(Field::Flag, &[context!(Sort::Adopted)], values.is_some()) {
         Table::new(Sort::Adopted, 0).spans(coder, Purpose::Opening, values.get_or_insert_default());
+    }
+    if coder.is_current() {
+        *withholds = coder.is(Field::Flag, &[context!(Sort::Adopted, 11)], *withholds);
     }
 }
 

@@ -202,11 +202,12 @@ pub fn hub_to_root() -> impl Strategy<Value = HubToRoot> {
                 parked,
                 grant,
                 ack_now,
+                remains: None,
             })
         },
     );
     let adoption = (of(number!(u64)), vec((number!(u32), number!(i64)), 0..3), of(spans(cell())))
-        .prop_map(|(from, depots, values)| Adoption { from, depots, values });
+        .prop_map(|(from, depots, values)| Adoption { from, depots, values, ..Adoption::default() });
     let request =
         (any::<(u32, bool, bool)>(), of(number!(i64))).prop_map(|((process, is_alone, is_invited), lost_at)| Request {
             applicant: Applicant { process, is_alone, was_cut_off: process % 2 == 1 },

@@ -421,16 +421,6 @@ fn known_issue_a_depot_whose_readings_are_over_eight_days_ahead_is_stale() {
     assert!(!source(&mut world).stale, "a depot with a path is stale");
 }
 
-#[test]
-#[should_panic(expected = "a depot whose disk was not lost is stale")]
-fn known_issue_a_damaged_depot_waits_for_an_absent_neighbour_if_their_hub_has_restarted() {
-    let mut world = running(plan());
-    play(&mut world, &[(Action::Unplug { node: Node::Depot(0) }, 0), (Action::Kill { node: HOME }, 0)]);
-    after(&mut world, Action::Damage { depot: 1, percent: 80, batches: 1 }, 5000);
-    after(&mut world, Action::Start { node: HOME }, 120_000);
-    assert!(!source(&mut world).stale, "a depot whose disk was not lost is stale");
-}
-
 /// Its last readings go up and then stand still, and queries that are added after the trim still see that.
 #[test]
 fn a_dead_sensor_does_not_keep_a_disk_that_is_short_of_room_from_being_trimmed() {

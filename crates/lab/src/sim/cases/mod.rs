@@ -15,6 +15,7 @@ mod judges;
 mod known_issues;
 mod moves;
 mod recall;
+mod remnants;
 mod resets;
 mod restarts;
 mod restores;

@@ -53,51 +53,6 @@ fn an_empty_depot_that_is_paused_as_it_connects_does_not_take_an_old_heartbeat_f
     }
 }
 
-/// Both depots go down together, so neither is parked. One is back with a new disk while their hub is out.
-fn lose_a_disk_and_a_neighbour(hub_fault: Action) -> World {
-    let mut world = network(2, 2);
-    after(&mut world, Action::Unplug { node: Node::Depot(1) }, 0);
-    after(&mut world, Action::Wipe { depot: 0 }, 45_000);
-    after(&mut world, hub_fault, 0);
-    after(&mut world, Action::Start { node: Node::Depot(0) }, 40_000);
-    assert!(world.sites[0].process.as_ref().unwrap().is_admitted(), "it takes readings meanwhile");
-    after(&mut world, Action::Mend { node: HOME }, 0);
-    after(&mut world, Action::Start { node: HOME }, 40_000);
-    world
-}
-
-#[test]
-fn a_new_disk_does_not_wait_for_an_absent_neighbour_once_their_hub_is_back_with_its_memory() {
-    for fault in [Action::Pause { node: HOME }, Action::cut(HOME, None)] {
-        let world = lose_a_disk_and_a_neighbour(fault);
-        assert!(!world.shown.0.sources[0].stale && world.control.state.awaited_depots().count() == 0, "{fault:?}");
-    }
-}
-
-#[test]
-fn a_new_disk_whose_hub_was_lost_too_names_the_neighbour_that_it_waits_for_until_that_is_retired() {
-    let mut world = lose_a_disk_and_a_neighbour(Action::Kill { node: HOME });
-    assert_eq!(Vec::from_iter(world.control.state.awaited_depots()), [("d0", vec!["d1"])]);
-    world.progress.interrupt(world.now, |_| true);
-    after(&mut world, Action::Retire { node: Node::Depot(1) }, 1500);
-    assert!(!world.shown.0.sources[0].stale && world.control.state.awaited_depots().count() == 0);
-}
-
-/// The hub has heard more from the old disk than the root, whose cursor the new disk has been given. It knows only the later values.
-#[test]
-#[should_panic(expected = "it is still waiting")]
-fn known_issue_a_disk_that_is_lost_just_as_its_hub_is_cut_off_waits_for_an_absent_neighbour() {
-    let mut world = network(2, 2);
-    after(&mut world, Action::Unplug { node: Node::Depot(1) }, 0);
-    after(&mut world, Action::cut(Node::Depot(0), Some(Node::Hub(1))), 0);
-    after(&mut world, Action::cut(HOME, Some(Node::Root(0))), 2500);
-    after(&mut world, Action::Wipe { depot: 0 }, 0);
-    after(&mut world, Action::Mend { node: Node::Depot(0) }, 0);
-    after(&mut world, Action::Start { node: Node::Depot(0) }, 40_000);
-    after(&mut world, Action::Mend { node: HOME }, 60_000);
-    assert!(!world.shown.0.sources[0].stale, "it is still waiting");
-}
-
 #[test]
 #[should_panic(expected = "a minute is over the limit")]
 fn known_issue_a_lone_hub_in_a_crash_loop_breaks_the_limit_if_it_has_a_new_disk_each_time() {

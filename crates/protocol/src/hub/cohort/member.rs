@@ -19,7 +19,7 @@ use crate::hub::allowance::Loan;
 use crate::intervals::{is_sane, merge_into};
 use crate::message::{
     AGE_UNIT, BacklogId, CohortId, DepotReport, Home, MemberReport, MemberRevision, Membership, Place, ProcessId,
-    ReportedState,
+    ReportedState, Withheld,
 };
 use crate::time::Mono;
 use crate::validate::{Fault, MOST_STAGED, are_sane_events, has_few_windows, most_staged};
@@ -63,6 +63,8 @@ pub(crate) struct Member {
     pub lists: Lists,
     /// From the root's last place for it.
     pub past: Option<Arc<Past>>,
+    /// From that or the last sync.
+    pub withheld: Vec<Withheld>,
     batches: VecDeque<(Time, Spans<Cell>, Vec<ExcursionEvent>)>,
     /// A report that must not go up at once. And then that backlog, until the root has acknowledged its cursor.
     pub(super) backlog: Option<Box<Backlog>>,
@@ -106,6 +108,7 @@ impl Member {
             is_opening: true,
             lists: Lists::default(),
             past: place.past,
+            withheld: place.withheld,
             batches: VecDeque::new(),
             backlog: None,
             published: None,
@@ -499,7 +502,18 @@ impl Member {
     pub fn send_adoption(&mut self) -> impl Iterator<Item = (Key<Cell>, tiertrack_query::Rule, Span)> {
         let adoption = self.pending_adoption.as_mut().expect("only a depot that is arriving is adopted");
         adoption.sent = true;
-        by_cell(&self.config.layout, self.told.cursor.version, std::mem::take(&mut adoption.values))
+        let values = std::mem::take(&mut adoption.values);
+        self.parts_at(self.told.cursor, values)
+    }
+
+    /// Turns its values at a cursor into its parts of the cohort's cells.
+    pub fn parts_at<'a>(
+        &'a self,
+        cursor: Cursor,
+        spans: impl IntoIterator<Item = (Key<MeasureNo>, Span)> + 'a,
+    ) -> impl Iterator<Item = (Key<Cell>, tiertrack_query::Rule, Span)> {
+        let is_withheld = move |cell| self.withheld.iter().any(|it| it.has(cell, cursor.time));
+        by_cell(&self.config.layout, cursor.version, spans).filter(move |(key, _, _)| !is_withheld(key.id))
     }
 
     pub fn leave(&mut self) {

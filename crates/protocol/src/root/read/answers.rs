@@ -12,6 +12,7 @@ use tiertrack_query::{Cell, DepotId, Estimate, Key, Query, QueryId, SensorNo, Sp
 use super::snapshot::ReadSnapshot;
 use crate::answers::{Answer, Answers, Row, Source};
 use crate::root::state::derived::index::Group;
+use crate::root::state::remnants::Remnant;
 use crate::root::state::rows::Coverage;
 use crate::time::Duration;
 use crate::timing::STALE_AFTER;
@@ -251,6 +252,12 @@ impl<'a> View<'a> {
         group.changed.iter().filter(|(id, versions)| has_left(*id, versions.retired)).map(|(id, _)| *id).collect()
     }
 
+    /// The remnants that stand for their depots in a row.
+    fn remnants(&self, key: Key<Cell>, is_held: bool) -> Vec<&Remnant> {
+        let all = if is_held { self.snapshot.holds.remnants(key) } else { &self.snapshot.remnants[..] };
+        all.iter().filter(|remnant| remnant.withheld.lists(key.id)).collect()
+    }
+
     /// `key` is that of the first of the row's `cells`. If they are `held`, they are as they were at that coverage.
     fn row(
         &self,
@@ -268,6 +275,7 @@ impl<'a> View<'a> {
         summary.stale += silent.len() as u32;
         let (mut coverage, mut lacks) = (BTreeMap::new(), Vec::new());
 
+        let remnants = self.remnants(key, held.is_some());
         let departed = if held.is_none() { self.departed(group, key.window) } else { Vec::new() };
         let holds_it_back = |id: &DepotId| {
             let own = self.depots[*id as usize];
@@ -277,13 +285,19 @@ impl<'a> View<'a> {
         summary.depots -= departed.len() as u32;
 
         // The rare row that does not simply cover each contributor as far as `sources` says.
-        if held.is_some() || summary.version < query.born || summary.any_released || is_held_back {
+        if held.is_some()
+            || !remnants.is_empty()
+            || summary.version < query.born
+            || summary.any_released
+            || is_held_back
+        {
             (summary.time, summary.stale) = (Time::MAX, 0);
             for &id in contributors.iter() {
                 let (entry, depot) = (&snapshot.catalog.depots[id as usize], &snapshot.depots[id as usize]);
-                let (time, version) = match held {
-                    Some(then) => then.get(id as usize).copied().unwrap_or((-1, 0)),
-                    None => (depot.cursor.time, depot.cursor.version),
+                let (time, version) = match (remnants.iter().find(|it| it.depot == id), held) {
+                    (Some(remnant), _) => remnant.coverage(),
+                    (None, Some(then)) => then.get(id as usize).copied().unwrap_or((-1, 0)),
+                    (None, None) => (depot.cursor.time, depot.cursor.version),
                 };
                 // A depot that has not heard of the query has not heard of a later sensor either, and so owes it nothing.
                 let own = group.changed.binary_search_by_key(&id, |it| it.0).map(|at| group.changed[at].1);

@@ -9,6 +9,7 @@ use crate::Shared;
 use crate::root::state::cohort::Depot;
 use crate::root::state::derived::index::Index;
 use crate::root::state::ledger::{KEPT_WINDOWS, Page};
+use crate::root::state::remnants::Remnant;
 use crate::root::state::rows::Holds;
 use crate::root::state::timeline::Timeline;
 use crate::root::{LeaderClock, State};
@@ -46,6 +47,7 @@ pub struct ReadSnapshot {
     pub(super) index: Shared<Index>,
     pub(super) timeline: Shared<Timeline>,
     pub(super) holds: Holds,
+    pub(super) remnants: Shared<Vec<Remnant>>,
     /// By hub id, and by depot id.
     pub(super) throttled: Vec<bool>,
     pub(super) depots: Vec<DepotView>,
@@ -168,6 +170,7 @@ impl State {
             index: self.index.clone(),
             timeline: self.timeline.clone(),
             holds: self.holds.clone(),
+            remnants: self.remnants.clone(),
             throttled,
             depots,
             query_views: queries.iter().zip(windows).map(query_view).collect(),

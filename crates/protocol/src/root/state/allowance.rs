@@ -219,6 +219,11 @@ impl State {
                 *holders.entry(cohort).or_default() += run.len() as u64;
             }
         }
+        for (cohort, remnant) in self.standing_remnants() {
+            if self.index.contributors(cell).binary_search(&remnant.depot).is_ok() {
+                *holders.entry(Some(cohort)).or_default() += 1;
+            }
+        }
         holders
     }
 

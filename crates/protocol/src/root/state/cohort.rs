@@ -125,7 +125,7 @@ impl State {
     /// A fence that says whether it `answers` the hub's own adoption.
     pub(super) fn sync(&mut self, id: CohortId, answers: bool) {
         let (generation, cohort) = (self.new_generation(id), &self.cohorts[&id]);
-        if cohort.hub.is_none() && cohort.members.is_empty() {
+        if cohort.hub.is_none() && cohort.members.is_empty() && self.remnants_in(id).next().is_none() {
             self.cohorts.remove(&id);
             return;
         }
@@ -149,6 +149,8 @@ impl State {
             share: self.limit().share(),
             revoked: self.revoked().collect(),
             archive: self.registry.archive,
+            withheld: cohort.members.iter().map(|&it| (it, self.withheld(it))).filter(|it| !it.1.is_empty()).collect(),
+            left_behind: self.remnants_in(id).map(|remnant| (remnant.depot, remnant.cursor.time)).collect(),
         };
         self.tell(hub, RootToHub::Sync(Box::new(sync)));
     }

@@ -61,7 +61,7 @@ impl State {
                 verdict: Some(verdict),
                 depot,
                 cohort,
-                peers: cohort.map_or_else(|| unplaced[&entry.home], |id| self.cohorts[&id].members.len() as u32),
+                peers: cohort.map_or_else(|| unplaced[&entry.home], |id| self.parts_in(id) as u32),
                 cursor: self.cursor(depot),
                 per_depot: self.depots[depot as usize].reported.per_depot.iter().collect(),
                 frozen: self.departing.contains(&depot),
@@ -70,12 +70,18 @@ impl State {
                 digest: self.index.digest(depot),
                 config: None,
                 past: self.past(depot),
+                withheld: self.withheld(depot),
             };
             let refusal = || Place { verdict: Some(verdict), depot, ..Place::default() };
             (entry.name.clone(), Some(if verdict.1 == Verdict::Admitted { place } else { refusal() }))
         };
         let places = depots.into_iter().map(place).collect();
         self.tell(hub, self.with_configs(RootToHub::Places(places), lacking));
+    }
+
+    /// How many depots have values in a cohort.
+    fn parts_in(&self, id: CohortId) -> usize {
+        self.cohorts[&id].members.len() + self.remnants_in(id).count()
     }
 
     /// The sensors of a depot whose last covered readings are known to be older than its newest, with how new they can be.
@@ -135,6 +141,7 @@ impl State {
             self.depots.get(id as usize).is_some_and(|d| d.cohort == adoption.from && d.reported.cursor.time == time)
                 && self.catalog.depots[id as usize].retired_at.is_none()
                 && self.depots[id as usize].ownership.may_be_adopted_by(hub)
+                && (adoption.withholds || self.withheld(id).is_empty())
         };
         adoption.from != Some(to)
             && !adoption.depots.is_empty()
@@ -143,7 +150,7 @@ impl State {
             && self.has_room(to, &adoption.depots, adoption.values.as_ref().map_or(0, Spans::len))
             && match (adoption.from, &adoption.values) {
                 (None, _) => true,
-                (Some(from), None) => self.cohorts[&from].members.len() == adoption.depots.len(),
+                (Some(from), None) => self.parts_in(from) == adoption.depots.len(),
                 // A query may have been deleted since the hub worked these out.
                 (Some(_), Some(values)) => values.iter().all(|(&key, &span)| {
                     self.rule(key.id).is_none() || (self.cell_is_sane(key, span) && span.width() == 0)
@@ -193,22 +200,22 @@ impl State {
 
     /// Removes what is left of the intervals that no member has a part in. It is only width, and would keep a window
     /// from settling. Returns the cells that members can still contribute to.
-    fn drop_residue(&mut self, id: CohortId) -> BTreeSet<Cell> {
+    pub(super) fn drop_residue(&mut self, id: CohortId) -> BTreeSet<Cell> {
         let Cohort { members, intervals, .. } = &self.cohorts[&id];
         let is_residue = |(key, _): &(Key<Cell>, Span)| {
             let (query, contributors) = (&self.catalog.queries[&key.id.query], self.index.contributors(key.id));
-            let has_it = |depot: &DepotId| {
-                let Cursor { time, newest, version, .. } = self.cursor(*depot);
+            let has_it = |depot: &DepotId, Cursor { time, newest, version, .. }| {
                 let is_open = |(start, every)| time < start + every && start <= newest;
                 query.born <= version
                     && key.window.zip(query.rule.every).is_none_or(is_open)
                     && contributors.binary_search(depot).is_ok()
             };
-            !members.iter().any(has_it)
+            let mut remnants = self.remnants_in(id).filter(|it| key.window.is_some() || it.withheld.lists(key.id));
+            !members.iter().any(|it| has_it(it, self.cursor(*it))) && !remnants.any(|it| has_it(&it.depot, it.cursor))
         };
         let residue: Spans<Cell> = intervals.iter().filter(is_residue).collect();
-        let cells: foldhash::HashSet<Cell> =
-            members.iter().flat_map(|&depot| self.index.outline(depot).cells()).copied().collect();
+        let depots = members.iter().copied().chain(self.remnants_in(id).map(|remnant| remnant.depot));
+        let cells: foldhash::HashSet<Cell> = depots.flat_map(|it| self.index.outline(it).cells()).copied().collect();
         self.cohort(id).intervals.retain(|key| !residue.contains_key(&key));
         residue.into_iter().for_each(|(key, span)| self.part_moved(key, Some(span), None));
         cells.into_iter().collect()
@@ -222,14 +229,16 @@ impl State {
             self.end_waits(to);
         }
         for (key, span) in self.index.by_cell(depot, self.cursor(depot).version, spans).collect::<BTreeMap<_, _>>() {
-            self.set_part(to, key, Some(span));
+            if !self.withholds(depot, key.id) {
+                self.set_part(to, key, Some(span));
+            }
         }
         self.split_allowance(from, to, depot);
         let remaining = self.drop_residue(from);
         self.close_accounts(from, &remaining);
     }
 
-    fn transfer(&mut self, depot: DepotId, to: Option<CohortId>) {
+    pub(super) fn transfer(&mut self, depot: DepotId, to: Option<CohortId>) {
         self.drop_staged(depot, true);
         self.depots[depot as usize].evicted = false;
         if let Some(from) = std::mem::replace(&mut self.depots[depot as usize].cohort, to) {
@@ -253,7 +262,7 @@ impl State {
                 if self.is_live(cohort) || (has_others && !self.hubs[hub as usize].is_gone(self.now)) {
                     return;
                 }
-                // Even after that it may be back, with its memory. The cursor is frozen meanwhile, so that a new disk can log.
+                // Even after that it may be back, with its memory, so the cohort stays its own.
                 if !has_others || self.is_replaying_older {
                     self.orphan(hub);
                 }
@@ -264,12 +273,13 @@ impl State {
         self.departing.insert(depot);
     }
 
-    /// A departing depot's old values cannot be subtracted, since nobody knows them. So it is let go only when its whole
-    /// cohort is departing. Their part of `latest` is then dropped, and their open windows keep an unknown part.
+    /// A departing depot's old values cannot be subtracted, since nobody knows them. So they go only when its whole cohort
+    /// is departing. Until then a retired depot waits, and one that needs a reset leaves a [remnant](super::remnants).
     pub(super) fn release_departing(&mut self) {
         let waiting = |(id, entry): (DepotId, &tiertrack_query::DepotEntry)| {
             let depot = &self.depots[id as usize];
-            (depot.evicted || (entry.retired_at.is_some() && !depot.released)).then_some(id)
+            let is_retired = entry.retired_at.is_some();
+            ((depot.evicted || (is_retired && !depot.released)) && !(is_retired && self.lingers(id))).then_some(id)
         };
         for depot in (0..).zip(&self.catalog.depots).filter_map(waiting).collect::<Vec<_>>() {
             self.mark_departing(depot);
@@ -278,25 +288,41 @@ impl State {
             match self.depots[depot as usize].cohort {
                 None if self.departing.contains(&depot) => self.release(depot),
                 Some(id) if self.hub_of(depot).is_none() && self.cohorts[&id].members.is_subset(&self.departing) => {
-                    for (key, span) in self.cohorts[&id].intervals.iter().collect::<Vec<_>>() {
-                        self.set_part(id, key, None);
-                        self.enter(key, span);
-                    }
-                    self.end_waits(id);
-                    self.cohorts[&id].members.clone().into_iter().for_each(|member| self.release(member));
-                    self.unsettled.extend(self.cohorts[&id].grants.amounts().map(|(cell, _)| cell));
-                    self.fence(id);
+                    self.dissolve(id);
                 }
+                Some(id) if !self.is_replaying_older => self.leave_remnants(id),
                 _ => {}
+            }
+        }
+        for id in BTreeSet::from_iter(self.standing_remnants().map(|(id, _)| id)) {
+            let cohort = &self.cohorts[&id];
+            if cohort.members.is_subset(&self.departing) && !self.is_live(cohort) {
+                cohort.hub.into_iter().for_each(|hub| self.orphan(hub));
+                self.dissolve(id);
             }
         }
     }
 
-    /// The depots that need a reset and cannot have it yet, each with the depots that it is waiting for.
+    /// Lets a whole orphan go. Its part of `latest` is dropped, and its open windows keep an unknown part.
+    fn dissolve(&mut self, id: CohortId) {
+        for (key, span) in self.cohorts[&id].intervals.iter().collect::<Vec<_>>() {
+            self.set_part(id, key, None);
+            self.enter(key, span);
+        }
+        self.end_waits(id);
+        self.cohorts[&id].members.clone().into_iter().for_each(|member| self.release(member));
+        self.unsettled.extend(self.cohorts[&id].grants.amounts().map(|(cell, _)| cell));
+        self.clear_remnants(id);
+        self.fence(id);
+    }
+
+    /// The depots whose values since a reset are left out of some rows, each with the depots that those are waiting for.
     pub fn awaited_depots(&self) -> impl Iterator<Item = (&str, Vec<&str>)> {
         let entry = |id: DepotId| &self.catalog.depots[id as usize];
-        self.departing.iter().filter(move |&&id| entry(id).retired_at.is_none()).filter_map(move |&id| {
-            let members = self.cohorts[&self.depots[id as usize].cohort?].members.difference(&self.departing);
+        let waits = self.standing_remnants().filter(|(_, remnant)| !remnant.withheld.cells.is_empty());
+        let waits = waits.map(|(cohort, remnant)| (remnant.depot, cohort));
+        waits.filter(move |&(id, _)| entry(id).retired_at.is_none()).filter_map(move |(id, cohort)| {
+            let members = self.cohorts[&cohort].members.difference(&self.departing);
             let names = Vec::from_iter(members.map(|&other| &*entry(other).name));
             Some((&*entry(id).name, names)).filter(|it| !it.1.is_empty())
         })
@@ -318,7 +344,7 @@ impl State {
         }
     }
 
-    fn release(&mut self, id: DepotId) {
+    pub(super) fn release(&mut self, id: DepotId) {
         self.departing.remove(&id);
         assert!(self.hub_of(id).is_none(), "a depot is released only once no report can move its cursor");
         self.transfer(id, None);

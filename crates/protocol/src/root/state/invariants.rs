@@ -20,6 +20,7 @@ impl State {
             let is_leaving = self.hub_of(depot).is_none() || self.depots[depot as usize].evicted;
             assert!(is_leaving, "departing depot {depot} has no hub, or one that is told to park it");
         }
+        assert!(self.standing_remnants().all(|(id, _)| self.cohorts.contains_key(&id)), "a remnant is in a cohort");
         assert!(self.placement.is_consistent(), "the indexes of standby links are out of date");
     }
 
@@ -29,11 +30,9 @@ impl State {
             for &member in &cohort.members {
                 assert_eq!(self.depots[member as usize].cohort, Some(id), "depot {member} knows its cohort");
             }
-            assert!(cohort.hub.is_some() || !cohort.members.is_empty(), "an orphan goes with its last member");
-            assert!(
-                !cohort.members.is_empty() || cohort.intervals.len() == 0,
-                "an empty cohort has no part in any row"
-            );
+            let is_empty = cohort.members.is_empty() && self.remnants_in(id).next().is_none();
+            assert!(cohort.hub.is_some() || !is_empty, "an orphan goes with its last member");
+            assert!(!is_empty || cohort.intervals.len() == 0, "an empty cohort has no part in any row");
         }
         for (id, depot) in (0..).zip(&self.depots) {
             let is_listed = |cohort| self.cohorts.get(&cohort).is_some_and(|cohort| cohort.members.contains(&id));

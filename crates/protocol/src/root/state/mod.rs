@@ -2,7 +2,7 @@
 //!
 //! | Subject | Modules |
 //! |---|---|
-//! | Whether answers are right | `admin`, `cohort`, `report`, `handover`, `offers`, `ownership`, `loss_history`, `ledger`, `rows` |
+//! | Whether answers are right | `admin`, `cohort`, `report`, `handover`, `remnants`, `offers`, `ownership`, `loss_history`, `ledger`, `rows` |
 //! | Whether they are on time | `hubs`, `liveness`, `placement`, `allowance`, `review_queue`, `budget`, `meter` |
 //! | Tokens, revocations and the audit log; invitations and releases | `access`, `registry` |
 //! | Whether an operator's change is safe to make | `vetting` |
@@ -40,6 +40,7 @@ mod ownership;
 pub(super) mod paging;
 mod placement;
 pub(super) mod registry;
+pub(super) mod remnants;
 mod report;
 mod review_queue;
 pub(super) mod revisions;
@@ -66,6 +67,7 @@ use self::ledger::Ledger;
 use self::meter::Meter;
 use self::placement::Placement;
 use self::registry::Registry;
+use self::remnants::Remnant;
 use self::review_queue::ReviewQueue;
 use self::rows::{Coverage, Edit, Holds};
 use self::timeline::Timeline;
@@ -129,6 +131,8 @@ pub struct State {
     excursions: Shared<ExcursionRecord>,
     backlog: Backlog,
     pub(super) timeline: Shared<Timeline>,
+    #[serde(with = "tiertrack_query::format::added")]
+    pub(super) remnants: Shared<Vec<Remnant>>,
 
     /// Derived from the rest.
     #[serde(skip)]
@@ -178,6 +182,7 @@ impl State {
             self.access.trim_audit(self.is_replaying_older);
         }
         self.applied.version = self.version;
+        self.forget_remnants();
         self.publish();
         self.is_replaying_older = false;
         std::mem::take(&mut self.applied)
@@ -235,6 +240,7 @@ impl State {
             excursions: self.excursions.clone(),
             backlog: self.backlog.clone(),
             timeline: self.timeline.clone(),
+            remnants: self.remnants.clone(),
             index: Shared::default(),
             totals: Totals::default(),
             extremes: Extremes::default(),

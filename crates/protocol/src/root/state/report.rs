@@ -49,7 +49,9 @@ impl State {
             return self.orphan(hub);
         }
         let thaws = |it: &MemberReport| self.departing.contains(&it.depot) && it.cursor != self.cursor(it.depot);
-        if report.members.iter().any(thaws) {
+        let has_remnants = self.remnants_in(id).next().is_some();
+        let is_a_piece = matches!(report.staging, Staging::Keep(..));
+        if report.members.iter().any(thaws) || (has_remnants && report.remains.is_none() && !is_a_piece) {
             tracing::warn!(
                 hub = self.catalog.hubs[hub as usize].name,
                 "a hub is back with word of a disk that has been replaced since; recalling its depots"
@@ -110,6 +112,9 @@ impl State {
         self.applied
             .mail
             .push((link, Mail::Acknowledge { applied: (report.generation, report.seq), now: report.ack_now }));
+        if let Some(remains) = report.remains.filter(|_| has_remnants) {
+            self.take_remains(id, remains);
+        }
         if !report.parked.is_empty() {
             for (depot, spans) in report.parked {
                 self.park(id, depot, spans);
@@ -224,6 +229,8 @@ impl State {
                 .entries
                 .iter()
                 .all(|(&key, &span)| self.cell_is_sane(key, span) && span.width() == 0 && has_ended(key))
+            && report.remains.iter().flatten().all(|(&key, &span)| self.cell_is_sane(key, span))
+            && report.remains.as_ref().is_none_or(|it| self.has_room(id, &[], it.len()))
             && self.can_stage(id, report)
             && self.has_room(id, &[], report.changes.len())
             && report.parked.is_sorted_by(|a, b| a.0 < b.0)
@@ -244,6 +251,7 @@ impl State {
     pub(super) fn has_room(&self, id: CohortId, joining: &[(DepotId, Time)], changes: usize) -> bool {
         let Cohort { members, intervals, .. } = &self.cohorts[&id];
         let depots = members.iter().copied().chain(joining.iter().map(|&(depot, _)| depot));
+        let depots = depots.chain(self.remnants_in(id).map(|remnant| remnant.depot));
         let (needed, mut room) = (intervals.len() + changes, 0);
         // The first depot is nearly always enough.
         needed <= MOST_OPEN_WINDOWS

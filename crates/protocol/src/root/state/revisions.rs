@@ -158,6 +158,7 @@ impl State {
         let exists = |query| self.index.has_query(query);
         report.changes.retain(|(key, _)| exists(key.id.query));
         report.entries.retain(|key, _| exists(key.id.query));
+        report.remains.iter_mut().for_each(|remains| remains.retain(|key, _| exists(key.id.query)));
 
         let outstanding = &mut self.cohort(id).revisions.outstanding;
         while outstanding.pop_front_if(|(count, _)| *count <= report.revisions).is_some() {}

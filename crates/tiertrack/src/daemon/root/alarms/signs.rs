@@ -118,12 +118,12 @@ impl Signs {
         self
     }
 
-    /// Adds the depots that cannot be reset yet, each with those that it is waiting for.
+    /// Adds the depots that some rows leave behind since a reset, each with those that it is waiting for.
     pub fn with_waits(mut self, waits: Vec<(String, String)>) -> Self {
         for (depot, others) in waits {
             let reason = format!(
-                "its readings do not count until these are back, or are retired from the fleet: {others}. Its old values are \
-                 known only in a sum with theirs"
+                "rows over `latest` that it shares with these keep its values from before its reset, until they are back or \
+                 are retired from the fleet: {others}. Its old values are known only in a sum with theirs"
             );
             self.of.insert(Trouble::Waiting(depot), Sign::Present { reason, patience: WAITING_FOR });
         }
