@@ -67,8 +67,8 @@ Six, in which an interval missed the truth, have been neither met again nor expl
 | A silent hub keeps its depots while commits are slow | Listed |
 | A restarted depot waits while the budget is short | [Shortened](copy-displaces-connected-depot.md), and listed with the burst of recoveries |
 | A hub whose handshakes break waits 20 s | Listed with the same |
-| A backlog is slow with no spare budget, and its depot was stale in the last step | The last step is [fixed](stale-at-the-end-of-a-backlog.md). Promise 6 lets a backlog wait while half the limit is in use, but one that takes hours under a tight limit is listed |
 | Over forty fallbacks | [Fixed](stale-in-a-double-fault.md) |
+| A backlog is slow with no spare budget, and its depot was stale in the last step | The last step is [fixed](stale-at-the-end-of-a-backlog.md). Promise 6 lets a backlog wait while half the limit is in use, and under a tight limit it [now goes between reports](backlog-without-spare-budget.md) |
 | A beat of 3 s and a few lost packets | Listed |
 | A row is held until an absent depot is back | No bug. Rows must be current only once every depot has a path, and a held row says what it covers |
 | A row is held for good after a lost disk | Listed. [Two lost disks in one window](stale-seeds.md) are fixed |

@@ -16,8 +16,6 @@ carries on if its backlog begins with just those.
 `a_backlog_keeps_its_name_while_the_root_forgets_its_oldest_windows`, `a_backlog_arrives_over_a_slow_link_that_is_never_up_for_long_enough`.
 
 **Cost.** The wire has `Piece`, `NextPiece` and two fields in the welcome. An absent depot is parked later, so if its hub dies meanwhile,
-rows with a relative bound may be held until it is back. A backlog still begins again if its hub restarts or its depot moves to another.
+rows with a relative bound may be held until it is back.
 
-**What is left.** Each piece waits for the last, and each backlog for the one before. On a path with 200 ms of delay, small uploads in a row take over
-10 s, whatever the budget. Their depot is then stale while ingress is under half the limit, which promise 6 does not excuse. No other depot is.
-`known_issue_a_depot_that_uploads_history_over_a_slow_path_is_stale_with_budget_to_spare` shows it.
+**What was left.** A backlog [began again when its hub restarted](backlog-restarts-with-its-hub.md), and [was slow on a slow path](history-on-a-slow-path.md).

@@ -250,7 +250,7 @@ pub struct Welcome {
     pub heartbeat: HubHeartbeat,
     #[serde(with = "tiertrack_query::format::added")]
     pub received: Option<Received>,
-    /// The hub is staging a backlog of this depot's, which would begin again at another.
+    /// The hub is staging a backlog of this depot's, which would have to be sent again to another.
     #[serde(with = "tiertrack_query::format::added")]
     pub is_staging: bool,
     /// The tag of the config's labels, which its digest leaves out.
@@ -259,6 +259,9 @@ pub struct Welcome {
     /// As in the [`Place`], while the depot has yet to report above its floor.
     #[serde(with = "tiertrack_query::format::added")]
     pub past: Option<Arc<Past>>,
+    /// As in the [`Place`]. A first report that ends just there makes the same backlog again.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub staged_through: Option<Time>,
 }
 
 /// The start of a backlog that the depot was sending when its last session ended.
@@ -674,6 +677,9 @@ pub struct Place {
     pub past: Option<Arc<Past>>,
     #[serde(with = "tiertrack_query::format::added")]
     pub withheld: Vec<Withheld>,
+    /// The time of the cursor that ends a backlog of its own, if the root has part of that.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub staged_through: Option<Time>,
 }
 
 /// What has been spent or granted in each 10 s of the last minute, the latest first, in 200ths of a minute's limit.

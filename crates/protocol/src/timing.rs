@@ -114,6 +114,9 @@ pub(crate) const LONG_BACKLOG: Duration = hours(1);
 pub(crate) const OLD_ENTRY_EVERY: Duration = millis(500);
 /// How long a depot's link should take to carry a piece of a backlog. A hub answers a frame that is still arriving as often.
 pub(crate) const PIECE_TAKES: Duration = millis(500);
+/// With no budget to spare, a backlog may slow its hub's reports until they are this far apart. One more such gap, while a piece
+/// waits for credit, still leaves depots within [`LEAST_FRESHNESS`].
+pub(crate) const PROMPT_REPORTS: Duration = millis(2700);
 /// How long a hub keeps the pieces of a backlog whose depot has gone away.
 pub(crate) const PIECES_KEPT: Duration = hours(1);
 /// How long a backlog that is all at the root waits for its depot's next report: a round trip and a few lost packets.

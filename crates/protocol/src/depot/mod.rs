@@ -627,7 +627,8 @@ impl<L: Log> Depot<L> {
             return Ok(());
         }
         let counted = Counted::new(&self.log, &self.numbering.layout, from, &self.history);
-        let limit = counted.limit(to.min(self.sealed).min(counted.end_of_range(loss)), self.confirmed);
+        let limit =
+            counted.limit(to.min(self.sealed).min(counted.end_of_range(loss.min(session.furthest()))), self.confirmed);
         if limit <= from.time {
             session.await_beat(now.mono);
             return Ok(());

@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::Arc;
 
-use tiertrack_query::{Allowance, Evaluator, ExcursionEvent, Floor, Log, Mark, MeasureNo, Time};
+use tiertrack_query::{Allowance, Evaluator, ExcursionEvent, Floor, Log, Mark, MeasureNo, Step, Time};
 
 use super::archive::Archiver;
 use super::counted::Counted;
@@ -18,7 +18,7 @@ use super::numbering::Numbering;
 use super::silence::{freshness, silent};
 use super::tallying::Tallying;
 use super::upload::{Trickle, Upload};
-use crate::backlog::{MOST_LATE, STEP_ENTRIES, is_backlog};
+use crate::backlog::{MOST_LATE, MOST_OLD, STEP_ENTRIES, is_backlog};
 use crate::clock::PeerClock;
 use crate::intervals::merge_into;
 use crate::message::{DepotReport, DepotToHub, HubHeartbeat, Received, Welcome};
@@ -31,6 +31,8 @@ use crate::{Conn, Cursor, Intervals, Lasts, Losses, Silent, Tuning};
 const FIRST_STEP_ENTRIES: usize = 50;
 /// The last step of a long catch-up takes a whole hour, unless that has more entries than this.
 const LAST_STEP_ENTRIES: usize = 200_000;
+/// A backlog with fewer entries than this takes in what follows it, up to as many. It is one piece from a hub at its largest.
+const SMALL_BACKLOG: usize = 20_000;
 /// One step of a catch-up is a few tenths of a second of work, so that the depot keeps taking readings.
 const STEP_READINGS: u64 = 1_000_000;
 
@@ -57,8 +59,12 @@ pub(super) struct Session {
     /// Whether that report is to go in pieces.
     is_backlog: bool,
     upload: Option<Upload>,
+    /// The size that the last one's pieces had reached.
+    piece_bytes: usize,
     /// What the hub has of a backlog from an earlier session, until the first report.
     received: Option<Received>,
+    /// Where a backlog ends that the root has part of, until the first report.
+    staged_through: Option<Time>,
     trickle: Trickle,
     has_reported: bool,
     /// It is catching up or cannot seal its log, so it would be no more current at another hub.
@@ -100,7 +106,9 @@ impl Session {
             untaken: None,
             is_backlog: false,
             upload: None,
+            piece_bytes: 0,
             received: welcome.received,
+            staged_through: welcome.staged_through.filter(|&time| time > cursor.time),
             trickle: Trickle::default(),
             has_reported: false,
             is_held_up: welcome.is_staging,
@@ -127,7 +135,7 @@ impl Session {
         if !self.is_backlog {
             return Some(report);
         }
-        self.upload = Some(Upload::new(report, received, mono));
+        self.upload = Some(Upload::new(report, received, mono).with_piece_bytes(self.piece_bytes));
         None
     }
 
@@ -141,7 +149,7 @@ impl Session {
         let Some((piece, report)) = self.upload.as_mut().filter(is_due).map(|upload| upload.next(mono)) else {
             return Vec::new();
         };
-        self.upload.take_if(|_| report.is_some());
+        self.piece_bytes = self.upload.take_if(|_| report.is_some()).map_or(self.piece_bytes, |it| it.piece_bytes());
         [piece].into_iter().chain(report.map(DepotToHub::Report)).collect()
     }
 
@@ -201,6 +209,11 @@ impl Session {
         (log_time - CURSOR_ROUNDING / 4).max(self.cursor.time + 1)
     }
 
+    /// The next report should go no further than this.
+    pub fn furthest(&self) -> Time {
+        self.staged_through.unwrap_or(Time::MAX)
+    }
+
     pub fn reported(&self) -> Time {
         self.cursor.time
     }
@@ -213,6 +226,11 @@ impl Session {
     /// Nothing more is due until the hub's next beat.
     pub fn await_beat(&mut self, mono: Mono) {
         self.next_beat = self.hub.at(mono).next_multiple(self.tuning.beat);
+    }
+
+    fn is_backlog_step(&self, step: &Step, since: Time) -> bool {
+        let (entries, excursions) = (step.entries.clone(), step.excursions.clone());
+        is_backlog(&self.numbering.layout, &DepotReport { entries, excursions, ..DepotReport::default() }, since)
     }
 
     /// Moves towards `to`, but not past `limit`.
@@ -236,11 +254,17 @@ impl Session {
         let mut step = self.evaluator.advance(log, to.min(limit), most, STEP_READINGS)?;
         // Only a long backlog may keep a depot stale, so the step that would leave a short one takes that too. But not after
         // a link has dropped in the middle of such a step: it ends at the present, so it would begin anew every time.
+        let has_more = self.evaluator.time() < to.min(limit);
         let is_last_step = (old.time + 1..=self.evaluator.time()).contains(&(to - LONG_BACKLOG))
-            && self.evaluator.time() < to.min(limit)
+            && has_more
             && self.received.is_none();
-        if is_last_step {
-            let rest = self.evaluator.advance(log, to.min(limit), LAST_STEP_ENTRIES, STEP_READINGS)?;
+        let is_again = self.staged_through.take().is_some();
+        // Each backlog waits for the one before to count, so small ones that follow each other go as one.
+        let room = SMALL_BACKLOG.saturating_sub(step.entries.len() + step.excursions.len());
+        let may_grow = has_more && room > 0 && self.is_backlog && self.is_backlog_step(&step, old.time);
+        if is_last_step || (has_more && is_again) || may_grow {
+            let most = if is_last_step || is_again { LAST_STEP_ENTRIES } else { room };
+            let rest = self.evaluator.advance(log, to.min(limit), most, STEP_READINGS)?;
             rest.entries
                 .into_iter()
                 .for_each(|(key, span)| merge_into(&mut step.entries, key, measures[key.id as usize].rule, span));
@@ -305,6 +329,7 @@ impl Session {
         };
         self.is_backlog = self.trickle.overflows(layout, &report, old.time, mono)
             || is_backlog(layout, &report, old.time)
+            || (is_again && report.entries.len() + report.excursions.len() > MOST_OLD)
             || (is_last_step && report.entries.len() + report.excursions.len() > MOST_LATE);
         report.behind = time < to || self.is_backlog;
         self.untaken = report.behind.then_some(time);

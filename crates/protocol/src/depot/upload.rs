@@ -46,6 +46,14 @@ impl Upload {
         Upload { items, report, sent, bytes, sent_at: None, quickest: Duration::MAX, next_at: mono }
     }
 
+    pub fn with_piece_bytes(self, bytes: usize) -> Upload {
+        Upload { bytes: self.bytes.max(bytes), ..self }
+    }
+
+    pub fn piece_bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn due_at(&self) -> Option<Mono> {
         self.sent_at.is_none().then_some(self.next_at)
     }

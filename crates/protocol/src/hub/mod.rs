@@ -115,6 +115,8 @@ pub struct Hub {
     offered: BTreeMap<String, Offered>,
     /// When a member was last parked, or all of them were away.
     parked_at: Mono,
+    /// When there was last budget to spare.
+    spare_at: Mono,
     allowances: Allowances,
     schedule: Schedule,
     inquiries: Vec<PendingInquiry>,
@@ -159,6 +161,7 @@ impl Hub {
             offers_at: (Mono::ZERO, Mono::ZERO),
             offered: BTreeMap::new(),
             parked_at: Mono::ZERO,
+            spare_at: clock,
             allowances: Allowances::default(),
             schedule: Schedule::default(),
             inquiries: Vec::new(),

@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use fastrand::Rng;
+use tiertrack_protocol::time::Duration;
 use tiertrack_query::{Millis, Reading};
 
 use super::after;
@@ -206,11 +207,9 @@ fn a_long_catch_up_waits_for_spare_budget_from_its_start() {
     deliver(&mut world, 2, 8 * 3999, |_, _| {});
 }
 
-/// Promise 6 excuses an upload only while ingress is at half the limit. But each piece waits for the last to be answered, and
-/// each backlog for the last to count, so on slow paths they take their time and leave the budget unused.
+/// Promise 6 excuses an upload only while ingress is at half the limit, and the oracle sees to that.
 #[test]
-#[should_panic(expected = "a depot with a path is stale")]
-fn known_issue_a_depot_that_uploads_history_over_a_slow_path_is_stale_with_budget_to_spare() {
+fn a_depot_that_uploads_history_over_a_slow_path_is_not_stale_with_budget_to_spare() {
     let mut plan = plan(2, 3, by_sensor(60_000));
     (plan.tuning.limit_ppm, plan.weather.latency, plan.commit_delay) = (1_000_000, 200, 300);
     let mut world = network(plan, 1);
@@ -218,6 +217,19 @@ fn known_issue_a_depot_that_uploads_history_over_a_slow_path_is_stale_with_budge
         let end = 600 * (10 - second) + 1;
         (second < 10).then(|| upload(world, 0, end - 600..end, 60_000));
     });
+}
+
+/// No cursor can pass a batch until all of it has crossed the link, and that takes this one half a minute.
+#[test]
+#[should_panic(expected = "it is stale with budget to spare")]
+fn known_issue_a_depot_is_stale_while_its_link_carries_a_large_batch() {
+    let mut plan = plan(2, 12, by_sensor(600_000));
+    plan.tuning.limit_ppm = 1_000_000;
+    let mut world = network(plan, 1);
+    slow_down(&mut world);
+    upload(&mut world, 0, 1..2000, 600_000);
+    world.run_for(15_000).unwrap();
+    assert!(!world.shown.0.sources[0].stale, "it is stale with budget to spare");
 }
 
 /// The hub welcomes it at the cursor that is held, which no disk has any more. The oracle sees to it that none of that counts.
@@ -257,16 +269,57 @@ fn a_backlog_makes_no_other_depot_stale_under_a_limit_that_is_a_few_pieces_a_min
     deliver(&mut world, 1, 3 * 1999, |_, _| {});
 }
 
-/// Known issue. The root drops a backlog's pieces when its depot is adopted, as it is by a hub that has restarted.
+/// At one piece a minute, this takes over a quarter of an hour.
 #[test]
-#[should_panic(expected = "it never arrived")]
-fn known_issue_a_backlog_begins_again_when_its_hub_restarts() {
-    let mut world = network(plan(1, 8, by_sensor(600_000)), 1);
+fn a_backlog_arrives_under_a_limit_that_routine_reports_alone_fill() {
+    let questions = [("q0".to_owned(), by_sensor(600_000))].into();
+    let mut plan = Plan { retention: DAY, ..Plan::quiet(&[2, 1], 5, questions) };
+    (plan.tuning.limit_ppm, plan.tuning.beat) = (6000, Duration::from_secs(1));
+    let mut world = network(plan, 1);
+    world.run_for(60_000).unwrap();
     upload(&mut world, 0, 1..2000, 600_000);
-    deliver(&mut world, 1, 8 * 1999, |world, second| {
-        if second % 60 == 59 {
-            after(world, Action::Kill { node: Node::Hub(0) }, 0);
-            after(world, Action::Start { node: Node::Hub(0) }, 0);
+    deliver(&mut world, 1, 5 * 1999, |_, _| {});
+}
+
+/// Has a hub restart once a minute. A backlog takes over two to reach the root.
+fn restart_each_minute(world: &mut World, second: i64) {
+    if second % 60 == 59 {
+        after(world, Action::Kill { node: Node::Hub(0) }, 0);
+        after(world, Action::Start { node: Node::Hub(0) }, 0);
+    }
+}
+
+#[test]
+fn a_backlog_carries_on_when_its_hub_restarts() {
+    for is_reading in [false, true] {
+        let mut world = network(plan(1, 8, by_sensor(600_000)), 1);
+        upload(&mut world, 0, 1..2000, 600_000);
+        is_reading.then(|| after(&mut world, Action::Silence { depot: 0, millis: 0 }, 0));
+        deliver(&mut world, 1, 8 * 1999, restart_each_minute);
+    }
+}
+
+/// The root has room for one with their hub, and sets the other aside.
+#[test]
+fn two_backlogs_carry_on_when_their_hub_restarts() {
+    let mut world = network(plan(2, 8, by_sensor(600_000)), 2);
+    (0..2).for_each(|depot| upload(&mut world, depot, 1..2000, 600_000));
+    deliver(&mut world, 2, 8 * 1999, restart_each_minute);
+    (0..400).for_each(|second| (restart_each_minute(&mut world, second), world.run_for(1000).unwrap()).1);
+    assert_eq!(world.shown.0.sources[1].readings, 8 * 1999);
+}
+
+#[test]
+fn a_backlog_carries_on_when_its_depot_moves() {
+    let questions = [("q0".to_owned(), by_sensor(600_000))].into();
+    let mut world = network(Plan { retention: DAY, ..Plan::quiet(&[1, 0], 24, questions) }, 1);
+    upload(&mut world, 0, 1..2000, 600_000);
+    deliver(&mut world, 1, 24 * 1999, |world, second| {
+        let node = Node::Hub((second / 40 % 2) as usize);
+        match second % 40 {
+            20 => after(world, Action::Kill { node }, 0),
+            39 => after(world, Action::Start { node }, 0),
+            _ => {}
         }
     });
 }

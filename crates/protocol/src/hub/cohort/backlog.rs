@@ -8,7 +8,7 @@
 //! By the time that the root has them all, that cursor is old. So the depot is asked for its next report, and the hub's own
 //! then tells the root to publish the backlog together with that.
 //!
-//! A backlog is named by a digest of its content. One that is made again, as under a new layout, carries on where it was.
+//! A backlog is named by a digest of its content. One that is made again, as under a new layout or at another hub, carries on where it was.
 
 use std::ops::RangeInclusive;
 
@@ -26,8 +26,10 @@ use crate::validate::{Fault, MOST_STAGED};
 
 /// Each piece waits for the last to be acknowledged, and is sized by what that cost to take an eighth of the hub's share of a
 /// minute, within these bounds. One that goes just as the spare budget runs out then still leaves room for reports.
-const PIECE_BYTES: RangeInclusive<usize> = 300..=4000;
-/// The first is the smallest, and the largest takes a few hundredths of a second to encode.
+const PIECE_BYTES: RangeInclusive<usize> = 300..=16_000;
+/// While routine reports leave no spare budget at all, a piece takes this part of the share instead.
+const TRICKLE_SHARE: usize = 32;
+/// The first is the smallest, unless the share allows more. The largest takes a few hundredths of a second to encode.
 const PIECE_ENTRIES: RangeInclusive<usize> = 1000..=20_000;
 
 /// The pieces that a depot has sent ahead of a report. They outlast its link, and its parking.
@@ -130,6 +132,7 @@ impl Hub {
     /// Sends the next piece, or publishes a backlog whose pieces are all at the root. The root keeps one for each hub.
     pub(crate) fn stage_backlog(&mut self) {
         let (clock, has_spare) = (self.clock, self.has_spare_budget());
+        self.spare_at = if has_spare { clock } else { self.spare_at };
         if self.arriving.values().any(|arriving| clock - arriving.heard_at >= PIECES_KEPT) {
             let idle = self.arriving.extract_if(.., |_, arriving| clock - arriving.heard_at >= PIECES_KEPT);
             // Its next report would lack them.
@@ -152,11 +155,14 @@ impl Hub {
             return self.publish_if_due(id);
         }
         *staged_at = None;
-        let is_its_turn = has_spare || clock - *moved_at >= LONGEST_WAIT_FOR_SPARE;
+        // Where routine reports alone use the budget, there will never be any to spare. But they need not be as frequent as that.
+        let is_trickle = clock - self.spare_at >= LONGEST_WAIT_FOR_SPARE && self.schedule.is_prompt_since(*moved_at);
+        let is_its_turn = has_spare || is_trickle || clock - *moved_at >= LONGEST_WAIT_FOR_SPARE;
         if let Some(root_clock) = self.uplink.root_clock().filter(|_| is_its_turn && !self.uplink.is_blocked()) {
             *moved_at = clock;
-            let bytes = (self.share as usize / 8).clamp(*PIECE_BYTES.start(), *PIECE_BYTES.end());
-            let range = items.piece(sent(id), *piece, bytes);
+            let bytes = self.share as usize / if is_trickle { TRICKLE_SHARE } else { 8 };
+            let bytes = bytes.clamp(*PIECE_BYTES.start(), *PIECE_BYTES.end());
+            let range = items.piece(sent(id), (*piece).max(bytes / 4), bytes);
             let (count, (entries, events)) = (range.len(), items.get(range));
             let report = stream.stage(id, entries.iter().copied().collect(), events.to_vec(), root_clock.at(clock));
             let cost = self.uplink.send(&HubToRoot::Report(report), &mut self.out).max(1) as usize;

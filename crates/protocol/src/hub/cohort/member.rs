@@ -65,6 +65,8 @@ pub(crate) struct Member {
     pub past: Option<Arc<Past>>,
     /// From that or the last sync.
     pub withheld: Vec<Withheld>,
+    /// From the place that it came by.
+    pub staged_through: Option<Time>,
     batches: VecDeque<(Time, Spans<Cell>, Vec<ExcursionEvent>)>,
     /// A report that must not go up at once. And then that backlog, until the root has acknowledged its cursor.
     pub(super) backlog: Option<Box<Backlog>>,
@@ -109,6 +111,7 @@ impl Member {
             lists: Lists::default(),
             past: place.past,
             withheld: place.withheld,
+            staged_through: place.staged_through,
             batches: VecDeque::new(),
             backlog: None,
             published: None,

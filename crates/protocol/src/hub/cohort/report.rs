@@ -214,7 +214,7 @@ impl Hub {
             adopted().filter(|(_, member)| member.is_leaving()).map(|(&depot, _)| depot).collect();
         if depots.is_empty() && self.clock - self.parked_at >= PARK_EVERY {
             let patience = if self.has_spare_budget() { PARK_AFTER } else { PARK_AFTER_WHEN_SHORT };
-            // Parking would drop the pieces that the root has. Staging needs nothing more of the depot, so it will end.
+            // Staging needs nothing more of the depot, so it will end. Parking would stop it until the depot was back.
             let longest_away =
                 adopted().filter(|(_, member)| !member.is_staging()).min_by_key(|(_, member)| member.heard_at());
             depots.extend(

@@ -507,6 +507,8 @@ impl Hub {
         let member = depot.and_then(|it| self.members.get(&it));
         let past = member.map(|it| &it.past).or(link.place.as_ref().map(|it| &it.past));
         let past = past.filter(|_| frozen || cursor.is_at_floor()).cloned().flatten();
+        let staged_through = member.map(|it| it.staged_through).or(link.place.as_ref().map(|it| it.staged_through));
+        let staged_through = staged_through.flatten().filter(|&time| time > cursor.time);
         let config = link.config.clone().expect("a member and a place each come with a config");
         let labels = config.layout.labels.tag();
         let (digest, config) = (config.digest, Some(config).filter(|config| has != Some(config.digest)));
@@ -529,6 +531,7 @@ impl Hub {
             is_staging: depot.and_then(|depot| self.members.get(&depot)).is_some_and(Member::is_staging),
             labels,
             past,
+            staged_through,
         };
         self.send(conn, &HubToDepot::Welcome(Box::new(welcome)));
     }

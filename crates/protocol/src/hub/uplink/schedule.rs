@@ -9,7 +9,7 @@ use crate::hub::cohort::member::Member;
 use crate::message::HubToRoot;
 use crate::packets::IN_USE_PERCENT;
 use crate::time::{Duration, Mono};
-use crate::timing::{ANSWER, BURST_LULL, BURST_WAIT, GATHER, STEADY};
+use crate::timing::{ANSWER, BURST_LULL, BURST_WAIT, GATHER, PROMPT_REPORTS, STEADY};
 
 #[derive(Default)]
 pub(crate) struct Schedule {
@@ -20,6 +20,8 @@ pub(crate) struct Schedule {
     revised: i64,
     /// A report is wanted ahead of the beat.
     is_hurried: bool,
+    /// When the last two beats' reports were made, the latest first.
+    reported_at: [Mono; 2],
 }
 
 impl Schedule {
@@ -29,6 +31,11 @@ impl Schedule {
 
     pub fn is_hurried(&self) -> bool {
         self.is_hurried
+    }
+
+    /// Whether there have been two reports since this time, with so little between them that a short message could have gone too.
+    pub fn is_prompt_since(&self, since: Mono) -> bool {
+        self.reported_at[1] > since && self.reported_at[0] - self.reported_at[1] <= PROMPT_REPORTS
     }
 
     pub fn has_reported(&self, beat: i64) -> bool {
@@ -121,6 +128,9 @@ impl Hub {
             }
             self.schedule.is_hurried = false;
             self.schedule.reported = if is_routine { beat } else { self.schedule.reported };
+            if is_routine {
+                self.schedule.reported_at = [self.clock, self.schedule.reported_at[0]];
+            }
             self.lend();
         }
         if is_routine && std::mem::replace(&mut self.schedule.spoke, beat) < beat {

@@ -37,6 +37,9 @@ pub(crate) struct Depot {
     pub turns_since_restore: u8,
     #[serde(with = "tiertrack_query::format::added")]
     pub chronicle: Chronicle,
+    /// Part of a backlog that no hub is sending at present.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub(super) staged: Option<super::staged::Staged>,
 }
 
 impl Default for Depot {
@@ -53,6 +56,7 @@ impl Default for Depot {
             released: false,
             turns_since_restore: 0,
             chronicle: Chronicle::default(),
+            staged: None,
         }
     }
 }

@@ -71,6 +71,7 @@ impl State {
                 config: None,
                 past: self.past(depot),
                 withheld: self.withheld(depot),
+                staged_through: self.staged_through(depot),
             };
             let refusal = || Place { verdict: Some(verdict), depot, ..Place::default() };
             (entry.name.clone(), Some(if verdict.1 == Verdict::Admitted { place } else { refusal() }))
@@ -239,7 +240,7 @@ impl State {
     }
 
     pub(super) fn transfer(&mut self, depot: DepotId, to: Option<CohortId>) {
-        self.drop_staged(depot, true);
+        self.move_staged(depot, to);
         self.depots[depot as usize].evicted = false;
         if let Some(from) = std::mem::replace(&mut self.depots[depot as usize].cohort, to) {
             self.cohort(from).members.remove(&depot);

@@ -58,6 +58,9 @@ impl State {
             );
             return self.orphan(hub);
         }
+        if self.takes_up_staged(id, &report) {
+            return self.fence(id);
+        }
         self.charge_queries(&report, bytes);
         self.measure(id, &report, bytes);
 
@@ -75,8 +78,8 @@ impl State {
             let before = self.cursor(member.depot);
             self.move_depot(member.depot, member.cursor, &member.per_depot);
             self.take_excursions(member.depot, before, &member.excursions);
-            self.drop_staged(member.depot, false);
             self.take_times(member, before);
+            self.drop_staged(member.depot);
             let depot = &mut self.depots[member.depot as usize];
             depot.reported.silent.apply(&member.silent);
             if has_moved && !self.is_replaying_older {

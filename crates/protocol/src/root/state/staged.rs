@@ -1,11 +1,17 @@
 //! Entries and events that a hub has sent ahead of the cursor that covers them. They are in no answer until that cursor arrives.
+//!
+//! A cohort has the one backlog that its hub is sending. Any other is set aside with its depot, and outlasts any number of moves. It is
+//! taken up again only if a hub names it, and its name is a digest of the cursor that it starts from and of all that it holds.
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Cell, DepotId, ExcursionEvent, Shared, Spans};
+use tiertrack_query::{Cell, DepotId, ExcursionEvent, Shared, Spans, Time};
 
 use crate::message::{BacklogId, CohortId, HubReport, Staging};
 use crate::root::State;
 use crate::validate::{MOST_STAGED, are_sane_events, most_staged};
+
+/// A hub begins a backlog only when it has none to carry on with, so few are ever set aside. Beyond this many, the smallest goes.
+const ASIDE_FOR_A_HUB: usize = 2;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Staged {
@@ -58,9 +64,12 @@ impl State {
     /// ahead of their depot's others in the report.
     pub(super) fn take_entries(&mut self, cohort: CohortId, report: &mut HubReport) {
         let (staging, entries) = (report.staging, std::mem::take(&mut report.entries));
+        if let Staging::Keep(id, _) = staging {
+            self.set_aside(cohort, |other| other != id);
+            self.depots[id.depot as usize].staged = None;
+        }
         let staged = &mut self.cohort(cohort).staged;
         if let Staging::Keep(id, sent) = staging {
-            staged.take_if(|other| other.id != id);
             let staged = staged.get_or_insert(Staged { id, pieces: Vec::new(), entries: 0, sent, events: Vec::new() });
             staged
                 .events
@@ -81,9 +90,51 @@ impl State {
         }
     }
 
-    /// Forgets a depot's backlog if it can no longer be published: the depot is leaving, or has been covered past it.
-    pub(super) fn drop_staged(&mut self, depot: DepotId, is_leaving: bool) {
+    /// Whether a report begins a backlog that was set aside. The cohort then has that, and its hub must be told how far it had got.
+    pub(super) fn takes_up_staged(&mut self, cohort: CohortId, report: &HubReport) -> bool {
+        let Staging::Keep(id, _) = report.staging else { return false };
+        let Some(staged) = self.depots[id.depot as usize].staged.take_if(|it| it.id == id) else { return false };
+        self.set_aside(cohort, |_| true);
+        self.cohort(cohort).staged = Some(staged);
+        true
+    }
+
+    fn set_aside(&mut self, cohort: CohortId, is_unwanted: impl Fn(BacklogId) -> bool) {
+        let staged = self.cohort(cohort).staged.take_if(|it| is_unwanted(it.id));
+        if let Some(staged) = staged.filter(|_| !self.is_replaying_older) {
+            let depot = staged.id.depot;
+            self.depots[depot as usize].staged = Some(staged);
+            let all = Vec::from_iter(self.depots.iter_mut().map(|it| &mut it.staged).filter(|it| it.is_some()));
+            if all.len() > ASIDE_FOR_A_HUB * self.hubs.len() {
+                all.into_iter().min_by_key(|it| it.as_ref().map(|it| it.sent)).and_then(Option::take);
+            }
+        }
+    }
+
+    /// Call just before a depot leaves its cohort for another, which must then be fenced, or for none.
+    pub(super) fn move_staged(&mut self, depot: DepotId, to: Option<CohortId>) {
+        if let Some(from) = self.depots[depot as usize].cohort {
+            self.set_aside(from, |id| id.depot == depot);
+        }
+        match to {
+            Some(to) if self.cohorts[&to].staged.is_some() || self.cohorts[&to].hub.is_none() => {}
+            Some(to) => self.cohort(to).staged = self.depots[depot as usize].staged.take(),
+            None => self.depots[depot as usize].staged = None,
+        }
+    }
+
+    /// Where the backlog ends that the root has part of.
+    pub(super) fn staged_through(&self, depot: DepotId) -> Option<Time> {
+        let own = &self.depots[depot as usize];
+        let of_cohort = own.cohort.and_then(|cohort| self.cohorts[&cohort].staged.as_ref());
+        of_cohort.into_iter().chain(&own.staged).find(|it| it.id.depot == depot).map(|it| it.id.through)
+    }
+
+    /// Forgets a depot's backlog if it has been covered past it.
+    pub(super) fn drop_staged(&mut self, depot: DepotId) {
         let (Some(cohort), time) = (self.depots[depot as usize].cohort, self.cursor(depot).time) else { return };
-        self.cohort(cohort).staged.take_if(|it| it.id.depot == depot && (is_leaving || time >= it.id.through));
+        let is_past = |it: &mut Staged| it.id.depot == depot && time >= it.id.through;
+        self.cohort(cohort).staged.take_if(is_past);
+        self.depots[depot as usize].staged.take_if(is_past);
     }
 }
