@@ -273,6 +273,12 @@ impl ControlRoom {
         self.roots[self.leader.unwrap_or(0)].time(at)
     }
 
+    #[cfg(test)]
+    pub fn leader_clock(&mut self, at: Instant) -> tiertrack_protocol::root::LeaderClock {
+        let now = self.roots[self.leader.expect("there is a leader")].now(at);
+        self.sequencer.as_ref().expect("a leader has one").clock(now)
+    }
+
     pub fn can_judge(&mut self, at: Instant) -> bool {
         let Some(root) = self.leader.map(|leader| &mut self.roots[leader]) else { return false };
         let (now, time) = (root.now(at), root.time(at));

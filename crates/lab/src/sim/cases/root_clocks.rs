@@ -1,5 +1,6 @@
 //! Plans in which one root's clock is wrong, and every other machine's is true.
 
+use tiertrack_protocol::root::{Selection, SelectionError};
 use tiertrack_query::Millis;
 
 use super::{after, calm};
@@ -125,4 +126,19 @@ fn a_restarted_root_does_not_fall_silent_as_its_time_passes_a_depot_that_left_wi
         world.run_for(1000).unwrap();
         assert!(world.control.can_judge(world.now));
     }
+}
+
+/// A read barrier passed under one leader, and the next one's reports were applied before the state was read.
+#[test]
+fn a_root_that_has_not_heard_the_new_leaders_clock_does_not_show_its_depots_as_stale() {
+    let mut world = World::new(Plan { roots: 3, ..calm(1, 2) }, false).unwrap();
+    world.run_for(40_000).unwrap();
+    let heard = world.control.leader_clock(world.now);
+    after(&mut world, Action::Depose, 5000);
+    let (time, present) = (world.control.time(world.now), world.control.leader_clock(world.now));
+    let stale = |clock| {
+        let snapshot = world.control.state.read_for_answer(&Selection::default(), time, &[clock]);
+        snapshot.map(|snapshot| snapshot.sources().sources.iter().any(|source| source.stale))
+    };
+    assert_eq!([stale(heard), stale(present)], [Err(SelectionError::UnknownLeader), Ok(false)]);
 }

@@ -36,6 +36,8 @@ pub enum SelectionError {
     UnknownQuery(String),
     #[error("that is over {0} rows; name fewer queries, or narrow `from` and `to`")]
     TooManyRows(usize),
+    #[error("there is a new leader, whose clock this root has yet to hear")]
+    UnknownLeader,
 }
 
 pub struct ReadSnapshot {
@@ -175,6 +177,19 @@ impl State {
             depots,
             query_views: queries.iter().zip(windows).map(query_view).collect(),
         })
+    }
+
+    /// [`State::read_snapshot`] for an answer. A new leader's reports may have been applied since [`State::can_judge`] was asked.
+    pub fn read_for_answer(
+        &self,
+        selection: &Selection,
+        time: Time,
+        leaders: &[LeaderClock],
+    ) -> Result<ReadSnapshot, SelectionError> {
+        match self.can_judge(time, leaders) {
+            true => self.read_snapshot(selection, time, leaders),
+            false => Err(SelectionError::UnknownLeader),
+        }
     }
 
     /// False while a depot is too recently covered to be called stale, but confirmed in by a clock that is not among

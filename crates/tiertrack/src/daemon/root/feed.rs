@@ -184,6 +184,7 @@ pub(super) fn refusal(error: SelectionError) -> ApiError {
     match error {
         SelectionError::UnknownQuery(_) => ApiError::not_found(error),
         SelectionError::TooManyRows(_) => ApiError::bad_request(error),
+        SelectionError::UnknownLeader => ApiError::unavailable(error),
     }
 }
 
@@ -216,7 +217,10 @@ impl Root {
             }
             let sure = *self.feed.surest.lock();
             blocking(move || {
-                latest.renew(&root, sure).or_else(|_| {
+                latest.renew(&root, sure).or_else(|error| {
+                    if error == SelectionError::UnknownLeader {
+                        return Err(error);
+                    }
                     // What others have asked for must not make this request too large.
                     latest.asked.clear();
                     latest.ask(selection.queries.as_deref(), since);
@@ -248,7 +252,7 @@ impl Root {
         select: impl FnOnce(&State) -> Selection,
     ) -> Result<Arc<Frame>, SelectionError> {
         let snapshot =
-            self.group.read(|state| state.0.read_snapshot(&select(&state.0), self.time(), &self.leader_clocks()))?;
+            self.group.read(|state| state.0.read_for_answer(&select(&state.0), self.time(), &self.leader_clocks()))?;
         if snapshot.rows() > most_rows {
             return Err(SelectionError::TooManyRows(most_rows));
         }

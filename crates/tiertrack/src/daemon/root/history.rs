@@ -72,7 +72,7 @@ impl Root {
         let root = self.clone();
         let look = move || {
             let snapshot =
-                root.group.read(|state| state.0.read_snapshot(&selection, root.time(), &root.leader_clocks()))?;
+                root.group.read(|state| state.0.read_for_answer(&selection, root.time(), &root.leader_clocks()))?;
             let size = snapshot.size();
             Ok(root.feed.past.keep(snapshot, size))
         };
