@@ -21,5 +21,4 @@ roots' state. A folder must be made before hubs can use it. A move must take `id
 **Found in review.** If `up` could not make the folder as it started, nothing ever made it. It now tries until it has. The test is
 `a_folder_that_up_cannot_make_at_first_is_made_once_it_can_be`.
 
-**What is left.** In a new network, a hub with a mistyped URL that names some other folder may be the first to store. Its folder is then
-the network's archive, and every other hub has an outage, with its alarm. No reading is lost, and docs/archive.md says how to put it right.
+**What was left.** In a new network, a hub with a mistyped URL [could be the first to store](mistyped-archive-stores-first.md).

@@ -337,7 +337,7 @@ pub enum HubToRoot {
     Facts(Vec<(String, NodeFacts)>),
     /// The answer to [`RootToHub::CheckLinks`], if the processes that reported for these members have hung up.
     Gone(Vec<DepotId>),
-    /// The id of this hub's archive, for roots that know of none. Answered with the one that they keep.
+    /// The id of this hub's archive, for roots that know of none. Answered with the one that they keep, once they have chosen.
     OfferArchive(u64),
     /// A retired depot is archived to this time, but for anything that it has lost between those two.
     Drained {

@@ -204,6 +204,9 @@ pub(crate) const TRIM_WHEN_FULL_EVERY: Duration = secs(4);
 /// How much log time goes in a piece, unless it is tuned down. A piece is stored about 12 s after it ends, and is promised
 /// within [`ARCHIVE_EVERY`] more, which leaves room for a move and a slow store.
 pub(crate) const ARCHIVE_EVERY: Duration = secs(60);
+/// How long the first archive that a hub offers waits for a second hub's. Their first pieces end at one time, and come within a root's
+/// heartbeat and a hub's. That piece is still stored well within the promised two minutes.
+pub const SECOND_ARCHIVE_OFFER: Duration = secs(20);
 /// The least time between a piece's chunks, which keeps them well under a hub's limit on messages.
 pub(crate) const CHUNK_EVERY: Duration = millis(20);
 /// How soon a depot tries again to read a piece from its log.

@@ -1,19 +1,39 @@
 //! What the roots know of the archive, which they never read or write: which one it is, and what retired depots owe it.
 
+use std::collections::BTreeSet;
+
 use tiertrack_query::{DepotId, HubId, Time};
 
 use super::State;
 use crate::answers::Unarchived;
 use crate::message::{Drain, RootToHub};
+use crate::timing::SECOND_ARCHIVE_OFFER;
 
 impl State {
-    /// The first offer stands. Every hub is told, since one that has no archive must know that it lacks one.
     pub(super) fn hear_archive_offer(&mut self, from: HubId, id: u64) {
         if let Some(id) = self.registry.archive {
             return self.tell(from, RootToHub::Archive(id));
         }
-        self.registry.archive = Some(id);
-        (0..self.hubs.len() as HubId).for_each(|hub| self.tell(hub, RootToHub::Archive(id)));
+        let offers = &mut self.registry.archive_offers;
+        match offers.iter_mut().find(|offer| offer.0 == from) {
+            Some(offer) => offer.1 = id,
+            None => offers.push((from, id, self.now)),
+        }
+        self.choose_archive();
+    }
+
+    /// One hub's URL may be mistyped, so where two others could agree against it, the first offer waits for a second. Every
+    /// hub is told, since one that has no archive must know that it lacks one.
+    pub(super) fn choose_archive(&mut self) {
+        let offers = &self.registry.archive_offers;
+        let Some(&(_, first, since)) = offers.first() else { return };
+        let homes = self.catalog.depots.iter().filter(|depot| depot.retired_at.is_none()).map(|depot| depot.home);
+        let is_over = BTreeSet::from_iter(homes).len() < 3 || self.now - since >= SECOND_ARCHIVE_OFFER;
+        let seconded = offers.iter().map(|it| it.1).find(|&id| offers.iter().filter(|it| it.1 == id).count() > 1);
+        if let Some(id) = seconded.or(is_over.then_some(first)) {
+            (self.registry.archive, self.registry.archive_offers) = (Some(id), Vec::new());
+            (0..self.hubs.len() as HubId).for_each(|hub| self.tell(hub, RootToHub::Archive(id)));
+        }
     }
 
     /// Call when a hub has been told that this depot is retired.
@@ -40,5 +60,48 @@ impl State {
         if archival.fits(cursor.time) {
             cursor.archival = archival;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub};
+
+    use super::*;
+    use crate::Tuning;
+    use crate::root::Command;
+
+    /// The archive that a new network of so many hubs has after each of these offers, and then after the wait.
+    fn chosen(hubs: usize, offers: &[u64]) -> Vec<Option<u64>> {
+        let depot = |no| FleetDepot { name: format!("d{no}"), hub: format!("h{no}"), labels: Vec::new() };
+        let fleet = Fleet {
+            hubs: (0..hubs).map(|no| FleetHub { name: format!("h{no}"), address: None }).collect(),
+            depots: (0..hubs).map(depot).collect(),
+            ..Fleet::default()
+        };
+        let (catalog, mut state) = (Catalog::found(&fleet, &[].into()).unwrap().into(), State::default());
+        state.apply(Command::Found { catalog, tuning: Tuning::default(), admin: [0; 32], time: 1_800_000_000_000 });
+        let mut chosen = Vec::new();
+        for (hub, &id) in (0..).zip(offers) {
+            (0..2).for_each(|_| state.hear_archive_offer(hub, id));
+            chosen.push(state.registry.archive);
+        }
+        state.now += SECOND_ARCHIVE_OFFER;
+        state.choose_archive();
+        chosen.push(state.registry.archive);
+        chosen
+    }
+
+    #[test]
+    fn a_hub_with_a_mistyped_archive_is_outvoted_though_it_is_the_first_to_store() {
+        assert_eq!(chosen(3, &[7, 1, 1]), [None, None, Some(1), Some(1)]);
+        assert_eq!(chosen(3, &[1]), [None, Some(1)]);
+        assert_eq!(chosen(2, &[1, 7]), [Some(1); 3]);
+    }
+
+    #[test]
+    #[should_panic(expected = "the mistyped archive is the network's")]
+    fn known_issue_of_two_hubs_the_one_with_a_mistyped_archive_may_store_first() {
+        assert_eq!(chosen(2, &[7, 1])[2], Some(1), "the mistyped archive is the network's");
     }
 }

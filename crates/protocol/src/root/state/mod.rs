@@ -311,6 +311,7 @@ impl State {
         self.horizon.advance(elapsed.max(TICK), time);
         self.meter.tick(self.ticks, self.catalog.version);
         self.tend_hubs(elapsed);
+        self.choose_archive();
         self.release_departing();
         self.review_allowances();
         self.review_rule_starts();

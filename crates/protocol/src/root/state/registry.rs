@@ -25,6 +25,9 @@ pub(super) struct Registry {
     /// The id of the network's archive, which never changes.
     #[serde(with = "tiertrack_query::format::added")]
     pub archive: Option<u64>,
+    /// Until then, what each hub has offered, in the order and with the times of their first offers.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub archive_offers: Vec<(HubId, u64, crate::time::Mono)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

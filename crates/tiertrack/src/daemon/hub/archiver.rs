@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::pin::pin;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use prometheus_client::metrics::counter::Counter;
@@ -11,6 +11,7 @@ use prometheus_client::registry::Registry;
 use tiertrack_archive::{Archive, Compactor, Doubts, Error, Location, Stored, Upload, Wanted};
 use tiertrack_protocol::hub::{ArchiveReply, ArchiveRequest, Recorded};
 use tiertrack_protocol::inquiry::Stretches;
+use tiertrack_protocol::timing::SECOND_ARCHIVE_OFFER;
 use tokio::sync::{Notify, mpsc, watch};
 
 use crate::node;
@@ -103,13 +104,15 @@ impl Worker {
     }
 
     async fn try_to_store(&self, uploads: &[Upload]) -> tiertrack_archive::Result<Stored> {
-        if self.id.borrow().is_none() {
+        let began = Instant::now();
+        while self.id.borrow().is_none() {
+            if began.elapsed() > SECOND_ARCHIVE_OFFER.to_std() + OFFER_ANSWERED_WITHIN {
+                return Err(Error::Location("the roots have not said which archive is the network's".into()));
+            }
             let has_archived = uploads.iter().any(|upload| upload.piece.after >= 0);
             let offer = self.given()?.id_to_offer(self.new_id, has_archived).await?;
             self.outbox.send(ArchiveReply::Offer(offer)).ok();
-            if tokio::time::timeout(OFFER_ANSWERED_WITHIN, self.id.clone().wait_for(Option::is_some)).await.is_err() {
-                return Err(Error::Location("the roots have not said which archive is the network's".into()));
-            }
+            tokio::time::timeout(OFFER_ANSWERED_WITHIN, self.id.clone().wait_for(Option::is_some)).await.ok();
         }
         let stored = self.checked().await?.store(&self.hub, uploads.to_vec()).await?;
         // A share that went away meanwhile may have left the object on this machine's own disk.
