@@ -138,3 +138,49 @@ impl State {
         self.depots[depot as usize].staged.take_if(is_past);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, Key, Span};
+
+    use super::*;
+    use crate::Tuning;
+    use crate::root::Command;
+
+    /// All of a backlog must count in one command, and each row of it is entered then.
+    #[test]
+    #[should_panic(expected = "the roots are stalled")]
+    fn known_issue_publishing_a_large_backlog_stalls_the_roots() {
+        let sensor = |no| FleetSensor { name: format!("s{no}"), depot: "d".into(), labels: Vec::new() };
+        let fleet = Fleet {
+            hubs: vec![FleetHub { name: "h".into(), address: None }],
+            depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: Vec::new() }],
+            sensors: (0..50).map(sensor).collect(),
+            ..Fleet::default()
+        };
+        let text = r#"{"sql": "SELECT sensor, count(*) FROM readings GROUP BY sensor", "within": 0, "every": "10s"}"#;
+        let catalog = Catalog::found(&fleet, &[("q".into(), serde_json::from_str(text).unwrap())].into()).unwrap();
+        let (mut state, through) = (State::default(), 1_800_000_000_000);
+        state.apply(Command::Found {
+            catalog: catalog.into(),
+            tuning: Tuning::default(),
+            admin: [0; 32],
+            time: through,
+        });
+        let (cohort, id) = (state.new_cohort(None), BacklogId { depot: 0, through, digest: 0 });
+        for group in 0..50 {
+            let key = |ago: Time| Key { id: Cell { query: 0, group }, window: Some(through - ago * 10_000) };
+            let entries = (1..10_000).map(|ago| (key(ago), Span::exact(1))).collect();
+            state.take_entries(
+                cohort,
+                &mut HubReport { staging: Staging::Keep(id, 0), entries, ..HubReport::default() },
+            );
+        }
+        let began = Instant::now();
+        state.take_entries(cohort, &mut HubReport { staging: Staging::Publish(id), ..HubReport::default() });
+        state.publish();
+        assert!(began.elapsed() < Duration::from_millis(10), "the roots are stalled");
+    }
+}
