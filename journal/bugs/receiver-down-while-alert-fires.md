@@ -13,5 +13,6 @@ finished alert firing, and paging again, for ever. So an alert then waits for th
 `/metrics`, only time is left to go by.
 
 **Tests.** `an_alert_has_not_paged_while_every_notification_fails`, `an_alert_waits_for_a_receiver_that_is_down_but_not_for_ever_for_someone_elses`.
+It was also tried with a real Alertmanager whose webhook answered 503 for two minutes. Before the fix nobody was paged. After it the page came once, and was then resolved.
 
 **Cost.** One more request to each Alertmanager every 10 s. A finished alert is resolved up to 10 s later, and up to three hours later while any receiver is failing.
