@@ -167,6 +167,21 @@ fn a_reading_counts_in_a_query_that_was_added_while_its_depot_was_briefly_retire
 
 /// The oracle sees to it that the window is not said to have had no readings.
 #[test]
+fn retiring_a_depot_does_not_empty_a_window_that_was_open_when_its_disk_was_lost() {
+    let (condition, group_by) = (Some(Condition::Value(Ordering::Greater, 5)), vec![Column::Depot]);
+    let (aggregate, every, bound) = (Aggregate::Count, Some(30_000), Bound::Absolute(0.0));
+    let question = Question { aggregate, every, over: None, held_for: None, ranking: None, condition, group_by, bound };
+    let mut world = hushed([("q0".to_owned(), question)].into(), None);
+    world.run_for(61_000 - world.now % 30_000).unwrap();
+    let (batch, oracle) = ([Reading { sensor: 0, time: EPOCH + world.now, value: 0 }], &mut world.oracle);
+    world.sites[1].send(world.now, &batch, &oracle.roster.depots[1], &mut oracle.truths[1], true).unwrap();
+    world.run_for(8000).unwrap();
+    after(&mut world, Action::Wipe { depot: 1 }, 1000);
+    after(&mut world, Action::Start { node: Node::Depot(1) }, 35_000);
+    after(&mut world, Action::Retire { node: Node::Depot(1) }, 20_000);
+}
+
+#[test]
 fn a_window_that_a_fast_sensor_read_into_before_its_depot_was_retired_had_a_reading() {
     let (condition, group_by) = (Some(Condition::Value(Ordering::Greater, 5)), vec![Column::Depot]);
     let (aggregate, every, bound) = (Aggregate::Count, Some(10_000), Bound::Absolute(0.0));

@@ -332,14 +332,15 @@ impl<'a> View<'a> {
             let cursor = &snapshot.depots[*id as usize].cursor;
             was_open((cursor.time, cursor.newest))
         };
-        let lost_it = |id: &DepotId| {
-            contributors.binary_search(id).is_ok()
-                && snapshot.depots[*id as usize].last_words.iter().copied().any(was_open)
+        let lost_before = |time: Time| {
+            let mut reset = self.reset.iter().filter(|id| contributors.binary_search(id).is_ok());
+            let is_in_time = |&(at, _): &(Time, Time)| at < time || key.window < Some(time);
+            reset.any(|&id| snapshot.depots[id as usize].last_words.iter().copied().filter(is_in_time).any(was_open))
         };
         // Neither a zero nor `no_readings` would be known to be true, so the row does not settle. If a retired depot is the
         // cause, `lacks` says so instead.
         let is_in_doubt =
-            no_readings && estimate.is_some() && (self.reset.iter().any(lost_it) || departed.iter().any(is_cut_short));
+            no_readings && estimate.is_some() && (lost_before(Time::MAX) || departed.iter().any(is_cut_short));
         let no_readings = no_readings && (lacks.is_empty() || !contributors.iter().any(is_cut_short));
         // A fast sensor may also have read into a window that began after its depot was retired, where nothing is lacking.
         let no_readings =
@@ -353,8 +354,8 @@ impl<'a> View<'a> {
         {
             summary = CoverageSummary::NOBODY;
         }
-        // A window that began after all its sensors were retired had nothing to lose.
-        let is_in_doubt = is_in_doubt && summary.time != Time::MAX;
+        // A window that began after all its sensors were retired had nothing to lose, unless the disk was lost before that.
+        let is_in_doubt = is_in_doubt && (summary.time != Time::MAX || lost_before(snapshot.retired_at(group)));
         let is_past = |end| match summary.time {
             Time::MAX => snapshot.time > end,
             covered_to => covered_to > end && end <= snapshot.latest_end,
