@@ -16,6 +16,9 @@ pub enum Gap {
     /// A reading that counted from one disk is never archived, though the depot's present disk has it too:
     /// `known_issue_a_depot_doubts_its_readings_among_those_that_a_copy_counted_after_its_tally`
     UnarchivedThoughOnDisk,
+    /// A sensor started afresh, since its depot could not tell that no other disk had counted a reading in between:
+    /// `known_issue_a_depot_doubts_its_readings_among_those_that_a_copy_counted_after_its_tally`
+    AfreshInDoubt,
     /// A backup has readings that damage destroyed, but they do not come to count, or to be archived:
     /// `known_issue_a_backup_does_not_bring_back_readings_that_were_listed_as_lost`
     DamageOutlastsBackup,

@@ -562,9 +562,12 @@ impl DepotTruth {
             let (from, to) = (fact.logged.reading.time, logged.reading.time);
             let is_between =
                 |it: &Fact| it.logged.device == logged.device && (from + 1..to).contains(&it.logged.reading.time);
-            !(fact.is_early && self.facts.iter().any(is_between) || claim.is_some_and(|it| it.parts(from, &logged)))
+            !(fact.is_early && self.facts.iter().any(is_between))
         };
-        let previous = self.chain(sensor, logged.logged_at).next().filter(is_next).map(|fact| fact.logged.reading);
+        let mut previous = self.chain(sensor, logged.logged_at).next().filter(is_next).map(|fact| fact.logged.reading);
+        if previous.take_if(|previous| claim.is_some_and(|it| it.parts(previous.time, &logged))).is_some() {
+            self.gaps.insert(gap::Gap::AfreshInDoubt);
+        }
         self.by_sensor.resize(self.by_sensor.len().max(sensor + 1), Vec::new());
         self.by_sensor[sensor].push(self.facts.len());
         self.counted_keys.insert(logged.key());
