@@ -79,7 +79,7 @@ use super::{Applied, Command, LeaderClock, Outcome, RootId};
 use crate::message::CohortId;
 use crate::rebalance::RebalanceBudget;
 use crate::time::{Duration, Mono};
-use crate::timing::{ANSWER, TICK};
+use crate::timing::{ANSWER, CLOCK_GRAIN, TICK};
 use crate::{Cursor, Horizon, Tuning};
 
 /// A change to [`Command`], or to what applying one does, must raise the versions of the group's log and wire as well.
@@ -307,7 +307,10 @@ impl State {
         (self.ticks, self.now) = (self.ticks + 1, self.now + elapsed);
         self.is_behind = is_behind || self.late_at.is_some_and(|at| self.now - at <= ANSWER);
         self.applied.ticked = Some(clock);
-        self.ticked_at = Some(time);
+        let step = self.ticked_at.replace(time).map_or(Duration::ZERO, |last| Duration::between(last, time) - elapsed);
+        if !is_new && !self.is_replaying_older && step.abs() > CLOCK_GRAIN {
+            self.depots.iter_mut().for_each(|depot| depot.liveness.follow_step(step, clock.epoch));
+        }
         self.horizon.advance(elapsed.max(TICK), time);
         self.meter.tick(self.ticks, self.catalog.version);
         self.tend_hubs(elapsed);

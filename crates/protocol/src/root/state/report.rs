@@ -94,9 +94,11 @@ impl State {
             // A new leader may commit a report before its first tick, when the time is not known.
             let is_timed = has_moved && clock.epoch == self.leader.clock.epoch && !self.is_replaying_older;
             if let Some(time) = self.ticked_at.filter(|_| is_timed) {
-                depot
-                    .liveness
-                    .note_lead(member.cursor.time, time + clock.mono.saturating_since(self.leader.clock.mono));
+                depot.liveness.note_lead(
+                    member.cursor.time,
+                    time + clock.mono.saturating_since(self.leader.clock.mono),
+                    clock.epoch,
+                );
             }
             if member.age < u8::MAX {
                 if !self.is_replaying_older {
