@@ -76,7 +76,7 @@ Six, in which an interval missed the truth, have been neither met again nor expl
 | An entry that no root can apply | [The known way to make one](duration-kills-every-root.md) is fixed. The rest is listed |
 | Two roots wait for a third after a power cut | Listed. [No fix is safe](root-reboot-with-one-down.md) |
 | A dead sensor stops a log from being trimmed | [Fixed](dead-sensor-pins-the-log.md) |
-| A depot whose readings are over 8 days ahead is stale | Listed |
+| A depot whose readings are over 8 days ahead is stale | Listed: [why](clocks-that-cannot-be-told-apart.md) |
 | A current depot was archived 156 s behind | Listed, and [not met again](archive-left-open.md) |
 | A hub that kept restarting broke the limit | [Fixed](hub-restarts-break-limit.md) unless it can keep no file, which is listed |
 | Short-lived certificates expire in the queue | Listed |
@@ -96,7 +96,7 @@ Six, in which an interval missed the truth, have been neither met again nor expl
 | Any hub can forge the archive | Listed, with [the reason](what-a-thief-can-still-do.md) |
 | The issuer cannot be revoked, and expiry shuts out no key | Listed, with [the reason](what-a-thief-can-still-do.md) |
 | A restore made a used invitation usable | [Fixed](restore-revives-revoked.md) |
-| One hub can move a root's time | Listed |
+| One hub can move a root's time | Listed: [why](clocks-that-cannot-be-told-apart.md) |
 | A token that is sent to a depot is good at the roots | Listed, with [the reason](what-a-thief-can-still-do.md) |
 
 ## What the simulation still excuses

@@ -20,3 +20,4 @@ come. Readings that are dated by a fast clock that the depot shares are late by 
 
 **What is left.** A depot that has not heard the root since it started has only its own clock, and so has one whose root shares the error. A reading
 that it logs by that clock still shuts out its sensor's earlier ones. Undoing that would break the order that makes sending again safe.
+[Neither case can be told from one with true clocks](clocks-that-cannot-be-told-apart.md).

@@ -1,0 +1,30 @@
+# Wrong clocks that are left, and why
+
+Most of these come in pairs of histories that look the same to every node, and call for different things.
+
+## No bug, by the contract
+
+**A reading that a fast clock let in shuts out its sensor.** A depot that is cut off boots three hours fast, and so does its gateway. That looks just like three
+hours without power, after which it must take readings: only a depot "that boots with its clock behind its log, or over 7 days ahead of it, may answer 503". Once the
+reading is logged, "a reading no newer than its sensor's last is never logged", and unless it is a duplicate, "it is `rejected`". Both steps are demanded. It is in
+[the limits](../../docs/operations.md#clocks), and `a_reading_that_a_fast_clock_let_in_is_its_sensors_last_like_any_other` shows it.
+
+## No fix is possible
+
+**A slow clock that the root shares.** Every node is half an hour slow and the gateway is right, or every node is right and the gateway is half an hour fast. The messages
+are the same. In the second case the reading must be rejected, so it is in the first. Counting sensors does not help, since one gateway dates them all.
+
+**A hub that alone answers moves a root ahead.** The root's own clock is years out, the recorded time is three days old by the hub's, and no other machine answers. Either the hub
+lies, or the network was off for three days. In the second case depots must be current within 30 s, which needs the hub's time. A second hub outvotes it.
+
+## Open
+
+**A lone hub whose clock stood still overrules a lone root.** The root says that a month has passed, and the hub says none. Or the root has booted a month fast after a
+short stop, and must be overruled. Those two machines cannot decide it. Depots' wall clocks could, once they connect, but they are not sent up, and that was not built.
+
+**Readings over 8 days ahead.** Two boots in one outage, each six days fast, look like two real stops, so the depot must log. The root could take those readings. But the
+bound on how far ahead a window may be is all that keeps a depot's key from filling the roots' memory, and any wider one lets that key shut sensors out for
+longer. It would need a quota of future windows for each depot, which was not built. Nothing is lost or wrong meanwhile: the depot is shown as stale.
+
+**A stolen key puts a log ahead, or shuts out its sensors.** A depot's key can say all that a depot with a fast clock says, which must be believed, and coverage may never go back.
+A hub's key can do it too, because a depot has the root's time and cursor only on its hub's word. That would need the roots to sign them, which was not built.
