@@ -25,11 +25,20 @@ pub struct Losses {
     /// The oldest reading time that has counted by a settlement. A disk that this one displaced may count what it has from before that.
     #[serde(with = "tiertrack_query::format::added")]
     pub oldest: Option<Time>,
+    /// If the settlement has revived readings that were lost to damage, the log time just before the first.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub revived_after: Option<Time>,
 }
 
 impl Losses {
-    pub const NONE: Losses =
-        Losses { latest: [None; 4], damaged_files: 0, is_settled: false, start: None, oldest: None };
+    pub const NONE: Losses = Losses {
+        latest: [None; 4],
+        damaged_files: 0,
+        is_settled: false,
+        start: None,
+        oldest: None,
+        revived_after: None,
+    };
 
     pub fn ranges(self) -> impl DoubleEndedIterator<Item = LostRange> {
         self.latest.into_iter().flatten()

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Floor, Mark, SensorNo, Time, Version};
 
-use crate::{Cursor, Last, Lasts, Tally, Times};
+use crate::{Cursor, Harm, Last, Lasts, Tally, Times};
 
 /// Beyond this many, the oldest two are joined, and no disk can then show that it holds them.
 pub(crate) const MOST_ERAS: usize = 8;
@@ -21,6 +21,7 @@ pub struct Era {
     pub floor: Floor,
     /// As in its cursors' [`crate::Losses`].
     pub is_settled: bool,
+    pub revived_after: Option<Time>,
     /// No sensor that was added after this version of the catalog has a reading in it.
     pub version: Version,
     /// How far it was covered, and archived, when it ended.
@@ -34,6 +35,8 @@ pub struct Era {
     /// Nor is any older than this, where it is known.
     pub oldest: Option<Time>,
     pub tally: Option<Arc<Tally>>,
+    /// Of this era and all before it.
+    pub harm: Harm,
 }
 
 /// The eras in which anything counted, oldest first.
@@ -49,6 +52,7 @@ pub(crate) struct Chronicle {
     /// Of the present era.
     marks: Vec<(Mark, Time)>,
     tally: Option<Arc<Tally>>,
+    harm: Harm,
 }
 
 impl Era {
@@ -58,6 +62,7 @@ impl Era {
         Era {
             floor: Floor::NONE,
             is_settled: false,
+            revived_after: None,
             version: Version::MAX,
             end,
             archived_to: end,
@@ -66,6 +71,7 @@ impl Era {
             newest,
             oldest: None,
             tally: None,
+            harm: Harm::default(),
         }
     }
 
@@ -80,6 +86,7 @@ impl Era {
 
 impl Chronicle {
     pub fn cursor_moved(&mut self, cursor: Cursor) {
+        self.harm.note(cursor);
         for mark in cursor.losses.start.into_iter().chain(cursor.mark) {
             if self.marks.iter().rfind(|known| known.0.boot == mark.boot).is_none_or(|known| known.0 != mark) {
                 self.marks.retain(|known| known.0.boot != mark.boot);
@@ -129,6 +136,7 @@ impl Chronicle {
             eras.push(Era {
                 floor: cursor.floor,
                 is_settled: cursor.losses.is_settled,
+                revived_after: cursor.losses.revived_after,
                 version: cursor.version,
                 end: cursor.time,
                 archived_to: cursor.archival.to,
@@ -137,8 +145,10 @@ impl Chronicle {
                 newest: cursor.newest,
                 oldest: cursor.losses.oldest,
                 tally,
+                harm: Harm::default(),
             });
         }
+        eras.last_mut().into_iter().for_each(|era| era.harm = self.harm.clone());
         if eras.len() > MOST_ERAS {
             let second = eras.remove(1);
             eras[0].join(second);

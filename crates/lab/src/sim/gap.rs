@@ -20,7 +20,7 @@ pub enum Gap {
     /// `known_issue_a_depot_doubts_its_readings_among_those_that_a_copy_counted_after_its_tally`
     AfreshInDoubt,
     /// A backup has readings that damage destroyed, but they do not come to count, or to be archived:
-    /// `known_issue_a_backup_does_not_bring_back_readings_that_were_listed_as_lost`
+    /// `known_issue_a_backup_that_ends_with_a_lost_reading_does_not_bring_it_back`
     DamageOutlastsBackup,
     /// A sensor's `latest` is older than a reading of it that another disk has counted:
     /// `known_issue_a_returning_depot_takes_its_own_older_reading_for_the_latest`

@@ -104,6 +104,11 @@ impl Archiver {
         let settlement = history.settlement(cursor.floor).filter(|_| is_below_floor(cursor));
         let eras = settlement.into_iter().flat_map(|it| &it.eras);
         self.owed = eras.map(|era| (era.archived_to.max(era.floor.logged_at), era.to.min(self.stored))).collect();
+        // A backup may have what damage kept from the archive.
+        if let Some(settlement) = settlement {
+            let held = settlement.eras.iter().map(|era| (era.floor.logged_at, era.to.min(self.stored))).collect();
+            self.owed = self.owed.union(&settlement.holes.within(&held));
+        }
         self.transfer.take_if(|transfer| transfer.is_owed || !self.owed.is_empty());
     }
 
@@ -229,6 +234,8 @@ impl Archiver {
             add_counted_elsewhere(&mut series, log, settlement, key_of, (after, to))?;
         }
 
+        // A revived reading is older than some that counted before it.
+        series.values_mut().for_each(|points| points.sort_unstable_by_key(|point| point.time));
         let mut encoder = Encoder::default();
         series.iter().for_each(|(&key, points)| encoder.push(key, points));
         let piece = Piece { after, to, lost: gone.within(&Ranges::of(after, to)), block: encoder.finish() };

@@ -72,7 +72,8 @@ impl<'a> Counted<'a> {
     /// What a cursor at `time` has to say.
     pub fn losses_at(&self, time: Time) -> io::Result<Losses> {
         let (damaged_files, is_settled) = (self.log.log.damaged_files(), self.log.settlement.is_some());
-        let mut losses = Losses { damaged_files, is_settled, ..self.cursor.losses };
+        let revived_after = self.log.settlement.and_then(|it| it.revived_after());
+        let mut losses = Losses { damaged_files, is_settled, revived_after, ..self.cursor.losses };
         self.ahead().take_while(|range| range.1 <= time).for_each(|range| losses.push(range));
         if is_settled {
             self.replay_readings(self.cursor.time, time, &mut |_, batch| {

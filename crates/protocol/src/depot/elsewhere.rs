@@ -71,12 +71,18 @@ impl Stretches {
         Ok([early, elsewhere])
     }
 
-    fn add(&mut self, sensor: SensorNo, reading: Logged, follows: impl Fn(Time) -> bool) {
+    pub fn add(&mut self, sensor: SensorNo, reading: Logged, follows: impl Fn(Time) -> bool) {
         let stretches = self.0.entry(sensor).or_default();
         match stretches.last_mut().filter(|stretch| follows(stretch.last.time)) {
             Some(stretch) => stretch.last = reading,
             None => stretches.push(Stretch { first: reading.time, last: reading }),
         }
+    }
+
+    /// These, and then those of `later`.
+    pub fn followed_by(mut self, later: Stretches) -> Stretches {
+        later.0.into_iter().for_each(|(sensor, stretches)| self.0.entry(sensor).or_default().extend(stretches));
+        self
     }
 
     fn of(&self, sensor: SensorNo) -> &[Stretch] {

@@ -16,6 +16,8 @@ pub struct Pass {
     pub to: Time,
     settlement: Option<Arc<Settlement>>,
     part: Part,
+    /// The settlement after that, which shows the readings that it revives.
+    next: Option<Arc<Settlement>>,
 }
 
 /// What a settlement makes of a reading, in the order in which they are shown.
@@ -31,11 +33,23 @@ impl LogOrder {
     /// The scans that, one after another, show what is in `after < time <= to`.
     pub fn passes(&self, after: Time, to: Time) -> Vec<Pass> {
         let end_before = |next: usize| self.0.get(next).map_or(Time::MAX, |it| it.shared_to);
-        let mut passes = vec![Pass { after, to: to.min(end_before(0)), settlement: None, part: Part::Rest }];
+        let mut passes = vec![Pass {
+            after,
+            to: to.min(end_before(0)),
+            settlement: None,
+            part: Part::Rest,
+            next: self.0.first().cloned(),
+        }];
         for (settlement, next) in self.0.iter().zip(1..) {
             let mut pass = |after: Time, to: Time, part| {
-                let (after, to) = (after.max(settlement.shared_to), to.min(end_before(next)));
-                passes.push(Pass { after, to, settlement: Some(settlement.clone()), part });
+                let (after, to) = (after.max(settlement.shared_to.min(settlement.after)), to.min(end_before(next)));
+                passes.push(Pass {
+                    after,
+                    to,
+                    settlement: Some(settlement.clone()),
+                    part,
+                    next: self.0.get(next).cloned(),
+                });
             };
             let floor = settlement.floor.logged_at;
             if let Some(end) = settlement.elsewhere.end().filter(|_| after < floor && floor <= to) {
@@ -54,7 +68,13 @@ impl LogOrder {
 impl Pass {
     /// The log time to show a reading at, if this pass shows it.
     pub fn shown_at(&self, logged_at: Time, Reading { sensor, time, .. }: Reading) -> Option<Time> {
+        if self.next.as_ref().is_some_and(|next| next.revives(logged_at, sensor, time)) {
+            return None;
+        }
         let Some(settlement) = &self.settlement else { return Some(logged_at) };
+        if logged_at <= settlement.shared_to && !settlement.revives(logged_at, sensor, time) {
+            return None;
+        }
         let floor = settlement.floor.logged_at;
         let doubt =
             settlement.doubt.filter(|doubt| logged_at <= doubt.to && !settlement.admits(logged_at, sensor, time));

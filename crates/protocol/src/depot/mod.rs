@@ -22,6 +22,7 @@ mod reclaiming;
 mod rejection_log;
 mod reset;
 mod retirement;
+mod revival;
 mod rule_ends;
 mod session;
 mod settled;

@@ -20,10 +20,12 @@ use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Floor, Gap, Log, Logged, Mark, Millis, Reading, Replayed, SensorNo, Time, Tip};
+use tiertrack_series::Ranges;
 
 use super::counting_history::CountingHistory;
 use super::elsewhere::{Evidence, Stretches};
 use super::numbering::Numbering;
+use super::revival;
 use crate::{Era, LostRange, Tally};
 
 /// No cursor can fall inside one log time, so what is logged again is spread over several. Each takes about this many readings,
@@ -50,6 +52,8 @@ pub struct Settlement {
     start: Time,
     ends: Vec<Time>,
     pub(super) eras: Vec<Held>,
+    /// The log times whose readings counted, and were passed over by the archive.
+    pub(super) holes: Ranges,
 }
 
 /// How much of an era a disk has.
@@ -69,13 +73,26 @@ impl Settlement {
         log: &dyn Log,
         numbering: &Numbering,
         history: &mut CountingHistory,
+        at: (Floor, u64),
+        eras: &[Era],
+    ) -> io::Result<Settlement> {
+        Settlement::reviving(log, numbering, history, at, eras, None)
+    }
+
+    /// To work out what another disk did, `like` has that one's `revived_after`, and how far it is known to have had this log.
+    fn reviving(
+        log: &dyn Log,
+        numbering: &Numbering,
+        history: &mut CountingHistory,
         (floor, restore_id): (Floor, u64),
         eras: &[Era],
+        like: Option<(Option<Time>, Time)>,
     ) -> io::Result<Settlement> {
         let search = Search { log, gaps: log.gaps() };
         let mut floors = vec![-1; numbering.layout.sensors.len()];
         let mut evidence = vec![Vec::new(); floors.len()];
         let (mut shared_to, mut held, mut may_know_more) = (-1, Vec::new(), false);
+        let mut last_shared = None;
         for (place, era) in eras.iter().enumerate() {
             let shared = search.shared(era)?;
             let whole = shared.as_ref().is_some_and(|it| it.is_whole);
@@ -87,18 +104,28 @@ impl Settlement {
                 all.push(of_era);
             }
             let shared = shared.map(|it| it.time);
+            last_shared = shared.filter(|&time| time >= shared_to).map(|time| (time, whole));
             // This disk is an image of the one that settled that era, from before it did. It comes to the same floors.
-            if era.is_settled && history.settlement(era.floor).is_none() && shared > Some(shared_to) {
-                let mut earlier = Settlement::new(log, numbering, history, (era.floor, restore_id), &eras[..place])?;
-                shared.into_iter().for_each(|time| earlier.part_at(time));
-                history.add(earlier);
+            if era.is_settled
+                && history.settlement(era.floor).is_none()
+                && let Some(time) = shared.filter(|&time| time > shared_to || era.revived_after.is_some())
+            {
+                let (at, like) = ((era.floor, restore_id), Some((era.revived_after, time)));
+                let mut earlier = Settlement::reviving(log, numbering, history, at, &eras[..place], like)?;
+                earlier.part_at(time);
+                if time > shared_to || earlier.revived_after().is_some() {
+                    history.add(earlier);
+                }
             }
             let Era { floor, end, archived_to, .. } = *era;
             let counted_at = |time| history.settlement(floor).map_or(time, |it| it.counted_at(time));
-            let last = shared.filter(|&time| time > shared_to).map_or(-1, counted_at).max(floor.logged_at);
+            let revives = history.settlement(floor).is_some_and(|it| it.revived_after().is_some());
+            let last = shared.filter(|&time| time > shared_to || revives).map_or(-1, counted_at).max(floor.logged_at);
             // Readings that were logged again share their log times with others, which this disk may lack.
             let is_moved = shared.is_some_and(|time| time != last);
-            let to = if whole {
+            let to = if era.revived_after.is_some() && !revives {
+                floor.logged_at
+            } else if whole {
                 end
             } else if is_moved {
                 floor.logged_at
@@ -123,8 +150,17 @@ impl Settlement {
             start,
             ends,
             eras: held,
+            holes: eras.last().map(|era| era.harm.holes()).unwrap_or_default(),
         };
         settlement.find_doubt(&search)?;
+        let limit = like.map_or(Time::MAX, |like| like.1);
+        if let Some((era, (time, whole))) = eras.last().zip(last_shared)
+            && let shared = (time.min(limit), whole && time <= limit)
+            && let Some((after, revived)) = revival::find(log, (era, history.settlement(era.floor)), shared)?
+            && like.is_none_or(|like| like.0 == Some(after))
+        {
+            (settlement.after, settlement.early) = (after, revived.followed_by(settlement.early));
+        }
         settlement.find_moves(&search)?;
         Ok(settlement)
     }
@@ -141,6 +177,15 @@ impl Settlement {
 
     pub fn is_early(&self, sensor: SensorNo, time: Time) -> bool {
         self.early.holding(sensor, time).is_some()
+    }
+
+    pub(super) fn revived_after(&self) -> Option<Time> {
+        (self.after < self.shared_to).then_some(self.after)
+    }
+
+    /// Whether it [revives](revival) this reading.
+    pub(super) fn revives(&self, logged_at: Time, sensor: SensorNo, time: Time) -> bool {
+        logged_at <= self.shared_to && self.admits(logged_at, sensor, time)
     }
 
     pub fn has_counted_elsewhere(&self, sensor: SensorNo, time: Time) -> bool {
@@ -375,7 +420,8 @@ impl Search<'_> {
                 ControlFlow::Continue(())
             })?;
         }
-        let mut is_true = true;
+        // Damage at the end of the era's log may have left its marks short. This log then has more by the time of one than it says.
+        let mut is_true = self.near(to)?.1.mark.count <= mark.count || era.harm.damaged().all(|range| range.0 > to);
         // After damage at its end a log goes on as if the gap had held nothing, and its tips do not know what that did hold.
         for gap in self.gaps.iter().filter(|gap| (0..time).contains(&gap.after)) {
             let (before, after) = (self.near(gap.after)?, self.near(gap.to)?);
@@ -383,5 +429,30 @@ impl Search<'_> {
         }
         let is_whole = is_true && count == mark.count && era.marks.last().is_some_and(|last| last.0 == mark);
         Ok(Some(Shared { count, time, tip: is_true.then_some(tip), is_whole }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tiertrack_query::MemoryLog;
+
+    use super::*;
+    use crate::past::Chronicle;
+    use crate::{Cursor, Lasts};
+
+    /// The damaged log went on as if it had never had the second of three readings, so the third made its count two.
+    #[test]
+    fn a_backup_does_not_take_a_damaged_logs_short_mark_for_all_that_counted() {
+        let mut log = MemoryLog::new();
+        [10, 20, 30]
+            .into_iter()
+            .for_each(|time| log.append(time, 7, &[Reading { sensor: 0, time, value: 0 }]).unwrap());
+        let mut cursor =
+            Cursor { time: 40, newest: 30, readings: 2, mark: Some(Mark { count: 2, boot: 7 }), ..Cursor::START };
+        cursor.losses.push((11, 29));
+        cursor.losses.damaged_files = 1;
+        let past = Chronicle::default().ending_at(cursor, &Lasts::default());
+        let shared = Search { log: &log, gaps: Vec::new() }.shared(&past.0[0]).unwrap().unwrap();
+        assert!(!shared.is_whole && shared.tip.is_none(), "the third reading would count again");
     }
 }

@@ -49,6 +49,7 @@ fn check_cursor(cursor: &Cursor, horizon: Horizon) -> Result<(), Fault> {
 fn is_before(era: &Era, cursor: Cursor) -> bool {
     let log_times = [era.floor.logged_at, era.end, era.archived_to].into_iter().chain(era.marks.iter().map(|it| it.1));
     era.marks.len() <= MOST_MARKS
+        && era.harm.fits(cursor.time)
         && era.tally.as_ref().is_none_or(|tally| tally.fits())
         && log_times.into_iter().all(|time| (-1..=cursor.time).contains(&time))
         && era.lasts.values().chain([&era.newest]).all(|time| (-1..=cursor.newest).contains(time))

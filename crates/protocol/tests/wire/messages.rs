@@ -88,6 +88,7 @@ fn cursor() -> BoxedStrategy<Cursor> {
             latest: [None, None, None, mark.map(|_| (newest, time))],
             damaged_files: version as u16,
             is_settled: time > 0,
+            revived_after: (time % 3 == 0).then_some(time),
             start: mark,
             oldest: mark.map(|mark| mark.count as i64),
         },

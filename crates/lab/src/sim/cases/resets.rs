@@ -317,12 +317,40 @@ fn a_reading_between_two_that_another_disk_counted_counts() {
 
 /// The sensor's later readings have counted, so this one is under its floor.
 #[test]
-#[should_panic(expected = "a reading on the disk does not count")]
-fn known_issue_a_backup_does_not_bring_back_readings_that_were_listed_as_lost() {
+fn a_backup_brings_back_readings_that_were_listed_as_lost() {
     let mut world = network(false);
     after(&mut world, CUT, 5000);
     (0..3).for_each(|_| send(&mut world, 0, [0]));
     play(&mut world, &[(BACKUP, 0), (Action::Damage { depot: 1, percent: 50, batches: 1 }, 0), (MEND, 30_000)]);
+    send(&mut world, 0, [0]);
+    play(&mut world, &[(MEND, 10_000), (RESTORE, 0), (START, 40_000)]);
+    let source = &world.shown.0.sources[1];
+    assert!(source.readings == 4, "a reading on the disk does not count: {source:?}");
+    // Its log shows the reading once, where it counts.
+    let (depot, mut shown) = (world.sites[1].process.as_ref().unwrap(), Vec::new());
+    for pass in depot.log_order().passes(-1, i64::MAX) {
+        let mut show = |at, batch: &[tiertrack_query::Replayed]| {
+            shown.extend(batch.iter().filter_map(|it| pass.shown_at(at, it.reading)));
+            std::ops::ControlFlow::Continue(())
+        };
+        tiertrack_query::Log::replay(depot.log(), pass.after, pass.to, &mut show).unwrap();
+    }
+    assert!(shown.len() == 3 && shown.is_sorted() && Some(shown[2]) > source.reset_at, "{shown:?}: {source:?}");
+    for _ in 0..2 {
+        send(&mut world, 0, [0]);
+        play(&mut world, &[(MEND, 10_000), (RESTORE, 0), (START, 40_000)]);
+    }
+    assert_eq!(world.shown.0.sources[1].readings, 6, "it counts twice");
+}
+
+/// The damaged log may have taken it again from a gateway, for all that the backup knows.
+#[test]
+#[should_panic(expected = "a reading on the disk does not count")]
+fn known_issue_a_backup_that_ends_with_a_lost_reading_does_not_bring_it_back() {
+    let mut world = network(false);
+    after(&mut world, CUT, 5000);
+    (0..3).for_each(|_| send(&mut world, 0, [0]));
+    play(&mut world, &[(BACKUP, 0), (Action::Damage { depot: 1, percent: 100, batches: 1 }, 0), (MEND, 30_000)]);
     send(&mut world, 0, [0]);
     play(&mut world, &[(MEND, 10_000), (RESTORE, 0), (START, 40_000)]);
     let source = &world.shown.0.sources[1];

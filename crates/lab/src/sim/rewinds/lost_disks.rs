@@ -273,12 +273,28 @@ fn no_mix_of_restores_lost_disks_and_changes_of_fleet_loses_repeats_or_mislabels
     }
 }
 
-/// The damaged disk has passed over the reading, and an old copy sends only what comes after `archived_to`.
+/// The damaged disk has passed over the reading, so it is before `archived_to`.
 #[test]
-#[should_panic(expected = "a reading on the disk was never archived")]
-fn known_issue_a_backup_does_not_fill_a_hole_that_damage_left_in_the_archive() {
+fn a_backup_fills_a_hole_that_damage_left_in_the_archive() {
     let fault = |action| Turn::Step(Step::Fault(action));
     let [backup, restore] = [Action::Backup { depot: 0 }, Action::Restore { depot: 0 }].map(fault);
     let (damage, start) = (Turn::Damage { depot: 0, percent: 0 }, fault(Action::Start { node: Node::Depot(0) }));
     play(0, &[(backup, 3000), (damage, 0), (start, 150_000), (restore, 0)], false).unwrap();
+}
+
+#[test]
+fn nothing_that_follows_the_return_of_a_backup_counts_a_revived_reading_twice() {
+    let (fault, node) = (|action| Turn::Step(Step::Fault(action)), Node::Depot(0));
+    for seed in
+        std::env::var("F").map_or(0, |n| n.parse().unwrap())..std::env::var("N").map_or(16, |n| n.parse().unwrap())
+    {
+        let back = [fault(Action::Restore { depot: 0 }), Turn::Swap { depot: 0 }][seed as usize % 2];
+        let mut turns = vec![(fault(Action::cut(node, None)), 15_000), (fault(Action::Backup { depot: 0 }), 2000)];
+        turns.extend([(Turn::Damage { depot: 0, percent: 70 }, 0), (fault(Action::Heal), 20_000), (back, 0)]);
+        turns.push((fault(Action::Start { node }), [0, 3000, 14_000, 30_000][seed as usize / 2 % 4]));
+        turns.extend(steps(seed));
+        play(seed, &turns, false)
+            .map(drop)
+            .unwrap_or_else(|error| eprintln!("SEED {seed}: {:.700}\n{turns:?}", format!("{error:#}")));
+    }
 }

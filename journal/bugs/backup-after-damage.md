@@ -1,0 +1,25 @@
+# A backup that was put back after damage did not make that good
+
+**How it showed.** Damage destroyed readings, and a backup that had them was put back. Those that were listed in `lost` still did not count, and those that had counted stayed out of the archive.
+
+**The cause.** The backup took all that it had in common with the damaged log for counted, and all before `archived_to` for archived. Nothing told it otherwise.
+
+**The fix.** The root remembers the ranges that were lost and those that the archive passed over (`protocol/src/harm.rs`), and tells a depot that is reset.
+
+- Holes in the archive that the disk can fill are sent before `archived_to` moves on.
+- Readings in a range that damage took are logged again, and count at their new log time (`depot/revival.rs`). The range stays in `lost`, since what "covered to T" has meant never changes.
+  Cursors say where that began, so that the same backup, put back once more, knows what it has to archive.
+- A log that is damaged at its end goes on as if the lost batches had never been in it, so its marks are short. A backup took such a mark for the whole era, and would have counted the readings after the damage twice.
+  This was found by reading the code. It now goes by the root's bounds.
+
+**Tests.** `a_backup_brings_back_readings_that_were_listed_as_lost`, `a_backup_fills_a_hole_that_damage_left_in_the_archive` and `a_backup_does_not_take_a_damaged_logs_short_mark_for_all_that_counted`.
+
+**Cost.** Up to 64 ranges for each depot in the roots' state, and in the welcome of a reset. That depot reads its log from the first revived reading on, a few times.
+
+**What is left.**
+
+- A damaged log may have forgotten a reading and taken it again from a gateway. So one is revived only if the backup has a later reading of its sensor, or all else that counted. To know more, the root would have to be told what each
+  damaged log still remembers.
+- A loss from before the depot's last reset is left alone, since that reset may have revived it. So are all losses once there have been 32, and those before a gap in the backup's own log.
+- A backup that has all that was covered causes no reset, and so is not told.
+- A revived reading is older than some that have counted, so it is its sensor's `latest` until the next, as any early reading is.
