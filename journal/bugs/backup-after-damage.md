@@ -12,7 +12,8 @@
 - A log that is damaged at its end goes on as if the lost batches had never been in it, so its marks are short. A backup took such a mark for the whole era, and would have counted the readings after the damage twice.
   This was found by reading the code. It now goes by the root's bounds.
 
-**Tests.** `a_backup_brings_back_readings_that_were_listed_as_lost`, `a_backup_fills_a_hole_that_damage_left_in_the_archive` and `a_backup_does_not_take_a_damaged_logs_short_mark_for_all_that_counted`.
+**Tests.** `a_backup_brings_back_readings_that_were_listed_as_lost`, `a_backup_fills_a_hole_that_damage_left_in_the_archive`,
+`nothing_that_follows_the_return_of_a_backup_counts_a_revived_reading_twice` and `a_backup_does_not_take_a_damaged_logs_short_mark_for_all_that_counted`.
 
 **Cost.** Up to 64 ranges for each depot in the roots' state, and in the welcome of a reset. That depot reads its log from the first revived reading on, a few times.
 

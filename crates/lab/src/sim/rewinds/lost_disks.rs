@@ -285,16 +285,12 @@ fn a_backup_fills_a_hole_that_damage_left_in_the_archive() {
 #[test]
 fn nothing_that_follows_the_return_of_a_backup_counts_a_revived_reading_twice() {
     let (fault, node) = (|action| Turn::Step(Step::Fault(action)), Node::Depot(0));
-    for seed in
-        std::env::var("F").map_or(0, |n| n.parse().unwrap())..std::env::var("N").map_or(16, |n| n.parse().unwrap())
-    {
+    for seed in 0..16 {
         let back = [fault(Action::Restore { depot: 0 }), Turn::Swap { depot: 0 }][seed as usize % 2];
         let mut turns = vec![(fault(Action::cut(node, None)), 15_000), (fault(Action::Backup { depot: 0 }), 2000)];
         turns.extend([(Turn::Damage { depot: 0, percent: 70 }, 0), (fault(Action::Heal), 20_000), (back, 0)]);
         turns.push((fault(Action::Start { node }), [0, 3000, 14_000, 30_000][seed as usize / 2 % 4]));
         turns.extend(steps(seed));
-        play(seed, &turns, false)
-            .map(drop)
-            .unwrap_or_else(|error| eprintln!("SEED {seed}: {:.700}\n{turns:?}", format!("{error:#}")));
+        play(seed, &turns, false).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
     }
 }
