@@ -69,7 +69,7 @@ Six, in which an interval missed the truth, have been neither met again nor expl
 | A hub whose handshakes break waits 20 s | Listed with the same |
 | Over forty fallbacks | [Fixed](stale-in-a-double-fault.md) |
 | A backlog is slow with no spare budget, and its depot was stale in the last step | The last step is [fixed](stale-at-the-end-of-a-backlog.md). Promise 6 lets a backlog wait while half the limit is in use, and under a tight limit it [now goes between reports](backlog-without-spare-budget.md) |
-| A beat of 3 s and a few lost packets | Listed |
+| A beat of 3 s and a few lost packets | Listed. [The contract leaves 7 s](stale-in-a-double-fault.md#what-cannot-be-had), whatever the beat |
 | A row is held until an absent depot is back | No bug. Rows must be current only once every depot has a path, and a held row says what it covers |
 | A row is held for good after a lost disk | Listed. [Two lost disks in one window](stale-seeds.md) are fixed |
 | A restarted root was silent for over 10 s | [One cause](restarted-root-goes-silent.md) is fixed. The run that saw 10.4 s was never traced, and is listed |
@@ -78,8 +78,8 @@ Six, in which an interval missed the truth, have been neither met again nor expl
 | A dead sensor stops a log from being trimmed | [Fixed](dead-sensor-pins-the-log.md) |
 | A depot whose readings are over 8 days ahead is stale | Listed: [why](clocks-that-cannot-be-told-apart.md) |
 | A current depot was archived 156 s behind | Listed, and [not met again](archive-left-open.md) |
-| A hub that kept restarting broke the limit | [Fixed](hub-restarts-break-limit.md) unless it can keep no file, which is listed |
-| Short-lived certificates expire in the queue | Listed |
+| A hub that kept restarting broke the limit | [Fixed](hub-restarts-break-limit.md) unless it keeps no file and a burst has just spent the minute, which is listed |
+| Short-lived certificates expire in the queue | [Fixed](certificates-expire-in-the-queue.md) |
 | A depot's process ended without a word | Listed, and not met again |
 | Bad batches leave a depot large | [No longer so](hostile-input-tried.md) |
 | A failover costs hubs times depots | Never measured, so not known to be a bug. It would show at twenty times Coldway, which is listed |

@@ -11,4 +11,8 @@ The hub also took the restored roots' first figures for the whole minute, and so
 
 **Cost.** 8 bytes on each new link for a minute after a restore. After several restores in a row, a small network may be throttled for up to a minute.
 
-**What is left.** Each restore inherits a figure that errs high. In one of 3,000 such worlds, three restores within 22 s left hubs throttled for 45 s, which is longer than their real traffic excuses under promise 6.
+**A hub that had restarted** had no minute to tell of (seed 1798). It now keeps that in a second small file, `minute`, which it rewrites every few seconds. The test is
+`a_hub_that_has_restarted_tells_restored_roots_what_its_last_run_had_used`.
+
+**What is left.** Each restore inherits a figure that errs high, though [reports are no longer spaced out for it](throttled-below-three-quarters.md). If every hub's machine reboots in the minute of a restore,
+no record of that minute survives. The roots could only send nothing for a minute, which promise 6 forbids.

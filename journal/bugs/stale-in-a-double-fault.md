@@ -21,3 +21,4 @@ A report covers up to a beat ago, which leaves 5 s.
   as it is chosen, three use up the 5 s, though a fourth has been clear all along. Only sending every report through every hub would help, which multiplies ingress by their number.
 - **Slow commits.** A move is three commits in a row: the place, the adoption and the first report. They are what keeps two hubs from counting one stretch. At 1.5 s each, and with 1.5 s to notice the
   failure, they do not fit, however soon the root gives up on the hub.
+- **A long beat.** A beat of 3 s leaves 4 s, and one of 4 s leaves 3 s, for both hops with their resent packets and for the commit. No rule makes that longer.

@@ -6,14 +6,16 @@ with four hubs, 85 depots were stale 30 s after a restore, with ingress as low a
 | Cause | Fix |
 |---|---|
 | The state's clock stands still while there is no leader. So a burst from before an outage counted for a minute after it | Each heartbeat gives the budget's clock, and a hub that finds it behind says how long ago it heard the last. [What was spent before then grows older](../../crates/protocol/src/root/state/budget/standstills.rs). No wall clock is trusted |
-| Under restored roots each hub dropped its new links and dialled again, as a new run. That emptied the budget, and its own dial bucket | It keeps the link, and asks on it for an empty cohort |
+| Under restored roots each hub dropped its new links and dialled again, as a new run. That emptied the budget, and its own dial bucket | It keeps the link, and asks on it for an empty cohort. A second hello does not end a link that has only just been made active |
 | Reports were spaced up to a minute apart once the *count* was at 80%. That includes credit that was written off, dials that are assumed, and the minute before a restore | Those are kept apart as in doubt. Until the rest is at 80%, reports are at most 4 s apart |
 | Credit stopped at a count of 87% | Until then a hub that would have to wait also borrows half of its reserve for dials, and keeps its bucket that much emptier. So the limit holds as before |
 | A large message waited for an eighth of its hub's minute to be free, and every other hub waited behind it | It goes in smaller parts, and routine reports overtake it if they are light |
+| A backlog waited while the count was at 65%, though under half the limit had been sent | It goes on while under 56% is certain, and the count is under 80% |
 | Any stale depot with no hub was taken to be waiting for budget | One that has been gone for 30 s is not, unless it has asked, or a hub has been unable to speak for 4 s |
 
 **Tests.** `what_was_sent_before_the_roots_were_down_does_not_hold_up_reports_afterwards`, `a_busy_network_is_current_soon_after_each_of_three_restores`,
-`reports_are_not_spaced_far_apart_for_bytes_that_may_never_have_been_sent`, `routine_reports_do_not_wait_behind_a_large_message` and `throttled_does_not_name_a_dead_hub_whose_depot_is_off`.
+`reports_are_not_spaced_far_apart_for_bytes_that_may_never_have_been_sent`, `a_backlog_does_not_wait_for_bytes_that_may_never_have_been_sent`,
+`routine_reports_do_not_wait_behind_a_large_message` and `throttled_does_not_name_a_dead_hub_whose_depot_is_off`.
 
 **Cost.** About two bytes in each heartbeat, which go down and are no ingress, and six going up after an outage. Two new messages, and new fields in the budget. A hub that has borrowed
 dials more slowly if it loses its root within the minute, and replaces no standby link. Ingress can reach 92% of the limit where it stopped at 87%.

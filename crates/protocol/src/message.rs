@@ -227,6 +227,8 @@ pub enum HubToDepot {
     Challenge(Mono),
     /// Comes before the answer to a hello: what other processes have reported to this hub under this depot's name.
     Reported(Reported),
+    /// Comes just before [`HubToDepot::Copy`], with the restore id of the roots that refuse it, and [`Place::may_be_original`].
+    RefusedUnder(u64, bool),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -680,6 +682,9 @@ pub struct Place {
     /// The time of the cursor that ends a backlog of its own, if the root has part of that.
     #[serde(with = "tiertrack_query::format::added")]
     pub staged_through: Option<Time>,
+    /// In a refusal, that the process which has its place could be the copy.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub may_be_original: bool,
 }
 
 /// What has been spent or granted in each 10 s of the last minute, the latest first, in 200ths of a minute's limit.

@@ -56,6 +56,8 @@ pub(crate) const PATIENT_DIALS: usize = 4;
 pub(crate) const DIAL_EVERY: Duration = millis(600);
 /// The pace at which a missing standby link is dialled again.
 pub(crate) const REDIAL_EVERY: Duration = secs(5);
+/// A lone hub with no record of its last run waits this long before it dials. A handshake this often is half of its limit.
+pub(crate) const UNKNOWN_DEBT_WAIT: Duration = secs(6);
 /// A depot's idle link is tried this often, so that address translators on the way keep it. That costs 1.1 B/s.
 pub(crate) const KEEPALIVE: Duration = secs(180);
 

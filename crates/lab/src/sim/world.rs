@@ -37,7 +37,8 @@ pub struct Relay {
     clock: Clock,
     wake_at: Instant,
     /// What its last run saved, and when.
-    pub dial_debt: (u64, Instant),
+    pub dial_debt: Option<(u64, Instant)>,
+    pub minute: Option<(hub::Minute, Instant)>,
     pub reported: BTreeMap<String, (ProcessId, Reported)>,
 }
 
@@ -205,8 +206,14 @@ impl World {
                 relay.clock.restart(&mut self.rng, now);
                 let roots = (0..self.plan.roots).map(|root| Node::Root(root).route()).collect();
                 let config = hub::Config { roots, watched, run: self.rng.u64(..), has_archive: self.plan.has_archive };
-                let (debt, age) = (relay.dial_debt.0, Duration::from_millis(now - relay.dial_debt.1));
-                let process = Hub::new(config, relay.clock.now(now)).with_dial_debt(debt, age);
+                let age = |at: Instant| Duration::from_millis(now - at);
+                let process = Hub::new(config, relay.clock.now(now));
+                let process = match relay.dial_debt {
+                    Some((debt, at)) => {
+                        process.with_dial_debt(debt, age(at)).with_minute(relay.minute.map(|it| (it.0, age(it.1))))
+                    }
+                    None => process.with_unknown_debt(),
+                };
                 relay.process = Some(process.with_reported(std::mem::take(&mut relay.reported)));
                 relay.wake_at = now;
             }
@@ -380,7 +387,9 @@ impl World {
             process.is_watch_link(conn)
         };
         effects.actions.extract_if(.., is_watching).for_each(|effect| self.net.apply(self.now, Node::Hub(hub), effect));
-        self.relays[hub].dial_debt = (process.dial_debt(), self.now);
+        let (debt, (minute, age)) = (process.dial_debt(), process.minute());
+        self.relays[hub].dial_debt = Some((debt, self.now));
+        self.relays[hub].minute = Some((minute, self.now - age.as_millis()));
         let verdict = self.ingress.count(self.now, hub, metered, &effects.actions);
         self.unless_lied_to(verdict)?;
         self.start_writes(hub);
@@ -500,7 +509,8 @@ impl World {
                 process: None,
                 clock,
                 wake_at: NEVER,
-                dial_debt: (0, 0),
+                dial_debt: Some((0, 0)),
+                minute: None,
                 reported: BTreeMap::new(),
             });
             self.start(Node::Hub(hub))?;

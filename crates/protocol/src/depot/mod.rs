@@ -154,6 +154,8 @@ pub struct Depot<L> {
     /// When it was last refused, and by which hubs.
     refused_at: Mono,
     refused_by: BTreeSet<String>,
+    /// The restore id of the roots that last refused it, and whether they thought that it may be the original.
+    refused_under: Option<(u64, bool)>,
     /// The restore id of roots that have just declined its offer of sensors.
     declined_by: Option<u64>,
     /// Its config has the digest that a hub named, but other labels or none.
@@ -209,6 +211,7 @@ impl<L: Log> Depot<L> {
             is_copy: false,
             refused_at: Mono::ZERO,
             refused_by: BTreeSet::new(),
+            refused_under: None,
             declined_by: None,
             lacks_labels: false,
             confirmed: -1,
@@ -363,6 +366,7 @@ impl<L: Log> Depot<L> {
             HubToDepot::Hurry => self.session.iter_mut().filter(|s| s.conn == conn).for_each(|s| s.hurry(now.mono)),
             HubToDepot::Ask { id, question } => self.session.iter_mut().for_each(|s| s.drill_down.ask(id, question)),
             // Word from one hub may be older than a welcome from another.
+            HubToDepot::RefusedUnder(restore_id, in_doubt) => self.refused_under = Some((restore_id, in_doubt)),
             HubToDepot::Copy if self.session.is_some() => {}
             HubToDepot::Copy => {
                 tracing::error!(
@@ -454,6 +458,7 @@ impl<L: Log> Depot<L> {
         self.log.tip().mark.boot != self.boot
             && self.refused_by.len() >= self.parents.hubs_known().min(2)
             && now.mono - self.refused_at < OWNER_HOLD_AGAINST_COPY
+            && self.refused_under.is_none_or(|(restore_id, in_doubt)| restore_id != welcome.restore_id && !in_doubt)
             && self.note.as_ref().is_some_and(|note| note.restore_id != welcome.restore_id)
     }
 

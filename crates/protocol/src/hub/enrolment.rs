@@ -28,6 +28,12 @@ const PACED_BYTES_PER_S: u64 = 160;
 /// Nodes in one message of facts: about 1 KB.
 const FACTS_AT_ONCE: usize = 200;
 
+/// The shortest life that such a fleet can renew with no budget to spare. A hub that has its neighbour's depots too then renews one
+/// a second, and they may all ask with only a third of that life left.
+pub fn least_certificate_life(depots: usize, hubs: usize) -> std::time::Duration {
+    std::time::Duration::from_secs(3 * depots.min(2 * depots.div_ceil(hubs.max(1))) as u64)
+}
+
 #[derive(Default)]
 pub(super) struct Enrolment {
     /// Each with when it came.

@@ -35,7 +35,9 @@ use self::depots::offers::Offered;
 use self::depots::presence::Announcer;
 use self::depots::rivals::Rivals;
 use self::enrolment::Enrolment;
+pub use self::enrolment::least_certificate_life;
 use self::inquiries::PendingInquiry;
+pub use self::uplink::Minute;
 use self::uplink::Uplink;
 use self::uplink::schedule::Schedule;
 use self::watch::Watch;
@@ -43,7 +45,7 @@ pub use self::watch::to_watch;
 use crate::io::Outbox;
 use crate::message::{HubToRoot, Membership, ProcessId, Revision, RootHeartbeat, RootToHub, Sync};
 use crate::time::{ClockOffset, Duration, Mono, Wall};
-use crate::timing::{CLOCK_GRAIN, CLOCKS_AGREE, CLOCKS_SECOND, LEADERLESS};
+use crate::timing::{CLOCK_GRAIN, CLOCKS_AGREE, CLOCKS_SECOND, LEADERLESS, UNKNOWN_DEBT_WAIT};
 use crate::{Conn, Effects, Event, Horizon, Now, Reported, Route, Traffic, Tuning};
 
 #[derive(Clone, Debug)]
@@ -199,6 +201,26 @@ impl Hub {
     /// Takes on an earlier run's [`Hub::revoked`].
     pub fn with_revoked(self, revoked: BTreeSet<u64>) -> Hub {
         Hub { revoked, ..self }
+    }
+
+    /// For a hub that has no record of its last run, and so may be in a crash loop. In a fleet of three or more, the others' shares
+    /// make up for one hub's handshakes. It goes by how many it watches.
+    pub fn with_unknown_debt(mut self) -> Hub {
+        if let watched @ (0 | 1) = self.watch.targets() {
+            self.uplink.wait_before_dialling(UNKNOWN_DEBT_WAIT / (watched as i64 + 1));
+        }
+        self
+    }
+
+    /// What has been used of the traffic limit, and how long ago that was heard. Roots that are restored learn it only from
+    /// hubs, so the driver should keep it for the next run.
+    pub fn minute(&self) -> (Minute, Duration) {
+        self.uplink.minute(self.clock)
+    }
+
+    pub fn with_minute(mut self, minute: Option<(Minute, Duration)>) -> Hub {
+        minute.into_iter().for_each(|(minute, age)| self.uplink.inherit_minute(minute, age));
+        self
     }
 
     pub fn status(&self) -> Status {

@@ -52,6 +52,10 @@ impl Watch {
         Watch { targets: routes.into_iter().map(target).collect(), watchers: BTreeSet::new(), due_at: clock }
     }
 
+    pub fn targets(&self) -> usize {
+        self.targets.len()
+    }
+
     pub fn has(&self, conn: Conn) -> bool {
         self.watchers.contains(&conn) || self.targets.iter().any(|target| target.conn == Some(conn))
     }

@@ -42,7 +42,7 @@ impl Format for HubToDepot {
         matches!(
             self,
             HubToDepot::Drain { .. } | HubToDepot::NextPiece | HubToDepot::Taken(_) | HubToDepot::Declined(_)
-        ) || matches!(self, HubToDepot::Challenge(_) | HubToDepot::Reported(_))
+        ) || matches!(self, HubToDepot::Challenge(_) | HubToDepot::Reported(_) | HubToDepot::RefusedUnder(..))
     }
 
     fn code(&mut self, coder: &mut Coder, model: &mut ToDepot) {

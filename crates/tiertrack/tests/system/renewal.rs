@@ -104,3 +104,20 @@ fn a_whole_network_that_was_off_past_its_end_comes_back() {
     until("all have renewed", || names.iter().all(|name| is_valid(&network, name)));
     assert_eq!(network.await_value("total", network.log("d3", "t3", 1.0)), Some(6.0));
 }
+
+#[test]
+fn certificates_last_long_enough_for_the_whole_fleet_to_renew_within_its_budget() {
+    let fleet = |folder: &std::path::Path| {
+        write_fleet(folder);
+        let depots = fs::read_to_string(folder.join("depots.csv")).unwrap();
+        let like = depots.lines().last().unwrap().split_once(',').unwrap().1;
+        let more: String = (0..7).map(|no| format!("more{no},{like}\n")).collect();
+        fs::write(folder.join("depots.csv"), format!("{depots}{more}")).unwrap();
+    };
+    let started = now();
+    let network = Network::start_with(fleet, &["--no-sensors", "--roots", "1", "--certificate-life", "10s"]);
+    let first = certificate(&network, "d1").expires;
+    assert!(first >= started / 1000 + 29, "ten depots need 30 s");
+    until("it has been renewed", || certificate(&network, "d1").expires > first);
+    assert!(certificate(&network, "d1").expires >= first + 14);
+}

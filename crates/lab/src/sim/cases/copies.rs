@@ -87,3 +87,32 @@ fn a_depot_with_no_readings_gets_its_place_back_from_a_copy_that_has_been_switch
         after(&mut world, Action::StopCopy { depot: 1 }, 40_000);
     }
 }
+
+/// Its note is from before the restore, but it is the restored roots that have refused it, and that now admit it.
+#[test]
+fn a_depot_that_restored_roots_took_for_the_copy_does_not_shut_itself_out() {
+    let mut world = World::new(Plan::quiet(&[2], 0, Default::default()), false).unwrap();
+    world.run_for(20_000).unwrap();
+    after(&mut world, Action::BackupRoots, 5000);
+    after(&mut world, Action::cut(Node::Depot(1), None), 0);
+    after(&mut world, Action::Reboot { depot: 1, error: 0 }, 5000);
+    after(&mut world, Action::RestoreRoots, 15_000);
+    after(&mut world, Action::Displace { depot: 1 }, 20_000);
+    after(&mut world, Action::Mend { node: Node::Depot(1) }, 20_000);
+    after(&mut world, Action::StopCopy { depot: 1 }, 40_000);
+}
+
+#[test]
+fn a_depot_with_no_readings_that_restarts_while_a_copy_has_its_place_gets_it_back() {
+    for is_restored in [false, true] {
+        let mut world = World::new(Plan::quiet(&[2, 0], 0, Default::default()), false).unwrap();
+        world.run_for(20_000).unwrap();
+        after(&mut world, Action::BackupRoots, 5000);
+        after(&mut world, Action::cut(Node::Depot(1), None), 15_000);
+        after(&mut world, Action::Displace { depot: 1 }, 20_000);
+        after(&mut world, Action::Reboot { depot: 1, error: 0 }, 1000);
+        after(&mut world, Action::Mend { node: Node::Depot(1) }, 25_000);
+        after(&mut world, Action::StopCopy { depot: 1 }, 0);
+        after(&mut world, if is_restored { Action::RestoreRoots } else { Action::Heal }, 45_000);
+    }
+}

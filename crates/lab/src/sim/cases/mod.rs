@@ -542,7 +542,7 @@ fn one_hub_of_several_in_a_crash_loop_keeps_to_the_limit_with_a_new_disk_each_ti
     let mut world = World::new(Plan { roots: 3, ..calm(8, 2) }, false).unwrap();
     for _ in 0..60 {
         after(&mut world, Action::Kill { node: HOME }, 100);
-        world.relays[0].dial_debt = (0, 0);
+        world.relays[0].dial_debt = None;
         after(&mut world, Action::Start { node: HOME }, 1900);
     }
 }

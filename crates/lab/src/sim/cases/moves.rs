@@ -209,3 +209,25 @@ fn known_issue_silent_failures_in_a_row_leave_a_depot_stale() {
         world.run_for(20_000).unwrap();
     });
 }
+
+/// A report covers up to a beat ago, so a longer beat leaves less of the 7 s for resent packets.
+#[test]
+#[should_panic(expected = "a depot with a path is stale")]
+fn known_issue_with_a_long_beat_a_few_lost_packets_make_a_depot_stale() {
+    let mut plan = Plan { commit_delay: 300, ..calm(2, 8) };
+    (plan.tuning.beat, plan.weather.latency, plan.weather.loss_percent) = (Duration::from_secs(4), 200, 15);
+    at_each_phase(&plan, |world| world.run_for(300_000).unwrap());
+}
+
+/// Every hub gets a processor for a fifth of the time, so no move can help, and each is work for two of them.
+#[test]
+#[should_panic(expected = "depots are moved between starved hubs")]
+fn known_issue_depots_are_moved_between_hubs_that_are_all_starved() {
+    let mut world = super::network(5, 4);
+    world.progress.moved_at = None;
+    for turn in 0..150 {
+        after(&mut world, Action::Start { node: Node::Hub(turn % 5) }, 500);
+        after(&mut world, Action::Pause { node: Node::Hub(turn % 5) }, 0);
+    }
+    assert!(world.progress.moved_at.is_none(), "depots are moved between starved hubs");
+}

@@ -54,12 +54,38 @@ fn an_empty_depot_that_is_paused_as_it_connects_does_not_take_an_old_heartbeat_f
 }
 
 #[test]
-#[should_panic(expected = "a minute is over the limit")]
-fn known_issue_a_lone_hub_in_a_crash_loop_breaks_the_limit_if_it_has_a_new_disk_each_time() {
-    let mut world = World::new(Plan { roots: 3, ..calm(1, 2) }, false).unwrap();
-    for _ in 0..60 {
-        after(&mut world, Action::Kill { node: HOME }, 100);
-        world.relays[0].dial_debt = (0, 0);
-        after(&mut world, Action::Start { node: HOME }, 900);
+fn a_hub_in_a_crash_loop_keeps_to_the_limit_though_it_has_a_new_disk_each_time() {
+    for (hubs, life) in [1, 2].into_iter().flat_map(|hubs| [900, 3400, 4000, 6400, 8000].map(|life| (hubs, life))) {
+        crash_with_new_disks(&mut World::new(Plan { roots: 3, ..calm(hubs, 2) }, false).unwrap(), life);
     }
+}
+
+fn crash_with_new_disks(world: &mut World, life: i64) {
+    for _ in 0..60 {
+        after(world, Action::Kill { node: HOME }, 100);
+        world.relays[0].dial_debt = None;
+        after(world, Action::Start { node: HOME }, life);
+    }
+}
+
+/// The reserve for dials pays for a handshake every 21 s, and no hub could wait that long at each first start.
+#[test]
+#[should_panic(expected = "a minute is over the limit")]
+fn known_issue_a_crash_loop_with_new_disks_breaks_the_limit_if_a_burst_has_just_spent_it() {
+    let mut world = World::new(calm(1, 2), false).unwrap();
+    world.run_for(70_000).unwrap();
+    (0..14).for_each(|_| after(&mut world, Action::Reset { node: HOME }, 700));
+    crash_with_new_disks(&mut world, 6400);
+}
+
+/// Restored roots know of the last minute only from hubs.
+#[test]
+fn a_hub_that_has_restarted_tells_restored_roots_what_its_last_run_had_used() {
+    let mut world = World::new(calm(1, 2), false).unwrap();
+    after(&mut world, Action::BackupRoots, 70_000);
+    (0..12).for_each(|_| after(&mut world, Action::Reset { node: HOME }, 700));
+    after(&mut world, Action::Kill { node: HOME }, 0);
+    after(&mut world, Action::RestoreRoots, 0);
+    after(&mut world, Action::Start { node: HOME }, 1000);
+    (0..30).for_each(|_| after(&mut world, Action::Reset { node: HOME }, 700));
 }

@@ -154,7 +154,10 @@ impl Hub {
         let conn = self.conns(|link| is_named(link) && link.process == process).pop();
         if verdict == Verdict::Copy {
             tracing::warn!(depot = name, "refusing a second process with this depot's key");
-            conn.into_iter().for_each(|conn| self.send(conn, &HubToDepot::Copy));
+            if let Some(conn) = conn {
+                self.post(conn, &HubToDepot::RefusedUnder(self.restore_id, place.may_be_original), true);
+                self.send(conn, &HubToDepot::Copy);
+            }
             self.announcer.repeat(name);
             return self.hang_up_on(|other, _| Some(other) == conn);
         }

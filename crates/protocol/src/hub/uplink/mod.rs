@@ -8,6 +8,8 @@
 
 pub mod schedule;
 
+use serde::{Deserialize, Serialize};
+
 use crate::clock::{DRIFT, PeerClock};
 use crate::credit::Credit;
 use crate::io::Outbox;
@@ -61,6 +63,13 @@ struct RootLink {
     decoder: Decoder<RootToHub>,
 }
 
+/// What the roots last said had been used of the limit, and which roots those were.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Minute {
+    synced: (u64, u64),
+    usage: Usage,
+}
+
 pub(super) struct Uplink {
     run: u64,
     started_at: Mono,
@@ -71,6 +80,8 @@ pub(super) struct Uplink {
     /// The restore id and generation of the last sync, and what was left of the credit when its link ended.
     synced: (u64, u64),
     unspent: u64,
+    /// The same of an earlier run, until this one is synced.
+    synced_earlier: Option<(u64, u64)>,
     /// What the last heartbeat on an active link said had been used of the limit, and when.
     usage: (Usage, Mono),
     /// The same from before the last restore, which restored roots leave out until they have heard it.
@@ -104,6 +115,7 @@ impl Uplink {
             active: None,
             synced: (0, 0),
             unspent: 0,
+            synced_earlier: None,
             usage: (Usage::default(), clock),
             handed_on: (Usage::default(), clock),
             restored_at: [Mono::LONG_AGO; 2],
@@ -125,6 +137,20 @@ impl Uplink {
     pub fn inherit_debt(&mut self, bytes: u64, age: Duration) {
         let repaid = DIAL_BYTES_PER_S.saturating_mul(age.max(Duration::ZERO).as_millis() as u64);
         self.tokens.0 -= (1000 * bytes.min(DIAL_BURST_BYTES)).saturating_sub(repaid).min(self.tokens.0);
+    }
+
+    /// With its age.
+    pub fn minute(&self, clock: Mono) -> (Minute, Duration) {
+        (Minute { synced: self.synced_earlier.unwrap_or(self.synced), usage: self.usage.0 }, clock - self.usage.1)
+    }
+
+    pub fn inherit_minute(&mut self, minute: Minute, age: Duration) {
+        self.synced_earlier = Some(minute.synced);
+        self.usage = (minute.usage, self.started_at - age.clamp(Duration::ZERO, 2 * MINUTE));
+    }
+
+    pub fn wait_before_dialling(&mut self, wait: Duration) {
+        self.dialled_at = self.started_at + wait;
     }
 
     pub fn active(&self) -> Option<Conn> {
@@ -307,7 +333,8 @@ impl Uplink {
         let link = self.links.iter_mut().find(|link| link.conn == conn).expect("the caller found it");
         link.credit.open(sync.share);
         // Roots that have been restored do not know what was sent in the last minute.
-        let is_news = sync.restore_id != self.synced.0 || sync.generation < self.synced.1;
+        let (restore_id, generation) = self.synced_earlier.take().unwrap_or(self.synced);
+        let is_news = sync.restore_id != restore_id || sync.generation < generation;
         if is_news && self.synced.1 > 0 {
             self.restored_at = [clock, self.restored_at[0]];
         }

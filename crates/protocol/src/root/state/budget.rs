@@ -253,7 +253,26 @@ impl Budget {
         };
         // A burst is welcome while the minute is nearly empty.
         let is_nearly_empty = 200 * self.spent_within(now, MINUTE) < SPARE_PERCENT * 60 * limit.bytes_per_s;
-        is_nearly_empty || (fits(MINUTE) && fits(SHORT_WINDOW) && (limit.is_older || !self.is_promised(now, limit)))
+        // A backlog may be left waiting only while half the limit is really in use.
+        let percent = |bytes: u64| 100 * bytes / (60 * limit.bytes_per_s).max(1);
+        let is_mostly_doubt = !limit.is_older
+            && percent(self.certainly_spent(now)) < BURST_PERCENT
+            && (BURST_PERCENT..IN_USE_PERCENT).contains(&percent(self.spent_within(now, MINUTE)));
+        is_nearly_empty
+            || (is_mostly_doubt && fits(SHORT_WINDOW))
+            || (fits(MINUTE) && fits(SHORT_WINDOW) && (limit.is_older || !self.is_promised(now, limit)))
+    }
+
+    /// What a change costs is known only a second or two later, so changes slow down well before the limit is in use.
+    pub fn gap_between_changes(&self, now: Mono, limit: Limit) -> Duration {
+        let is_over = |window: Duration, percent: u64| {
+            100_000 * self.spent_within(now, window) >= percent * limit.bytes_per_s * window.as_millis() as u64
+        };
+        match (is_over(MINUTE, IN_USE_PERCENT), is_over(MINUTE, SPARE_PERCENT) || is_over(SHORT_WINDOW, 150)) {
+            (true, _) => 4 * ANSWER,
+            (_, true) => ANSWER,
+            _ => ANSWER / 20,
+        }
     }
 
     /// Whether the routine reports that will come before a burst expires take up what is left. After an outage they are not in
@@ -558,6 +577,13 @@ mod tests {
         let (mut budget, now) = (after_a_burst(72), Mono::from_millis(10_000));
         budget.assume(now, 60 * LIMIT.bytes_per_s * 14 / 100);
         assert!(budget.spacing(now, LIMIT) < STALE_AFTER / 2);
+    }
+
+    #[test]
+    fn a_backlog_does_not_wait_for_bytes_that_may_never_have_been_sent() {
+        let mut budget = after_a_burst(48);
+        budget.assume(Mono::ZERO, 60 * LIMIT.bytes_per_s * 25 / 100);
+        assert!(budget.has_spare(Mono::from_millis(20_000), LIMIT));
     }
 
     #[test]

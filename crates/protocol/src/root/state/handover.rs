@@ -66,6 +66,7 @@ impl State {
                 per_depot: self.depots[depot as usize].reported.per_depot.iter().collect(),
                 frozen: self.departing.contains(&depot),
                 retired: false,
+                may_be_original: false,
                 home: self.home(depot),
                 digest: self.index.digest(depot),
                 config: None,
@@ -73,7 +74,8 @@ impl State {
                 withheld: self.withheld(depot),
                 staged_through: self.staged_through(depot),
             };
-            let refusal = || Place { verdict: Some(verdict), depot, ..Place::default() };
+            let may_be_original = self.depots[depot as usize].ownership.may_be_original(verdict.0);
+            let refusal = || Place { verdict: Some(verdict), depot, may_be_original, ..Place::default() };
             (entry.name.clone(), Some(if verdict.1 == Verdict::Admitted { place } else { refusal() }))
         };
         let places = depots.into_iter().map(place).collect();

@@ -58,6 +58,9 @@ pub(crate) struct HubRecord {
     slow_at: Option<Mono>,
     #[serde(with = "tiertrack_query::format::added")]
     pub(super) witness: Witness,
+    /// When its link was made active, until it has answered there.
+    #[serde(with = "tiertrack_query::format::added")]
+    activated_at: Option<Mono>,
 }
 
 impl HubRecord {
@@ -73,6 +76,7 @@ impl HubRecord {
             health: Health::Unlinked { since: now, was_closed: false },
             slow_at: None,
             witness: Witness::default(),
+            activated_at: None,
         }
     }
 
@@ -193,6 +197,7 @@ impl State {
             tracing::info!(hub = self.catalog.hubs[hub as usize].name, "a hub is up");
             record.health = Health::Up { since: self.now };
         }
+        record.activated_at = None;
         let is_beat = matches!(&message, HubToRoot::Idle(_) | HubToRoot::Report(_));
         if is_timely && arrival.1 > ANSWER {
             record.slow_at = Some(self.now);
@@ -274,7 +279,10 @@ impl State {
     /// Makes a standby link active if the hub needs one. A hub may have asked before its last sync reached it.
     fn offer(&mut self, hub: HubId, link: LinkId, seeking: Option<u64>) {
         let record = &self.hubs[hub as usize];
-        let is_needed = record.link.is_none() || seeking.is_some_and(|generation| generation >= record.linked_in);
+        // After a restore the generation that it knows says nothing of that.
+        let is_on_its_way = record.activated_at.is_some_and(|at| self.now - at < ANSWER);
+        let has_heard = |generation| generation >= record.linked_in && !is_on_its_way;
+        let is_needed = record.link.is_none() || seeking.is_some_and(has_heard);
         if record.standbys.contains(&link) && is_needed {
             self.activate(hub, link);
         }
@@ -284,7 +292,7 @@ impl State {
         let (limit, record) = (self.limit(), &mut self.hubs[hub as usize]);
         record.standbys.retain(|&other| other != link);
         self.applied.mail.extend(record.link.replace(link).map(|last| (last, Mail::Close)));
-        record.linked_in = self.serial + 1;
+        (record.linked_in, record.activated_at) = (self.serial + 1, Some(self.now).filter(|_| !limit.is_older));
         record.witness.hears.clear();
         let cohort = record.cohort.expect("a hub that has said hello has a cohort");
         self.budget.open(self.now, hub, limit);
@@ -410,6 +418,11 @@ impl State {
 
     pub(crate) fn has_spare_budget(&self) -> bool {
         !self.is_behind && self.budget.has_spare(self.now, self.limit())
+    }
+
+    /// How far apart operators' changes must be. Hubs need no credit to acknowledge the packets that bring them.
+    pub fn gap_between_changes(&self) -> Duration {
+        self.budget.gap_between_changes(self.now, self.limit())
     }
 
     /// Whether a hub is waiting for credit, or was until so lately that its report may not have arrived.

@@ -53,6 +53,9 @@ pub(crate) struct Ownership {
     /// The last process that asked for the holder's place, and the tick from which it may have the depot reset.
     #[serde(with = "tiertrack_query::format::added")]
     newcomer: Option<(ProcessId, u64)>,
+    /// The holder was given its place because the last had long been silent, as a copy would be.
+    #[serde(with = "tiertrack_query::format::added")]
+    has_taken_over: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -122,7 +125,8 @@ impl Ownership {
         let has_logged = cursor.mark.is_some_and(|it| self.is_held_by(it.boot as ProcessId));
         for rival in &mut self.rivals {
             // Where nothing has ever been logged, the original is the one that was running first.
-            let is_original = if cursor.readings == 0 { !rival.was_cut_off } else { has_logged };
+            let is_original =
+                if cursor.readings == 0 { !rival.was_cut_off && !self.has_taken_over } else { has_logged };
             rival.may_be_original = !is_original && (rival.may_be_original || !rival.is_copy);
         }
     }
@@ -169,6 +173,10 @@ impl Ownership {
         self.is_held_by(first) || (is_copy(second) && !is_copy(first))
     }
 
+    pub fn may_be_original(&self, process: ProcessId) -> bool {
+        self.rivals.iter().any(|rival| rival.process == process && rival.may_be_original)
+    }
+
     pub fn is_held_by(&self, process: ProcessId) -> bool {
         self.holder == Some(process)
     }
@@ -193,6 +201,7 @@ impl Ownership {
 
     fn install(&mut self, process: ProcessId, now: u64) {
         if self.holder != Some(process) {
+            self.has_taken_over = self.holder.is_some() && now - self.alive_at >= ticks(OWNER_HOLD);
             (self.former, self.alive_at) = (self.holder.replace(process), now);
             self.rivals.retain(|rival| rival.process != process);
             self.rivals.iter_mut().for_each(|rival| rival.was_cut_off |= !rival.is_copy);

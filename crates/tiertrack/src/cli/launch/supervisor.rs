@@ -143,6 +143,10 @@ impl Supervisor {
 
 fn spawn(node: &Node) -> anyhow::Result<tokio::process::Child> {
     fs::create_dir_all(&node.data)?;
+    // A hub with no record of its dials waits before the first, in case it is in a crash loop.
+    if node.role == crate::pki::Role::Hub {
+        fs::File::options().create(true).append(true).open(node.data.join("dials")).ok();
+    }
     fs::create_dir_all(node.log.parent().context("the log has no folder")?)?;
     let log = File::options().create(true).append(true).open(&node.log)?;
     let mut command = Command::new(&node.command[0]);

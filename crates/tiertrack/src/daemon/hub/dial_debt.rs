@@ -21,8 +21,8 @@ pub(super) struct DebtFile {
 }
 
 impl DebtFile {
-    /// Also returns the last run's debt, and how long ago that was.
-    pub fn open(folder: &Path, now: Now) -> (DebtFile, u64, Duration) {
+    /// Also returns the last run's debt, and how long ago that was, if the folder has been able to keep it.
+    pub fn open(folder: &Path, now: Now) -> (DebtFile, Option<(u64, Duration)>) {
         let path = folder.join("dials");
         let read = || {
             let text = fs::read_to_string(&path).ok()?;
@@ -31,7 +31,10 @@ impl DebtFile {
             Some((bytes.parse().ok()?, now.mono - at)).filter(|_| at <= now.mono)
         };
         let (debt, age) = read().unwrap_or((0, Duration::ZERO));
-        (DebtFile { path, last: debt, saved: debt, has_failed: false }, debt, age)
+        let (was_kept, mut file) = (path.exists(), DebtFile { path, last: debt, saved: debt, has_failed: false });
+        file.write(debt, now.mono - age);
+        let is_known = was_kept && !file.has_failed;
+        (file, is_known.then_some((debt, age)))
     }
 
     pub fn save(&mut self, debt: u64, now: Now) {
@@ -39,10 +42,14 @@ impl DebtFile {
         if !has_grown && debt + REFUND_BYTES > self.saved {
             return;
         }
+        self.write(debt, now.mono);
+    }
+
+    fn write(&mut self, debt: u64, at: Mono) {
         self.saved = debt;
         let new = self.path.with_extension("new");
         let outcome = (self.path.parent().map_or(Ok(()), fs::create_dir_all))
-            .and_then(|()| fs::write(&new, format!("{debt} {}\n", now.mono.as_millis())))
+            .and_then(|()| fs::write(&new, format!("{debt} {}\n", at.as_millis())))
             .and_then(|()| fs::rename(&new, &self.path));
         if let Err(error) = outcome
             && !std::mem::replace(&mut self.has_failed, true)
@@ -60,16 +67,13 @@ mod tests {
     fn the_next_run_takes_on_the_debt_unless_the_machine_has_booted_since() {
         let (folder, at) = (tempfile::tempdir().unwrap(), |millis| Now::from_millis(millis, 0));
         let data = folder.path().join("hub");
-        let inherited = |millis| {
-            let (_, debt, age) = DebtFile::open(&data, at(millis));
-            (debt, age.as_millis())
-        };
-        assert_eq!(inherited(9000), (0, 0));
+        let inherited = |millis| DebtFile::open(&data, at(millis)).1.map(|(debt, age)| (debt, age.as_millis()));
+        assert_eq!((inherited(9000), inherited(9000)), (None, Some((0, 0))));
         let mut file = DebtFile::open(&data, at(9000)).0;
         file.save(1250, at(10_000));
         file.save(1200, at(11_000));
-        assert_eq!((inherited(12_000), inherited(500)), ((1250, 2000), (0, 0)));
+        assert_eq!((inherited(12_000), inherited(500)), (Some((1250, 2000)), Some((0, 0))));
         file.save(0, at(13_000));
-        assert_eq!(inherited(14_000), (0, 1000));
+        assert_eq!(inherited(14_000), Some((0, 1000)));
     }
 }

@@ -4,6 +4,7 @@
 
 mod archiver;
 mod dial_debt;
+mod minute;
 mod readiness;
 mod relay;
 mod reported;
@@ -25,6 +26,7 @@ use tokio::sync::mpsc;
 
 use self::archiver::Archiver;
 use self::dial_debt::DebtFile;
+use self::minute::MinuteFile;
 use self::relay::Relay;
 use self::reported::ReportedFile;
 use self::revoked::RevokedFile;
@@ -90,24 +92,34 @@ pub fn run(Args { node, listen, advertise, roots, watched, archive, no_archive }
 
         let roots = roots.into_iter().map(Into::into).collect();
         let config = Config { roots, watched, run: rand::random(), has_archive: archive.is_some() };
-        let (debt_file, debt, age) = DebtFile::open(&node.data, clock::now());
+        let (debt_file, debt) = DebtFile::open(&node.data, clock::now());
+        let (minute_file, minute) = MinuteFile::open(&node.data, clock::now());
+        let hub = Hub::new(config, clock::now()).with_minute(minute);
+        let hub = match debt {
+            Some((bytes, age)) => hub.with_dial_debt(bytes, age),
+            None => hub.with_unknown_debt(),
+        };
         let (revoked_file, revoked) = RevokedFile::open(&node.tls);
         let (reported_file, reported) = ReportedFile::open(&node.data);
-        let mut hub =
-            Hub::new(config, clock::now()).with_dial_debt(debt, age).with_reported(reported).with_revoked(revoked);
+        let mut hub = hub.with_reported(reported).with_revoked(revoked);
         if !no_archive {
             hub.expect_archive();
         }
         tokio::select! {
             () = stop => Ok(()),
-            () = drive((hub, debt_file, reported_file, revoked_file), links, (relay, visits), archiver, meters, &root_time) => Ok(()),
+            () = drive((hub, (debt_file, minute_file), reported_file, revoked_file), links, (relay, visits), archiver, meters, &root_time) => Ok(()),
             () = renewing => Ok(()),
         }
     })
 }
 
 async fn drive(
-    (mut hub, mut debt_file, mut reported_file, mut revoked_file): (Hub, DebtFile, ReportedFile, RevokedFile),
+    (mut hub, (mut debt_file, mut minute_file), mut reported_file, mut revoked_file): (
+        Hub,
+        (DebtFile, MinuteFile),
+        ReportedFile,
+        RevokedFile,
+    ),
     mut links: Links,
     (mut relay, mut visits): (Relay, mpsc::Receiver<Visit>),
     mut archiver: Archiver,
@@ -128,6 +140,7 @@ async fn drive(
             Some(reply) = archiver.replies.recv() => hub.archive_replied(clock::now(), reply),
         };
         debt_file.save(hub.dial_debt(), clock::now());
+        minute_file.save(hub.minute(), clock::now());
         revoked_file.save(hub.revoked());
         links.apply(effects);
         reported_file.save_if_due(hub.reported());

@@ -43,9 +43,9 @@ impl Registrar {
         (self.life / 6).min(LONGEST_WARNING)
     }
 
-    fn sign(&self, node: &Peer, key: PublicKey, time: Time) -> Result<Issued, ApiError> {
+    fn sign(&self, node: &Peer, key: PublicKey, time: Time, least_life: Duration) -> Result<Issued, ApiError> {
         // A root whose clock is behind must not shorten a certificate.
-        let expires = node.expires.max(time / 1000 + self.life.as_secs() as i64);
+        let expires = node.expires.max(time / 1000 + self.life.max(least_life).as_secs() as i64);
         let chain = self.identity.issuer().and_then(|issuer| issuer.sign(&Peer { expires, ..node.clone() }, key));
         Ok(Issued { chain: chain.map_err(cannot_sign)?, time, authorities: String::new(), hubs: Vec::new() })
     }
@@ -54,6 +54,12 @@ impl Registrar {
     pub fn authorities(&self) -> Result<String, ApiError> {
         self.identity.issuer().and_then(|_| self.identity.authorities()).map_err(cannot_sign)
     }
+}
+
+fn least_life(state: &State) -> Duration {
+    let catalog = state.catalog();
+    let depots = catalog.depots.iter().filter(|depot| depot.retired_at.is_none()).count();
+    tiertrack_protocol::hub::least_certificate_life(depots, catalog.hubs.iter().filter(|hub| !hub.retired).count())
 }
 
 fn cannot_sign(error: crate::pki::Error) -> ApiError {
@@ -112,7 +118,8 @@ impl Root {
         let redeem = RegistryChange::Redeem { time, depot: depot.clone(), key: invitation, serial };
         self.commit(Command::Registry(redeem)).await?;
         let node = Peer { name: depot, role: Role::Depot, serial, expires: 0 };
-        Ok(Issued { authorities, hubs, ..blocking(move || registrar.sign(&node, key, time)).await? })
+        let least_life = self.glance(least_life).await;
+        Ok(Issued { authorities, hubs, ..blocking(move || registrar.sign(&node, key, time, least_life)).await? })
     }
 
     async fn renew(&self, certificate: Vec<u8>) -> Result<Issued, ApiError> {
@@ -131,10 +138,11 @@ impl Root {
                 (state.is_revoked(serial), is_member)
             })
             .await;
+        let least_life = self.glance(least_life).await;
         match (is_revoked, is_member) {
             (true, _) => Err(ApiError::forbidden("it has been revoked")),
             (_, false) => Err(ApiError::forbidden(format!("{role} {} is not in the fleet", node.name))),
-            _ => blocking(move || registrar.sign(&node, key, time)).await,
+            _ => blocking(move || registrar.sign(&node, key, time, least_life)).await,
         }
     }
 
@@ -145,7 +153,7 @@ impl Root {
         }
         let (registrar, time) = (self.registrar.clone(), self.time());
         let word = Peer { name: vouching::name_for(serial, nonce), role: Role::Depot, serial, expires: 0 };
-        blocking(move || registrar.sign(&word, rand::random(), time)).await
+        blocking(move || registrar.sign(&word, rand::random(), time, Duration::ZERO)).await
     }
 
     /// Serves the hubs and roots that come to this root's ports because their certificates have ended.

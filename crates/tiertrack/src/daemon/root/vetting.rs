@@ -11,6 +11,7 @@ use tiertrack_protocol::TokenHash;
 use tiertrack_protocol::root::{Change, Command, Outcome, State};
 use tiertrack_query::Version;
 use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep_until};
 
 use super::acknowledging::Allowances;
 use super::scans::Scans;
@@ -41,6 +42,8 @@ impl Author {
 pub(super) struct Turns {
     /// Held from a change's trial until it is committed, so that changes at one root do not overtake each other.
     change: Mutex<()>,
+    /// When the last change was let through, and the last new token.
+    paced: [Mutex<Option<Instant>>; 2],
     /// There is one copy of the state at a time.
     trial: Arc<Mutex<()>>,
     pub scans: Scans,
@@ -51,6 +54,14 @@ pub(super) struct Turns {
 impl Root {
     /// Has the leader commit a change in `who`'s name. After a 503 it may or may not have been made.
     pub async fn change(&self, who: &Author, change: Change) -> Result<Outcome, ApiError> {
+        match change {
+            Change::RevokeToken { .. }
+            | Change::RevokeCertificate { .. }
+            | Change::RevokeAgain(_)
+            | Change::Acknowledge { .. } => {}
+            Change::CreateToken { .. } => self.keep_pace(&self.turns.paced[1]).await,
+            _ => self.keep_pace(&self.turns.paced[0]).await,
+        }
         let limit = match change {
             // These compile nothing, and a revocation must not wait for the thief's own changes.
             Change::CreateToken { .. }
@@ -79,6 +90,16 @@ impl Root {
             }
         }
         Err(ApiError::unavailable("changes at other roots keep coming first, so this one was not made; ask again"))
+    }
+
+    /// Waits until the traffic limit has room for one more change to go down to the hubs.
+    async fn keep_pace(&self, last: &Mutex<Option<Instant>>) {
+        let mut last = last.lock().await;
+        let gap = self.glance(|state| state.gap_between_changes().as_millis() as u64).await;
+        if let Some(at) = *last {
+            sleep_until(at + Duration::from_millis(gap)).await;
+        }
+        *last = Some(Instant::now());
     }
 
     async fn dated(&self, who: &Author, change: Change) -> Result<Command, ApiError> {
