@@ -15,7 +15,7 @@ So each is now fixed, shown not to be a bug, or *listed* among the README's [kno
 | So did a restore of the roots from before a trim | [Fixed](one-floor-for-a-depot.md) |
 | Damage at the log's end was cut off and not listed | [Fixed](damage-at-the-end-unlisted.md). So is [a log that is shortened with its mirror](damage-shortened-log.md) |
 | A failed sync, a failed undo and a full disk left a batch that was not durable | [Fixed](full-disk-leftovers.md) |
-| Restored roots forgot added, relabelled and moved sensors | [Fixed](restore-relabels.md). A note without labels is listed |
+| Restored roots forgot added, relabelled and moved sensors | [Fixed](restore-relabels.md). So is [a note without labels](note-without-labels.md) |
 | Counted readings on a disk were never archived after a copy, a return, a retirement or damage | Fixed, [for resets](displaced-depot.md) and [for retirements](retirement-strands-unarchived.md). So is [a retirement with a restore](retirement-and-restore.md) |
 | A root's data and its `witness` are put back together | Listed |
 | A lone root loses power, and its last write is damaged | Listed |
@@ -33,7 +33,7 @@ So each is now fixed, shown not to be a bug, or *listed* among the README's [kno
 | Restored roots forgot `reset_at` | [Fixed](restore-forgets-reset.md). So is [a restore before an old copy has connected](restore-hides-a-lost-disk.md), unless its hub loses its disk too |
 | Restoring an older backup and then a newer one merged excursions | [Fixed](restore-relabels.md) |
 | A query's `since` was an hour late after a root's clock stepped | [Fixed](one-roots-wrong-clock.md) |
-| A query added after a relabel misses what an old copy logs | Listed |
+| A query added after a relabel misses what an old copy logs | [Fixed](old-copy-logs-under-old-labels.md) |
 | A new rule's excursions were late at a depot whose log was ahead | [Fixed](rule-begins-in-covered-time.md) |
 | A rule ends while a depot is out of the fleet, or 1,000 end while it is away | [Fixed](ended-rule-forgotten.md) |
 | A root goes wrong in memory | Listed |
@@ -71,7 +71,7 @@ Six, in which an interval missed the truth, have been neither met again nor expl
 | A backlog is slow with no spare budget, and its depot was stale in the last step | The last step is [fixed](stale-at-the-end-of-a-backlog.md). Promise 6 lets a backlog wait while half the limit is in use, and under a tight limit it [now goes between reports](backlog-without-spare-budget.md) |
 | A beat of 3 s and a few lost packets | Listed. [The contract leaves 7 s](stale-in-a-double-fault.md#what-cannot-be-had), whatever the beat |
 | A row is held until an absent depot is back | No bug. Rows must be current only once every depot has a path, and a held row says what it covers |
-| A row is held for good after a lost disk | Listed. [Two lost disks in one window](stale-seeds.md) are fixed |
+| A row is held for good after a lost disk | Listed, where [no fix is possible](held-after-a-lost-disk.md). [Two lost disks in one window](stale-seeds.md) are fixed |
 | A restarted root was silent for over 10 s | [One cause](restarted-root-goes-silent.md) is fixed. The run that saw 10.4 s was never traced, and is listed |
 | An entry that no root can apply | [The known way to make one](duration-kills-every-root.md) is fixed. The rest is listed |
 | Two roots wait for a third after a power cut | Listed. [No fix is safe](root-reboot-with-one-down.md) |

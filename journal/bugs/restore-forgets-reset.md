@@ -11,3 +11,6 @@ log up to there, and then that the rest is lost. So they reset the depot again, 
 **Test.** `restored_roots_learn_again_of_a_reset_that_they_had_forgotten`.
 
 **Cost.** Such a depot is current a few seconds later after a restore.
+
+**A reset for nothing.** If the roots list the whole of the missing stretch as `lost`, because the log has been trimmed past it, they are not told again. That had reset a depot that was only damaged,
+as in seed 51003986. `new_roots_do_not_reset_a_damaged_and_trimmed_depot_for_nothing` shows it.

@@ -18,7 +18,7 @@ working, and that had ended at the depot, gets a successor, so that no run or `p
 | Let an offer redo the relabel | A depot's key could then change the fleet, and a restore that was meant to undo a mistake would not |
 
 The last resort is for an offer that would overfill a query, for a note of release 0.2.0 that no root has filled in since, and for a depot with too many
-different labels to fit in its note. Without labels, sensors are matched by position. If the root then lacks a sensor that has readings, all of that name's since the backup are listed as `lost`.
+different labels to fit in its note. Without labels, sensors are matched by position, [if something bears that out](note-without-labels.md). If the root then lacks a sensor that has readings, all of that name's since the backup are listed as `lost`.
 
 **Tests.** `sim/cases/restores.rs` has each story, and one seed in eight now changes the fleet while it restores the roots (`sim/rewinds.rs`).
 With offers switched off, all of those cases fail. A forgotten sensor that is added again now starts afresh in `latest`, as any that is
@@ -29,5 +29,4 @@ brought back does, so the system test of that expects 404 where it expected 454,
 - A depot with something to offer needs a second welcome, and the root revises its layouts once for each hub's batch of offers.
 - For five minutes after a restore or founding, a depot's key can add groups to queries.
 
-**What is left.** A note without labels cannot show that the roots have as many sensors of a name as it has, but under other labels.
-A column that was dropped, added again with other texts and then restored, all while a depot was cut off, looks like a relabel there.
+**What is left.** A column that was dropped, added again with other texts and then restored, all while a depot was cut off, looks like a relabel there.

@@ -1,6 +1,6 @@
 //! The fleet and the queries as the root keeps them: numbered, versioned, and never forgetting a number.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -12,8 +12,8 @@ use crate::query::Flaw;
 use crate::retirements::Retirements;
 use crate::sql::Schema;
 use crate::{
-    Compiler, Fleet, Layout, Problems, Queries, Query, QueryId, QueryText, RuleSet, Sensor, SensorNo, Shared, Time,
-    Version,
+    Cell, Compiler, Fleet, Layout, Problems, Queries, Query, QueryId, QueryText, RuleSet, Sensor, SensorNo, Shared,
+    Time, Version,
 };
 
 /// An index into [`Catalog::depots`]. Never reused.
@@ -70,6 +70,8 @@ pub struct DepotEntry {
     /// As in its [`Layout`].
     #[serde(with = "crate::format::added")]
     pub ended: BTreeMap<SensorNo, Time>,
+    #[serde(with = "crate::format::added")]
+    pub revived: BTreeMap<SensorNo, Time>,
 }
 
 impl DepotEntry {
@@ -154,7 +156,8 @@ impl Catalog {
         let new = &self.depots[depot as usize];
         before.depots.get(depot as usize).is_some_and(|old| {
             // Queries take in the old sensors of a depot that is brought back.
-            std::ptr::eq(old, new) || (old.sensors == new.sensors && old.retired_at == new.retired_at)
+            std::ptr::eq(old, new)
+                || (old.sensors == new.sensors && old.retired_at == new.retired_at && old.revived == new.revived)
         })
     }
 
@@ -162,6 +165,14 @@ impl Catalog {
     pub fn layouts(&self) -> Vec<Arc<Layout>> {
         let mut compiler = self.compiler();
         (0..self.depots.len() as DepotId).map(|depot| Arc::new(compiler.layout(depot))).collect()
+    }
+
+    /// The cells in which a depot has a sensor that was added by this version.
+    pub fn cells_of_sensors_by(&self, depot: DepotId, version: Version) -> BTreeSet<Cell> {
+        let Layout { sensors, measures, .. } = self.compiler().layout(depot);
+        let is_old = |no: &SensorNo| sensors[usize::from(*no)].added <= version;
+        let old = measures.iter().filter(|measure| measure.sensors.iter().any(is_old));
+        old.flat_map(|measure| &measure.feeds).map(|feed| feed.cell).collect()
     }
 
     /// For making layouts one at a time.

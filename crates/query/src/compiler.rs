@@ -82,7 +82,7 @@ impl<'a> Compiler<'a> {
         measures.shrink_to_fit();
         let predicates = used.iter().map(|&number| self.matcher.predicates[number as usize].clone()).collect();
         let (fleet, mappings) = (self.catalog.fleet_version, self.catalog.mappings_of(depot));
-        let ended = depot.ended.clone();
-        Layout { fleet, mappings, ended, ..Layout::new(depot.sensors.clone(), measures, predicates, monitors) }
+        let (ended, revived) = (depot.ended.clone(), depot.revived.clone());
+        Layout { fleet, mappings, ended, revived, ..Layout::new(depot.sensors.clone(), measures, predicates, monitors) }
     }
 }

@@ -16,9 +16,23 @@ impl Layout {
 
     /// Of everything but the measures.
     pub(crate) fn head_digest(&self) -> u64 {
-        let Layout { version, fleet, mappings, sensors, monitors, ended, measures: _, predicates: _, labels: _ } = self;
+        let Layout {
+            version,
+            fleet,
+            mappings,
+            sensors,
+            monitors,
+            ended,
+            revived,
+            measures: _,
+            predicates: _,
+            labels: _,
+        } = self;
         let of_ended = if ended.is_empty() { 0 } else { hash(&mut Vec::new(), ended) };
-        hash(&mut Vec::new(), &(version, fleet, mappings, sensors, monitors)).wrapping_add(of_ended)
+        let of_revived = if revived.is_empty() { 0 } else { hash(&mut Vec::new(), &(0, revived)) };
+        hash(&mut Vec::new(), &(version, fleet, mappings, sensors, monitors))
+            .wrapping_add(of_ended)
+            .wrapping_add(of_revived)
     }
 
     pub(crate) fn measures_digest(&self, identities: &[u64]) -> u64 {

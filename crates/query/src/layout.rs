@@ -75,6 +75,9 @@ pub struct Layout {
     /// The last log time at which a sensor was working, where a restore has left no version of the fleet to say so.
     #[serde(with = "crate::format::added")]
     pub ended: BTreeMap<SensorNo, Time>,
+    /// For each retired sensor that an old copy went on logging for, the newest of those readings that the root knows of.
+    #[serde(with = "crate::format::added")]
+    pub revived: BTreeMap<SensorNo, Time>,
     /// Nothing is evaluated by them. They let a depot tell restored roots what its readings were logged as.
     #[serde(with = "crate::format::added")]
     pub labels: Arc<Labels>,

@@ -111,7 +111,11 @@ impl<'a> Matcher<'a> {
                     effort::check();
                     self.predicates.insert_full(query.predicate(&|label| text(number, label))).0 as u32
                 });
-                if predicate == NEVER || depot.retirements.leave_out(&depot.sensors[number], query.born, query.since) {
+                let is_revived =
+                    || query.since.is_some() && query.since <= depot.revived.get(&(number as SensorNo)).copied();
+                let is_over =
+                    || depot.retirements.leave_out(&depot.sensors[number], query.born, query.since) && !is_revived();
+                if predicate == NEVER || is_over() {
                     continue;
                 }
                 let group = *slot(groups, group_rows[number]).get_or_insert_with(|| {

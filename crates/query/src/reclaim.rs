@@ -24,6 +24,8 @@ pub struct Labels {
     rows: Vec<Vec<String>>,
     /// By sensor, an index into `rows`. `None` if the labels are not known, as in a layout of release 0.2.0.
     of_sensor: Option<Vec<u16>>,
+    /// By sensor, if there is no room for the labels themselves. They can show that a sensor is the same, but not what it was.
+    digests: Vec<u32>,
 }
 
 impl Labels {
@@ -31,25 +33,35 @@ impl Labels {
         self.of_sensor.is_some()
     }
 
+    /// Whether there is not even a digest of them.
+    pub fn is_empty(&self) -> bool {
+        !self.are_known() && self.digests.is_empty()
+    }
+
+    pub fn digest_of(&self, sensor: usize) -> Option<u32> {
+        self.digests.get(sensor).copied()
+    }
+
     /// Each column's name and text.
     pub fn of(&self, sensor: usize) -> Option<impl Iterator<Item = (&String, &String)> + Clone> {
         Some(self.columns.iter().zip(self.rows.get(usize::from(*self.of_sensor.as_ref()?.get(sensor)?))?))
     }
 
-    /// Tells them from others, and is zero only if they are not known. They are no part of a layout's digest.
+    /// Tells them from others, and is zero only if they are empty. They are no part of a layout's digest.
     pub fn tag(&self) -> u32 {
         let hash = || xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(self).expect("labels can be serialised"));
-        if self.are_known() { hash() as u32 | 1 } else { 0 }
+        if self.is_empty() { 0 } else { hash() as u32 | 1 }
     }
 
     /// Whether a depot has room for them, in its note and in memory.
     pub fn fit(&self) -> bool {
-        let Some(of_sensor) = &self.of_sensor else { return true };
+        let Some(of_sensor) = &self.of_sensor else { return self.digests.len() <= MAX_SENSORS };
         let size = |texts: &Vec<String>| texts.iter().map(|text| text.len() + 2).sum::<usize>();
         let header = size(&self.columns);
         let rows = Vec::from_iter(self.rows.iter().map(|row| header + size(row)));
         let in_memory = |&row: &u16| Some(rows.get(usize::from(row))? + 2 * self.columns.len() * size_of::<String>());
-        rows.iter().sum::<usize>() <= MOST_NOTED
+        self.digests.is_empty()
+            && rows.iter().sum::<usize>() <= MOST_NOTED
             && of_sensor.iter().map(in_memory).sum::<Option<usize>>().is_some_and(|bytes| bytes <= MOST_IN_MEMORY)
     }
 }
@@ -61,6 +73,8 @@ pub enum Claim {
     Forgotten { name: String, labels: Vec<(String, String)>, profile: Profile, ended: Time },
     /// If the fleet has it as working, a new sensor with the same labels takes its place.
     Ended { sensor: SensorNo, ended: Time },
+    /// It is retired, and yet has readings that are still to be covered. The newest has this time.
+    Revived { sensor: SensorNo, newest: Time },
 }
 
 /// One depot's claims, and the time to which it is covered. What has been covered keeps its meaning.
@@ -71,7 +85,7 @@ pub struct Claims<'a> {
 }
 
 impl Catalog {
-    /// They are left unknown if the depot has no room for them.
+    /// There are only digests if the depot has no room for them.
     pub fn labels_at(&self, depot: DepotId) -> Labels {
         let entry = &self.depots[depot as usize];
         let columns = self.schema.sensor_labels.iter().chain(&self.schema.depot_labels);
@@ -80,7 +94,12 @@ impl Catalog {
         let row_of = |no| rows.insert_full(self.labels(depot, no as SensorNo).map(|it| it.1).collect()).0 as u16;
         let of_sensor = Some((0..entry.sensors.len()).map(row_of).collect());
         let rows = rows.into_iter().map(|row| row.into_iter().map(str::to_owned).collect()).collect();
-        Some(Labels { columns, rows, of_sensor }).filter(Labels::fit).unwrap_or_default()
+        let digest = |no| {
+            let bytes = postcard::to_stdvec(&Vec::from_iter(self.labels(depot, no as SensorNo)));
+            xxhash_rust::xxh3::xxh3_64(&bytes.expect("labels can be serialised")) as u32
+        };
+        let digests = || Labels { digests: (0..entry.sensors.len()).map(digest).collect(), ..Labels::default() };
+        Some(Labels { columns, rows, of_sensor, digests: Vec::new() }).filter(Labels::fit).unwrap_or_else(digests)
     }
 
     /// Grants all of these claims or none, and says which. None are if one is malformed, or would overfill a depot or a query.
@@ -131,6 +150,12 @@ impl Catalog {
                     entry.sensors[number].retired = Some(version);
                 }
                 (number, ended)
+            }
+            Claim::Revived { sensor, newest } => {
+                entry.sensors.get(usize::from(*sensor))?.retired?;
+                let known = entry.revived.entry(*sensor).or_insert(*newest);
+                *known = (*known).max(*newest);
+                return Some(());
             }
         };
         (entry.sensors.len() <= MAX_SENSORS).then_some(())?;

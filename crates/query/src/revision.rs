@@ -137,7 +137,7 @@ impl Layout {
     pub fn amended(&self, deleted: &[QueryId], amendment: Amendment) -> Option<Layout> {
         let Amendment { mut added, tightest } = amendment;
         added.sensors.clone_from(&self.sensors);
-        if !added.labels.are_known() {
+        if added.labels.is_empty() {
             added.labels = self.labels.clone();
         }
         if !added.is_sound() || !self.is_sound() {

@@ -34,9 +34,6 @@ pub enum Gap {
     /// An excursion is missing or wrong at a depot that no longer has some covered readings:
     /// `known_issue_damage_to_the_covered_start_of_a_run_moves_its_excursion`
     ExcursionWrongAfterDamage,
-    /// An old copy logged a reading under labels that a later query does not have:
-    /// `known_issue_a_query_added_after_a_relabel_misses_what_an_old_copy_logs`
-    ReadingInNoRow,
     /// "It may turn true from 6 s", but over a link that is always slow the root cannot prove how recent a report is:
     /// `known_issue_a_depot_is_stale_early_on_a_link_that_is_always_slow`
     StaleEarlyOnSlowLink,

@@ -2,7 +2,7 @@
 
 mod ranking;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use tiertrack_protocol::answers::{Answer, Row, Source};
@@ -68,6 +68,8 @@ pub struct Watch {
     whole: Group,
     /// By depot, the version of the fleet up to which its retired sensors are left out.
     forgotten: Vec<Version>,
+    /// The depots and numbers of those that are in it all the same, since an old copy has logged for them.
+    revived: HashSet<(usize, usize)>,
     /// By depot and sensor.
     group_of: Vec<Vec<Option<usize>>>,
     /// By depot, how many of its facts are in `running`.
@@ -93,6 +95,7 @@ impl Watch {
             since,
             groups,
             forgotten,
+            revived: HashSet::new(),
             whole,
             group_of,
             folded,
@@ -118,7 +121,9 @@ impl Watch {
             self.group_of[depot].resize(entry.sensors.len(), None);
             for (number, sensor) in entry.sensors.iter().enumerate() {
                 let is_forgotten = sensor.retired_in.is_some_and(|version| Some(&version) <= self.forgotten.get(depot));
-                let is_due = !is_forgotten && !entry.retired && self.group_of[depot][number].is_none();
+                let is_due = (!is_forgotten || self.revived.contains(&(depot, number)))
+                    && !entry.retired
+                    && self.group_of[depot][number].is_none();
                 if let Some(values) = self.question.group_of(&sensor.labels).filter(|_| is_due) {
                     self.group_of[depot][number] = Some(self.join(values, depot, number));
                     // A depot that was retired when the query came may be back, with readings that were passed over.
@@ -127,6 +132,13 @@ impl Watch {
                     }
                 }
             }
+        }
+    }
+
+    /// Takes in a retired sensor that has a reading at `newest` which is yet to be covered, if that may be in its windows.
+    pub fn revive(&mut self, roster: &Roster, (depot, sensor): (usize, usize), newest: Time) {
+        if self.since.is_some_and(|(_, since)| since <= newest) && self.revived.insert((depot, sensor)) {
+            self.enrol(roster);
         }
     }
 
@@ -199,11 +211,9 @@ impl Watch {
                 let (reading, sensor) = (fact.logged.reading, usize::from(fact.logged.reading.sensor));
                 let labels = &scene.roster.depots[depot].sensors[sensor].labels;
                 let is_left_out = self.group_of[depot][sensor].is_none() && self.question.group_of(labels).is_some();
-                // A copy of a disk logs under the fleet of its day, until it connects.
-                let may_be_left_out = scene.roster.depots[depot].retired || truth.has_copied_disk();
+                let may_be_left_out = scene.roster.depots[depot].retired;
                 let is_missed = is_left_out && self.since.is_none_or(|(since, _)| reading.time >= since);
                 ensure!(!is_missed || may_be_left_out, "a retired sensor's reading is in no row: {fact:?}");
-                self.gaps.extend((is_missed && !scene.roster.depots[depot].retired).then_some(Gap::ReadingInNoRow));
                 if let Some(group) = self.group_of[depot][sensor] {
                     self.heard_at.entry((group, depot, reading.time / every * every)).or_insert(fact.logged.logged_at);
                 }

@@ -459,8 +459,10 @@ impl DepotTruth {
         self.facts.iter().map(|fact| fact.logged.reading.time).max().unwrap_or(-1)
     }
 
-    pub fn has_copied_disk(&self) -> bool {
-        self.disks.iter().any(|disk| disk.is_copy)
+    /// Whether any of its disks has a reading of this sensor with this time.
+    pub fn has_logged(&self, sensor: usize, time: Time) -> bool {
+        let is_it = |it: &Logged| (usize::from(it.reading.sensor), it.reading.time) == (sensor, time);
+        self.disks.iter().any(|disk| disk.logged.iter().any(is_it))
     }
 
     /// The version of the fleet under which it was covered to `time`.

@@ -123,8 +123,14 @@ impl CountingHistory {
         let are_one_loss = |era: &Held, next: &Held| era.to < era.end && next.last <= next.floor.logged_at;
         let later =
             self.settlements.iter().filter(|it| it.floor != cursor.floor).flat_map(|it| it.eras.chunk_by(are_one_loss));
-        let lacking =
-            later.map(|eras| eras[0]).filter(|era| era.to < era.end && cursor.floor.logged_at < era.to.max(0));
+        // These roots need no reset for a stretch that they list as lost.
+        let listed = || self.losses_before(cursor).into_iter().flatten().copied().chain(cursor.losses.ranges());
+        let is_listed =
+            |eras: &[Held]| listed().any(|(from, to)| from <= eras[0].to + 1 && eras[eras.len() - 1].end <= to);
+        let lacking = later
+            .filter(|eras| !is_listed(eras))
+            .map(|eras| eras[0])
+            .filter(|era| era.to < era.end && cursor.floor.logged_at < era.to.max(0));
         // A depot that was never covered cannot be reset.
         let partings = self.partings.iter().map(|it| it.1).filter(|&time| cursor.floor.logged_at < time);
         lacking.map(|era| if era.to.max(cursor.time) < 0 { era.end } else { era.to }).chain(partings).min()

@@ -6,12 +6,16 @@
 //!
 //! After a restore, an incarnation that has ended is never taken up again, since its `previous` and its runs would leap
 //! the time between. The root is offered those that it lacks, and a successor for each that it thinks is still working.
+//!
+//! A note without labels has to match by position. Unless a digest or the roots' own cursor bears that out, the readings that they
+//! have yet to cover are listed as lost.
 
 use std::collections::{HashMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Claim, Layout, Profile, SensorNo, Time, Tip, Version};
 
+use crate::Cursor;
 use crate::message::Offer;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -20,14 +24,32 @@ pub(super) struct Incarnation {
     /// Each column that it has had, with its text. One that was dropped and added again may be there twice, the newest last.
     /// `None` if it is from a note of release 0.2.0, and no root has named its labels since.
     labels: Option<Vec<(String, String)>>,
+    guess: Guess,
     pub profile: Profile,
     /// The last log time at which it was working.
     pub ended: Option<Time>,
 }
 
+/// What is known of one that has to be matched by position, for want of labels.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Guess {
+    /// Of its labels, if they did not fit.
+    digest: Option<u32>,
+    /// It has been taken for one of the root's, and nothing has shown yet that it is.
+    is_open: bool,
+    /// What it logged by this time may have been under other labels than it has now.
+    mixed_to: Option<Time>,
+}
+
 impl Incarnation {
     fn new(name: &str) -> Incarnation {
-        Incarnation { name: name.to_owned(), labels: None, profile: Profile::default(), ended: None }
+        Incarnation {
+            name: name.to_owned(),
+            labels: None,
+            guess: Guess::default(),
+            profile: Profile::default(),
+            ended: None,
+        }
     }
 
     /// Whether it has the labels of a layout's sensor, as far as they have the same columns. `None` if either's are unknown.
@@ -41,6 +63,7 @@ impl Incarnation {
 
     fn learn(&mut self, layout: &Layout, sensor: usize) {
         self.profile = layout.sensors[sensor].profile();
+        self.guess.digest = layout.labels.digest_of(sensor).or(self.guess.digest.filter(|_| layout.labels.is_empty()));
         let Some(labels) = layout.labels.of(sensor) else { return };
         let own = self.labels.get_or_insert_default();
         own.retain(|it| labels.clone().all(|label| label != (&it.0, &it.1)));
@@ -77,6 +100,8 @@ pub(super) struct SavedIncarnations {
     labels: Vec<Vec<(String, String)>>,
     /// By the log's numbers, an index into those, and when it ended.
     all: Vec<(Option<usize>, Option<Time>)>,
+    /// By the log's numbers, or none if there is nothing to say of any.
+    guesses: Vec<Guess>,
     /// The names and profiles of those that the layout lacks, in order.
     unknown_at_root: Vec<(String, Profile)>,
     in_log: Vec<SensorNo>,
@@ -101,9 +126,12 @@ impl SavedIncarnations {
             *known.get_mut(usize::from(no))? = Some((sensor.name.clone(), sensor.profile()));
         }
         let mut unknown = self.unknown_at_root.iter().cloned();
+        let mut guesses = self.guesses.iter().copied();
         let all = self.all.iter().zip(known).map(|(&(labels, ended), known)| {
             let (name, profile) = known.or_else(|| unknown.next())?;
-            Some(Incarnation { name, labels: labels.and_then(|at| self.labels.get(at).cloned()), profile, ended })
+            let (labels, guess) =
+                (labels.and_then(|at| self.labels.get(at).cloned()), guesses.next().unwrap_or_default());
+            Some(Incarnation { name, labels, guess, profile, ended })
         });
         let (all, in_log) = (all.collect::<Option<_>>()?, self.in_log.clone());
         let loaded = Incarnations { all, in_log, restore_id: self.restore_id, is_unsettled: self.is_unsettled };
@@ -124,13 +152,26 @@ impl Incarnations {
         let unknown_at_root =
             self.unknown_at_root().map(|no| (self.all[no].name.clone(), self.all[no].profile)).collect();
         let Incarnations { restore_id, is_unsettled, .. } = *self;
-        SavedIncarnations { labels, all, unknown_at_root, in_log: self.in_log.clone(), restore_id, is_unsettled }
+        let has_guesses = self.all.iter().any(|it| it.guess != Guess::default());
+        let guesses = self.all.iter().filter(|_| has_guesses).map(|it| it.guess).collect();
+        SavedIncarnations {
+            labels,
+            all,
+            guesses,
+            unknown_at_root,
+            in_log: self.in_log.clone(),
+            restore_id,
+            is_unsettled,
+        }
     }
 
     /// What a note of release 0.2.0 meant, in which a name's nth number at the root was its nth in the log.
     pub fn by_position(names: &[String], layout: &Layout, restore_id: u64) -> Option<Incarnations> {
         let all = names.iter().map(|name| Incarnation::new(name)).collect();
-        Incarnations { all, restore_id, ..Incarnations::default() }.follow(layout, restore_id, Time::MAX)
+        let mut noted =
+            Incarnations { all, restore_id, ..Incarnations::default() }.follow(layout, restore_id, Time::MAX)?;
+        noted.all.iter_mut().for_each(|it| it.guess = Guess::default());
+        Some(noted)
     }
 
     /// Takes in a layout that is in force after `time`. `None` if the log's numbers have run out.
@@ -151,8 +192,15 @@ impl Incarnations {
                 free.remove(free.iter().position(|&no| is_wanted(&all[no]))?)
             };
             if theirs >= kept {
-                let found = take(&self.all, &|it| it.is_like(layout, theirs) == Some(true))
-                    .or_else(|| take(&self.all, &|it| it.is_like(layout, theirs).is_none()));
+                let found = take(&self.all, &|it| it.is_like(layout, theirs) == Some(true)).or_else(|| {
+                    let no = take(&self.all, &|it| it.is_like(layout, theirs).is_none())?;
+                    let guess = &mut self.all[no].guess;
+                    if guess.digest.is_none() || guess.digest != layout.labels.digest_of(theirs) {
+                        // Between restores only a new sensor is added, and no cursor can vouch for that.
+                        if self.is_unsettled { guess.is_open = true } else { guess.mixed_to = Some(time) }
+                    }
+                    Some(no)
+                });
                 let no = found.or_else(|| self.add(&sensor.name))?;
                 self.in_log.push(no as SensorNo);
             }
@@ -177,6 +225,18 @@ impl Incarnations {
             it.ended = (!is_working).then(|| it.ended.map_or(time, |ended| ended.min(time)));
         }
         Some(self)
+    }
+
+    /// Settles the matches that were made by position. A sensor that restored roots had told this depot of, by the `cursor` in
+    /// their backup, is the one that it logged for. Any other may have had other labels up to `time`.
+    pub fn vouch(&mut self, layout: &Layout, cursor: Cursor, time: Time) {
+        for (sensor, &no) in layout.sensors.iter().zip(&self.in_log) {
+            let is_known = cursor.covered_to().is_some() && sensor.added <= cursor.version;
+            self.all[usize::from(no)].guess.is_open &= !is_known;
+        }
+        for guess in self.all.iter_mut().map(|it| &mut it.guess).filter(|guess| guess.is_open) {
+            (guess.is_open, guess.mixed_to) = (false, Some(time));
+        }
     }
 
     /// With none but the first `count` numbers.
@@ -208,8 +268,9 @@ impl Incarnations {
     /// for one incarnation of a name, the rest may have been matched by position, and so wrongly.
     pub fn unplaced(&self, time: Time, tip: &Tip) -> Vec<bool> {
         let has_read = |&no: &usize| tip.last.get(no).copied().flatten().is_some_and(|last| last.logged_at > time);
+        let mixed = (0..self.all.len()).filter(|&no| self.all[no].guess.mixed_to > Some(time));
         let names: foldhash::HashSet<_> =
-            self.unknown_at_root().filter(has_read).map(|no| &self.all[no].name).collect();
+            self.unknown_at_root().chain(mixed).filter(has_read).map(|no| &self.all[no].name).collect();
         self.all.iter().map(|it| names.contains(&it.name)).collect()
     }
 
@@ -275,28 +336,51 @@ mod tests {
         assert_eq!(restored.unplaced(50, &tip), [false; 4]);
     }
 
+    /// A depot with so many other sensors, each with labels of its own, and first one of this kind.
+    fn layout_of(kind: &str, others: usize) -> Layout {
+        let sensor = |name: String, kind: String| FleetSensor { name, depot: "d".into(), labels: vec![kind] };
+        let others = (0..others).map(|no| sensor(format!("b{no}"), format!("{no:060}")));
+        let fleet = Fleet {
+            hubs: vec![FleetHub { name: "h".into(), address: None }],
+            depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: Vec::new() }],
+            sensor_labels: vec!["kind".into()],
+            sensors: [sensor("a".into(), kind.into())].into_iter().chain(others).collect(),
+            ..Fleet::default()
+        };
+        let catalog = Catalog::found(&fleet, &Default::default()).unwrap();
+        Layout { labels: catalog.labels_at(0).into(), ..catalog.compiler().layout(0) }
+    }
+
+    /// Has other roots welcome it at log time `now`. Says whether its first sensor's readings after the cursor count as their first's.
+    fn counts(noted: &mut Incarnations, layout: &Layout, cursor: Cursor, now: Time) -> bool {
+        let mut restored = noted.clone().follow(layout, noted.restore_id + 1, now).unwrap();
+        restored.vouch(layout, cursor, now);
+        restored.is_unsettled = false;
+        *noted = restored.save().load(layout).unwrap();
+        let tip = Tip { last: vec![Some(Logged { logged_at: now, time: now, value: 0 })], ..Tip::default() };
+        noted.in_log[0] == 0 && !noted.unplaced(cursor.time, &tip)[0]
+    }
+
     #[test]
-    #[should_panic(expected = "a door's readings count as temperatures")]
-    fn known_issue_a_note_without_labels_takes_a_restored_roots_sensor_for_its_own() {
-        let layout = |kind: &str| {
-            let fleet = Fleet {
-                hubs: vec![FleetHub { name: "h".into(), address: None }],
-                depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: Vec::new() }],
-                sensor_labels: vec!["kind".into()],
-                sensors: vec![FleetSensor { name: "a".into(), depot: "d".into(), labels: vec![kind.into()] }],
-                ..Fleet::default()
-            };
-            let catalog = Catalog::found(&fleet, &Default::default()).unwrap();
-            Layout { labels: catalog.labels_at(0).into(), ..catalog.compiler().layout(0) }
-        };
-        let is_taken_for_a_thermometer = |noted: Layout| {
-            let noted = Incarnations::default().follow(&noted, 1, 0).unwrap();
-            let restored = noted.follow(&layout("temperature"), 2, 90).unwrap();
-            let tip = Tip { last: vec![Some(Logged { logged_at: 50, time: 50, value: 0 })], ..Tip::default() };
-            restored.in_log == [0] && !restored.unplaced(0, &tip)[0]
-        };
-        assert!(!is_taken_for_a_thermometer(layout("door")));
-        let unlabelled = Layout { labels: Default::default(), ..layout("door") };
-        assert!(!is_taken_for_a_thermometer(unlabelled), "a door's readings count as temperatures");
+    fn a_note_of_the_last_release_counts_readings_only_for_sensors_that_the_roots_cursor_vouches_for() {
+        let (door, backup) = (layout_of("door", 0), Cursor { time: 10, ..Cursor::START });
+        let noted =
+            || Incarnations::by_position(&[], &Layout { labels: Default::default(), ..door.clone() }, 1).unwrap();
+        assert!(counts(&mut noted(), &door, backup, 90));
+
+        let (mut noted, anew) = (noted(), layout_of("temperature", 0));
+        assert!(!counts(&mut noted, &anew, Cursor::START, 90), "a door's readings count as temperatures");
+        assert!(!counts(&mut noted, &anew, Cursor::START, 100), "they do at the next start");
+        assert!(counts(&mut noted, &anew, Cursor { time: 95, ..Cursor::START }, 110));
+    }
+
+    #[test]
+    fn a_depot_with_too_many_labels_to_note_counts_readings_for_new_roots_only_under_the_same() {
+        let door = layout_of("door", 10_000);
+        assert!(!door.labels.are_known());
+        let noted = || Incarnations::default().follow(&door, 1, 0).unwrap();
+        assert!(counts(&mut noted(), &door, Cursor::START, 90));
+        let anew = layout_of("temperature", 10_000);
+        assert!(!counts(&mut noted(), &anew, Cursor::START, 90), "a door's readings count as temperatures");
     }
 }

@@ -500,7 +500,8 @@ impl<L: Log> Depot<L> {
             // The change is dated by this clock.
             self.set_clock(now, conn, welcome.heartbeat);
         }
-        if self.offers_sensors(now, conn, &welcome, &config)? {
+        let was_declined = self.declined_by.take() == Some(welcome.restore_id);
+        if self.offers_sensors(now, conn, &welcome, &config, was_declined)? {
             return Ok(());
         }
         let numbering = Arc::new(self.renumber(now, &config.layout, welcome.restore_id)?);
@@ -540,6 +541,9 @@ impl<L: Log> Depot<L> {
             return Ok(());
         };
         if self.offers_log_times(now, conn, hub, &welcome) {
+            return Ok(());
+        }
+        if !was_declined && self.offers_revived_sensors(now, conn, &welcome) {
             return Ok(());
         }
 

@@ -7,13 +7,16 @@ use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use tiertrack_query::{Log, Time};
+use tiertrack_query::{Claim, Log, SensorNo, Time};
 
 use super::Depot;
 use super::fleet_history::FleetHistory;
 use super::numbering::Numbering;
 use crate::message::{DepotToHub, Offer, Welcome};
 use crate::{Conn, DepotConfig, LostRange, Now};
+
+/// Each takes up to 11 bytes.
+const MOST_REVIVED: usize = Offer::MOST_BYTES / 11;
 
 impl<L: Log> Depot<L> {
     /// Answers a welcome with an offer, if there is one to make, and returns whether it did.
@@ -23,9 +26,9 @@ impl<L: Log> Depot<L> {
         conn: Conn,
         welcome: &Welcome,
         config: &Arc<DepotConfig>,
+        was_declined: bool,
     ) -> io::Result<bool> {
         let (cursor, layout, old) = (welcome.cursor, &config.layout, self.numbering.incarnations.clone());
-        let was_declined = std::mem::take(&mut self.declined_by) == Some(welcome.restore_id);
         let is_restored = old.restore_id != welcome.restore_id;
         let Some(note) = self.note.as_mut().filter(|_| is_restored || old.is_unsettled) else { return Ok(false) };
         let (floor, restore_id) = (note.floor, note.restore_id);
@@ -41,6 +44,7 @@ impl<L: Log> Depot<L> {
         if claims.is_empty() || was_declined || !layout.labels.are_known() {
             claims.clear();
             let mut settled = Arc::unwrap_or_clone(numbering.incarnations);
+            settled.vouch(layout, cursor, self.sealed);
             if let Some(range) = self.stretch_of(&settled.unplaced(cursor.time, self.log.tip()), cursor.time) {
                 tracing::error!(
                     ?range,
@@ -60,6 +64,34 @@ impl<L: Log> Depot<L> {
         let offer = Offer { restore_id: welcome.restore_id, basis: Offer::basis_of(layout), claims, log_times: None };
         self.parents.send(now.mono, conn, DepotToHub::Offer { session: welcome.session, offer }, &mut self.out);
         Ok(true)
+    }
+
+    /// The same for sensors that the root takes for over, and that have readings still to be reported. Later queries lack those.
+    pub(super) fn offers_revived_sensors(&mut self, now: Now, conn: Conn, welcome: &Welcome) -> bool {
+        // Nodes of release 0.2.0 send no labels, and take no offers.
+        let Some(layout) = self.config().map(|it| it.layout.clone()).filter(|_| welcome.labels != 0) else {
+            return false;
+        };
+        let cursor = welcome.cursor;
+        let settling = self.history.settlement(cursor.floor).filter(|it| cursor.time < it.end());
+        let covered_to = settling.map_or(cursor.time, |settlement| settlement.shared_to.min(cursor.time));
+        let sensors = (0..=SensorNo::MAX).zip(&layout.sensors).zip(&self.numbering.incarnations.in_log);
+        let claims = sensors.filter(|it| it.0.1.is_retired_by(cursor.fleet)).filter_map(|((sensor, _), &no)| {
+            let last = self.log.tip().last.get(usize::from(no)).copied().flatten()?;
+            let is_news = last.logged_at > covered_to && layout.revived.get(&sensor) < Some(&last.time);
+            is_news.then_some(Claim::Revived { sensor, newest: last.time })
+        });
+        let claims = Vec::from_iter(claims.take(MOST_REVIVED));
+        if claims.is_empty() {
+            return false;
+        }
+        tracing::warn!(
+            claims = claims.len(),
+            "telling the root of retired sensors that this disk has gone on logging for"
+        );
+        let offer = Offer { restore_id: welcome.restore_id, basis: Offer::basis_of(&layout), claims, log_times: None };
+        self.parents.send(now.mono, conn, DepotToHub::Offer { session: welcome.session, offer }, &mut self.out);
+        true
     }
 
     /// The log times of the first and the last reading of these sensors after `time`.

@@ -51,6 +51,7 @@ pub(super) fn code(
         mut predicates,
         mut monitors,
         mut ended,
+        mut revived,
         mut labels,
     } = Layout::clone(&layout);
     coder.digest(context!(Field::Layout, 9), expected, &mut digest);
@@ -70,6 +71,7 @@ pub(super) fn code(
     if coder.is_current() {
         coder.usually(context!(Field::Layout, 11), &BTreeMap::new(), &mut ended);
         coder.usually(context!(Field::Layout, 12), &old.layout.labels, &mut labels);
+        coder.usually(context!(Field::Layout, 13), &old.layout.revived, &mut revived);
     }
     let recipes =
         Some(std::mem::take(&mut common.recipes)).filter(|recipes| recipes.len() < MOST_SEEN).unwrap_or_default();
@@ -77,7 +79,8 @@ pub(super) fn code(
     speller.code(coder, &old.layout.measures, &mut measures);
     common.recipes = speller.recipes;
 
-    let layout = Arc::new(Layout { version, fleet, mappings, sensors, measures, predicates, monitors, ended, labels });
+    let layout =
+        Arc::new(Layout { version, fleet, mappings, sensors, measures, predicates, monitors, ended, revived, labels });
     *old = config.get_or_insert_with(|| Arc::new(DepotConfig { digest, layout, tokens, revoked })).clone();
 }
 

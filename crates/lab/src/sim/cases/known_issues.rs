@@ -15,7 +15,7 @@ use crate::sim::excursions::Rule;
 use crate::sim::gap::Gap;
 use crate::sim::oracle::Edit;
 use crate::sim::plan::Plan;
-use crate::sim::question::{Aggregate, Bound, Condition, Question};
+use crate::sim::question::{Aggregate, Bound, Column, Condition, Question};
 use crate::sim::roster::Node;
 use crate::sim::world::World;
 
@@ -295,8 +295,7 @@ fn known_issue_damage_to_the_covered_start_of_a_run_moves_its_excursion() {
 }
 
 #[test]
-#[should_panic(expected = "a reading that counts is in no row")]
-fn known_issue_a_query_added_after_a_relabel_misses_what_an_old_copy_logs() {
+fn a_query_added_after_a_relabel_counts_what_an_old_copy_logs() {
     let mut world = hushed(plan());
     play(&mut world, &[(BACKUP, 0), (Action::Relabel { depot: 1, sensor: 0 }, 20_000)]);
     let time = world.control.time(world.now);
@@ -381,8 +380,7 @@ fn throttled_does_not_name_a_dead_hub_whose_depot_is_off() {
 }
 
 #[test]
-#[should_panic(expected = "a reset without a lost disk")]
-fn known_issue_new_roots_reset_a_damaged_and_trimmed_depot_for_nothing() {
+fn new_roots_do_not_reset_a_damaged_and_trimmed_depot_for_nothing() {
     for (first, second) in [94, 100].into_iter().flat_map(|first| [0, 90, 95, 100].map(|second| (first, second))) {
         let mut plan = Plan { retention: 0, has_archive: true, ..plan() };
         plan.questions.insert("q1".into(), Question { every: None, ..count(0) });
@@ -571,4 +569,15 @@ fn a_flood_of_changes_keeps_to_the_limit() {
             break;
         }
     }
+}
+
+/// The query has no sensor at the depot when its disk is lost, so the depot's last cursor is of an earlier version.
+#[test]
+fn a_lost_disk_holds_no_row_for_a_sensor_that_came_after_it() {
+    let mut world = hushed(plan());
+    let (time, condition) = (world.control.time(world.now), Some(Condition::Is(Column::Sensor, "s0-0")));
+    put_query(&mut world, time, Question { condition, ..count(10_000) });
+    read(&mut world, 50_000, 1, 5000);
+    play(&mut world, &[(WIPE, 0), (Action::MoveSensor { depot: 0, sensor: 0, to: 1 }, 0), (START, 120_000)]);
+    assert!(all_rows(&mut world, 1).iter().all(|row| !row.held), "a row is held for good");
 }

@@ -35,6 +35,9 @@ pub(crate) struct Depot {
     /// Its reports and offers since the roots were founded or restored, as far as a byte counts.
     #[serde(with = "tiertrack_query::format::added")]
     pub turns_since_restore: u8,
+    /// The tick by which its claims of revived sensors will have been paid for.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub revivals_paid_at: u64,
     #[serde(with = "tiertrack_query::format::added")]
     pub chronicle: Chronicle,
     /// Part of a backlog that no hub is sending at present.
@@ -55,6 +58,7 @@ impl Default for Depot {
             evicted: false,
             released: false,
             turns_since_restore: 0,
+            revivals_paid_at: 0,
             chronicle: Chronicle::default(),
             staged: None,
         }

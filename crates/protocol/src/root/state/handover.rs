@@ -379,9 +379,14 @@ impl State {
     /// known, so they stay held at a coverage that leaves the readings out.
     pub(super) fn hold_forgotten_windows(&mut self, depot: DepotId, born_from: tiertrack_query::Version) {
         for (version, newest) in self.depots[depot as usize].losses.forgotten().to_vec() {
+            let mut had_sensors = None;
             for cell in self.index.outline(depot).cells().to_vec() {
                 let Query { born, since, over, .. } = self.catalog.queries[&cell.query];
                 if let Some(since) = since.filter(|&since| born > version && born >= born_from && since <= newest) {
+                    let known = had_sensors.get_or_insert_with(|| self.catalog.cells_of_sensors_by(depot, version));
+                    if !known.contains(&cell) && !self.is_replaying_older {
+                        continue; // Its sensors here all came after the last that the lost disk reported of.
+                    }
                     // A sliding row needs all of its panes at one coverage, so every pane that has anything in it is held.
                     let others = self.index.contributors(cell).iter().filter(|_| over.is_some());
                     let last = others.map(|&other| self.cursor(other).newest).fold(newest, Time::max);

@@ -2,10 +2,12 @@
 //!
 //! A claim adds groups to queries on a depot's word alone. So a depot is heard only until it has been reporting for a few
 //! minutes, after the roots were founded or restored, and only through a hub that it has been placed at.
+//! One that revives a sensor can only bring back a group that the fleet once had, and is heard at any time.
 
-use tiertrack_query::{Claims, DepotId, HubId};
+use tiertrack_query::{Claim, Claims, DepotId, HubId};
 
 use super::State;
+use super::cohort::Depot;
 use crate::answers::AuditEntry;
 use crate::message::{Offer, RootToHub};
 use crate::timing::{CLOCKS_AGREE, TICK};
@@ -15,6 +17,13 @@ const MOST_TURNS: u8 = 150;
 /// Each try costs as much as a change of fleet. So of offers that cannot all be granted, this many are tried one by one, and the
 /// rest are made again.
 const MOST_TRIES: usize = 4;
+/// An offer of revived sensors has about 700. So many bring back all that a depot has, and one more is heard each hour.
+const REVIVALS_AT_ONCE: u64 = 100;
+const REVIVAL_TICKS: u64 = 7200;
+
+fn is_revival(claim: &Claim) -> bool {
+    matches!(claim, Claim::Revived { .. })
+}
 
 impl State {
     /// Moves the ends of rules in logs that have started again since the root last heard how far ahead they are.
@@ -50,9 +59,16 @@ impl State {
             if offer.basis != basis || heard.iter().any(|it| it.depot == depot) {
                 continue;
             }
-            let turns = &mut self.depots[depot as usize].turns_since_restore;
-            *turns = turns.saturating_add(1);
-            match *turns <= MOST_TURNS {
+            let Depot { turns_since_restore: turns, revivals_paid_at: paid_at, .. } = &mut self.depots[depot as usize];
+            let is_heard =
+                if offer.claims.iter().all(is_revival) && *paid_at <= self.ticks + REVIVALS_AT_ONCE * REVIVAL_TICKS {
+                    *paid_at = self.ticks.max(*paid_at) + REVIVAL_TICKS;
+                    true
+                } else {
+                    *turns = turns.saturating_add(1);
+                    *turns <= MOST_TURNS
+                };
+            match is_heard {
                 true => heard.push(Claims { depot, covered_to: self.cursor(depot).time, claims: &offer.claims }),
                 false => declined.push(depot),
             }
@@ -69,7 +85,10 @@ impl State {
         if !heard.is_empty() {
             for Claims { depot, claims, .. } in heard {
                 let (time, who) = (self.ticked_at.unwrap_or(0), self.catalog.depots[depot as usize].name.clone());
-                let what = format!("told of {} changes of its sensors that a restore had undone", claims.len());
+                let what = match claims.iter().all(is_revival) {
+                    true => format!("told of {} retired sensors that it had gone on logging for", claims.len()),
+                    false => format!("told of {} changes of its sensors that a restore had undone", claims.len()),
+                };
                 self.access.record(AuditEntry { time, who, what });
             }
             self.revise(&before, true);

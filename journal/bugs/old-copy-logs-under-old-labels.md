@@ -1,0 +1,22 @@
+# A later query missed what an old copy logged under old labels
+
+**How it showed.** A sensor was relabelled, and a query was added. The depot then went back to an image from before the relabel, which took readings
+before it reached a hub. `readings` counted them, and the query had them in no row.
+
+**Cause.** A new query leaves out a retired sensor once its depot is covered past the retirement, so that labels which were corrected long ago get no rows.
+The image undid that.
+
+**Fix.** Before it reports, a depot offers the root each sensor that is retired at its cursor and still has readings to be covered, with the newest one's time.
+The catalog notes it as *revived*, and it is then in every query whose windows begin by that time. Values at the cursor do not change, since none
+of its covered readings is in those windows.
+
+| Option | Why not |
+|---|---|
+| Never leave a retired sensor out | Every query would have empty rows for every label that was ever corrected |
+| Take them all back at each reset | The same, at such depots. And the image of a quiet depot causes no reset |
+| Count them under the new labels | Their receipts named the old fleet |
+
+**Test.** `a_query_added_after_a_relabel_counts_what_an_old_copy_logs`. The simulator no longer excuses a reading that is in no row, and checks that each revived sensor has such a reading.
+
+**Cost.** Such a depot needs a second welcome, and the root revises its layouts once. A field in the catalog, in layouts and in the root's record of a depot.
+An offer that would give a query over 5,000 groups is declined, and the readings are then missed as before.
