@@ -38,8 +38,8 @@ something outside its data.
   its vote and its log. Removing the bound on the log fails `when_nobody_has_a_rollback_marker_the_longest_log_wins`.
 
 **The price.** If the whole control room loses power and one machine never returns, the other two wait for it, until an
-operator vouches for their disks (`--trust-disk`). A copy of the data *and* the witness put back without a reboot is not
-noticed.
+operator vouches for their disks (`--trust-disk`). A rollback of the data *and* the witness in place, without a reboot, is
+[not noticed](bugs/root-lost-writes.md).
 
 ## How fast the group is
 

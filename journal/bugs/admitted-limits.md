@@ -17,9 +17,9 @@ So each is now fixed, shown not to be a bug, or *listed* among the README's [kno
 | A failed sync, a failed undo and a full disk left a batch that was not durable | [Fixed](full-disk-leftovers.md) |
 | Restored roots forgot added, relabelled and moved sensors | [Fixed](restore-relabels.md). So is [a note without labels](note-without-labels.md) |
 | Counted readings on a disk were never archived after a copy, a return, a retirement or damage | Fixed, [for resets](displaced-depot.md) and [for retirements](retirement-strands-unarchived.md). So is [a retirement with a restore](retirement-and-restore.md) |
-| A root's data and its `witness` are put back together | Listed |
-| A lone root loses power, and its last write is damaged | Listed |
-| A file system that reports a full disk only at `fsync` | Listed, and still never tried |
+| A root's data and its `witness` are put back together | [Fixed](root-lost-writes.md) for a copy. A rollback in place is listed |
+| A lone root loses power, and its last write is damaged | [Fixed](root-lost-writes.md) |
+| A file system that reports a full disk only at `fsync` | [Fixed](root-lost-writes.md) for roots, against a model of such a file system |
 | A restore dropped acknowledgements, and undid revocations | Revocations are [fixed](restore-revives-revoked.md). The rest is no bug: a restore is asked for when the roots' disks, which alone had those acknowledgements, are gone |
 | A full MQTT spool blocks the broker, and an old topic's messages are rejected | Fixed, [for the spool](mqtt-spool-damage.md) and [for topics](intake-forgot-at-a-restart.md) |
 
@@ -36,7 +36,7 @@ So each is now fixed, shown not to be a bug, or *listed* among the README's [kno
 | A query added after a relabel misses what an old copy logs | [Fixed](old-copy-logs-under-old-labels.md) |
 | A new rule's excursions were late at a depot whose log was ahead | [Fixed](rule-begins-in-covered-time.md) |
 | A rule ends while a depot is out of the fleet, or 1,000 end while it is away | [Fixed](ended-rule-forgotten.md) |
-| A root goes wrong in memory | Listed |
+| A root goes wrong in memory | Listed. [No fix is safe](root-lost-writes.md#what-no-fix-can-do) |
 | A clock that is up to 25 hours out at boot is believed | Misdated readings are [fixed](depot-clock-refuses-readings.md). So are [windows that settled early](log-ahead-ends-windows-early.md) |
 | A slow sensor is not silent while a log that is ahead is off | [No bug](log-ahead-ends-windows-early.md#a-slow-sensor): silence is promised by `logged_at` |
 | `stale` shows before 6 s on a slow link | Listed |

@@ -79,6 +79,7 @@ async fn open<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(Store, Replica<M>)
         let replica = Replica::open(folder.join(SNAPSHOT), shared.machine.clone(), room.clone(), health.clone())?;
         let proven = Arc::new(AtomicBool::new(false));
         let rollback_marker = RollbackMarker::new(shared.config.rollback_marker.clone(), proven.clone());
+        let rollback_marker = rollback_marker.synced(shared.config.peers.is_empty());
         let log = Log::open(&folder.join(LOG), rollback_marker, room.clone(), health.clone())?;
         if log.purged() > replica.applied() {
             let why = "it is missing, or older than the start of the log".into();

@@ -30,6 +30,7 @@ mod peers;
 mod recovery;
 mod replay;
 mod replica;
+mod rewrite;
 mod rollback_marker;
 mod room;
 mod roster;

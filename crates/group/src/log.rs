@@ -9,6 +9,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Debug;
+use std::fs::File;
 use std::io;
 use std::ops::RangeBounds;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -19,6 +20,7 @@ use std::time::Instant;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogState, RaftLogReader};
 use parking_lot::{Mutex, RwLock};
+use redb::backends::FileBackend;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -27,6 +29,7 @@ use tokio::sync::{mpsc, oneshot};
 use crate::Error;
 use crate::health::{Fault, Health};
 use crate::pace::Pace;
+use crate::rewrite::rewrite;
 use crate::rollback_marker::RollbackMarker;
 use crate::room::Room;
 use crate::types::{Entry, Id, LogId, Types, Vote, decode, encode};
@@ -83,6 +86,7 @@ impl Log {
         // Half of a new file would pass for a damaged log.
         let discard = |_: &Error| drop(is_new.then(|| std::fs::remove_file(path)));
         let (database, memory) = room.wait_for(|| load(path).inspect_err(discard))?;
+        room.wait_for(|| make_durable(path).map_err(plain)).map_err(Error::reading(path))?;
         let (disk, changes) = mpsc::channel(QUEUE);
         let pace = Arc::<Mutex<Pace>>::default();
         let (database, header) = (Some(database), memory.header.clone());
@@ -150,6 +154,11 @@ fn settings() -> redb::Builder {
     let mut builder = Database::builder();
     builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
     builder
+}
+
+/// Call once the database is open and idle, so that its lock keeps others out. The last to have it may have failed to sync it.
+fn make_durable(path: &Path) -> Result<(), redb::Error> {
+    Ok(rewrite(&FileBackend::new(File::options().read(true).write(true).open(path)?))?)
 }
 
 /// Keeps the kind of an I/O error, by which a full disk is known. This program always uses redb in the same way, so any
@@ -266,7 +275,14 @@ impl Writer {
         if let [Change::Close(_)] = changes {
             return Ok(());
         }
-        let database = self.database.take().map_or_else(|| settings().open(&self.path), Ok)?;
+        let database = match self.database.take() {
+            Some(database) => database,
+            None => {
+                let database = settings().open(&self.path)?;
+                make_durable(&self.path)?;
+                database
+            }
+        };
         let transaction = database.begin_write()?;
         let mut table = transaction.open_table(ENTRIES)?;
         for change in changes {

@@ -7,15 +7,20 @@
 //! Only a run's first note is synced, and a machine's image can be restored rollback marker and all. Both
 //! take a reboot, so agreement is believed only from a note written since the machine last booted.
 //!
-//! The file is one line of text of constant length: `version id writes boot checksum`. The checksum is the CRC-32 of
+//! A member with no others to ask syncs every note. Each run writes a new file, which names itself, so a note that has been
+//! put back from a copy is not believed either.
+//!
+//! The file is one line of text of constant length: `version id writes boot file checksum`.
+//! The checksum is the CRC-32 of
 //! what comes before it. A note that fails it says only that this member has been in a group.
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::UNIX_EPOCH;
 
 use serde::{Deserialize, Serialize};
 
@@ -58,10 +63,13 @@ pub(crate) fn judge(path: &Path, id: Id, writes: u64) -> Result<Disk, Error> {
         return Err(Error::Version { path: path.into(), found, supported: VERSION });
     }
     let same = number(1).map(|noted| noted == id);
+    // Release 0.2.0 named no file.
+    let is_copy = words.get(4).is_some_and(|noted| !fs::metadata(path).is_ok_and(|it| identity(&it) == *noted));
     Ok(match (same, number(2)) {
         (Some(true), Some(noted)) if noted > writes => Disk::Old,
         _ if writes == 0 => Disk::Wiped,
         (Some(false), _) => Disk::Old,
+        _ if is_copy => Disk::Unproven,
         (Some(true), Some(_)) if boot().is_some_and(|boot| words.get(3) == Some(&boot.as_str())) => Disk::Intact,
         _ => Disk::Unproven,
     })
@@ -76,6 +84,12 @@ fn verified(bytes: &[u8]) -> Option<&str> {
     line.rsplit_once(' ').map(|(note, _)| note).filter(|note| with_checksum(note) == line)
 }
 
+/// Tells a file from any other that has had its name. An inode's number is soon used again, so its birth is part of that.
+fn identity(file: &fs::Metadata) -> String {
+    let born = file.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
+    format!("{:08x}", crc32fast::hash(format!("{} {born:?}", file.ino()).as_bytes()))
+}
+
 /// Names this boot of the machine, where the system can.
 fn boot() -> Option<String> {
     fs::read_to_string("/proc/sys/kernel/random/boot_id").ok().map(|id| id.trim().to_owned())
@@ -83,7 +97,9 @@ fn boot() -> Option<String> {
 
 pub(crate) struct RollbackMarker {
     path: PathBuf,
-    file: Option<File>,
+    /// With its identity.
+    file: Option<(File, String)>,
+    is_synced: bool,
     boot: Option<String>,
     /// Until this is set, notes name no boot, so a restart leaves an unproven disk unproven.
     proven: Arc<AtomicBool>,
@@ -91,15 +107,27 @@ pub(crate) struct RollbackMarker {
 
 impl RollbackMarker {
     pub fn new(path: PathBuf, proven: Arc<AtomicBool>) -> Self {
-        Self { path, file: None, boot: boot(), proven }
+        Self { path, file: None, is_synced: false, boot: boot(), proven }
+    }
+
+    /// Whether every note is to outlast a power cut.
+    pub fn synced(self, is_synced: bool) -> Self {
+        Self { is_synced, ..self }
     }
 
     pub fn note(&mut self, id: Id, writes: u64) -> io::Result<()> {
         let boot = self.boot.as_deref().filter(|_| self.proven.load(Ordering::Acquire)).unwrap_or("-");
-        let line = with_checksum(&format!("{VERSION} {id:020} {writes:020} {boot:36}"));
+        let line = |file: &str| with_checksum(&format!("{VERSION} {id:020} {writes:020} {boot:36} {file}"));
         let written = match &self.file {
-            Some(file) => file.write_all_at(line.as_bytes(), 0),
-            None => crate::snapshot::replace(&self.path, &[line.as_bytes()]).map(|file| self.file = Some(file)),
+            Some((file, name)) => file
+                .write_all_at(line(name).as_bytes(), 0)
+                .and_then(|()| if self.is_synced { file.sync_data() } else { Ok(()) }),
+            None => File::create(self.path.with_extension("new")).and_then(|draft| {
+                // The draft is written again in place, and keeps its identity.
+                let name = identity(&draft.metadata()?);
+                self.file = Some((crate::snapshot::replace(&self.path, &[line(&name).as_bytes()])?, name));
+                Ok(())
+            }),
         };
         written.map_err(|error| io::Error::new(error.kind(), Error::at(&self.path)(error)))
     }
@@ -126,6 +154,16 @@ mod tests {
         assert_eq!((judged(7, 5), judged(7, 6)), (agreed, agreed));
         assert_eq!((judged(7, 4), judged(7, 0), judged(8, 9)), (Disk::Old, Disk::Old, Disk::Old));
         assert_eq!(judged(8, 0), Disk::Wiped);
+    }
+
+    /// A device that takes writes and cannot sync shows whether a sync is asked for.
+    #[test]
+    fn a_lone_members_note_is_synced_before_its_write_counts() {
+        for is_synced in [false, true] {
+            let mut rollback_marker = RollbackMarker::new("witness".into(), Arc::default()).synced(is_synced);
+            rollback_marker.file = Some((File::options().write(true).open("/dev/null").unwrap(), String::new()));
+            assert_eq!(rollback_marker.note(7, 5).is_err(), is_synced);
+        }
     }
 
     #[test]

@@ -304,35 +304,52 @@ async fn an_entry_that_nobody_can_apply_is_reported_and_costs_nobody_their_data(
     }
 }
 
-#[tokio::test]
-#[should_panic(expected = "a committed entry is lost")]
-async fn known_issue_a_disk_that_is_put_back_with_its_rollback_marker_votes() {
+/// The second member's files go back to an image, which lacks entries that only the first has besides. That one stays down.
+async fn put_back_with_rollback_marker(is_imaged_while_running: bool) -> (Cluster, Vec<u64>) {
     let mut cluster = Cluster::started(3).await;
     cluster.expect_everywhere(&cluster.grow_to(2).await).await;
     cluster.stop("r3").await;
-    cluster.stop("r2").await;
+    if !is_imaged_while_running {
+        cluster.stop("r2").await;
+    }
     let old = image(&cluster, "r2");
-    cluster.start("r2");
+    if !is_imaged_while_running {
+        cluster.start("r2");
+    }
     let list = cluster.grow_to(4).await;
     cluster.stop_all().await;
     put_back(&old);
     ["r2", "r3"].into_iter().for_each(|name| cluster.start(name));
+    (cluster, list)
+}
+
+#[tokio::test]
+async fn a_disk_that_is_put_back_with_its_rollback_marker_does_not_vote() {
+    let (mut cluster, list) = put_back_with_rollback_marker(false).await;
+    eventually(async || (cluster.read("r2").await == Err(Unavailable::Unproven)).then_some(())).await;
+    cluster.start("r1");
+    cluster.expect_everywhere(&list).await;
+}
+
+/// Its files are then just as a crash at the time of the image would have left them.
+#[tokio::test]
+#[should_panic(expected = "a committed entry is lost")]
+async fn known_issue_a_disk_that_is_rolled_back_in_place_with_its_rollback_marker_votes() {
+    let (cluster, list) = put_back_with_rollback_marker(true).await;
     assert_eq!(eventually(async || cluster.read("r2").await.ok()).await, list, "a committed entry is lost");
 }
 
-/// redb goes back to the transaction before a damaged one, as the copy does here.
+/// redb goes back to the transaction before a damaged one, as the copy does here. The rollback marker was synced.
 #[tokio::test]
-#[should_panic(expected = "a committed entry is lost")]
-async fn known_issue_a_lone_member_that_reboots_does_not_notice_that_its_last_write_is_gone() {
+async fn a_lone_member_whose_last_write_is_gone_gives_no_answer() {
     let mut cluster = Cluster::started(1).await;
     cluster.grow_to(2).await;
     cluster.copy_disk("r1").await;
-    let list = cluster.grow_to(3).await;
+    cluster.grow_to(3).await;
     cluster.stop("r1").await;
     cluster.put_copy_back("r1");
-    cluster.reboot("r1");
     cluster.start("r1");
-    assert_eq!(eventually(async || cluster.read("r1").await.ok()).await, list, "a committed entry is lost");
+    eventually(async || (cluster.read("r1").await == Err(Unavailable::DataLost)).then_some(())).await;
 }
 
 #[tokio::test]
