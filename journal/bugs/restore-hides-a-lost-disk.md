@@ -11,7 +11,7 @@ that depot, on any link. If the depot's log lacks a mark from after the roots' b
 treats that as [a reset that the roots have forgotten](restore-forgets-reset.md): it reports up to there, and says that the rest is lost. So `reset_at` is
 where the image was made, runs are cut there, and all that the image holds counts by exact floors. The same memory says how far the archive had got.
 
-A depot that starts and finds the roots restored waits up to 4 s for its standby hubs, since it may have been reporting to one of those.
+A depot that starts and finds the roots restored dials its first eight hubs and waits up to 4 s for them, since it may have been reporting to one of those.
 
 | Option | Why not |
 |---|---|
@@ -27,4 +27,4 @@ What the lost disk had archived stays in the archive. Those are true readings, w
 A stolen hub's key can have a depot reset after a restore, as it could before.
 
 **What is left.** If the hub loses its disk too, no node has any trace of the lost readings, but for the archive. If it is away, or is not among the depot's
-first three, the reset comes when the depot next reaches it.
+first eight, the reset comes when the depot next reaches it.

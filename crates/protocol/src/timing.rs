@@ -190,8 +190,8 @@ pub(crate) const SEAL_LEASE: Duration = millis(1200);
 pub(crate) const FIRST_START_WAIT: Duration = secs(5);
 /// The same for a depot that has run before, whose home is most likely up.
 pub(crate) const RESTART_WAIT: Duration = millis(1500);
-/// How long a depot that has just started, and finds the roots restored, waits to hear what its standby hubs remember. It is time to
-/// dial each in turn, and to be answered.
+/// How long a depot that has just started, and finds the roots restored, waits to hear what other hubs remember. It is time for
+/// a handshake and a hello on a poor link, with a packet resent.
 pub(crate) const RECALL_WAIT: Duration = secs(4);
 /// Long enough to dial a hub over a cellular link, and hear from it whether the clock has jumped.
 pub(crate) const CLOCK_WAIT: Duration = millis(2500);

@@ -25,8 +25,7 @@ pub(super) struct Recall {
     by_hub: BTreeMap<String, Reported>,
     /// The restore id of the roots that all of that has been looked into for.
     judged_for: Option<u64>,
-    /// Set at this process's first welcome.
-    waits_until: Option<Mono>,
+    was_welcomed: bool,
 }
 
 impl Recall {
@@ -56,17 +55,10 @@ impl<L: Log> Depot<L> {
     /// Call with each welcome, before the note is changed. A disk that no roots have seen since it started may be an image,
     /// and the hub that knows may not be the one that welcomes it.
     pub(super) fn ask_other_hubs(&mut self, mono: Mono, welcome: &Welcome) {
-        if self.recall.waits_until.is_none() {
-            let is_restored = self.note.as_ref().is_some_and(|note| note.restore_id != welcome.restore_id);
-            self.recall.waits_until = Some(if is_restored { mono + RECALL_WAIT } else { mono });
+        let is_restored = self.note.as_ref().is_some_and(|note| note.restore_id != welcome.restore_id);
+        if !std::mem::replace(&mut self.recall.was_welcomed, true) && is_restored {
+            self.parents.canvass(mono, mono + RECALL_WAIT, &mut self.out);
         }
-        if self.awaits_other_hubs(mono) {
-            self.parents.check_links(mono, None, &mut self.out);
-        }
-    }
-
-    pub(super) fn awaits_other_hubs(&self, mono: Mono) -> bool {
-        self.recall.waits_until.is_some_and(|until| mono < until) && !self.parents.has_heard_standbys()
     }
 
     /// Returns whether it found any, which are then in the history.

@@ -72,6 +72,19 @@ fn an_old_copy_hears_of_its_lost_disk_from_a_hub_that_it_only_stands_by_at() {
     come_to_rest(&mut world).unwrap();
 }
 
+/// It has dialled them all in vain just before, and so would not dial them again for some seconds.
+#[test]
+fn an_old_copy_hears_of_its_lost_disk_from_a_hub_far_down_its_list() {
+    let mut world = network(4);
+    (0..3).for_each(|hub| after(&mut world, Action::Kill { node: Node::Hub(hub) }, 10_000));
+    let copied_at = take_image(&mut world);
+    world.run_for(20_000).unwrap();
+    play(&mut world, &[(RESTORE, 0), (Action::RestoreRoots, 0)]);
+    (0..3).for_each(|hub| after(&mut world, Action::Start { node: Node::Hub(hub) }, 5000));
+    play(&mut world, &[(Action::cut(DEPOT, None), 0), (START, 8000), (Action::Mend { node: DEPOT }, 45_000)]);
+    assert_reset_at(&mut world, copied_at);
+}
+
 #[test]
 fn a_hub_that_has_restarted_still_knows_how_far_a_lost_disk_was_covered() {
     let mut world = network(1);
