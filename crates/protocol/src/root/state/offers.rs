@@ -60,15 +60,13 @@ impl State {
                 continue;
             }
             let Depot { turns_since_restore: turns, revivals_paid_at: paid_at, .. } = &mut self.depots[depot as usize];
-            let is_heard =
-                if offer.claims.iter().all(is_revival) && *paid_at <= self.ticks + REVIVALS_AT_ONCE * REVIVAL_TICKS {
-                    *paid_at = self.ticks.max(*paid_at) + REVIVAL_TICKS;
-                    true
-                } else {
-                    *turns = turns.saturating_add(1);
-                    *turns <= MOST_TURNS
-                };
-            match is_heard {
+            let may_revive =
+                offer.claims.iter().all(is_revival) && *paid_at <= self.ticks + REVIVALS_AT_ONCE * REVIVAL_TICKS;
+            if may_revive {
+                *paid_at = self.ticks.max(*paid_at) + REVIVAL_TICKS;
+            }
+            *turns = turns.saturating_add(1);
+            match may_revive || *turns <= MOST_TURNS {
                 true => heard.push(Claims { depot, covered_to: self.cursor(depot).time, claims: &offer.claims }),
                 false => declined.push(depot),
             }
