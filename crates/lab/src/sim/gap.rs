@@ -34,6 +34,9 @@ pub enum Gap {
     /// An excursion is missing or wrong at a depot that no longer has some covered readings:
     /// `known_issue_damage_to_the_covered_start_of_a_run_moves_its_excursion`
     ExcursionWrongAfterDamage,
+    /// Restored roots heard of a lost disk only after they had counted from the next:
+    /// `known_issue_a_lost_disk_is_shown_late_if_its_hub_is_away_after_a_restore`
+    ResetShownLate,
     /// "It may turn true from 6 s", but over a link that is always slow the root cannot prove how recent a report is:
     /// `known_issue_a_depot_is_stale_early_on_a_link_that_is_always_slow`
     StaleEarlyOnSlowLink,

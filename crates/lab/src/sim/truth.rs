@@ -403,7 +403,9 @@ impl DepotTruth {
             let mut own = self.disk().logged.iter().take(self.counted.1).skip(self.disk().inherited);
             let is_repeated =
                 self.has_gone_back && self.current > 0 && own.all(|it| !self.counted_keys.contains(&it.key()));
-            let is_for_a_gap = !self.is_estranged() && !is_repeated;
+            let is_late = !self.is_estranged() && !is_repeated && self.has_forgotten_loss();
+            self.gaps.extend(is_late.then_some(gap::Gap::ResetShownLate));
+            let is_for_a_gap = !self.is_estranged() && !is_repeated && !is_late;
             // A copy may cause one reset as it comes, and one as it goes.
             if self.resets_for_returns < self.returns {
                 self.resets_for_returns = self.returns;
@@ -438,6 +440,14 @@ impl DepotTruth {
         let expected = self.facts.len() as u64;
         ensure!(source.readings == expected, "readings are miscounted: {expected} are covered, but {source:?}");
         Ok(())
+    }
+
+    /// Whether restored roots have yet to show that an earlier disk had readings, since their last reset, which are now gone.
+    fn has_forgotten_loss(&self) -> bool {
+        let own: HashSet<_> = self.disk().logged.iter().map(|it| (it.key(), it.boot)).collect();
+        let last_reset = self.resets.last().map_or(-1, |reset| reset.0);
+        let mut earlier = self.disks[..self.current].iter().flat_map(|disk| &disk.logged);
+        self.has_gone_back && earlier.any(|it| it.logged_at > last_reset && !own.contains(&(it.key(), it.boot)))
     }
 
     /// A source's `fleet` never falls, and is the version that the batches on either side of `covered_to` allow.

@@ -144,3 +144,16 @@ fn known_issue_a_lost_disk_is_not_shown_if_its_hub_and_the_roots_forget_it_too()
     play(&mut world, &[(Action::Start { node: HOME }, 0), (START, 45_000)]);
     assert_reset_at(&mut world, copied_at);
 }
+
+/// The depot must be current within 30 s of having a path, so it cannot wait for that hub.
+#[test]
+#[should_panic(expected = "is not shown")]
+fn known_issue_a_lost_disk_is_shown_late_if_its_hub_is_away_after_a_restore() {
+    let mut world = network(2);
+    let copied_at = take_image(&mut world);
+    world.run_for(20_000).unwrap();
+    play(&mut world, &[(RESTORE, 0), (Action::Kill { node: HOME }, 0), (Action::RestoreRoots, 0), (START, 40_000)]);
+    after(&mut world, Action::Start { node: HOME }, 45_000);
+    assert!(world.shown.0.sources[0].reset_at.is_some(), "it is not even reset late");
+    assert_reset_at(&mut world, copied_at);
+}
