@@ -15,3 +15,5 @@ Parity would have taken less room, but mends only damage up to its own size, and
 
 **Cost.** The log takes twice the room, and the background check reads twice as much. Copies shorten nobody's retention: a disk with under 128 MiB free, or a tenth if it is small,
 gives them up, oldest first. Those segments are then as exposed as they were.
+
+A test that fills a depot's disk once may find that it is not full, since the copies make way. It has to go on filling it until the first 507.
