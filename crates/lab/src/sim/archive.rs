@@ -10,7 +10,7 @@ use fastrand::Rng;
 use tiertrack_protocol::answers::{Answers, Source};
 use tiertrack_protocol::hub::{ArchiveReply, ArchiveRequest};
 use tiertrack_protocol::time::Duration;
-use tiertrack_query::{Millis, Reading, Time};
+use tiertrack_query::{Millis, Time};
 use tiertrack_series::{Decoder, Ranges, Upload};
 
 use super::action::Action;
@@ -21,7 +21,7 @@ use super::oracle::Demands;
 use super::pick;
 use super::plan::{Ending, Plan};
 use super::roster::Node;
-use super::truth::DepotTruth;
+use super::truth::{DepotTruth, Logged};
 use super::world::World;
 
 const MOST_LAG: Millis = 120_000;
@@ -65,8 +65,9 @@ pub struct Store {
     pub named: HashSet<(usize, String, Time)>,
 }
 
-fn key(Reading { sensor, time, value }: Reading) -> (u16, Time, i64) {
-    (sensor, time, value)
+/// The archive knows a sensor by its name, whatever labels a disk logged it under.
+fn key(logged: Logged) -> (u16, Time, i64) {
+    (logged.device as u16, logged.reading.time, logged.reading.value)
 }
 
 impl Plan {
@@ -153,7 +154,8 @@ impl World {
             let name = sensors.get(run.key as usize).context("the archive has a sensor with no name")?;
             let is_named = roster.get(run.key as usize).is_some_and(|sensor| sensor.name == *name);
             ensure!(is_named, "the archive has a sensor under the wrong name: {name}");
-            for reading in run.points.iter().map(|point| (run.key as u16, point.time, point.value)) {
+            let device = self.oracle.roster.depots[number].device(name).expect("it has that name") as u16;
+            for reading in run.points.iter().map(|point| (device, point.time, point.value)) {
                 let counts = self.forger.is_some() || shelf.counted.contains(&reading);
                 ensure!(counts, "the archive has a reading that does not count: {depot} {reading:?}");
                 shelf.stored.insert(reading);
@@ -191,7 +193,7 @@ impl World {
     #[cfg(test)]
     pub fn unstored(&self, depot: usize) -> usize {
         let facts = self.oracle.truths[depot].facts.iter();
-        facts.filter(|it| !self.store.shelves[depot].stored.contains(&key(it.logged.reading))).count()
+        facts.filter(|it| !self.store.shelves[depot].stored.contains(&key(it.logged))).count()
     }
 
     /// For a network at rest. Returns the gaps that it met.
@@ -201,7 +203,7 @@ impl World {
             let (checked, facts) = (self.store.shelves[depot].checked, &self.oracle.truths[depot].facts);
             ensure!(checked == facts.len(), "a reading was never archived: d{depot} {:?}", facts[checked]);
             // A copy may have passed over what the depot's own disk has.
-            for fact in facts.iter().filter(|it| !self.store.shelves[depot].stored.contains(&key(it.logged.reading))) {
+            for fact in facts.iter().filter(|it| !self.store.shelves[depot].stored.contains(&key(it.logged))) {
                 let gap = self.oracle.truths[depot].may_have_lost(&fact.logged, false);
                 gaps.extend(
                     gap.with_context(|| format!("a reading on the disk was never archived: d{depot} {fact:?}"))?,
@@ -227,11 +229,11 @@ impl Shelf {
         self.shown = source.archived_to;
         ensure!(source.unarchived.is_none() || truth.has_lost_anything(had_room), "a loss is shown that never was");
         let new = &truth.facts[std::mem::replace(&mut self.noted, truth.facts.len())..];
-        self.counted.extend(new.iter().map(|fact| key(fact.logged.reading)));
+        self.counted.extend(new.iter().map(|fact| key(fact.logged)));
 
         for fact in truth.facts[self.checked..].iter().take_while(|fact| Some(fact.logged.logged_at) <= self.shown) {
             self.checked += 1;
-            if self.stored.contains(&key(fact.logged.reading)) {
+            if self.stored.contains(&key(fact.logged)) {
                 *found += 1;
                 continue;
             }
