@@ -29,6 +29,7 @@ use self::cohort::member::Member;
 use self::cohort::report::{Remains, ReportStream};
 use self::cohort::tallies::Ration;
 use self::depots::DepotLink;
+use self::depots::accounts::Account;
 use self::depots::heavy_frames::HeavyFrames;
 pub use self::depots::heavy_frames::{DecodedFrame, HeavyFrame};
 use self::depots::offers::Offered;
@@ -107,6 +108,7 @@ pub struct Hub {
     reported: BTreeMap<String, (ProcessId, Reported)>,
     remains: Remains,
     arriving: BTreeMap<DepotId, Arriving>,
+    accounts: BTreeMap<DepotId, Account>,
     announcer: Announcer,
     heavy_frames: Option<HeavyFrames>,
     rivals: Rivals,
@@ -155,6 +157,7 @@ impl Hub {
             reported: BTreeMap::new(),
             remains: Remains::new(),
             arriving: BTreeMap::new(),
+            accounts: BTreeMap::new(),
             announcer: Announcer::default(),
             heavy_frames: None,
             rivals: Rivals::default(),

@@ -6,8 +6,8 @@ use tiertrack_protocol::message::{
     DepotToHub, HubHeartbeat, HubToDepot, HubToRoot, Need, Offer, Presence, Usage, Welcome,
 };
 use tiertrack_protocol::time::Duration;
-use tiertrack_protocol::{DepotConfig, Role, Token};
-use tiertrack_query::{Claim, Key, Layout, Sensor, Span};
+use tiertrack_protocol::{Cursor, DepotConfig, Role, Token};
+use tiertrack_query::{Claim, ExcursionEvent, Extremes, Key, Layout, Sensor, Span, Stage};
 
 use super::forger::Lies;
 use super::*;
@@ -169,6 +169,26 @@ fn a_depot_that_asks_every_hub_for_a_place_and_takes_it_back_makes_no_other_stal
         is_seeking ^= true;
         Some(DepotToHub::Ping { session, need: if is_seeking { Need::Seeking(None) } else { Need::Standby } })
     }));
+}
+
+/// They are too few or too recent for any one report to be a backlog.
+#[test]
+fn a_depot_that_makes_up_events_at_every_beat_makes_no_other_stale() {
+    for (events, is_late) in [(90, true), (90, false), (400, false), (5000, false)] {
+        let mut rng = Rng::with_seed(1);
+        let lie = move |message: &mut DepotToHub| {
+            let DepotToHub::Report(report) = message else { return };
+            let Cursor { time, newest, .. } = report.cursor;
+            for _ in 0..events {
+                let (min, max) = (rng.i64(-1 << 39..0), rng.i64(0..1 << 39));
+                let end = if is_late { rng.i64(0..=newest.max(0)) } else { newest };
+                let (stage, extremes) = (Stage::Ended(end), Some(Extremes { min, max }));
+                report.excursions.push(ExcursionEvent { rule: 0, sensor: 0, at: rng.i64(0..=time), stage, extremes });
+            }
+        };
+        println!("{events} at each beat");
+        makes_no_other_stale(ToHub(lie));
+    }
 }
 
 fn makes_no_other_stale(lies: impl Lies + 'static) {

@@ -3,6 +3,7 @@
 //! A welcome starts a numbered session on a link. Reports count only after that session's opening, so nothing from an
 //! older link or an older welcome can be added to a newer one.
 
+pub mod accounts;
 pub mod heavy_frames;
 pub mod offers;
 pub mod presence;
@@ -16,6 +17,7 @@ use tiertrack_query::{DepotId, Time};
 use super::Hub;
 use super::archive::Inbox;
 use super::cohort::member::Member;
+use crate::backlog::Items;
 use crate::io::PART_BYTES;
 use crate::message::{
     DepotReport, DepotToHub, Home, HubHeartbeat, HubToDepot, HubToRoot, Need, Offer, Place, ProcessId, Welcome,
@@ -438,6 +440,8 @@ impl Hub {
     fn hear_report(&mut self, conn: Conn, mut report: DepotReport) -> Result<(), Fault> {
         let (clock, beat, horizon, has_spare) = (self.clock, self.beat(), self.horizon(), self.has_spare_budget());
         let pieces = self.links[&conn].depot.and_then(|depot| self.take_pieces(depot));
+        let is_overdrawn = pieces.is_none() && self.links[&conn].depot.is_some_and(|it| !self.charge(it, &report));
+        let pieces = if is_overdrawn { Some(Items::take_from(&mut report)) } else { pieces };
         let (today, time) = (self.uplink.heartbeat().map_or(0, |it| it.today), report.cursor.time);
         let is_holding = report.behind;
         let link = self.links.get_mut(&conn).expect("the caller found it");
