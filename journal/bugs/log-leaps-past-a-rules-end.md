@@ -10,7 +10,7 @@ The root moves the end, and the depot is welcomed again. Delay makes the depot's
 if it is outside both, and never with true clocks. It never moves into covered time, nor past the `since` of a rule that follows it, which has been promised.
 
 **Tests.** `a_log_that_leaps_ahead_in_an_outage_ends_a_rule_when_it_was_deleted` and `a_log_that_is_ahead_and_switched_off_does_not_keep_a_rule_that_has_ended`.
-The simulator checks each move against the log time that the depot really had.
+The simulator checks each move against the log time that the depot really had, and `rules_may_change_at_any_point_of_an_outage_with_wrong_boots` draws such histories.
 
 **Cost.** A field in the offer and one in the catalog. Such a depot is current one round trip to the root later.
 

@@ -105,6 +105,8 @@ struct Trail {
     until: Option<Time>,
     /// What the depot's log time really was when the rule ended, if it was running.
     log_time_at_end: Option<Time>,
+    /// When it had last logged a reading then. A restart can take its clock back as far as that.
+    logged_by_end: Option<Time>,
 }
 
 #[derive(Clone)]
@@ -211,6 +213,7 @@ impl Excursions {
                 }
                 if trail.until.is_none() {
                     trail.until = terms.map_or(ruling.until, |terms| terms.until);
+                    trail.logged_by_end = truth.last_logged_at();
                     trail.log_time_at_end = log_times.get(depot).copied().flatten().filter(|_| !true_clocks);
                     let most = ruling.until.max(trail.since).max(log_time);
                     ensure!((ruling.until..=most).contains(&trail.until), "a rule ends wrongly: d{depot}, {terms:?}");
@@ -221,16 +224,17 @@ impl Excursions {
         Ok(())
     }
 
-    /// A depot that has started again may have a change of rule moved, where it is not yet covered. That may be earlier, as far
-    /// as the change itself, or later, as far as where its log really was.
+    /// A depot that has started again may have a change of rule moved, where it is not yet covered. That may be only
+    /// towards where its log really was, and never to before the change.
     fn follow_moves(&mut self, state: &State, truths: &[DepotTruth]) -> Result<()> {
         for (id, ruling) in (0..).zip(&mut self.rulings) {
             let Some(rule) = state.catalog().rules.get(id) else { continue };
             for (depot, (trail, truth)) in (0..).zip(ruling.trails.iter_mut().zip(truths)) {
                 let (terms, covered_to) = (rule.terms_at(depot), Some(truth.covered_to));
                 let latest = trail.until.max(trail.log_time_at_end.map(|time| time + PLACING_ERROR));
+                let earliest = ruling.until.max(trail.until.min(trail.logged_by_end));
                 let moves = [
-                    (&mut trail.until, terms.until, ruling.until..=latest),
+                    (&mut trail.until, terms.until, earliest..=latest),
                     (&mut trail.since.clone(), terms.since, ruling.since..=trail.since),
                 ];
                 for (old, new, allowed) in moves.into_iter().filter(|(old, new, _)| old.is_some() && **old != *new) {

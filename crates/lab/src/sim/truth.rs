@@ -327,6 +327,10 @@ impl DepotTruth {
         self.reports.extend(disk.map(|disk| (time, at, disk, claim)));
     }
 
+    pub fn last_logged_at(&self) -> Option<Time> {
+        self.disk().logged.last().map(|last| last.logged_at)
+    }
+
     pub fn log(&mut self, logged: Logged) {
         let disk = &mut self.disks[self.current];
         let sensor = logged.device;

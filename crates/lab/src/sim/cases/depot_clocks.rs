@@ -9,6 +9,7 @@ use crate::sim::action::Action;
 use crate::sim::clock::{DAY, EPOCH, HOUR};
 use crate::sim::excursions::Rule;
 use crate::sim::oracle::Edit;
+use crate::sim::pick;
 use crate::sim::plan::Plan;
 use crate::sim::question::Condition;
 use crate::sim::roster::Node;
@@ -183,5 +184,22 @@ fn a_log_that_is_ahead_is_covered_no_further_without_a_new_rule() {
         world.run_for(100).unwrap();
         let cursor = world.control.state.cursor(0);
         assert!(cursor.time == before.time || cursor.version > before.version);
+    }
+}
+
+/// The sweep seldom brings these together. The oracle checks every list, and each place where a rule begins or ends.
+#[test]
+fn rules_may_change_at_any_point_of_an_outage_with_wrong_boots() {
+    for seed in 0..200 {
+        let (rng, mut world) = (&mut fastrand::Rng::with_seed(seed), network());
+        for _ in 0..14 {
+            let (number, error) = (rng.usize(0..2), pick(rng, &[0, 20_000, 600_000, 630_000]));
+            let (put, cut) = (Action::PutRule { number, seed: rng.u64(..) }, Action::cut(DEPOT, None));
+            let (boot, mend) = (Action::Reboot { depot: 0, error }, Action::Mend { node: DEPOT });
+            let (delete, off) = (Action::DeleteRule { number }, Action::Unplug { node: DEPOT });
+            let action = pick(rng, &[put, put, put, delete, delete, cut, cut, boot, boot, mend, off]);
+            after(&mut world, action, pick(rng, &[100, 3000, 15_000, 40_000]));
+        }
+        after(&mut world, Action::Heal, 60_000);
     }
 }
