@@ -8,3 +8,5 @@ both as 0 would pass off a dead sensor as compliant, so both stay empty.
 The simulator excuses a lag while a depot need not be fresh. With that excuse taken out, 2,000 seeds showed no such lag.
 One guess is untested: after an outage of the store, catching up takes up to three writes and then a report. If that report is
 throttled, this can be longer than the 15 s that such a backlog is allowed.
+
+[Three harsh runs](../runs/harsh-931208.md), throttled for 23 to 75% of the time, had no lag over 98 s.
