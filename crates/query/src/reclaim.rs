@@ -163,3 +163,38 @@ impl Catalog {
         Some(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Fleet, FleetDepot, FleetHub, FleetSensor, MAX_GROUPS, QueryText, Within};
+
+    /// Whether a relabelled sensor can be revived, for a query that has so many groups without it.
+    fn is_revived(groups: usize) -> bool {
+        let fleet = |first: &str| {
+            let kind = |no: usize| if no == 0 { first.to_owned() } else { format!("k{no}") };
+            let sensor = |no| FleetSensor { name: format!("s{no}"), depot: "d".into(), labels: vec![kind(no)] };
+            Fleet {
+                hubs: vec![FleetHub { name: "h".into(), address: None }],
+                depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: Vec::new() }],
+                sensor_labels: vec!["kind".into()],
+                sensors: (0..groups).map(sensor).collect(),
+                ..Fleet::default()
+            }
+        };
+        let mut catalog = Catalog::found(&fleet("old"), &Default::default()).unwrap();
+        catalog.apply(&fleet("new"), 0).unwrap();
+        catalog.note_coverage(0, catalog.fleet_version, 0);
+        let (sql, every) = ("SELECT kind, count(*) FROM readings GROUP BY kind".into(), Some("1m".into()));
+        let text = QueryText { sql, within: Within::Absolute(0.0), every, over: None, held_for: None, alarm: None };
+        catalog.put_query("q", &text, 0).unwrap();
+        catalog.reclaim(&[Claims { depot: 0, covered_to: 0, claims: &[Claim::Revived { sensor: 0, newest: 90_000 }] }])
+    }
+
+    #[test]
+    #[should_panic(expected = "its readings are in no row")]
+    fn known_issue_a_query_with_no_room_for_a_group_misses_what_an_old_copy_logs() {
+        assert!(is_revived(MAX_GROUPS - 1));
+        assert!(is_revived(MAX_GROUPS), "its readings are in no row");
+    }
+}

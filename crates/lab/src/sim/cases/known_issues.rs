@@ -381,13 +381,14 @@ fn throttled_does_not_name_a_dead_hub_whose_depot_is_off() {
 
 #[test]
 fn new_roots_do_not_reset_a_damaged_and_trimmed_depot_for_nothing() {
-    for (first, second) in [94, 100].into_iter().flat_map(|first| [0, 90, 95, 100].map(|second| (first, second))) {
+    let damage = [94, 100].into_iter().flat_map(|first| [0, 90, 95, 100].map(|second| (first, second)));
+    for ((first, second), wait) in damage.flat_map(|damage| [32_000, 32_700, 33_400].map(|wait| (damage, wait))) {
         let mut plan = Plan { retention: 0, has_archive: true, ..plan() };
         plan.questions.insert("q1".into(), Question { every: None, ..count(0) });
         plan.tuning.archive_every = Duration::from_secs(20);
         plan.rules.insert("x".into(), Rule { condition: Condition::Between(-100, 100), held_for: 5000 });
         let mut world = running(plan);
-        world.run_for(32_000).unwrap();
+        world.run_for(wait).unwrap();
         after(&mut world, Action::Damage { depot: 1, percent: first, batches: 1 }, 64_000);
         after(&mut world, Action::Damage { depot: 1, percent: second, batches: 3 }, 45_000);
         after(&mut world, Action::RestoreRoots, 0);
