@@ -25,3 +25,6 @@
 - After damage that left a mark short, as many of the backup's last readings as were lost are in doubt. They have counted, so `lost` lists a millisecond for nothing.
 - A backup that has all that was covered causes no reset, and so is not told.
 - A revived reading is older than some that have counted, so it is its sensor's `latest` until the next, as any early reading is.
+
+**A related bug,** which the simulation found. If one gap took the end of an era and all that the next had logged again, a later reset saw no place in the log for that next era. The archive then passed over its readings
+without owning up to them. The test is `the_archive_owns_up_to_a_damaged_reading_where_it_was_logged_again`.

@@ -120,7 +120,9 @@ impl Settlement {
             let Era { floor, end, archived_to, .. } = *era;
             let counted_at = |time| history.settlement(floor).map_or(time, |it| it.counted_at(time));
             let revives = history.settlement(floor).is_some_and(|it| it.revived_after().is_some());
-            let last = shared.filter(|&time| time > shared_to || revives).map_or(-1, counted_at).max(floor.logged_at);
+            // Damage may also have joined what it logged again to what the era before had.
+            let is_own = revives || whole && history.settlement(floor).is_some();
+            let last = shared.filter(|&time| time > shared_to || is_own).map_or(-1, counted_at).max(floor.logged_at);
             // Readings that were logged again share their log times with others, which this disk may lack.
             let is_moved = shared.is_some_and(|time| time != last);
             let to = if era.revived_after.is_some() && !revives {

@@ -356,3 +356,18 @@ fn known_issue_a_backup_that_ends_with_a_lost_reading_does_not_bring_it_back() {
     let source = &world.shown.0.sources[1];
     assert!(source.readings == 4, "a reading on the disk does not count: {source:?}");
 }
+
+/// One gap takes a reading that counted where it was logged, and one that was logged again. The archive has neither yet.
+#[test]
+fn the_archive_owns_up_to_a_damaged_reading_where_it_was_logged_again() {
+    let mut world = network(false);
+    after(&mut world, Action::ArchiveDown { millis: 200_000 }, 0);
+    send(&mut world, 0, [0]);
+    play(&mut world, &[(MEND, 10_000), (CUT, 5000)]);
+    send(&mut world, 0, [0]);
+    play(&mut world, &[(BACKUP, 0), (Action::Wipe { depot: 1 }, 0), (MEND, 0), (START, 30_000)]);
+    play(&mut world, &[(RESTORE, 0), (START, 30_000), (BACKUP, 0), (Action::Wipe { depot: 1 }, 0), (START, 30_000)]);
+    play(&mut world, &[(RESTORE, 0), (Action::Damage { depot: 1, percent: 0, batches: 2 }, 0), (START, 150_000)]);
+    let (source, logged_again) = outcome(world);
+    assert_eq!((source.readings, logged_again), (2, 1), "{source:?}");
+}
