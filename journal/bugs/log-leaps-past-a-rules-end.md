@@ -12,6 +12,9 @@ if it is outside both, and never with true clocks. It never moves into covered t
 **Tests.** `a_log_that_leaps_ahead_in_an_outage_ends_a_rule_when_it_was_deleted` and `a_log_that_is_ahead_and_switched_off_does_not_keep_a_rule_that_has_ended`.
 The simulator checks each move against the log time that the depot really had, and `rules_may_change_at_any_point_of_an_outage_with_wrong_boots` draws such histories.
 
+At first a clock that was set forward after the start, as an empty depot's is, was taken to have had its lead all along. Seed 77101013 showed that, and so does
+`a_lead_that_a_new_disk_took_on_later_does_not_move_the_end_of_a_rule`.
+
 **Cost.** A field in the offer and one in the catalog. Such a depot is current one round trip to the root later.
 
 **What is left.** A depot that starts twice in one outage, with the deletion in between. Take one whose first start had the fast clock, and one that was

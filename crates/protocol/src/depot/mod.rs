@@ -139,8 +139,8 @@ pub struct Depot<L> {
     /// It is saved with the note, before any report that rests on it.
     history: CountingHistory,
     clock: LogClock,
-    /// The log time of this start, until the root has answered an offer of it.
-    untold_start: Option<Time>,
+    /// This start by both clocks, until the root has answered an offer of it.
+    untold_start: Option<(Time, Mono)>,
     /// Nothing more may be logged at or before this.
     sealed: Time,
     /// The last log time of earlier boots, or of readings that were logged again.
@@ -203,7 +203,7 @@ impl<L: Log> Depot<L> {
             numbering: numbering.into(),
             history: note.as_ref().map(|note| note.history.clone()).unwrap_or_default(),
             clock,
-            untold_start: Some(clock.at(now)),
+            untold_start: Some((clock.at(now), now.mono)),
             sealed: log.last_time().map_or(-1, |last| last + SEAL_LEASE).max(fleet_changed_at).max(settled_to),
             inherited: log.last_time().unwrap_or(-1).max(settled_to),
             first_mark: Some(log.tip().mark).filter(|mark| mark.count > 0),

@@ -15,7 +15,7 @@ use crate::{Conn, Now};
 impl<L: Log> Depot<L> {
     /// Answers a welcome with an offer of its log times, if a rule may end in the wrong place, and returns whether it did.
     pub(super) fn offers_log_times(&mut self, now: Now, conn: Conn, hub: PeerClock, welcome: &Welcome) -> bool {
-        let Some((began, root)) = self.untold_start.zip(welcome.heartbeat.wall_offset) else { return false };
+        let Some(((began, started), root)) = self.untold_start.zip(welcome.heartbeat.wall_offset) else { return false };
         let log_time = self.clock.at(now);
         let lead = Duration::between(root.at(hub.at(now.mono)), log_time);
         let is_in_doubt =
@@ -26,6 +26,8 @@ impl<L: Log> Depot<L> {
         {
             return false;
         }
+        // A clock that has been set forward since has not had this lead all along.
+        let began = if log_time > began + (now.mono - started) { log_time } else { began };
         let log_times = Some(LogTimes { boot: self.boot, began, now: log_time, most_lead: lead });
         let offer = Offer { log_times, ..Offer::default() };
         self.parents.send(now.mono, conn, DepotToHub::Offer { session: welcome.session, offer }, &mut self.out);

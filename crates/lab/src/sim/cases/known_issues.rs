@@ -254,6 +254,28 @@ fn a_log_that_is_ahead_and_switched_off_does_not_keep_a_rule_that_has_ended() {
     }
 }
 
+#[test]
+fn a_lead_that_a_new_disk_took_on_later_does_not_move_the_end_of_a_rule() {
+    let mut world = cut_off_under_a_rule();
+    after(&mut world, WIPE, 1000);
+    delete_rule(&mut world);
+    let end = |world: &World| world.control.state.catalog().rules.get(0).unwrap().terms_at(1).until;
+    let before = end(&world);
+    play(&mut world, &[(CUT, 20_000), (Action::Reboot { depot: 1, error: 20_000 }, 1000), (MEND, 60_000)]);
+    assert_eq!(end(&world), before);
+}
+
+/// A correction of under a minute is shown at once, before depots have heard of it.
+#[test]
+#[should_panic(expected = "a depot with a path is stale")]
+fn known_issue_a_depot_that_took_a_roots_slow_time_is_stale_when_that_is_corrected() {
+    let mut world = running(Plan { true_clocks: false, ..calm(2, 2) });
+    play(&mut world, &[(Action::Kill { node: ROOT }, 43_000), (WIPE, 0), (Action::cut(HOME, None), 800)]);
+    play(&mut world, &[(Action::SetClock { node: ROOT, error: -40_000 }, 500), (Action::Start { node: ROOT }, 500)]);
+    play(&mut world, &[(START, 26_000), (Action::Mend { node: HOME }, 0)]);
+    demand_promises(&mut world, 90_000);
+}
+
 /// Nothing then shows which of its starts had the wrong clock.
 #[test]
 #[should_panic(expected = "an excursion is never listed")]
