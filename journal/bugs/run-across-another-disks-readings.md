@@ -10,4 +10,4 @@ across a stretch that had been cool.
 
 **Test.** `a_run_does_not_carry_on_across_what_another_disk_counted`.
 
-**Cost.** An excursion that is ended so is not marked `cut`. Until the sensor next reads, its last early reading is still its `latest`, which is a known issue.
+**Cost.** None. What it left of excursions was [fixed later](excursions-of-a-displaced-depot.md).

@@ -41,7 +41,8 @@ pub(crate) fn late_entries<'a>(
 
 /// The same for excursions, as a number of entries.
 pub(crate) fn late_excursions(report: &DepotReport, (since, by): (Time, Duration)) -> usize {
-    let is_late = |event: &&ExcursionEvent| matches!(event.stage, Stage::Ended(end) if end < since - by);
+    let is_late =
+        |event: &&ExcursionEvent| matches!(event.stage, Stage::Ended(end) | Stage::Cut(end) if end < since - by);
     EXCURSION_WEIGHT * report.excursions.iter().filter(is_late).count()
 }
 

@@ -392,6 +392,9 @@ pub struct Request {
     /// It says so, and has been at this hub for less than the wait before a reset.
     #[serde(with = "tiertrack_query::format::added")]
     pub is_new: bool,
+    /// This hub has yet to turn it away, so the request does not show that it has dialled again.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub is_first: bool,
 }
 
 /// A process that has said hello to a hub, and asks to speak for a depot.

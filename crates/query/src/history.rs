@@ -177,6 +177,11 @@ pub trait Log {
         Vec::new()
     }
 
+    /// The sensors and times of readings that newer ones of another disk have overtaken, in order. A run ends with such a one.
+    fn overtaken(&self) -> Vec<(SensorNo, Time)> {
+        Vec::new()
+    }
+
     /// Adds one log time to those. It must be sealed, and hold no batch.
     fn add_cut(&mut self, _time: Time) -> io::Result<()> {
         Err(io::ErrorKind::Unsupported.into())

@@ -3,7 +3,7 @@
 //! The runs are followed forward over every covered reading, from the first. So this shares nothing with a depot, which
 //! looks back from a cursor and keeps only the end of each run.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
@@ -97,7 +97,7 @@ struct Trail {
     running: BTreeMap<usize, Run>,
     /// The excursions that have ended.
     ended: Vec<Run>,
-    retired: BTreeSet<usize>,
+    retired: BTreeMap<usize, Time>,
     /// The rule was made and ended while the depot was out of the fleet, so it never was for its sensors.
     was_left_out: bool,
     /// Where the rule begins and ends in this depot's log, which is later if that was ahead at a change of the rule.
@@ -362,13 +362,18 @@ impl Ruling {
         if trail.heard_at.is_some() {
             for fact in &truth.facts[std::mem::replace(&mut trail.facts, truth.facts.len())..] {
                 let (logged, sensor) = (fact.logged, usize::from(fact.logged.reading.sensor));
-                if self.until.is_some_and(|until| logged.logged_at > until) || trail.retired.contains(&sensor) {
+                // Another disk may have heard of a retirement before this one did.
+                let is_over =
+                    |&shown_at: &Time| logged.logged_at <= shown_at || sensors[sensor].retired_in <= Some(self.born);
+                if self.until.is_some_and(|until| logged.logged_at > until)
+                    || trail.retired.get(&sensor).is_some_and(is_over)
+                {
                     continue;
                 }
                 self.wait_until(trail.running.get_mut(&sensor), logged.logged_at - 1, true);
                 let last = trail.running.get(&sensor).and_then(|run| run.readings.last()).map(|it| it.reading.time);
                 if let Some(last) = last.filter(|_| fact.previous.is_none()) {
-                    end(&mut trail, sensor, last, false);
+                    end(&mut trail, sensor, last, true);
                 }
                 if self.rule.condition.holds(
                     &sensors[sensor].labels,
@@ -385,6 +390,9 @@ impl Ruling {
                     }
                     end(&mut trail, sensor, logged.reading.time, false);
                 }
+                if fact.is_overtaken {
+                    end(&mut trail, sensor, logged.reading.time, true);
+                }
             }
         }
         trail.was_left_out |= made_at == Time::MAX && scene.released >> depot & 1 == 1 && self.until.is_some();
@@ -398,7 +406,8 @@ impl Ruling {
         self.until.filter(|&until| until <= truth.covered_to).into_iter().for_each(|until| cut_all(&mut trail, until));
         for sensor in (0..sensors.len()).filter(|&sensor| is_gone(sensor)) {
             end(&mut trail, sensor, truth.covered_to, true);
-            trail.retired.extend(sensors[sensor].retired_in.filter(|&version| version <= cursor.fleet).map(|_| sensor));
+            let is_retired = sensors[sensor].retired_in.is_some_and(|version| version <= cursor.fleet);
+            trail.retired.extend(is_retired.then_some((sensor, truth.covered_to)));
         }
         self.trails[depot] = trail;
         Ok(())

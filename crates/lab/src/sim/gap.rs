@@ -14,7 +14,7 @@ pub enum Gap {
     /// `known_issue_an_old_copy_doubts_a_reading_that_is_just_newer_than_the_last_covered_one`
     RejectedInDoubt,
     /// A reading that counted from one disk is never archived, though the depot's present disk has it too:
-    /// `known_issue_a_depot_doubts_its_readings_among_those_that_a_copy_counted_after_its_tally`
+    /// `known_issue_an_old_copy_does_not_archive_what_it_is_sent_again`
     UnarchivedThoughOnDisk,
     /// A sensor started afresh, since its depot could not tell that no other disk had counted a reading in between:
     /// `known_issue_a_depot_doubts_its_readings_among_those_that_a_copy_counted_after_its_tally`
@@ -22,9 +22,6 @@ pub enum Gap {
     /// A backup has readings that damage destroyed, but they do not come to count, or to be archived:
     /// `known_issue_a_backup_that_ends_with_a_lost_reading_does_not_bring_it_back`
     DamageOutlastsBackup,
-    /// A sensor's `latest` is older than a reading of it that another disk has counted:
-    /// `known_issue_a_returning_depot_takes_its_own_older_reading_for_the_latest`
-    OlderReadingIsLatest,
     /// A true reading was rejected by a clock that is behind, and that the root had confirmed:
     /// `known_issue_a_wrong_clock_that_the_root_shares_rejects_true_readings`
     RejectedByWrongClock,

@@ -59,6 +59,15 @@ impl Claim {
         numbers.any(|&no| !self.settlement.can_precede(no, earlier, later.reading.time))
     }
 
+    /// Whether it is the last of its sensor's that another disk may have counted a newer one than.
+    pub fn is_overtaken(&self, logged: &Logged) -> bool {
+        let mut numbers = self.numbers.get(logged.device).into_iter().flatten();
+        numbers.any(|&no| {
+            self.settlement.is_early(no, logged.reading.time)
+                && self.settlement.overtaken().contains(&(no, logged.reading.time))
+        })
+    }
+
     pub fn in_doubt(&self) -> Option<(Time, Time)> {
         self.settlement.in_doubt()
     }

@@ -57,6 +57,8 @@ pub struct Fact {
     /// It counted after newer readings of its sensor had, from another disk.
     is_early: bool,
     pub is_logged_again: bool,
+    /// The sensor's next reading is another disk's, or may be.
+    pub is_overtaken: bool,
     pub logged: Logged,
     pub previous: Option<Reading>,
 }
@@ -561,8 +563,6 @@ impl DepotTruth {
                 self.gaps.insert(gap::Gap::ReadingInDoubt);
             }
         }
-        let is_outdated = (0..self.by_sensor.len()).any(|no| self.chain(no, to).next().is_some_and(|it| it.is_early));
-        self.gaps.extend(is_outdated.then_some(gap::Gap::OlderReadingIsLatest));
         Ok(())
     }
 
@@ -587,7 +587,8 @@ impl DepotTruth {
         self.by_sensor.resize(self.by_sensor.len().max(sensor + 1), Vec::new());
         self.by_sensor[sensor].push(self.facts.len());
         self.counted_keys.insert(logged.key());
-        self.facts.push(Fact { logged, previous, is_early, is_logged_again });
+        let is_overtaken = claim.is_some_and(|it| it.is_overtaken(&logged));
+        self.facts.push(Fact { logged, previous, is_early, is_logged_again, is_overtaken });
     }
 
     fn disk(&self) -> &History {

@@ -12,6 +12,7 @@ use tiertrack_query::{Gap, Layout, Log, Logged, Reading, Remnant, SensorNo, Time
 
 use super::counting_history::CountingHistory;
 use super::settled::Settled;
+use super::settlement::Settlement;
 use crate::{Cursor, Losses, LostRange};
 
 pub(super) struct Counted<'a> {
@@ -168,6 +169,10 @@ impl Log for Counted<'_> {
             if outcome.is_ok() { visit(logged_at, &batch) } else { ControlFlow::Break(()) }
         })?;
         outcome
+    }
+
+    fn overtaken(&self) -> Vec<(SensorNo, Time)> {
+        self.log.settlement.map(Settlement::overtaken).unwrap_or_default()
     }
 
     /// Only the parts that have been counted.

@@ -103,8 +103,12 @@ impl Stretches {
         self.by(sensor, time).filter(|stretch| time <= stretch.last.time)
     }
 
+    pub fn lasts(&self) -> impl Iterator<Item = (SensorNo, Logged)> {
+        self.0.iter().filter_map(|(&sensor, stretches)| Some((sensor, stretches.last()?.last)))
+    }
+
     /// When the last of them all was logged.
     pub fn end(&self) -> Option<Time> {
-        self.0.values().filter_map(|stretches| Some(stretches.last()?.last.logged_at)).max()
+        self.lasts().map(|it| it.1.logged_at).max()
     }
 }

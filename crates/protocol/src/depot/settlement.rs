@@ -190,6 +190,11 @@ impl Settlement {
         logged_at <= self.shared_to && self.admits(logged_at, sensor, time)
     }
 
+    /// Each sensor's last early reading.
+    pub fn overtaken(&self) -> Vec<(SensorNo, Time)> {
+        self.early.lasts().map(|(sensor, last)| (sensor, last.time)).collect()
+    }
+
     pub fn has_counted_elsewhere(&self, sensor: SensorNo, time: Time) -> bool {
         self.elsewhere.holding(sensor, time).is_some()
     }

@@ -89,7 +89,7 @@ fn drop_oldest_excursions(events: &mut Vec<ExcursionEvent>, most: usize) {
             (Some(None), Stage::Confirmed(start)) => {
                 _ = running.insert((event.rule, event.sensor), Some((start, place)))
             }
-            (earlier, Stage::Ended(_)) => {
+            (earlier, Stage::Ended(_) | Stage::Cut(_)) => {
                 whole.extend(earlier.flatten().map(|(start, first)| (start, first, place)));
                 running.insert((event.rule, event.sensor), None);
             }

@@ -54,7 +54,7 @@ pub(crate) fn are_sane_events(events: &[ExcursionEvent], cursor: Cursor, sensors
     events.iter().all(|event| {
         let is_range = |Extremes { min, max }| -MAX_VALUE <= min && min <= max && max <= MAX_VALUE;
         let is_reading = match event.stage {
-            Stage::Confirmed(time) | Stage::Ended(time) => (0..=cursor.newest).contains(&time),
+            Stage::Confirmed(time) | Stage::Ended(time) | Stage::Cut(time) => (0..=cursor.newest).contains(&time),
             Stage::Continuing => true,
         };
         is_reading

@@ -31,6 +31,7 @@ fn code_list(coder: &mut Coder, time: Time, is_history: bool, events: &mut Vec<E
             Stage::Continuing => (0, *at),
             Stage::Confirmed(start) => (1, start),
             Stage::Ended(end) => (2, end),
+            Stage::Cut(end) => (3, end),
         };
         coder.int(Field::Excursion, &[on(4), context!(on(4), *rule)], 0, &mut kind);
         let of_kind = |part: u8| [context!(on(part), kind), context!(on(part), kind, *rule)];
@@ -41,6 +42,7 @@ fn code_list(coder: &mut Coder, time: Time, is_history: bool, events: &mut Vec<E
         *stage = match kind {
             0 => Stage::Continuing,
             1 => Stage::Confirmed(when),
+            3 => Stage::Cut(when),
             _ => Stage::Ended(when),
         };
         if coder.is(Field::Flag, &[on(6)], extremes.is_some()) {

@@ -257,7 +257,7 @@ impl FromHub {
                     *config = Some(coder.raw(16, config.unwrap_or(0).into()) as u16);
                 }
                 if is(coder, 4, last.request.is_some(), request.is_some()) {
-                    let Request { applicant, is_invited, lost_at, is_new } = request.get_or_insert_default();
+                    let Request { applicant, is_invited, lost_at, is_new, is_first } = request.get_or_insert_default();
                     let (Applicant { process, is_alone, was_cut_off }, last) =
                         (applicant, last.request.unwrap_or_default());
                     *process = coder.raw(32, (*process).into()) as u32;
@@ -268,6 +268,7 @@ impl FromHub {
                     *is_invited = is(coder, 6, last.is_invited, *is_invited);
                     coder.usually(context!(Field::Depot, 7), &None, lost_at);
                     *is_new = coder.is_current() && lost_at.is_some() && is(coder, 8, true, *is_new);
+                    *is_first = coder.is_current() && is(coder, 10, true, *is_first);
                 }
             }
             previous = *link;

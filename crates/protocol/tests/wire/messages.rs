@@ -126,7 +126,8 @@ fn events() -> BoxedStrategy<Vec<ExcursionEvent>> {
     let stage = prop_oneof![
         Just(Stage::Continuing),
         number!(i64).prop_map(Stage::Confirmed),
-        number!(i64).prop_map(Stage::Ended)
+        number!(i64).prop_map(Stage::Ended),
+        number!(i64).prop_map(Stage::Cut)
     ];
     let extremes = of((number!(i64), number!(i64)).prop_map(|(min, max)| Extremes { min, max }));
     let event = (number!(u32), number!(u16), number!(i64), stage, extremes);
@@ -214,6 +215,7 @@ pub fn hub_to_root() -> impl Strategy<Value = HubToRoot> {
             applicant: Applicant { process, is_alone, was_cut_off: process % 2 == 1 },
             is_invited,
             lost_at,
+            is_first: is_invited != is_alone,
             is_new: lost_at.is_some() && is_alone,
         });
     let standby = (number!(u8), of(number!(u16)), of(request)).prop_map(|(rank, config, request)| Standby {

@@ -59,6 +59,8 @@ pub enum Stage {
     Continuing,
     /// A reading of this time failed the condition.
     Ended(Time),
+    /// Nothing is known of the run after its reading of this time, since another disk has had the depot's place.
+    Cut(Time),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -163,11 +165,12 @@ impl ExcursionFinder {
 
     /// Moves on to `to`, which is no earlier than where it is.
     pub fn advance(&mut self, log: &dyn Log, floor: Floor, to: Time, events: &mut Events) -> io::Result<()> {
+        let overtaken = log.overtaken();
         log.replay(self.time, to, &mut |logged_at, batch| {
             self.reach(logged_at - 1, events);
             for (reading, previous) in above(floor, logged_at, batch) {
                 let logged = Logged { logged_at, time: reading.time, value: reading.value };
-                self.add(reading.sensor, logged, previous, events);
+                self.add(reading.sensor, (logged, previous), &overtaken, events);
             }
             ControlFlow::Continue(())
         })?;
@@ -213,10 +216,19 @@ impl ExcursionFinder {
     }
 
     #[inline]
-    pub(super) fn add(&mut self, sensor: SensorNo, reading: Logged, previous: Option<Logged>, events: &mut Events) {
+    pub(super) fn add(
+        &mut self,
+        sensor: SensorNo,
+        (reading, previous): (Logged, Option<Logged>),
+        overtaken: &[(SensorNo, Time)],
+        events: &mut Events,
+    ) {
         let first = self.tracks.partition_point(|track| track.sensor < sensor);
         for track in self.tracks[first..].iter_mut().take_while(|track| track.sensor == sensor) {
             track.add(&self.monitors[track.monitor], reading, previous, events);
+            if overtaken.binary_search(&(sensor, reading.time)).is_ok() {
+                track.cut(&self.monitors[track.monitor], reading, events);
+            }
         }
     }
 
@@ -255,7 +267,11 @@ impl ExcursionFinder {
             }
             tip => tip?.last,
         };
-        let last_of = |sensor: SensorNo| admitted(*lasts.get(usize::from(sensor))?, floor).map(|last| (sensor, last));
+        let overtaken = log.overtaken();
+        let last_of = |sensor: SensorNo| {
+            let last = admitted(*lasts.get(usize::from(sensor))?, floor)?;
+            overtaken.binary_search(&(sensor, last.time)).is_err().then_some((sensor, last))
+        };
         let chains = places.iter().filter_map(|&place| last_of(self.tracks[place].sensor)).collect();
         let mut searching = vec![false; self.tracks.len()];
         places.iter().for_each(|&place| searching[place] = true);
@@ -322,18 +338,9 @@ impl Run {
 impl Track {
     fn add(&mut self, monitor: &Monitor, reading: Logged, previous: Option<Logged>, events: &mut Events) {
         self.wait_until(monitor, reading.logged_at - 1, events);
-        // A period that the sensor no longer has may have confirmed a run that has stood for so long.
-        let is_periodic = monitor.has_period(self.sensor, reading.logged_at, reading.logged_at);
-        let has_stood = |run: Run| !is_periodic && reading.logged_at > run.first.logged_at + monitor.terms.held_for;
-        let may_be_open =
-            |track: &Track| track.is_in_doubt || track.run.is_some_and(|it| it.is_confirmed || has_stood(it));
         // The sensor starts afresh, so nothing is known of its run after the last reading in it.
         if previous.is_none() {
-            if may_be_open(self) {
-                let end = self.run.map_or(reading.time, |run| run.last.time);
-                self.emit(monitor, reading.logged_at, Stage::Ended(end), events);
-            }
-            (self.run, self.is_in_doubt) = (None, false);
+            self.cut(monitor, reading, events);
         }
         if monitor.predicate.holds(reading.value, previous.map(|it| it.value)) {
             let run = self.run.get_or_insert(Run::of(reading));
@@ -343,11 +350,27 @@ impl Track {
             return self.wait_until(monitor, reading.logged_at - 1, events);
         }
         let has_lasted = |run: &Run| reading.time - run.first.time >= monitor.terms.held_for && run.is_covered(monitor);
+        let is_periodic = monitor.has_period(self.sensor, reading.logged_at, reading.logged_at);
         if is_periodic && self.run.as_ref().is_some_and(|run| !run.is_confirmed && has_lasted(run)) {
             self.confirm(monitor, reading.logged_at, events);
         }
-        if may_be_open(self) {
+        if self.may_be_open(monitor, reading.logged_at) {
             self.emit(monitor, reading.logged_at, Stage::Ended(reading.time), events);
+        }
+        (self.run, self.is_in_doubt) = (None, false);
+    }
+
+    /// Whether the root may have an open excursion. A period that the sensor no longer has may have confirmed a run.
+    fn may_be_open(&self, monitor: &Monitor, at: Time) -> bool {
+        let has_stood =
+            |run: Run| !monitor.has_period(self.sensor, at, at) && at > run.first.logged_at + monitor.terms.held_for;
+        self.is_in_doubt || self.run.is_some_and(|run| run.is_confirmed || has_stood(run))
+    }
+
+    fn cut(&mut self, monitor: &Monitor, reading: Logged, events: &mut Events) {
+        if self.may_be_open(monitor, reading.logged_at) {
+            let end = self.run.map_or(reading.time, |run| run.last.time);
+            self.emit(monitor, reading.logged_at, Stage::Cut(end), events);
         }
         (self.run, self.is_in_doubt) = (None, false);
     }
@@ -428,7 +451,7 @@ mod tests {
             let mut track = Track { sensor: 0, monitor: 0, run: Some(Run::of(at(last))), is_in_doubt };
             let mut events = Events::default();
             track.add(&monitor, at(60_000), None, &mut events);
-            assert_eq!(Vec::from_iter(events.list.iter().map(|event| event.stage)), [Stage::Ended(last)]);
+            assert_eq!(Vec::from_iter(events.list.iter().map(|event| event.stage)), [Stage::Cut(last)]);
         }
     }
 }

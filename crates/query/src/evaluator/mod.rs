@@ -143,7 +143,7 @@ impl Evaluator {
         }
         let firsts: Vec<_> = plan.rhythms.iter().map(|rhythm| rhythm.since).collect();
         let (mut step, mut read, mut reached) = (Step::default(), 0, to.max(*time));
-        let mut events = Events::default();
+        let (mut events, overtaken) = (Events::default(), log.overtaken());
         log.replay(*time, to, &mut |logged_at, batch| {
             if read > 0
                 && logged_at > *time
@@ -158,7 +158,7 @@ impl Evaluator {
                 step.newest = step.newest.max(Some(reading.time));
                 let logged = Logged { logged_at, time: reading.time, value: reading.value };
                 latest.add(plan, reading.sensor, logged, previous);
-                finder.add(reading.sensor, logged, previous, &mut events);
+                finder.add(reading.sensor, (logged, previous), &overtaken, &mut events);
                 windows.add(plan, &firsts, reading, previous);
             }
             windows.end(plan, logged_at, &mut step.entries);

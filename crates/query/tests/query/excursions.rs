@@ -75,6 +75,7 @@ fn record(found: &mut Found, events: Vec<ExcursionEvent>) {
             (Stage::Ended(end), Some(open)) => *open = (Some(end), open.1.merge(extremes.unwrap())),
             // It is sent in case the sensor has had a period.
             (Stage::Ended(_), None) => {}
+            (Stage::Cut(_), _) => panic!("one log cuts no run"),
             other => panic!("out of turn: {other:?}"),
         }
     }

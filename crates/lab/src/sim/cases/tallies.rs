@@ -9,12 +9,12 @@ use super::resets::{BACKUP, CUT, DEPOT, MEND, RESTORE, START, network, play, sen
 use crate::sim::action::Action;
 use crate::sim::clock::EPOCH;
 use crate::sim::net::Host;
+use crate::sim::roster::Node;
 use crate::sim::sensors::Temper;
 use crate::sim::trial::come_to_rest;
 use crate::sim::world::World;
 
 const COPY_ON: Action = Action::Displace { depot: 1 };
-const COPY_OFF: Action = Action::StopCopy { depot: 1 };
 
 fn send_at(world: &mut World, times: impl IntoIterator<Item = Time>, value: i64) {
     let batch = Vec::from_iter(times.into_iter().map(|time| Reading { sensor: 0, time, value }));
@@ -80,10 +80,24 @@ fn known_issue_a_depot_doubts_its_readings_among_those_that_a_copy_counted_after
     assert!(source.readings == 30_000, "a reading is in doubt: {source:?}");
 }
 
+/// The lost disk had been running since the fleet was founded, so it had no tally.
+#[test]
+#[should_panic(expected = "a reading on the disk is not archived")]
+fn known_issue_an_old_copy_does_not_archive_what_it_is_sent_again() {
+    let (mut world, time) = (network(false), EPOCH);
+    after(&mut world, Action::ArchiveDown { millis: 60_000 }, 0);
+    send_at(&mut world, [time], 9000);
+    play(&mut world, &[(MEND, 10_000), (CUT, 0), (RESTORE, 0), (START, 15_000)]);
+    send_at(&mut world, [time], 9000);
+    after(&mut world, MEND, 60_000);
+    at_rest(&mut world);
+    assert!(world.unstored(1) == 0, "a reading on the disk is not archived");
+}
+
 /// The depot's own readings are too close together for any rule. The one that damage destroys is the first after the copy's.
 #[test]
 fn a_run_does_not_carry_on_across_what_another_disk_counted_when_the_next_reading_is_lost() {
-    let mut world = with_a_rule_for_warmth();
+    let mut world = with_a_rule_for_warmth(None);
     after(&mut world, CUT, 0);
     send(&mut world, 0, [0]);
     play(&mut world, &[(BACKUP, 0), (Action::Wipe { depot: 1 }, 0), (MEND, 0), (START, 30_000)]);
@@ -102,17 +116,49 @@ fn a_run_does_not_carry_on_across_what_another_disk_counted_when_the_next_readin
     assert_eq!((source.readings, source.lost.len()), (3, 1), "{source:?}");
 }
 
-/// Whether a copy that is on for `millis` moves the depot's cursor.
+/// The depot logs warm readings that are so old in an outage. An empty disk then has its place, and counts a cool one.
+/// Returns whether each excursion that is listed in the end was cut.
+fn excursions_after_a_cool_reading_elsewhere(mut world: World, ages: &[Millis], meanwhile: Action) -> Vec<bool> {
+    after(&mut world, CUT, 0);
+    send(&mut world, 0, ages.iter().copied());
+    play(&mut world, &[(BACKUP, 0), (Action::Wipe { depot: 1 }, 0), (MEND, 0), (START, 30_000)]);
+    let now = EPOCH + world.now;
+    send_at(&mut world, [now], 0);
+    play(&mut world, &[(meanwhile, 20_000), (RESTORE, 0), (START, 90_000)]);
+    at_rest(&mut world);
+    let record = world.control.state.excursions();
+    let listed = record.newest_first(None, false);
+    listed.filter(|(id, _)| id.depot == 1 && id.rule >= 6).map(|(_, it)| it.is_cut).collect()
+}
+
+#[test]
+fn a_slow_sensors_reading_confirms_no_excursion_if_another_disk_has_counted_a_newer_one() {
+    assert_eq!(excursions_after_a_cool_reading_elsewhere(with_a_rule_for_warmth(Some(60_000)), &[0], MEND), [false; 0]);
+}
+
+#[test]
+fn an_excursion_in_an_outage_is_cut_where_another_disk_took_over_even_if_that_has_heard_of_a_relabel() {
+    for meanwhile in [MEND, Action::Relabel { depot: 1, sensor: 0 }] {
+        let world = with_a_rule_for_warmth(None);
+        assert_eq!(excursions_after_a_cool_reading_elsewhere(world, &[12_000, 0], meanwhile), [true], "{meanwhile:?}");
+    }
+}
+
+/// Whether a copy has moved the depot's cursor after `millis`.
 fn is_counted(world: &mut World, millis: Millis) -> bool {
     let before = world.control.state.cursor(1).time;
-    play(world, &[(COPY_ON, millis), (COPY_OFF, 3000)]);
+    after(world, COPY_ON, millis);
     world.control.state.cursor(1).time != before
 }
 
 #[test]
 fn a_copy_that_is_on_for_a_moment_resets_nothing_while_the_budget_is_short() {
-    let mut world = network_of(2, 10, 20_000, Temper::Walk, costly());
-    play(&mut world, &[(MEND, 30_000), (BACKUP, 30_000), (CUT, 90_000)]);
+    let mut world = network_of(2, 60, 4000, Temper::Still, costly());
+    play(&mut world, &[(BACKUP, 30_000), (CUT, 60_000)]);
+    for (temper, millis) in [(Temper::Wild, 40_000), (Temper::Still, 12_000)] {
+        (0..60).for_each(|depot| after(&mut world, Action::SetTemper { depot, temper }, 0));
+        world.run_for(millis).unwrap();
+    }
     assert!(!is_counted(&mut world, 11_000));
 }
 
@@ -128,4 +174,13 @@ fn a_copy_that_is_on_for_a_moment_is_not_counted_by_restored_roots_that_it_fits(
     let mut world = network(true);
     play(&mut world, &[(Action::BackupRoots, 5000), (BACKUP, 0), (CUT, 0), (Action::RestoreRoots, 30_000)]);
     assert!(!is_counted(&mut world, 11_000));
+}
+
+/// The second process asks through a hub whose words take long, and the root refuses it when it has long been dead.
+#[test]
+fn a_depot_that_restarts_twice_behind_a_slow_link_is_not_named_as_copied() {
+    let (mut world, reboot) = (super::network(2, 2), Action::Reboot { depot: 0, error: 0 });
+    let (node, other) = (Node::Hub(0), Some(Node::Root(0)));
+    let slow = Action::Cut { node, other, delay: Some(6000), deaf: false, mute: false };
+    play(&mut world, &[(slow, 3000), (reboot, 500), (reboot, 30_000)]);
 }

@@ -5,12 +5,14 @@
 //!
 //! A depot is named twice in one message if two processes are asking under its name, and both are certainly running.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
-use super::{DepotLink, Stage};
+use super::{DepotLink, MOST_LINKS, Stage};
 use crate::hub::Hub;
 use crate::hub::uplink::schedule::Burst;
-use crate::message::{Applicant, HubToDepot, HubToRoot, Need, Place, Presence, Request, Standby, Verdict, tag};
+use crate::message::{
+    Applicant, HubToDepot, HubToRoot, Need, Place, Presence, ProcessId, Request, Standby, Verdict, tag,
+};
 use crate::time::Mono;
 use crate::timing::{ANSWER, BURST_WAIT, LEADERLESS, REDIAL_EVERY, RESET_WAIT};
 
@@ -19,6 +21,8 @@ pub(crate) struct Announcer {
     /// What the root has been told on the active link, by depot name. `None` if that is known to be out of date.
     told: BTreeMap<String, Option<Standby>>,
     pub requests: Burst,
+    /// The last processes that it has turned away as copies.
+    refused: VecDeque<ProcessId>,
 }
 
 impl Announcer {
@@ -67,7 +71,8 @@ impl Hub {
             let (name, holder) = (link.name(), holders.get(link.name()));
             if link.stage == Stage::Idle && holder != Some(&Some(link.process)) {
                 let has_holder = |other: &DepotLink| other.name() == name && holder == Some(&Some(other.process));
-                let standby = link.standby(holder.is_some() && !self.links.values().any(has_holder), self.clock);
+                let is_alone = holder.is_some() && !self.links.values().any(has_holder);
+                let standby = link.standby(is_alone, !self.announcer.refused.contains(&link.process), self.clock);
                 let known = present.entry(name.to_owned()).or_default();
                 if standby.request.is_some()
                     && let Some((other, theirs)) = asking.insert(name, (link, standby))
@@ -158,6 +163,9 @@ impl Hub {
                 self.post(conn, &HubToDepot::RefusedUnder(self.restore_id, place.may_be_original), true);
                 self.send(conn, &HubToDepot::Copy);
             }
+            self.announcer.refused.retain(|&other| other != process);
+            self.announcer.refused.push_front(process);
+            self.announcer.refused.truncate(MOST_LINKS);
             self.announcer.repeat(name);
             return self.hang_up_on(|other, _| Some(other) == conn);
         }
@@ -214,13 +222,14 @@ impl DepotLink {
         self.heard_before >= other.hello_at && other.heard_before >= self.hello_at
     }
 
-    fn standby(&self, is_alone: bool, clock: Mono) -> Standby {
+    fn standby(&self, is_alone: bool, is_first: bool, clock: Mono) -> Standby {
         // One that is seeking says so at least every 10 s. A dead process's request would keep its successor waiting.
         let is_dead = matches!(self.need, Need::Seeking(_)) && clock - self.heard_at > 2 * REDIAL_EVERY + 2 * ANSWER;
         let request = (self.need != Need::Standby && self.retry_at.is_none() && !is_dead).then(|| Request {
             applicant: Applicant { process: self.process, is_alone, was_cut_off: self.was_cut_off },
             is_invited: matches!(self.need, Need::Called(_)),
             lost_at: self.lost.map(|lost| lost.0),
+            is_first,
             is_new: self.lost.is_some() && clock - self.hello_at < RESET_WAIT,
         });
         Standby { rank: self.rank, config: self.config.as_ref().map(|config| tag(config.digest)), request }

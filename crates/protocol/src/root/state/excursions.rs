@@ -237,7 +237,9 @@ impl State {
         let was_over = terms.born <= before.version && terms.until.is_some_and(|until| until <= before.time);
         let entry = &self.catalog.depots[depot as usize];
         let has_ended = entry.ended.get(&sensor).is_some_and(|&ended| ended < at);
-        if was_over || has_ended || entry.sensors[usize::from(sensor)].is_retired_by(before.fleet) {
+        // Another disk may have heard of a retirement before this one did, and what this one then logged is no repeat.
+        let is_news = at > before.time && !self.is_replaying_older;
+        if was_over || has_ended || entry.sensors[usize::from(sensor)].is_retired_by(before.fleet) && !is_news {
             return;
         }
         let (now, record) = (self.ticked_at.unwrap_or(at), &mut *self.excursions);
@@ -246,8 +248,8 @@ impl State {
             (Some(id), _, _) => {
                 let excursion = record.amend(id);
                 excursion.extremes = extremes.into_iter().fold(excursion.extremes, Extremes::merge);
-                if let Stage::Ended(end) = stage {
-                    record.end(id, end, false, now);
+                if let Stage::Ended(end) | Stage::Cut(end) = stage {
+                    record.end(id, end, stage == Stage::Cut(end), now);
                 }
             }
             (None, Stage::Confirmed(start), Some(extremes)) if record.get(id(start)).is_none() => {

@@ -21,7 +21,7 @@ use tiertrack_query::{DepotId, HubId};
 
 use super::hubs::Health;
 use crate::Cursor;
-use crate::message::{Applicant, ProcessId, RootToHub, Verdict};
+use crate::message::{Applicant, ProcessId, Request, RootToHub, Verdict};
 use crate::root::State;
 use crate::time::Duration;
 use crate::timing::{
@@ -245,6 +245,11 @@ impl Ownership {
         }
     }
 
+    /// A hub may name a dead process any number of times before the first refusal reaches it.
+    fn first_refused_at(&mut self, hub: HubId, now: u64) {
+        self.rivals.last_mut().into_iter().for_each(|rival| _ = rival.refused_at.entry(hub).or_insert(now));
+    }
+
     /// A refusal may have been lost with the hub's link. The hub then names the same process again, dead or not.
     pub fn hub_relinked(&mut self, hub: HubId) {
         self.rivals.iter_mut().for_each(|rival| _ = rival.refused_at.remove(&hub));
@@ -297,8 +302,9 @@ impl State {
         &mut self,
         hub: HubId,
         depot: DepotId,
-        applicant: Option<Applicant>,
+        request: Option<Request>,
     ) -> Option<(ProcessId, Verdict)> {
+        let (applicant, is_first_try) = (request.map(|it| it.applicant), request.is_some_and(|it| it.is_first));
         let fits_any_log = self.cursor(depot).mark.is_none();
         let Ownership { holder, admitted, .. } = &self.depots[depot as usize].ownership;
         let is_placed = admitted.values().any(|&process| *holder == Some(process));
@@ -349,6 +355,7 @@ impl State {
         match verdict {
             Verdict::Admitted if is_member => ownership.install(applicant.process, self.ticks),
             Verdict::Admitted => drop(ownership.admitted.insert(hub, applicant.process)),
+            Verdict::Copy if is_first_try => ownership.first_refused_at(hub, self.ticks),
             Verdict::Copy => ownership.refused_at(hub, self.ticks),
             // The holder's hub is asked only once. Its check would make it give up on a holder that is merely cut off.
             Verdict::Wait => {

@@ -355,7 +355,7 @@ impl State {
                 self.placement.short_at = Some(self.now);
                 break;
             }
-            let Some((process, verdict)) = self.admit(hub, depot, standby.request.map(|it| it.applicant)) else {
+            let Some((process, verdict)) = self.admit(hub, depot, standby.request) else {
                 continue;
             };
             if verdict == Verdict::Wait {
