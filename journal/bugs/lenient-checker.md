@@ -14,8 +14,8 @@ And it took any alarm but three for the alarm of a copy, among them `readings_lo
 ## Two false alarms of the checker
 
 - **`hidden_stale` under a root's clock that was 1.5 s behind.** Such an answer passed for one that had waited in its stream, so it was dated before the end of a cut that was over.
-  While a root's clock is wrong, answers are now timed against cuts by when they came. That also catches staleness that is shown 1.5 s late, which passed before.
-  `a_cut_is_timed_by_the_true_clock_while_a_roots_is_a_little_behind`
+  While a root's clock is wrong, an answer must now also have arrived before the cut ended. Going by its arrival alone gave false alarms whenever a stream was 3 s slow.
+  `an_answer_that_came_after_a_cut_is_not_dated_within_it_by_a_clock_that_is_behind`
 - **"Its process was still there".** A kill is proved at the end of its fault, by the process's id alone. A large run goes through all 32,768 ids in minutes, so a later process or thread
   could have that one. No failure's record says which it was, so this cause is by reading. A process is now known by its id and its start.
   `a_later_process_with_the_same_id_is_not_taken_for_one_that_was_killed`
@@ -33,9 +33,10 @@ And it took any alarm but three for the alarm of a copy, among them `readings_lo
 
 The tests are in `sim/cases/judges.rs`. Half of the displaced depots again reboot just as their copy stops. All did once, and then none.
 
-`sim/mixtures.rs` puts together the faults that had never met. Three things that the contract allows first came up there, and the oracle had to learn them:
+`sim/mixtures.rs` puts together the faults that had never met. Four things that the contract allows first came up there, and the oracle had to learn them:
 
 - A destroyed reading may be listed in `lost` at the time where it would have been logged again.
+- The archive may have a reading from a disk that logged it under other labels than the one that counted, since it knows a sensor by name.
 - A period is counted from the `logged_at` that a reading got when it was logged again.
 - Restored roots may cut a retired sensor's excursion at the moment that its depot heard of that, which lies between its last reading and the report that shows it.
 

@@ -188,16 +188,17 @@ impl Case<'_> {
         }
     }
 
-    /// When an answer was really given. By a root's clock that is a few seconds behind, it passes for one that has waited in
-    /// its stream, so then only its arrival tells.
-    fn given_at(&self, moment: Ms, received: Ms) -> Ms {
-        if may_be_mistimed(&self.wrong_root_clocks, received, false) { received } else { moment }
+    /// Whether an answer was given when a silence was overdue. One from a root whose clock is a few seconds behind cannot be
+    /// told from one that has waited in its stream, so it may have been given at any time until it arrived.
+    fn is_overdue(&self, silence: &Range<Ms>, moment: Ms, received: Ms) -> bool {
+        overdue(silence).contains(&moment)
+            && (received < silence.end || !may_be_mistimed(&self.wrong_root_clocks, received, false))
     }
 
     fn check_fresh(&self, seen: &Sighting, found: &mut Violations) {
         let (name, Sighting { source, first, last, from, until, received, .. }) = (self.name, seen);
-        let ends = [self.given_at(*from, received[0]), self.given_at(*until, received[1])];
-        let long_gone = |gap: &&Range<Ms>| ends.iter().any(|end| overdue(gap).contains(end));
+        let long_gone =
+            |gap: &&Range<Ms>| self.is_overdue(gap, *from, received[0]) || self.is_overdue(gap, *until, received[1]);
         if let Some(gap) = self.silences.iter().find(long_gone) {
             found.add(Kind::HiddenStale, *until, || format!("{name} is gone since {}, but {source:?}", gap.start));
         }
@@ -247,10 +248,9 @@ impl Case<'_> {
         let (name, sightings) = (self.name, &self.watched.depots[self.depot].sightings);
         let stale: Vec<_> = sightings.iter().filter(|seen| seen.source.stale).collect();
         for gap in &self.silences {
-            let overdue = overdue(gap);
             let hides =
                 |answer: &&Answered| !stale.iter().any(|seen| (seen.from..=seen.until).contains(&answer.moment));
-            let is_overdue = |answer: &&Answered| overdue.contains(&self.given_at(answer.moment, answer.received));
+            let is_overdue = |answer: &&Answered| self.is_overdue(gap, answer.moment, answer.received);
             for answer in self.watched.answers.iter().filter(is_overdue).filter(hides) {
                 found.add(Kind::HiddenStale, answer.moment, || format!("{name} is gone since {}", gap.start));
             }

@@ -210,7 +210,7 @@ fn rejects_a_depot_that_turns_current_again_while_it_is_cut_off() {
 }
 
 #[test]
-fn a_cut_is_timed_by_the_true_clock_while_a_roots_is_a_little_behind() {
+fn an_answer_that_came_after_a_cut_is_not_dated_within_it_by_a_clock_that_is_behind() {
     let hidden = |stale: Range<usize>| {
         let mut run = ahead_and_cut_off(&[(111, 135)], |second| stale.contains(&second));
         run.outages.push(Outage { node: "r1".into(), fault: Fault::Clock, from: at(100), to: at(145) });
@@ -230,7 +230,7 @@ fn a_cut_is_timed_by_the_true_clock_while_a_roots_is_a_little_behind() {
         };
         run.judge_events(1, fall_behind).violations.to_string().contains("d1 is gone since")
     };
-    assert_eq!([122..135, 123..135, 122..134].map(hidden), [false, true, true]);
+    assert_eq!([123..135, 124..135, 123..134].map(hidden), [false, true, true]);
 }
 
 #[test]
