@@ -10,6 +10,7 @@ with four hubs, 85 depots were stale 30 s after a restore, with ingress as low a
 | Reports were spaced up to a minute apart once the *count* was at 80%. That includes credit that was written off, dials that are assumed, and the minute before a restore | Those are kept apart as in doubt. Until the rest is at 80%, reports are at most 4 s apart |
 | Credit stopped at a count of 87% | Until then a hub that would have to wait also borrows half of its reserve for dials, and keeps its bucket that much emptier. So the limit holds as before |
 | A large message waited for an eighth of its hub's minute to be free, and every other hub waited behind it | It goes in smaller parts, and routine reports overtake it if they are light |
+| Restored roots took all credit as spent | Each hub's word of what it had left comes off the minute that they inherit |
 | A backlog waited while the count was at 65%, though under half the limit had been sent | It goes on while under 56% is certain, and the count is under 80% |
 | Any stale depot with no hub was taken to be waiting for budget | One that has been gone for 30 s is not, unless it has asked, or a hub has been unable to speak for 4 s |
 

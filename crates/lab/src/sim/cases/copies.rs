@@ -116,3 +116,17 @@ fn a_depot_with_no_readings_that_restarts_while_a_copy_has_its_place_gets_it_bac
         after(&mut world, if is_restored { Action::RestoreRoots } else { Action::Heal }, 45_000);
     }
 }
+
+/// It loses power, so its hub sees no link close, and it can then reach only another hub.
+#[test]
+fn a_dead_holder_gives_way_while_its_hub_is_throttled() {
+    let mut world = network_of(2, 60, 5000, Temper::Walk, costly());
+    let (node, time) = (Node::Depot(0), world.shown.0.time);
+    after(&mut world, Action::cut(node, Some(HOME)), 0);
+    after(&mut world, Action::Unplug { node }, 0);
+    after(&mut world, Action::Start { node }, 0);
+    while world.sites[0].process.as_ref().unwrap().status(world.sites[0].clock.now(world.now)).hub.is_none() {
+        world.run_for(500).unwrap();
+    }
+    assert!(world.shown.0.time - time < 40_000, "after {} ms", world.shown.0.time - time);
+}

@@ -23,7 +23,7 @@ use crate::credit::Credit;
 use crate::message::Usage;
 use crate::packets::{ACK_BYTES, DIAL_BURST_BYTES, DIAL_BYTES_PER_S, DIAL_LOAN_BYTES, IN_USE_PERCENT, ip_bytes};
 use crate::time::{Duration, Mono};
-use crate::timing::{ANSWER, LEAST_FRESHNESS, MINUTE, STALE_AFTER, TICK, WIRED_LOSS};
+use crate::timing::{ANSWER, LEAST_FRESHNESS, MINUTE, ROOT_TO_HUB_HEARTBEAT, STALE_AFTER, TICK, WIRED_LOSS};
 
 /// A byte counts for a minute, and for as long as it can have been on its way before it was entered.
 const WINDOW: Duration = MINUTE.plus(ANSWER);
@@ -320,6 +320,21 @@ impl Budget {
         }
     }
 
+    pub fn has_written_off(&self, hub: HubId) -> bool {
+        self.accounts.get(&hub).is_some_and(|account| !account.written_off.is_empty())
+    }
+
+    /// What a hub heard `age` ago counted its credit, of which it had this much left. Another hub's word may be a heartbeat older,
+    /// so that comes off entries which expire no later than either.
+    pub fn refund_inherited(&mut self, now: Mono, age: Duration, mut unspent: u64) {
+        let up_to = now - age.clamp(Duration::ZERO, MINUTE) - ROOT_TO_HUB_HEARTBEAT;
+        for (at, in_doubt) in self.in_doubt.iter_mut().rev().filter(|entry| entry.0 <= up_to) {
+            let refund = unspent.min(*in_doubt);
+            (unspent, *in_doubt) = (unspent - refund, *in_doubt - refund);
+            self.spent.iter_mut().rfind(|spent| spent.0 == *at).into_iter().for_each(|it| it.1 -= refund.min(it.1));
+        }
+    }
+
     /// Whether a hub has had to wait for credit at any time `since`.
     pub fn was_refused(&self, hub: HubId, since: Mono) -> bool {
         self.accounts.get(&hub).is_some_and(|account| account.refused_at >= Some(since))
@@ -584,6 +599,15 @@ mod tests {
         let mut budget = after_a_burst(48);
         budget.assume(Mono::ZERO, 60 * LIMIT.bytes_per_s * 25 / 100);
         assert!(budget.has_spare(Mono::from_millis(20_000), LIMIT));
+    }
+
+    #[test]
+    fn restored_roots_do_not_count_the_credit_that_hubs_had_left() {
+        let (mut budget, now, age) = (Budget::default(), Mono::from_millis(100_000), Duration::from_secs(2));
+        budget.inherit(now, Usage([30, 20, 20, 20, 20, 20]), age, LIMIT);
+        budget.refund_inherited(now, age, 10 * LIMIT.usage_unit());
+        assert_eq!(budget.spent_within(now, MINUTE), 120 * LIMIT.usage_unit());
+        assert_eq!(budget.spent_within(now, 2 * SHORT_WINDOW), 50 * LIMIT.usage_unit());
     }
 
     #[test]

@@ -212,9 +212,11 @@ impl State {
         match message {
             HubToRoot::Resumed { unspent, before, elapsed } => {
                 elapsed.into_iter().for_each(|(read, ago)| self.budget.hear_elapsed(read, ago));
+                let is_first = !self.budget.has_written_off(hub) && !self.is_replaying_older;
                 self.budget.settle(hub, unspent);
                 if let Some((usage, age)) = before {
                     self.budget.inherit(self.now, usage, age.max(Duration::ZERO), self.limit());
+                    self.budget.refund_inherited(self.now, age, if is_first { unspent } else { 0 });
                 }
             }
             HubToRoot::Elapsed(read, ago) => self.budget.hear_elapsed(read, ago),

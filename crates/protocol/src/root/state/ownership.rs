@@ -319,7 +319,12 @@ impl State {
         let is_gone = is_member && applicant.is_alone;
         // This ends well before the depot's hub stops being named as throttled, which leaves time to get it going.
         let is_short = self.was_held_up_by_limit(depot, 2 * self.tuning.beat);
+        // Once its hub has reported without it, and it is asking nowhere, only the word that hubs keep back is left to wait for.
+        let is_missed = own.is_none_or(|own| self.hubs[own as usize].is_up()) && !is_seeking && !is_gone;
         let hold = match cohort {
+            Some(_) if is_missed && is_short && !self.is_replaying_older => {
+                ticks(2 * OWNER_HOLD) + self.ticks - self.all_heard_to(own)
+            }
             Some(_) if is_throttled && !is_gone => ticks(OWNER_HOLD_AGAINST_COPY),
             _ if (is_seeking || !is_gone) && is_short => ticks(OWNER_HOLD_WHEN_SHORT),
             Some(_) if !is_gone => ticks(OWNER_HOLD),
