@@ -34,9 +34,9 @@ its depots back. A backlog that follows an outage pauses at 56% of the limit, an
 | 77101480, 77102061, 52001304 | The budget's minute stood still while the roots were down | [It is made up](throttled-below-three-quarters.md) | `what_was_sent_before_the_roots_were_down_does_not_hold_up_reports_afterwards` |
 | 77103566, 77105565, 52003344, 90001320 | A copy took the place of a depot that had never logged a reading. The real one then passed for the copy, and was shut out for an hour | Where nothing has been logged, a process that was running first waits only 10 s for a silent holder. Its hello says whether it has long been cut off | `a_depot_with_no_readings_gets_its_place_back_from_a_copy_that_has_been_switched_off` |
 | 1598 | Restored roots took such a depot for the copy. When they admitted it, it took them to have forgotten that, and stayed out | A refusal says which roots it is from | `a_depot_that_restored_roots_took_for_the_copy_does_not_shut_itself_out` |
-| 1268 | It had restarted while the copy had its place | A holder that took over from a silent one, and has logged nothing, shuts nobody out for long | `a_depot_with_no_readings_that_restarts_while_a_copy_has_its_place_gets_it_back` |
+| 1268, 77102398 | It had restarted while the copy had its place, or the copy had | Once a holder has taken over from a silent one, nobody is shut out for long until something is logged | `a_depot_with_no_readings_that_restarts_while_a_copy_has_its_place_gets_it_back` |
 | 77100314 | While the budget was short, a dead holder kept its place for up to an hour, though its hub was reporting without it | It keeps it for 20 s of what the hubs have been able to say | `a_dead_holder_gives_way_while_its_hub_is_throttled` |
-| 77107627, 52000962 | A new disk asked for its reset only every 5 s, and had to ask twice | The root calls it when its wait is over, and when its hub has parked it | `a_depot_with_a_new_disk_is_reset_as_soon_as_its_hub_has_set_its_old_values_apart` |
+| 77107627, 52000962 | A new disk asked for its reset only every 5 s, and had to ask twice | The root calls it when its wait is over, and when its hub has parked it. It must then say afresh that its disk is lost | `a_depot_with_a_new_disk_is_reset_as_soon_as_its_hub_has_set_its_old_values_apart` |
 | 77101692 | A hub's machine rebooted without closing its links, and its depots found out a beat later | A hello from a new run declares the last one down | `depots_do_not_wait_on_a_hub_whose_machine_has_rebooted` |
 | | A hub waited for credit that was queued behind a minute of delayed heartbeats | It leaves such a link after 6 s | |
 

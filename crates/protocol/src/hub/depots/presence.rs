@@ -127,8 +127,8 @@ impl Hub {
         for conn in self.conns(is_called) {
             let link = self.links.get_mut(&conn).expect("it was there a moment ago");
             if let Some(retry_at) = &mut link.retry_at {
-                // It has lost its disk, and is here waiting to ask again.
-                *retry_at = self.clock;
+                // It has lost its disk, and is here waiting to ask again. It must say that afresh, since it may be a copy that has gone.
+                (*retry_at, link.lost) = (self.clock, None);
                 continue;
             }
             link.called_at = link.called_at.or(Some(called_at));

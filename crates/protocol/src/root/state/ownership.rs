@@ -53,7 +53,7 @@ pub(crate) struct Ownership {
     /// The last process that asked for the holder's place, and the tick from which it may have the depot reset.
     #[serde(with = "tiertrack_query::format::added")]
     newcomer: Option<(ProcessId, u64)>,
-    /// The holder was given its place because the last had long been silent, as a copy would be.
+    /// The holder, or one before it, was given its place because the last had long been silent, as a copy would be.
     #[serde(with = "tiertrack_query::format::added")]
     has_taken_over: bool,
 }
@@ -201,7 +201,7 @@ impl Ownership {
 
     fn install(&mut self, process: ProcessId, now: u64) {
         if self.holder != Some(process) {
-            self.has_taken_over = self.holder.is_some() && now - self.alive_at >= ticks(OWNER_HOLD);
+            self.has_taken_over |= self.holder.is_some() && now - self.alive_at >= ticks(OWNER_HOLD);
             (self.former, self.alive_at) = (self.holder.replace(process), now);
             self.rivals.retain(|rival| rival.process != process);
             self.rivals.iter_mut().for_each(|rival| rival.was_cut_off |= !rival.is_copy);
