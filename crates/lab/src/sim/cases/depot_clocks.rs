@@ -171,6 +171,18 @@ fn a_new_rules_since_is_past_what_a_log_that_is_ahead_cannot_be_asked_about() {
     }
 }
 
+/// Known issue: release 0.2.0 promised that a rule's `since` is 1.5 s after its request.
+#[test]
+#[should_panic(expected = "its since is late")]
+fn known_issue_a_new_rules_since_is_late_while_a_log_that_is_ahead_is_away() {
+    let mut world = network();
+    after(&mut world, Action::Reboot { depot: 0, error: 600_000 }, 10_000);
+    after(&mut world, Action::cut(DEPOT, None), 1000);
+    change_rule(&mut world, Some(5000));
+    world.run_for(8000).unwrap();
+    assert!(world.control.state.excursions().later_since(0) <= Some(EPOCH + world.now), "its since is late");
+}
+
 #[test]
 fn a_log_that_is_ahead_is_covered_no_further_without_a_new_rule() {
     let mut world = network();
