@@ -12,4 +12,4 @@ raised `readings_lost`, and left out of the archive what was not yet there.
 **Cost.** None.
 
 **What is left.** The root learns where a boot ended only from the reports of the next. So an image that was made two starts before a report lists its
-readings since its last report as in doubt, though they did count (`known_issue_an_image_from_two_starts_before_a_report_lists_readings_that_counted`).
+readings since its last report as in doubt, though they did count. That was [narrowed later](image-from-two-starts-before.md).

@@ -21,4 +21,4 @@ In one run of `bench calm --hubs 2 --workload hard`, with the other fixes of thi
 
 **What is left.** Exact floors for a disk that is gone would take about 3% of raw volume. So a reading up to 1.5 s newer than its sensor's
 last covered one may be rejected, or listed as in doubt. If a copy and the depot both took readings of one sensor, [some of the depot's](outage-in-doubt-after-a-copy.md) are in doubt.
-So may some of an image's be, if its depot started twice more before the root heard from it again.
+So may some of an image's be, if it was made [between several starts in one outage](image-from-two-starts-before.md).

@@ -14,7 +14,8 @@ roots had no need to reset a copy that was newer than their backup. That wait on
 
 `previous` also skipped back over a lost range to a reading from before the other disk's, and so joined two runs. It no longer does.
 
-**Tests.** Those in `sim/cases/tallies.rs`. With real processes, six copies that each stayed for a minute and were sent part of the readings left all 73,757 counted once, and archived.
+**Tests.** Those in `sim/cases/tallies.rs`. With real processes, six copies that each stayed for a minute and were sent part of the readings left all 73,757 counted once, and the archive lacked none.
+Its rows all held, by a judge that starts a sensor afresh at each of the copy's readings. A judge that counts a reading only if it is its sensor's newest so far can accept no fix for such a copy.
 
 **Cost.** Reports and requests gain a field. A reading takes one or two bytes on the uplink and at the root's door, for the first 20,000 after such a start. A hub spends at most a sixth of its
 part of the limit on that. The root keeps about 70 kB for each tally until 200,000 more readings have counted, and 32 MB in all. A depot that starts just as the roots are restored is current up to 12 s later.

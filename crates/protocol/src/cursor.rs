@@ -70,7 +70,14 @@ impl Cursor {
             time: floor.logged_at,
             mark: None,
             floor,
-            losses: Losses { is_settled: false, start: None, oldest: None, revived_after: None, ..self.losses },
+            losses: Losses {
+                is_settled: false,
+                start: None,
+                left_off: None,
+                oldest: None,
+                revived_after: None,
+                ..self.losses
+            },
             ..self
         }
     }

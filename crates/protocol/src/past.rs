@@ -87,6 +87,12 @@ impl Era {
 impl Chronicle {
     pub fn cursor_moved(&mut self, cursor: Cursor) {
         self.harm.note(cursor);
+        if let Some((end, last)) = cursor.losses.left_off.zip(self.marks.last_mut())
+            && end.boot == last.0.boot
+            && end.count > last.0.count
+        {
+            *last = (end, cursor.time);
+        }
         for mark in cursor.losses.start.into_iter().chain(cursor.mark) {
             if self.marks.iter().rfind(|known| known.0.boot == mark.boot).is_none_or(|known| known.0 != mark) {
                 self.marks.retain(|known| known.0.boot != mark.boot);

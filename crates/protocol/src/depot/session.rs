@@ -15,6 +15,7 @@ use super::drill_down::DrillDown;
 use super::fleet_history::FleetHistory;
 use super::last_times::LastTimes;
 use super::numbering::Numbering;
+use super::settlement::Search;
 use super::silence::{freshness, silent};
 use super::tallying::Tallying;
 use super::upload::{Trickle, Upload};
@@ -291,6 +292,10 @@ impl Session {
             freshness: freshness(&self.numbering, &self.evaluator, fleet),
             archival: old.archival,
         };
+        if let Some(mark) = old.mark.filter(|it| it.count > 0 && it.boot != tip.mark.boot) {
+            let end = end_of_boot(disk, mark.boot, log.log.logged_by(old.time), log.log.logged_by(time));
+            self.cursor.losses.left_off = end.filter(|&end| end != mark && Some(end) != self.cursor.losses.start);
+        }
         self.cursor.archival = archiver.archival(disk, history, self.cursor);
 
         // A period can confirm a run with no new reading, and so even after its sensor has been retired.
@@ -339,4 +344,11 @@ impl Session {
         }
         Ok(report)
     }
+}
+
+/// The last mark of a boot that was the log's at `from` and no longer is at `to`, if the log still shows it.
+fn end_of_boot(log: &dyn Log, boot: u64, from: Time, to: Time) -> Option<Mark> {
+    let search = Search { log, gaps: log.gaps() };
+    let next = search.first(from, to, |tip| tip.mark.boot != boot).ok()?;
+    Some(search.near(next - 1).ok()?.1.mark).filter(|mark| mark.boot == boot)
 }

@@ -90,6 +90,7 @@ fn cursor() -> BoxedStrategy<Cursor> {
             is_settled: time > 0,
             revived_after: (time % 3 == 0).then_some(time),
             start: mark,
+            left_off: mark.filter(|mark| mark.count % 2 == 0),
             oldest: mark.map(|mark| mark.count as i64),
         },
         archival: Archival { to: newest, is_on: mark.is_some(), missed: None },

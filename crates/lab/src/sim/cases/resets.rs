@@ -128,13 +128,25 @@ fn an_image_that_was_made_at_a_restart_has_nothing_in_doubt() {
     assert!(source.reset_at.is_some() && source.lost.is_empty(), "{source:?}");
 }
 
-/// The root learns where a boot ended only from the reports of the next.
 #[test]
-#[should_panic(expected = "readings that counted are listed")]
-fn known_issue_an_image_from_two_starts_before_a_report_lists_readings_that_counted() {
+fn an_image_from_two_starts_before_a_report_has_nothing_in_doubt() {
     let mut world = network(true);
     let reboot = (Action::Reboot { depot: 1, error: 0 }, 5000);
     play(&mut world, &[(CUT, 12_000), (BACKUP, 0), reboot, reboot, (MEND, 30_000), (RESTORE, 0), (START, 40_000)]);
+    let (source, _) = outcome(world);
+    assert!(source.lost.is_empty(), "readings that counted are listed: {source:?}");
+}
+
+/// The root learns only where the first and the last but one of an outage's boots ended.
+#[test]
+#[should_panic(expected = "readings that counted are listed")]
+fn known_issue_an_image_from_between_the_starts_of_one_outage_lists_readings_that_counted() {
+    let mut world = network(true);
+    let reboot = (Action::Reboot { depot: 1, error: 0 }, 5000);
+    play(
+        &mut world,
+        &[(CUT, 12_000), reboot, (BACKUP, 0), reboot, reboot, (MEND, 30_000), (RESTORE, 0), (START, 40_000)],
+    );
     let (source, _) = outcome(world);
     assert!(source.lost.is_empty(), "readings that counted are listed: {source:?}");
 }
