@@ -29,11 +29,16 @@ pub struct Mapping {
     topic: Option<Pattern>,
     #[serde(default)]
     ignore: Vec<Pattern>,
+    // Takes messages with no broker. Off so that a mapping opens no route that nobody asked for. Turn it on for a gateway
+    // that posts, as the LoRaWAN presets do. No gain was measured. See journal/mappings-and-rejections.md.
     #[serde(default)]
     webhook: bool,
     only_with: Option<Path>,
     each: Option<Path>,
     time: Option<Path>,
+    // Keeps readings from devices that do not always send a time. That gain was not measured. Off because such a
+    // reading is dated late if it was queued, and counts twice if it is published again. Turn it on for a gateway that
+    // may leave times out, as the preset for Zigbee2MQTT does. See journal/mappings-and-rejections.md.
     #[serde(default)]
     time_optional: bool,
     values: Vec<ValueRule>,
@@ -47,6 +52,8 @@ struct ValueRule {
     /// Texts that stand for numbers, such as `open`.
     #[serde(default)]
     words: BTreeMap<String, f64>,
+    // Converts to Celsius with no `scale` or `offset` to work out. Off because it would spoil any other value. Turn it
+    // on for a probe that reports Fahrenheit. No gain was measured. See journal/mappings-and-rejections.md.
     #[serde(default)]
     fahrenheit: bool,
     scale: Option<f64>,

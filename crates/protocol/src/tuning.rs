@@ -20,6 +20,9 @@ pub struct Tuning {
     /// Whether cells that grow steadily are extrapolated.
     pub predict: bool,
     pub split: Split,
+    // Zero, which is off. Lending all of it, in an even split, took a depot's uplink from 87.5 to 85.0 bytes/s, but the
+    // root's ingress from 0.319% of raw volume to 0.384%. Raise it only where uplinks cost more than ingress does. See
+    // journal/dividing-allowances.md.
     /// The percentage of its allowance that a hub lends to its depots, until it has measured better.
     pub lend_percent: u64,
     /// How much of its log a depot sends to the archive at a time. Promise 8 allows for up to a minute.

@@ -53,6 +53,8 @@ pub struct HostArgs {
     /// This machine's name in the hosts file.
     #[arg(long)]
     host: String,
+    // Keeps the lab's record off a machine that will lose it. Off because the run then has less to check. Turn it on
+    // for a machine whose power is to be cut. No gain was measured. See journal/runs/many-machines.md.
     /// Only run and meter the nodes: for a machine that is to lose power, and the lab's memory with it.
     #[arg(long)]
     nodes_only: bool,
@@ -88,9 +90,13 @@ pub struct CheckArgs {
     /// Ingress at a root whose machine kept no record, as CSV with the header `at,bytes`. May be repeated.
     #[arg(long, value_name = "FILE")]
     ingress: Vec<PathBuf>,
+    // Lets a run pass though it is slow or over the traffic limit. Off because that once hid the limit from `./test`.
+    // Turn it on only to explore. No gain was measured. See journal/runs/checker-audits.md.
     /// For exploring: report missed targets, but fail only on violations.
     #[arg(long)]
     no_gates: bool,
+    // Saves a run whose machines were lost: seven went unchecked before there was this. Off because it checks less.
+    // Turn it on only for such a run. See journal/runs/many-machines.md.
     /// Check what can be checked although some depots' machines were lost, and their records with them.
     #[arg(long)]
     allow_lost: bool,

@@ -67,9 +67,15 @@ pub struct Args {
     /// [default: 3 for failover, chaos and cascade, else 1]
     #[arg(long)]
     roots: Option<usize>,
+    // Off but for `chaos`, because Coldway's hubs are alike. Turn it on to test how allowance follows load: in
+    // `traffic`, thrashing took 0.385% of raw volume on uneven hubs, against 0.373%. See
+    // journal/dividing-allowances.md.
     /// Make a few hubs far busier: the n-th has depots in proportion to n^-SKEW. [default: 0; chaos 0.5]
     #[arg(long, num_args = 0..=1, default_missing_value = "1")]
     skew: Option<f64>,
+    // Shows what loopback hides: a hub's crash took 0.55 s to recover from there, and 2.4 s on 50 machines. Off because
+    // it needs a TUN device, and its one thread falls behind on a crowded machine. Turn it on for any figure about lag
+    // or recovery. See journal/cellular-links.md.
     /// Give depots' links a round trip of 150 ms, jitter and 1% loss, and hubs' links 20 ms. Needs /dev/net/tun.
     #[arg(long)]
     cellular: bool,
@@ -85,9 +91,13 @@ pub struct Args {
     /// A second `tiertrack`. Each node changes to it when it is first restarted, and back at the next restart.
     #[arg(long, value_name = "FILE")]
     upgrade_to: Option<PathBuf>,
+    // Shows what the archive costs: `calm` took 0.284-0.289% of raw volume without it, and 0.287-0.291% with it. Off
+    // because the archive then goes unchecked. Turn it on only for that comparison. See journal/runs/release-0.2.0.md.
     /// Run without an archive.
     #[arg(long)]
     no_archive: bool,
+    // Without rules, `calm` took 0.285-0.288% of raw volume, against 0.287-0.291%. Off because excursions then go
+    // unchecked. Turn it on only for that comparison. See journal/runs/release-0.2.0.md.
     /// Run without excursion rules, to see what they cost. A run of another build has none.
     #[arg(long)]
     no_rules: bool,
@@ -96,6 +106,8 @@ pub struct Args {
     tune: Vec<String>,
     #[command(flatten)]
     screens: watcher::Screens,
+    // Lets a run pass though it is slow or over the traffic limit. Off because that once hid the limit from `./test`.
+    // Turn it on only to explore. No gain was measured. See journal/runs/checker-audits.md.
     /// For exploring: report missed targets, but fail only on violations.
     #[arg(long)]
     no_gates: bool,

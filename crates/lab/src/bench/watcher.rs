@@ -41,6 +41,8 @@ pub struct Screens {
     /// Open this many more streams of answers, one of which is never read.
     #[arg(long, default_value_t = 0)]
     screens: usize,
+    // With 200 screens it took the root from 0.64 of a core to 0.29. Off so that the bench shows the worse case. Turn
+    // it on to model browsers. See journal/serving-answers.md.
     /// Those streams accept gzip, as a browser's do.
     #[arg(long, requires = "screens")]
     gzip: bool,

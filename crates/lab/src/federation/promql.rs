@@ -26,12 +26,20 @@ const REGION: &str = "region";
 
 #[derive(Clone, Copy, clap::Args, serde::Serialize)]
 pub struct Style {
+    // With `--hold`, it took Prometheus's ingress from 7.5% of raw volume to 5.9%. It was not measured alone. Off
+    // because Prometheus's documents do not advise it. Turn it on to compare with Prometheus at its best. See
+    // journal/prometheus.md.
     /// Prometheus: leave out counts of zero, and turn `honor_timestamps` off so that the top sees them go.
     #[arg(long)]
     pub sparse: bool,
+    // With `--sparse`, it took the rows that Prometheus lacked in a storm from 85 to none. It was not measured alone.
+    // Off because Prometheus's documents do not advise it. Turn it on to compare with Prometheus at its best. See
+    // journal/prometheus.md.
     /// Prometheus: a hub keeps the last values of a depot that it cannot reach, as `latest` does.
     #[arg(long)]
     hold: bool,
+    // The obvious translation, and no gain: it took 10.4% of raw volume, against 5.9% with shared rules. Off because
+    // that would flatter tiertrack. Turn it on only to measure it again. See journal/prometheus.md.
     /// Prometheus: give each query its own rules, with its own filters and groups.
     #[arg(long)]
     per_query: bool,

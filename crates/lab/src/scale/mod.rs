@@ -61,6 +61,8 @@ pub struct Args {
     /// How often each depot drops out, in an hour.
     #[arg(long, default_value_t = 0.5)]
     absences: f64,
+    // Measures an edit: a new query covered all in 1.4 s at 40 hubs, and 8.8 s at 200. Off because the edit stalls a
+    // large root and lengthens the run. Turn it on after changing how layouts are compiled. See journal/runs/nation.md.
     /// Afterwards, add a query and time how long it takes until every depot is covered again.
     #[arg(long)]
     add_query: bool,

@@ -44,9 +44,13 @@ pub enum Action {
         other: Option<Node>,
         #[arg(long)]
         delay: Option<Millis>,
+        // Tests a node that is heard but cannot hear. Off because a plain cut goes both ways. Turn it on to script that
+        // fault. No gain was measured. See journal/simulation.md.
         /// Spare the packets that the node sends.
         #[arg(long)]
         deaf: bool,
+        // Tests a node that hears but is not heard. Off because a plain cut goes both ways. Turn it on to script that
+        // fault. No gain was measured. See journal/simulation.md.
         /// Spare the packets that it receives.
         #[arg(long)]
         mute: bool,
@@ -59,6 +63,8 @@ pub enum Action {
     Ambush {
         node: Node,
         within: Millis,
+        // Tests a failure that closes no link. Off because the plain fault is a loss of power. Turn it on to script a
+        // silent one. No gain was measured. See journal/simulation.md.
         #[arg(long)]
         pause: bool,
     },
@@ -88,6 +94,8 @@ pub enum Action {
     /// Cut a depot's power in its next write.
     Tear {
         depot: usize,
+        // Tests a write that reached the disk but was never acknowledged. Off because the plain fault loses the write.
+        // Turn it on to script the other. No gain was measured. See journal/simulation.md.
         #[arg(long)]
         durable: bool,
     },

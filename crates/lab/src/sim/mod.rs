@@ -66,9 +66,13 @@ pub struct Args {
     /// The first seed.
     #[arg(long, default_value_t = 0)]
     pub first: u64,
+    // Shows why a seed fails. Off because it prints every message. Turn it on for one seed. No gain was measured. See
+    // journal/runs/stale-seeds.md.
     /// Print each world, and every action and message in it.
     #[arg(long)]
     pub trace: bool,
+    // Brought most bugs down to between one and six faults. Off because it runs a failing seed many times over. Turn it
+    // on for a seed that fails. See journal/simulation.md.
     /// Leave out the actions that a violation does not need.
     #[arg(long)]
     pub shrink: bool,

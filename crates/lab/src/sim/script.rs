@@ -35,6 +35,8 @@ enum Line {
     /// Start a network, with this many depots at each hub.
     Found {
         depots: Vec<usize>,
+        // Tests what does not rest on true clocks. Off so that a script's times read as they are. Turn it on for a
+        // script about clocks. No gain was measured. See journal/clocks.md.
         /// Clocks drift, and may be set back, so log times need not be true.
         #[arg(long)]
         wrong_clocks: bool,

@@ -50,9 +50,13 @@ pub struct Args {
     /// Happens half way through.
     #[arg(long)]
     fault: Option<Fault>,
+    // Shows where the bytes go. Off because it is slow, by how much was not recorded. Turn it on before changing the
+    // encoding. See journal/fewer-bytes.md.
     /// Also lists payload by message and by field. It is several times slower.
     #[arg(long)]
     parts: bool,
+    // Tests the model of a query's cost, which had 81% to 85% of queries within a factor of two. Off because it adds
+    // nothing to a measure of traffic. Turn it on after changing that model. See journal/cost-of-a-query.md.
     /// Also says how well each query's cost could have been estimated from the others'.
     #[arg(long)]
     estimates: bool,

@@ -35,6 +35,9 @@ pub struct Args {
     /// Where hubs keep a second copy of every reading: s3://BUCKET/PREFIX, or file:///PATH if every hub mounts it.
     #[arg(long, value_name = "URL", required_unless_present = "no_archive")]
     archive: Option<Location>,
+    // Needs no store, and saves next to no traffic: 0.284-0.289% against 0.287-0.291% (journal/runs/release-0.2.0.md).
+    // Off because a lost disk then takes its history with it. Turn it on where there is no store and the history may be
+    // lost. See journal/archive.md.
     /// Keep no archive, so that each depot's disk is the only copy of its readings.
     #[arg(long, conflicts_with = "archive")]
     no_archive: bool,
@@ -44,9 +47,15 @@ pub struct Args {
     /// How long certificates last. Nodes renew them by themselves. The default is 825 days.
     #[arg(long, value_name = "DURATION", value_parser = crate::pki::parse_life)]
     certificate_life: Option<std::time::Duration>,
+    // Lets depots make their own keys when they are installed, so that the plan holds none of them. That gain was not
+    // measured. Off because a depot with no place may be a mistake in the hosts file. Turn it on when depots are
+    // installed later, or by others. See journal/joining-and-renewal.md.
     /// Leave out the depots that the hosts file has no place for. They will join with `tiertrack invite`.
     #[arg(long)]
     invite_depots: bool,
+    // Lets gateways and screens on other machines reach the APIs with no proxy. Off because tokens then cross the
+    // network, in the clear unless the nodes have `--http-cert`. Turn it on once they have, or on a network that you
+    // trust. No gain was measured, and the journal has no entry for it.
     /// Let the APIs listen on every address, not only on loopback.
     #[arg(long)]
     open_http: bool,

@@ -33,6 +33,8 @@ pub struct Args {
     /// How many roots to run. The default is 1, or as many as before when resuming.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=9))]
     pub roots: Option<u8>,
+    // Keeps made-up readings out of the logs. Off so that a first run has something to show. Turn it on to send
+    // readings of your own. No gain was measured, and the journal has no entry for it.
     /// Do not simulate the sensors.
     #[arg(long)]
     pub no_sensors: bool,
@@ -55,9 +57,15 @@ pub struct Args {
     /// `archive` in the data folder.
     #[arg(long, value_name = "URL")]
     pub archive: Option<Location>,
+    // Needs no store, and saves next to no traffic: 0.284-0.289% against 0.287-0.291% (journal/runs/release-0.2.0.md).
+    // Off because a lost disk then takes its history with it. Turn it on for a network that will be thrown away. See
+    // journal/archive.md.
     /// Keep no archive, so that each depot's disk is the only copy of its readings.
     #[arg(long, conflicts_with = "archive")]
     pub no_archive: bool,
+    // Lets a firewall tell the nodes apart. That gain was not measured. Off because not every system has loopback
+    // addresses other than 127.0.0.1. Turn it on to count or cut a node's traffic, as the lab does. See
+    // journal/checker.md.
     /// Give each node a loopback address of its own, so that a firewall can count or cut its traffic.
     #[arg(long)]
     pub spread: bool,

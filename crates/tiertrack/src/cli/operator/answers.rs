@@ -22,6 +22,8 @@ pub struct Args {
     /// The queries to show. By default, all.
     #[arg(value_name = "QUERY")]
     queries: Vec<String>,
+    // Keeps the answers current on a terminal. Off so that the command ends. Turn it on where there is no browser. No
+    // gain was measured, and the journal has no entry for it.
     /// Show them again every second, and say so when the root stops answering.
     #[arg(long, short)]
     watch: bool,

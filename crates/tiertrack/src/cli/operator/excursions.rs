@@ -53,9 +53,13 @@ enum Action {
 
 #[derive(clap::Args)]
 struct Filter {
+    // Shortens the list. Off because a thaw that is over may still need someone. Turn it on to see what is warm now. No
+    // gain was measured. See journal/excursions.md.
     /// Only those that have not ended.
     #[arg(long)]
     open: bool,
+    // Shortens the list. Off because an acknowledged unit may still be warm. Turn it on to see what nobody has taken
+    // up. No gain was measured. See journal/excursions.md.
     /// Only those that nobody has acknowledged.
     #[arg(long)]
     unacknowledged: bool,

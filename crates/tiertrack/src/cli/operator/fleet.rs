@@ -18,9 +18,13 @@ pub enum Command {
     /// Show how a fleet folder differs from the running fleet, and then make it the fleet. Queries are left as they are.
     Apply {
         dir: PathBuf,
+        // Needs nobody at the terminal. Off because a wrong folder retires depots and sensors. Turn it on in scripts.
+        // No gain was measured. See journal/correcting-a-fleet.md.
         /// Do not ask first.
         #[arg(long)]
         yes: bool,
+        // Changes nothing. Off because the command is there to apply the folder. Turn it on to review a change first.
+        // No gain was measured. See journal/correcting-a-fleet.md.
         /// Only show the difference.
         #[arg(long, conflicts_with = "yes")]
         dry_run: bool,

@@ -84,6 +84,8 @@ pub fn run(command: Command) -> anyhow::Result<()> {
 /// Whom to ask, and how to print the reply.
 #[derive(clap::Args)]
 pub struct Output {
+    // Gives output that a program can parse. Off because people read tables more easily. Turn it on in scripts. No gain
+    // was measured, and the journal has no entry for it.
     /// Print one line of JSON, for programs.
     #[arg(long, global = true)]
     json: bool,

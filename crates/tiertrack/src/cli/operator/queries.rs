@@ -46,9 +46,13 @@ enum Change {
         /// Raise an alarm for each row that is below this.
         #[arg(long, value_name = "LIMIT", allow_negative_numbers = true)]
         below: Option<f64>,
+        // Gives the cost without incurring it: four estimates in five were within a factor of two. Off because the
+        // command is there to add the query. Turn it on to compare bounds. See journal/cost-of-a-query.md.
         /// Only show what it would cost.
         #[arg(long)]
         dry_run: bool,
+        // Saves a question. Off because a costly query can slow every other. Turn it on when you have seen the
+        // estimate. No gain was measured. See journal/cost-of-a-query.md.
         /// Do not ask, even if it would take the network near its traffic limit. Only a terminal is ever asked.
         #[arg(long, conflicts_with = "dry_run")]
         yes: bool,

@@ -24,6 +24,8 @@ pub enum Command {
     },
     /// List the tokens' names and roles.
     List {
+        // Gives output that a program can parse. Off because people read tables more easily. Turn it on in scripts. No
+        // gain was measured, and the journal has no entry for it.
         #[arg(long)]
         json: bool,
         #[command(flatten)]

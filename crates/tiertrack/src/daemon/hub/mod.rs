@@ -59,6 +59,10 @@ pub struct Args {
     /// address and keys are taken from the usual AWS_ variables.
     #[arg(long, value_name = "URL")]
     archive: Option<Location>,
+    // Needs no store, and lets depots trim without one. In `bench calm` the share went from 0.287-0.291% to
+    // 0.284-0.289% (journal/runs/release-0.2.0.md). Off because a lost disk then takes its history with it, and a
+    // forgotten `--archive` must not do that. Turn it on at every hub to give up the archive on purpose. See
+    // journal/bugs/archive-identity.md.
     /// Keep no archive, even if the network has had one. Without this, a missing --archive is then an outage of it.
     #[arg(long)]
     no_archive: bool,

@@ -47,6 +47,9 @@ pub struct RestoreArgs {
     /// Make an administrator's token, and write it here. If --tls has no record of revocations, this revokes every other token.
     #[arg(long, value_name = "FILE")]
     new_admin_token: Option<PathBuf>,
+    // Keeps the backup's tokens working, so that none has to be handed out again. That gain was not measured. Off
+    // because a token that was revoked since would work again. Turn it on when the record is gone and you know that
+    // none was. See journal/bugs/restore-revives-revoked.md.
     /// If --tls has no record of revocations, take it that no token has been revoked since the backup.
     #[arg(long)]
     trust_backup: bool,

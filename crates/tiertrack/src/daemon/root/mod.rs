@@ -100,6 +100,9 @@ pub struct Args {
     /// Where operators reach the page, for the links in alerts. [default: this root's --http address]
     #[arg(long, value_name = "URL")]
     page_url: Option<String>,
+    // Gets a group going again when too few roots can prove that their disks are current. The time saved was not
+    // measured. Off because an old disk that votes can undo committed changes. Turn it on for one start, when you know
+    // that the disk was not put back. See journal/old-disks.md and journal/bugs/root-reboot-with-one-down.md.
     /// Carry on from --data even if it is empty, old or unproven. For one start only: it can lose data.
     #[arg(long)]
     trust_disk: bool,

@@ -85,9 +85,14 @@ pub struct Shape {
     /// How many queries, all different.
     #[arg(long, default_value_t = QUERIES, value_parser = Range::<usize>::new().range(queries::POSSIBLE))]
     pub queries: usize,
+    // Zero, which is off, because Coldway's hubs are alike. Raise it to test uneven ones, with which thrashing took
+    // 0.385% of raw volume against 0.373%. See journal/dividing-allowances.md.
     /// Makes the first hubs bigger: the n-th has depots in proportion to n^-SKEW. From 0 to 4.
     #[arg(long, default_value_t = 0.0, value_parser = skew)]
     pub skew: f64,
+    // Makes a workload that no bound can filter. It saves nothing: sending every change took 0.842% of raw volume,
+    // against 0.320% with bounds, which is why it is off. Turn it on to test overload. See
+    // journal/dividing-allowances.md.
     /// Makes every bound zero.
     #[arg(long)]
     pub exact: bool,
