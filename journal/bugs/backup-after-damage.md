@@ -11,8 +11,10 @@
   Cursors say where that began, so that the same backup, put back once more, knows what it has to archive.
 - A log that is damaged at its end goes on as if the lost batches had never been in it, so its marks are short. A backup took such a mark for the whole era, and counted the readings after the damage twice.
   With real processes and 130 readings, that gave a sum of 846,368 for 715,520, under the right count. It now goes by the root's bounds, and the sum is right.
+- That went by the ranges in `lost`. A review of the fix found that it missed damage to covered readings, which lists none, and a backup that lacks just as many readings as the damage took, whose mark is then the same.
+  Cursors now name the gap that left their marks short, and a log without that gap takes none of those marks for its own.
 
-**Tests.** `a_backup_brings_back_readings_that_were_listed_as_lost`, `a_backup_fills_a_hole_that_damage_left_in_the_archive`,
+**Tests.** Those in `sim/cases/short_marks.rs`, `a_backup_brings_back_readings_that_were_listed_as_lost`, `a_backup_fills_a_hole_that_damage_left_in_the_archive`,
 `nothing_that_follows_the_return_of_a_backup_counts_a_revived_reading_twice` and `a_backup_does_not_take_a_damaged_logs_short_mark_for_all_that_counted`.
 
 **Cost.** Up to 64 ranges for each depot in the roots' state, and in the welcome of a reset. That depot reads its log from the first revived reading on, a few times.

@@ -70,14 +70,7 @@ impl Cursor {
             time: floor.logged_at,
             mark: None,
             floor,
-            losses: Losses {
-                is_settled: false,
-                start: None,
-                left_off: None,
-                oldest: None,
-                revived_after: None,
-                ..self.losses
-            },
+            losses: Losses { latest: self.losses.latest, damaged_files: self.losses.damaged_files, ..Losses::NONE },
             ..self
         }
     }

@@ -31,6 +31,10 @@ pub struct Losses {
     /// If the settlement has revived readings that were lost to damage, the log time just before the first.
     #[serde(with = "tiertrack_query::format::added")]
     pub revived_after: Option<Time>,
+    /// A log time in the last gap that the log's marks take for empty. They are then **short**, and mean something else in a log that
+    /// lacks the gap.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub short_at: Option<Time>,
 }
 
 impl Losses {
@@ -42,6 +46,7 @@ impl Losses {
         left_off: None,
         oldest: None,
         revived_after: None,
+        short_at: None,
     };
 
     pub fn ranges(self) -> impl DoubleEndedIterator<Item = LostRange> {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Floor, Mark, SensorNo, Time, Version};
 
+use crate::tally::PAGE;
 use crate::{Cursor, Harm, Last, Lasts, Tally, Times};
 
 /// Beyond this many, the oldest two are joined, and no disk can then show that it holds them.
@@ -22,6 +23,7 @@ pub struct Era {
     /// As in its cursors' [`crate::Losses`].
     pub is_settled: bool,
     pub revived_after: Option<Time>,
+    pub short_at: Option<Time>,
     /// No sensor that was added after this version of the catalog has a reading in it.
     pub version: Version,
     /// How far it was covered, and archived, when it ended.
@@ -55,6 +57,14 @@ pub(crate) struct Chronicle {
     harm: Harm,
 }
 
+impl Past {
+    /// For an empty disk, which has no readings for a long tally to settle.
+    pub(crate) fn without_long_tallies(&self) -> Past {
+        let short = |era: &Era| era.tally.clone().filter(|tally| tally.bytes() <= PAGE);
+        Past(self.0.iter().map(|era| Era { tally: short(era), ..era.clone() }).collect())
+    }
+}
+
 impl Era {
     /// All that is known of the time before a floor that has no record.
     fn before(floor: Floor) -> Era {
@@ -63,6 +73,7 @@ impl Era {
             floor: Floor::NONE,
             is_settled: false,
             revived_after: None,
+            short_at: None,
             version: Version::MAX,
             end,
             archived_to: end,
@@ -143,6 +154,7 @@ impl Chronicle {
                 floor: cursor.floor,
                 is_settled: cursor.losses.is_settled,
                 revived_after: cursor.losses.revived_after,
+                short_at: cursor.losses.short_at,
                 version: cursor.version,
                 end: cursor.time,
                 archived_to: cursor.archival.to,

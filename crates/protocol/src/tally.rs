@@ -18,7 +18,7 @@ pub(crate) const MOST_TALLIED: usize = 20_000;
 const MOST_BYTES: usize = 5 * MOST_TALLIED;
 /// No tally begins, or grows by another page, while the root's tallies take this much between them.
 pub(crate) const MOST_BYTES_IN_ALL: usize = 32 << 20;
-const PAGE: usize = 4096;
+pub(crate) const PAGE: usize = 4096;
 pub(crate) const CHECK_BITS: u32 = 4;
 /// Once this many more have counted, a tally would settle little of what is in doubt, and is dropped.
 const OUTWEIGHED: u64 = 10 * MOST_TALLIED as u64;

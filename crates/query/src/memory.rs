@@ -45,6 +45,24 @@ impl MemoryLog {
         Some(gap)
     }
 
+    /// The same, as if they had been in the last file: the log then goes on as if it had never had them.
+    pub fn damage_at_end(&mut self, after: Time, to: Time) -> Option<Gap> {
+        let (tip, last_time) = (self.tip_at(after).ok()?, self.last_time);
+        if self.damaged.iter().any(|gap| gap.to > after) {
+            return None;
+        }
+        let gap = self.damage(after, to)?;
+        let later = self.batches.split_off(self.batches.len() - self.after(after).len());
+        let boots = Vec::from_iter(later.iter().skip(1).map(|it| it.mark_before.boot).chain([self.tip.mark.boot]));
+        (self.tip, self.last_time) = (tip, None);
+        for (batch, boot) in later.iter().zip(boots).filter(|(batch, _)| batch.logged_at > gap.to) {
+            let readings = Vec::from_iter(batch.readings.iter().map(|it| it.reading));
+            self.append(batch.logged_at, boot, &readings).ok()?;
+        }
+        self.last_time = last_time;
+        Some(gap)
+    }
+
     fn is_sound(&self, batch: &Batch) -> bool {
         !self.damaged.iter().any(|gap| gap.holds(batch.logged_at))
     }

@@ -33,6 +33,11 @@ impl Disk {
         self.log.damage(after, to)
     }
 
+    #[cfg(test)]
+    pub fn damage_at_end(&mut self, after: Time, to: Time) -> Option<Gap> {
+        self.log.damage_at_end(after, to)
+    }
+
     fn write(&mut self, write: impl FnOnce(&mut Disk) -> io::Result<()>) -> io::Result<()> {
         if (self.full && !std::mem::take(&mut self.is_reserve_released)) || self.failed {
             return Err(io::ErrorKind::StorageFull.into());

@@ -12,7 +12,7 @@ use tiertrack_query::{Gap, Layout, Log, Logged, Reading, Remnant, SensorNo, Time
 
 use super::counting_history::CountingHistory;
 use super::settled::Settled;
-use super::settlement::Settlement;
+use super::settlement::{Search, Settlement};
 use crate::{Cursor, Losses, LostRange};
 
 pub(super) struct Counted<'a> {
@@ -76,6 +76,13 @@ impl<'a> Counted<'a> {
         let revived_after = self.log.settlement.and_then(|it| it.revived_after());
         let mut losses = Losses { damaged_files, is_settled, revived_after, ..self.cursor.losses };
         self.ahead().take_while(|range| range.1 <= time).for_each(|range| losses.push(range));
+        let search = Search { log: self.log.log, gaps: self.log.log.gaps() };
+        let passed = self.cursor.mark.map_or(0, |_| self.log.logged_by(self.cursor.time))..self.log.logged_by(time);
+        for &gap in search.gaps.iter().filter(|gap| gap.after >= 0 && gap.after < gap.to) {
+            if passed.start < gap.to && gap.after < passed.end && search.takes_for_empty(gap)? {
+                losses.short_at = Some(gap.after + 1);
+            }
+        }
         if is_settled {
             self.replay_readings(self.cursor.time, time, &mut |_, batch| {
                 losses.oldest = batch.iter().map(|it| it.reading.time).chain(losses.oldest).min();

@@ -56,6 +56,7 @@ use self::recall::Recall;
 use self::rejection_log::RejectionLog;
 use self::session::Session;
 use self::settled::Settled;
+use self::settlement::Search;
 pub use self::settlement::Settlement;
 use self::snapshots::Snapshots;
 use self::suspicion::Suspicion;
@@ -578,7 +579,8 @@ impl<L: Log> Depot<L> {
     fn has_place(&self, cursor: Cursor) -> io::Result<bool> {
         let Some(mark) = cursor.mark else { return Ok(true) };
         let log = Settled { log: &self.log, settlement: self.history.settlement(cursor.floor) };
-        if cursor.losses.is_settled && log.settlement.is_none() {
+        let shares_gap = Search { log: &self.log, gaps: self.log.gaps() }.shares_gap(cursor.losses.short_at);
+        if !shares_gap || cursor.losses.is_settled && log.settlement.is_none() {
             return Ok(false);
         }
         // Every report rests on a write, so an empty log is a lost one even if it never held a reading.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::clock::PeerClock;
-use crate::io::Outbox;
+use crate::io::{Outbox, PART_BYTES};
 use crate::message::{DepotReport, DepotToHub, Home, HubHeartbeat, HubToDepot, Need, ProcessId, Welcome};
 use crate::time::{Duration, Mono};
 use crate::timing::{
@@ -213,7 +213,12 @@ impl Parents {
             self.close_where(out, |other, _| other == conn);
             return Vec::new();
         }
-        match link.decoder.decode(bytes) {
+        let decoded = link.decoder.decode(bytes);
+        // A slow link can take longer over a welcome than an answer may take, and the answer is behind it.
+        if link.clock.is_some() && link.decoder.buffered() >= PART_BYTES / 2 {
+            link.left_at = link.left_at.and(Some(mono));
+        }
+        match decoded {
             Ok(messages) => messages.into_iter().map(|(message, _)| message).collect(),
             Err(error) => {
                 tracing::error!(hub = self.hubs[link.hub].route.name, %error, "closing the link");

@@ -394,6 +394,17 @@ impl Search<'_> {
         Ok(to)
     }
 
+    /// After damage at its end a log goes on as if the gap had held nothing, and its tips do not know what that did hold.
+    pub fn takes_for_empty(&self, gap: Gap) -> io::Result<bool> {
+        let (before, after) = (self.near(gap.after)?, self.near(gap.to)?);
+        Ok(before.0 <= gap.after && before.1.mark.count >= after.1.mark.count)
+    }
+
+    /// Whether this log has the gap, if any, that left another's marks short. If not, equal marks are not the same readings.
+    pub fn shares_gap(&self, short_at: Option<Time>) -> bool {
+        short_at.is_none_or(|time| self.gaps.iter().any(|gap| gap.holds(time)))
+    }
+
     /// The era's mark of the last boot that this log has too, and a log time by which all of that boot that they share was logged.
     fn common_boot(&self, era: &Era) -> io::Result<Option<(Mark, Time)>> {
         // A boot that began after the era's last mark was seen is not one of its own, however many there have been.
@@ -429,10 +440,9 @@ impl Search<'_> {
         }
         // Damage at the end of the era's log may have left its marks short. This log then has more by the time of one than it says.
         let mut is_true = self.near(to)?.1.mark.count <= mark.count || era.harm.damaged().all(|range| range.0 > to);
-        // After damage at its end a log goes on as if the gap had held nothing, and its tips do not know what that did hold.
-        for gap in self.gaps.iter().filter(|gap| (0..time).contains(&gap.after)) {
-            let (before, after) = (self.near(gap.after)?, self.near(gap.to)?);
-            is_true &= before.0 > gap.after || before.1.mark.count < after.1.mark.count;
+        is_true &= self.shares_gap(era.short_at);
+        for &gap in self.gaps.iter().filter(|gap| (0..time).contains(&gap.after)) {
+            is_true &= !self.takes_for_empty(gap)?;
         }
         let is_whole = is_true && count == mark.count && era.marks.last().is_some_and(|last| last.0 == mark);
         Ok(Some(Shared { count, time, tip: is_true.then_some(tip), is_whole }))

@@ -89,6 +89,7 @@ fn cursor() -> BoxedStrategy<Cursor> {
             damaged_files: version as u16,
             is_settled: time > 0,
             revived_after: (time % 3 == 0).then_some(time),
+            short_at: (time % 5 == 0).then_some(newest),
             start: mark,
             left_off: mark.filter(|mark| mark.count % 2 == 0),
             oldest: mark.map(|mark| mark.count as i64),

@@ -21,6 +21,7 @@ mod restarts;
 mod restores;
 mod richer_queries;
 mod root_clocks;
+mod short_marks;
 mod storage;
 mod tallies;
 mod traces;

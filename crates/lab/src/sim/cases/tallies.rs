@@ -94,6 +94,39 @@ fn known_issue_an_old_copy_does_not_archive_what_it_is_sent_again() {
     assert!(world.unstored(1) == 0, "a reading on the disk is not archived");
 }
 
+/// The hub sends at 16 kbit/s, and the tally is full.
+fn lose_a_disk_after_a_long_tally(loss: Action) -> World {
+    let mut world = network(false);
+    send(&mut world, 0, [0]);
+    play(&mut world, &[(MEND, 10_000), (Action::Wipe { depot: 1 }, 0), (START, 30_000)]);
+    let mut rng = fastrand::Rng::with_seed(1);
+    for _ in 0..250 {
+        for age in (0..80).rev() {
+            let time = EPOCH + world.now - 25 * age - rng.i64(0..25);
+            send_at(&mut world, [time], rng.i64(0..9000));
+        }
+        world.run_for(2000).unwrap();
+    }
+    world.net.speeds.insert(Node::Hub(0), 2000);
+    let slow = Action::Cut { node: Node::Hub(0), other: None, delay: Some(1), deaf: false, mute: false };
+    play(&mut world, &[(slow, 5000), (loss, 0), (START, 0)]);
+    world
+}
+
+#[test]
+fn a_long_tally_on_a_slow_link_does_not_hold_up_an_empty_disk() {
+    let mut world = lose_a_disk_after_a_long_tally(Action::Wipe { depot: 1 });
+    world.run_for(25_000).unwrap();
+    assert!(!world.shown.0.sources[1].stale);
+}
+
+#[test]
+fn an_old_copy_waits_for_a_long_tally_on_a_slow_link() {
+    let mut world = lose_a_disk_after_a_long_tally(RESTORE);
+    world.run_for(30_000).unwrap();
+    assert!(!world.shown.0.sources[1].stale);
+}
+
 /// The depot's own readings are too close together for any rule. The one that damage destroys is the first after the copy's.
 #[test]
 fn a_run_does_not_carry_on_across_what_another_disk_counted_when_the_next_reading_is_lost() {

@@ -58,6 +58,8 @@ pub(crate) struct DepotLink {
     serial: u64,
     rank: u8,
     was_cut_off: bool,
+    /// It came with no config, as an empty disk does.
+    was_empty: bool,
     /// Until when it is told that this hub has no root, on the root's own word.
     stranded_until: Mono,
     need: Need,
@@ -187,6 +189,7 @@ impl Hub {
             serial: 0,
             rank: 0,
             was_cut_off: false,
+            was_empty: false,
             stranded_until: Mono::ZERO,
             need: Need::Standby,
             called_at: None,
@@ -315,7 +318,7 @@ impl Hub {
         match (message, link.stage) {
             (DepotToHub::Hello { process, serial, rank, need, was_cut_off }, Stage::New) => {
                 (link.process, link.serial, link.rank, link.stage) = (process, serial, rank, Stage::Idle);
-                (link.hello_at, link.was_cut_off) = (clock, was_cut_off);
+                (link.hello_at, link.was_cut_off, link.was_empty) = (clock, was_cut_off, need == Need::Seeking(None));
                 self.replace_older_links(conn)?;
                 self.hear_need(conn, need, false);
                 self.tell_reported(conn);
@@ -511,6 +514,7 @@ impl Hub {
         let member = depot.and_then(|it| self.members.get(&it));
         let past = member.map(|it| &it.past).or(link.place.as_ref().map(|it| &it.past));
         let past = past.filter(|_| frozen || cursor.is_at_floor()).cloned().flatten();
+        let past = past.map(|past| if link.was_empty { past.without_long_tallies().into() } else { past });
         let staged_through = member.map(|it| it.staged_through).or(link.place.as_ref().map(|it| it.staged_through));
         let staged_through = staged_through.flatten().filter(|&time| time > cursor.time);
         let config = link.config.clone().expect("a member and a place each come with a config");
@@ -736,7 +740,7 @@ impl Hub {
         *(if is_loan { &mut self.traffic.rebalance } else { &mut self.traffic.other }) += bytes.len() as u64;
         link.unsent.extend(bytes);
         if !can_wait {
-            self.out.send(conn, std::mem::take(&mut link.unsent));
+            self.out.send_in_parts(conn, std::mem::take(&mut link.unsent));
         }
     }
 }
