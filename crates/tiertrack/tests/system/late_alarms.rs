@@ -112,7 +112,7 @@ fn alarms_ring_when_there_are_more_rows_than_one_snapshot_may_have() {
     network.kill("d4");
     let root = network.api("r1");
     assert_eq!(crate::common::refusal(root.get("/api/v1/answers")), 400);
-    assert!(root.get("/api/v1/answers?query=warm").is_ok(), "one refusal spoils the next request");
+    root.get("/api/v1/answers?query=warm").expect("one refusal spoils the next request");
     network.log("d1", "t1", 25.0);
     await_alarm(&root, json!({"kind": "breached", "query": "warm"}));
 }

@@ -77,6 +77,19 @@ fn an_old_copy_logs_again_what_it_took_in_time_that_its_lost_log_had_covered() {
     assert!(logged_again >= 20 && source.lost.is_empty(), "{logged_again}, {source:?}");
 }
 
+/// The alarm for a lost disk stands for a day from then.
+#[test]
+fn the_root_notes_when_a_depot_came_back_with_a_new_disk() {
+    let mut world = network(true);
+    for _ in 0..2 {
+        after(&mut world, Action::Wipe { depot: 1 }, 120_000);
+        let started = EPOCH + world.now;
+        after(&mut world, START, 40_000);
+        let source = &world.shown.0.sources[1];
+        assert!(source.reset_at < Some(started - 100_000) && source.resumed_at > Some(started - 5000), "{source:?}");
+    }
+}
+
 #[test]
 fn one_sensors_floor_keeps_out_no_reading_of_another() {
     for loss in [RESTORE, Action::Wipe { depot: 1 }] {

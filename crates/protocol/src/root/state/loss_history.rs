@@ -53,7 +53,7 @@ impl LossHistory {
     }
 
     pub(super) fn cursor_moved(&mut self, old: Cursor, new: Cursor) {
-        if self.reset_at == Some(old.time) && new.time > old.time {
+        if old.is_at_floor() && !new.is_at_floor() {
             self.resumed_at = Some(new.time);
         }
         self.ranges.extend(new.losses.ranges().filter(|range| range.0 > old.time));
@@ -64,7 +64,7 @@ impl LossHistory {
         self.last_words = self.last_words();
         self.last_words.push((last.time, last.newest));
         self.last_words.drain(..self.last_words.len().saturating_sub(MOST_RANGES));
-        self.reset_at = last.covered_to();
+        (self.reset_at, self.resumed_at) = (last.covered_to(), None);
         self.forgotten.retain(|&(version, _)| version < last.version);
         self.forgotten.push((last.version, last.newest));
     }

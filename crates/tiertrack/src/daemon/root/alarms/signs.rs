@@ -193,12 +193,16 @@ fn loss(source: &Source) -> Sign {
     let Some(covered_to) = source.covered_to else { return Sign::Unknown };
     let unarchived = source.unarchived.filter(|it| covered_to - it.noticed_at < LOSS_STANDS_FOR);
     // A disk may be lost when all that it had reported is in the archive, and then no stretch is named. The new disk's
-    // first report tells.
-    let is_recent = |at: Time| covered_to > at && covered_to - source.resumed_at.unwrap_or(at) < LOSS_STANDS_FOR;
+    // first report tells. Until then it is covered just past the reset.
+    if source.reset_at == Some(covered_to - 1) && !source.stale {
+        return Sign::Unknown;
+    }
+    let is_recent = |at: Time| covered_to - source.resumed_at.unwrap_or(at) < LOSS_STANDS_FOR;
     let bare_reset = source.reset_at.filter(|&at| is_recent(at) && unarchived.is_none_or(|it| it.to < at));
     if let Some(reset_at) = bare_reset {
+        let rest = if source.archiving { "" } else { ". So is any older reading that it lacks: there is no archive" };
         let reason = format!(
-            "its disk was lost or replaced. Anything that only the old disk had, and logged after {}, is gone",
+            "its disk was lost or replaced. Anything that only the old disk had, and logged after {}, is gone{rest}",
             rfc3339(reset_at)
         );
         return Sign::Several { reason, causes: [(cause(reset_at), 0)].into() };
@@ -384,6 +388,16 @@ mod tests {
             ..serde_json::from_value(source.clone()).unwrap()
         };
         assert_eq!([6, 7].map(|days| matches!(loss(&back_after(days)), Sign::Several { .. })), [false, true]);
+    }
+
+    #[test]
+    fn a_lost_disks_alarm_waits_for_the_first_report_to_say_what_is_gone_unless_that_does_not_come() {
+        let sign = |stale| {
+            let mut signs = signs_of(serde_json::json!({"reset_at": 199_999, "stale": stale, "archiving": false}));
+            signs.remove(&Trouble::ReadingsLost("d".into())).unwrap()
+        };
+        assert_eq!(sign(false), Sign::Unknown);
+        assert!(matches!(sign(true), Sign::Several { reason, .. } if reason.contains("there is no archive")));
     }
 
     #[test]
