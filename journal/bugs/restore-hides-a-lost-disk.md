@@ -26,5 +26,4 @@ What the lost disk had archived stays in the archive. Those are true readings, w
 **Cost.** One new message, of about 50 bytes for each boot, when a depot starts. Two fields in the note. A hub writes a few kilobytes every 2 s, unsynced.
 A stolen hub's key can have a depot reset after a restore, as it could before.
 
-**What is left.** If the hub loses its disk too, no node has any trace of the lost readings, but for the archive. If it is away, or is not among the depot's
-first eight, the reset comes when the depot next reaches it.
+**What was left.** [That one hub was all that knew](one-hub-knew-of-a-lost-disk.md).

@@ -52,7 +52,7 @@ pub use lasts::{Last, LastChanges, Lasts};
 pub use losses::{Losses, LostRange};
 pub use past::{Era, Past};
 pub use renumbering::Renumbering;
-pub use reported::{Reported, ReportedMark};
+pub use reported::{Memory, Reported, ReportedMark};
 pub use root::clock::{SteadyClock, Voter};
 pub use tally::{Tally, Times};
 use tiertrack_query::Shared;

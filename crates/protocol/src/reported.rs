@@ -3,12 +3,20 @@
 //! Roots that are restored from a backup forget how far a depot was covered. If its disk goes back to an image at the same time,
 //! their cursor may well be a place in that image, and neither of them can tell that anything is missing. Its hubs can. They
 //! tell each new process of a depot what earlier ones reported, and the depot [looks for that](crate::depot) in its log.
+//!
+//! The hub may be away then, or have lost its own disk. So it passes what it remembers to the hubs that watch it.
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Floor, Mark, Time};
 
 use crate::Cursor;
+use crate::message::ProcessId;
 use crate::past::MOST_MARKS;
+
+/// Of one other hub's depots. That hub may be making them up.
+const MOST_HEARD: usize = 4096;
 
 /// The furthest that one boot's log was reported.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,19 +35,58 @@ pub struct ReportedMark {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reported(pub Vec<ReportedMark>);
 
+/// By a depot's name, with the process that reported last.
+type ByDepot = BTreeMap<String, (ProcessId, Reported)>;
+
+/// All that a hub remembers. It outlasts the depots' membership, and a restore.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Memory {
+    pub(crate) own: ByDepot,
+    /// By the name of the watched hub that it was reported to. It is not passed on.
+    heard: BTreeMap<String, ByDepot>,
+}
+
 impl Reported {
-    pub(crate) fn note(&mut self, cursor: Cursor, restore_id: u64) {
-        let Cursor { time: seen_at, floor, archival, .. } = cursor;
-        let archived = (archival.missed.map_or(-1, |missed| missed.to), archival.to);
-        for mark in cursor.losses.start.into_iter().chain(cursor.mark) {
-            if self.0.iter().all(|known| known.mark.boot != mark.boot || known.mark.count < mark.count) {
-                self.0.retain(|known| known.mark.boot != mark.boot);
-                self.0.push(ReportedMark { mark, seen_at, restore_id, floor, archived });
+    fn merge(&mut self, marks: impl IntoIterator<Item = ReportedMark>) {
+        for new in marks {
+            if self.0.iter().all(|known| known.mark.boot != new.mark.boot || known.mark.count < new.mark.count) {
+                self.0.retain(|known| known.mark.boot != new.mark.boot);
+                self.0.push(new);
+            }
+            self.0.drain(..self.0.len().saturating_sub(MOST_MARKS));
+            for known in self.0.iter_mut().filter(|it| (it.restore_id, it.floor) == (new.restore_id, new.floor)) {
+                known.archived = if new.archived.1 >= known.archived.1 { new.archived } else { known.archived };
             }
         }
-        self.0.drain(..self.0.len().saturating_sub(MOST_MARKS));
-        for known in self.0.iter_mut().filter(|known| (known.restore_id, known.floor) == (restore_id, floor)) {
-            known.archived = archived;
+    }
+}
+
+impl Memory {
+    pub(crate) fn note(&mut self, depot: &str, process: ProcessId, cursor: Cursor, restore_id: u64) {
+        let Cursor { time: seen_at, floor, archival, .. } = cursor;
+        let archived = (archival.missed.map_or(-1, |missed| missed.to), archival.to);
+        let marks = cursor.losses.start.into_iter().chain(cursor.mark);
+        let entry = self.own.entry(depot.to_owned()).or_default();
+        entry.0 = process;
+        entry.1.merge(marks.map(|mark| ReportedMark { mark, seen_at, restore_id, floor, archived }));
+    }
+
+    pub(crate) fn hear(&mut self, hub: &str, depot: String, process: ProcessId, marks: Vec<ReportedMark>) {
+        let heard = self.heard.entry(hub.to_owned()).or_default();
+        if heard.len() < MOST_HEARD || heard.contains_key(&depot) {
+            let entry = heard.entry(depot).or_default();
+            entry.0 = process;
+            entry.1.merge(marks);
         }
+    }
+
+    /// What to tell a process, which has all that it has reported itself.
+    pub(crate) fn for_process(&self, depot: &str, process: ProcessId) -> Option<Reported> {
+        let entries = self.heard.values().chain([&self.own]).filter_map(|by_depot| by_depot.get(depot));
+        let mut marks = Vec::from_iter(entries.filter(|it| it.0 != process).flat_map(|it| it.1.0.iter().copied()));
+        marks.sort_by_key(|it| it.seen_at);
+        let mut reported = Reported::default();
+        reported.merge(marks);
+        (!reported.0.is_empty()).then_some(reported)
     }
 }

@@ -25,7 +25,7 @@ where
 {
     pub fn read(&mut self, node: Node, effect: &Effect) -> Vec<M> {
         match effect {
-            // Hubs that watch each other send only zeros, and no version.
+            // What hubs that watch each other send begins with a zero, and has no version.
             Effect::Send(conn, bytes) if bytes.first() == Some(&0) && !self.0.contains_key(&(node, *conn)) => {
                 Vec::new()
             }

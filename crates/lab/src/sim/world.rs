@@ -5,10 +5,9 @@ use std::fmt;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use fastrand::Rng;
-use tiertrack_protocol::Reported;
+use tiertrack_protocol::Memory;
 use tiertrack_protocol::answers::Answers;
 use tiertrack_protocol::hub::{self, ArchiveReply, Hub};
-use tiertrack_protocol::message::ProcessId;
 use tiertrack_protocol::message::{DepotToHub, HubToRoot};
 use tiertrack_protocol::root::{Command, Outcome};
 use tiertrack_protocol::time::Duration;
@@ -39,7 +38,7 @@ pub struct Relay {
     /// What its last run saved, and when.
     pub dial_debt: Option<(u64, Instant)>,
     pub minute: Option<(hub::Minute, Instant)>,
-    pub reported: BTreeMap<String, (ProcessId, Reported)>,
+    pub reported: Memory,
 }
 
 enum Due {
@@ -511,7 +510,7 @@ impl World {
                 wake_at: NEVER,
                 dial_debt: Some((0, 0)),
                 minute: None,
-                reported: BTreeMap::new(),
+                reported: Memory::default(),
             });
             self.start(Node::Hub(hub))?;
         }

@@ -44,10 +44,10 @@ use self::uplink::schedule::Schedule;
 use self::watch::Watch;
 pub use self::watch::to_watch;
 use crate::io::Outbox;
-use crate::message::{HubToRoot, Membership, ProcessId, Revision, RootHeartbeat, RootToHub, Sync};
+use crate::message::{HubToRoot, Membership, Revision, RootHeartbeat, RootToHub, Sync};
 use crate::time::{ClockOffset, Duration, Mono, Wall};
 use crate::timing::{CLOCK_GRAIN, CLOCKS_AGREE, CLOCKS_SECOND, LEADERLESS, UNKNOWN_DEBT_WAIT};
-use crate::{Conn, Effects, Event, Horizon, Now, Reported, Route, Traffic, Tuning};
+use crate::{Conn, Effects, Event, Horizon, Memory, Now, Route, Traffic, Tuning};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -104,8 +104,7 @@ pub struct Hub {
 
     links: BTreeMap<Conn, DepotLink>,
     members: BTreeMap<DepotId, Member>,
-    /// By the depots' names, with the process that reported last. It outlasts their membership, and a restore.
-    reported: BTreeMap<String, (ProcessId, Reported)>,
+    reported: Memory,
     remains: Remains,
     arriving: BTreeMap<DepotId, Arriving>,
     accounts: BTreeMap<DepotId, Account>,
@@ -154,7 +153,7 @@ impl Hub {
             revisions: Vec::new(),
             links: BTreeMap::new(),
             members: BTreeMap::new(),
-            reported: BTreeMap::new(),
+            reported: Memory::default(),
             remains: Remains::new(),
             arriving: BTreeMap::new(),
             accounts: BTreeMap::new(),
@@ -190,13 +189,13 @@ impl Hub {
         self
     }
 
-    /// What depots have reported here. The driver should save it now and then, and give it to the next run. Only a lost disk
-    /// and a restore together need it, and it does no harm to lose it or to give an old one.
-    pub fn reported(&self) -> &BTreeMap<String, (ProcessId, Reported)> {
+    /// What depots have reported here, and to watched hubs. The driver should save it now and then, and give it to the next run.
+    /// Only a lost disk and a restore together need it, and it does no harm to lose it or to give an old one.
+    pub fn reported(&self) -> &Memory {
         &self.reported
     }
 
-    pub fn with_reported(mut self, reported: BTreeMap<String, (ProcessId, Reported)>) -> Hub {
+    pub fn with_reported(mut self, reported: Memory) -> Hub {
         self.reported = reported;
         self
     }
@@ -267,7 +266,7 @@ impl Hub {
         }
         // The links that a hub dials have odd numbers.
         match event {
-            _ if self.watch.hear(self.clock, &event, &mut self.out) => {}
+            _ if self.watch.hear(self.clock, &event, &mut self.reported, &mut self.out) => {}
             Event::Tick => {}
             Event::Reached(conn) => self.uplink.reached(conn),
             Event::Connected(conn) => self.uplink.connected(self.clock, conn, &mut self.out),

@@ -3,16 +3,29 @@
 //! The root hears from a hub only once a beat, so it cannot call one silent in much under 3 s. A watcher sends a byte
 //! several times a second, which the other hub echoes. When the echoes stop it tells the root, once. That is only a hint:
 //! the root then probes the hub itself, and decides.
+//!
+//! An echo also carries what depots have [reported](crate::Memory) since the last, so that one hub is not all that knows.
+//! Each piece of news is a frame that has no zero in it but its last byte. So to release 0.2.0 it is just an echo.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
 
 use crate::io::Outbox;
+use crate::message::ProcessId;
 use crate::time::Mono;
 use crate::timing::{GIVE_UP, REDIAL_EVERY, WATCH_EVERY, WATCH_SILENCE, WIRED_LOSS};
-use crate::{Conn, Event, Route};
+use crate::{Conn, Event, Memory, ReportedMark, Route, validate};
 
 /// Links from watchers. A hub has two, and they may be redialling.
 const MOST_WATCHERS: usize = 16;
+/// An echo takes no more news once it is this long, so that it is not late. Nor is any one frame longer.
+const LONGEST_ECHO: usize = 8192;
+
+#[derive(Serialize, Deserialize)]
+enum News {
+    Reported { depot: String, process: ProcessId, marks: Vec<ReportedMark> },
+}
 
 /// The hubs that this one of `count` should watch: the one before it, to whose depots it is the first fallback, and one far
 /// from it in the list, in case neighbours fail together.
@@ -24,7 +37,12 @@ struct Target {
     route: Route,
     conn: Option<Conn>,
     state: State,
+    /// The start of a frame.
+    partial: Vec<u8>,
 }
+
+/// The depots that a watcher has yet to be told of, each with whether it knows of their earlier boots.
+type Untold = BTreeMap<String, bool>;
 
 #[derive(Clone, Copy)]
 enum State {
@@ -42,14 +60,14 @@ enum State {
 
 pub(super) struct Watch {
     targets: Vec<Target>,
-    watchers: BTreeSet<Conn>,
+    watchers: BTreeMap<Conn, Untold>,
     due_at: Mono,
 }
 
 impl Watch {
     pub fn new(routes: Vec<Route>, clock: Mono) -> Watch {
-        let target = |route| Target { route, conn: None, state: State::Unheard { until: clock } };
-        Watch { targets: routes.into_iter().map(target).collect(), watchers: BTreeSet::new(), due_at: clock }
+        let target = |route| Target { route, conn: None, state: State::Unheard { until: clock }, partial: Vec::new() };
+        Watch { targets: routes.into_iter().map(target).collect(), watchers: BTreeMap::new(), due_at: clock }
     }
 
     pub fn targets(&self) -> usize {
@@ -57,16 +75,21 @@ impl Watch {
     }
 
     pub fn has(&self, conn: Conn) -> bool {
-        self.watchers.contains(&conn) || self.targets.iter().any(|target| target.conn == Some(conn))
+        self.watchers.contains_key(&conn) || self.targets.iter().any(|target| target.conn == Some(conn))
+    }
+
+    /// Call when a depot has reported.
+    pub fn pass_on(&mut self, depot: &str) {
+        self.watchers.values_mut().for_each(|untold| _ = untold.entry(depot.to_owned()).or_insert(true));
     }
 
     /// Returns whether the event was on a link between hubs.
-    pub fn hear(&mut self, clock: Mono, event: &Event, out: &mut Outbox) -> bool {
+    pub fn hear(&mut self, clock: Mono, event: &Event, memory: &mut Memory, out: &mut Outbox) -> bool {
         let conn = match *event {
             Event::Accepted(conn, ref peer) if peer.is_hub => {
-                self.watchers.insert(conn);
+                self.watchers.insert(conn, memory.own.keys().map(|depot| (depot.clone(), false)).collect());
                 if self.watchers.len() > MOST_WATCHERS {
-                    self.watchers.pop_first().into_iter().for_each(|oldest| out.close(oldest));
+                    self.watchers.pop_first().into_iter().for_each(|(oldest, _)| out.close(oldest));
                 }
                 return true;
             }
@@ -77,14 +100,20 @@ impl Watch {
         match (self.targets.iter_mut().find(|target| target.conn == Some(conn)), event) {
             (Some(target), Event::Connected(_)) => {
                 out.send(conn, vec![0]);
+                target.partial.clear();
                 target.state = State::Unheard { until: clock + GIVE_UP };
             }
-            (Some(target), Event::Received(..)) => target.state = State::Well { ask_at: clock + WATCH_EVERY },
+            (Some(target), Event::Received(_, bytes)) => {
+                target.state = State::Well { ask_at: clock + WATCH_EVERY };
+                target.read(bytes, memory);
+            }
             // If the hub has died, the root has seen its own links close.
             (Some(target), Event::Closed(_)) => {
                 (target.conn, target.state) = (None, State::Unheard { until: clock + REDIAL_EVERY / 2 });
             }
-            (None, Event::Received(..)) if is_ours => out.send(conn, vec![0]),
+            (None, Event::Received(..)) => {
+                self.watchers.get_mut(&conn).into_iter().for_each(|untold| out.send(conn, echo(untold, memory)))
+            }
             (None, Event::Closed(_)) => drop(self.watchers.remove(&conn)),
             _ => {}
         }
@@ -118,9 +147,74 @@ impl Watch {
     }
 }
 
+fn echo(untold: &mut Untold, memory: &Memory) -> Vec<u8> {
+    let mut bytes = vec![0];
+    while bytes.len() < LONGEST_ECHO
+        && let Some((depot, knows_earlier)) = untold.pop_first()
+    {
+        let (process, reported) = &memory.own[&depot];
+        // A cursor has two marks at most.
+        let marks = reported.0[if knows_earlier { reported.0.len().saturating_sub(2) } else { 0 }..].to_vec();
+        let news = News::Reported { depot, process: *process, marks };
+        bytes.extend(postcard::to_stdvec_cobs(&news).expect("marks can be serialised"));
+    }
+    bytes
+}
+
 impl Target {
+    /// A frame that makes no sense may be a later release's, and is passed over.
+    fn read(&mut self, bytes: &[u8], memory: &mut Memory) {
+        for part in bytes.split_inclusive(|&byte| byte == 0) {
+            self.partial.extend(part.iter().take(LONGEST_ECHO - self.partial.len()));
+            if part.ends_with(&[0])
+                && let mut frame = std::mem::take(&mut self.partial)
+                && let Ok(News::Reported { depot, process, marks }) = postcard::from_bytes_cobs(&mut frame)
+                && validate::is_fit_to_pass_on(&depot, &marks)
+            {
+                memory.hear(&self.route.name, depot, process, marks);
+            }
+        }
+    }
+
     fn due_at(&self) -> Mono {
         let (State::Unheard { until: at } | State::Well { ask_at: at } | State::Asked { suspect_at: at }) = self.state;
         at
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tiertrack_query::{Mark, Time};
+
+    use super::*;
+    use crate::Cursor;
+
+    /// What a watcher would tell each of so many depots, if the echoes reach it in such pieces and after such rubbish.
+    fn heard(depots: usize, time: Time, piece: usize, rubbish: &[u8]) -> Vec<usize> {
+        let (mut own, mut watchers) = (Memory::default(), Memory::default());
+        let names = Vec::from_iter((0..depots).map(|no| format!("d{no}")));
+        for (name, boot) in names.iter().flat_map(|name| [0, 1, u64::MAX].map(|boot| (name, boot))) {
+            own.note(name, 1, Cursor { time, mark: Some(Mark { count: 9, boot }), ..Cursor::START }, 0);
+        }
+        let mut watch = Watch::new(vec![Route { name: "h".into(), address: String::new() }], Mono::ZERO);
+        let mut untold = Untold::from_iter(names.iter().map(|name| (name.clone(), false)));
+        watch.targets[0].read(rubbish, &mut watchers);
+        while !untold.is_empty() {
+            echo(&mut untold, &own).chunks(piece).for_each(|bytes| watch.targets[0].read(bytes, &mut watchers));
+        }
+        names.iter().map(|name| watchers.for_process(name, 2).map_or(0, |it| it.0.len())).collect()
+    }
+
+    #[test]
+    fn a_watcher_learns_every_mark_however_the_echoes_arrive() {
+        for (piece, rubbish) in [(1, &[][..]), (1400, &[0, 0, 7, 0, 1, 1]), (usize::MAX, &[255; 3 * LONGEST_ECHO])] {
+            assert_eq!(heard(500, 1000, piece, rubbish), [3; 500]);
+        }
+    }
+
+    /// A depot would hang up on the watcher for it.
+    #[test]
+    fn a_watcher_keeps_no_mark_that_is_at_no_time() {
+        assert_eq!([-2, Time::MAX].map(|time| heard(1, time, 1400, &[])), [[0], [0]]);
     }
 }

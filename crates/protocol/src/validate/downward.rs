@@ -15,13 +15,20 @@ pub(crate) fn from_hub_to_depot(message: &HubToDepot, horizon: Horizon) -> Resul
         HubToDepot::Heartbeat(heartbeat) => check_heartbeat(heartbeat, horizon),
         HubToDepot::Drain { cursor, .. } => check_cursor(cursor, horizon),
         HubToDepot::CheckLinks(Some(home)) => check_home(home),
-        HubToDepot::Reported(Reported(marks)) => {
-            let is_logged = |time| time >= -1 && horizon.admits_log_time(time);
-            let is_sane = |it: &ReportedMark| [it.seen_at, it.archived.0, it.archived.1].into_iter().all(is_logged);
-            require(marks.len() <= MOST_MARKS && marks.iter().all(is_sane), "what it remembers is at no time")
-        }
+        HubToDepot::Reported(Reported(marks)) => require(are_sane(marks, horizon), "what it remembers is at no time"),
         _ => Ok(()),
     }
+}
+
+/// Whether a depot would take these from a hub that has heard them from another, whatever its clock says.
+pub(crate) fn is_fit_to_pass_on(depot: &str, marks: &[ReportedMark]) -> bool {
+    depot.len() <= LONGEST_NAME && are_sane(marks, Horizon(0))
+}
+
+fn are_sane(marks: &[ReportedMark], horizon: Horizon) -> bool {
+    let is_logged = |time| time >= -1 && horizon.admits_log_time(time);
+    let is_sane = |it: &ReportedMark| [it.seen_at, it.archived.0, it.archived.1].into_iter().all(is_logged);
+    marks.len() <= MOST_MARKS && marks.iter().all(is_sane)
 }
 
 fn check_welcome(welcome: &Welcome, horizon: Horizon) -> Result<(), Fault> {

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{ExcursionEvent, Extremes, Key, MAX_VALUE, Millis, Stage, Time};
 
-pub(crate) use self::downward::from_hub_to_depot;
+pub(crate) use self::downward::{from_hub_to_depot, is_fit_to_pass_on};
 pub(crate) use self::upward::from_hub_to_root;
 use crate::Cursor;
 use crate::cursor::END_OF_TIME;

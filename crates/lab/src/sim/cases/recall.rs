@@ -1,5 +1,6 @@
 //! Plans in which a depot loses its disk and the roots are restored before they hear of it. Only hubs know that more was covered.
 
+use tiertrack_protocol::Memory;
 use tiertrack_query::{Millis, Time};
 
 use super::{HOME, after, calm};
@@ -104,7 +105,7 @@ fn a_second_restore_shows_the_same_loss_though_the_hub_has_forgotten_it() {
         &mut world,
         &[(RESTORE, 0), (Action::RestoreRoots, 0), (START, 45_000), (REBOOT, 0), (Action::Kill { node: HOME }, 0)],
     );
-    world.relays[0].reported.clear();
+    world.relays[0].reported = Memory::default();
     play(&mut world, &[(Action::RestoreRoots, 0), (Action::Start { node: HOME }, 45_000)]);
     assert_reset_at(&mut world, copied_at);
 }
@@ -132,7 +133,35 @@ fn a_depot_that_only_restarts_around_a_restore_is_not_reset() {
     come_to_rest(&mut world).unwrap();
 }
 
-/// No node has any trace of the lost readings.
+#[test]
+fn a_lost_disk_is_shown_in_time_though_its_hub_has_forgotten_it_or_is_away() {
+    for (hubs, is_away) in [2, 3, 12].into_iter().flat_map(|hubs| [(hubs, false), (hubs, true)]) {
+        let mut world = network(hubs);
+        let copied_at = take_image(&mut world);
+        world.run_for(6000).unwrap();
+        play(&mut world, &[(RESTORE, 0), (Action::Kill { node: HOME }, 0), (Action::RestoreRoots, 0)]);
+        world.relays[0].reported = Memory::default();
+        (!is_away).then(|| after(&mut world, Action::Start { node: HOME }, 0));
+        after(&mut world, START, 45_000);
+        assert_reset_at(&mut world, copied_at);
+        after(&mut world, Action::Heal, 0);
+        come_to_rest(&mut world).unwrap();
+    }
+}
+
+/// The depot is off by then, and reports nothing more.
+#[test]
+fn a_watcher_that_was_away_is_told_all_that_a_hub_remembers() {
+    let (mut world, node) = (network(2), Node::Hub(1));
+    after(&mut world, Action::Kill { node }, 0);
+    let copied_at = take_image(&mut world);
+    play(&mut world, &[(REBOOT, 10_000); 3]);
+    play(&mut world, &[(RESTORE, 0), (Action::Start { node }, 15_000), (Action::Kill { node: HOME }, 0)]);
+    play(&mut world, &[(Action::RestoreRoots, 0), (START, 45_000)]);
+    assert_reset_at(&mut world, copied_at);
+}
+
+/// There is no other hub, so no node has any trace of the lost readings.
 #[test]
 #[should_panic(expected = "is not shown")]
 fn known_issue_a_lost_disk_is_not_shown_if_its_hub_and_the_roots_forget_it_too() {
@@ -140,16 +169,17 @@ fn known_issue_a_lost_disk_is_not_shown_if_its_hub_and_the_roots_forget_it_too()
     let copied_at = take_image(&mut world);
     world.run_for(20_000).unwrap();
     play(&mut world, &[(RESTORE, 0), (Action::Kill { node: HOME }, 0), (Action::RestoreRoots, 0)]);
-    world.relays[0].reported.clear();
+    world.relays[0].reported = Memory::default();
     play(&mut world, &[(Action::Start { node: HOME }, 0), (START, 45_000)]);
     assert_reset_at(&mut world, copied_at);
 }
 
-/// The depot must be current within 30 s of having a path, so it cannot wait for that hub.
+/// No other hub could watch it. The depot must be current within 30 s of having a path, so it cannot wait for that hub.
 #[test]
 #[should_panic(expected = "is not shown")]
 fn known_issue_a_lost_disk_is_shown_late_if_its_hub_is_away_after_a_restore() {
     let mut world = network(2);
+    after(&mut world, Action::cut(HOME, Some(Node::Hub(1))), 0);
     let copied_at = take_image(&mut world);
     world.run_for(20_000).unwrap();
     play(&mut world, &[(RESTORE, 0), (Action::Kill { node: HOME }, 0), (Action::RestoreRoots, 0), (START, 40_000)]);

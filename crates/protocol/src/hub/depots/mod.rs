@@ -416,11 +416,10 @@ impl Hub {
         Ok(())
     }
 
-    /// A process has all that it has reported itself.
     fn tell_reported(&mut self, conn: Conn) {
         let link = &self.links[&conn];
-        if let Some((_, reported)) = self.reported.get(link.name()).filter(|it| it.0 != link.process) {
-            self.post(conn, &HubToDepot::Reported(reported.clone()), true);
+        if let Some(reported) = self.reported.for_process(link.name(), link.process) {
+            self.post(conn, &HubToDepot::Reported(reported), true);
         }
     }
 
@@ -453,9 +452,8 @@ impl Hub {
         let (was_behind, told_confirmed) = (member.is_behind(), member.told_confirmed());
         self.ration.charge(&mut member.lists, (&mut report.times, report.cursor), self.tuning, clock);
         member.take_report(depot, (pieces, report), self.tuning, (horizon, today), clock)?;
-        let (process, reported) = self.reported.entry(link.peer.name.clone()).or_default();
-        *process = link.process;
-        reported.note(member.latest().cursor(), self.restore_id);
+        self.reported.note(link.name(), link.process, member.latest().cursor(), self.restore_id);
+        self.watch.pass_on(link.name());
         // One that has missed the gathering would be two beats old before the next report, with no time left to move.
         let missed_beat = |at: Mono| clock - at >= self.tuning.beat + GATHER / 2;
         let is_straggler = self.schedule.has_reported(beat) && told_confirmed.is_some_and(missed_beat);
