@@ -542,6 +542,15 @@ impl DepotTruth {
             let is_early = claim.as_ref().is_some_and(|it| it.is_early(&logged)) && !self.facts.iter().any(is_same);
             if (!is_old || is_early) && logged.logged_at > floor && !self.is_lost(logged.logged_at) {
                 ensure!(logged.logged_at > self.covered_to, "a reading appeared in covered time: {logged:?}");
+                // Its word that a reading is early lets it cut a run and start a sensor afresh.
+                let may_be_early = || {
+                    let by_reset = self.resets.last().map_or(-1, |reset| reset.1);
+                    first.reading.time <= DepotTruth::doubt_ends(&self.newest_of, first.device).min(by_reset)
+                };
+                ensure!(
+                    !is_early || may_be_early() || self.was_damaged(&first),
+                    "a reading is called early, and no other disk had a newer one: {first:?}"
+                );
                 self.logged_again += usize::from(logged != first);
                 self.add_fact(logged, logged != first, claim.as_ref());
             } else if self.disks[number].has_destroyed(first.logged_at) {

@@ -16,7 +16,7 @@ use crate::sim::gap::Gap;
 use crate::sim::oracle::Edit;
 use crate::sim::plan::Plan;
 use crate::sim::question::{Aggregate, Bound, Column, Condition, Question};
-use crate::sim::roster::Node;
+use crate::sim::roster::{Node, REGIONS};
 use crate::sim::world::World;
 
 const ROOT: Node = Node::Root(0);
@@ -591,6 +591,20 @@ fn a_flood_of_changes_keeps_to_the_limit() {
         if world.now > 240_000 {
             break;
         }
+    }
+}
+
+/// The same when a relabel of the whole depot is what brings it into the query.
+#[test]
+fn a_lost_disk_holds_no_row_that_its_depot_joins_by_a_relabel_before_the_reset() {
+    for region in REGIONS {
+        let mut world = World::new(plan(), false).unwrap();
+        world.run_for(8000).unwrap();
+        let (time, condition) = (world.control.time(world.now), Some(Condition::Is(Column::Region, region)));
+        put_query(&mut world, time, Question { condition, ..count(30_000) });
+        world.run_for(70_000).unwrap();
+        play(&mut world, &[(WIPE, 10_000), (Action::RelabelDepot { depot: 1 }, 0), (START, 120_000)]);
+        assert!(all_rows(&mut world, 1).iter().all(|row| !row.held), "a row is held for good");
     }
 }
 
