@@ -2,14 +2,12 @@
 
 Most of these come in pairs of histories that look the same to every node, and call for different things.
 
-## No bug, by the contract
+## No fix is possible
 
 **A reading that a fast clock let in shuts out its sensor.** A depot that is cut off boots three hours fast, and so does its gateway. That looks just like three
 hours without power, after which it must take readings: only a depot "that boots with its clock behind its log, or over 7 days ahead of it, may answer 503". Once the
-reading is logged, "a reading no newer than its sensor's last is never logged", and unless it is a duplicate, "it is `rejected`". Both steps are demanded. It is in
-[the limits](../../docs/operations.md#clocks), and `a_reading_that_a_fast_clock_let_in_is_its_sensors_last_like_any_other` shows it.
-
-## No fix is possible
+reading is logged, "a reading no newer than its sensor's last is never logged", and unless it is a duplicate, "it is `rejected`". Both steps are demanded. But a wrong
+clock should never lock a sensor out, so it stays a known issue: `known_issue_a_reading_that_a_fast_clock_let_in_shuts_out_its_sensor`.
 
 **A slow clock that the root shares.** Every node is half an hour slow and the gateway is right, or every node is right and the gateway is half an hour fast. The messages
 are the same. In the second case the reading must be rejected, so it is in the first. Counting sensors does not help, since one gateway dates them all.

@@ -15,7 +15,14 @@ The simulator checks each move against the log time that the depot really had, a
 At first a clock that was set forward after the start, as an empty depot's is, was taken to have had its lead all along. Seed 77101013 showed that, and so does
 `a_lead_that_a_new_disk_took_on_later_does_not_move_the_end_of_a_rule`.
 
-**Cost.** A field in the offer and one in the catalog. Such a depot is current one round trip to the root later.
+Three more faults were found by reading. Each has a test in `root/state/offers.rs`.
+
+- The lead is measured later than the change. If a slow root had been corrected in between, the end moved back too far, and excursions were lost.
+- The root's own measure went by its horizon, which stays ahead for good once its clock has been fast. From then on no end was moved forward.
+  For both, the root now notes how its clocks stood when the rule ended. Time without a leader looks like a step, so an end may be left that much too late.
+- Any hub could offer log times for any depot, and so keep a deleted rule in force there. They are now heard only from a hub that the depot is placed at.
+
+**Cost.** A field in the offer, one in the catalog, and three numbers in the snapshot for each ended rule. Such a depot is current one round trip to the root later.
 
 **What is left.** A depot that starts twice in one outage, with the deletion in between. Take one whose first start had the fast clock, and one that was
 really off for that long and whose second start had it. If the first was off for as much longer before its second start, the two have the same log and the same lead,

@@ -15,7 +15,7 @@ The simulation's test of this issue only showed that a depot saves a false list,
 real processes took its place.
 
 **Tests.** `a_depot_that_a_stolen_hub_has_told_to_shun_the_honest_ones_finds_its_way_back`. In `a_depot_takes_no_tokens_from_a_revoked_hub_even_after_a_restart`
-the hub is revoked, and stays shunned.
+the hub is revoked, and stays shunned. `no_root_vouches_for_a_revoked_hub` asks about one.
 
 **Cost.** A new kind of request, which a hub rations as it does renewals. A revoked hub that is left running costs each depot that dials it one more
 handshake, after 5 s at first and in the end every ten minutes. Roots without an issuer cannot answer.

@@ -180,16 +180,17 @@ impl RuleSet {
     }
 
     /// The rules that end in the wrong place in a depot's log, past what is `covered`, each with the right one. The log has had
-    /// the times of `run` since the depot last started, and is ahead of the root's time by something within `lead`.
+    /// the times of `run` since the depot last started, and is ahead of the time that dated a rule's end by something within `lead`.
     pub fn misplaced_ends(
         &self,
         depot: DepotId,
         covered: Time,
         run: RangeInclusive<Time>,
-        lead: RangeInclusive<Millis>,
+        lead: impl Fn(RuleId) -> RangeInclusive<Millis>,
     ) -> Vec<(RuleId, Time)> {
         let right_end = |(&id, rule): (&RuleId, &ExcursionRule)| {
             let (ended_at, until) = rule.terms.until.zip(rule.terms_at(depot).until)?;
+            let lead = lead(id);
             // Of a rule that ended before this run, it is known only that it had ended by then.
             let latest = (ended_at + lead.end()).max(*run.start()).max(ended_at).max(covered + 1);
             let earliest = Some(ended_at + lead.start()).filter(|time| time >= run.start()).unwrap_or(until);

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tiertrack::link::{Listener, Stream};
+use tiertrack::enrolment::{self, Ask};
+use tiertrack::link::{Dialer, Listener, Remote, Stream};
 use tiertrack::pki::{Identity, Issuer, Peer, Role};
+use tiertrack_protocol::enrolment::Reply;
 use tiertrack_protocol::message::{Home, HubToDepot, RootToHub, Welcome};
 use tiertrack_protocol::wire::Encoder;
 use tiertrack_protocol::{DepotConfig, Route, Token, depot};
@@ -124,6 +126,20 @@ fn a_depot_that_a_stolen_hub_has_told_to_shun_the_honest_ones_finds_its_way_back
     assert_eq!(network.await_value("total", network.log("d1", "t1", 2.0)), Some(2.0));
     let log = std::fs::read_to_string(&network.node("d1").log).unwrap();
     assert!(log.contains("a root says that it is not"), "{log}");
+}
+
+/// A revoked hub has no root, but its thief could ask through an honest one, with a depot's key.
+#[test]
+fn no_root_vouches_for_a_revoked_hub() {
+    let mut network = Network::start();
+    revoke(&mut network, "h2", "r1", "d1");
+    let dialer = Dialer { identity: Identity::load(&network.node("d1").tls, Role::Depot, "d1").unwrap(), from: None };
+    let through = Remote { name: "h1".into(), address: network.node("h1").listen.clone().unwrap() };
+    let ask = Ask::Vouch { serial: Peer::from_folder(&network.node("h2").tls).unwrap().serial, nonce: 7 };
+    until("a root refuses", || match RUNTIME.block_on(enrolment::ask(&dialer, Role::Hub, &through, &ask)) {
+        Some(Reply::Issued(_)) => panic!("a root has vouched for it"),
+        reply => matches!(reply, Some(Reply::Refused(why)) if why.contains("revoked")),
+    });
 }
 
 #[test]

@@ -177,8 +177,9 @@ fn with_a_reading_from(ahead: Millis) -> World {
 }
 
 #[test]
-fn a_reading_that_a_fast_clock_let_in_is_its_sensors_last_like_any_other() {
-    assert!(rejects_a_true_reading(&mut with_a_reading_from(3 * HOUR)));
+#[should_panic(expected = "a true reading is rejected")]
+fn known_issue_a_reading_that_a_fast_clock_let_in_shuts_out_its_sensor() {
+    assert!(!rejects_a_true_reading(&mut with_a_reading_from(3 * HOUR)), "a true reading is rejected");
 }
 
 /// As when they share a time server. The sensors keep true time.

@@ -99,6 +99,13 @@ mod tests {
         assert_eq!(chosen(2, &[1, 7]), [Some(1); 3]);
     }
 
+    /// The others were started without one. That looks just like hubs that have been set up wrongly.
+    #[test]
+    #[should_panic(expected = "one hub has given the network an archive")]
+    fn known_issue_a_stolen_hub_key_can_name_an_archive_in_a_network_that_has_none() {
+        assert_eq!(chosen(40, &[7])[1], None, "one hub has given the network an archive");
+    }
+
     #[test]
     #[should_panic(expected = "the mistyped archive is the network's")]
     fn known_issue_of_two_hubs_the_one_with_a_mistyped_archive_may_store_first() {

@@ -17,6 +17,7 @@ use tiertrack_query::{
 };
 
 use super::fair_shares::Excess;
+use super::offers::ClocksAtEnd;
 use super::paging::Outbox;
 use super::rule_starts::LateStart;
 use crate::Cursor;
@@ -103,6 +104,9 @@ pub struct ExcursionRecord {
     changes: u64,
     #[serde(with = "tiertrack_query::format::added")]
     pub(super) late_starts: BTreeMap<RuleId, LateStart>,
+    /// For each ended rule that the catalog still has.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub(super) clocks_at_end: BTreeMap<RuleId, ClocksAtEnd>,
 }
 
 impl ExcursionRecord {
@@ -291,6 +295,9 @@ impl State {
         });
         let ahead = ahead.collect();
         self.catalog.rules.place_change(ended, begun, ahead);
+        if let Some(ended) = ended {
+            self.note_clocks_at_end(ended, time);
+        }
     }
 
     /// Call after a change of rules, and before layouts are revised, since they lose the rules that this forgets.

@@ -4,12 +4,14 @@
 //! minutes, after the roots were founded or restored, and only through a hub that it has been placed at.
 //! One that revives a sensor can only bring back a group that the fleet once had, and is heard at any time.
 
-use tiertrack_query::{Claim, Claims, DepotId, HubId};
+use serde::{Deserialize, Serialize};
+use tiertrack_query::{Claim, Claims, DepotId, HubId, Millis, RuleId, Time};
 
 use super::State;
 use super::cohort::Depot;
 use crate::answers::AuditEntry;
-use crate::message::{Offer, RootToHub};
+use crate::message::{LogTimes, Offer, RootToHub};
+use crate::time::Mono;
 use crate::timing::{CLOCKS_AGREE, TICK};
 
 /// Reports and offers together. It is five minutes of beats, or offers of about 10,000 sensors.
@@ -25,15 +27,42 @@ fn is_revival(claim: &Claim) -> bool {
     matches!(claim, Claim::Revived { .. })
 }
 
+/// How the root's time stood when a rule ended. A log's lead is measured later, and that time may have stepped meanwhile.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct ClocksAtEnd {
+    time: Time,
+    now: Mono,
+    /// How far the horizon was ahead of it, as it stays for good after a clock that was fast.
+    surplus: Millis,
+}
+
 impl State {
+    pub(super) fn note_clocks_at_end(&mut self, rule: RuleId, time: Time) {
+        let clocks = ClocksAtEnd { time, now: self.now, surplus: (self.horizon.0 - time).max(0) };
+        self.excursions.clocks_at_end.retain(|&id, _| self.catalog.rules.get(id).is_some());
+        self.excursions.clocks_at_end.insert(rule, clocks);
+    }
+
+    /// The depot that an offer names, if this hub may speak for it.
+    fn offering_depot(&self, hub: HubId, name: &str) -> Option<DepotId> {
+        self.working_depot(name).filter(|&depot| {
+            self.hub_of(depot) == Some(hub) || self.depots[depot as usize].ownership.may_be_adopted_by(hub)
+        })
+    }
+
     /// Moves the ends of rules in logs that have started again since the root last heard how far ahead they are.
-    fn hear_log_times(&mut self, offers: &[(String, Offer)]) {
+    fn hear_log_times(&mut self, offers: &[(DepotId, LogTimes)]) {
         let before = self.catalog.clone();
-        for (name, offer) in offers {
-            let Some((depot, times)) = self.working_depot(name).zip(offer.log_times) else { continue };
-            // Delay makes this too little, and the horizon is not taken back by a step of the root's clock.
-            let (least, most) = (times.now - self.horizon.0, times.most_lead.as_millis());
-            let lead = least.min(most) - TICK.as_millis()..=most + CLOCKS_AGREE.as_millis();
+        for &(depot, times) in offers {
+            let lead = |rule| {
+                let then = self.excursions.clocks_at_end.get(&rule);
+                // Delay makes this too little, and the horizon is not taken back by a step of the root's clock.
+                let least = times.now - self.horizon.0 + then.map_or(0, |it| it.surplus);
+                // A step forward has taken as much off the lead. Time without a leader looks the same.
+                let step = then.zip(self.ticked_at).map_or(0, |(it, time)| time - (it.time + (self.now - it.now)));
+                let most = times.most_lead.as_millis();
+                least.min(most) - TICK.as_millis()..=most + step.max(0) + CLOCKS_AGREE.as_millis()
+            };
             let ends = self.catalog.rules.misplaced_ends(depot, self.cursor(depot).time, times.began..=times.now, lead);
             if !ends.is_empty() {
                 self.catalog.move_ends(depot, ends);
@@ -46,13 +75,11 @@ impl State {
 
     pub(super) fn hear_offers(&mut self, hub: HubId, offers: Vec<(String, Offer)>) {
         let (mut heard, mut declined) = (Vec::<Claims>::new(), Vec::<DepotId>::new());
-        self.hear_log_times(&offers);
+        let log_times = |(name, offer): &(String, Offer)| self.offering_depot(hub, name).zip(offer.log_times);
+        self.hear_log_times(&Vec::from_iter(offers.iter().filter_map(log_times)));
         for (name, offer) in offers.iter().filter(|(_, it)| it.restore_id == self.restore_id && it.log_times.is_none())
         {
-            let Some(depot) = self.working_depot(name) else { continue };
-            if self.hub_of(depot) != Some(hub) && !self.depots[depot as usize].ownership.may_be_adopted_by(hub) {
-                continue;
-            }
+            let Some(depot) = self.offering_depot(hub, name) else { continue };
             let entry = &self.catalog.depots[depot as usize];
             // One that was made of an earlier layout is made again of the present one.
             let basis = (self.catalog.fleet_version, entry.sensors.len(), entry.ended.len());
@@ -93,9 +120,82 @@ impl State {
         }
         let answer = |(name, offer): (String, Offer)| {
             let is_declined = self.working_depot(&name).is_some_and(|depot| declined.contains(&depot));
-            (name, offer.log_times.map(|it| it.boot).or(is_declined.then_some(self.restore_id)))
+            let timed = offer.log_times.filter(|_| self.offering_depot(hub, &name).is_some());
+            (name, timed.map(|it| it.boot).or(is_declined.then_some(self.restore_id)))
         };
         let answers = offers.into_iter().map(answer).collect();
         self.tell(hub, RootToHub::Answered(answers));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, RuleText};
+
+    use super::*;
+    use crate::Tuning;
+    use crate::root::{Change, Command, LeaderClock};
+    use crate::time::Duration;
+
+    const T: Time = 1_800_000_000_000;
+
+    /// The leader's time is off by `error`, this long after [`T`].
+    fn tick(state: &mut State, after: Millis, error: Millis) {
+        let clock = LeaderClock { epoch: 7, mono: Mono::ZERO + Duration::from_millis(after) };
+        state.apply(Command::Tick { clock, root: 0, time: T + after + error, is_behind: false });
+    }
+
+    /// A depot with a true clock is last heard at [`T`], and its rule is deleted 100 s later. The leader's time has these errors
+    /// until then, and none 100 s after that.
+    fn with_a_deleted_rule(at_first: Millis, at_deletion: Millis) -> State {
+        let fleet = Fleet {
+            hubs: vec![FleetHub { name: "h".into(), address: None }],
+            depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: vec![] }],
+            sensors: vec![FleetSensor { name: "s".into(), depot: "d".into(), labels: vec![] }],
+            ..Fleet::default()
+        };
+        let rules = [("x".into(), RuleText { when: "value > 8".into(), held_for: "5s".into(), unit: None })].into();
+        let catalog = Catalog::found(&fleet, &Default::default()).unwrap().with_rules(&rules).unwrap().into();
+        let mut state = State::default();
+        state.apply(Command::Found { catalog, tuning: Tuning::default(), admin: [0; 32], time: T + at_first });
+        tick(&mut state, 0, at_first);
+        state.depots[0].reported.cursor.time = T;
+        state.depots[0].liveness.note_lead(T, T + at_first, 7);
+        tick(&mut state, 100_000, at_deletion);
+        let change = Change::DeleteRule { name: "x".into() };
+        state.apply(Command::Admin { who: "operator".into(), time: T + 100_000 + at_deletion, change });
+        tick(&mut state, 200_000, 0);
+        state
+    }
+
+    /// It started again 10 s after it was last heard, with a clock that was this fast.
+    fn log_times(lead: Millis) -> LogTimes {
+        LogTimes { boot: 1, began: T + 10_000 + lead, now: T + 200_000 + lead, most_lead: Duration::from_millis(lead) }
+    }
+
+    fn end_in_log(state: &State) -> Time {
+        state.catalog.rules.get(0).unwrap().terms_at(0).until.unwrap() - T
+    }
+
+    #[test]
+    fn a_rules_end_is_not_moved_back_by_a_later_correction_of_a_slow_root() {
+        let mut state = with_a_deleted_rule(-50_000, -50_000);
+        assert_eq!(end_in_log(&state), 100_000);
+        state.hear_log_times(&[(0, log_times(10_000))]);
+        assert!((100_000..=110_000).contains(&end_in_log(&state)), "{}", end_in_log(&state));
+    }
+
+    #[test]
+    fn a_rules_end_is_moved_on_though_the_root_was_once_fast() {
+        let mut state = with_a_deleted_rule(3_600_000, 0);
+        state.hear_log_times(&[(0, log_times(600_000))]);
+        assert!((699_000..=700_000).contains(&end_in_log(&state)), "{}", end_in_log(&state));
+    }
+
+    #[test]
+    fn a_hub_cannot_keep_a_deleted_rule_at_a_depot_that_is_not_placed_there() {
+        let mut state = with_a_deleted_rule(0, 0);
+        state.hear_offers(0, vec![("d".into(), Offer { log_times: Some(log_times(600_000)), ..Offer::default() })]);
+        assert_eq!(end_in_log(&state), 100_000);
     }
 }
