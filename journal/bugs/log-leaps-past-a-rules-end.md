@@ -15,7 +15,7 @@ The simulator checks each move against the log time that the depot really had, a
 At first a clock that was set forward after the start, as an empty depot's is, was taken to have had its lead all along. Seed 77101013 showed that, and so does
 `a_lead_that_a_new_disk_took_on_later_does_not_move_the_end_of_a_rule`.
 
-Three more faults were found by reading. Each has a test in `root/state/offers.rs`.
+Three more faults were found by a review of the fix. Each has a test in `root/state/offers.rs`.
 
 - The lead is measured later than the change. If a slow root had been corrected in between, the end moved back too far, and excursions were lost.
 - The root's own measure went by its horizon, which stays ahead for good once its clock has been fast. From then on no end was moved forward.

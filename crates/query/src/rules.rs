@@ -322,6 +322,15 @@ impl Catalog {
         MonitorCompiler::new(self).monitors(depot)
     }
 
+    /// Whether a rule could find an excursion at a depot.
+    pub fn applies_at(&self, rule: &ExcursionRule, id: DepotId) -> bool {
+        let depot = &self.depots[id as usize];
+        depot.sensors.iter().enumerate().any(|(no, sensor)| {
+            !depot.retirements.leave_out(sensor, rule.terms.born, None)
+                && self.predicate_of(rule, id, no as SensorNo).can_hold()
+        })
+    }
+
     /// What a rule's condition comes to for one sensor.
     pub fn predicate_of(&self, rule: &ExcursionRule, depot: DepotId, sensor: SensorNo) -> Predicate {
         if let Some(pinned) = &rule.pinned {

@@ -11,7 +11,7 @@ use crate::sim::excursions::Rule;
 use crate::sim::oracle::Edit;
 use crate::sim::pick;
 use crate::sim::plan::Plan;
-use crate::sim::question::Condition;
+use crate::sim::question::{Column, Condition};
 use crate::sim::roster::Node;
 use crate::sim::world::World;
 
@@ -87,7 +87,10 @@ fn no_reading_expires_because_every_clock_is_ahead() {
 }
 
 fn change_rule(world: &mut World, held_for: Option<Millis>) {
-    let rule = held_for.map(|held_for| Rule { condition: Condition::Between(-100, 100), held_for });
+    put_rule(world, held_for.map(|held_for| Rule { condition: Condition::Between(-100, 100), held_for }));
+}
+
+fn put_rule(world: &mut World, rule: Option<Rule>) {
     let change = match &rule {
         Some(rule) => Change::PutRule { name: "x".into(), text: rule.text() },
         None => Change::DeleteRule { name: "x".into() },
@@ -168,6 +171,21 @@ fn a_new_rules_since_is_past_what_a_log_that_is_ahead_cannot_be_asked_about() {
         assert!(is_listed_elsewhere, "one wrong clock keeps the rule from another depot");
         after(&mut world, Action::Heal, 60_000);
         assert_eq!(world.control.state.excursions().later_since(0), since);
+    }
+}
+
+#[test]
+fn a_log_that_is_ahead_does_not_move_the_since_of_a_rule_that_no_longer_applies_there() {
+    for is_cut_off in [false, true] {
+        let mut world = network();
+        change_rule(&mut world, Some(5000));
+        after(&mut world, Action::Reboot { depot: 0, error: 600_000 }, 10_000);
+        is_cut_off.then(|| after(&mut world, Action::cut(DEPOT, None), 1000));
+        put_rule(&mut world, Some(Rule { condition: Condition::Is(Column::Kind, "no such kind"), held_for: 5000 }));
+        world.run_for(8000).unwrap();
+        assert_eq!(world.control.state.catalog().rules.named("x").map(|it| it.0), Some(1));
+        assert_eq!(world.control.state.excursions().later_since(1), None);
+        after(&mut world, Action::Heal, 60_000);
     }
 }
 

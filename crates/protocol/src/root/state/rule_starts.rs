@@ -65,8 +65,12 @@ impl State {
             let is_unsaid = cursor.version < terms.born && terms.since < Some(cursor.time);
             // What is below the floor was on a disk that is gone.
             let unsaid_to = if is_unsaid { cursor.time } else { cursor.floor.logged_at };
-            since = since.max(terms.since).max(Some(unsaid_to));
-            is_awaited |= is_unsaid && !depot.liveness.is_older(self.now, STALE_AFTER);
+            let own = terms.since.max(Some(unsaid_to));
+            let may_answer = is_unsaid && !depot.liveness.is_older(self.now, STALE_AFTER);
+            // Its layout may be new only for the end of the rule that this one replaces, or for a later change.
+            if (own > since || may_answer && !is_awaited) && self.catalog.applies_at(rule, no) {
+                (since, is_awaited) = (since.max(own), is_awaited || may_answer);
+            }
         }
         let open_until = (is_awaited && self.now < open_until).then_some(open_until);
         let start = since.filter(|_| since > rule.terms.since).map(|since| LateStart { since, open_until });
