@@ -13,7 +13,7 @@ clock should never lock a sensor out, so it stays a known issue: `known_issue_a_
 are the same. In the second case the reading must be rejected, so it is in the first. Counting sensors does not help, since one gateway dates them all.
 
 **A hub that alone answers moves a root ahead.** The root's own clock is years out, the recorded time is three days old by the hub's, and no other machine answers. Either the hub
-lies, or the network was off for three days. In the second case depots must be current within 30 s, which needs the hub's time. A second hub outvotes it.
+lies, or the network was off for three days. In the second case depots must be current within 30 s, which needs the hub's time. A second hub outvotes it, and [is now waited for](first-hub-sets-the-time.md).
 
 ## Open
 
@@ -25,4 +25,10 @@ bound on how far ahead a window may be is all that keeps a depot's key from fill
 longer. It would need a quota of future windows for each depot, which was not built. Nothing is lost or wrong meanwhile: the depot is shown as stale.
 
 **A stolen key puts a log ahead, or shuts out its sensors.** A depot's key can say all that a depot with a fast clock says, which must be believed, and coverage may never go back.
-A hub's key can do it too, because a depot has the root's time and cursor only on its hub's word. That would need the roots to sign them, which was not built.
+A hub's key can do it too, in three ways: by a cursor that it gives the depot, by a time that it gives the depot, a day at a step, and by a cursor that it gives the root.
+The depot could check the first two with another hub, but that gains nothing while the third is open, since every honest hub then repeats the root's cursor. The root cannot wait
+for a second hub's word, because a depot with one path must be current. So each depot would have to sign its leaps, and the roots their time, which was not built.
+A lower bound on the lead would not help: a log gives back one part in twenty, so the seven days that must be allowed take 140 days.
+
+Nor can a revocation lift a floor that a false reading has raised. The roots cannot tell which readings were the thief's, and a fast gateway that sent a true one again
+would have it counted twice.

@@ -215,7 +215,7 @@ impl SteadyClock {
         let step = own - self.offset;
         if step.abs() <= SMALL_CLOCK_STEP && (self.vote.is_none() || now.wall.to_time() >= YEAR_2000) {
             (self.offset, self.doubt_since, self.vote) = (own, None, None);
-        } else if let Some(vote) = self.vote.take_if(|vote| vote.closes_at.is_some_and(|at| at <= now.mono)) {
+        } else if let Some(vote) = self.vote.take_if(|vote| vote.can_be_counted(now, self.offset)) {
             let chosen = vote.count(now, self.offset);
             if chosen != own {
                 tracing::error!(
@@ -333,6 +333,17 @@ impl Vote {
         among(hubs.collect()).or_else(|| among(self.clocks.values().copied().chain(stepped).collect()))
     }
 
+    /// Whether a vote has waited long enough. The first hub to answer may be a thief, so the slower ones are waited for before
+    /// a clock that stands alone moves the time by over a day.
+    fn can_be_counted(&self, now: Now, current: ClockOffset) -> bool {
+        let is_lone_leap = || {
+            let chosen = self.count(now, current);
+            let clocks = self.clocks.values().copied().chain([now.wall_offset()]);
+            chosen - current > LONGEST_LEAP && clocks.filter(|&it| (it - chosen).abs() <= LONGEST_LEAP).count() < 2
+        };
+        self.closes_at.is_some_and(|at| at <= now.mono && (at + WAIT_FOR_VOTERS <= now.mono || !is_lone_leap()))
+    }
+
     /// The time that most clocks agree on. A clock that stands alone counts only at boot, and only if an ordinary
     /// shutdown explains it. Ties go to the earlier time, because a log can catch up but cannot go back.
     fn count(&self, now: Now, current: ClockOffset) -> ClockOffset {
@@ -414,6 +425,19 @@ mod tests {
         for own in [-T, -3 * YEAR, 48 * HOUR, YEAR] {
             assert_eq!(error_after_boot(HOUR, own, &[0]), 0);
             assert_eq!(error_after_boot(HOUR, own, &[own, 0, 0, 0, -HOUR]), 0);
+        }
+    }
+
+    #[test]
+    fn the_first_hub_to_answer_does_not_move_a_root_days_ahead_while_others_are_on_their_way() {
+        let at = |mono| Now::from_millis(mono, T + mono - 3 * YEAR);
+        for (has_second, error) in [(true, 0), (false, 72 * HOUR)] {
+            let mut clock = SteadyClock::new(at(0));
+            clock.check(at(0), Some(T - 60_000));
+            clock.hear(at(100), Voter::Hub(0), Wall::from_millis(T + 100 + 72 * HOUR));
+            assert_eq!(clock.confirmed(at(9000)), None);
+            has_second.then(|| clock.hear(at(9000), Voter::Hub(1), Wall::from_millis(T + 9000)));
+            assert_eq!(clock.confirmed(at(12_100)), Some(T + 12_100 + error));
         }
     }
 
