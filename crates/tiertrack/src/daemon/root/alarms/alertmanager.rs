@@ -10,7 +10,8 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use reqwest::header::DATE;
-use reqwest::{Response, Url};
+use reqwest::redirect::{Attempt, Policy};
+use reqwest::{Response, StatusCode, Url};
 use serde_json::{Value, json};
 use tiertrack_protocol::root::{AlarmRecord, AlertId, Command, Description, Episode, Subject, Trouble, Verdicts};
 use tiertrack_query::{Millis, Time};
@@ -29,6 +30,7 @@ const REPEAT: Duration = Duration::from_secs(10);
 const REPEAT_ENDS_FOR: Millis = 300_000;
 const UNSURE_LEASE: Millis = 30_000;
 const TIMEOUT: Duration = Duration::from_secs(5);
+const MOST_REDIRECTS: usize = 10;
 const ALERTS_A_REQUEST: usize = 500;
 /// In one entry of the group's log.
 const MOST_RECORDED: usize = 2000;
@@ -49,9 +51,26 @@ impl std::str::FromStr for Alertmanager {
     fn from_str(base: &str) -> Result<Self, Self::Err> {
         let url = format!("{}/api/v2/alerts", base.trim_end_matches('/')).parse::<Url>().ok();
         let url = url.filter(|url| matches!(url.scheme(), "http" | "https"));
-        let client = crate::client::builder().timeout(TIMEOUT).build().expect("these settings are valid");
+        let redirects = Policy::custom(|it| if is_the_same_request(&it) { it.follow() } else { it.stop() });
+        let client = crate::client::builder().timeout(TIMEOUT).redirect(redirects).build();
+        let client = client.expect("these settings are valid");
         Ok(Self { url: url.ok_or("give a URL such as http://host:9093")?, client, contact: Arc::default() })
     }
+}
+
+/// Any other redirect turns a POST into a GET, or leads to a page for signing in, and its 200 would pass for a delivery.
+fn is_the_same_request(attempt: &Attempt) -> bool {
+    let last_part = |url: &Url| url.path().rsplit('/').next().map(str::to_owned);
+    matches!(attempt.status(), StatusCode::TEMPORARY_REDIRECT | StatusCode::PERMANENT_REDIRECT)
+        && attempt.previous().len() <= MOST_REDIRECTS
+        && attempt.previous().first().and_then(last_part) == last_part(attempt.url())
+}
+
+fn check_taken(reply: reqwest::Result<Response>) -> anyhow::Result<()> {
+    // The URL may hold a password.
+    let status = reply.and_then(Response::error_for_status).map_err(reqwest::Error::without_url)?.status();
+    anyhow::ensure!(status.is_success(), "it answers {status}; give --alertmanager the address that takes the alerts");
+    Ok(())
 }
 
 impl Alertmanager {
@@ -143,14 +162,12 @@ impl Alertmanager {
         for batch in alerts.chunks(ALERTS_A_REQUEST).chain(alerts.is_empty().then_some(alerts)) {
             let reply = self.client.post(self.url.clone()).json(batch).send().await;
             let is_lost = reply.is_err();
-            // The URL may hold a password.
-            let verdict = reply.and_then(Response::error_for_status);
-            outcome = outcome.and(verdict.map(drop).map_err(reqwest::Error::without_url));
+            outcome = outcome.and(check_taken(reply));
             if is_lost {
                 break;
             }
         }
-        Ok(outcome.inspect_err(|_| *self.contact.lock() = None)?)
+        outcome.inspect_err(|_| *self.contact.lock() = None)
     }
 }
 
@@ -240,9 +257,24 @@ fn unsure(root: &str, why: &str, now: Time) -> Value {
 mod tests {
     use std::sync::atomic::{AtomicU32, Ordering};
 
-    use axum::routing::get;
+    use axum::routing::{any, get};
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_redirect_is_no_delivery_unless_the_alerts_follow_it() {
+        let alerts = "/real/api/v2/alerts";
+        for (status, to, is_taken) in
+            [(301, alerts, false), (302, "/login", false), (307, "/login", false), (308, alerts, true)]
+        {
+            let redirect = move || async move { (StatusCode::from_u16(status).unwrap(), [("location", to)]) };
+            let routes = axum::Router::new().route("/api/v2/alerts", any(redirect)).fallback(async || "");
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let alertmanager: Alertmanager = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
+            tokio::spawn(axum::serve(listener, routes).into_future());
+            assert_eq!(alertmanager.post(&[json!({})]).await.is_ok(), is_taken, "{status} to {to}");
+        }
+    }
 
     #[tokio::test]
     async fn an_alert_has_not_paged_while_every_notification_fails() {
