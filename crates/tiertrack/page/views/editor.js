@@ -9,7 +9,7 @@ import { html, useEffect, useState } from "../vendor/htm-preact.js";
 import { Card } from "./parts.js";
 
 const EXAMPLE = "SELECT region, count(*) FROM latest WHERE kind = 'temperature' AND value > 8 GROUP BY region";
-const FIELDS = ["sql", "within", "every", "for", "above", "below"];
+const FIELDS = ["sql", "within", "every", "over", "for", "above", "below"];
 const PAUSE_MS = 400;
 
 /** The field that the root's message names. */

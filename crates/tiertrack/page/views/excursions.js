@@ -9,6 +9,7 @@ import { html, useEffect, useRef, useState } from "../vendor/htm-preact.js";
 import { Badge, Card, useFetch } from "./parts.js";
 
 const RULES_REFETCH_MS = 30_000;
+const HISTORY_REFETCH_MS = 10_000;
 /** One that the roots learned of this long after it ended was over before anyone could have known. */
 const LATE_MS = 10_000;
 
@@ -78,7 +79,8 @@ function Now() {
 
 function Past({ at: { rule, after } }) {
   const wanted = { limit: 100, ...(rule && { rule }), ...(after && { after }) };
-  const { data, error } = useFetch("excursions", wanted, JSON.stringify(store.counts));
+  const turn = JSON.stringify([store.counts, Math.floor(store.time / HISTORY_REFETCH_MS)]);
+  const { data, error } = useFetch("excursions", wanted, turn);
   if (error) return html`<p class="problem" role="alert">${error.message}</p>`;
   const older = data?.next && html`<a class="button" href=${amended({ after: data.next })}>Older</a>`;
   return data && html`<${List} title="Every excursion, newest first" list=${data} aside=${older} />`;
@@ -104,6 +106,8 @@ function Line({ it, isChosen }) {
   const isAnswering = store.drafts.has(it.id);
   const answer = () => setDraft(it.id, { ids: [it.id], subject: `${it.sensor} at ${it.depot}` });
   const [worst, limit] = it.below === null ? [it.max, it.above] : [it.min, it.below];
+  // With no limit, either extreme may be the worse.
+  const isRange = limit === null && it.min !== it.max;
   const excess = limit !== null && `${number(Math.abs(worst - limit))} ${it.below === null ? "above" : "below"}`;
   const isBlind = it.end === null && (store.sources.get(it.depot)?.stale || it.sensor in (store.sources.get(it.depot)?.silent ?? {}));
   const { acknowledged } = it;
@@ -112,8 +116,8 @@ function Line({ it, isChosen }) {
       <a href=${href({ view: "sensors", sensor: it.sensor, excursion: it.id })}>
         <b>${it.sensor} <small>at</small> ${it.depot}</b>
         <span class="dim">${[it.rule, ...Object.values(it.labels)].filter(Boolean).join(" · ")}</span>
-        <b class="worst">${withUnit(worst, it.unit)}</b>
-        <span class="dim">at worst${excess && `, ${excess} its limit of ${number(limit)}`}</span>
+        <b class="worst">${isRange && `${number(it.min)} to `}${withUnit(worst, it.unit)}</b>
+        <span class="dim">${isRange ? "lowest to highest" : "at worst"}${excess && `, ${excess} its limit of ${number(limit)}`}</span>
         <b>
           ${it.end === null ? "for" : "lasted"} ${duration((it.end ?? store.time) - it.start)}${" "}
           ${isBlind && html`<${Badge} tone="warn" title="It may have got worse, or ended">no recent readings<//>`}

@@ -258,6 +258,37 @@ fn a_ranking_marks_its_certain_places_and_a_sliding_row_says_that_it_slides() {
 }
 
 #[test]
+fn the_history_follows_an_open_excursion_and_shows_both_extremes_if_its_rule_has_no_limit() {
+    let (network, sensors, mut page) = open();
+    let rule = serde_json::json!({"when": "value BETWEEN 20 AND 50", "for": "5s"});
+    network.api("r1").put("/api/v1/rules/band", &rule).unwrap();
+    sensors.set("t1", 25.0);
+    go(&mut page, "#/?history=yes");
+    page.see(".excursion.open .worst", "25");
+    sensors.set("t1", 21.0);
+    until("the list has both", || succeeded(network.cli("r1", &["excursions"])).contains("21 to 25"));
+    page.see(".excursion.open .worst", "21 to 25");
+    assert_eq!(page.errors, [""; 0]);
+}
+
+#[test]
+fn the_cost_of_a_draft_is_that_of_the_query_that_would_be_saved() {
+    let (_network, _sensors, mut page) = open();
+    page.evaluate(
+        "const plain = fetch;
+         window.fetch = (url, options) => (url.endsWith('estimate') && (window.asked = options.body), plain(url, options)); 0",
+    );
+    page.click("nav a", "Answers");
+    page.click("a", "New query");
+    for (field, text) in [("over", "1m"), ("every", "10s"), ("within", "0"), ("sql", "SELECT max(value) FROM readings")]
+    {
+        page.fill(&format!("[name={field}]"), text);
+    }
+    page.see(".cost", "It will cost about");
+    assert!(page.evaluate("window.asked").as_str().unwrap().contains(r#""over":"1m""#));
+}
+
+#[test]
 fn it_shows_what_a_depot_rejected() {
     let (network, _sensors, mut page) = open();
     crate::corrections::send(&network, "d1", "frige", crate::common::now(), 4.0);

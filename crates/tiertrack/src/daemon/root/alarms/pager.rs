@@ -202,7 +202,7 @@ fn alert(it: &ListedExcursion, notice: &Notice, (starts, ends): (String, String)
         "annotations": {
             "summary": format!("{sensor} at {depot} reached {value}{limit}: {rule}{state}"),
             "description": period + answer.as_deref().unwrap_or(""),
-            "value": it.worst().to_string(),
+            "value": it.worst(),
             "start": start,
             "chart": link,
         },

@@ -100,13 +100,17 @@ impl ListedExcursion {
         }
     }
 
-    /// The value that is furthest past its limit.
-    pub fn worst(&self) -> f64 {
-        if self.below.is_some() { self.min } else { self.max }
+    /// The value that is furthest past its limit. Under a rule with no limit either extreme may be the worse, so it is both.
+    pub fn worst(&self) -> String {
+        match (self.above, self.below) {
+            (_, Some(_)) => self.min.to_string(),
+            (None, None) if self.min != self.max => format!("{} to {}", self.min, self.max),
+            _ => self.max.to_string(),
+        }
     }
 
     /// Such as `11.4 °C`.
-    pub fn with_unit(&self, value: f64) -> String {
+    pub fn with_unit(&self, value: impl std::fmt::Display) -> String {
         self.unit.as_ref().map_or_else(|| value.to_string(), |unit| format!("{value} {unit}"))
     }
 }
