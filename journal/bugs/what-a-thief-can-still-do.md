@@ -20,6 +20,9 @@ to keep, and would not stop a deletion. Only the store can, by versioning or loc
 **A revocation that the restored root had missed.** That root cannot tell whether the others ran on after it stopped, or stopped with it. To be sure, it would have to
 refuse every token until another root has started, and a restore is for when there may be no other. Hubs [now remember](restarted-hub-heeds-revoked-root.md)
 revoked certificates, so those stay shut out of hubs. Tokens do not.
+Hubs could carry revoked tokens back to the roots. But each knows the hash of every good token, so that would need a secret of the roots' own to vouch for each, and a thief
+who asks before the first hub has dialled would still get in. Refusing every change until most of the old roots have started would close it, and would also keep an operator
+who has lost them from adding new ones.
 
 **The issuer cannot be revoked.** Every renewed certificate rests on it, so revoking it would shut out every node that has renewed. Each would need a new certificate from the
 authority's key, which is what replacing the authority is. A root's key can do everything in any case. Expiry shuts out no key because a depot that was off for

@@ -29,19 +29,29 @@ pub struct Revocations {
     pub tokens: BTreeSet<TokenHash>,
     /// By serial number.
     pub certificates: BTreeSet<u64>,
+    /// Each depot's name and serial number that a join has given. They are not revoked, but could not be if they were forgotten.
+    pub joins: BTreeSet<(String, u64)>,
 }
 
 impl Revocations {
     pub fn count(&self) -> usize {
-        self.tokens.len() + self.certificates.len()
+        self.tokens.len() + self.certificates.len() + self.joins.len()
     }
 
     pub fn without(&self, known: &Revocations) -> Revocations {
-        Revocations { tokens: &self.tokens - &known.tokens, certificates: &self.certificates - &known.certificates }
+        Revocations {
+            tokens: &self.tokens - &known.tokens,
+            certificates: &self.certificates - &known.certificates,
+            joins: &self.joins - &known.joins,
+        }
     }
 
     pub fn with(&self, more: &Revocations) -> Revocations {
-        Revocations { tokens: &self.tokens | &more.tokens, certificates: &self.certificates | &more.certificates }
+        Revocations {
+            tokens: &self.tokens | &more.tokens,
+            certificates: &self.certificates | &more.certificates,
+            joins: &self.joins | &more.joins,
+        }
     }
 }
 
@@ -80,7 +90,7 @@ impl Access {
     /// Returns the names of the tokens that this ends.
     pub(super) fn revoke_again(
         &mut self,
-        Revocations { tokens, certificates }: Revocations,
+        Revocations { tokens, certificates, .. }: Revocations,
         time: Time,
     ) -> Vec<String> {
         let ended = self.tokens.extract_if(.., |_, entry| tokens.contains(&entry.token.hash)).map(|it| it.0).collect();
@@ -161,12 +171,16 @@ impl State {
     }
 
     pub fn revocations(&self) -> Revocations {
-        Revocations { tokens: self.access.revoked_tokens.clone(), certificates: self.access.revoked.clone() }
+        Revocations {
+            tokens: self.access.revoked_tokens.clone(),
+            certificates: self.access.revoked.clone(),
+            joins: self.joins(),
+        }
     }
 
     /// The [`Revocations::count`] of those, which is cheap.
     pub fn revocation_count(&self) -> usize {
-        self.access.counts().1
+        self.access.counts().1 + self.registry.join_count()
     }
 
     /// Oldest first.

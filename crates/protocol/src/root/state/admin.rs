@@ -54,6 +54,9 @@ impl State {
         if self.catalog.version != version {
             (0..self.depots.len() as DepotId).for_each(|depot| self.hold_forgotten_windows(depot, version + 1));
             self.backlog.follow(&self.catalog, time);
+            if !self.is_replaying_older {
+                self.forget_reports_of_edited(&before, time);
+            }
         }
         if is_new_fleet {
             self.timeline.fleet_changed(self.catalog.version, time);
@@ -139,6 +142,7 @@ impl State {
             }
             Change::RevokeAgain(revocations) => {
                 let serials = &revocations.certificates - self.access.revoked();
+                self.recall_joins(&revocations.joins);
                 let names = self.access.revoke_again(revocations, time);
                 format!("revoked again, after a restore: tokens {names:?} and certificates {serials:?}")
             }

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Millis, Time};
+use tiertrack_query::{Catalog, Millis, Time};
 
 use super::alerts::{Account, Alert, AlertId, Cause, Replaced};
 use super::ledger::kept_for;
@@ -316,6 +316,23 @@ impl State {
         self.alarms.apply(verdicts);
     }
 
+    /// That a window was reported says nothing of another query's windows, nor of what is yet to come under another limit.
+    pub(super) fn forget_reports_of_edited(&mut self, before: &Catalog, time: Time) {
+        for (id, old) in before.queries.iter().filter(|(_, query)| query.alarm.is_some()) {
+            let from = match (old.rule.every, self.catalog.queries.get(id)) {
+                (Some(_), None) => Time::MIN,
+                (Some(every), Some(new)) if new.alarm != old.alarm => time - time.rem_euclid(every),
+                _ => continue,
+            };
+            self.alarms.reported.retain(|trouble, windows| {
+                if matches!(trouble.describe().subject, Subject::Row(row) if row.query == old.name) {
+                    windows.remove(from..Time::MAX);
+                }
+                !windows.is_empty()
+            });
+        }
+    }
+
     /// Forgets which windows were reported, once they or their query are no longer kept.
     pub(super) fn tidy_alarms(&mut self) {
         let queries = self.catalog.queries.values().filter(|query| query.alarm.is_some());
@@ -331,7 +348,42 @@ impl State {
 
 #[cfg(test)]
 mod tests {
+    use tiertrack_query::{AlarmText, Fleet, FleetDepot, FleetHub, FleetSensor, QueryText, Within};
+
     use super::*;
+    use crate::Tuning;
+    use crate::root::{Change, Command};
+
+    #[test]
+    fn a_window_that_was_reported_hides_no_breach_of_a_new_query_or_a_new_limit() {
+        const DAY: Millis = 86_400_000;
+        const NOON: Time = 20_000 * DAY + DAY / 2;
+        let fleet = Fleet {
+            hubs: vec![FleetHub { name: "h".into(), address: None }],
+            depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: vec![] }],
+            sensors: vec![FleetSensor { name: "s".into(), depot: "d".into(), labels: vec![] }],
+            ..Fleet::default()
+        };
+        let put = |every: &str, limit| {
+            let (sql, within) = ("SELECT max(value) FROM readings".into(), Within::Absolute(0.0));
+            let (every, alarm) = (Some(every.into()), Some(AlarmText { above: Some(limit), below: None }));
+            let text = QueryText { sql, within, every, over: None, held_for: None, alarm };
+            Command::Admin { who: "admin".into(), time: NOON, change: Change::PutQuery { name: "q".into(), text } }
+        };
+        let trouble = Trouble::Breached(RowName { query: "q".into(), group: BTreeMap::new() });
+        for (edit, kept) in
+            [(put("24h", 8.0), [true, true]), (put("1d", 20.0), [true, false]), (put("10s", 8.0), [false, false])]
+        {
+            let (catalog, mut state) = (Catalog::found(&fleet, &Default::default()).unwrap().into(), State::default());
+            state.apply(Command::Found { catalog, tuning: Tuning::default(), admin: [0; 32], time: NOON });
+            state.apply(put("1d", 8.0));
+            let windows = std::iter::once(NOON - DAY - DAY / 2..NOON + DAY / 2).collect();
+            let breaches = vec![Breach { trouble: trouble.clone(), reason: String::new(), windows }];
+            state.take_verdicts(Verdicts { time: NOON, breaches, ..Verdicts::default() });
+            state.apply(edit);
+            assert_eq!([NOON - DAY, NOON].map(|time| state.alarms.has_reported(&trouble, time)), kept);
+        }
+    }
 
     #[test]
     fn a_window_raises_one_alarm_however_often_it_is_judged_and_every_alarm_is_in_the_history() {

@@ -3,7 +3,7 @@
 //! An invitation is kept as the public half of its secret, so neither a root's disk nor a backup can be used to join. It
 //! is used up by the first key that is presented with it. That key may present it again, since replies get lost.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{DepotId, HubId, Problems, Time};
@@ -28,6 +28,18 @@ pub(super) struct Registry {
     /// Until then, what each hub has offered, in the order and with the times of their first offers.
     #[serde(with = "tiertrack_query::format::added")]
     pub archive_offers: Vec<(HubId, u64, crate::time::Mono)>,
+    /// The joins that a restore took out of `joined`. They go by name, since it may have taken their depots too.
+    #[serde(with = "tiertrack_query::format::added")]
+    recalled_joins: BTreeSet<(String, u64)>,
+}
+
+impl Registry {
+    /// How many different ones there are.
+    pub fn join_count(&self) -> usize {
+        let different =
+            |serials: &Vec<u64>| (0..serials.len()).filter(|&no| !serials[..no].contains(&serials[no])).count();
+        self.joined.values().map(different).sum::<usize>() + self.recalled_joins.len()
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -73,9 +85,23 @@ impl State {
         self.registry.roots.get(root)
     }
 
-    /// The serial numbers of the machines that have joined as this depot, oldest first.
-    pub fn joined(&self, depot: DepotId) -> &[u64] {
-        self.registry.joined.get(&depot).map_or(&[], Vec::as_slice)
+    /// The serial numbers of the machines that have joined as this depot: oldest first, and then any that a restore had forgotten.
+    pub fn joined(&self, depot: DepotId) -> Vec<u64> {
+        let name = &self.catalog.depots[depot as usize].name;
+        let recalled = self.registry.recalled_joins.range((name.clone(), 0)..=(name.clone(), u64::MAX));
+        self.registry.joined.get(&depot).into_iter().flatten().chain(recalled.map(|it| &it.1)).copied().collect()
+    }
+
+    pub(super) fn joins(&self) -> BTreeSet<(String, u64)> {
+        let named = self.registry.joined.iter().flat_map(|(&depot, serials)| {
+            serials.iter().map(move |&serial| (self.catalog.depots[depot as usize].name.clone(), serial))
+        });
+        named.chain(self.registry.recalled_joins.iter().cloned()).collect()
+    }
+
+    pub(super) fn recall_joins(&mut self, joins: &BTreeSet<(String, u64)>) {
+        let mut missing = joins - &self.joins();
+        self.registry.recalled_joins.append(&mut missing);
     }
 
     /// Ends the invitations that have not been used, as far as this state knows, and names their depots.
@@ -128,6 +154,8 @@ impl State {
         let depot = self.check_invitation(time, &name, key, serial)?;
         let invitation = self.registry.invitations.get_mut(&depot).expect("it has just been checked");
         if invitation.used_for.replace(serial).is_none() {
+            // A key that joins again gets the serial number that it had.
+            self.registry.recalled_joins.remove(&(name.clone(), serial));
             self.registry.joined.entry(depot).or_default().push(serial);
             self.access.record(AuditEntry { time, who: name, what: format!("joined with certificate {serial}") });
         }

@@ -97,10 +97,17 @@ pub fn run(command: Command) -> anyhow::Result<()> {
 }
 
 fn joined_as(root: &Client, name: &str) -> anyhow::Result<Vec<u64>> {
-    let NodeList { nodes } = serde_json::from_value(root.get("/api/v1/nodes")?)?;
-    let serials = nodes.iter().filter(|node| node.name == name).flat_map(|node| &node.joined_serials);
-    let serials = serials.map(|serial| serial.parse()).collect::<Result<Vec<_>, _>>()?;
+    let NodeList { nodes, retired } = serde_json::from_value(root.get("/api/v1/nodes")?)?;
+    let named = || nodes.iter().chain(&retired).filter(|node| node.name == name);
+    let serials = named().flat_map(|node| &node.joined_serials);
+    let serials = serials.map(|serial| serial.parse()).collect::<Result<Vec<u64>, _>>()?;
     anyhow::ensure!(!serials.is_empty(), "no machine has joined as {name}; give --serial or --tls");
+    if named().filter_map(|node| node.serial_tag).any(|tag| serials.iter().all(|&serial| serial as u16 != tag)) {
+        eprintln!(
+            "{name} was last seen with a certificate that no known join gave, and this does not revoke that one; give --serial \
+             or --tls, or remove {name} from the fleet"
+        );
+    }
     Ok(serials)
 }
 

@@ -121,8 +121,8 @@ fn keep_revoked(
         name: format!("restored-{time}"),
         token: Token { hash: hash_token(token), role: TokenRole::Admin },
     });
-    let count = revoked.count();
-    for change in create.into_iter().chain((count > 0).then_some(Change::RevokeAgain(revoked))) {
+    let (is_news, count) = (revoked.count() > 0, revoked.tokens.len() + revoked.certificates.len());
+    for change in create.into_iter().chain(is_news.then_some(Change::RevokeAgain(revoked))) {
         let outcome = state.apply(Command::Admin { who: "restore".to_owned(), time, change }).outcome;
         ensure!(outcome == Outcome::Done, "cannot change the backup's tokens: {outcome:?}");
     }

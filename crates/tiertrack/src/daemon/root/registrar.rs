@@ -117,6 +117,7 @@ impl Root {
         let hubs = hubs.await?;
         let redeem = RegistryChange::Redeem { time, depot: depot.clone(), key: invitation, serial };
         self.commit(Command::Registry(redeem)).await?;
+        self.record_revocations().await;
         let node = Peer { name: depot, role: Role::Depot, serial, expires: 0 };
         let least_life = self.glance(least_life).await;
         Ok(Issued { authorities, hubs, ..blocking(move || registrar.sign(&node, key, time, least_life)).await? })

@@ -1,10 +1,10 @@
-//! A root's record of all that has been revoked. It is kept with the certificate, and so outlives the data.
+//! A root's record of all that has been revoked, and of the certificates that joins have given. It is kept with the certificate, and so outlives the data.
 //!
 //! `restore` adds it to the backup. That root may have been down for some revocation, so every root also keeps comparing
 //! its record with the state, and has whatever is missing revoked again.
 //!
 //! ```text
-//! | "tiertrack revocations 1\n" | SHA-256 of the rest: 32 bytes | tokens' hashes and certificates' serials (postcard) |
+//! | "tiertrack revocations 1\n" | SHA-256 of the rest: 32 bytes | tokens' hashes, certificates' serials and joins (postcard) |
 //! ```
 
 use std::path::{Path, PathBuf};
@@ -100,7 +100,7 @@ impl Root {
         if missing.count() == 0 {
             return true;
         }
-        tracing::warn!(count = missing.count(), "a restore has undone revocations; making them again");
+        tracing::warn!(count = missing.count(), "a restore has undone revocations or joins; making them again");
         let (who, change) = (self.name.to_string(), Change::RevokeAgain(missing));
         self.commit(Command::Admin { who, time: self.time(), change }).await.is_ok()
     }

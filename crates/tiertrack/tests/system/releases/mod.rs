@@ -146,15 +146,37 @@ fn carries_on(sample: &Path, give_the_root_its_state: impl FnOnce(&Network)) {
     assert_settled_windows_kept(&expected.answers, &every_window(&network));
 }
 
+fn restore(network: &Network, sample: &Path) {
+    let (root, file) = (network.node("r1"), sample.join("roots.backup"));
+    let [file, data, tls] = [&file, &root.data, &root.tls].map(|path| path.to_str().unwrap());
+    succeeded(tiertrack(["restore", file, "--name", "r1", "--data", data, "--tls", tls]));
+}
+
 #[test]
 fn every_earlier_backup_is_restored_and_its_depots_carry_on() {
     for sample in samples() {
-        carries_on(&sample, |network| {
-            let (root, file) = (network.node("r1"), sample.join("roots.backup"));
-            let [file, data, tls] = [&file, &root.data, &root.tls].map(|path| path.to_str().unwrap());
-            succeeded(tiertrack(["restore", file, "--name", "r1", "--data", data, "--tls", tls]));
-        });
+        carries_on(&sample, |network| restore(network, &sample));
     }
+}
+
+/// Release 0.1.0 showed this row as 0, and its backup does not say whether any door was read in that window.
+#[test]
+#[should_panic(expected = "a zero is exported as empty")]
+fn known_issue_a_zero_that_is_imported_from_the_first_release_is_exported_as_empty() {
+    let sample = samples_folder().join("523ac1b");
+    let expected: Expected = serde_json::from_slice(&fs::read(sample.join("expected.json")).unwrap()).unwrap();
+    let mut network = Network::start_with(|fleet| copy(&sample.join("fleet"), fleet), &["--no-sensors"]);
+    HUBS.into_iter().for_each(|hub| network.kill(hub));
+    network.wipe("r1");
+    restore(&network, &sample);
+    network.token = expected.token;
+    network.restart_with_clock("r1", expected.time + 5000 - now());
+    let path = format!("{}&query=later", recording::ALL);
+    let answers = eventually("it answers", || network.api("r1").get(&path).ok());
+    let rows = answers["answers"][0]["rows"].as_array().unwrap();
+    let row = rows.iter().find(|row| row["group"]["kind"] == "door" && row["settled"] == true).unwrap();
+    assert_eq!(row["value"], 0);
+    assert!(row["no_readings"] != true, "a zero is exported as empty");
 }
 
 /// Before the freeze, only a backup could be carried over.

@@ -5,6 +5,7 @@ use std::process::Output;
 
 use serde_json::json;
 use tiertrack::client::Client;
+use tiertrack::pki::Peer;
 
 use crate::common::{Network, eventually, refusal, succeeded, until, write_fleet};
 
@@ -110,4 +111,40 @@ fn a_restore_with_no_record_of_revocations_keeps_no_token_unless_it_is_told_to()
     // The record now has every token of the backup.
     network.wipe("r1");
     assert_refused(restore(&network, &[]), "give --new-admin-token");
+}
+
+#[test]
+fn a_machine_that_joined_after_the_backup_is_revoked_by_name_even_once_its_depot_is_retired() {
+    let mut network = Network::start();
+    let join = |network: &Network, folder: &str| {
+        let invitation = succeeded(network.cli("r1", &["invite", "d3"]));
+        succeeded(network.cli("r1", &["join", invitation.trim(), "--dir", folder, "--timeout", "30s"]));
+        Peer::from_folder(&network.path(folder).join("tls")).unwrap().serial
+    };
+    let first = join(&network, "first");
+    succeeded(network.cli("r1", &["backup", "saved"]));
+    let second = join(&network, "second");
+    network.wipe("r1");
+    succeeded(restore(&network, &[]));
+    network.restart("r1");
+    network.await_ready("r1");
+
+    let revoke = || {
+        eventually("r1 answers", || {
+            let output = network.cli("r1", &["cert", "revoke", "--joined", "d3"]);
+            let is_refused = String::from_utf8_lossy(&output.stderr).contains("no machine has joined");
+            (output.status.success() || is_refused).then_some(output)
+        })
+    };
+    let expected = format!("revoked serial {first}\nrevoked serial {second}\n");
+    assert_eq!(succeeded(revoke()), expected);
+    let fleet = network.path("smaller");
+    fs::create_dir(&fleet).unwrap();
+    write_fleet(&fleet);
+    for file in ["depots.csv", "sensors.csv"].map(|name| fleet.join(name)) {
+        let text = fs::read_to_string(&file).unwrap();
+        fs::write(file, String::from_iter(text.split_inclusive('\n').filter(|line| !line.contains("d3")))).unwrap();
+    }
+    succeeded(network.cli("r1", &["fleet", "apply", "smaller", "--yes"]));
+    assert_eq!(succeeded(revoke()), expected);
 }

@@ -30,6 +30,9 @@ const LONGEST_VALIDITY: Duration = Duration::from_secs(90 * 86_400);
 pub struct NodeList {
     /// Roots, then hubs, then depots.
     pub nodes: Vec<ListedNode>,
+    /// The depots that have left the fleet, if any machine has joined under their names.
+    #[serde(default)]
+    pub retired: Vec<ListedNode>,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -43,6 +46,9 @@ pub struct ListedNode {
     /// The certificates that were issued to machines which joined under this name, oldest first. They are given as text,
     /// since JavaScript would round them.
     pub joined_serials: Vec<String>,
+    /// The last 16 bits of the serial number of the certificate that it was last seen with.
+    #[serde(default)]
+    pub serial_tag: Option<u16>,
 }
 
 /// Every node in the fleet and in the root group. It blocks.
@@ -51,27 +57,38 @@ pub fn listed(root: &Root) -> Vec<ListedNode> {
     root.group.read(|state| listed_in(&state.0, &roots))
 }
 
-fn listed_in(state: &root::State, roots: &[MemberStatus]) -> Vec<ListedNode> {
-    let node = |role, name: &str, facts: Option<&NodeFacts>, joined: &[u64]| ListedNode {
+fn node(role: Role, name: &str, facts: Option<&NodeFacts>, joined: &[u64]) -> ListedNode {
+    ListedNode {
         name: name.into(),
         role,
         release: facts.map(|facts| facts.release.clone()),
         certificate_expires_at: facts.map(|facts| facts.expires * 1000),
         joined_serials: joined.iter().map(u64::to_string).collect(),
-    };
+        serial_tag: facts.map(|facts| facts.serial_tag),
+    }
+}
+
+fn retired_in(state: &root::State) -> Vec<ListedNode> {
+    let depots = (0..).zip(&state.catalog().depots).filter(|(_, depot)| depot.retired_at.is_some());
+    let depots = depots.map(|(id, depot)| node(Role::Depot, &depot.name, state.depot_facts(id), &state.joined(id)));
+    depots.filter(|depot| !depot.joined_serials.is_empty()).collect()
+}
+
+fn listed_in(state: &root::State, roots: &[MemberStatus]) -> Vec<ListedNode> {
     let catalog = state.catalog();
     let roots = roots.iter().map(|root| node(Role::Root, &root.name, state.root_facts(&root.name), &[]));
     let hubs = (0..).zip(&catalog.hubs).filter(|(_, hub)| !hub.retired);
     let depots = (0..).zip(&catalog.depots).filter(|(_, depot)| depot.retired_at.is_none());
     let hubs = hubs.map(|(id, hub)| node(Role::Hub, &hub.name, state.hub_facts(id), &[]));
-    let depots = depots.map(|(id, depot)| node(Role::Depot, &depot.name, state.depot_facts(id), state.joined(id)));
+    let depots = depots.map(|(id, depot)| node(Role::Depot, &depot.name, state.depot_facts(id), &state.joined(id)));
     roots.chain(hubs).chain(depots).collect()
 }
 
 /// Each node's release, and the end of its certificate.
 #[utoipa::path(get, path = "/api/v1/nodes", responses((status = 200, body = NodeList), (status = "default", body = Refusal)))]
 pub(super) async fn list(State(root): State<Root>, _: Viewer) -> Json<NodeList> {
-    Json(NodeList { nodes: blocking(move || listed(&root)).await })
+    let retired = root.read(retired_in).await;
+    Json(NodeList { retired, nodes: blocking(move || listed(&root)).await })
 }
 
 #[derive(Deserialize, ToSchema)]
