@@ -217,6 +217,7 @@ pub enum HubToDepot {
         restore_id: u64,
         /// As in the root's [`Drain`].
         sensors: Arc<[String]>,
+        past: Option<Arc<Past>>,
     },
     NextPiece,
     /// The report that ends at this log time, and was `behind`, has come. Heartbeats from now on say whether to hold after it.
@@ -571,6 +572,8 @@ pub struct Drain {
     pub cursor: Cursor,
     /// By number.
     pub sensors: Arc<[String]>,
+    /// If nothing has been covered since a reset, which the depot may not have heard of.
+    pub past: Option<Arc<Past>>,
 }
 
 /// What an operator's change means for one hub. It voids nothing, and the hub takes it up when it likes, but in order.

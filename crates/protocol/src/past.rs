@@ -58,7 +58,7 @@ pub(crate) struct Chronicle {
 }
 
 impl Past {
-    /// For an empty disk, which has no readings for a long tally to settle.
+    /// For a disk that is empty or retired, and so has no readings for a long tally to settle.
     pub(crate) fn without_long_tallies(&self) -> Past {
         let short = |era: &Era| era.tally.clone().filter(|tally| tally.bytes() <= PAGE);
         Past(self.0.iter().map(|era| Era { tally: short(era), ..era.clone() }).collect())

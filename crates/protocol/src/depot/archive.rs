@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use tiertrack_query::{Floor, Log, Millis, Reading, SensorNo, Time, Tip};
 use tiertrack_series::{Encoder, MOST_STRETCHES, Piece, Point, Ranges};
@@ -52,6 +53,8 @@ pub(super) struct Archiver {
     pub draining: Option<(Conn, Cursor)>,
     /// That root's number for each of the log's sensors.
     drain_keys: Vec<Option<SensorNo>>,
+    /// What to go by, if the depot's own history lacks that cursor's reset.
+    drain_history: Option<Arc<CountingHistory>>,
     /// Stretches that count, that this disk has, and that another disk has passed over as lost. They go first.
     owed: Ranges,
     /// The floor that those were found for.
@@ -73,6 +76,7 @@ impl Archiver {
             confirmed: -1,
             draining: None,
             drain_keys: Vec::new(),
+            drain_history: None,
             owed,
             owed_at,
             stored_before: Ranges::default(),
@@ -90,7 +94,7 @@ impl Archiver {
 
     pub fn welcomed(&mut self, mono: Mono, conn: Conn, welcome: &Welcome) {
         self.follow_roots(mono, welcome.restore_id);
-        self.draining = None;
+        (self.draining, self.drain_history) = (None, None);
         self.every = welcome.has_archive.then_some(welcome.tuning.archive_every.as_millis());
         (self.stored, self.confirmed) = (self.stored.max(welcome.cursor.archival.to), -1);
         self.transfer.take_if(|transfer| transfer.conn != conn || (!transfer.is_owed && transfer.to <= self.stored));
@@ -116,8 +120,8 @@ impl Archiver {
         self.stored_before = self.stored_before.union(stored);
     }
 
-    pub fn drain(&mut self, conn: Conn, cursor: Cursor, keys: Vec<Option<SensorNo>>) {
-        self.drain_keys = keys;
+    pub fn drain(&mut self, conn: Conn, cursor: Cursor, keys: Vec<Option<SensorNo>>, history: Option<CountingHistory>) {
+        (self.drain_keys, self.drain_history) = (keys, history.map(Arc::new));
         // If it is all stored and the root does not know, a last small piece will tell it.
         self.stored = self.stored.max(cursor.archival.to).min(cursor.time - 1);
         (self.draining, self.every, self.confirmed) = (Some((conn, cursor)), Some(1), cursor.time);
@@ -159,6 +163,8 @@ impl Archiver {
         cursor: Cursor,
     ) -> io::Result<Chunk> {
         self.next_at = mono + PIECE_RETRY;
+        let drain_history = self.drain_history.clone();
+        let history = drain_history.as_deref().unwrap_or(history);
         let mut transfer =
             self.transfer.take().map_or_else(|| self.start_transfer(conn, log, history, numbering, cursor), Ok)?;
         let (start, end) = (transfer.sent, transfer.bytes.len().min(transfer.sent + CHUNK_BYTES));

@@ -391,8 +391,8 @@ impl<L: Log> Depot<L> {
             HubToDepot::Released if self.parents.active() == Some(conn) => self.seek_again(now.mono, conn),
             HubToDepot::Released => {}
             HubToDepot::Challenge(at) => self.parents.send(now.mono, conn, DepotToHub::Echo(at), &mut self.out),
-            HubToDepot::Drain { cursor, restore_id, sensors } => {
-                self.drain(now.mono, conn, (*cursor, restore_id), &sensors)
+            HubToDepot::Drain { cursor, restore_id, sensors, past } => {
+                self.drain(now.mono, conn, (*cursor, restore_id), &sensors, past.as_deref())?
             }
             HubToDepot::NextPiece => {
                 self.session.iter_mut().filter(|s| s.conn == conn).for_each(|s| s.piece_taken(now.mono))

@@ -175,8 +175,8 @@ impl Hub {
         for conn in self.conns(|link| self.archive.is_some() && link.name() == drain.name && link.is_unknown()) {
             let inbox = self.links.get_mut(&conn).expect("it was there a moment ago").inbox_mut();
             (inbox.confirmed, inbox.drain) = (inbox.confirmed.max(Some(drain.cursor.time)), Some(drain.clone()));
-            let (cursor, sensors) = (drain.cursor.into(), drain.sensors.clone());
-            self.send(conn, &HubToDepot::Drain { cursor, restore_id: self.restore_id, sensors });
+            let (cursor, sensors, past) = (drain.cursor.into(), drain.sensors.clone(), drain.past.clone());
+            self.send(conn, &HubToDepot::Drain { cursor, restore_id: self.restore_id, sensors, past });
         }
     }
 

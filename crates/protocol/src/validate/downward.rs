@@ -5,7 +5,7 @@ use tiertrack_query::Span;
 use super::{Fault, Horizon, LONGEST_NAME, has_sane_losses, is_time, require};
 use crate::message::{Home, HubHeartbeat, HubToDepot, Welcome};
 use crate::past::{MOST_ERAS, MOST_MARKS};
-use crate::{Cursor, DepotConfig, Era, Reported, ReportedMark};
+use crate::{Cursor, DepotConfig, Era, Past, Reported, ReportedMark};
 
 /// A depot cannot know the root's horizon, and goes by its own wall clock. Even a clock that is years out keeps it from
 /// being led to a log time that no hub would accept a report of.
@@ -13,7 +13,9 @@ pub(crate) fn from_hub_to_depot(message: &HubToDepot, horizon: Horizon) -> Resul
     match message {
         HubToDepot::Welcome(welcome) => check_welcome(welcome, horizon),
         HubToDepot::Heartbeat(heartbeat) => check_heartbeat(heartbeat, horizon),
-        HubToDepot::Drain { cursor, .. } => check_cursor(cursor, horizon),
+        HubToDepot::Drain { cursor, past, .. } => {
+            check_cursor(cursor, horizon).and_then(|()| check_past(past.as_deref(), **cursor))
+        }
         HubToDepot::CheckLinks(Some(home)) => check_home(home),
         HubToDepot::Reported(Reported(marks)) => require(are_sane(marks, horizon), "what it remembers is at no time"),
         _ => Ok(()),
@@ -36,8 +38,7 @@ fn check_welcome(welcome: &Welcome, horizon: Horizon) -> Result<(), Fault> {
     let is_span = |span: &Span| -Span::LIMIT <= span.low && span.low <= span.high && span.high <= Span::LIMIT;
     require(tuning.is_valid(), "its tuning is not one that a root can have")?;
     check_cursor(cursor, horizon)?;
-    let eras = welcome.past.as_deref().map_or(&[][..], |past| &past.0);
-    require(eras.len() <= MOST_ERAS && eras.iter().all(|era| is_before(era, *cursor)), "its past is not past")?;
+    check_past(welcome.past.as_deref(), *cursor)?;
     require(per_depot.iter().all(|(key, span)| key.window.is_none() && is_span(span)), "its intervals are malformed")?;
     config.as_deref().map_or(Ok(()), check_config)?;
     check_home(home)?;
@@ -51,6 +52,11 @@ fn check_cursor(cursor: &Cursor, horizon: Horizon) -> Result<(), Fault> {
     require((-1..=cursor.newest).contains(&cursor.floor.time), "its floor is past its newest reading")?;
     require(has_sane_losses(*cursor), "its losses are at no time")?;
     require(cursor.archival.fits(cursor.time), "its archive is past its cursor")
+}
+
+fn check_past(past: Option<&Past>, cursor: Cursor) -> Result<(), Fault> {
+    let eras = past.map_or(&[][..], |past| &past.0);
+    require(eras.len() <= MOST_ERAS && eras.iter().all(|era| is_before(era, cursor)), "its past is not past")
 }
 
 fn is_before(era: &Era, cursor: Cursor) -> bool {

@@ -143,3 +143,21 @@ fn a_retired_depot_archives_its_last_readings_after_a_restore() {
     let source = &world.shown.0.retired[0];
     assert_eq!((source.archived_to, source.unarchived), (source.covered_to, None));
 }
+
+/// The roots reset it as it is brought back, and it never hears of that.
+#[test]
+fn a_depot_that_is_retired_twice_while_it_is_away_archives_its_last_readings() {
+    let node = Node::Depot(1);
+    for meanwhile in [&[][..], &[Action::BackupRoots, Action::RestoreRoots]] {
+        let mut world = in_an_outage();
+        after(&mut world, Action::Unplug { node }, 0);
+        after(&mut world, Action::Retire { node }, 60_000);
+        after(&mut world, Action::BringBack { node }, 20_000);
+        after(&mut world, Action::Retire { node }, 60_000);
+        meanwhile.iter().for_each(|&action| after(&mut world, action, 20_000));
+        after(&mut world, Action::Heal, 300_000);
+        let source = &world.shown.0.retired[0];
+        assert!(source.reset_at.is_some());
+        assert_eq!((source.archived_to, source.unarchived, world.unstored(1)), (source.covered_to, None, 0));
+    }
+}

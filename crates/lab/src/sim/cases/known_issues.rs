@@ -619,3 +619,22 @@ fn a_lost_disk_holds_no_row_for_a_sensor_that_came_after_it() {
     play(&mut world, &[(WIPE, 0), (Action::MoveSensor { depot: 0, sensor: 0, to: 1 }, 0), (START, 120_000)]);
     assert!(all_rows(&mut world, 1).iter().all(|row| !row.held), "a row is held for good");
 }
+
+/// The root has only an interval for the hub's depots together. Which part was this depot's, only its disk and that hub knew.
+#[test]
+#[should_panic(expected = "a window never settles")]
+fn known_issue_a_retired_depots_last_window_does_not_settle_if_its_hub_failed_with_it() {
+    for phase in (0..30_000).step_by(5000) {
+        let mut world = running(plan());
+        let time = world.control.time(world.now);
+        put_query(&mut world, time, Question { bound: Bound::Absolute(40.0), ..count(30_000) });
+        world.run_for(60_000 + phase).unwrap();
+        play(&mut world, &[(Action::Unplug { node: DEPOT }, 3000), (Action::Kill { node: HOME }, 0)]);
+        play(&mut world, &[(Action::Start { node: HOME }, 25_000), (Action::Retire { node: DEPOT }, 60_000)]);
+        let rows = all_rows(&mut world, 1);
+        assert!(
+            rows.iter().all(|row| row.settled || row.lacks.is_empty() || row.window > Some(now(&world) - 50_000)),
+            "a window never settles"
+        );
+    }
+}

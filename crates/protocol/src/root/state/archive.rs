@@ -41,7 +41,11 @@ impl State {
         let (cursor, entry) = (self.cursor(depot), &self.catalog.depots[depot as usize]);
         if cursor.archival.is_on && cursor.archival.to < cursor.time && !self.is_replaying_older {
             let sensors = entry.sensors.iter().map(|sensor| sensor.name.clone()).collect();
-            self.tell(hub, RootToHub::Drain(Box::new(Drain { name: entry.name.clone(), depot, cursor, sensors })));
+            let past = self.past(depot).filter(|_| cursor.is_at_floor()).map(|it| it.without_long_tallies().into());
+            self.tell(
+                hub,
+                RootToHub::Drain(Box::new(Drain { name: entry.name.clone(), depot, cursor, sensors, past })),
+            );
         }
     }
 

@@ -94,7 +94,7 @@ impl State {
     }
 
     /// What a depot needs to start afresh, once its cursor can no longer move.
-    fn past(&self, depot: DepotId) -> Option<Arc<Past>> {
+    pub(super) fn past(&self, depot: DepotId) -> Option<Arc<Past>> {
         let Depot { reported, chronicle, .. } = &self.depots[depot as usize];
         let is_needed = reported.cursor.is_at_floor() || self.departing.contains(&depot);
         is_needed.then(|| chronicle.ending_at(reported.cursor, &reported.lasts).into())
