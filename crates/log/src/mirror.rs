@@ -42,9 +42,9 @@ impl Mirror {
         Ok(mirror)
     }
 
-    pub fn append(mut self, disk: &dyn Disk, offset: usize, frame: &[u8]) -> Option<Mirror> {
+    pub fn append(mut self, offset: usize, frame: &[u8]) -> Option<Mirror> {
         self.is_synced = false;
-        self.file.write(offset, frame).inspect_err(|_| drop(vouch_for_none(disk))).ok().map(|()| self)
+        self.file.write(offset, frame).ok().map(|()| self)
     }
 
     pub fn synced(mut self, disk: &dyn Disk) -> Option<Mirror> {
@@ -57,7 +57,7 @@ fn voucher(disk: &dyn Disk, number: u64) -> Option<String> {
     Some(format!("{number:010}.{}{WHOLE}", disk.machine_boot()?))
 }
 
-fn vouch_for_none(disk: &dyn Disk) -> io::Result<()> {
+pub fn vouch_for_none(disk: &dyn Disk) -> io::Result<()> {
     disk.list()?.iter().filter(|name| name.ends_with(WHOLE)).try_for_each(|name| disk.remove(name))
 }
 

@@ -73,21 +73,45 @@ struct Active {
     end: usize,
     /// Whether there may be bytes past `end`.
     dirty: bool,
+    /// The last frame, if it may be only in the kernel's cache and there has been no room to write it again.
+    unsure: Vec<u8>,
     mirror: Option<Mirror>,
+    /// Whether some file may still say that its mirror has every frame.
+    may_be_vouched_for: bool,
 }
 
 impl Active {
     fn append(&mut self, disk: &dyn Disk, payload: &[u8]) -> io::Result<()> {
-        self.clean()?;
+        self.make_sure()?;
         let frame = frame::encode(self.salt, self.end, payload);
-        if let Err(error) = self.file.write(self.end, &frame).and_then(|()| self.file.sync()) {
+        let written = self.file.write(self.end, &frame).and_then(|()| self.file.sync());
+        if let Err(error) = written.and_then(|()| self.mirror(disk, &frame)) {
             self.dirty = true;
             // If this fails too, the next append tries again.
             drop(self.clean());
             return Err(error);
         }
-        self.mirror = self.mirror.take().and_then(|mirror| mirror.append(disk, self.end, &frame));
         self.end += frame.len();
+        Ok(())
+    }
+
+    /// A frame can do without its mirror, but not while that passes for whole: a start would take it for a torn write.
+    fn mirror(&mut self, disk: &dyn Disk, frame: &[u8]) -> io::Result<()> {
+        self.mirror = self.mirror.take().and_then(|mirror| mirror.append(self.end, frame));
+        if self.mirror.is_none() && self.may_be_vouched_for {
+            mirror::vouch_for_none(disk)?;
+            self.may_be_vouched_for = false;
+        }
+        Ok(())
+    }
+
+    /// Comes before anything follows the last frame, which a hole in its place would take with it.
+    fn make_sure(&mut self) -> io::Result<()> {
+        self.clean()?;
+        if !self.unsure.is_empty() {
+            self.file.write(self.end - self.unsure.len(), &self.unsure).and_then(|()| self.file.sync())?;
+            self.unsure = Vec::new();
+        }
         Ok(())
     }
 
@@ -125,6 +149,7 @@ impl DiskLog {
             let number = segments.end - 1;
             let contents = crate::segment::read_file(&**disk, number, active.end);
             active.mirror = contents.and_then(|contents| Mirror::start(&**disk, number, &contents)).ok();
+            active.may_be_vouched_for = true;
         }
         self.length = self.length.take().or_else(|| Length::open(&**disk).ok());
         self.note_length();
@@ -330,7 +355,7 @@ impl DiskLog {
 
     fn start_segment(&mut self, boot: u64) -> io::Result<Active> {
         // A failed attempt may leave the new segment behind, so the old one is never written again.
-        self.active.iter_mut().try_for_each(Active::clean)?;
+        self.active.iter_mut().try_for_each(Active::make_sure)?;
         self.harden();
         self.active = None;
         let Reader { disk, segments, end } = &mut self.synced;
@@ -343,7 +368,8 @@ impl DiskLog {
         let file = disk.open(&name)?;
         segments.end += 1;
         let mirror = self.reserve.as_ref().and_then(|_| Mirror::start(&**disk, number, &head).ok());
-        Ok(Active { file, salt, start: head.len(), end: head.len(), dirty: false, mirror })
+        let (start, unsure) = (head.len(), Vec::new());
+        Ok(Active { file, salt, start, end: start, dirty: false, unsure, mirror, may_be_vouched_for: true })
     }
 
     /// Compresses the segment that just filled, or two older ones if that has been failing. A segment is as safe
@@ -382,7 +408,7 @@ fn resume(disk: &dyn Disk, number: u64) -> io::Result<(Option<Active>, Checkpoin
     }
     // The last frame may be whole only in the kernel's cache, and if its sync failed no later sync will write it. It
     // is about to be relied on, so the segment is written afresh. With no room for that, it is written where it lies.
-    let good = &segment.bytes()[..end];
+    let (good, mut unsure) = (&segment.bytes()[..end], Vec::new());
     match folder::replace(disk, &name, good).or_else(|error| match error.kind() {
         io::ErrorKind::StorageFull => folder::write_over(disk, &name, &good[..start], good),
         _ => Err(error),
@@ -390,15 +416,20 @@ fn resume(disk: &dyn Disk, number: u64) -> io::Result<(Option<Active>, Checkpoin
         Err(error) if error.kind() != io::ErrorKind::StorageFull => return Err(error),
         // Even that may need room. A frame that a whole mirror lacks was never synced, so nobody was told of it.
         Err(_) => {
-            let is_last_frame = |&at: &usize| frame::decode(segment.head.salt, good, at).is_ok_and(|it| it.1 == end);
-            if let Some(length) = mirror::whole_length(disk, number).filter(is_last_frame) {
-                folder::write_over(disk, &name, good, &good[..length])?;
-                return resume(disk, number);
+            let next = |&at: &usize| Some(frame::decode(segment.head.salt, good, at).ok()?.1).filter(|&it| it < end);
+            let last_frame = std::iter::successors(Some(start), next).last().unwrap_or(start);
+            match mirror::whole_length(disk, number) {
+                Some(length) if length == last_frame => {
+                    folder::write_over(disk, &name, good, &good[..length])?;
+                    return resume(disk, number);
+                }
+                _ => unsure = good[last_frame..].to_vec(),
             }
         }
         Ok(()) => {}
     }
-    let mut active = Active { file: disk.open(&name)?, salt: segment.head.salt, start, end, dirty: true, mirror: None };
+    let (file, salt) = (disk.open(&name)?, segment.head.salt);
+    let mut active = Active { file, salt, start, end, dirty: true, unsure, mirror: None, may_be_vouched_for: true };
     active.clean()?;
     Ok((Some(active), checkpoint))
 }

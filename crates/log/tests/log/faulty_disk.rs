@@ -207,7 +207,10 @@ impl DiskFile for File {
         let inode = &mut state.inodes[self.inode];
         assert!(offset == length || (offset < length && may_write_over), "with room, the log only ever appends");
         inode.cached.splice(offset..length.min(offset + len), bytes[..len].iter().copied());
-        inode.touch(if len == 0 { length } else { offset });
+        // Writing what the disk has already puts it at no more risk than an append puts the rest of its block.
+        let durable = inode.durable.iter().take(length).skip(offset);
+        let same = durable.zip(&bytes[..len]).take_while(|(old, new)| old == new).count();
+        inode.touch(if same == len { length } else { offset + same });
         outcome
     }
 

@@ -105,3 +105,14 @@ fn a_seal_that_needs_no_room_outlasts_a_power_cut() {
     assert_eq!(read(&mut open(&disk).unwrap()).len(), 84);
     assert!(disk.files().keys().all(|name| !name.starts_with("sealed")));
 }
+
+#[test]
+fn a_disk_that_something_else_keeps_full_takes_readings_again_once_it_is_trimmed() {
+    let disk = FaultyDisk::default();
+    let mut log = sample(&disk, 1000);
+    let time = (1001..).find(|&time| (fill(&disk), append(&mut log, time, 7).is_err()).1).unwrap();
+    assert_eq!(named(&disk.files(), ".copy"), [""; 0]);
+    fill(&disk);
+    log.seal_without_room(time).and_then(|()| log.trim(time)).unwrap();
+    append(&mut log, time + 1, 7).unwrap();
+}

@@ -2,6 +2,7 @@
 
 mod compression;
 mod copies;
+mod crashes;
 mod damage;
 mod faults;
 mod faulty_disk;
