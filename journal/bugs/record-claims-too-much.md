@@ -20,6 +20,4 @@ in `report/figures.rs`.
 **Cost.** A report reads up to an hour more, or two periods. The time from a new disk's start to its first reading is called lost,
 though nothing was logged in it. No format changes.
 
-**Still open.** A loss is known only by log time. If the lost readings had been uploaded late, their own time shows as a gap only if
-the wait is long enough, and neither `record` nor the history flags that period. A merged object does not say when each
-reading was logged, and a new disk does not know what the old one held. `known_issue_a_late_upload_that_was_lost_is_no_doubt_at_its_own_time` shows it.
+A loss of readings that had been uploaded late has [a fix of its own](late-upload-lost.md).

@@ -1,18 +1,36 @@
 //! When the archive cannot vouch for a sensor. It knows that only by log time, which is the readings' own unless they came late.
+//! What was lost of a late upload is newer than all that its sensor had logged before.
 
 use tiertrack_series::Ranges;
 
 use crate::Selection;
+use crate::names::segment;
 
 /// Within a selection's period.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Doubts {
     /// A depot lost what it logged then, before that was archived.
     pub lost: Ranges,
+    /// Readings of these times were lost too, if they had come late. See [`Selection::with_later_losses`].
+    pub lost_if_late: Ranges,
     /// No object accounts for these times.
     pub missing: Ranges,
     /// Nor does any for what the sensor's last depot logged after this. It is not archived yet, or is missing.
     pub reach: i64,
+}
+
+impl Doubts {
+    /// Whether a late upload may have left a gap among readings of these times, which are in order. It goes by their usual wait.
+    pub fn may_lack_late_upload(&self, times: &[i64]) -> bool {
+        self.lost_if_late.iter().any(|(after, to)| {
+            let times = &times[times.partition_point(|&it| it <= after)..times.partition_point(|&it| it <= to)];
+            let Some((first, last)) = times.first().zip(times.last()) else { return true };
+            let mut waits = Vec::from_iter(times.windows(2).map(|pair| pair[1] - pair[0]));
+            waits.sort_unstable();
+            let usual = waits.get(waits.len().saturating_sub(1) / 2).copied().unwrap_or(0);
+            waits.into_iter().chain([first - after, to - last]).any(|wait| wait > 2 * usual + 10_000)
+        })
+    }
 }
 
 impl Selection {
@@ -20,6 +38,8 @@ impl Selection {
     pub fn doubts(&self, sensor: &str) -> Doubts {
         let (stays, start, end) = (self.stays(sensor), self.period.start - 1, self.period.end - 1);
         let (mut lost, mut missing, mut reach) = (Ranges::default(), Ranges::default(), None::<i64>);
+        let (mut lost_if_late, reached) = (Ranges::default(), self.reached.get(&segment(sensor)));
+        let reached_by = |time| reached.into_iter().flatten().filter(|it| it.0 <= time).map(|it| it.1).max();
         for (depot, coverage) in self.coverage_of(sensor) {
             // A depot that has none of its readings here may have had it before the others.
             let (first, last) = stays.get(depot).copied().unwrap_or((i64::MIN, i64::MIN));
@@ -29,10 +49,14 @@ impl Selection {
             let (all, known_to) = (coverage.all(), coverage.known_to());
             let due = if left.is_some() { stay.clone() } else { stay.within(&Ranges::of(-1, known_to)) };
             (lost, missing) = (lost.union(&coverage.lost.within(&stay)), missing.union(&due.without(&all)));
+            let mut with_later = coverage.clone();
+            self.later_coverage.get(depot).into_iter().for_each(|later| with_later.add(later));
+            let before = with_later.lost.iter().map(|(after, _)| (reached_by(after).unwrap_or(-1), after));
+            lost_if_late = lost_if_late.union(&Ranges::from_iter(before).within(&stay));
             if left.is_none() {
                 reach = Some(reach.map_or(known_to, |other| other.min(known_to)));
             }
         }
-        Doubts { lost, missing, reach: reach.unwrap_or(-1) }
+        Doubts { lost, lost_if_late, missing, reach: reach.unwrap_or(-1) }
     }
 }

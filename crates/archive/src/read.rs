@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use object_store::ObjectMeta;
 use object_store::path::Path;
@@ -39,6 +40,11 @@ pub struct Selection {
     depots: BTreeMap<String, BTreeSet<String>>,
     sources: BTreeMap<String, Vec<Arc<Source>>>,
     coverage: BTreeMap<String, Coverage>,
+    /// For each sensor's segment, pairs of a log time and a time that its readings had reached by then.
+    pub(crate) reached: BTreeMap<String, Vec<(i64, i64)>>,
+    /// The objects that were logged after the period, and by depot what those that have been opened account for.
+    later: Vec<(ObjectMeta, Name)>,
+    pub(crate) later_coverage: BTreeMap<String, Coverage>,
 }
 
 struct Source {
@@ -54,14 +60,16 @@ struct Opened {
     covered: Vec<(String, Coverage)>,
     /// The wanted sensors that it has at any time, each with its depot, as segments.
     named: Vec<(String, String)>,
+    reached: Vec<(String, (i64, i64))>,
 }
 
 impl Archive {
     /// It fails if an object that might hold such readings is damaged.
     pub async fn select(&self, wanted: Wanted, period: Range<i64>) -> Result<Selection> {
         self.check_folder()?;
-        let (depots, sources, coverage) = Default::default();
-        let mut selection = Selection { archive: self.clone(), wanted, period, depots, sources, coverage };
+        let (archive, (depots, sources, coverage, reached, later, later_coverage)) = (self.clone(), Default::default());
+        let mut selection =
+            Selection { archive, wanted, period, depots, sources, coverage, reached, later, later_coverage };
         selection.search(vec![INCOMING.into()], true, true).await?;
         let depots: BTreeSet<String> = match &selection.wanted {
             Wanted::Depot(depot) => [segment(depot)].into(),
@@ -102,6 +110,29 @@ impl Archive {
 }
 
 impl Selection {
+    /// Looks for losses after the period, since they may have been late uploads of it. A sensor's times rise, so it stops
+    /// where each has read past the period. It passes over objects that cannot be read.
+    pub async fn with_later_losses(mut self) -> Selection {
+        let mut later = std::mem::take(&mut self.later);
+        later.sort_by_key(|(_, name)| *name.logged.start());
+        let mut rest = &later[..];
+        while let Some((_, next)) = rest.first() {
+            let is_past = |&(by, time): &(i64, i64)| by < *next.logged.start() && time >= self.period.end - 1;
+            if self.depots.keys().all(|it| self.reached.get(it).is_some_and(|it| it.iter().any(is_past))) {
+                break;
+            }
+            let some = rest.split_off(..rest.len().min(REQUESTS)).unwrap_or_default();
+            for opened in join_all(some.iter().map(|(meta, _)| self.open(meta, false))).await.into_iter().flatten() {
+                opened.reached.into_iter().for_each(|(sensor, it)| self.reached.entry(sensor).or_default().push(it));
+                opened
+                    .covered
+                    .into_iter()
+                    .for_each(|(depot, it)| self.later_coverage.entry(depot).or_default().add(&it));
+            }
+        }
+        self
+    }
+
     /// The sensors that may have readings in the period.
     pub fn sensors(&self) -> impl Iterator<Item = &str> {
         self.sources.keys().map(String::as_str)
@@ -180,25 +211,30 @@ impl Selection {
     /// Opens the objects that touch the period, or else just the others.
     async fn search(&mut self, folders: Vec<Path>, may_vanish: bool, in_period: bool) -> Result<()> {
         let lists = stream::iter(folders).map(|folder| self.archive.objects(folder));
-        let mut objects: Vec<(ObjectMeta, Name)> = lists.buffer_unordered(REQUESTS).try_concat().await?;
+        let objects: Vec<(ObjectMeta, Name)> = lists.buffer_unordered(REQUESTS).try_concat().await?;
         let touches = |times: &std::ops::RangeInclusive<i64>| self.touches(*times.start(), *times.end());
-        objects.retain(|(_, name)| (touches(&name.read) || touches(&name.logged)) == in_period);
+        let (objects, others): (Vec<_>, Vec<_>) =
+            objects.into_iter().partition(|(_, name)| (touches(&name.read) || touches(&name.logged)) == in_period);
+        let end = self.period.end;
+        self.later.extend(others.into_iter().filter(|(_, name)| in_period && *name.logged.start() >= end));
 
         let (mut sources, mut coverage) = (Vec::new(), BTreeMap::<String, Coverage>::new());
-        let mut homes = BTreeSet::new();
+        let (mut homes, mut all_reached) = (BTreeSet::new(), Vec::new());
         let mut opened = stream::iter(&objects).map(|(meta, _)| self.open(meta, may_vanish)).buffered(REQUESTS);
         while let Some(outcome) = opened.next().await {
-            let Some(Opened { found, covered, named }) =
+            let Some(Opened { found, covered, named, reached }) =
                 (if may_vanish { unless_gone(outcome)? } else { Some(outcome?) })
             else {
                 continue;
             };
             homes.extend(named);
+            all_reached.extend(reached);
             sources.extend(found.into_iter().map(Arc::new));
             covered.into_iter().for_each(|(depot, covered)| coverage.entry(depot).or_default().add(&covered));
         }
         drop(opened);
         coverage.into_iter().for_each(|(depot, covered)| self.coverage.entry(depot).or_default().add(&covered));
+        all_reached.into_iter().for_each(|(sensor, it)| self.reached.entry(sensor).or_default().push(it));
         for (sensor, depot) in homes {
             self.depots.entry(sensor).or_default().insert(depot);
         }
@@ -212,12 +248,13 @@ impl Selection {
 
     async fn open(&self, meta: &ObjectMeta, fetch_now: bool) -> Result<Opened> {
         let (sections, start) = self.archive.get_index(meta).await?;
-        let (mut sources, mut coverage, mut named) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut sources, mut coverage, mut named, mut reached) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         for section in
             sections.into_iter().filter(|section| self.wanted.has_depot(&section.depot) && !section.is_forged)
         {
             for block in section.blocks {
                 let wanted = block.sensors.iter().filter(|sensor| self.wanted.has_sensor(sensor));
+                reached.extend(wanted.clone().map(|it| (segment(it), (section.coverage.known_to(), block.first))));
                 named.extend(wanted.map(|sensor| (segment(sensor), segment(&section.depot))));
                 if self.touches(block.first, block.last) && block.sensors.iter().any(|it| self.wanted.has_sensor(it)) {
                     let bytes = match block.within(&start) {
@@ -231,7 +268,7 @@ impl Selection {
             }
             coverage.push((section.depot, section.coverage));
         }
-        Ok(Opened { found: sources, covered: coverage, named })
+        Ok(Opened { found: sources, covered: coverage, named, reached })
     }
 
     fn touches(&self, first: i64, last: i64) -> bool {

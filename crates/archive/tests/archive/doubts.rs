@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use tiertrack_archive::{Archive, Doubts, Ranges, Wanted};
 
-use crate::{HOUR, START, in_folder, upload};
+use crate::{HOUR, START, in_folder, readings, upload};
 
 fn hours(after: i64, to: i64) -> Ranges {
     Ranges::of(START + after * HOUR, START + to * HOUR)
@@ -12,7 +12,7 @@ fn hours(after: i64, to: i64) -> Ranges {
 
 async fn doubts(archive: &Archive, period: Range<i64>) -> Doubts {
     let period = START + period.start * HOUR + 1..START + period.end * HOUR + 1;
-    archive.select(Wanted::Sensors(["a".into()].into()), period).await.unwrap().doubts("a")
+    archive.select(Wanted::Sensors(["a".into()].into()), period).await.unwrap().with_later_losses().await.doubts("a")
 }
 
 #[tokio::test]
@@ -37,13 +37,13 @@ async fn a_depot_casts_no_doubt_on_a_sensor_that_is_reading_at_another() {
     archive.store("h1", uploads).await.unwrap();
     // Its first depot has not archived the hour before the move.
     let missing = Ranges::of(START + 2 * HOUR, START + 3 * HOUR + 60_000);
-    assert_eq!(doubts(&archive, 0..6).await, Doubts { lost: Ranges::default(), missing, reach: START + 6 * HOUR });
+    let (lost, lost_if_late) = Default::default();
+    assert_eq!(doubts(&archive, 0..6).await, Doubts { lost, lost_if_late, missing, reach: START + 6 * HOUR });
 }
 
-/// A known issue. An object says when a loss was logged, and not which times its readings had.
+/// An object says when a loss was logged, and not which times its readings had.
 #[tokio::test]
-#[should_panic(expected = "the second hour is in no doubt")]
-async fn known_issue_a_late_upload_that_was_lost_is_no_doubt_at_its_own_time() {
+async fn a_late_upload_that_was_lost_is_a_doubt_at_its_own_time() {
     let folder = tempfile::tempdir().unwrap();
     let archive = in_folder(folder.path());
     // Three hours were uploaded a day late, and the depot lost the second.
@@ -52,7 +52,24 @@ async fn known_issue_a_late_upload_that_was_lost_is_no_doubt_at_its_own_time() {
     uploads[1].piece.lost = hours(25, 26);
     (uploads[2].piece.after, uploads[2].piece.to) = (START + 26 * HOUR, START + 27 * HOUR);
     archive.store("h1", uploads).await.unwrap();
-    assert!(!doubts(&archive, 0..3).await.lost.is_empty(), "the second hour is in no doubt");
+    for (period, is_in_doubt) in [(0..3, true), (1..2, true), (0..1, false), (2..3, false)] {
+        let kept = period.clone().filter(|&hour| hour != 1).flat_map(|hour| readings("a", hour));
+        let times = Vec::from_iter(kept.map(|point| point.time));
+        assert_eq!(doubts(&archive, period.clone()).await.may_lack_late_upload(&times), is_in_doubt, "{period:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_later_loss_casts_no_doubt_on_a_period_that_its_sensor_had_read_past() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = in_folder(folder.path());
+    let mut loss = upload("d1", &[], 3..4);
+    loss.piece.lost = hours(3, 4);
+    for upload in [upload("d1", &["a"], 0..1), upload("d1", &[], 1..2), upload("d1", &["a"], 2..3), loss] {
+        archive.store("h1", vec![upload]).await.unwrap();
+    }
+    assert!(doubts(&archive, 0..2).await.lost_if_late.is_empty());
+    assert!(!doubts(&archive, 0..3).await.lost_if_late.is_empty());
 }
 
 #[tokio::test]

@@ -75,6 +75,26 @@ fn what_a_lost_disk_logged_during_an_outage_is_shown_as_lost() {
 }
 
 #[test]
+fn a_late_upload_that_was_lost_is_shown_at_its_own_time() {
+    let mut network = Network::start_with(write_fleet, &QUICK);
+    let (relays, start) = (network.relay("d1", ["h1", "h2"]), now() - 300 * MINUTE);
+    let logged_at = send(&network, "d1", "t1", start, 4.0)["logged_at"].as_i64().unwrap();
+    await_past(&network, "d1", "archived_to", logged_at);
+    relays.iter().for_each(|relay| relay.set(Flow::Cut));
+    assert_eq!(send(&network, "d1", "t1", start + 90 * MINUTE, 25.0)["accepted"], 1);
+    network.wipe("d1");
+    relays.iter().for_each(|relay| relay.set(Flow::Open));
+    network.restart("d1");
+    network.await_ready("d1");
+    archived(&network, "d1", "t1");
+
+    let end = start + 120 * MINUTE;
+    assert!(report(&network, "t1", start, end).contains("unless it came late"));
+    assert!(remarks(&network, "t1", start, end).contains("may have been uploaded late"));
+    assert_eq!(history(&network, "t1", start, end)["incomplete"], true);
+}
+
+#[test]
 fn an_object_that_is_missing_at_the_start_of_a_period_is_named() {
     let mut network = Network::start_with(write_fleet, &QUICK);
     let [(first, _), (time, logged_at), (last, _)] = [(); 3].map(|()| archived(&network, "d3", "t3"));

@@ -8,7 +8,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use tiertrack_archive::{Archive, Compactor, Doubts, Error, Location, Stored, Upload, Wanted};
+use tiertrack_archive::{Archive, Compactor, Error, Location, Stored, Upload, Wanted};
 use tiertrack_protocol::hub::{ArchiveReply, ArchiveRequest, Recorded};
 use tiertrack_protocol::inquiry::Stretches;
 use tiertrack_protocol::timing::SECOND_ARCHIVE_OFFER;
@@ -138,12 +138,15 @@ impl Worker {
     async fn history(&self, sensor: &str, mut stretches: Stretches) -> tiertrack_archive::Result<Recorded> {
         let selection =
             self.checked().await?.select(Wanted::Sensors([sensor.into()].into()), stretches.period()).await?;
+        let selection = selection.with_later_losses().await;
         let mut readings = pin!(selection.unsorted(sensor));
         while let Some(points) = readings.try_next().await? {
             points.into_iter().for_each(|point| stretches.add(point.time, point.value));
         }
-        let Doubts { lost, missing, reach } = selection.doubts(sensor);
-        Ok(Recorded { samples: stretches.samples().collect(), lacks_some: !lost.union(&missing).is_empty(), reach })
+        let (doubts, samples) = (selection.doubts(sensor), Vec::from_iter(stretches.samples()));
+        let lacks_some = !doubts.lost.union(&doubts.missing).is_empty()
+            || doubts.may_lack_late_upload(&Vec::from_iter(samples.iter().map(|it| it.time)));
+        Ok(Recorded { samples, lacks_some, reach: doubts.reach })
     }
 
     /// Never ends. It starts by counting what earlier runs left, or a hub that restarts often would never merge.

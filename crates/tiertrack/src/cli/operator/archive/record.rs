@@ -24,11 +24,15 @@ pub fn run(Args { sensor, archive, period }: Args) -> anyhow::Result<()> {
     block_on(async {
         let wanted = Wanted::Sensors([sensor.clone()].into());
         let selection = Archive::open(&archive.archive)?.select(wanted, period.clone()).await?;
+        let selection = selection.with_later_losses().await;
+        let (doubts, mut doubted) = (selection.doubts(&sensor), Vec::new());
+        let (after, to) = doubts.lost_if_late.span().unwrap_or_default();
         let mut out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
         writeln!(out, "time,value")?;
         let (mut readings, mut is_empty) = (pin!(selection.readings(&sensor)), true);
         while let Some(points) = readings.try_next().await? {
             is_empty &= points.is_empty();
+            doubted.extend(points.iter().map(|point| point.time).filter(|time| (after + 1..=to).contains(time)));
             for Point { time, value } in points {
                 writeln!(out, "{},{}", Rfc3339(time), Thousandths(value))?;
             }
@@ -40,6 +44,9 @@ pub fn run(Args { sensor, archive, period }: Args) -> anyhow::Result<()> {
         }
         if selection.coverage_of(&sensor).next().is_none() {
             eprintln!("It has none at any other time either, so it cannot tell whether some were lost.");
+        }
+        if doubts.may_lack_late_upload(&doubted) {
+            eprintln!("Readings {} may have been uploaded late, in a stretch that is lost.", stretch((after, to)));
         }
         let period = Ranges::of(period.start - 1, period.end - 1);
         for (depot, coverage) in selection.coverage_of(&sensor) {

@@ -101,6 +101,7 @@ fn section(section: &Section) -> Markup {
                             td { @match cause {
                                 Cause::NothingLogged => "The depot logged nothing from it at that time.",
                                 Cause::Lost => "The depot's log was lost for some or all of it.",
+                                Cause::LostIfLate => "The depot logged nothing of that time, unless it came late, in a stretch that was lost.",
                                 Cause::NotArchived => "Some or all of it is not archived yet, or is missing.",
                             } }
                         }

@@ -74,6 +74,7 @@ struct Section {
 enum Cause {
     NothingLogged,
     Lost,
+    LostIfLate,
     NotArchived,
 }
 
@@ -102,6 +103,7 @@ pub fn run(Args { subject, archive, period, gap, output, client }: Args) -> anyh
     let waiting = spinner("Reading the archive");
     let mut report = block_on(async {
         let (selection, sensors) = subject.select(&Archive::open(&archive.archive)?, asked.clone(), gap).await?;
+        let selection = selection.with_later_losses().await;
         let start = period.from.or(selection.first_time());
         let period = start.context("the archive has no such readings; give --from to report that as a gap")?..asked.end;
         let mut sections = Vec::new();
@@ -138,7 +140,7 @@ async fn section(
         first.extend(points);
     }
     let usual = sensor.period.or_else(|| usual_wait(&first[..first.len().min(READINGS_TO_GUESS_FROM)]));
-    let Doubts { lost, missing, reach } = selection.doubts(&name);
+    let Doubts { lost, lost_if_late, missing, reach } = selection.doubts(&name);
     let missing = missing.union(&Ranges::of(reach, Time::MAX));
     let mut figures = Figures::new(period, sensor.limits, gap.unwrap_or(longest_wait(usual)), &lost.union(&missing));
     first.into_iter().for_each(|point| figures.add(point));
@@ -150,6 +152,7 @@ async fn section(
     let cause = |gap: &Range<Time>| match Ranges::of(gap.start, gap.end) {
         gap if !gap.within(&lost).is_empty() => Cause::Lost,
         gap if !gap.within(&missing).is_empty() => Cause::NotArchived,
+        gap if !gap.within(&lost_if_late).is_empty() => Cause::LostIfLate,
         _ => Cause::NothingLogged,
     };
     let depots = selection.depots_of(&name).into_iter().map(String::from).collect();
