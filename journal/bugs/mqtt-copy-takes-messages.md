@@ -14,6 +14,12 @@ connection under another name, and counts the next only if that connection outla
 the broker drops them, and so must one whose card has been moved to another machine. The spare has the same bytes as either, and nobody to ask. What it took is in its log. At QoS 0, it also takes what is
 published in the second of each trial.
 
+A session of its own for a machine that the disk has not run on would leave the depot's alone. But a moved card with no hub would then get nothing of what was queued for it, and by the time that a hub let it, those readings would be
+too old, while the broker dropped all after its first 1,000. That loses readings for good, where the spare's log at least has them.
+
+**Found in review.** When the broker hung up in a trial, the messages at QoS 0 were logged, since they never come again. An earlier one at QoS 1 for the same sensor was then too old when it did come. It is now logged first, without an
+acknowledgement. The test is `a_message_at_qos_0_does_not_overtake_one_that_is_held_when_the_broker_hangs_up`.
+
 **Tests.** `a_depot_with_no_hub_acknowledges_nothing_until_it_has_kept_the_session_for_a_while`, `another_client_that_keeps_taking_the_depots_session_is_reported` and
 `a_proxy_that_hangs_up_on_every_connection_is_not_taken_for_a_copy`.
 

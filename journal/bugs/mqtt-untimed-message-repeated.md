@@ -18,6 +18,11 @@ checksum of its bytes (`mqtt/redeliveries.rs`). A message that is marked as a re
 The test is `a_message_without_a_time_counts_once_though_the_broker_sends_it_again`. It costs two syncs and a ping for each group of such messages.
 
 A broker that uses an id again at once could still have a new message taken for a repeat: one with the same bytes, lost in flight before that ping was answered. Mosquitto goes round all 65,535 ids.
+The depot receives the same bytes whether its acknowledgement was lost or the next message was, so it cannot tell. But it notices such a broker, and from then on keeps each presumed repeat as a dead letter, which raises
+`rejecting`. The test is `a_repeat_that_may_be_a_new_message_is_kept_as_a_dead_letter`.
+
+**Behind a large message,** a tester found, five repeats counted again. A message of over 128 KiB lost its mark as a repeat when it was cut short, and so passed for the first new one, which ends the records. It keeps the
+mark now, and is no dead letter if its topic is ignored. The test is `a_repeat_is_known_behind_one_that_is_too_large`.
 
 **No fix is possible for a sender's own repeats.** `t1 value=4`, posted twice, is byte for byte what a sensor sends when it reads 4 twice, and a counter of pulses sends nothing else. Any rule that drops
 the repeat drops that reading too.

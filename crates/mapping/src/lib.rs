@@ -20,7 +20,7 @@ use self::path::Path;
 pub use self::scalar::BadReading;
 use self::template::Template;
 use self::topic::Pattern;
-pub use self::topic::{Captures, without_overlap};
+pub use self::topic::{Captures, includes, joined, without_overlap};
 
 /// One table of `mappings.toml`, with its preset filled in.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -66,7 +66,35 @@ pub fn without_overlap(filters: impl IntoIterator<Item = String>) -> Vec<String>
     all.iter().filter(|&own| !all.iter().any(|other| other != own && includes(other, own))).cloned().collect()
 }
 
-fn includes(wide: &str, narrow: &str) -> bool {
+/// Likewise, with a wider filter in place of any two that share some topics, unless that would bring nearly all that a broker has.
+pub fn joined(filters: impl IntoIterator<Item = String>) -> Vec<String> {
+    let mut all = without_overlap(filters);
+    while let Some(wider) = (1..all.len()).find_map(|end| all[..end].iter().find_map(|it| join(it, &all[end]))) {
+        all = without_overlap(all.into_iter().chain([wider]));
+    }
+    all
+}
+
+fn join(one: &str, other: &str) -> Option<String> {
+    if one.starts_with('$') != other.starts_with('$') {
+        return None;
+    }
+    let (mut one, mut other, mut levels) = (one.split('/'), other.split('/'), Vec::new());
+    loop {
+        match (one.next(), other.next()) {
+            (None, None) => return Some(levels.join("/")),
+            (Some("#"), _) | (_, Some("#")) => {
+                return levels.iter().any(|&level| level != "+").then(|| levels.join("/") + "/#");
+            }
+            (Some(one), Some(other)) if one == other => levels.push(one),
+            (Some("+"), Some(_)) | (Some(_), Some("+")) => levels.push("+"),
+            _ => return None,
+        }
+    }
+}
+
+/// Whether a filter matches a topic, or all that another filter does.
+pub fn includes(wide: &str, narrow: &str) -> bool {
     // A leading wildcard does not match a topic that starts with `$`.
     if wide.starts_with(['+', '#']) && narrow.starts_with('$') {
         return false;
@@ -101,5 +129,19 @@ mod tests {
     fn a_filter_that_another_includes_is_dropped() {
         let filters = ["a/b", "a/+", "a/+", "a/b/c", "x/#", "x/+/y", "x"].map(String::from);
         assert_eq!(without_overlap(filters), ["a/+", "a/b/c", "x/#"]);
+    }
+
+    #[test]
+    fn filters_that_share_some_topics_are_joined() {
+        let filters =
+            ["site/+/door", "site/dock/+", "site/a/b", "x/+/y/#", "x/z/+", "x/z", "$SYS/a/b/c/d", "+/+/b/c/d"];
+        assert_eq!(joined(filters.map(String::from)), ["$SYS/a/b/c/d", "+/+/b/c/d", "site/+/+", "x/+/+/#", "x/z"]);
+    }
+
+    #[test]
+    #[should_panic(expected = "a message may come twice")]
+    fn known_issue_filters_that_only_a_wildcard_for_all_topics_would_join_still_overlap() {
+        let filters = joined(["dock/#", "+/door"].map(String::from));
+        assert!(filters.iter().filter(|it| includes(it, "dock/door")).count() == 1, "a message may come twice");
     }
 }

@@ -448,6 +448,25 @@ fn a_depot_with_no_hub_acknowledges_nothing_until_it_has_kept_the_session_for_a_
     assert_eq!(logged(&network).len(), 2);
 }
 
+/// The broker sends only the first again, and that would then be too old.
+#[test]
+fn a_message_at_qos_0_does_not_overtake_one_that_is_held_when_the_broker_hangs_up() {
+    let mut network = Network::start();
+    ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
+    let listener = stand_in_for_broker(&mut network);
+    let payload = |n: i64| json!({"time": T + n, "value": n}).to_string();
+    let message = Publish { pkid: 1, ..Publish::new("readings/t1", QoS::AtLeastOnce, payload(1)) };
+    let mut stream = accept_session(&listener, &mut Vec::new());
+    send_packet(&mut stream, Packet::Publish(message.clone()));
+    send_packet(&mut stream, Packet::Publish(Publish::new("readings/t1", QoS::AtMostOnce, payload(2))));
+    stream.shutdown(Shutdown::Write).unwrap();
+    while next_packet(&mut stream).is_some() {}
+    let mut stream = accept_session(&listener, &mut Vec::new());
+    send_packet(&mut stream, Packet::Publish(Publish { dup: true, ..message }));
+    await_acknowledgement(&mut stream);
+    assert_eq!(logged(&network), [1, 2].map(|n| format!("t1,{},{n}", T + n)));
+}
+
 /// The acknowledgement is lost twice: once with the connection, and once with the depot.
 #[test]
 fn a_message_without_a_time_counts_once_though_the_broker_sends_it_again() {
@@ -464,6 +483,98 @@ fn a_message_without_a_time_counts_once_though_the_broker_sends_it_again() {
         }
     }
     assert_eq!(network.api("d1").get("/api/v1/mqtt/unusable").unwrap(), json!([]));
+}
+
+/// Zigbee2MQTT's list of devices is often that large, and its topic is ignored.
+#[test]
+fn a_repeat_is_known_behind_one_that_is_too_large() {
+    let mut network = Network::start_with(write_mapped_fleet, &["--no-sensors"]);
+    let listener = stand_in_for_broker(&mut network);
+    let messages =
+        [("zigbee2mqtt/bridge/devices", "x".repeat(200_000)), ("zigbee2mqtt/fridge", r#"{"temperature": 4}"#.into())];
+    for dup in [false, true] {
+        let mut stream = accept_session(&listener, &mut Vec::new());
+        for (pkid, (topic, payload)) in (1..).zip(messages.clone()) {
+            let message = Publish { pkid, dup, ..Publish::new(topic, QoS::AtLeastOnce, payload) };
+            send_packet(&mut stream, Packet::Publish(message));
+            await_acknowledgement(&mut stream);
+        }
+    }
+    assert_eq!((logged(&network).len(), network.api("d1").get("/api/v1/mqtt/unusable").unwrap()), (1, json!([])));
+}
+
+fn write_overlapping_mappings(folder: &std::path::Path) {
+    write_mapped_fleet(folder);
+    let values = "values = [{ path = 'value', sensor = 'fridge/temperature' }]";
+    let topics = [("a", "site/+room/door"), ("b", "site/dock/+what"), ("c", "plant/#device/state")];
+    let mappings = topics.map(|(name, topic)| format!("{name} = {{ topic = '{topic}', {values} }}\n"));
+    fs::write(folder.join("mappings.toml"), mappings.concat()).unwrap();
+}
+
+#[test]
+fn filters_that_overlap_are_joined_unless_the_broker_refuses_and_what_they_bring_besides_is_passed_over() {
+    let mut network = Network::start_with(write_overlapping_mappings, &["--no-sensors"]);
+    let listener = stand_in_for_broker(&mut network);
+    let mut stream = accept_session(&listener, &mut Vec::new());
+    let Some(Packet::Subscribe(request)) = next_packet(&mut stream) else { panic!("it does not subscribe") };
+    assert_eq!(Vec::from_iter(request.filters.iter().map(|it| &*it.path)), ["plant/#", "readings/#", "site/+/+"]);
+    // A SUBACK that refuses the last.
+    stream.write_all(&[0x90, 5, 0, request.pkid as u8, 1, 1, 0x80]).unwrap();
+    let request = std::iter::from_fn(|| next_packet(&mut stream)).find(|it| matches!(it, Packet::Subscribe(_)));
+    assert!(matches!(&request, Some(Packet::Subscribe(it)) if it.filters.len() == 4), "{request:?}");
+
+    for (pkid, topic) in (1..).zip(["site/a/t1", "plant/setpoint/t1", "plant/fridge/state"]) {
+        let payload = json!({"time": T, "value": pkid}).to_string();
+        send_packet(&mut stream, Packet::Publish(Publish { pkid, ..Publish::new(topic, QoS::AtLeastOnce, payload) }));
+        await_acknowledgement(&mut stream);
+    }
+    assert!(matches!(&logged(&network)[..], [only] if only.ends_with(",3")), "{:?}", logged(&network));
+    assert_eq!(network.api("d1").get("/api/v1/mqtt/unusable").unwrap(), json!([]));
+}
+
+#[test]
+fn a_retained_reading_is_logged_when_a_resumed_session_first_subscribes_to_it() {
+    let mut network = Network::start();
+    let mut broker = Mosquitto::start(&mut network, false);
+    let message = Publish::new("more/t1", QoS::AtLeastOnce, json!({"time": T, "value": 14}).to_string());
+    broker.send(Packet::Publish(Publish { pkid: 999, retain: true, ..message }));
+    broker.publish("readings/door1", json!({"time": T, "value": 1}));
+    until("the broker has both", || logged(&network).len() == 1);
+    network.node_mut("d1").command.push("--mqtt-topic=more/#".into());
+    network.restart("d1");
+    await_subscription(&network);
+    until("it is logged", || logged(&network).contains(&format!("t1,{T},14")));
+}
+
+/// The broker has had the acknowledgement, and uses the id again. The connection fails with that message and the ping's answer in it.
+#[test]
+#[should_panic(expected = "a new message is taken for a repeat")]
+fn known_issue_a_broker_that_reuses_an_id_at_once_can_have_a_new_message_taken_for_a_repeat() {
+    let mut network = Network::start_with(write_mapped_fleet, &["--no-sensors"]);
+    let listener = stand_in_for_broker(&mut network);
+    let message = Publish { pkid: 1, ..Publish::new("zigbee2mqtt/fridge", QoS::AtLeastOnce, r#"{"temperature": 4}"#) };
+    for dup in [false, true] {
+        let mut stream = accept_session(&listener, &mut Vec::new());
+        send_packet(&mut stream, Packet::Publish(Publish { dup, ..message.clone() }));
+        await_acknowledgement(&mut stream);
+    }
+    assert_eq!(logged(&network).len(), 2, "a new message is taken for a repeat");
+}
+
+#[test]
+fn a_repeat_that_may_be_a_new_message_is_kept_as_a_dead_letter() {
+    let mut network = Network::start_with(write_mapped_fleet, &["--no-sensors"]);
+    let listener = stand_in_for_broker(&mut network);
+    let message = Publish { pkid: 1, ..Publish::new("zigbee2mqtt/fridge", QoS::AtLeastOnce, r#"{"temperature": 4}"#) };
+    for dups in [&[false, false][..], &[true]] {
+        let mut stream = accept_session(&listener, &mut Vec::new());
+        for &dup in dups {
+            send_packet(&mut stream, Packet::Publish(Publish { dup, ..message.clone() }));
+            await_acknowledgement(&mut stream);
+        }
+    }
+    let letters = network.api("d1").get("/api/v1/mqtt/unusable").unwrap();
+    assert!(logged(&network).len() == 2 && letters.to_string().contains("may be new"), "{letters}");
 }
 
 #[test]

@@ -51,7 +51,8 @@ impl Decoder for Framing {
         let topic_length = start.get_u16().into();
         let topic = start.split_to(topic_length);
         let (qos, pkid) = if kind & 0b110 == 0 { (QoS::AtMostOnce, 0) } else { (QoS::AtLeastOnce, start.get_u16()) };
-        Ok(Some(Frame::Oversized(Publish { dup: false, qos, retain: kind & 1 == 1, topic, pkid, payload: start })))
+        let (dup, retain) = (kind & 0b1000 != 0, kind & 1 != 0);
+        Ok(Some(Frame::Oversized(Publish { dup, qos, retain, topic, pkid, payload: start })))
     }
 }
 

@@ -64,7 +64,8 @@ pub fn subscribe(
     data: &Path,
 ) -> std::io::Result<impl Future<Output = ()> + use<>> {
     let (spools, redeliveries) = (Spool::open_all(data)?, Redeliveries::open(data));
-    let store = Store { task: task.clone(), dead_letters, spools, redeliveries, unkept: Vec::new(), listed: None };
+    let (topics, unkept) = (broker.topics.clone(), Vec::new());
+    let store = Store { task: task.clone(), topics, dead_letters, spools, redeliveries, unkept, listed: None };
     let subscriptions = Subscriptions::new(broker.topics.clone(), data);
     Ok(keep_connected(broker, task, store, subscriptions))
 }
@@ -88,11 +89,7 @@ async fn keep_connected(broker: Broker, task: Handle, mut store: Store, mut subs
             tracing::warn!(broker = broker.address, "MQTT: {complaint}; trying again");
         }
         last_complaint = complaint;
-        // The broker sends these to nobody again.
-        for mut messages in held {
-            messages.retain(|(message, _)| message.qos == QoS::AtMostOnce);
-            drop(store.take(messages).await);
-        }
+        drop(store.take_unrepeated(held).await);
         let is_alone = outlasts_retry(bystander).await;
         let must_give_way = takeovers.ended(Instant::now(), is_alone && error.is::<HungUp>());
         if takeovers.are_too_many() {
@@ -124,7 +121,7 @@ async fn session(
     let (mut connection, resumed) =
         timeout(KEEP_ALIVE, broker.connect(task.log_time())).await.context("no answer")??;
     let (mut ping_at, mut heard) = (Instant::now() + KEEP_ALIVE / 2, true);
-    subscriptions.reconnected();
+    subscriptions.reconnected(resumed);
     store.redeliveries.connected(resumed);
     takeovers.connected(Instant::now());
     let (mut replies, mut spool_at) = (Vec::new(), Instant::now());
@@ -155,14 +152,15 @@ async fn session(
             let owed = messages.iter().filter(|(message, _)| message.qos != QoS::AtMostOnce);
             unsent.extend(owed.map(|(message, _)| Packet::PubAck(PubAck::new(message.pkid))));
             held_bytes += messages.iter().map(|(message, _)| size_of::<Message>() + message.size()).sum::<usize>();
-            // A retained message is a copy of one that a resumed session gets anyway. If it jumped the queue, the
-            // older readings behind it would be rejected.
-            messages.retain(|(message, _)| !(resumed && message.retain));
+            // A retained message of a topic that the session had is a copy of one that it gets anyway. If it jumped the
+            // queue, the older readings behind it would be rejected.
+            messages.retain(|(message, _)| !(message.retain && subscriptions.had(&message.topic)));
             held.extend((!messages.is_empty()).then_some(messages));
         }
         if takeovers.may_take(Instant::now(), task.metrics.connected.get() == 1) {
-            while let Some(messages) = held.pop_front() {
-                store.take(messages).await?;
+            while let Some(messages) = held.front() {
+                store.take(messages.clone()).await?;
+                held.pop_front();
             }
             replies.append(&mut unsent);
             held_bytes = 0;

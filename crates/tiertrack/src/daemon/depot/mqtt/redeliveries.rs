@@ -4,6 +4,7 @@
 //! and bytes, and is marked as a repeat. It gets the same times, so the log takes it for a duplicate if it has it.
 //!
 //! A broker may use an id again once it has the acknowledgement. So a ping follows that, and its answer ends the record.
+//! Until then a new message with the same id and bytes cannot be told from a repeat, if the broker is one that uses ids again at once.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -30,6 +31,10 @@ pub struct Redeliveries {
     records: BTreeMap<u16, Record>,
     pings_sent: u64,
     pings_answered: u64,
+    /// That of the last new message on this connection.
+    last_id: Option<u16>,
+    /// The broker has been seen not to go round all the ids.
+    pub reuses_ids: bool,
 }
 
 fn checksum(message: &Publish) -> u32 {
@@ -44,12 +49,12 @@ impl Redeliveries {
             postcard::from_bytes(bytes).ok().filter(|_| crc32fast::hash(bytes).to_le_bytes() == *sum)
         };
         let records = fs::read(&path).ok().and_then(read).unwrap_or_default();
-        Redeliveries { path, records, pings_sent: 0, pings_answered: 0 }
+        Redeliveries { path, records, pings_sent: 0, pings_answered: 0, last_id: None, reuses_ids: false }
     }
 
     pub fn connected(&mut self, is_resumed: bool) {
         self.records.values_mut().for_each(|record| record.ping = None);
-        (self.pings_sent, self.pings_answered) = (0, 0);
+        (self.pings_sent, self.pings_answered, self.last_id) = (0, 0, None);
         self.keep_only(|_| is_resumed);
     }
 
@@ -73,7 +78,11 @@ impl Redeliveries {
 
     /// A broker sends all its repeats before any new message.
     pub fn taken(&mut self, messages: &[super::Message]) {
-        if messages.iter().any(|(message, _)| message.qos != QoS::AtMostOnce && !message.dup) {
+        let new = messages.iter().filter(|(message, _)| message.qos != QoS::AtMostOnce && !message.dup);
+        for id in new.clone().map(|(message, _)| message.pkid) {
+            self.reuses_ids |= self.last_id.replace(id).is_some_and(|last| id <= last && last < u16::MAX / 2);
+        }
+        if new.count() > 0 {
             self.keep_only(|record| record.ping.is_some());
         }
     }

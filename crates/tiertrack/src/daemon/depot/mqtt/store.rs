@@ -1,11 +1,11 @@
 //! Puts each message somewhere safe before it is acknowledged: in the log, in the spool, or among the dead letters.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
 use anyhow::Context;
 use rumqttc::{Publish, QoS};
 use tiertrack_log::MAX_BATCH;
-use tiertrack_mapping::Route;
+use tiertrack_mapping::{Route, includes, joined};
 use tiertrack_protocol::depot::Incoming;
 use tiertrack_query::Time;
 
@@ -21,6 +21,8 @@ const SPOOLED_AT_ONCE: usize = 4096;
 
 pub struct Store {
     pub task: Handle,
+    /// The depot's own filters.
+    pub topics: Vec<String>,
     pub dead_letters: DeadLetters,
     /// The parts of the spool, oldest first. There is at least one.
     pub spools: Vec<Spool>,
@@ -40,6 +42,12 @@ impl Store {
         let (vocabulary, mut malformed) = (task.vocabulary(), Vec::new());
         for (source, (message, trouble)) in messages.iter_mut().enumerate() {
             let excerpt = || format!("{}: {}", parse::excerpt(&message.topic), parse::excerpt(&message.payload));
+            // A filter that was refused is told of in an empty message.
+            let is_refusal = message.payload.is_empty() && trouble.is_some();
+            if !is_refusal && self.passes_over(message, &vocabulary) {
+                *trouble = None;
+                continue;
+            }
             match trouble.take().map_or_else(|| read(message, &vocabulary).map_err(|bad| bad.to_string()), Err) {
                 Ok(items) if sources.len() + items.iter().len() > MAX_BATCH => {
                     malformed.push((trouble.insert(BadBody::TooMany.to_string()).clone(), excerpt()));
@@ -63,6 +71,12 @@ impl Store {
             sources = kept.map(|(_, &source)| source).collect();
             self.log_spooled_before(&batch).await?;
         }
+        for (message, trouble) in messages.iter_mut().filter(|_| self.redeliveries.reuses_ids) {
+            if self.redeliveries.times_of(message).is_some() {
+                let why = "it is taken for a repeat, but may be new, since this broker uses packet ids again at once";
+                task.note_malformed(trouble.insert(why.to_owned()).clone(), parse::excerpt(&message.topic)).await;
+            }
+        }
         let batch = self.date_for_good(batch, &sources, &messages).await?;
         self.redeliveries.taken(&messages);
         if !sources.is_empty() || !batch.extras.is_empty() {
@@ -77,6 +91,42 @@ impl Store {
         };
         self.keep_unusable(messages.iter().filter_map(describe).collect()).await;
         task.metrics.mqtt_messages.inc_by(messages.len() as u64);
+        Ok(())
+    }
+
+    /// Whether a mapping ignores its topic, or it has come only because a filter is wider than what it stands for.
+    fn passes_over(&self, message: &Publish, vocabulary: &Vocabulary) -> bool {
+        let topic = String::from_utf8_lossy(&message.topic);
+        let brings_it = |filters: &[String]| filters.iter().any(|filter| includes(filter, &topic));
+        match vocabulary.mappings.route(&topic) {
+            Route::Mapped(..) => false,
+            Route::Ignored => true,
+            // One that no filter brings any more was queued under an earlier one, and is read as it would have been.
+            Route::Unmapped => {
+                let all = || joined(self.topics.iter().cloned().chain(vocabulary.mappings.filters()));
+                !brings_it(&self.topics) && brings_it(&all())
+            }
+        }
+    }
+
+    /// Takes what a broker sends to nobody again: the messages at QoS 0. Those that came before them for the same sensors
+    /// go in first, though they have not been acknowledged, since they would be too old when they came again.
+    pub async fn take_unrepeated(&mut self, mut groups: VecDeque<Vec<Message>>) -> anyhow::Result<()> {
+        let (vocabulary, mut overtaken) = (self.task.vocabulary(), HashSet::new());
+        for messages in groups.iter_mut().rev() {
+            messages.reverse();
+            messages.retain(|(message, _)| {
+                let batch = read(message, &vocabulary).unwrap_or_default();
+                let sensors = || batch.iter().flatten().map(|reading| reading.sensor);
+                let is_taken = message.qos == QoS::AtMostOnce || sensors().any(|name| overtaken.contains(name));
+                overtaken.extend(sensors().filter(|_| is_taken).map(str::to_owned));
+                is_taken
+            });
+            messages.reverse();
+        }
+        for messages in groups.into_iter().filter(|messages| !messages.is_empty()) {
+            self.take(messages).await?;
+        }
         Ok(())
     }
 

@@ -54,9 +54,13 @@ pub fn line_protocol(
     is_sensor: &dyn Fn(&str) -> bool,
 ) -> Result<Batch, BadBody> {
     let mut batch = Batch::default();
-    for line in influxdb_line_protocol::split_lines(str::from_utf8(body)?) {
-        let parsed = || parse_lines(line.trim_end_matches('\r')).next().map(|parsed| parsed.map_err(drop));
-        match if line.len() > MAX_LINE { Some(Err(())) } else { parsed() } {
+    let lines = influxdb_line_protocol::split_lines(str::from_utf8(body)?).flat_map(|line| {
+        // A string may span lines, so a stray quote would take the good ones behind it.
+        let is_run_on = line.contains('\n') && matches!(parse(line), Some(Err(())));
+        line.split(move |letter| is_run_on && letter == '\n')
+    });
+    for line in lines {
+        match parse(line) {
             Some(Ok(line)) => {
                 let time = line.timestamp.map_or(now, |stamp| precision.to_millis(stamp));
                 let first = batch.items.len();
@@ -69,6 +73,14 @@ pub fn line_protocol(
         batch.attribute(|| excerpt(line.as_bytes()));
     }
     Ok(batch)
+}
+
+/// `None` for a comment or an empty line.
+fn parse(line: &str) -> Option<Result<ParsedLine<'_>, ()>> {
+    if line.len() > MAX_LINE {
+        return Some(Err(()));
+    }
+    parse_lines(line.trim_end_matches(['\r', ' '])).next().map(|parsed| parsed.map_err(drop))
 }
 
 fn push(batch: &mut Batch, line: &ParsedLine, time: Time, is_sensor: &dyn Fn(&str) -> bool) -> Result<(), BadBody> {
@@ -136,6 +148,13 @@ probe value=4 7000000";
             Err(Flaw::Range),
         ];
         assert_eq!(items(&line_protocol(body.as_bytes(), Precision::Ns, 55, &|_| true).unwrap()), expected);
+    }
+
+    #[test]
+    fn a_stray_quote_costs_only_its_own_line() {
+        let body = b"s0 value=0,note=\"two\nlines\"\ns1 value=1,note=\"3.5\" probe\"\ns2 value=2 \ns3 value=3\n";
+        let batch = line_protocol(body, Precision::Ns, 5, &|_| false).unwrap();
+        assert_eq!(items(&batch), [Ok(("s0", 5, 0)), Err(Flaw::Line), Ok(("s2", 5, 2000)), Ok(("s3", 5, 3000))]);
     }
 
     #[test]

@@ -1,0 +1,16 @@
+# MQTT read topics that it should not, some twice, and some not at all
+
+A tester found all three, with Mosquitto and no fault.
+
+**Other topics were logged.** A mapping for `site/#device/state` subscribes to `site/#`, and whatever else that brought was read as the depot's own JSON. A setpoint became a fridge's reading. A topic is now read so only if
+one of the depot's own filters matches it, or if it was queued under a filter that has gone.
+
+**A message without a time counted twice** if it matched `site/+/door` and `site/dock/+`, at a broker that sends a copy for each filter. Copies cannot be told from new messages, so the depot subscribes to `site/+/+` instead.
+If the broker refuses that, it asks for each. It does not join two filters into one for all topics, since the broker's queue for the depot would fill with other traffic, and drop readings.
+
+**A retained reading was dropped** when a mapping was added. A resumed session passed over every retained message, as a copy of one in its queue. It now does so only for the filters that the session already had.
+
+**Tests.** `filters_that_overlap_are_joined_unless_the_broker_refuses_and_what_they_bring_besides_is_passed_over`, `filters_that_share_some_topics_are_joined` and
+`a_retained_reading_is_logged_when_a_resumed_session_first_subscribes_to_it`.
+
+**Cost.** Where filters overlap, the broker sends and queues more than the mappings read.
