@@ -21,8 +21,8 @@
 
 **What is left.**
 
-- A damaged log may have forgotten a reading and taken it again from a gateway. So one is revived only if the backup has a later reading of its sensor, or all else that counted. To know more, the root would have to be told what each
-  damaged log still remembers.
+- A damaged log may have forgotten a reading and taken it again from a gateway. Only damage at a log's end does that, and cursors say when it has. Otherwise every lost reading is revived, which a review of the fix added:
+  see `a_backup_that_ends_with_a_lost_reading_brings_it_back`. After such damage one is revived only if the backup has a later reading of its sensor. To know more, the root would have to keep each sensor's first time after the gap.
 - A loss from before the depot's last reset is left alone, since that reset may have revived it. So are all losses once there have been 32, and those before a gap in the backup's own log.
 - After damage that left a mark short, as many of the backup's last readings as were lost are in doubt. They have counted, so `lost` lists a millisecond for nothing.
 - A backup that has all that was covered causes no reset, and so is not told.

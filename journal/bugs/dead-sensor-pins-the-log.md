@@ -9,5 +9,9 @@ through a sensor's readings carries on in its remnant where the log ends (`follo
 
 **Tests.** `a_dead_sensor_does_not_keep_a_disk_that_is_short_of_room_from_being_trimmed` and `a_remnant_outlasts_damage_to_either_of_its_files`.
 
-**Cost.** About 0.8 MB for a sensor that read every second, with the copy. Those readings, which are past their retention, are no longer in the depot's export. That is why nothing is done while there is room. A disk that something else
-fills to the last byte at once has no room for a remnant, and its sensor has to be retired.
+**Cost.** About 0.8 MB for a sensor that read every second, with the copy. Those readings, which are past their retention, are no longer in the depot's export. That is why they are not trimmed while there is room.
+
+**Found in review.** The remnant was made only once room was short, so a disk that something else filled at once had none for it. It is now made as soon as the sensor holds the log, and used when room is short.
+The test is `a_dead_sensor_does_not_keep_a_disk_that_fills_at_once_from_being_trimmed`.
+
+**What is left** is a disk that is full before then, and has no copies to give up. The reserve is too small for a remnant, and spending it on one would leave none for the note that retires the sensor.

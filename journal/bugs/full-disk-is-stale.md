@@ -10,4 +10,8 @@
 
 **Cost.** A full disk shows in the control room as silent sensors, and no longer as a stale depot. Windows settle without the readings that it refuses, which amend them when they are sent again.
 
-**What is left.** A config that cannot be saved even with the reserve [stops all seals](full-disk-refuses-configs.md), since a restart would log under the old one. So does a file system that has no room to rename a file.
+**Found in review.** Any note that could not be saved even with the reserve [stopped all seals](full-disk-refuses-configs.md), so a new query or token made the depot stale. But no log time marks such a change, and
+a restart that finds the old config is like a depot that was away. Seals now go on. The test is `a_depot_that_has_no_room_for_a_new_query_stays_current`.
+
+**What is left.** A change of the fleet still stops them. Each sensor's end and each change of period is dated in the note, and reports past that date rest on it. A restart that lost the note would date them again, later, and
+could not work out what it had reported. A file system that has no room to rename a file stops seals too.

@@ -11,7 +11,7 @@ which is a write too.
 
 - The log keeps a file, `reserve`, of 64 KiB and twice the note. It is given up for one write, and then takes back all the room that it can, so readings never get it.
   It goes to a new note, and to the seal of a report that trimming waits for.
-- If a config still cannot be saved, it is used from memory, and nothing is logged or sealed until it has been saved.
+- If a config still cannot be saved, it is used from memory, and nothing is logged until it has been saved. Nor is anything sealed, if it changes the fleet.
 - A note that differs in anything else, such as its floor, is never used unsaved. Its tokens and revocations apply all the same.
 - Rerunning the case showed a second cause, in about half of the runs. The search for each sensor's last day steps back by log time, and so passed over history that had been
   uploaded within a day. A full disk's log time stands still, so that never aged. A full disk now searches exactly, by bisection.

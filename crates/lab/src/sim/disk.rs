@@ -9,6 +9,8 @@ pub struct Disk {
     log: MemoryLog,
     pub full: bool,
     pub is_nearly_full: bool,
+    /// It has no room for a remnant, whatever else fits.
+    pub refuses_remnants: bool,
     /// For want of room it has refused its last note, or the first seal of an empty log.
     pub has_refused: bool,
     /// Whether it keeps room in reserve, and whether the next write may use that.
@@ -78,6 +80,9 @@ impl Log for Disk {
     }
 
     fn save_remnant(&mut self, sensor: SensorNo, remnant: &Remnant) -> io::Result<()> {
+        if self.refuses_remnants {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         self.write(|disk| disk.log.save_remnant(sensor, remnant))
     }
 

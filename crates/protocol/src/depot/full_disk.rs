@@ -2,8 +2,9 @@
 //!
 //! Seals can do without room, so the depot goes on reporting. The log also keeps some room in reserve. That goes to a new note,
 //! and failing all else to the seal of a report that trimming is waiting for. If
-//! even so a config cannot be saved, it is used from memory. That is safe while nothing more is logged or sealed: all that is
-//! reported then was logged under the note that a restart would find.
+//! even so a config cannot be saved, it is used from memory. That is safe while nothing more is logged: all that is
+//! reported then was logged under the note that a restart would find. A change of the fleet is dated by the last seal, so
+//! until that is saved nothing is sealed either.
 
 use std::io;
 use std::sync::Arc;
@@ -17,12 +18,22 @@ pub(super) fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
+/// What the note in memory has, and the one on disk lacks.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Unsaved {
+    Nothing,
+    /// Only what the next welcome would bring again, such as queries and tokens, or what can be done without.
+    Undated,
+    /// Something that reports of a later log time would rest on.
+    Dated,
+}
+
 impl<L: Log> Depot<L> {
     /// Saves a note, or decides that it may be used though it is not saved. On failure its tokens hold all the same.
     pub(super) fn write_or_keep(&mut self, note: &SavedConfig) -> io::Result<()> {
         let Err(error) = self.write_note(note) else { return Ok(()) };
         let Some(old) = &mut self.note else { return Err(error) };
-        self.is_note_unsaved = true;
+        let before = std::mem::replace(&mut self.unsaved, Unsaved::Dated);
         let SavedConfig { config, names, fleets, period_changes, incarnations, calendar, .. } = note.clone();
         // What restored roots are told of its sensors must outlast a restart.
         let in_force = &self.numbering.incarnations;
@@ -30,6 +41,9 @@ impl<L: Log> Depot<L> {
         let renewed = SavedConfig { config, names, fleets, period_changes, incarnations, calendar, ..old.clone() };
         if is_full(&error) && is_routine && *note == renewed {
             tracing::error!(%error, "cannot save the new config, so nothing is logged until there is room");
+            if *note == (SavedConfig { config: renewed.config, calendar, ..old.clone() }) {
+                self.unsaved = before.max(Unsaved::Undated);
+            }
             return Ok(());
         }
         let DepotConfig { tokens, revoked, .. } = &*note.config;
@@ -37,15 +51,20 @@ impl<L: Log> Depot<L> {
         Err(error)
     }
 
-    /// Comes before anything is logged or sealed.
+    /// Comes before anything is logged.
     pub(super) fn save_unsaved_note(&mut self) -> io::Result<()> {
-        self.note.as_ref().filter(|_| self.is_note_unsaved).cloned().map_or(Ok(()), |note| self.write_note(&note))
+        let note = self.note.as_ref().filter(|_| self.unsaved != Unsaved::Nothing).cloned();
+        note.map_or(Ok(()), |note| self.write_note(&note))
+    }
+
+    pub(super) fn save_note_for_seal(&mut self) -> io::Result<()> {
+        self.save_unsaved_note().or_else(|error| if self.unsaved == Unsaved::Undated { Ok(()) } else { Err(error) })
     }
 
     fn write_note(&mut self, note: &SavedConfig) -> io::Result<()> {
         let bytes = postcard::to_stdvec(&(NOTE_VERSION, note)).expect("a note can be serialised");
         self.write(true, |log| log.save_note(&bytes))?;
-        self.is_note_unsaved = false;
+        self.unsaved = Unsaved::Nothing;
         Ok(())
     }
 

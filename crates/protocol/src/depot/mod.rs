@@ -46,6 +46,7 @@ use self::archive::Archiver;
 use self::counted::Counted;
 use self::counting_history::CountingHistory;
 use self::fleet_history::FleetHistory;
+use self::full_disk::Unsaved;
 use self::incarnations::{Incarnations, SavedIncarnations};
 pub use self::intake::{Incoming, IntakeError, Malformed, Receipt};
 use self::last_times::LastTimes;
@@ -169,8 +170,8 @@ pub struct Depot<L> {
     is_full: bool,
     /// There was none for the last seal, and nothing has been logged since.
     has_no_room: bool,
-    /// The note has a config that the disk had no room for. Nothing is logged until it has been saved.
-    is_note_unsaved: bool,
+    /// What of the note the disk had no room for. Nothing is logged until it has been saved.
+    unsaved: Unsaved,
     archiver: Archiver,
     last_times: LastTimes,
     tallying: Tallying,
@@ -220,7 +221,7 @@ impl<L: Log> Depot<L> {
             ageing: Ageing::new(now.mono, note.as_ref().map(|it| it.calendar).unwrap_or_default(), log.last_time()),
             is_full: false,
             has_no_room: false,
-            is_note_unsaved: false,
+            unsaved: Unsaved::Nothing,
             archiver: Archiver::new(now.mono),
             last_times: LastTimes::default(),
             tallying: Tallying::default(),
@@ -293,7 +294,7 @@ impl<L: Log> Depot<L> {
             confirmed: (self.confirmed >= 0).then_some(self.confirmed),
             totals_saved_to: self.snapshots.saved_to(),
             fault: self.fault.clone(),
-            has_no_room: self.has_no_room,
+            has_no_room: self.has_no_room || self.unsaved != Unsaved::Nothing,
         }
     }
 
@@ -726,7 +727,7 @@ impl<L: Log> Depot<L> {
     /// Ensures that nothing is ever logged at or before `time` again, even after a crash.
     fn seal(&mut self, time: Time) -> io::Result<()> {
         if time > self.sealed {
-            self.save_unsaved_note()?;
+            self.save_note_for_seal()?;
         }
         if self.log.last_time().is_none_or(|last| time > last + SEAL_LEASE) {
             self.write_seal(time)?;

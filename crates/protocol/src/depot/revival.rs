@@ -1,8 +1,8 @@
 //! Readings that were listed as lost when damage destroyed them, and that a backup which is put back still has.
 //!
 //! They did not count where they were logged. But a damaged log may have forgotten them, and then taken them again from a gateway.
-//! So one is **revived** only where that cannot have counted: its sensor has a later reading in what both logs have, or nothing that
-//! the damaged log took later was covered. It is then logged again, as an early reading is.
+//! So one is **revived** only where that cannot have counted: the damaged log forgot nothing, or its sensor has a later reading in what
+//! both logs have, or nothing that the damaged log took later was covered. It is then logged again, as an early reading is.
 //!
 //! Only the last era's losses are looked at. An earlier era's may have been revived already.
 
@@ -17,11 +17,11 @@ use super::elsewhere::Stretches;
 use crate::Era;
 
 /// The readings to revive, and a log time before them all. This log has the same readings as `era` had up to `shared_to`, and
-/// `settlement` is the one that the era was counted by.
+/// `settlement` is the one that the era was counted by. If `all_are_safe`, it is known that none was taken again and counted.
 pub(super) fn find(
     log: &dyn Log,
     (era, settlement): (&Era, Option<&Settlement>),
-    (shared_to, is_whole): (Time, bool),
+    (shared_to, all_are_safe): (Time, bool),
 ) -> io::Result<Option<(Time, Stretches)>> {
     // A gap after the first of them would be listed a second time.
     let gaps = log.gaps().into_iter().filter(|gap| gap.after < shared_to).map(|gap| gap.to);
@@ -34,7 +34,7 @@ pub(super) fn find(
     let lasts = log.tip_at(shared_to)?.last;
     let is_safe = |sensor: SensorNo| {
         let last = lasts.get(usize::from(sensor)).copied().flatten();
-        is_whole || last.is_some_and(|last| !era.harm.is_lost(last.logged_at))
+        all_are_safe || last.is_some_and(|last| !era.harm.is_lost(last.logged_at))
     };
     let (mut first, mut revived) = (None::<Time>, Stretches::default());
     for (after, to) in ranges.iter() {

@@ -103,8 +103,10 @@ impl Settlement {
                 *floor = of_era.newest.max(*floor);
                 all.push(of_era);
             }
+            // A log whose marks count what damage took also knows each sensor's last time in that, and takes none of it again.
+            let has_remembered = era.short_at.is_none() && shared.as_ref().is_some_and(|it| it.tip.is_some());
             let shared = shared.map(|it| it.time);
-            last_shared = shared.filter(|&time| time >= shared_to).map(|time| (time, whole));
+            last_shared = shared.filter(|&time| time >= shared_to).map(|time| (time, whole, has_remembered));
             // This disk is an image of the one that settled that era, from before it did. It comes to the same floors.
             if era.is_settled
                 && history.settlement(era.floor).is_none()
@@ -156,8 +158,8 @@ impl Settlement {
         };
         settlement.find_doubt(&search)?;
         let limit = like.map_or(Time::MAX, |like| like.1);
-        if let Some((era, (time, whole))) = eras.last().zip(last_shared)
-            && let shared = (time.min(limit), whole && time <= limit)
+        if let Some((era, (time, whole, has_remembered))) = eras.last().zip(last_shared)
+            && let shared = (time.min(limit), has_remembered || whole && time <= limit)
             && let Some((after, revived)) = revival::find(log, (era, history.settlement(era.floor)), shared)?
             && like.is_none_or(|like| like.0 == Some(after))
         {

@@ -101,14 +101,14 @@ impl<L: Log> Depot<L> {
         let log = Counted::new(&self.log, &self.numbering.layout, *cursor, &self.history);
         let expired = expired.min(log.before(expired));
         let mut silent = evaluator.long_silent(&log, cursor.fleet, expired, self.longest_for)?;
-        // The log is of more use than a remnant, which only queries read. One is made each time, since that is slow.
+        // A remnant is made while there is still room for it. One is made each time, since that is slow.
         let (remnants, mut new) = (&mut self.ageing.remnants, None);
         for &(sensor, last) in &silent {
             if remnants.get(&sensor) == Some(&last)
                 || log.remnant(sensor)?.is_some_and(|it| it.readings.first() == Some(&last))
             {
                 remnants.insert(sensor, last);
-            } else if new.is_none() && self.log.is_short_of_room() {
+            } else if new.is_none() {
                 new = Some((sensor, last, evaluator.remnant(&log, sensor, last, self.longest_for)?));
             }
         }
@@ -118,7 +118,9 @@ impl<L: Log> Depot<L> {
                 Err(error) => tracing::warn!(%error, "cannot set aside the last readings of a silent sensor"),
             }
         }
-        silent.retain(|(sensor, last)| remnants.get(sensor) == Some(last));
+        // The log is of more use than a remnant, which only queries read.
+        let is_short = is_full || self.log.is_short_of_room();
+        silent.retain(|(sensor, last)| is_short && remnants.get(sensor) == Some(last));
         let evaluator = &evaluator.sparing(&Vec::from_iter(silent.iter().map(|it| it.0)));
         let log = Counted::new(&self.log, &self.numbering.layout, *cursor, &self.history);
         let search = if is_full { Evaluator::most_trimmable } else { Evaluator::trimmable };

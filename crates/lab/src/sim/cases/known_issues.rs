@@ -473,6 +473,29 @@ fn a_depot_that_never_runs_for_a_minute_still_trims_its_log() {
     assert!(world.sites[1].disk().gaps().first().is_some_and(|gap| gap.to > EPOCH + 400_000), "the log is not trimmed");
 }
 
+#[test]
+fn a_dead_sensor_does_not_keep_a_disk_that_fills_at_once_from_being_trimmed() {
+    let mut world = running(Plan { retention: 0, ..plan() });
+    world.sites[1].sensors.kill_first();
+    world.run_for(400_000).unwrap();
+    after(&mut world, Action::FillDisk { depot: 1 }, 130_000);
+    let trimmed_to = world.sites[1].disk().gaps().first().map_or(-1, |gap| gap.to);
+    assert!(trimmed_to > EPOCH + 200_000, "the log is not trimmed");
+}
+
+/// There is no room for its remnant.
+#[test]
+#[should_panic(expected = "the log is not trimmed")]
+fn known_issue_a_sensor_that_dies_as_the_disk_fills_keeps_the_log_from_being_trimmed() {
+    let mut world = running(Plan { retention: 0, ..plan() });
+    world.sites[1].sensors.kill_first();
+    let died_at = now(&world);
+    world.run_for(10_000).unwrap();
+    after(&mut world, Action::FillDisk { depot: 1 }, 400_000);
+    let trimmed_to = world.sites[1].disk().gaps().first().map_or(-1, |gap| gap.to);
+    assert!(trimmed_to > died_at - 6000, "the log is not trimmed");
+}
+
 /// The date that readings expire by was once saved only every hour.
 #[test]
 fn a_depot_that_never_runs_for_an_hour_still_trims_its_log() {
@@ -500,12 +523,28 @@ fn a_depot_with_a_full_disk_stays_current() {
 
 /// Its reserve is of no use, as under a limit on the size of files.
 #[test]
-#[should_panic(expected = "a depot with a path is stale")]
-fn known_issue_a_depot_that_has_no_room_for_a_new_config_is_stale() {
+fn a_depot_that_has_no_room_for_a_new_query_stays_current() {
     let mut world = running(plan());
     after(&mut world, Action::FillDisk { depot: 1 }, 5000);
     let time = world.control.time(world.now);
     put_query(&mut world, time, count(10_000));
+    world.run_for(60_000).unwrap();
+    assert!(!world.oracle.gaps.contains(&Gap::StaleWithFullDisk), "a depot with a path is stale");
+    // It logs under the config on its disk for a while, though it has reported under the new one.
+    play(&mut world, &[(CUT, 0), (Action::Reboot { depot: 1, error: -20_000 }, 5000)]);
+    world.sites[1].disk().full = false;
+    world.run_for(20_000).unwrap();
+    after(&mut world, MEND, 0);
+    crate::sim::trial::come_to_rest(&mut world).unwrap();
+    assert_eq!(source(&mut world).reset_at, None);
+}
+
+#[test]
+#[should_panic(expected = "a depot with a path is stale")]
+fn known_issue_a_depot_that_has_no_room_for_a_change_of_its_sensors_is_stale() {
+    let mut world = running(plan());
+    after(&mut world, Action::FillDisk { depot: 1 }, 5000);
+    after(&mut world, Action::RetireSensor { depot: 1, sensor: 0 }, 0);
     world.run_for(60_000).unwrap();
     assert!(!world.oracle.gaps.contains(&Gap::StaleWithFullDisk), "a depot with a path is stale");
 }

@@ -375,10 +375,9 @@ fn a_backup_brings_back_readings_that_were_listed_as_lost() {
     assert_eq!(world.shown.0.sources[1].readings, 6, "it counts twice");
 }
 
-/// The damaged log may have taken it again from a gateway, for all that the backup knows.
+/// The damaged log knew its time, and so cannot have taken it again from a gateway.
 #[test]
-#[should_panic(expected = "a reading on the disk does not count")]
-fn known_issue_a_backup_that_ends_with_a_lost_reading_does_not_bring_it_back() {
+fn a_backup_that_ends_with_a_lost_reading_brings_it_back() {
     let mut world = network(false);
     after(&mut world, CUT, 5000);
     (0..3).for_each(|_| send(&mut world, 0, [0]));

@@ -58,3 +58,27 @@ fn a_backup_that_lacks_as_many_readings_as_damage_took_is_not_taken_for_the_dama
     play(&mut world, &[(RESTORE, 0), (START, 40_000)]);
     assert_eq!(send(&mut world, start + 4), None, "it counts twice");
 }
+
+/// The backup ends with the second of three readings, which damage takes before it is covered.
+fn put_back_after_a_forgotten_reading(is_sent_again: bool) -> u64 {
+    let (mut world, start) = unjudged();
+    play(&mut world, &[(CUT, 0)]);
+    let logged = [1, 2].map(|number| send(&mut world, start + number));
+    play(&mut world, &[(BACKUP, 0)]);
+    damage(&mut world, logged[1]);
+    [2, 3].into_iter().skip(usize::from(!is_sent_again)).for_each(|number| _ = send(&mut world, start + number));
+    play(&mut world, &[(RESTORE, 0), (START, 40_000)]);
+    world.control.state.cursor(1).readings
+}
+
+#[test]
+fn a_backup_does_not_bring_back_a_reading_that_the_damaged_log_took_again() {
+    assert_eq!(put_back_after_a_forgotten_reading(true), 3);
+}
+
+/// For all that the backup knows, it was taken again.
+#[test]
+#[should_panic(expected = "a reading on the disk does not count")]
+fn known_issue_a_backup_does_not_bring_back_a_last_reading_that_the_damaged_log_forgot() {
+    assert!(put_back_after_a_forgotten_reading(false) == 3, "a reading on the disk does not count");
+}

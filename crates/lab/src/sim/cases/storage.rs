@@ -41,6 +41,7 @@ fn a_full_disk_is_trimmed_once_the_sensor_that_pinned_it_is_retired() {
     let mut world = running(Plan { retention: 0, ..calm(1, 2) }, 20_000);
     let trimmed_to = |world: &mut World| world.sites[0].disk().gaps().first().map_or(-1, |gap| gap.to);
     world.sites[0].disk().has_reserve = true;
+    world.sites[0].disk().refuses_remnants = true;
     world.sites[0].sensors.kill_first();
     world.run_for(400_000).unwrap();
     after(&mut world, Action::FillDisk { depot: 0 }, 20_000);
