@@ -8,6 +8,7 @@ use crate::sim::plan::Plan;
 use crate::sim::question::{Aggregate, Bound, Column, Question};
 use crate::sim::roster::Node;
 use crate::sim::sensors::Temper;
+use crate::sim::trial::come_to_rest;
 use crate::sim::world::World;
 
 const RESET: Node = Node::Depot(0);
@@ -91,4 +92,50 @@ fn a_damaged_depot_does_not_wait_for_an_absent_neighbour_though_their_hub_has_re
     after(&mut world, Action::Damage { depot: 0, percent: 80, batches: 1 }, 5000);
     after(&mut world, Action::Start { node: HOME }, 120_000);
     assert!(!world.shown.0.sources[0].stale);
+}
+
+const AWAY: Node = Node::Depot(0);
+const RETIRED: Node = Node::Depot(1);
+
+/// Both depots go down, their hub restarts before it has parked them, and the second is retired.
+fn retire_beside_an_absent_neighbour(shares_latest: bool) -> World {
+    let mut questions = network().plan.questions;
+    let each = questions["q1"].clone();
+    questions.insert("q2".into(), Question { every: Some(10_000), ..each });
+    questions.retain(|name, _| shares_latest || name != "q0");
+    let mut world = World::new(Plan { questions, ..calm(2, 2) }, false).unwrap();
+    world.run_for(40_000).unwrap();
+    [RETIRED, AWAY].into_iter().for_each(|node| after(&mut world, Action::Unplug { node }, 0));
+    after(&mut world, Action::Kill { node: HOME }, 0);
+    after(&mut world, Action::Start { node: HOME }, 20_000);
+    after(&mut world, Action::Retire { node: RETIRED }, 5000);
+    world
+}
+
+#[test]
+fn a_retired_depot_does_not_wait_for_an_absent_neighbour_that_it_shares_no_row_over_latest_with() {
+    for end in [Action::Heal, Action::BringBack { node: RETIRED }] {
+        let mut world = retire_beside_an_absent_neighbour(false);
+        assert_eq!((world.shown.0.retired.len(), world.control.state.awaited_depots().count()), (1, 0));
+        after(&mut world, end, 20_000);
+        after(&mut world, Action::Heal, 0);
+        come_to_rest(&mut world).unwrap();
+    }
+}
+
+#[test]
+fn a_retired_depot_names_the_neighbour_that_it_waits_for() {
+    let mut world = retire_beside_an_absent_neighbour(true);
+    assert_eq!(Vec::from_iter(world.control.state.awaited_depots()), [("d1", vec!["d0"])]);
+    after(&mut world, Action::Start { node: AWAY }, 15_000);
+    assert_eq!((world.shown.0.retired.len(), world.control.state.awaited_depots().count()), (1, 0));
+}
+
+/// Only the sum of their values is known, and a depot that is listed as retired must have left `latest`.
+#[test]
+#[should_panic(expected = "it is still a source")]
+fn known_issue_a_retired_depot_waits_for_an_absent_neighbour_that_it_shares_a_row_over_latest_with() {
+    let mut world = retire_beside_an_absent_neighbour(true);
+    world.run_for(60_000).unwrap();
+    assert!(!world.shown.0.retired.is_empty(), "it is still a source");
 }

@@ -277,7 +277,7 @@ impl State {
     }
 
     /// A departing depot's old values cannot be subtracted, since nobody knows them. So they go only when its whole cohort
-    /// is departing. Until then a retired depot waits, and one that needs a reset leaves a [remnant](super::remnants).
+    /// is departing. Until then it leaves a [remnant](super::remnants), or waits if it is retired and rows over `latest` would keep them.
     pub(super) fn release_departing(&mut self) {
         let waiting = |(id, entry): (DepotId, &tiertrack_query::DepotEntry)| {
             let depot = &self.depots[id as usize];
@@ -319,12 +319,14 @@ impl State {
         self.fence(id);
     }
 
-    /// The depots whose values since a reset are left out of some rows, each with the depots that those are waiting for.
+    /// The depots whose old values are stuck in some rows after a reset or a retirement, each with the depots that those are waiting for.
     pub fn awaited_depots(&self) -> impl Iterator<Item = (&str, Vec<&str>)> {
         let entry = |id: DepotId| &self.catalog.depots[id as usize];
         let waits = self.standing_remnants().filter(|(_, remnant)| !remnant.withheld.cells.is_empty());
-        let waits = waits.map(|(cohort, remnant)| (remnant.depot, cohort));
-        waits.filter(move |&(id, _)| entry(id).retired_at.is_none()).filter_map(move |(id, cohort)| {
+        let retired = self.departing.iter().filter(move |&&id| entry(id).retired_at.is_some());
+        let retired = retired.filter_map(|&id| Some((id, self.depots[id as usize].cohort?)));
+        let waits = BTreeSet::from_iter(waits.map(|(cohort, remnant)| (remnant.depot, cohort)).chain(retired));
+        waits.into_iter().filter_map(move |(id, cohort)| {
             let members = self.cohorts[&cohort].members.difference(&self.departing);
             let names = Vec::from_iter(members.map(|&other| &*entry(other).name));
             Some((&*entry(id).name, names)).filter(|it| !it.1.is_empty())

@@ -75,37 +75,55 @@ impl State {
         (at(first)..=at(first + size - 1), self.index.group(at(first)).expect("an outline's cells exist"))
     }
 
-    /// Resets the members of a cohort that are waiting for that, and leaves their old values in it.
-    pub(super) fn leave_remnants(&mut self, id: CohortId) {
-        let needs_reset = |&depot: &DepotId| {
-            self.departing.contains(&depot) && self.catalog.depots[depot as usize].retired_at.is_none()
-        };
-        let (leaving, mut staying): (Vec<_>, Vec<_>) = self.cohorts[&id].members.iter().copied().partition(needs_reset);
-        // Depots that have only lost their hub are about to be adopted, and a moment's wait then leaves nothing behind.
-        let is_away = |&depot: &DepotId| self.depots[depot as usize].liveness.is_older(self.now, STALE_AFTER);
-        if leaving.is_empty() || !staying.iter().any(is_away) {
-            return;
-        }
-        staying.extend(self.remnants_in(id).map(|remnant| remnant.depot));
-        let is_shared = |group: &Group| staying.iter().any(|it| self.index.sets[group.set].binary_search(it).is_ok());
+    /// Whether any of these depots has a part in a group.
+    fn is_shared(&self, group: &Group, with: &[DepotId]) -> bool {
+        with.iter().any(|it| self.index.sets[group.set].binary_search(it).is_ok())
+    }
+
+    /// The merged rows over `latest` in which a depot's values are in one sum with those of some others.
+    fn shared_rows(&self, depot: DepotId, with: &[DepotId]) -> impl Iterator<Item = (Cell, Cell)> {
+        let version = self.cursor(depot).version;
         let is_merged_latest =
             |cell| self.rule(cell).is_some_and(|rule| rule.every.is_none() && !self.tuning.is_per_depot(rule));
+        let had_a_part = move |group: &Group| {
+            let own = group.changed.binary_search_by_key(&depot, |it| it.0);
+            !own.is_ok_and(|at| group.changed[at].1.added > version)
+        };
+        let cells = self.index.outline(depot).cells().iter().copied().filter(move |&cell| {
+            is_merged_latest(cell) && self.index.born(cell) <= version && !self.withholds(depot, cell)
+        });
+        let rows = cells.map(|cell| self.row_of(cell));
+        rows.filter(move |(_, group)| self.is_shared(group, with) && had_a_part(group)).map(|it| it.0.into_inner())
+    }
+
+    /// Resets the members of a cohort that are waiting for that, and leaves their old values in it. Those that are retired go too,
+    /// unless some row over `latest` would keep theirs.
+    pub(super) fn leave_remnants(&mut self, id: CohortId) {
+        let (mut leaving, mut staying): (Vec<_>, Vec<_>) =
+            self.cohorts[&id].members.iter().copied().partition(|depot| self.departing.contains(depot));
+        let members = staying.len();
+        staying.extend(self.remnants_in(id).map(|remnant| remnant.depot));
+        let must_stay = |depot: DepotId, staying: &[DepotId]| {
+            self.catalog.depots[depot as usize].retired_at.is_some()
+                && (!self.withheld(depot).is_empty() || self.shared_rows(depot, staying).next().is_some())
+        };
+        let remnants = staying.len();
+        while let Some(at) = leaving.iter().position(|&depot| must_stay(depot, &staying)) {
+            staying.push(leaving.remove(at));
+        }
+        // Depots that have only lost their hub are about to be adopted, and a moment's wait then leaves nothing behind.
+        let is_away = |&depot: &DepotId| self.depots[depot as usize].liveness.is_older(self.now, STALE_AFTER);
+        if leaving.is_empty() || !staying[..members].iter().chain(&staying[remnants..]).any(is_away) {
+            return;
+        }
         let remnant = |&depot: &DepotId| {
-            let cursor = self.cursor(depot);
-            let had_a_part = |group: &Group| {
-                let own = group.changed.binary_search_by_key(&depot, |it| it.0);
-                !own.is_ok_and(|at| group.changed[at].1.added > cursor.version)
-            };
-            let cells = self.index.outline(depot).cells().iter().copied().filter(|&cell| {
-                is_merged_latest(cell) && self.index.born(cell) <= cursor.version && !self.withholds(depot, cell)
-            });
-            let rows = cells.map(|cell| self.row_of(cell)).filter(|(_, group)| is_shared(group) && had_a_part(group));
-            let rows: BTreeSet<_> = rows.map(|(cells, _)| cells.into_inner()).collect();
+            let rows: BTreeSet<_> = self.shared_rows(depot, &staying).collect();
             let withheld = Withheld { until: Time::MAX, cells: rows.into_iter().collect() };
-            Remnant { depot, cohort: Some(id), cursor, withheld }
+            Remnant { depot, cohort: Some(id), cursor: self.cursor(depot), withheld }
         };
         let remnants: Vec<_> = leaving.iter().map(remnant).collect();
-        let is_theirs_alone = |key: &Key<Cell>| key.window.is_none() && !is_shared(self.row_of(key.id).1);
+        let is_theirs_alone =
+            |key: &Key<Cell>| key.window.is_none() && !self.is_shared(self.row_of(key.id).1, &staying);
         for key in Vec::from_iter(self.cohorts[&id].intervals.keys().filter(is_theirs_alone)) {
             self.set_part(id, key, None);
         }

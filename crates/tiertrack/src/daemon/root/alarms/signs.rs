@@ -122,8 +122,8 @@ impl Signs {
     pub fn with_waits(mut self, waits: Vec<(String, String)>) -> Self {
         for (depot, others) in waits {
             let reason = format!(
-                "rows over `latest` that it shares with these keep its values from before its reset, until they are back or \
-                 are retired from the fleet: {others}. Its old values are known only in a sum with theirs"
+                "rows over `latest` that it shares with these keep its values from before its reset or retirement, until they \
+                 are back or are retired from the fleet: {others}. Its old values are known only in a sum with theirs"
             );
             self.of.insert(Trouble::Waiting(depot), Sign::Present { reason, patience: WAITING_FOR });
         }
