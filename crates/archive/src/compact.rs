@@ -38,6 +38,11 @@ impl Compactor {
         Compactor { archive, hub: hub.into(), marked: HashSet::new() }
     }
 
+    /// Has it write each marker again when it next meets that sensor.
+    pub fn forget_markers(&mut self) {
+        self.marked.clear();
+    }
+
     /// How many incoming objects this hub has.
     pub async fn waiting(&self) -> Result<usize> {
         Ok(self.archive.objects(folder(INCOMING, &self.hub)).await?.len())
@@ -47,6 +52,12 @@ impl Compactor {
     /// or set aside.
     pub async fn run(&mut self, now: SystemTime) -> Result<usize> {
         self.archive.check_folder()?;
+        // The archive may have been lost and begun again.
+        if let Some(marker) = self.marked.iter().next()
+            && !self.archive.has(marker).await?
+        {
+            self.forget_markers();
+        }
         let (mut incoming, hub) = (self.archive.objects(INCOMING).await?, segment(&self.hub));
         let is_abandoned = |meta: &ObjectMeta| SystemTime::from(meta.last_modified) + ABANDONED < now;
         incoming.retain(|(meta, _)| owner(&meta.location) == hub || is_abandoned(meta));

@@ -41,8 +41,10 @@ impl Selection {
         let (mut lost_if_late, reached) = (Ranges::default(), self.reached.get(&segment(sensor)));
         let reached_by = |time| reached.into_iter().flatten().filter(|it| it.0 <= time).map(|it| it.1).max();
         for (depot, coverage) in self.coverage_of(sensor) {
-            // A depot that has none of its readings here may have had it before the others.
-            let (first, last) = stays.get(depot).copied().unwrap_or((i64::MIN, i64::MIN));
+            // A depot that has none of its readings here may have had it before the others, unless it has it now.
+            let has_moved_here = !stays.contains_key(depot) && self.homes.get(sensor).is_some_and(|home| home == depot);
+            let unknown = if has_moved_here { i64::MAX } else { i64::MIN };
+            let (first, last) = stays.get(depot).copied().unwrap_or((unknown, unknown));
             let came = stays.values().filter(|other| other.0 < first).map(|other| other.1.min(first)).max();
             let left = stays.values().filter(|other| other.1 > last).map(|other| other.0.max(last)).min();
             let stay = Ranges::of(came.unwrap_or(start).max(start), left.unwrap_or(end).min(end));
@@ -54,6 +56,8 @@ impl Selection {
             let before = with_later.lost.iter().map(|(after, _)| (reached_by(after).unwrap_or(-1), after));
             lost_if_late = lost_if_late.union(&Ranges::from_iter(before).within(&stay));
             if left.is_none() {
+                let known_to =
+                    self.elsewhere_until(sensor, depot).filter(|_| has_moved_here).unwrap_or(-1).max(known_to);
                 reach = Some(reach.map_or(known_to, |other| other.min(known_to)));
             }
         }

@@ -38,6 +38,8 @@ pub struct Selection {
     pub(crate) period: Range<i64>,
     /// The depots that each wanted sensor is known to have been at. Both are named by their segments.
     depots: BTreeMap<String, BTreeSet<String>>,
+    /// By name, the depot that each is at now, where the caller knows.
+    pub(crate) homes: BTreeMap<String, String>,
     sources: BTreeMap<String, Vec<Arc<Source>>>,
     coverage: BTreeMap<String, Coverage>,
     /// For each sensor's segment, pairs of a log time and a time that its readings had reached by then.
@@ -66,10 +68,20 @@ struct Opened {
 impl Archive {
     /// It fails if an object that might hold such readings is damaged.
     pub async fn select(&self, wanted: Wanted, period: Range<i64>) -> Result<Selection> {
+        self.select_with_homes(wanted, period, BTreeMap::new()).await
+    }
+
+    /// The same, given the depots that sensors are at now. The archive does not know of one that has stored none of their readings.
+    pub async fn select_with_homes(
+        &self,
+        wanted: Wanted,
+        period: Range<i64>,
+        homes: BTreeMap<String, String>,
+    ) -> Result<Selection> {
         self.check_folder()?;
         let (archive, (depots, sources, coverage, reached, later, later_coverage)) = (self.clone(), Default::default());
         let mut selection =
-            Selection { archive, wanted, period, depots, sources, coverage, reached, later, later_coverage };
+            Selection { archive, wanted, period, depots, homes, sources, coverage, reached, later, later_coverage };
         selection.search(vec![INCOMING.into()], true, true).await?;
         let depots: BTreeSet<String> = match &selection.wanted {
             Wanted::Depot(depot) => [segment(depot)].into(),
@@ -86,6 +98,9 @@ impl Archive {
                 // A new sensor has no marker yet, so only the newest objects can say whose log to account for.
                 if sensors.iter().any(|sensor| !selection.depots.contains_key(&segment(sensor))) {
                     selection.search(vec![INCOMING.into()], true, false).await?;
+                }
+                for (sensor, depot) in &selection.homes {
+                    selection.depots.entry(segment(sensor)).or_default().insert(segment(depot));
                 }
                 selection.depots.values().flatten().cloned().collect()
             }
@@ -155,6 +170,12 @@ impl Selection {
             stay.1 = stay.1.max(source.block.last);
         }
         stays
+    }
+
+    /// A time at or after which the sensor has a reading at another depot than this.
+    pub(crate) fn elsewhere_until(&self, sensor: &str, depot: &str) -> Option<i64> {
+        let others = self.sources.get(sensor).into_iter().flatten().filter(|source| source.depot != depot);
+        others.map(|source| source.block.first).max()
     }
 
     /// By depot, what the objects that touch the period account for.

@@ -7,8 +7,8 @@
 
 use std::io;
 
-use crate::segment::{Head, MAX_FILE};
-use crate::{Disk, DiskFile, cut, folder, frame};
+use crate::segment::{Head, MAX_FILE, Segment};
+use crate::{Disk, DiskFile, Fault, cut, folder, frame};
 
 const NAME: &str = "length";
 
@@ -33,6 +33,14 @@ fn read(disk: &dyn Disk) -> Option<(u64, u64)> {
     let words: [[u8; 8]; 3] = frame::first(NAME, &file).ok()?.0.as_chunks().0.try_into().ok()?;
     let [identity, number, bytes] = words.map(u64::from_le_bytes);
     (disk.identity(NAME).ok()? == identity).then_some((number, bytes))
+}
+
+/// Fails unless the segment has good frames as far as was noted.
+pub fn verify(disk: &dyn Disk) -> io::Result<()> {
+    let Some((number, bytes)) = read(disk) else { return Ok(()) };
+    let mut segment = Segment::read(disk, number)?;
+    let is_whole = segment.head.packed || segment.recover()?.1 as u64 >= bytes;
+    if is_whole { Ok(()) } else { Err(segment.damage(Fault::Short)) }
 }
 
 /// Begins a cut if neither the `last` segment nor its mirror is as long as was noted. Call before either is changed.

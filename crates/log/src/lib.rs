@@ -11,6 +11,7 @@ mod checkpoint;
 mod copies;
 mod cut;
 mod disk;
+mod draft;
 mod error;
 mod folder;
 mod frame;

@@ -12,7 +12,7 @@ use tiertrack_query::{Gap, Replayed, Time, Tip, gone};
 
 use crate::checkpoint::Checkpoint;
 use crate::segment::{Head, Segment};
-use crate::{Batch, Disk, Fault, folder};
+use crate::{Batch, Disk, Fault, folder, length};
 
 #[derive(Clone)]
 pub struct Reader {
@@ -31,6 +31,16 @@ impl Reader {
             None => Checkpoint::default(),
         };
         Ok(Reader { disk, segments, end })
+    }
+
+    /// Fails if the folder shows that what is left out at the end was no torn write. A copy of a folder cannot show that.
+    pub fn verify_end(&self) -> io::Result<()> {
+        length::verify(&*self.disk)
+    }
+
+    /// The names of the files that have been set aside as damaged.
+    pub fn damaged_files(&self) -> io::Result<Vec<String>> {
+        Ok(self.disk.list()?.iter().filter_map(|name| Some(name.strip_suffix(folder::DAMAGED)?.to_owned())).collect())
     }
 
     /// The note as it is on disk now.

@@ -41,6 +41,29 @@ async fn a_depot_casts_no_doubt_on_a_sensor_that_is_reading_at_another() {
     assert_eq!(doubts(&archive, 0..6).await, Doubts { lost, lost_if_late, missing, reach: START + 6 * HOUR });
 }
 
+/// The sensor left `d1` after two hours. Its new depot has stored none of its readings.
+async fn reach_after_a_move(homes: &[(&str, &str)]) -> i64 {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = in_folder(folder.path());
+    let uploads = vec![upload("d1", &["a"], 0..2), upload("d1", &["b"], 2..6), upload("d2", &["c"], 0..3)];
+    archive.store("h1", uploads).await.unwrap();
+    let homes = homes.iter().map(|&(sensor, depot)| (sensor.into(), depot.into())).collect();
+    let selection = archive.select_with_homes(Wanted::Sensors(["a".into()].into()), START..START + 6 * HOUR, homes);
+    selection.await.unwrap().doubts("a").reach
+}
+
+#[tokio::test]
+async fn a_record_reaches_no_further_than_the_depot_that_its_sensor_has_moved_to() {
+    assert_eq!(reach_after_a_move(&[("a", "d2")]).await, START + 3 * HOUR);
+    assert_eq!(reach_after_a_move(&[("a", "d1")]).await, START + 6 * HOUR);
+}
+
+#[tokio::test]
+#[should_panic(expected = "it goes by the old depot")]
+async fn known_issue_with_no_fleet_a_record_goes_by_the_old_depot_until_the_new_one_stores_a_reading() {
+    assert!(reach_after_a_move(&[]).await == START + 3 * HOUR, "it goes by the old depot");
+}
+
 /// An object says when a loss was logged, and not which times its readings had.
 #[tokio::test]
 async fn a_late_upload_that_was_lost_is_a_doubt_at_its_own_time() {

@@ -87,6 +87,19 @@ async fn a_depot_gains_at_most_one_lasting_object_a_day() {
     assert_eq!(record(&archive, "a").await.unwrap(), expected("a", 0..4 * 24));
 }
 
+#[tokio::test]
+async fn markers_are_written_again_in_an_archive_that_was_lost_and_begun_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = in_folder(folder.path());
+    let mut compactor = Compactor::new(archive.clone(), "h1");
+    for hour in 0..2 {
+        files(folder.path()).iter().for_each(|file| std::fs::remove_file(file).unwrap());
+        archive.store("h1", vec![upload("d1", &["a"], hour..hour + 1)]).await.unwrap();
+        compactor.run(SystemTime::now()).await.unwrap();
+    }
+    assert_eq!(record(&archive, "a").await.unwrap(), expected("a", 1..2));
+}
+
 /// Until both depots have heard of a move, both may log the same reading.
 #[tokio::test]
 async fn a_sensor_that_moves_or_is_relabelled_has_one_record() {

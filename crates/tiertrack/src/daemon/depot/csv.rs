@@ -14,7 +14,7 @@ const PIECE_BYTES: usize = 64 << 10;
 const PIECE_READINGS: usize = 16_384;
 
 /// Which readings to show.
-#[derive(clap::Args, serde::Deserialize, utoipa::IntoParams)]
+#[derive(Clone, clap::Args, serde::Deserialize, utoipa::IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Selection {
     /// The earliest log time, in Unix milliseconds.

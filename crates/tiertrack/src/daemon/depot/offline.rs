@@ -5,9 +5,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Context;
-use tiertrack_log::{Directory, Reader};
+use tiertrack_log::{Directory, DiskLog, Reader};
 use tiertrack_protocol::depot::{LogOrder, layout_in_note, log_order_in_note};
-use tiertrack_query::{Layout, Time};
+use tiertrack_query::{Layout, Log, Time};
+use tracing::subscriber::{NoSubscriber, set_default};
 
 use super::csv::{Csv, Selection};
 
@@ -28,9 +29,27 @@ pub enum Command {
 }
 
 pub fn run(command: Command) -> anyhow::Result<()> {
+    // What a draft logs about its repairs is not true of the folder.
+    let _quiet = set_default(NoSubscriber::new());
     match command {
         Command::Dump { dir, selection } => {
-            let (reader, layout, order) = open(&dir)?;
+            let mut log = draft(&dir)?;
+            let (layout, order) = describe(&dir, &log.reader())?;
+            // Damage is dealt with first, since that can change what comes just before it.
+            while let Err(error) = Csv::new(&log.reader(), &layout, &order, selection.clone())
+                .and_then(|mut csv| csv.try_for_each(|piece| piece.map(drop)))
+            {
+                if !log.recover(&error)? {
+                    return Err(error.into());
+                }
+            }
+            let reader = log.reader();
+            new_damage(&dir, &reader)?
+                .iter()
+                .for_each(|file| eprintln!("{file} is damaged. What can be saved of it is shown."));
+            for gap in log.gaps().into_iter().filter(|gap| gap.after >= 0).chain(log.cut_ends()) {
+                eprintln!("Damage has taken what was logged from {} to {}.", gap.after + 1, gap.to);
+            }
             let mut out = io::stdout().lock();
             match Csv::new(&reader, &layout, &order, selection)?.try_for_each(|piece| out.write_all(piece?.as_bytes()))
             {
@@ -39,15 +58,26 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             }
         }
         Command::Verify { dir } => {
-            let (reader, ..) = open(&dir)?;
+            // This comes first, so that a running depot cannot give it more than the segments have.
+            let mended = draft(&dir).map(|log| log.reader());
+            let reader = Directory::inspect(&dir).and_then(|folder| Reader::open(Arc::new(folder)));
+            let reader = reader.with_context(|| cannot_read(&dir))?;
+            describe(&dir, &reader)?;
             let (mut readings, mut times) = (0, None);
             for batch in reader.scan(Time::MIN, Time::MAX)? {
                 let batch = batch?;
                 readings += batch.readings.len();
                 times.get_or_insert((batch.logged_at, 0)).1 = batch.logged_at;
             }
+            reader.verify_end()?;
+            let mended = mended?;
+            let damaged = new_damage(&dir, &mended)?;
+            anyhow::ensure!(damaged.is_empty(), "{} is damaged at its end", damaged.join(", "));
             let span = times.map(|(first, last)| format!(", logged from {first} to {last}")).unwrap_or_default();
             println!("sound: {readings} readings kept of {} ever logged{span}", reader.tip().mark.count);
+            if let more @ 1.. = mended.tip().mark.count.saturating_sub(reader.tip().mark.count) {
+                println!("{more} more are only in a mirror, as they can be in a copy of a running depot's folder");
+            }
             for (file, gap) in reader.damaged_gaps()?.into_iter().filter(|(_, gap)| gap.after < gap.to) {
                 println!("{file} was damaged, and lacks the readings logged from {} to {}", gap.after + 1, gap.to);
             }
@@ -56,13 +86,25 @@ pub fn run(command: Command) -> anyhow::Result<()> {
     }
 }
 
-fn open(dir: &Path) -> anyhow::Result<(Reader, Arc<Layout>, LogOrder)> {
-    let open = || {
-        let reader = Reader::open(Arc::new(Directory::inspect(dir)?))?;
+fn cannot_read(dir: &Path) -> String {
+    format!("cannot read {}", dir.display())
+}
+
+fn draft(dir: &Path) -> anyhow::Result<DiskLog> {
+    Directory::inspect(dir).and_then(|folder| DiskLog::draft(Arc::new(folder))).with_context(|| cannot_read(dir))
+}
+
+/// The files that a draft has set aside, and that the depot has not.
+fn new_damage(dir: &Path, draft: &Reader) -> io::Result<Vec<String>> {
+    Ok(draft.damaged_files()?.into_iter().filter(|file| !dir.join(format!("{file}.damaged")).exists()).collect())
+}
+
+fn describe(dir: &Path, reader: &Reader) -> anyhow::Result<(Arc<Layout>, LogOrder)> {
+    let describe = || {
         let note = reader.note()?;
         anyhow::ensure!(note.is_some() || reader.tip().mark.count > 0, "there is no log here");
         let order = note.as_deref().map(log_order_in_note).transpose()?.unwrap_or_default();
-        Ok((reader, note.as_deref().map(layout_in_note).transpose()?.unwrap_or_default(), order))
+        Ok((note.as_deref().map(layout_in_note).transpose()?.unwrap_or_default(), order))
     };
-    open().with_context(|| format!("cannot read {}", dir.display()))
+    describe().with_context(|| cannot_read(dir))
 }

@@ -154,8 +154,13 @@ impl Worker {
         self.merge_is_due.notified().await;
         let mut compactor = Compactor::new(self.archive.clone().expect("it has stored something"), &self.hub);
         self.unmerged.set(compactor.waiting().await.unwrap_or(MERGE_AFTER));
+        let mut failures = self.failures.get();
         loop {
             if self.unmerged.get() >= MERGE_AFTER {
+                // An archive that has been away may have come back without some of them.
+                if std::mem::replace(&mut failures, self.failures.get()) != self.failures.get() {
+                    compactor.forget_markers();
+                }
                 self.unmerged.set(0);
                 match compactor.run(SystemTime::now()).await {
                     Ok(damaged) => drop(self.damaged.set(damaged as i64)),

@@ -119,6 +119,29 @@ fn a_torn_tail_is_cut_off_and_a_flipped_bit_is_named_and_repaired() {
 }
 
 #[test]
+fn verify_names_a_lost_end_and_dump_takes_it_from_the_mirror_and_neither_changes_the_folder() {
+    let mut network = Network::start();
+    let start = now() - 1000;
+    for n in 0..20 {
+        network.api("d1").post(READINGS, &json!([reading("t1", start + n, n)])).unwrap();
+    }
+    let csv = export(&network, "");
+    network.kill("d1");
+    let segment = network.node("d1").data.join("0000000000.log");
+    let bytes = fs::read(&segment).unwrap();
+    let (half, names) = (bytes.len() / 2, || fs::read_dir(segment.parent().unwrap()).unwrap().count());
+    let zeroed =
+        |range: std::ops::Range<usize>| [&bytes[..range.start], &vec![0; range.len()], &bytes[range.end..]].concat();
+    for damaged in [Some(bytes[..half].to_vec()), Some(zeroed(half..bytes.len())), Some(zeroed(half..half + 9)), None] {
+        damaged.as_ref().map_or_else(|| fs::remove_file(&segment), |it| fs::write(&segment, it)).unwrap();
+        let (before, verdict) = (names(), offline(&network, "verify"));
+        assert!(!verdict.status.success() && String::from_utf8_lossy(&verdict.stderr).contains("0000000000.log"));
+        assert_eq!(succeeded(offline(&network, "dump")), csv);
+        assert_eq!((names(), fs::read(&segment).ok()), (before, damaged));
+    }
+}
+
+#[test]
 fn a_depot_does_not_start_on_anothers_folder() {
     let mut network = Network::start();
     let logged_at = network.log("d1", "t1", 4.0);

@@ -76,7 +76,8 @@ impl Subject {
         let wanted = self.depot.clone().map_or_else(|| Wanted::Sensors(names.clone()), Wanted::Depot);
         let slowest = names.iter().filter_map(|name| known(name)?.period).fold(SLOWEST, Millis::max);
         let start = (period.start - gap.unwrap_or(longest_wait(Some(slowest)))).max(0);
-        let selection = archive.select(wanted, start..period.end).await?;
+        let homes = names.iter().filter_map(|name| Some((name.clone(), known(name)?.labels.get("depot")?.clone())));
+        let selection = archive.select_with_homes(wanted, start..period.end, homes.collect()).await?;
         // A depot may have had sensors that have since left it.
         let is_meant = |name: &&str| self.labels.is_empty() || known(name).is_some_and(has_labels);
         names.extend(selection.sensors().filter(is_meant).map(String::from));
