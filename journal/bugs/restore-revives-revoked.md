@@ -17,4 +17,8 @@ Hubs and depots know the revoked serials too, but the roots cannot take their wo
 
 **What is left.** What the restored root had missed [works until another root starts](what-a-thief-can-still-do.md), but for certificates at hubs that had heard.
 With no record anywhere, certificates that were revoked since the backup work until the operator revokes them
-again, as `restore` says. Tokens that release 0.2.0 revoked are in no record.
+again, as `restore` says.
+
+**Tokens that release 0.2.0 revoked.** A tester upgraded, and then restored a backup from before such a revocation. The token worked again, since that release kept no hash of it. The
+record now also has the name and time of each revocation in the audit log, and `restore` goes by those for a backup of an earlier release:
+`a_backup_of_an_earlier_release_revives_no_token_that_is_known_only_by_name_to_be_revoked`.

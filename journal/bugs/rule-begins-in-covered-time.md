@@ -22,8 +22,8 @@ The same goes for a lost disk, however short its stretch: one reading in it may 
 replaced could judge its stretch again, but a run that both rules find would then be [listed twice](rule-change-at-fast-clock.md). Listing such a run only once would not do either: a
 rule with another limit finds a run with another start, which would page again for a thaw that is long over.
 
-A depot with no sensor that the rule can match does not move `since`. At first it did, if the rule replaced one that had applied there, or if another change followed within
-seconds. A review of the fix found that, and `a_log_that_is_ahead_does_not_move_the_since_of_a_rule_that_no_longer_applies_there` shows it.
+A depot with no sensor that the rule can match does not move `since`. At first it did, if another change followed while some other depot was waited
+for. A review of the fix found that, and `a_log_that_is_ahead_does_not_move_the_since_of_a_rule_that_does_not_apply_there` shows it.
 
 **Tests.** `a_new_rules_since_is_past_what_a_log_that_is_ahead_cannot_be_asked_about` and `a_log_that_is_ahead_is_covered_no_further_without_a_new_rule`.
 The simulator has lost its excuse for this, and checks that no reading after `since` goes unjudged with a lost disk.

@@ -87,16 +87,16 @@ fn no_reading_expires_because_every_clock_is_ahead() {
 }
 
 fn change_rule(world: &mut World, held_for: Option<Millis>) {
-    put_rule(world, held_for.map(|held_for| Rule { condition: Condition::Between(-100, 100), held_for }));
+    put_rule(world, "x", held_for.map(|held_for| Rule { condition: Condition::Between(-100, 100), held_for }));
 }
 
-fn put_rule(world: &mut World, rule: Option<Rule>) {
+fn put_rule(world: &mut World, name: &str, rule: Option<Rule>) {
     let change = match &rule {
-        Some(rule) => Change::PutRule { name: "x".into(), text: rule.text() },
-        None => Change::DeleteRule { name: "x".into() },
+        Some(rule) => Change::PutRule { name: name.into(), text: rule.text() },
+        None => Change::DeleteRule { name: name.into() },
     };
     let command = Command::Admin { who: "operator".into(), time: world.control.time(world.now), change };
-    world.control.administer(world.now, command, Some(Edit::Rule("x".into(), rule)));
+    world.control.administer(world.now, command, Some(Edit::Rule(name.into(), rule)));
     world.run_for(100).unwrap();
 }
 
@@ -174,19 +174,18 @@ fn a_new_rules_since_is_past_what_a_log_that_is_ahead_cannot_be_asked_about() {
     }
 }
 
+/// The second depot is waited for, and meanwhile another rule gives the first a new layout.
 #[test]
-fn a_log_that_is_ahead_does_not_move_the_since_of_a_rule_that_no_longer_applies_there() {
-    for is_cut_off in [false, true] {
-        let mut world = network();
-        change_rule(&mut world, Some(5000));
-        after(&mut world, Action::Reboot { depot: 0, error: 600_000 }, 10_000);
-        is_cut_off.then(|| after(&mut world, Action::cut(DEPOT, None), 1000));
-        put_rule(&mut world, Some(Rule { condition: Condition::Is(Column::Kind, "no such kind"), held_for: 5000 }));
-        world.run_for(8000).unwrap();
-        assert_eq!(world.control.state.catalog().rules.named("x").map(|it| it.0), Some(1));
-        assert_eq!(world.control.state.excursions().later_since(1), None);
-        after(&mut world, Action::Heal, 60_000);
-    }
+fn a_log_that_is_ahead_does_not_move_the_since_of_a_rule_that_does_not_apply_there() {
+    let mut world = network();
+    (0..2).for_each(|depot| after(&mut world, Action::Reboot { depot, error: 600_000 }, 10_000));
+    after(&mut world, Action::cut(DEPOT, None), 1000);
+    put_rule(&mut world, "elsewhere", Some(Rule { condition: Condition::Is(Column::Depot, "d1"), held_for: 5000 }));
+    change_rule(&mut world, Some(5000));
+    assert!(world.control.state.awaits_excursions_of(0));
+    world.run_for(8000).unwrap();
+    assert_eq!(world.control.state.excursions().later_since(0), None);
+    after(&mut world, Action::Heal, 60_000);
 }
 
 /// Known issue: release 0.2.0 promised that a rule's `since` is 1.5 s after its request.

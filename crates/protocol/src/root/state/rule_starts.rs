@@ -67,7 +67,7 @@ impl State {
             let unsaid_to = if is_unsaid { cursor.time } else { cursor.floor.logged_at };
             let own = terms.since.max(Some(unsaid_to));
             let may_answer = is_unsaid && !depot.liveness.is_older(self.now, STALE_AFTER);
-            // Its layout may be new only for the end of the rule that this one replaces, or for a later change.
+            // Its layout may be new only for a later change.
             if (own > since || may_answer && !is_awaited) && self.catalog.applies_at(rule, no) {
                 (since, is_awaited) = (since.max(own), is_awaited || may_answer);
             }

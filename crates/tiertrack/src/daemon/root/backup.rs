@@ -63,7 +63,7 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     state.branch(rand::random());
     let has_record = revocations::read(&args.tls).is_some();
     let (admin, notes) = keep_revoked(&mut state, &args, is_of_this_release(&backup))?;
-    let revoked = state.revocations();
+    let (revoked, names) = (state.revocations(), revocations::names_in(&state));
     let (version, state) = (state.version(), state.snapshot());
     let rollback_marker = super::rollback_marker(&args.tls);
     node::block_on(async { Ok(tiertrack_group::restore(&args.name, &args.data, &rollback_marker, &state).await?) })?;
@@ -72,7 +72,7 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
     if !has_record {
-        revocations::write(&args.tls, &revoked).context("cannot write the record of revocations")?;
+        revocations::write(&args.tls, &revoked, names).context("cannot write the record of revocations")?;
     }
     notes.iter().for_each(|note| eprintln!("{note}"));
     println!("restored version {version}; start {} as usual, then the other roots on empty disks", args.name);
@@ -92,7 +92,13 @@ fn keep_revoked(
 ) -> anyhow::Result<(Option<String>, Vec<String>)> {
     let (path, mut notes) = (revocations::path_in(&args.tls), Vec::new());
     let revoked = match revocations::read(&args.tls) {
-        Some(record) => record.without(&state.revocations()),
+        Some((mut record, names)) => {
+            let was_revoked = |(name, entry): &(&str, &TokenEntry)| {
+                !needs_record && names.iter().any(|(it, time)| it == name && *time >= entry.created_at)
+            };
+            record.tokens.extend(state.tokens().filter(was_revoked).map(|(_, entry)| entry.token.hash));
+            record.without(&state.revocations())
+        }
         None => {
             let ends_all = args.new_admin_token.is_some() && !args.trust_backup;
             ensure!(
@@ -138,7 +144,40 @@ fn keep_revoked(
 
 #[cfg(test)]
 mod tests {
+    use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor};
+
     use super::*;
+
+    #[test]
+    fn a_backup_of_an_earlier_release_revives_no_token_that_is_known_only_by_name_to_be_revoked() {
+        let fleet = Fleet {
+            hubs: vec![FleetHub { name: "h".into(), address: None }],
+            depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: Vec::new() }],
+            sensors: vec![FleetSensor { name: "s".into(), depot: "d".into(), labels: Vec::new() }],
+            ..Fleet::default()
+        };
+        let (catalog, mut state) = (Catalog::found(&fleet, &Default::default()).unwrap().into(), State::default());
+        state.apply(Command::Found { catalog, tuning: Default::default(), admin: [0; 32], time: 0 });
+        let change =
+            |state: &mut State, time, change| state.apply(Command::Admin { who: "admin".into(), time, change });
+        let create = |name: &str, byte| Change::CreateToken {
+            name: name.into(),
+            token: Token { hash: [byte; 32], role: TokenRole::Admin },
+        };
+        let revoke = |name: &str| Change::RevokeToken { name: name.into() };
+        for (time, it) in (1..).zip([create("leaver", 1), create("stayer", 2), revoke("stayer"), create("stayer", 3)]) {
+            change(&mut state, time, it);
+        }
+        let mut backup = state.duplicate();
+        change(&mut state, 9, revoke("leaver"));
+
+        let tls = tempfile::tempdir().unwrap();
+        revocations::write(tls.path(), &Revocations::default(), revocations::names_in(&state)).unwrap();
+        let (file, name, data) = Default::default();
+        let args = RestoreArgs { file, name, data, tls: tls.path().into(), new_admin_token: None, trust_backup: false };
+        keep_revoked(&mut backup, &args, false).unwrap();
+        assert_eq!(Vec::from_iter(backup.tokens().map(|it| it.0)), ["admin", "stayer"]);
+    }
 
     #[test]
     fn a_backup_with_any_bit_flipped_is_refused() {

@@ -4,16 +4,18 @@
 //! its record with the state, and has whatever is missing revoked again.
 //!
 //! ```text
-//! | "tiertrack revocations 1\n" | SHA-256 of the rest: 32 bytes | tokens' hashes, certificates' serials and joins (postcard) |
+//! | "tiertrack revocations 1\n" | SHA-256 of the rest: 32 bytes | tokens' hashes, certificates' serials, joins and names (postcard) |
 //! ```
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
 use ring::digest::{SHA256, digest};
 use tiertrack_protocol::TokenHash;
-use tiertrack_protocol::root::{Change, Command, Revocations};
+use tiertrack_protocol::root::{Change, Command, Revocations, State};
+use tiertrack_query::Time;
 use tokio::sync::Mutex;
 
 use super::Root;
@@ -25,19 +27,27 @@ const HEADING: &[u8] = b"tiertrack revocations 1\n";
 const CHECK_EVERY: Duration = Duration::from_millis(50);
 const RETRY: Duration = Duration::from_secs(1);
 
+/// The names of revoked tokens, and when each was. Release 0.2.0 kept no more of them than that, in its audit log.
+pub(super) type Names = BTreeSet<(String, Time)>;
+
+pub(super) fn names_in(state: &State) -> Names {
+    state.audit().filter_map(|it| Some((it.what.strip_prefix("revoked token ")?.to_owned(), it.time))).collect()
+}
+
 pub(super) fn path_in(tls: &Path) -> PathBuf {
     tls.join("revocations")
 }
 
 /// `None` if it is missing or damaged.
-pub(super) fn read(tls: &Path) -> Option<Revocations> {
+pub(super) fn read(tls: &Path) -> Option<(Revocations, Names)> {
     let bytes = fs::read(path_in(tls)).ok()?;
     let (checksum, rest) = bytes.strip_prefix(HEADING)?.split_first_chunk::<32>()?;
     (digest(&SHA256, rest).as_ref() == checksum).then(|| postcard::from_bytes(rest).ok())?
 }
 
-pub(super) fn write(tls: &Path, revocations: &Revocations) -> io::Result<()> {
-    let rest = postcard::to_stdvec(revocations).expect("plain data");
+pub(super) fn write(tls: &Path, revocations: &Revocations, mut names: Names) -> io::Result<()> {
+    names.extend(read(tls).into_iter().flat_map(|known| known.1));
+    let rest = postcard::to_stdvec(&(revocations, names)).expect("plain data");
     files::replace(&path_in(tls), [HEADING, digest(&SHA256, &rest).as_ref(), &rest].concat(), Readers::Everyone)
 }
 
@@ -49,7 +59,7 @@ pub(super) struct Record {
 
 impl Record {
     pub fn open(tls: &Path) -> Record {
-        Record { tls: tls.to_owned(), known: Mutex::new((read(tls), None)) }
+        Record { tls: tls.to_owned(), known: Mutex::new((read(tls).map(|known| known.0), None)) }
     }
 
     pub async fn has_certificate(&self, serial: u64) -> bool {
@@ -71,8 +81,8 @@ impl Root {
         if known.1 != Some(count) {
             let all = self.read(|state| state.revocations()).await.with(&known.0.clone().unwrap_or_default());
             if known.0.as_ref() != Some(&all) {
-                let (tls, copy) = (self.revocations.tls.clone(), all.clone());
-                let written = blocking(move || write(&tls, &copy)).await;
+                let (tls, copy, names) = (self.revocations.tls.clone(), all.clone(), self.read(names_in).await);
+                let written = blocking(move || write(&tls, &copy, names)).await;
                 written.inspect_err(|error| tracing::error!(%error, "cannot write the record of revocations")).ok()?;
             }
             *known = (Some(all), Some(count));
@@ -81,6 +91,24 @@ impl Root {
     }
 
     pub(super) async fn keep_revocations(self) {
+        tokio::join!(self.record_names(), self.follow_revocations());
+    }
+
+    /// The record may first have been written before the end of an earlier release's log was replayed, and that adds no hashes.
+    async fn record_names(&self) {
+        while self.group.barrier(RETRY).await.is_err() {
+            tokio::time::sleep(RETRY).await;
+        }
+        let names = self.read(names_in).await;
+        let known = self.revocations.known.lock().await;
+        let Some(all) = known.0.clone().filter(|_| !names.is_empty()) else { return };
+        let tls = self.revocations.tls.clone();
+        if let Err(error) = blocking(move || write(&tls, &all, names)).await {
+            tracing::error!(%error, "cannot write the record of revocations");
+        }
+    }
+
+    async fn follow_revocations(&self) {
         loop {
             let is_settled = match self.record_revocations().await {
                 Some(true) => self.revoke_again().await,
