@@ -31,7 +31,7 @@ const MOST_KEPT: usize = 1_000_000;
 /// Excursions are kept in pages by their starts, so that a report copies only one while a snapshot holds the record.
 const PAGE: Millis = 600_000;
 
-/// It follows from the depot's log alone, so it is the same at every root, and again after a restore.
+/// It follows from the depot's log and the catalog, so it is the same at every root, and again after a restore of that catalog.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ExcursionId {
     pub start: Time,
@@ -374,7 +374,34 @@ impl State {
 
 #[cfg(test)]
 mod tests {
+    use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor};
+
     use super::*;
+
+    /// Two sensors were added one by one after the backup, and the restored roots are given the last fleet.
+    #[test]
+    #[should_panic(expected = "its id has changed")]
+    fn known_issue_an_excursion_of_a_sensor_that_is_added_again_after_a_restore_can_have_another_id() {
+        let fleet = |names: &[&str]| Fleet {
+            hubs: vec![FleetHub { name: "h".into(), address: None }],
+            depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: vec![] }],
+            sensors: names
+                .iter()
+                .map(|&it| FleetSensor { name: it.into(), depot: "d".into(), labels: vec![] })
+                .collect(),
+            ..Fleet::default()
+        };
+        let id_after = |fleets: &[&[&str]]| {
+            let mut catalog = Catalog::found(&fleet(&["a"]), &Default::default()).unwrap();
+            for names in fleets {
+                catalog.apply(&fleet(names), 0).unwrap();
+            }
+            let sensor = catalog.depots[0].sensors.iter().position(|it| it.name == "vaccines").unwrap() as SensorNo;
+            ExcursionId { start: 0, depot: 0, sensor, rule: 0 }
+        };
+        let last = ["a", "butter", "vaccines"];
+        assert_eq!(id_after(&[&["a", "vaccines"], &last]), id_after(&[&last]), "its id has changed");
+    }
 
     #[test]
     fn a_depot_that_makes_up_excursions_pushes_out_only_its_own() {
