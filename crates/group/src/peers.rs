@@ -6,13 +6,14 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::select_ok;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{AppendEntriesRequest, AppendResult, SnapshotResponse, VoteRequest, VoteResponse};
 use openraft::{EntryPayload, RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
 use tokio::io::{AsyncWriteExt, BufReader};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::error::is_unreadable;
 use crate::health::Health;
@@ -58,6 +59,22 @@ impl Peers {
         self.call_with(to, request, None, patience).await
     }
 
+    /// What this member was told at its start, if that is not what the group has recorded.
+    fn other_address(&self, name: &str, address: &str) -> Option<&String> {
+        self.config.peers.get(name).filter(|configured| *configured != address)
+    }
+
+    /// An address that was advertised comes first, but the member may since have moved again with its disk.
+    async fn connect(&self, name: &str, address: &str, patience: Duration) -> io::Result<Box<dyn Stream>> {
+        let first = self.config.transport.connect(name, address);
+        let Some(other) = self.other_address(name, address) else { return first.await };
+        let second = Box::pin(async move {
+            sleep(patience / 4).await;
+            self.config.transport.connect(name, other).await
+        });
+        Ok(select_ok([first, second]).await?.0)
+    }
+
     async fn call_with(
         &self,
         to: &Member,
@@ -73,7 +90,7 @@ impl Peers {
             let (idle, mut deadline) = (self.idle.lock().get_mut(&key).and_then(Vec::pop), Instant::now() + patience);
             let mut stream = match idle {
                 Some(stream) => stream,
-                None => timeout_at(deadline, self.config.transport.connect(&to.name, address)).await??,
+                None => timeout_at(deadline, self.connect(&to.name, address, patience)).await??,
             };
             let (mut from, mut to) = tokio::io::split(&mut stream);
             let send = async {
@@ -103,6 +120,8 @@ impl Peers {
         let result: io::Result<_> = exchange.await;
         let mut idle = self.idle.lock();
         match result {
+            // It may be the machine that was replaced, still running at the address that this member was given.
+            Ok((reply @ Reply::Refused(_), _)) if self.other_address(&to.name, address).is_some() => Ok(reply),
             Ok((reply, stream)) => {
                 let streams = idle.entry(key).or_default();
                 streams.push(stream);

@@ -34,14 +34,15 @@ impl<L: Log> Depot<L> {
         let Err(error) = self.write_note(note) else { return Ok(()) };
         let Some(old) = &mut self.note else { return Err(error) };
         let before = std::mem::replace(&mut self.unsaved, Unsaved::Dated);
-        let SavedConfig { config, names, fleets, period_changes, incarnations, calendar, .. } = note.clone();
+        let SavedConfig { config, names, fleets, period_changes, incarnations, calendar, homes, .. } = note.clone();
         // What restored roots are told of its sensors must outlast a restart.
         let in_force = &self.numbering.incarnations;
         let is_routine = incarnations.restore_id() == in_force.restore_id && !in_force.is_unsettled;
-        let renewed = SavedConfig { config, names, fleets, period_changes, incarnations, calendar, ..old.clone() };
+        let renewed =
+            SavedConfig { config, names, fleets, period_changes, incarnations, calendar, homes, ..old.clone() };
         if is_full(&error) && is_routine && *note == renewed {
             tracing::error!(%error, "cannot save the new config, so nothing is logged until there is room");
-            if *note == (SavedConfig { config: renewed.config, calendar, ..old.clone() }) {
+            if *note == (SavedConfig { config: renewed.config, homes: renewed.homes, calendar, ..old.clone() }) {
                 self.unsaved = before.max(Unsaved::Undated);
             }
             return Ok(());

@@ -66,7 +66,7 @@ use self::trimming::Ageing;
 use crate::calendar::Calendar;
 use crate::clock::{LogClock, PeerClock};
 use crate::io::Outbox;
-use crate::message::{DepotToHub, HubHeartbeat, HubToDepot, Need, ProcessId, Welcome};
+use crate::message::{DepotToHub, Home, HubHeartbeat, HubToDepot, Need, ProcessId, Welcome};
 use crate::time::{Duration, Mono};
 use crate::timing::{
     CLOCK_WAIT, FIRST_START_WAIT, MAY_BE_STALE, OWNER_HOLD_AGAINST_COPY, RESET_WAIT, RESTART_WAIT, SEAL_LEASE,
@@ -103,6 +103,9 @@ struct SavedConfig {
     calendar: Calendar,
     #[serde(with = "tiertrack_query::format::added")]
     incarnations: Arc<SavedIncarnations>,
+    /// The hubs that it was started with may all have been retired since.
+    #[serde(with = "tiertrack_query::format::added")]
+    homes: Vec<Home>,
 }
 
 impl SavedConfig {
@@ -198,6 +201,9 @@ impl<L: Log> Depot<L> {
         let fleet_changed_at = note.as_ref().map_or(-1, |note| note.fleets.last_change());
         let settled_to = note.as_ref().and_then(|note| note.history.settlement(note.floor)).map_or(-1, Settlement::end);
         let clock = LogClock::new(now, log.last_time());
+        let fall_back_at = now.mono + if note.is_some() { RESTART_WAIT } else { FIRST_START_WAIT };
+        let mut parents = Parents::new(config.boot as ProcessId, config.hubs, fall_back_at);
+        note.iter().for_each(|note| parents.recall_homes(&note.homes));
         Ok(Depot {
             boot: config.boot,
             retention: config.retention,
@@ -229,11 +235,7 @@ impl<L: Log> Depot<L> {
             waits_until: now.mono,
             suspicion: Suspicion::new(now, log.last_time()),
             recall: Recall::default(),
-            parents: Parents::new(
-                config.boot as ProcessId,
-                config.hubs,
-                now.mono + if note.is_some() { RESTART_WAIT } else { FIRST_START_WAIT },
-            ),
+            parents,
             session: None,
             snapshots: Snapshots::load(&log),
             rejections: RejectionLog::default(),
@@ -388,7 +390,12 @@ impl<L: Log> Depot<L> {
                 let need = if need == Need::Standby && can_come { Need::Called(config) } else { need };
                 self.parents.ping(now.mono, conn, need, &mut self.out);
             }
-            HubToDepot::CheckLinks(home) => self.parents.check_links(now.mono, home.as_ref(), &mut self.out),
+            HubToDepot::CheckLinks(home) => {
+                self.parents.check_links(now.mono, conn, home.as_ref(), &mut self.out);
+                if self.note.as_ref().is_some_and(|note| note.homes != self.parents.homes()) {
+                    self.save_history()?;
+                }
+            }
             HubToDepot::Released if self.parents.active() == Some(conn) => self.seek_again(now.mono, conn),
             HubToDepot::Released => {}
             HubToDepot::Challenge(at) => self.parents.send(now.mono, conn, DepotToHub::Echo(at), &mut self.out),
@@ -778,6 +785,7 @@ impl<L: Log> Depot<L> {
             history: self.history.clone(),
             calendar: self.ageing.saved,
             incarnations,
+            homes: self.parents.homes(),
         };
         if self.note.as_ref() != Some(&note) {
             self.write_or_keep(&note)?;

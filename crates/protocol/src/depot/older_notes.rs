@@ -40,7 +40,18 @@ pub(super) fn read(format: u8, bytes: &[u8]) -> Option<postcard::Result<SavedCon
             let layout = Layout { version, sensors: sensors.collect(), measures, predicates, ..Layout::default() };
             let config = DepotConfig::new(layout.into(), tokens, revoked).into();
             let (fleets, period_changes, history, calendar, incarnations) = Default::default();
-            SavedConfig { config, floor, restore_id, names, fleets, period_changes, history, calendar, incarnations }
+            SavedConfig {
+                config,
+                floor,
+                restore_id,
+                names,
+                fleets,
+                period_changes,
+                history,
+                calendar,
+                incarnations,
+                homes: Vec::new(),
+            }
         },
     ))
 }

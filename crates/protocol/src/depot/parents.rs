@@ -26,6 +26,8 @@ const MOST_IN_RESERVE: usize = 4;
 /// Homes that it remembers beside the hubs that it was started with. Any hub can name one, so they must leave those among the
 /// [`NEAREST`].
 const MOST_LEARNED: usize = 4;
+/// A host's name has at most 253 bytes. Nothing longer is worth a place in the note.
+const LONGEST_ROUTE: usize = 1000;
 /// A depot with a longer list than this dials several at a time, so that it still goes round in 24 s.
 const TURNS_A_ROUND: usize = 40;
 
@@ -328,7 +330,7 @@ impl Parents {
     /// Makes a link the active one. The hub of the last is told that its session is over.
     pub fn welcomed(&mut self, mono: Mono, conn: Conn, welcome: &Welcome, out: &mut Outbox) {
         (self.tuning, self.unanswered_since) = (welcome.tuning, None);
-        self.learn_home(&welcome.home);
+        self.learn_home(&welcome.home, Some(conn));
         let last = self.active.replace(conn);
         self.links.entry(conn).and_modify(|link| link.told = Need::Standby);
         if last == Some(conn) {
@@ -353,8 +355,8 @@ impl Parents {
     }
 
     /// Finds out which idle links still work. Those that do not are then replaced.
-    pub fn check_links(&mut self, mono: Mono, home: Option<&Home>, out: &mut Outbox) {
-        home.into_iter().for_each(|home| self.learn_home(home));
+    pub fn check_links(&mut self, mono: Mono, conn: Conn, home: Option<&Home>, out: &mut Outbox) {
+        home.into_iter().for_each(|home| self.learn_home(home, Some(conn)));
         self.turn_at = self.turn_at.min(mono);
         for (conn, need) in self.idle().map(|(conn, link)| (conn, link.told)).collect::<Vec<_>>() {
             self.ping(mono, conn, need, out);
@@ -516,10 +518,32 @@ impl Parents {
         self.links.insert(out.dial(&self.hubs[hub].route), link);
     }
 
-    /// Puts the home first. An address that the depot was started with outranks the fleet's.
-    fn learn_home(&mut self, home: &Home) {
+    /// What a later start needs to find the hubs that it has learned of, in the same order. Without any, nothing.
+    pub fn homes(&self) -> Vec<Home> {
+        let length = self.hubs.iter().rposition(|hub| hub.is_learned).map_or(0, |last| last + 1);
+        let home = |Hub { route, is_learned, .. }: &Hub| Home {
+            name: route.name.clone(),
+            address: is_learned.then(|| route.address.clone()),
+        };
+        self.hubs[..length].iter().map(home).collect()
+    }
+
+    pub fn recall_homes(&mut self, homes: &[Home]) {
+        homes.iter().rev().for_each(|home| self.learn_home(home, None));
+    }
+
+    /// Puts the home first. An address that the depot was started with outranks the fleet's. One that works is changed only
+    /// on that hub's own word.
+    fn learn_home(&mut self, home: &Home, told_on: Option<Conn>) {
         let known = self.hubs.iter().position(|hub| hub.route.name == home.name);
-        let place = match (known, &home.address) {
+        let address = home.address.as_ref().filter(|address| home.name.len() + address.len() <= LONGEST_ROUTE);
+        if let Some((known, address)) = known.filter(|&known| self.hubs[known].is_learned).zip(address) {
+            let mut open = self.links.iter().filter(|(_, link)| link.hub == known && link.stage == Stage::Open);
+            if open.all(|(&conn, _)| Some(conn) == told_on) {
+                self.hubs[known].route.address.clone_from(address);
+            }
+        }
+        let place = match (known, address) {
             (Some(known), _) => known,
             (None, Some(address)) => {
                 let route = Route { name: home.name.clone(), address: address.clone() };
@@ -634,10 +658,23 @@ mod tests {
     }
 
     #[test]
+    fn a_learned_home_follows_the_fleet_to_a_new_address_and_is_recalled_in_its_place() {
+        let start = || Parents::new(1, vec![Route { name: "h0".into(), address: "own".into() }], Mono::ZERO);
+        let (mut parents, mut restarted) = (start(), start());
+        for (name, address) in [("h1", "old"), ("h1", "new"), ("h0", "other")] {
+            parents.learn_home(&Home { name: name.into(), address: Some(address.into()) }, None);
+        }
+        restarted.recall_homes(&parents.homes());
+        assert_eq!(Vec::from_iter(restarted.hubs.iter().map(|hub| &*hub.route.address)), ["own", "new"]);
+    }
+
+    #[test]
     fn made_up_homes_do_not_push_a_depots_own_hubs_out_of_reach() {
         let routes = Vec::from_iter((0..3).map(|no| Route { name: format!("h{no}"), address: String::new() }));
         let mut parents = Parents::new(1, routes, Mono::ZERO);
-        (0..2000).for_each(|no| parents.learn_home(&Home { name: format!("false{no}"), address: Some(String::new()) }));
+        (0..2000).for_each(|no| {
+            parents.learn_home(&Home { name: format!("false{no}"), address: Some(String::new()) }, None)
+        });
         let nearest = Vec::from_iter(parents.hubs.iter().take(NEAREST).map(|hub| &*hub.route.name));
         assert!(["h0", "h1", "h2", "false1999"].iter().all(|name| nearest.contains(name)), "{nearest:?}");
     }

@@ -49,7 +49,7 @@ function Cost({ draft }) {
       clearTimeout(timer);
       stop.abort();
     };
-  }, [name, JSON.stringify(body)]);
+  }, [name, typed("within"), JSON.stringify(body)]);
 
   const percent = (share) => `${number(100 * share, 2)}%`;
   return html`

@@ -280,7 +280,7 @@ fn the_cost_of_a_draft_is_that_of_the_query_that_would_be_saved() {
     );
     page.click("nav a", "Answers");
     page.click("a", "New query");
-    for (field, text) in [("over", "1m"), ("every", "10s"), ("within", "0"), ("sql", "SELECT max(value) FROM readings")]
+    for (field, text) in [("over", "1m"), ("every", "10s"), ("sql", "SELECT max(value) FROM readings"), ("within", "0")]
     {
         page.fill(&format!("[name={field}]"), text);
     }

@@ -256,6 +256,36 @@ fn a_revoked_root_is_shut_out_and_replaced_at_a_new_address() {
 }
 
 #[test]
+fn a_root_that_once_advertised_an_address_can_move_again_with_its_disk() {
+    let mut network = start();
+    let listen_elsewhere = |network: &mut Network| {
+        let (address, command) = (crate::common::free_address().to_string(), &mut network.node_mut("r3").command);
+        let at = command.iter().position(|word| word == "--peer-listen").unwrap();
+        command[at + 1] = address.clone();
+        address
+    };
+    network.wipe("r3");
+    let address = listen_elsewhere(&mut network);
+    network.node_mut("r3").command.extend(["--advertise".into(), address]);
+    network.restart("r3");
+    network.await_ready("r3");
+
+    ["r1", "r2", "r3"].into_iter().for_each(|root| network.kill(root));
+    let peer = format!("r3={}", listen_elsewhere(&mut network));
+    for root in ["r1", "r2", "r3"] {
+        let words = network.node_mut(root).command.iter_mut();
+        words.filter(|word| word.starts_with("r3=")).for_each(|word| word.clone_from(&peer));
+        network.restart(root);
+    }
+    // A leader need not be reachable, so r3 is made to follow.
+    network.await_ready("r3");
+    network.kill("r3");
+    until("the others go on", || network.api("r1").get("/api/v1/answers").is_ok());
+    network.restart("r3");
+    network.await_ready("r3");
+}
+
+#[test]
 fn a_backup_founds_the_group_again_and_depots_make_up_the_rest() {
     let mut network = start();
     network.log("d1", "t1", 1.0);

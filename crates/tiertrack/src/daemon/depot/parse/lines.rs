@@ -54,33 +54,55 @@ pub fn line_protocol(
     is_sensor: &dyn Fn(&str) -> bool,
 ) -> Result<Batch, BadBody> {
     let mut batch = Batch::default();
-    let lines = influxdb_line_protocol::split_lines(str::from_utf8(body)?).flat_map(|line| {
-        // A string may span lines, so a stray quote would take the good ones behind it.
-        let is_run_on = line.contains('\n') && matches!(parse(line), Some(Err(())));
-        line.split(move |letter| is_run_on && letter == '\n')
-    });
-    for line in lines {
-        match parse(line) {
+    let mut take = |line: &[u8], parsed: Parsed| {
+        match parsed {
             Some(Ok(line)) => {
                 let time = line.timestamp.map_or(now, |stamp| precision.to_millis(stamp));
                 let first = batch.items.len();
                 push(&mut batch, &line, time, is_sensor)?;
                 batch.items[first..].iter_mut().flatten().for_each(|item| item.is_undated = line.timestamp.is_none());
             }
-            Some(Err(())) => batch.push(Err(Flaw::Line))?,
+            Some(Err(flaw)) => batch.push(Err(flaw))?,
             None => {}
         }
-        batch.attribute(|| excerpt(line.as_bytes()));
+        batch.attribute(|| excerpt(line));
+        Ok::<_, BadBody>(())
+    };
+    let mut rest = body;
+    while !rest.is_empty() {
+        let (text, garbled);
+        (text, garbled, rest) = split_at_garbled_line(rest);
+        for line in influxdb_line_protocol::split_lines(text) {
+            match parse(line) {
+                // A string may hold line breaks, so a stray quote makes one line of many.
+                Some(Err(_)) => line.split('\n').try_for_each(|line| take(line.as_bytes(), parse(line)))?,
+                parsed => take(line.as_bytes(), parsed)?,
+            }
+        }
+        if !garbled.is_empty() {
+            take(garbled, Some(Err(Flaw::Line)))?;
+        }
     }
     Ok(batch)
 }
 
-/// `None` for a comment or an empty line.
-fn parse(line: &str) -> Option<Result<ParsedLine<'_>, ()>> {
+/// `None` is a comment or a blank line.
+type Parsed<'a> = Option<Result<ParsedLine<'a>, Flaw>>;
+
+fn parse(line: &str) -> Parsed<'_> {
     if line.len() > MAX_LINE {
-        return Some(Err(()));
+        return Some(Err(Flaw::Line));
     }
-    parse_lines(line.trim_end_matches(['\r', ' '])).next().map(|parsed| parsed.map_err(drop))
+    let mut lines = parse_lines(line.trim_end_matches(['\r', ' ', '\t']));
+    lines.next().map(|parsed| parsed.map_err(|_| Flaw::Line))
+}
+
+/// What comes before the first line that is not UTF-8, that line, and what follows it.
+fn split_at_garbled_line(body: &[u8]) -> (&str, &[u8], &[u8]) {
+    let valid = body.utf8_chunks().next().map_or("", |chunk| chunk.valid());
+    let start = if valid.len() == body.len() { body.len() } else { valid.rfind('\n').map_or(0, |at| at + 1) };
+    let length = body[start..].iter().position(|&byte| byte == b'\n').unwrap_or(body.len() - start);
+    (&valid[..start], &body[start..start + length], &body[start + length..])
 }
 
 fn push(batch: &mut Batch, line: &ParsedLine, time: Time, is_sensor: &dyn Fn(&str) -> bool) -> Result<(), BadBody> {
@@ -151,10 +173,16 @@ probe value=4 7000000";
     }
 
     #[test]
-    fn a_stray_quote_costs_only_its_own_line() {
-        let body = b"s0 value=0,note=\"two\nlines\"\ns1 value=1,note=\"3.5\" probe\"\ns2 value=2 \ns3 value=3\n";
-        let batch = line_protocol(body, Precision::Ns, 5, &|_| false).unwrap();
-        assert_eq!(items(&batch), [Ok(("s0", 5, 0)), Err(Flaw::Line), Ok(("s2", 5, 2000)), Ok(("s3", 5, 3000))]);
+    fn a_stray_quote_or_byte_costs_only_its_own_line() {
+        let bad_lines: [&[u8]; 3] =
+            [br#"s0 value=1,note="3.5" probe""#, br#"s0 note="open"#, b"s0,room=k\xfchl value=1"];
+        for bad in bad_lines {
+            let body = [b"s1 value=1,note=\"two\nlines\"", bad, b"s2 value=2 ", bad, b"s3 value=3", bad, b"s4 value=4"];
+            let batch = line_protocol(&body.join(&b'\n'), Precision::Ns, 5, &|_| false).unwrap();
+            let good = |name, value| Ok((name, 5, value));
+            let (flaw, last) = (Err(Flaw::Line), good("s4", 4000));
+            assert_eq!(items(&batch), [good("s1", 1000), flaw, good("s2", 2000), flaw, good("s3", 3000), flaw, last]);
+        }
     }
 
     #[test]

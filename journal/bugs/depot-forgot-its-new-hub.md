@@ -1,0 +1,12 @@
+# A depot forgot a hub that it had learned of, and was stale for good
+
+**How it showed.** A tester replaced a hub by the book: the new one went in `hubs.csv`, its depots were given it as their home, and the old one was retired. All was well until a depot
+restarted. It dialled only the old hub, for ever, and 47 of its 138 readings counted. By reading, a depot also never followed a learned hub to a new address.
+
+**Cause.** What it learned was only in memory.
+
+**Fix.** The note has the learned hubs, in their order. A learned address follows the fleet's. While a link to that hub is open, only that hub can change it, so that another's stolen key cannot.
+
+**Tests.** `a_depot_that_restarts_finds_the_hub_that_replaced_all_those_it_was_started_with` and `a_learned_home_follows_the_fleet_to_a_new_address_and_is_recalled_in_its_place`.
+
+**Cost.** A field in the note, which is written when the home changes. A depot that loses its disk knows only the hubs on its command line.
