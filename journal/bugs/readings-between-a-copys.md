@@ -23,5 +23,4 @@ part of the limit on that. The root keeps about 70 kB for each tally until 200,0
 **What is left.** Naming every reading for good would take 10% of raw volume, and the root cannot know that there is a disk to come back. So what a copy counts after its tally still puts the depot's readings of
 that time in doubt. The archive could settle all but the last minute of that, if a hub read it for the depot. That has not been built.
 
-A disk that has run for long has no tally either. So an old copy cannot tell whether a reading that it is sent again has counted, nor one within 1.5 s of its sensor's last. If the hub is lost too, nothing
-can: the last covered readings are in no archive yet, and naming them to the root would break the limit. A hub that survives could keep the last minute's names at no cost to the root. That was not tried.
+A disk that has run for long has no tally either. Its hub makes up for most of that, with [exact last times](doubt-after-a-lost-disk.md) and [sums of its reports](resent-readings-not-archived.md).

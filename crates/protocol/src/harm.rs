@@ -51,6 +51,11 @@ impl Harm {
         self.lost.iter().any(|(range, _)| (range.0..=range.1).contains(&time))
     }
 
+    /// Whether nothing in `after < time <= to` can have been listed as lost.
+    pub(crate) fn spares(&self, after: Time, to: Time) -> bool {
+        !self.is_incomplete && self.lost.iter().all(|(range, _)| range.1 <= after || to < range.0)
+    }
+
     pub(crate) fn damaged(&self) -> impl Iterator<Item = LostRange> + Clone {
         self.lost.iter().filter(|it| it.1).map(|it| it.0)
     }

@@ -3,6 +3,8 @@
 //! If a depot loses its disk, a reading may count only if it is newer than every reading of its sensor that has counted.
 //! Sending each sensor's last time would cost more than all the answers do. So the root keeps an upper bound, which moves in
 //! the same command as the cursor. A sensor that keeps step with the rest is bounded by the cursor's `newest`, at no cost.
+//!
+//! A hub is told the exact times as well. It passes them on only when it parks a depot, as it does before a reset.
 
 use std::collections::BTreeMap;
 
@@ -22,6 +24,12 @@ pub enum Last {
 /// What turns one [`Lasts`] into another, in order. `None` is a sensor that goes by `newest` again.
 pub type LastChanges = Vec<(SensorNo, Option<Last>)>;
 
+/// The last times of the sensors whose bounds are not exact, in order.
+pub type ExactLasts = Vec<(SensorNo, Time)>;
+
+/// A report has no more of those, so that a slow link is not filled with them.
+pub(crate) const MOST_EXACT: usize = 256;
+
 /// An entry speaks for every sensor that has had its sensor's name at this depot.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lasts(pub BTreeMap<SensorNo, Last>);
@@ -38,6 +46,12 @@ impl Last {
 }
 
 impl Lasts {
+    pub(crate) fn with(&self, exact: &ExactLasts) -> Lasts {
+        let mut lasts = self.clone();
+        lasts.0.extend(exact.iter().map(|&(sensor, time)| (sensor, Last::By(time))));
+        lasts
+    }
+
     pub(crate) fn changes_to(&self, newer: &Lasts) -> LastChanges {
         let gone = self.0.keys().filter(|sensor| !newer.0.contains_key(sensor)).map(|&sensor| (sensor, None));
         let changed = newer.0.iter().filter(|(sensor, last)| self.0.get(sensor) != Some(last));

@@ -22,9 +22,6 @@ pub struct Losses {
     /// that all of it has counted.
     #[serde(with = "tiertrack_query::format::added")]
     pub start: Option<Mark>,
-    /// Where the boot of an earlier cursor's mark ended, if the depot had started several times by its next report.
-    #[serde(with = "tiertrack_query::format::added")]
-    pub left_off: Option<Mark>,
     /// The oldest reading time that has counted by a settlement. A disk that this one displaced may count what it has from before that.
     #[serde(with = "tiertrack_query::format::added")]
     pub oldest: Option<Time>,
@@ -43,7 +40,6 @@ impl Losses {
         damaged_files: 0,
         is_settled: false,
         start: None,
-        left_off: None,
         oldest: None,
         revived_after: None,
         short_at: None,

@@ -180,6 +180,14 @@ pub struct DepotReport {
     /// The last so many readings that count since the last cursor, for a [`crate::Tally`].
     #[serde(with = "tiertrack_query::format::added")]
     pub times: crate::Times,
+    #[serde(with = "tiertrack_query::format::added")]
+    pub exact: crate::ExactLasts,
+    /// Of the hashes of the readings that count since the last cursor, for a [`crate::Trail`].
+    #[serde(with = "tiertrack_query::format::added")]
+    pub sum: Option<u32>,
+    /// The last mark of each boot that has ended since the last cursor, in order.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub boot_ends: Vec<tiertrack_query::Mark>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -265,6 +273,9 @@ pub struct Welcome {
     /// As in the [`Place`]. A first report that ends just there makes the same backlog again.
     #[serde(with = "tiertrack_query::format::added")]
     pub staged_through: Option<Time>,
+    /// Comes with `past`, if this hub has the last reports of one of its eras.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub trail: Option<crate::Trail>,
 }
 
 /// The start of a backlog that the depot was sending when its last session ended.
@@ -513,12 +524,15 @@ pub struct MemberReport {
     /// What has happened between the cursor that the root holds and this one.
     pub excursions: Vec<ExcursionEvent>,
     pub silent: Vec<(SensorNo, Option<Silence>)>,
-    /// They are heeded only if the cursor has moved.
+    /// If the cursor has not moved, there are none unless the depot is being parked.
     #[serde(with = "tiertrack_query::format::added")]
     pub lasts: Option<LastChanges>,
     /// The last so many readings that count since the cursor that the root holds.
     #[serde(with = "tiertrack_query::format::added")]
     pub times: crate::Times,
+    /// The last mark of each boot that has ended since that cursor, in order, unless this one has it.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub boot_ends: Vec<tiertrack_query::Mark>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -15,6 +15,8 @@ use crate::{Cursor, Harm, Last, Lasts, Tally, Times};
 /// Beyond this many, the oldest two are joined, and no disk can then show that it holds them.
 pub(crate) const MOST_ERAS: usize = 8;
 /// A copy from before so many starts of its depot cannot tell which of its readings were covered.
+pub(crate) const MOST_STARTS: usize = 128;
+/// A hub remembers this many, which need only be those since the roots' last backup.
 pub(crate) const MOST_MARKS: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,21 +98,15 @@ impl Era {
 }
 
 impl Chronicle {
-    pub fn cursor_moved(&mut self, cursor: Cursor) {
+    pub fn cursor_moved(&mut self, cursor: Cursor, boot_ends: &[Mark]) {
         self.harm.note(cursor);
-        if let Some((end, last)) = cursor.losses.left_off.zip(self.marks.last_mut())
-            && end.boot == last.0.boot
-            && end.count > last.0.count
-        {
-            *last = (end, cursor.time);
-        }
-        for mark in cursor.losses.start.into_iter().chain(cursor.mark) {
+        for mark in boot_ends.iter().copied().chain(cursor.losses.start).chain(cursor.mark) {
             if self.marks.iter().rfind(|known| known.0.boot == mark.boot).is_none_or(|known| known.0 != mark) {
                 self.marks.retain(|known| known.0.boot != mark.boot);
                 self.marks.push((mark, cursor.time));
             }
         }
-        self.marks.drain(..self.marks.len().saturating_sub(MOST_MARKS));
+        self.marks.drain(..self.marks.len().saturating_sub(MOST_STARTS));
     }
 
     /// Call with the `times` of each report that moves the cursor from `old` to `new`.
@@ -141,7 +137,7 @@ impl Chronicle {
     }
 
     pub fn end_era(&mut self, cursor: Cursor, lasts: &Lasts) {
-        self.cursor_moved(cursor);
+        self.cursor_moved(cursor, &[]);
         let (eras, marks) = (&mut self.past.0, std::mem::take(&mut self.marks));
         let start = self.start.filter(|start| start.0 == cursor.floor);
         let tally = self.tally.take().map(|tally| Arc::unwrap_or_clone(tally).ending_at(cursor).into());

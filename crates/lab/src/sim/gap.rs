@@ -8,13 +8,13 @@ use std::collections::BTreeSet;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Gap {
     /// An acknowledged reading is on a disk, and is listed as lost instead of counting:
-    /// `known_issue_an_old_copy_doubts_a_reading_that_is_just_newer_than_the_last_covered_one`
+    /// `known_issue_a_reading_just_newer_than_the_last_covered_one_is_in_doubt_if_the_hub_restarts_too`
     ReadingInDoubt,
     /// After a lost disk, a reading was rejected though it is newer than all that its sensor has had covered:
-    /// `known_issue_an_old_copy_doubts_a_reading_that_is_just_newer_than_the_last_covered_one`
+    /// `known_issue_a_reading_just_newer_than_the_last_covered_one_is_in_doubt_if_the_hub_restarts_too`
     RejectedInDoubt,
     /// A reading that counted from one disk is never archived, though the depot's present disk has it too:
-    /// `known_issue_an_old_copy_does_not_archive_what_it_is_sent_again`
+    /// `known_issue_an_old_copy_does_not_archive_what_it_is_sent_again_if_the_hub_restarts_too`
     UnarchivedThoughOnDisk,
     /// A sensor started afresh, since its depot could not tell that no other disk had counted a reading in between:
     /// `known_issue_a_depot_doubts_its_readings_among_those_that_a_copy_counted_after_its_tally`

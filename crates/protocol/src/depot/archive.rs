@@ -16,7 +16,7 @@ use super::counted::Counted;
 use super::counting_history::CountingHistory;
 use super::numbering::Numbering;
 use super::settled::Settled;
-use super::settlement::Settlement;
+use super::settlement::{Held, Settlement};
 use crate::answers::Unarchived;
 use crate::message::{Chunk, Welcome};
 use crate::time::Mono;
@@ -107,10 +107,12 @@ impl Archiver {
         }
         let settlement = history.settlement(cursor.floor).filter(|_| is_below_floor(cursor));
         let eras = settlement.into_iter().flat_map(|it| &it.eras);
-        self.owed = eras.map(|era| (era.archived_to.max(era.floor.logged_at), era.to.min(self.stored))).collect();
+        // It may have only some of the readings that were logged again at one time.
+        let end = |era: &Held| era.to.max(era.last.min(era.end)).min(self.stored);
+        self.owed = eras.map(|era| (era.archived_to.max(era.floor.logged_at), end(era))).collect();
         // A backup may have what damage kept from the archive.
         if let Some(settlement) = settlement {
-            let held = settlement.eras.iter().map(|era| (era.floor.logged_at, era.to.min(self.stored))).collect();
+            let held = settlement.eras.iter().map(|era| (era.floor.logged_at, end(era))).collect();
             self.owed = self.owed.union(&settlement.holes.within(&held));
         }
         self.transfer.take_if(|transfer| transfer.is_owed || !self.owed.is_empty());
@@ -260,10 +262,12 @@ fn add_counted_elsewhere(
     (after, to): (Time, Time),
 ) -> io::Result<()> {
     let lacks_some = settlement.eras.iter().any(|era| era.to < era.end.min(to)) && after <= settlement.floor.logged_at;
-    let Some(end) = settlement.elsewhere.end().filter(|_| lacks_some) else { return Ok(()) };
-    log.replay(settlement.after, end, &mut |_, batch| {
+    let Settlement { elsewhere, resent, .. } = settlement;
+    let Some(end) = elsewhere.end().max(resent.end()).filter(|_| lacks_some) else { return Ok(()) };
+    let has_counted = |sensor, time| elsewhere.holding(sensor, time).or(resent.holding(sensor, time)).is_some();
+    log.replay(resent.end().map_or(settlement.after, |_| settlement.shared_to), end, &mut |_, batch| {
         for Reading { sensor, time, value } in batch.iter().map(|it| it.reading) {
-            if let Some(key) = key_of(sensor).filter(|_| settlement.has_counted_elsewhere(sensor, time)) {
+            if let Some(key) = key_of(sensor).filter(|_| has_counted(sensor, time)) {
                 series.entry(key.into()).or_default().push(Point { time, value });
             }
         }

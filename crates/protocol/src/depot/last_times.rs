@@ -7,7 +7,8 @@
 use tiertrack_query::{Logged, Millis, Tip};
 
 use super::numbering::Numbering;
-use crate::{Cursor, Last, Lasts};
+use crate::lasts::MOST_EXACT;
+use crate::{Cursor, ExactLasts, Last, Lasts};
 
 /// A sensor that reads once a second is never this far behind the newest, or this long without a reading.
 const TOLERANCE: Millis = 1500;
@@ -32,12 +33,12 @@ pub(super) struct LastTimes {
 }
 
 impl LastTimes {
-    /// The bounds at `cursor`, where the readings above the floor amount to `tip`.
-    pub fn at(&mut self, cursor: Cursor, tip: &Tip, numbering: &Numbering) -> &Lasts {
+    /// The bounds at `cursor`, where the readings above the floor amount to `tip`, and the times that they are furthest from.
+    pub fn at(&mut self, cursor: Cursor, tip: &Tip, numbering: &Numbering) -> (&Lasts, ExactLasts) {
         let sensors = numbering.layout.sensors.len() as i64;
         let elapsed = (cursor.time - std::mem::replace(&mut self.refilled_to, cursor.time)).clamp(0, 2 * REFILL.1);
         self.spent = (self.spent - elapsed * (sensors + REFILL.0)).max(0);
-        let old = std::mem::take(&mut self.lasts);
+        let (old, mut loose) = (std::mem::take(&mut self.lasts), Vec::new());
         for (name, no) in numbering.layout.sensors.iter().map(|sensor| &sensor.name).zip(0..) {
             let numbers = numbering.all_of_name(name);
             let first = numbers.iter().find_map(|&no| Some((no, numbering.at_root(no)?)));
@@ -45,8 +46,15 @@ impl LastTimes {
             let last = numbers.iter().filter_map(|&no| *tip.last.get(usize::from(no))?).max_by_key(|last| last.time);
             let entry = self.next(old.0.get(&at_root).copied(), last, cursor, (sensors + SPARE_TOKENS) * REFILL.1);
             self.lasts.0.extend(entry.map(|entry| (at_root, entry)));
+            let time = last.map_or(-1, |last| last.time);
+            loose.extend(Some((time - Last::at(entry, cursor), at_root, time)).filter(|it| it.0 < 0));
         }
-        &self.lasts
+        if loose.len() > MOST_EXACT {
+            loose.select_nth_unstable(MOST_EXACT);
+        }
+        let mut exact = Vec::from_iter(loose.into_iter().take(MOST_EXACT).map(|(_, sensor, time)| (sensor, time)));
+        exact.sort_unstable();
+        (&self.lasts, exact)
     }
 
     fn next(&mut self, old: Option<Last>, last: Option<Logged>, cursor: Cursor, capacity: i64) -> Option<Last> {
@@ -86,7 +94,7 @@ mod tests {
             let tip = Tip { last: last.map(Some).collect(), ..Tip::default() };
             let own_times = || tip.last.iter().flatten().map(|last| last.time);
             let cursor = Cursor { time: now, newest: own_times().max().unwrap(), ..Cursor::START };
-            let news = told.changes_to(times.at(cursor, &tip, &numbering));
+            let news = told.changes_to(times.at(cursor, &tip, &numbering).0);
             told.apply(Some(&news));
             let slacks = || own_times().zip(0..).map(|(time, no)| Last::at(told.0.get(&no).copied(), cursor) - time);
             assert!(slacks().all(|slack| slack >= 0));

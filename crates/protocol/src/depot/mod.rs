@@ -20,6 +20,7 @@ mod parents;
 mod recall;
 mod reclaiming;
 mod rejection_log;
+mod resent;
 mod reset;
 mod retirement;
 mod revival;

@@ -44,8 +44,9 @@ impl<L: Log> Depot<L> {
         let is_settled = self.history.settlement(floor).is_some_and(|it| it.restore_id == welcome.restore_id);
         let Some(past) = welcome.past.as_deref().filter(|_| !is_settled) else { return Ok(()) };
         let mut history = self.history.clone();
+        let trail = welcome.trail.as_ref().filter(|trail| trail.restore_id == welcome.restore_id);
         let settlement = loop {
-            match Settlement::new(&self.log, numbering, &mut history, (floor, welcome.restore_id), &past.0) {
+            match Settlement::new(&self.log, numbering, &mut history, (floor, welcome.restore_id), (&past.0, trail)) {
                 Err(error) if self.log.recover(&error)? => {}
                 outcome => break outcome?,
             }

@@ -72,7 +72,7 @@ impl<L: Log> Depot<L> {
             return Ok(None);
         }
         let mut history = self.history.clone();
-        let settlement = Settlement::new(&self.log, &self.numbering, &mut history, at, &eras)?;
+        let settlement = Settlement::new(&self.log, &self.numbering, &mut history, at, (&eras, None))?;
         history.add(settlement);
         Ok(Some(history))
     }

@@ -4,9 +4,10 @@
 //! window. A much longer one goes up in steps, each waiting for the hub, so that nobody's memory grows with the outage.
 
 use std::io;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use tiertrack_query::{Allowance, Evaluator, ExcursionEvent, Floor, Log, Mark, MeasureNo, Step, Time};
+use tiertrack_query::{Allowance, Evaluator, ExcursionEvent, Floor, Layout, Log, Mark, MeasureNo, Step, Time, Tip};
 
 use super::archive::Archiver;
 use super::counted::Counted;
@@ -15,7 +16,7 @@ use super::drill_down::DrillDown;
 use super::fleet_history::FleetHistory;
 use super::last_times::LastTimes;
 use super::numbering::Numbering;
-use super::settlement::Search;
+use super::settlement::{MOST_BOOTS, Search};
 use super::silence::{freshness, silent};
 use super::tallying::Tallying;
 use super::upload::{Trickle, Upload};
@@ -26,6 +27,7 @@ use crate::message::{DepotReport, DepotToHub, HubHeartbeat, Received, Welcome};
 use crate::rejections::{Reasons, Rejections};
 use crate::time::{Duration, Mono};
 use crate::timing::{CLOCK_GRAIN, CURSOR_ROUNDING, LONG_BACKLOG, POSTPONE_REPORT};
+use crate::trail::{MOST_SUMMED, hash};
 use crate::{Conn, Cursor, Intervals, Lasts, Losses, Silent, Tuning};
 
 /// The first step of a long catch-up is small, since only the later ones wait for spare budget.
@@ -292,9 +294,9 @@ impl Session {
             freshness: freshness(&self.numbering, &self.evaluator, fleet),
             archival: old.archival,
         };
-        if let Some(mark) = old.mark.filter(|it| it.count > 0 && it.boot != tip.mark.boot) {
-            let end = end_of_boot(disk, mark.boot, log.log.logged_by(old.time), log.log.logged_by(time));
-            self.cursor.losses.left_off = end.filter(|&end| end != mark && Some(end) != self.cursor.losses.start);
+        let mut boot_ends = Vec::new();
+        if old.mark.is_none_or(|mark| mark.boot != tip.mark.boot) {
+            boot_ends.extend(ends_of_boots(disk, log.log.logged_by(old.time), log.log.logged_by(time)));
         }
         self.cursor.archival = archiver.archival(disk, history, self.cursor);
 
@@ -313,8 +315,12 @@ impl Session {
         self.intervals.advance(beats, &changes, |no| self.tuning.predicts(measures[no as usize].rule), |_, _, _| {});
         let silent = self.silent.changes_to(&silent(&self.numbering, &self.evaluator, fleet));
         self.silent.apply(&silent);
-        let lasts = self.lasts.changes_to(last_times.at(self.cursor, &tip, &self.numbering));
+        let (lasts, exact) = last_times.at(self.cursor, &tip, &self.numbering);
+        let lasts = self.lasts.changes_to(lasts);
         self.lasts.apply(Some(&lasts));
+
+        let sum =
+            if self.cursor.archival.is_on { sum_of_hashes(log, layout, (old.time, time), step.counted)? } else { None };
 
         let hub_time = self.hub.at(mono);
         let mut report = DepotReport {
@@ -331,6 +337,9 @@ impl Session {
             wants_heartbeat: false,
             lasts: Some(lasts),
             times: tallying.times(log, &self.numbering, old, self.cursor)?,
+            exact,
+            sum,
+            boot_ends,
         };
         self.is_backlog = self.trickle.overflows(layout, &report, old.time, mono)
             || is_backlog(layout, &report, old.time)
@@ -346,9 +355,30 @@ impl Session {
     }
 }
 
-/// The last mark of a boot that was the log's at `from` and no longer is at `to`, if the log still shows it.
-fn end_of_boot(log: &dyn Log, boot: u64, from: Time, to: Time) -> Option<Mark> {
+/// Of the readings between two log times, if there are some and all of them have `counted`.
+fn sum_of_hashes(log: &Counted, layout: &Layout, (after, to): (Time, Time), counted: u64) -> io::Result<Option<u32>> {
+    let (mut sum, mut seen) = (None, 0);
+    if (1..=MOST_SUMMED).contains(&counted) {
+        log.replay_readings(after, to, &mut |_, batch| {
+            let name = |sensor| layout.sensors.get(usize::from(sensor)).map_or("", |it| it.name.as_str());
+            sum = batch.iter().map(|it| hash(name(it.reading.sensor), it.reading)).chain(sum).reduce(u32::wrapping_add);
+            seen += batch.len() as u64;
+            ControlFlow::Continue(())
+        })?;
+    }
+    Ok(sum.filter(|_| seen == counted))
+}
+
+/// The last mark of each of the first boots that end between two log times, as far as the log still shows them.
+fn ends_of_boots(log: &dyn Log, mut from: Time, to: Time) -> impl Iterator<Item = Mark> {
     let search = Search { log, gaps: log.gaps() };
-    let next = search.first(from, to, |tip| tip.mark.boot != boot).ok()?;
-    Some(search.near(next - 1).ok()?.1.mark).filter(|mark| mark.boot == boot)
+    let next_end = move || {
+        let (time, Tip { mark, .. }) = search.near(from).ok()?;
+        if time >= to || search.near(to).ok()?.1.mark.boot == mark.boot {
+            return None;
+        }
+        from = search.first(time + 1, to, |tip| tip.mark.boot != mark.boot).ok()?;
+        Some(Some(search.near(from - 1).ok()?.1.mark).filter(|end| end.boot == mark.boot && end.count > 0))
+    };
+    std::iter::from_fn(next_end).take(MOST_BOOTS).flatten()
 }

@@ -25,8 +25,8 @@ use tiertrack_series::Ranges;
 use super::counting_history::CountingHistory;
 use super::elsewhere::{Evidence, Stretches};
 use super::numbering::Numbering;
-use super::revival;
-use crate::{Era, LostRange, Tally};
+use super::{resent, revival};
+use crate::{Era, LostRange, Tally, Trail};
 
 /// No cursor can fall inside one log time, so what is logged again is spread over several. Each takes about this many readings,
 /// and readings whose own times are about this far apart.
@@ -44,6 +44,8 @@ pub struct Settlement {
     floors: Vec<Time>,
     early: Stretches,
     pub(super) elsewhere: Stretches,
+    /// More that have counted. Only the archive goes by these, since an image of this disk could not find them again.
+    pub(super) resent: Stretches,
     /// Nothing that was logged by this time counts again.
     pub(super) after: Time,
     /// The log times that are listed for the readings in doubt.
@@ -74,9 +76,9 @@ impl Settlement {
         numbering: &Numbering,
         history: &mut CountingHistory,
         at: (Floor, u64),
-        eras: &[Era],
+        past: (&[Era], Option<&Trail>),
     ) -> io::Result<Settlement> {
-        Settlement::reviving(log, numbering, history, at, eras, None)
+        Settlement::reviving(log, numbering, history, at, past, None)
     }
 
     /// To work out what another disk did, `like` has that one's `revived_after`, and how far it is known to have had this log.
@@ -85,7 +87,7 @@ impl Settlement {
         numbering: &Numbering,
         history: &mut CountingHistory,
         (floor, restore_id): (Floor, u64),
-        eras: &[Era],
+        (eras, trail): (&[Era], Option<&Trail>),
         like: Option<(Option<Time>, Time)>,
     ) -> io::Result<Settlement> {
         let search = Search { log, gaps: log.gaps() };
@@ -113,7 +115,7 @@ impl Settlement {
                 && let Some(time) = shared.filter(|&time| time > shared_to || era.revived_after.is_some())
             {
                 let (at, like) = ((era.floor, restore_id), Some((era.revived_after, time)));
-                let mut earlier = Settlement::reviving(log, numbering, history, at, &eras[..place], like)?;
+                let mut earlier = Settlement::reviving(log, numbering, history, at, (&eras[..place], None), like)?;
                 earlier.part_at(time);
                 if time > shared_to || earlier.revived_after().is_some() {
                     history.add(earlier);
@@ -141,6 +143,7 @@ impl Settlement {
         }
         let [early, elsewhere] =
             if may_know_more { Stretches::sort_out(log, shared_to, &evidence)? } else { Default::default() };
+        let resent = trail.map(|trail| resent::find(&search, shared_to, numbering, (trail, eras))).transpose()?;
         let (doubt, start, ends) = (None, floor.logged_at + 1, Vec::new());
         let mut settlement = Settlement {
             floor,
@@ -149,6 +152,7 @@ impl Settlement {
             floors,
             early,
             elsewhere,
+            resent: resent.unwrap_or_default(),
             after: shared_to,
             doubt,
             start,

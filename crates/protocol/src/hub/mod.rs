@@ -105,6 +105,8 @@ pub struct Hub {
     links: BTreeMap<Conn, DepotLink>,
     members: BTreeMap<DepotId, Member>,
     reported: Memory,
+    /// By the depots' names.
+    trails: BTreeMap<String, crate::Trail>,
     remains: Remains,
     arriving: BTreeMap<DepotId, Arriving>,
     accounts: BTreeMap<DepotId, Account>,
@@ -154,6 +156,7 @@ impl Hub {
             links: BTreeMap::new(),
             members: BTreeMap::new(),
             reported: Memory::default(),
+            trails: BTreeMap::new(),
             remains: Remains::new(),
             arriving: BTreeMap::new(),
             accounts: BTreeMap::new(),

@@ -4,7 +4,7 @@ use tiertrack_query::Span;
 
 use super::{Fault, Horizon, LONGEST_NAME, has_sane_losses, is_time, require};
 use crate::message::{Home, HubHeartbeat, HubToDepot, Welcome};
-use crate::past::{MOST_ERAS, MOST_MARKS};
+use crate::past::{MOST_ERAS, MOST_MARKS, MOST_STARTS};
 use crate::{Cursor, DepotConfig, Era, Past, Reported, ReportedMark};
 
 /// A depot cannot know the root's horizon, and goes by its own wall clock. Even a clock that is years out keeps it from
@@ -39,6 +39,7 @@ fn check_welcome(welcome: &Welcome, horizon: Horizon) -> Result<(), Fault> {
     require(tuning.is_valid(), "its tuning is not one that a root can have")?;
     check_cursor(cursor, horizon)?;
     check_past(welcome.past.as_deref(), *cursor)?;
+    require(welcome.trail.as_ref().is_none_or(|trail| trail.fits()), "its trail is too long")?;
     require(per_depot.iter().all(|(key, span)| key.window.is_none() && is_span(span)), "its intervals are malformed")?;
     config.as_deref().map_or(Ok(()), check_config)?;
     check_home(home)?;
@@ -61,7 +62,7 @@ fn check_past(past: Option<&Past>, cursor: Cursor) -> Result<(), Fault> {
 
 fn is_before(era: &Era, cursor: Cursor) -> bool {
     let log_times = [era.floor.logged_at, era.end, era.archived_to].into_iter().chain(era.marks.iter().map(|it| it.1));
-    era.marks.len() <= MOST_MARKS
+    era.marks.len() <= MOST_STARTS
         && era.harm.fits(cursor.time)
         && era.tally.as_ref().is_none_or(|tally| tally.fits())
         && log_times.into_iter().all(|time| (-1..=cursor.time).contains(&time))

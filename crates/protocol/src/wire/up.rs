@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tiertrack_query::{Cell, DepotId, MeasureNo, SensorNo, Time};
+use tiertrack_query::{Cell, DepotId, Mark, MeasureNo, SensorNo, Time};
 
 use super::coder::{Coder, Field};
 use super::mixer::context;
@@ -10,11 +10,12 @@ use super::slot::Purpose;
 use super::table::{Sort, Table};
 use super::trend::{Cursors, Trend};
 use super::{Format, Message, excursions, name};
+use crate::lasts::MOST_EXACT;
 use crate::message::{
     Adoption, Applicant, DepotReport, DepotToHub, HubReport, HubToRoot, MemberReport, Membership, Presence, Request,
     Staging, Standby, Sync,
 };
-use crate::{Last, LastChanges, Silence, Silent};
+use crate::{ExactLasts, Last, LastChanges, Silence, Silent};
 
 /// Slots take about 200 bytes. A Coldway depot uses 300 and a hub 1,100, with 80 more for each member. Keys beyond
 /// these limits are spelled out every time.
@@ -39,12 +40,22 @@ pub struct FromDepot {
     loan: u32,
     wanted_heartbeat: bool,
     values: Table<MeasureNo>,
+    /// The last report's.
+    exact: ExactLasts,
 }
 
 impl Default for FromDepot {
     fn default() -> FromDepot {
-        let (cursors, confirmed) = Default::default();
-        FromDepot { cursors, confirmed, beats: 1, loan: 0, wanted_heartbeat: false, values: Table::new(Sort::Main, 0) }
+        let (cursors, confirmed, exact) = Default::default();
+        FromDepot {
+            cursors,
+            confirmed,
+            beats: 1,
+            loan: 0,
+            wanted_heartbeat: false,
+            values: Table::new(Sort::Main, 0),
+            exact,
+        }
     }
 }
 
@@ -109,6 +120,9 @@ impl FromDepot {
             wants_heartbeat,
             lasts,
             times,
+            exact,
+            sum,
+            boot_ends: ends,
         } = report;
         self.cursors.code(coder, 0, &Cursors::default(), cursor);
         self.confirmed.code(coder, Field::Clock, 0, confirmed.millis_mut());
@@ -126,6 +140,31 @@ impl FromDepot {
         excursions::code(coder, cursor.time, events);
         last_changes(coder, cursor.time, lasts);
         tallied(coder, *cursor, times);
+        boot_ends(coder, ends);
+        if coder.is_current() {
+            self.exact(coder, cursor.newest, exact);
+            if coder.is(Field::Flag, &[context!(Field::Cursor, Field::Age)], sum.is_some()) {
+                *sum = Some(coder.raw(32, sum.unwrap_or(0).into()) as u32);
+            }
+        }
+    }
+
+    /// The same sensors tend to be named as in the last report, and each to have moved on as far as the one before it.
+    fn exact(&mut self, coder: &mut Coder, newest: Time, exact: &mut ExactLasts) {
+        let on = |part: u8| context!(Field::Present, Field::Age, part);
+        let (mut next, mut last_time, mut step, mut has_missed) = (0, newest, 0, false);
+        coder.list(on(0), exact, |coder, (sensor, time)| {
+            let place = |sensor| self.exact.partition_point(|old| i128::from(old.0) < sensor);
+            let is_usual = self.exact.get(place(next)).is_some_and(|old| i128::from(old.0) == next);
+            coder.int(Field::NewKey, &[context!(on(1), is_usual)], next, sensor);
+            let old = self.exact.get(place((*sensor).into())).filter(|old| old.0 == *sensor).map(|old| old.1);
+            let kind = context!(on(2), old.is_some(), next == 0);
+            let guess = old.map_or(last_time, |old| old.wrapping_add(step));
+            has_missed = coder.int(Field::Clock, &[kind, context!(kind, has_missed)], guess.into(), time) != 0;
+            (next, last_time) = (i128::from(*sensor) + 1, *time);
+            step = old.map_or(step, |old| time.wrapping_sub(old));
+        });
+        self.exact = exact.iter().copied().take(MOST_EXACT).collect();
     }
 }
 
@@ -338,7 +377,8 @@ impl FromHub {
         previous: &mut (DepotId, Cursors, u8),
         report: &mut MemberReport,
     ) {
-        let MemberReport { depot, cursor, age, per_depot, excursions: events, silent, lasts, times } = report;
+        let MemberReport { depot, cursor, age, per_depot, excursions: events, silent, lasts, times, boot_ends: ends } =
+            report;
         let next = self.members.range(previous.0..).map(|(&id, member)| (id, member.seen_in));
         let next = next.take(8).find(|&(_, seen_in)| seen_in != self.reports && seen_in + 4 > self.reports);
         let guess = next.map_or(i128::from(previous.0) + 1, |(id, _)| id.into());
@@ -357,6 +397,7 @@ impl FromHub {
         excursions::code(coder, cursor.time, events);
         last_changes(coder, cursor.time, lasts);
         tallied(coder, *cursor, times);
+        boot_ends(coder, ends);
         (member.age, member.seen_in, *previous) = (*age, self.reports, (*depot, member.cursors, *age));
     }
 }
@@ -392,6 +433,15 @@ pub(super) fn silences(coder: &mut Coder, time: Time, changes: &mut Vec<(SensorN
         }
         (last_sensor, last_kind) = (*sensor, silence.map_or(1, |silence| 2 + u8::from(silence.since.is_some())));
     });
+}
+
+fn boot_ends(coder: &mut Coder, ends: &mut Vec<Mark>) {
+    if coder.is_current() {
+        coder.list(context!(Field::Present, Field::Serial), ends, |coder, Mark { count, boot }| {
+            coder.int(Field::Cursor, &[context!(Field::Present, Field::Serial)], 0, count);
+            *boot = coder.raw(64, (*boot).into()) as u64;
+        });
+    }
 }
 
 /// Sensors tend to have as many readings in a report as each other.

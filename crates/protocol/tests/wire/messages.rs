@@ -91,7 +91,6 @@ fn cursor() -> BoxedStrategy<Cursor> {
             revived_after: (time % 3 == 0).then_some(time),
             short_at: (time % 5 == 0).then_some(newest),
             start: mark,
-            left_off: mark.filter(|mark| mark.count % 2 == 0),
             oldest: mark.map(|mark| mark.count as i64),
         },
         archival: Archival { to: newest, is_on: mark.is_some(), missed: None },
@@ -154,6 +153,9 @@ pub fn depot_to_hub() -> impl Strategy<Value = DepotToHub> {
                 excursions,
                 lasts: lasts_like(&silent),
                 times: times_like(&silent),
+                exact: times_like(&silent).into_iter().map(|(sensor, time, _)| (sensor, time)).collect(),
+                sum: behind.then_some(loan),
+                boot_ends: Vec::from_iter(cursor.mark),
                 silent,
                 loan,
                 behind,
@@ -176,6 +178,7 @@ pub fn hub_to_root() -> impl Strategy<Value = HubToRoot> {
         |(depot, cursor, age, per_depot, silent, excursions)| MemberReport {
             lasts: lasts_like(&silent),
             times: times_like(&silent),
+            boot_ends: Vec::from_iter(cursor.mark),
             depot,
             cursor,
             age,
@@ -372,6 +375,7 @@ pub fn report_after_sync() -> impl Strategy<Value = HubReport> {
         |(depot, cursor, age, per_depot, silent, excursions)| MemberReport {
             lasts: lasts_like(&silent),
             times: times_like(&silent),
+            boot_ends: Vec::from_iter(cursor.mark),
             depot,
             cursor,
             age,

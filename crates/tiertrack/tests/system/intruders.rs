@@ -241,6 +241,9 @@ fn absurd_values_crash_nothing() {
         let report = DepotReport {
             lasts: None,
             times: Vec::new(),
+            exact: Vec::new(),
+            sum: None,
+            boot_ends: Vec::new(),
             cursor: Cursor { time, readings: u64::MAX, mark, ..cursor },
             confirmed: heartbeat.clock,
             beats: 1,

@@ -130,8 +130,18 @@ fn demand_promises(world: &mut World, millis: Millis) {
 }
 
 #[test]
+fn an_old_copy_counts_a_reading_that_is_just_newer_than_the_last_covered_one() {
+    [0, 60_000].into_iter().for_each(|off_for| demand_a_reading_just_newer_than_the_last(&[(CUT, off_for)]));
+}
+
+#[test]
 #[should_panic(expected = "an acknowledged reading does not count")]
-fn known_issue_an_old_copy_doubts_a_reading_that_is_just_newer_than_the_last_covered_one() {
+fn known_issue_a_reading_just_newer_than_the_last_covered_one_is_in_doubt_if_the_hub_restarts_too() {
+    let (kill, start) = (Action::Kill { node: HOME }, Action::Start { node: HOME });
+    demand_a_reading_just_newer_than_the_last(&[(CUT, 0), (kill, 0), (start, 0)]);
+}
+
+fn demand_a_reading_just_newer_than_the_last(loss: &[(Action, Millis)]) {
     let mut world = hushed(plan());
     after(&mut world, BACKUP, 0);
     for _ in 0..20 {
@@ -140,7 +150,8 @@ fn known_issue_an_old_copy_doubts_a_reading_that_is_just_newer_than_the_last_cov
         let oracle = &mut world.oracle;
         world.sites[1].send(world.now, &batch, &oracle.roster.depots[1], &mut oracle.truths[1], false).unwrap();
     }
-    play(&mut world, &[(CUT, 0), (RESTORE, 0), (START, 15_000)]);
+    play(&mut world, loss);
+    play(&mut world, &[(RESTORE, 0), (START, 15_000)]);
     let last = world.oracle.truths[1].chain(0, Time::MAX).next().unwrap().logged.reading.time;
     let (ahead, before) = (last + 250 - now(&world), source(&mut world).readings);
     read(&mut world, ahead, 2, 0);

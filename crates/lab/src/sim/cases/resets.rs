@@ -150,10 +150,55 @@ fn an_image_from_two_starts_before_a_report_has_nothing_in_doubt() {
     assert!(source.lost.is_empty(), "readings that counted are listed: {source:?}");
 }
 
-/// The root learns only where the first and the last but one of an outage's boots ended.
+/// The hub passes on only the last of the reports of those starts.
+#[test]
+fn an_image_from_between_starts_that_only_its_hub_heard_has_nothing_in_doubt() {
+    let mut world = network(true);
+    let (reboot, root) = ((Action::Reboot { depot: 1, error: 0 }, 3000), Node::Root(0));
+    play(&mut world, &[(Action::cut(root, None), 0), reboot, (BACKUP, 0), reboot, reboot]);
+    play(&mut world, &[(Action::Mend { node: root }, 30_000), (RESTORE, 0), (START, 40_000)]);
+    let (source, _) = outcome(world);
+    assert!(source.lost.is_empty(), "readings that counted are listed: {source:?}");
+}
+
+fn demand_nothing_in_doubt_after(starts: usize) {
+    let mut world = network(true);
+    play(&mut world, &vec![(Action::Reboot { depot: 1, error: 0 }, 5000); starts]);
+    play(&mut world, &[(RESTORE, 0), (START, 40_000)]);
+    let (source, _) = outcome(world);
+    assert!(source.lost.is_empty(), "readings that counted are listed: {source:?}");
+}
+
+#[test]
+fn an_image_from_before_a_hundred_starts_has_nothing_in_doubt() {
+    demand_nothing_in_doubt_after(100);
+}
+
 #[test]
 #[should_panic(expected = "readings that counted are listed")]
-fn known_issue_an_image_from_between_the_starts_of_one_outage_lists_readings_that_counted() {
+fn known_issue_an_image_from_before_very_many_starts_lists_readings_that_counted() {
+    demand_nothing_in_doubt_after(150);
+}
+
+/// Its readings counted after a reset that it never heard of, and an empty disk has passed over them since.
+#[test]
+fn an_image_from_just_before_a_reset_fills_the_archive_with_what_was_logged_again() {
+    let mut world = network(false);
+    send(&mut world, 0, [0]);
+    play(&mut world, &[(MEND, 90_000), (CUT, 5000)]);
+    send(&mut world, 0, [0]);
+    play(&mut world, &[(BACKUP, 0), (Action::Wipe { depot: 1 }, 0), (MEND, 0), (START, 100_000)]);
+    play(&mut world, &[(Action::ArchiveDown { millis: 60_000 }, 0), (RESTORE, 0), (START, 30_000)]);
+    send(&mut world, 0, [0]);
+    play(&mut world, &[(MEND, 10_000), (Action::Wipe { depot: 1 }, 0), (START, 200_000)]);
+    assert_eq!((world.shown.0.sources[1].readings, world.unstored(1)), (3, 2));
+    play(&mut world, &[(RESTORE, 0), (START, 150_000)]);
+    come_to_rest(&mut world).unwrap();
+    assert_eq!((world.shown.0.sources[1].readings, world.unstored(1)), (3, 1));
+}
+
+#[test]
+fn an_image_from_between_the_starts_of_one_outage_has_nothing_in_doubt() {
     let mut world = network(true);
     let reboot = (Action::Reboot { depot: 1, error: 0 }, 5000);
     play(

@@ -3,9 +3,9 @@
 use tiertrack_protocol::answers::Source;
 use tiertrack_query::{Millis, Reading, Time};
 
-use super::after;
 use super::budget::{costly, network_of};
 use super::resets::{BACKUP, CUT, DEPOT, MEND, RESTORE, START, network, play, send, with_a_rule_for_warmth};
+use super::{HOME, after};
 use crate::sim::action::Action;
 use crate::sim::clock::EPOCH;
 use crate::sim::net::Host;
@@ -80,51 +80,65 @@ fn known_issue_a_depot_doubts_its_readings_among_those_that_a_copy_counted_after
     assert!(source.readings == 30_000, "a reading is in doubt: {source:?}");
 }
 
-/// The lost disk had been running since the fleet was founded, so it had no tally.
-#[test]
-#[should_panic(expected = "a reading on the disk is not archived")]
-fn known_issue_an_old_copy_does_not_archive_what_it_is_sent_again() {
-    let (mut world, time) = (network(false), EPOCH);
-    after(&mut world, Action::ArchiveDown { millis: 60_000 }, 0);
-    send_at(&mut world, [time], 9000);
-    play(&mut world, &[(MEND, 10_000), (CUT, 0), (RESTORE, 0), (START, 15_000)]);
-    send_at(&mut world, [time], 9000);
-    after(&mut world, MEND, 60_000);
-    at_rest(&mut world);
-    assert!(world.unstored(1) == 0, "a reading on the disk is not archived");
-}
-
-/// The hub sends at 16 kbit/s, and the tally is full.
-fn lose_a_disk_after_a_long_tally(loss: Action) -> World {
+/// The depot, which has no tally, counts three batches while the archive is away. An old copy is then sent those with these numbers.
+fn sent_again(numbers: &[i64], value: i64, meanwhile: &[(Action, Millis)]) -> World {
     let mut world = network(false);
-    send(&mut world, 0, [0]);
-    play(&mut world, &[(MEND, 10_000), (Action::Wipe { depot: 1 }, 0), (START, 30_000)]);
-    let mut rng = fastrand::Rng::with_seed(1);
-    for _ in 0..250 {
-        for age in (0..80).rev() {
-            let time = EPOCH + world.now - 25 * age - rng.i64(0..25);
-            send_at(&mut world, [time], rng.i64(0..9000));
-        }
-        world.run_for(2000).unwrap();
+    let start = EPOCH + world.now;
+    let batch = |world: &mut World, number: i64, value| {
+        let reading = |(sensor, late)| Reading { sensor, time: start + 10 * number + late, value };
+        let (batch, oracle) = ([(0, 0), (1, 1), (1, 2)].map(reading), &mut world.oracle);
+        world.sites[1].send(world.now, &batch, &oracle.roster.depots[1], &mut oracle.truths[1], false).unwrap();
+    };
+    after(&mut world, Action::ArchiveDown { millis: 60_000 }, 0);
+    for number in 0..3 {
+        batch(&mut world, number, 9000);
+        world.run_for(4000).unwrap();
     }
-    world.net.speeds.insert(Node::Hub(0), 2000);
-    let slow = Action::Cut { node: Node::Hub(0), other: None, delay: Some(1), deaf: false, mute: false };
-    play(&mut world, &[(slow, 5000), (loss, 0), (START, 0)]);
+    after(&mut world, CUT, 0);
+    play(&mut world, meanwhile);
+    play(&mut world, &[(RESTORE, 0), (START, 15_000)]);
+    numbers.iter().for_each(|&number| batch(&mut world, number, value));
+    after(&mut world, MEND, 60_000);
     world
 }
 
 #[test]
-fn a_long_tally_on_a_slow_link_does_not_hold_up_an_empty_disk() {
-    let mut world = lose_a_disk_after_a_long_tally(Action::Wipe { depot: 1 });
-    world.run_for(25_000).unwrap();
-    assert!(!world.shown.0.sources[1].stale);
+fn an_old_copy_archives_what_it_is_sent_again() {
+    for (numbers, off_for, unstored) in [(&[0, 1, 2][..], 0, 0), (&[0, 2], 0, 3), (&[1, 2], 100_000, 3)] {
+        let mut world = sent_again(numbers, 9000, &[(CUT, off_for)]);
+        let source = at_rest(&mut world);
+        assert_eq!((source.readings, source.lost.len(), world.unstored(1)), (9, 1, unstored), "{source:?}");
+    }
 }
 
 #[test]
-fn an_old_copy_waits_for_a_long_tally_on_a_slow_link() {
-    let mut world = lose_a_disk_after_a_long_tally(RESTORE);
-    world.run_for(30_000).unwrap();
-    assert!(!world.shown.0.sources[1].stale);
+fn an_image_from_the_middle_of_a_report_archives_the_rest_of_it_when_it_is_sent_that_again() {
+    let mut world = network(false);
+    let time = EPOCH + world.now;
+    after(&mut world, Action::ArchiveDown { millis: 60_000 }, 0);
+    send_at(&mut world, [time], 9000);
+    after(&mut world, BACKUP, 2);
+    send_at(&mut world, [time + 1], 9000);
+    play(&mut world, &[(MEND, 10_000), (CUT, 0), (RESTORE, 0), (START, 15_000)]);
+    send_at(&mut world, [time + 1], 9000);
+    after(&mut world, MEND, 60_000);
+    assert_eq!((at_rest(&mut world).readings, world.unstored(1)), (2, 0));
+}
+
+#[test]
+fn an_old_copy_does_not_archive_other_values_for_the_times_that_counted() {
+    let mut world = sent_again(&[0, 1, 2], 1000, &[]);
+    let source = at_rest(&mut world);
+    assert_eq!((source.readings, source.lost.len(), world.unstored(1)), (9, 1, 9), "{source:?}");
+}
+
+#[test]
+#[should_panic(expected = "a reading on the disk is not archived")]
+fn known_issue_an_old_copy_does_not_archive_what_it_is_sent_again_if_the_hub_restarts_too() {
+    let restart = [(Action::Kill { node: HOME }, 0), (Action::Start { node: HOME }, 0)];
+    let mut world = sent_again(&[0, 1, 2], 9000, &restart);
+    at_rest(&mut world);
+    assert!(world.unstored(1) == 0, "a reading on the disk is not archived");
 }
 
 /// The depot's own readings are too close together for any rule. The one that damage destroys is the first after the copy's.
@@ -199,6 +213,17 @@ fn a_copy_that_is_on_for_a_moment_resets_nothing_while_the_budget_is_short() {
 fn a_copy_that_is_on_for_a_moment_resets_nothing_just_after_its_depot_has_restarted() {
     let mut world = network(true);
     play(&mut world, &[(MEND, 10_000), (Action::Kill { node: DEPOT }, 15_000), (START, 5000), (CUT, 8000)]);
+    assert!(!is_counted(&mut world, 11_000));
+}
+
+/// The hub sees the depot's link close, and the root is off for most of the silence that follows. With its
+/// neighbour away too, the depot is not parked.
+#[test]
+fn a_copy_that_is_on_for_a_moment_resets_nothing_just_after_the_roots_have_restarted() {
+    let (mut world, root) = (network(true), Node::Root(0));
+    play(&mut world, &[(MEND, 10_000), (Action::Kill { node: DEPOT }, 100), (CUT, 0), (START, 0)]);
+    after(&mut world, Action::cut(Node::Depot(0), None), 0);
+    play(&mut world, &[(Action::Kill { node: root }, 10_000), (Action::Start { node: root }, 4000)]);
     assert!(!is_counted(&mut world, 11_000));
 }
 

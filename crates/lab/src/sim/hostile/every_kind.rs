@@ -52,6 +52,8 @@ impl Lies for Inventions {
         match message {
             DepotToHub::Report(report) if is_due => {
                 self.inventor.graft(&mut report.lasts);
+                self.inventor.graft(&mut report.exact);
+                self.inventor.graft(&mut report.boot_ends);
                 self.inventor.graft(&mut report.behind);
                 self.graft_on(&mut report.cursor);
             }
@@ -68,6 +70,7 @@ impl Lies for Inventions {
             HubToRoot::Report(report) if is_due => {
                 for member in &mut report.members {
                     self.inventor.graft(&mut member.lasts);
+                    self.inventor.graft(&mut member.boot_ends);
                     self.graft_on(&mut member.cursor);
                 }
             }

@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tiertrack_query::{Cell, DepotId, ExcursionEvent, Key, MeasureNo, Span, Spans, Time};
+use tiertrack_query::{Cell, DepotId, ExcursionEvent, Key, Mark, MeasureNo, Span, Spans, Time};
 
 use super::backlog::{Backlog, rows_of};
 use super::tallies::Lists;
@@ -17,14 +17,16 @@ use crate::clock::DRIFT;
 use crate::depot_config::{ancestors, by_cell};
 use crate::hub::allowance::Loan;
 use crate::intervals::{is_sane, merge_into};
+use crate::lasts::MOST_EXACT;
 use crate::message::{
     AGE_UNIT, BacklogId, CohortId, DepotReport, Home, MemberReport, MemberRevision, Membership, Place, ProcessId,
     ReportedState, Withheld,
 };
+use crate::past::MOST_STARTS;
 use crate::time::Mono;
 use crate::validate::{Fault, MOST_STAGED, are_sane_events, has_few_windows, most_staged};
 use crate::{Changes, Cursor, DepotConfig, Digest, Horizon, Intervals, Renumbering, Silent, Tuning};
-use crate::{Lasts, Past};
+use crate::{ExactLasts, Lasts, Past};
 
 /// The most that one depot's value can honestly be: 2^36 readings of the greatest size.
 const DEPOT_LIMIT: i128 = 1 << 76;
@@ -58,6 +60,9 @@ pub(crate) struct Member {
     intervals: Intervals<MeasureNo>,
     silent: Silent,
     lasts: Lasts,
+    exact: ExactLasts,
+    /// Those that the root may lack, each with the time of the cursor that came with it.
+    boot_ends: Vec<(Time, Mark)>,
     /// It has not reported since its opening, so its next changes to `lasts` are from none.
     is_opening: bool,
     pub lists: Lists,
@@ -107,6 +112,8 @@ impl Member {
             intervals: place.per_depot.into_iter().collect(),
             silent: Silent::default(),
             lasts: Lasts::default(),
+            exact: Vec::new(),
+            boot_ends: Vec::new(),
             is_opening: true,
             lists: Lists::default(),
             past: place.past,
@@ -146,6 +153,11 @@ impl Member {
 
     pub fn cursor(&self) -> Cursor {
         self.cursor
+    }
+
+    /// Its sensors' last times, as exactly as it has said them.
+    pub fn exact_lasts(&self) -> Lasts {
+        self.lasts.with(&self.exact)
     }
 
     pub fn interval(&self, key: Key<MeasureNo>) -> Option<Span> {
@@ -308,10 +320,16 @@ impl Member {
     fn catch_up_with(&mut self, mut ahead: Member) {
         self.batches.append(&mut ahead.batches);
         self.lists.append(ahead.lists);
-        (self.lasts, self.is_opening) = (ahead.lasts, ahead.is_opening);
+        self.note_boot_ends(ahead.boot_ends);
+        (self.lasts, self.exact, self.is_opening) = (ahead.lasts, ahead.exact, ahead.is_opening);
         (self.cursor, self.confirmed, self.reported_at) = (ahead.cursor, ahead.confirmed, ahead.reported_at);
         (self.intervals, self.silent, self.loan, self.behind) =
             (ahead.intervals, ahead.silent, ahead.loan, ahead.behind);
+    }
+
+    fn note_boot_ends(&mut self, ends: impl IntoIterator<Item = (Time, Mark)>) {
+        self.boot_ends.extend(ends);
+        self.boot_ends.drain(..self.boot_ends.len().saturating_sub(MOST_STARTS));
     }
 
     pub(super) fn published(&self) -> Option<BacklogId> {
@@ -343,6 +361,8 @@ impl Member {
             || !are_sane_events(&report.excursions, report.cursor, layout.sensors.len())
             || !self.knows_sensors(report.silent.iter().map(|change| &change.0))
             || !self.knows_sensors(report.lasts.iter().flatten().map(|change| &change.0))
+            || !self.knows_sensors(report.exact.iter().map(|last| &last.0))
+            || report.exact.len() > MOST_EXACT
         {
             return Err("its report does not fit its layout");
         }
@@ -371,6 +391,8 @@ impl Member {
             self.lasts = Lasts::default();
         }
         self.lasts.apply(report.lasts.as_ref());
+        self.exact = report.exact;
+        self.note_boot_ends(report.boot_ends.into_iter().map(|end| (report.cursor.time, end)));
         self.lists.push(report.cursor, report.times);
         self.intervals.jumps(report.beats, &report.changes).for_each(|(measure, jump)| self.loan.note(measure, jump));
         self.loan.confirm(report.loan);
@@ -427,6 +449,7 @@ impl Member {
         self.acknowledged = self.acknowledged.max(time);
         self.batches.retain(|batch| batch.0 > time);
         self.lists.acknowledge(time);
+        self.boot_ends.retain(|end| end.0 > time);
         self.published.take_if(|id| id.through <= time);
     }
 
@@ -574,17 +597,31 @@ impl Member {
         !is_as_told || evicted
     }
 
-    /// What the root does not yet know about it.
-    pub fn news(&self, depot: DepotId, per_depot: Changes<MeasureNo>, clock: Mono) -> Option<MemberReport> {
+    /// What the root does not yet know about it. One that `is_parked` may have lost its disk, so its last times go up exactly.
+    pub fn news(
+        &self,
+        depot: DepotId,
+        per_depot: Changes<MeasureNo>,
+        is_parked: bool,
+        clock: Mono,
+    ) -> Option<MemberReport> {
+        let lasts = if self.told.cursor == self.cursor { &self.told.lasts } else { &self.lasts };
+        let lasts = match is_parked {
+            true => self.told.lasts.changes_to(&lasts.with(&self.exact)),
+            false => self.told.lasts.changes_to(lasts),
+        };
         let silent = self.told.silent.changes_to(&self.silent);
         let is_same = self.told.cursor == self.cursor && self.told_confirmed == self.confirmed;
-        if is_same && per_depot.is_empty() && silent.is_empty() {
+        if is_same && per_depot.is_empty() && silent.is_empty() && lasts.is_empty() {
             return None;
         }
         // The greatest age that fits is long stale, so it can stand for any greater.
         let age =
             self.confirmed.map(|at| (clock - at) + (clock - at) / DRIFT).map_or(i64::MAX, |age| age / AGE_UNIT + 1);
         let excursions = self.untold_excursions().copied().collect();
+        let is_untold = |&&(time, end): &&(Time, Mark)| {
+            time > self.told.cursor.time && ![self.told.cursor.mark, self.cursor.losses.start].contains(&Some(end))
+        };
         Some(MemberReport {
             depot,
             cursor: self.cursor,
@@ -592,12 +629,9 @@ impl Member {
             per_depot,
             excursions,
             silent,
-            lasts: Some(if self.told.cursor == self.cursor {
-                Vec::new()
-            } else {
-                self.told.lasts.changes_to(&self.lasts)
-            }),
+            lasts: Some(lasts),
             times: self.lists.between(self.told.cursor, self.cursor),
+            boot_ends: self.boot_ends.iter().filter(is_untold).map(|end| end.1).collect(),
         })
     }
 

@@ -130,7 +130,7 @@ impl Hub {
             }
             // Nobody could lower a parked depot's ceilings, so it is given none.
             let per_depot = if leavers.contains(&depot) { &nobody } else { &leaders }.changes(member, tuning);
-            members.extend(member.news(depot, per_depot, self.clock));
+            members.extend(member.news(depot, per_depot, leavers.contains(&depot), self.clock));
         }
 
         let beats = if members.is_empty() { 0 } else { beats };

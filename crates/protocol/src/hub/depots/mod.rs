@@ -35,6 +35,8 @@ use crate::{Conn, DepotConfig, Digest, Peer};
 const MOST_LINKS: usize = 4096;
 /// Messages from one depot in one beat. An honest one sends one, or a few dozen while it catches up.
 const MOST_MESSAGES: u32 = 500;
+/// It keeps the trails of this many depots that have left it.
+const SPARE_TRAILS: usize = 128;
 /// No more depots than this arriving in a beat is no storm.
 const FEW_ARRIVALS: usize = 3;
 
@@ -445,7 +447,7 @@ impl Hub {
         let is_overdrawn = pieces.is_none() && self.links[&conn].depot.is_some_and(|it| !self.charge(it, &report));
         let pieces = if is_overdrawn { Some(Items::take_from(&mut report)) } else { pieces };
         let (today, time) = (self.uplink.heartbeat().map_or(0, |it| it.today), report.cursor.time);
-        let is_holding = report.behind;
+        let (is_holding, sum) = (report.behind, report.sum);
         let link = self.links.get_mut(&conn).expect("the caller found it");
         let member = link.depot.and_then(|depot| Some((depot, self.members.get_mut(&depot)?)));
         let (depot, member) = member.ok_or("it is not a member")?;
@@ -454,6 +456,12 @@ impl Hub {
         member.take_report(depot, (pieces, report), self.tuning, (horizon, today), clock)?;
         self.reported.note(link.name(), link.process, member.latest().cursor(), self.restore_id);
         self.watch.pass_on(link.name());
+        let trail = self.trails.entry(link.peer.name.clone()).or_default();
+        trail.note(self.restore_id, member.latest().cursor(), &member.latest().exact_lasts(), sum);
+        if self.trails.len() > self.members.len() + SPARE_TRAILS {
+            let oldest = self.trails.iter().min_by_key(|(_, trail)| trail.end()).map(|(name, _)| name.clone());
+            oldest.into_iter().for_each(|name| _ = self.trails.remove(&name));
+        }
         // One that has missed the gathering would be two beats old before the next report, with no time left to move.
         let missed_beat = |at: Mono| clock - at >= self.tuning.beat + GATHER / 2;
         let is_straggler = self.schedule.has_reported(beat) && told_confirmed.is_some_and(missed_beat);
@@ -513,6 +521,7 @@ impl Hub {
         let past = member.map(|it| &it.past).or(link.place.as_ref().map(|it| &it.past));
         let past = past.filter(|_| frozen || cursor.is_at_floor()).cloned().flatten();
         let past = past.map(|past| if link.was_empty { past.without_long_tallies().into() } else { past });
+        let trail = self.trails.get(link.name()).filter(|_| past.is_some() && !link.was_empty).cloned();
         let staged_through = member.map(|it| it.staged_through).or(link.place.as_ref().map(|it| it.staged_through));
         let staged_through = staged_through.flatten().filter(|&time| time > cursor.time);
         let config = link.config.clone().expect("a member and a place each come with a config");
@@ -538,6 +547,7 @@ impl Hub {
             labels,
             past,
             staged_through,
+            trail,
         };
         self.send(conn, &HubToDepot::Welcome(Box::new(welcome)));
     }

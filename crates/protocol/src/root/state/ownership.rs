@@ -339,13 +339,16 @@ impl State {
         let unheard = if is_rival && (is_seeking || !is_gone) { self.ticks - self.all_heard_to(own) } else { 0 };
         let hold = if unheard > 0 { hold.max(ticks(OWNER_HOLD) + unheard) } else { hold };
         let is_heard = own.is_some_and(|own| self.hubs[own as usize].witness.hears.contains(&depot));
+        // Ticks stand still while there is no leader, so only the clock shows a silence that began before an election.
+        let is_long_silent =
+            self.ticked_at.is_some_and(|time| Duration::between(self.cursor(depot).time, time) >= OWNER_HOLD);
         let ownership = &mut self.depots[depot as usize].ownership;
         let is_first = ownership.holder.is_none() && !self.is_replaying_older;
         if is_first && ownership.waits_for_first(applicant.process, self.ticks - unheard, self.ticks) {
             return Some((applicant.process, Verdict::Wait));
         }
         if is_rival && ownership.holder.is_some() {
-            ownership.hear_newcomer(applicant.process, is_gone, self.ticks);
+            ownership.hear_newcomer(applicant.process, is_gone && !is_long_silent, self.ticks);
         }
         let is_new = ownership.rivals.iter().all(|rival| rival.process != applicant.process);
         let verdict = match ownership.judge(applicant.process, hold, self.ticks) {

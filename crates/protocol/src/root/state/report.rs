@@ -84,7 +84,9 @@ impl State {
             depot.reported.silent.apply(&member.silent);
             if has_moved && !self.is_replaying_older {
                 depot.reported.lasts.apply(member.lasts.as_ref());
-                depot.chronicle.cursor_moved(member.cursor);
+                depot.chronicle.cursor_moved(member.cursor, &member.boot_ends);
+            } else if !has_moved && member.lasts.is_some() && !self.departing.contains(&member.depot) {
+                depot.reported.lasts.apply(member.lasts.as_ref());
             }
             let age = transit.min(Duration::from_millis(u32::MAX.into())) + i64::from(member.age) * AGE_UNIT;
             depot.via = Some(hub);
