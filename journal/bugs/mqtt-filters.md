@@ -1,6 +1,6 @@
 # MQTT read topics that it should not, some twice, and some not at all
 
-A tester found all three, with Mosquitto and no fault.
+A tester found all four, with Mosquitto and no fault.
 
 **Other topics were logged.** A mapping for `site/#device/state` subscribes to `site/#`, and whatever else that brought was read as the depot's own JSON. A setpoint became a fridge's reading. A topic is now read so only if
 one of the depot's own filters matches it, or if it was queued under a filter that has gone.
@@ -10,7 +10,10 @@ If the broker refuses that, it asks for each. It does not join two filters into 
 
 **A retained reading was dropped** when a mapping was added. A resumed session passed over every retained message, as a copy of one in its queue. It now does so only for the filters that the session already had.
 
-**Tests.** `filters_that_overlap_are_joined_unless_the_broker_refuses_and_what_they_bring_besides_is_passed_over`, `filters_that_share_some_topics_are_joined` and
+**A filter that was refused took the depot's own with it.** A mapping for `#device/state` had the depot ask for `#`, and drop `readings/#` at once. The broker refused, and kept nothing more for it. A filter that another is to stand
+for is now dropped only once that is granted, and is asked for again if it is refused.
+
+**Tests.** `a_filter_is_dropped_for_a_wider_one_only_once_that_is_granted`, `filters_that_overlap_are_joined_unless_the_broker_refuses_and_what_they_bring_besides_is_passed_over`, `filters_that_share_some_topics_are_joined` and
 `a_retained_reading_is_logged_when_a_resumed_session_first_subscribes_to_it`.
 
-**Cost.** Where filters overlap, the broker sends and queues more than the mappings read.
+**Cost.** Where filters overlap, the broker sends and queues more than the mappings read. When one filter takes over from another, the depot has both for a round trip.

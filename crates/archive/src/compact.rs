@@ -29,13 +29,15 @@ const MOST_OBJECTS: usize = 240;
 pub struct Compactor {
     archive: Archive,
     hub: String,
+    /// Where this is known, it deletes nothing once the archive has lost it. That is how one is frozen to be moved.
+    pub id: Option<u64>,
     /// The markers that it has written since it started.
     marked: HashSet<Path>,
 }
 
 impl Compactor {
     pub fn new(archive: Archive, hub: &str) -> Compactor {
-        Compactor { archive, hub: hub.into(), marked: HashSet::new() }
+        Compactor { archive, hub: hub.into(), id: None, marked: HashSet::new() }
     }
 
     /// Has it write each marker again when it next meets that sensor.
@@ -146,6 +148,9 @@ impl Compactor {
                 self.archive.check_folder()?;
                 self.archive.put(&path, bytes).await?;
             }
+        }
+        if let Some(id) = self.id {
+            self.archive.check_id(id).await?;
         }
         let deletions = stream::iter(&*objects).map(|object| self.archive.delete(&object.path));
         deletions.buffer_unordered(REQUESTS / 4).try_collect::<()>().await?;

@@ -120,7 +120,27 @@ impl Archive {
     pub async fn sensors_at(&self, depot: &str) -> Result<BTreeSet<String>> {
         let (markers, depot) = (self.list(SENSORS).await?, segment(depot));
         let own = markers.iter().filter(|marker| marker.location.filename() == Some(&depot));
-        Ok(own.filter_map(|marker| name_of(owner(&marker.location))).collect())
+        let (mut names, mut long) = (BTreeSet::new(), BTreeSet::new());
+        for sensor in own.map(|marker| owner(&marker.location)) {
+            match name_of(sensor) {
+                Some(name) => names.insert(name),
+                None => long.insert(sensor.to_owned()),
+            };
+        }
+        // A marker has only the start of a long name, so the rest is looked for in the depot's objects.
+        for level in [HOURS, DAYS] {
+            if long.is_empty() {
+                break;
+            }
+            let objects = self.objects(Path::from_iter([level, &depot])).await?;
+            let mut rest = objects.iter().rev();
+            while let Some((meta, _)) = rest.next().filter(|_| !long.is_empty()) {
+                let sections = unless_gone(self.get_index(meta).await)?.into_iter().flat_map(|index| index.0);
+                let sensors = sections.flat_map(|section| section.blocks).flat_map(|block| block.sensors);
+                names.extend(sensors.filter(|name| long.remove(&segment(name))));
+            }
+        }
+        Ok(names)
     }
 }
 

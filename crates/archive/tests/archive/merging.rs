@@ -100,6 +100,27 @@ async fn markers_are_written_again_in_an_archive_that_was_lost_and_begun_again()
     assert_eq!(record(&archive, "a").await.unwrap(), expected("a", 1..2));
 }
 
+/// A copy may have passed `hours` already, and would then find those readings on neither level.
+#[tokio::test]
+async fn a_merge_deletes_nothing_from_an_archive_whose_id_has_been_taken_out() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = in_folder(folder.path());
+    archive.store("h1", vec![upload("d1", &["a"], 0..1)]).await.unwrap();
+    let mut compactor = Compactor::new(archive.clone(), "h1");
+    compactor.id = Some(7);
+    assert!(compactor.run(SystemTime::now()).await.is_err());
+    assert_eq!(files(&folder.path().join("incoming")).len(), 1);
+}
+
+#[tokio::test]
+async fn a_depots_sensors_are_found_however_long_their_names() {
+    let folder = tempfile::tempdir().unwrap();
+    let (archive, name) = (in_folder(folder.path()), "ü".repeat(40));
+    archive.store("h1", vec![upload("d1", &["a", &name], 0..1)]).await.unwrap();
+    Compactor::new(archive.clone(), "h1").run(SystemTime::now()).await.unwrap();
+    assert_eq!(archive.sensors_at("d1").await.unwrap(), ["a".into(), name].into());
+}
+
 /// Until both depots have heard of a move, both may log the same reading.
 #[tokio::test]
 async fn a_sensor_that_moves_or_is_relabelled_has_one_record() {

@@ -151,7 +151,9 @@ impl DepotTask {
         self.metrics.confirmed.set(status.confirmed.unwrap_or(0) / 1000);
         let shown = self.shown.config.load().as_ref().map(|config| config.digest);
         if let Some(config) = self.depot.config().filter(|config| Some(config.digest) != shown) {
-            self.shown.vocabulary.store(Vocabulary::new(&config.layout).into());
+            self.shown
+                .vocabulary
+                .store(Vocabulary::new(&config.layout, self.depot.layout().unwrap_or(&config.layout)).into());
             self.shown.config.store(Some(config.clone()));
         }
     }

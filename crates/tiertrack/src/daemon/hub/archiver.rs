@@ -162,6 +162,7 @@ impl Worker {
                     compactor.forget_markers();
                 }
                 self.unmerged.set(0);
+                compactor.id = *self.id.borrow();
                 match compactor.run(SystemTime::now()).await {
                     Ok(damaged) => drop(self.damaged.set(damaged as i64)),
                     Err(error) => self.note_failure(&error, "merge its objects"),

@@ -14,7 +14,7 @@ use tokio_util::bytes::BytesMut;
 
 use super::{logged, reading};
 use crate::common::wrong_clock::unset;
-use crate::common::{Network, eventually, now, succeeded, until};
+use crate::common::{Network, eventually, now, succeeded, until, write_fleet};
 use crate::mappings::{chirpstack, write_mapped_fleet};
 
 /// Some time in the past.
@@ -379,6 +379,63 @@ fn many_readings_from_the_future_hold_up_no_message() {
     network.restart_with_clock("d1", 3_900_000);
     await_subscription(&network);
     until("all are logged", || network.metrics("d1").contains("readings_accepted_total 270000"));
+}
+
+#[test]
+fn the_spool_does_not_overtake_the_rest_of_a_message_that_could_not_be_logged() {
+    let mut network = Network::start();
+    let filler = (0..3000).map(|n| reading("door1", T + n, n * 7919 % 1000)).collect::<serde_json::Value>();
+    network.api("d1").post(super::READINGS, &filler).unwrap();
+    let mut broker = Mosquitto::start(&mut network, false);
+    ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
+    network.restart("d1");
+    await_subscription(&network);
+    network.limit_file_size("d1", Some(4096));
+    broker.publish("readings/t1", json!([{"time": T, "value": 1}, {"time": now() + 3_600_000, "value": 2}]));
+    until("the depot has failed to log it", || !network.metrics("d1").contains("log_failures_total 0"));
+    network.restart_with_clock("d1", 3_900_000);
+    await_subscription(&network);
+    until("it has come again", || network.metrics("d1").contains("mqtt_messages_total 1"));
+    assert_eq!(network.api("d1").get("/api/v1/mqtt/unusable").unwrap(), json!([]));
+}
+
+/// The root is restored from before a sensor was added, and before its mapping too unless it `has_mapping`.
+fn publish_after_a_restore(has_mapping: bool) -> bool {
+    let mut network =
+        Network::start_with(if has_mapping { write_mapped_fleet } else { write_fleet }, &["--no-sensors"]);
+    let mut broker = Mosquitto::start(&mut network, false);
+    succeeded(network.cli("r1", &["backup", "saved"]));
+    write_mapped_fleet(&network.path("fleet"));
+    let sensors = network.path("fleet/sensors.csv");
+    fs::write(&sensors, fs::read_to_string(&sensors).unwrap() + "new/temperature,d1,temperature\n").unwrap();
+    succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
+    until("it is logged", || {
+        broker.publish("zigbee2mqtt/new", json!({"temperature": 4}));
+        !logged(&network).is_empty()
+    });
+    network.wipe("r1");
+    let (data, tls) = (network.node("r1").data.to_str().unwrap(), network.node("r1").tls.to_str().unwrap());
+    succeeded(network.cli("r1", &["restore", "saved", "--name", "r1", "--data", data, "--tls", tls]));
+    network.restart("r1");
+    network.await_ready("r1");
+    let time = now();
+    network.await_source("d1", "has reported", |source| source["covered_to"].as_i64() > Some(time + 3000));
+    broker.publish("zigbee2mqtt/new", json!({"temperature": 5}));
+    broker.publish("readings/last", "not JSON");
+    let letters = || network.api("d1").get("/api/v1/mqtt/unusable").unwrap().to_string();
+    until("both have come", || letters().contains("readings/last"));
+    letters().contains("zigbee2mqtt/new")
+}
+
+#[test]
+fn a_mapped_reading_of_a_sensor_that_restored_roots_lack_is_kept_as_a_dead_letter() {
+    assert!(publish_after_a_restore(true));
+}
+
+#[test]
+#[should_panic(expected = "a message is gone without a trace")]
+fn known_issue_a_depot_unsubscribes_from_a_mapping_that_restored_roots_lack() {
+    assert!(publish_after_a_restore(false), "a message is gone without a trace");
 }
 
 /// Has `d1` use a listener of the test's own as its broker.

@@ -11,7 +11,7 @@ use tiertrack_query::Time;
 
 use super::redeliveries::Redeliveries;
 use super::spool::{Damage, Spool, Spooled};
-use super::{DeadLetters, MAX_GROUP, Message, RETRY, Unusable};
+use super::{DeadLetters, MAX_GROUP, Message, RETRY, SPOOL_RETRY, Unusable};
 use crate::daemon::depot::parse::{self, BadBody, Batch};
 use crate::daemon::depot::task::Handle;
 use crate::daemon::depot::vocabulary::Vocabulary;
@@ -63,10 +63,11 @@ impl Store {
         for (why, excerpt) in malformed {
             task.note_malformed(why, excerpt).await;
         }
+        let mut early = Vec::new();
         if !self.spools.iter().all(Spool::is_empty)
             || batch.iter().flatten().any(|reading| reading.time > task.log_time().min(task.date()))
         {
-            let spooled = self.spool_early_readings(&mut batch).await?;
+            let spooled = self.take_early_readings(&mut batch, &mut early).await?;
             let kept = sources.iter().enumerate().filter(|(index, _)| spooled.binary_search(index).is_err());
             sources = kept.map(|(_, &source)| source).collect();
             self.log_spooled_before(&batch).await?;
@@ -84,6 +85,7 @@ impl Store {
                 messages[sources[index]].1.get_or_insert(reason);
             }
         }
+        self.spool(early).await;
 
         let now = task.log_time();
         let describe = |(message, trouble): &Message| {
@@ -209,9 +211,9 @@ impl Store {
         Ok(())
     }
 
-    /// Moves to the spool the readings that cannot be judged yet, and returns the indexes that they had.
-    async fn spool_early_readings(&mut self, batch: &mut Batch) -> anyhow::Result<Vec<usize>> {
-        let (vocabulary, mut indexes, mut early) = (self.task.vocabulary(), Vec::new(), Vec::new());
+    /// Moves to `early` the readings that cannot be judged yet, and returns the indexes that they had. It fails if the spool is full.
+    async fn take_early_readings(&mut self, batch: &mut Batch, early: &mut Vec<Spooled>) -> anyhow::Result<Vec<usize>> {
+        let (vocabulary, mut indexes) = (self.task.vocabulary(), Vec::new());
         batch.take_after(self.task.can_judge_to().await, |index, reading| {
             let is_known = vocabulary.is_sensor(reading.sensor);
             if is_known {
@@ -220,16 +222,26 @@ impl Store {
             }
             is_known
         });
-        if !early.is_empty() {
-            if let Some(full) = self.spools.last().filter(|spool| spool.is_full()) {
-                let why = "the disk is nearly full of readings that are ahead of the depot's clock, so messages stay with the broker";
-                self.spools.push(full.next().context(why)?);
-            }
-            let last = self.spools.last_mut().expect("there is always a part");
-            let spool = last.clone();
-            *last = self.task.background.run(move || spool.with(&early)).await.context("cannot write the spool")?;
+        if let Some(full) = self.spools.last().filter(|spool| !early.is_empty() && spool.is_full()) {
+            let why = "the disk is nearly full of readings that are ahead of the depot's clock, so messages stay with the broker";
+            full.next().context(why)?;
         }
         Ok(indexes)
+    }
+
+    /// This comes after the rest of their batch is logged, which they would otherwise overtake if that failed. So it tries until it works.
+    async fn spool(&mut self, early: Vec<Spooled>) {
+        while !early.is_empty() {
+            let next = self.spools.last().filter(|spool| spool.is_full()).and_then(Spool::next);
+            self.spools.extend(next);
+            let last = self.spools.last_mut().expect("there is always a part");
+            let (spool, early) = (last.clone(), early.clone());
+            match self.task.background.run(move || spool.with(&early)).await {
+                Ok(spool) => return *last = spool,
+                Err(error) => tracing::warn!("MQTT: cannot write the spool: {error}; trying again"),
+            }
+            tokio::time::sleep(SPOOL_RETRY).await;
+        }
     }
 
     /// Logs the spooled readings that this batch would make too old.

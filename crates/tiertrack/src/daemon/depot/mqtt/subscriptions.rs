@@ -28,8 +28,10 @@ pub struct Subscriptions {
     had: Vec<String>,
     /// The broker began a new session for this connection, and has not been asked for anything yet.
     is_new_session: bool,
-    /// The broker has refused a filter that stood for two, so each is asked for by itself.
-    refuses_joined: bool,
+    /// On this connection the broker has refused these, each of which stood for others. Those are asked for by themselves.
+    too_wide: Vec<String>,
+    /// It has just granted those that stand for some that were dropped.
+    are_replaced: bool,
 }
 
 impl Subscriptions {
@@ -38,9 +40,21 @@ impl Subscriptions {
         let read = |file: Vec<u8>| serde_json::from_slice(&file).ok();
         let mut saved: Vec<String> = fs::read(&path).ok().and_then(read).unwrap_or_default();
         saved.retain(|filter| rumqttc::valid_filter(filter) && !filter.contains(char::is_control));
-        let (vocabulary, asked, last_id, had, is_new_session, refuses_joined) = Default::default();
+        let (vocabulary, asked, last_id, had, is_new_session, too_wide, are_replaced) = Default::default();
         let dropped = saved.clone();
-        Subscriptions { own, vocabulary, asked, last_id, dropped, path, saved, had, is_new_session, refuses_joined }
+        Subscriptions {
+            own,
+            vocabulary,
+            asked,
+            last_id,
+            dropped,
+            path,
+            saved,
+            had,
+            is_new_session,
+            too_wide,
+            are_replaced,
+        }
     }
 
     /// The work of saving them, for another thread, if they have changed. It comes before the broker is asked.
@@ -54,7 +68,8 @@ impl Subscriptions {
     }
 
     pub fn reconnected(&mut self, is_resumed: bool) {
-        (self.vocabulary, self.is_new_session) = (None, !is_resumed);
+        (self.vocabulary, self.is_new_session, self.too_wide, self.are_replaced) =
+            (None, !is_resumed, Vec::new(), false);
     }
 
     /// Whether the session was being sent this topic before it was last asked for.
@@ -64,11 +79,15 @@ impl Subscriptions {
 
     /// The requests that bring the broker into line with the mappings.
     pub fn update(&mut self, vocabulary: Arc<Vocabulary>) -> Vec<Packet> {
+        if std::mem::take(&mut self.are_replaced) {
+            return vec![Packet::Unsubscribe(Unsubscribe { pkid: self.last_id + 2, topics: self.dropped.clone() })];
+        }
         if self.vocabulary.as_ref().is_some_and(|old| Arc::ptr_eq(old, &vocabulary)) {
             return Vec::new();
         }
         let wanted = self.own.iter().cloned().chain(vocabulary.mappings.filters());
-        let wanted = if self.refuses_joined { without_overlap(wanted) } else { joined(wanted) };
+        let wanted = wanted.filter(|filter| !self.too_wide.contains(filter));
+        let wanted = if self.too_wide.is_empty() { joined(wanted) } else { without_overlap(wanted) };
         if self.vocabulary.replace(vocabulary).is_some() && wanted == self.asked {
             return Vec::new();
         }
@@ -77,11 +96,14 @@ impl Subscriptions {
         let had = if self.dropped.is_empty() { &wanted } else { &self.dropped };
         self.had = if std::mem::take(&mut self.is_new_session) { Vec::new() } else { had.clone() };
         self.dropped.retain(|filter| !wanted.contains(filter));
-        (self.asked, self.last_id) = (wanted, self.last_id % 30_000 + 2);
+        (self.asked, self.last_id) = (wanted, self.last_id % 30_000 + 3);
         let filters = self.asked.iter().map(|filter| SubscribeFilter::new(filter.clone(), QoS::AtLeastOnce)).collect();
-        let drop = Packet::Unsubscribe(Unsubscribe { pkid: self.last_id + 1, topics: self.dropped.clone() });
+        // One that another is to stand for stays until that has been granted.
+        let topics = Vec::from_iter(self.dropped.iter().filter(|filter| !is_within(&self.asked, filter)).cloned());
         let mut requests = vec![Packet::Subscribe(Subscribe { pkid: self.last_id, filters })];
-        requests.extend((!self.dropped.is_empty()).then_some(drop));
+        requests.extend(
+            (!topics.is_empty()).then_some(Packet::Unsubscribe(Unsubscribe { pkid: self.last_id + 1, topics })),
+        );
         requests
     }
 
@@ -90,20 +112,66 @@ impl Subscriptions {
     pub fn granted(&mut self, reply: &SubAck) -> anyhow::Result<Vec<String>> {
         let mapped: Vec<_> = self.vocabulary.iter().flat_map(|it| it.mappings.filters()).collect();
         let mut refused = Vec::new();
-        for (filter, code) in self.asked.iter().zip(&reply.return_codes).filter(|_| reply.pkid == self.last_id) {
-            if *code == SubscribeReasonCode::Success(QoS::AtLeastOnce) {
+        if reply.pkid != self.last_id {
+            return Ok(refused);
+        }
+        let mut is_settled = true;
+        for (filter, code) in self.asked.iter().zip(&reply.return_codes) {
+            let (is_mapped, is_refused) = (mapped.contains(filter), *code == SubscribeReasonCode::Failure);
+            if *code == SubscribeReasonCode::Success(QoS::AtLeastOnce) || is_mapped && !is_refused {
                 continue;
-            } else if mapped.contains(filter) {
-                refused.extend((*code == SubscribeReasonCode::Failure).then(|| filter.clone()));
-            } else {
-                ensure!(!self.own.contains(filter), "the broker does not grant {filter} at QoS 1");
-                (self.refuses_joined, self.vocabulary) = (true, None);
+            }
+            ensure!(is_mapped || !self.own.contains(filter), "the broker does not grant {filter} at QoS 1");
+            refused.extend(is_mapped.then(|| filter.clone()));
+            if self.own.iter().chain(&mapped).any(|other| other != filter && includes(filter, other)) {
+                self.too_wide.push(filter.clone());
+                (self.vocabulary, is_settled) = (None, false);
             }
         }
+        self.are_replaced = is_settled && self.dropped.iter().any(|filter| is_within(&self.asked, filter));
         Ok(refused)
     }
 
     pub fn unsubscribed(&mut self, id: u16) {
-        self.dropped.retain(|_| id != self.last_id + 1);
+        let is_gone =
+            |filter: &str| id == self.last_id + 2 || id == self.last_id + 1 && !is_within(&self.asked, filter);
+        self.dropped.retain(|filter| !is_gone(filter));
+    }
+}
+
+fn is_within(filters: &[String], filter: &str) -> bool {
+    filters.iter().any(|wide| includes(wide, filter))
+}
+
+#[cfg(test)]
+mod tests {
+    use tiertrack_mapping::Mappings;
+
+    use super::*;
+
+    fn words(requests: Vec<Packet>) -> Vec<String> {
+        let describe = |request| match request {
+            Packet::Subscribe(it) => Vec::from_iter(it.filters.iter().map(|filter| format!("ask {}", filter.path))),
+            Packet::Unsubscribe(it) => Vec::from_iter(it.topics.iter().map(|filter| format!("drop {filter}"))),
+            _ => Vec::new(),
+        };
+        requests.into_iter().flat_map(describe).collect()
+    }
+
+    #[test]
+    fn a_filter_is_dropped_for_a_wider_one_only_once_that_is_granted() {
+        let mut wide = Vocabulary::default();
+        let text = r##"["m", {"topic": "#device/state", "values": [{"path": "", "sensor": "{device}"}]}]"##;
+        wide.mappings = Mappings::load([text]).0;
+        let wide = Arc::new(wide);
+        let granted = SubscribeReasonCode::Success(QoS::AtLeastOnce);
+        for (code, next) in [(granted, "drop readings/#"), (SubscribeReasonCode::Failure, "ask readings/#")] {
+            let dir = tempfile::tempdir().unwrap();
+            let mut subscriptions = Subscriptions::new(vec!["readings/#".into()], dir.path());
+            assert_eq!(words(subscriptions.update(Arc::default())), ["ask readings/#"]);
+            assert_eq!(words(subscriptions.update(wide.clone())), ["ask #"]);
+            subscriptions.granted(&SubAck { pkid: subscriptions.last_id, return_codes: vec![code] }).unwrap();
+            assert_eq!(words(subscriptions.update(wide.clone()))[0], next);
+        }
     }
 }
