@@ -20,3 +20,7 @@ of its covered readings is in those windows.
 
 **Cost.** Such a depot needs a second welcome, and the root revises its layouts once. A field in the catalog, in layouts and in the root's record of a depot.
 An offer that would give a query over 5,000 groups is declined, and the readings are then missed as before.
+
+**A bug in the fix.** A review found it in the simulator, in 1 of 1,200 plans. A row covers a depot that has not heard of its query as far as `sources` does, if all the depot's sensors in it came after the query.
+A revived sensor came before, so that coverage moved back to null. The catalog now notes the version that first revived each sensor, and for a query that this brought it into, it counts as
+added then. The test is `a_revived_sensor_moves_no_rows_coverage_back`, and the cost one more field in the catalog.

@@ -72,9 +72,23 @@ pub struct DepotEntry {
     pub ended: BTreeMap<SensorNo, Time>,
     #[serde(with = "crate::format::added")]
     pub revived: BTreeMap<SensorNo, Time>,
+    /// The version that first revived each of those, and its time then.
+    #[serde(with = "crate::format::added")]
+    pub first_revivals: BTreeMap<SensorNo, (Version, Time)>,
 }
 
 impl DepotEntry {
+    /// The version before which a sensor that is in a query has no covered reading for it.
+    pub fn joined(&self, number: SensorNo, query: &Query) -> Version {
+        let sensor = &self.sensors[usize::from(number)];
+        let brought_it_in = |&&(version, newest): &&(Version, Time)| {
+            version > query.born
+                && query.since.is_some_and(|since| since <= newest)
+                && self.retirements.leave_out(sensor, query.born, query.since)
+        };
+        self.first_revivals.get(&number).filter(brought_it_in).map_or(sensor.added, |it| it.0)
+    }
+
     /// Its own labels, as they are for the readings of one of its sensors.
     pub(crate) fn labels_of(&self, sensor: usize) -> &[String] {
         self.former_labels.iter().find(|(until, _)| sensor < *until).map_or(&self.labels, |(_, labels)| labels)

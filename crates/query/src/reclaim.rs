@@ -155,6 +155,7 @@ impl Catalog {
                 entry.sensors.get(usize::from(*sensor))?.retired?;
                 let known = entry.revived.entry(*sensor).or_insert(*newest);
                 *known = (*known).max(*newest);
+                entry.first_revivals.entry(*sensor).or_insert((version, *newest));
                 return Some(());
             }
         };

@@ -688,3 +688,17 @@ fn known_issue_a_retired_depots_last_window_does_not_settle_if_its_hub_failed_wi
         );
     }
 }
+
+/// The depot has not heard of the query, and its only sensor in the row came later, so the row covers it as far as its source says.
+/// The oracle sees that this does not move back.
+#[test]
+fn a_revived_sensor_moves_no_rows_coverage_back() {
+    let mut world = running(plan());
+    play(&mut world, &[(BACKUP, 0), (Action::RetireSensor { depot: 1, sensor: 0 }, 20_000), (CUT, 5000)]);
+    let time = world.control.time(world.now);
+    put_query(&mut world, time, Question { condition: Some(Condition::Is(Column::Sensor, "s1-0")), ..count(30_000) });
+    world.run_for(35_000).unwrap();
+    play(&mut world, &[(Action::BringBackSensor { depot: 1, sensor: 0 }, 5000), (RESTORE, 0), (START, 10_000)]);
+    after(&mut world, MEND, 60_000);
+    assert!(!world.control.state.catalog().depots[1].revived.is_empty());
+}

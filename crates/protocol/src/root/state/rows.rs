@@ -279,9 +279,9 @@ impl State {
 
     /// A held row covers a depot that has no sensor in it as far as `sources` does, and that must not move back if it gains one.
     fn note_new_sensors(&mut self, depot: DepotId, before: (Time, Version)) {
-        let (heard, sensors) =
-            (before.1 + 1..=self.cursor(depot).version, &self.catalog.depots[depot as usize].sensors);
-        if !heard.is_empty() && sensors.iter().any(|sensor| heard.contains(&sensor.added)) {
+        let (heard, entry) = (before.1 + 1..=self.cursor(depot).version, &self.catalog.depots[depot as usize]);
+        let mut versions = entry.sensors.iter().map(|it| it.added).chain(entry.first_revivals.values().map(|it| it.0));
+        if !heard.is_empty() && versions.any(|version| heard.contains(&version)) {
             self.holds.before_sensors.entry(depot).or_default().push(before);
         }
     }

@@ -287,8 +287,15 @@ fn feeders(catalog: &Catalog, outlines: &[Arc<Outline>], first: QueryId) -> Feed
             let own = each.fold(SensorVersions::default(), SensorVersions::and);
             for &cell in outline.feeds(no).iter().filter(|cell| cell.query >= first) {
                 let (depots, measures, versions, changed) = feeders.entry(cell).or_default();
-                changed.extend((own != SensorVersions::ALWAYS).then_some((depot as DepotId, own)));
                 *versions = versions.and(own);
+                let (entry, mut own) = (&catalog.depots[depot], own);
+                if !entry.first_revivals.is_empty()
+                    && let Some(query) = catalog.queries.get(&cell.query)
+                {
+                    own.added =
+                        outline.sensors(no).iter().map(|&no| entry.joined(no, query)).min().unwrap_or(own.added);
+                }
+                changed.extend((own != SensorVersions::ALWAYS).then_some((depot as DepotId, own)));
                 depots.push(depot as DepotId);
                 measures.extend(per_depot.contains(&cell.query).then_some(no));
             }
