@@ -12,7 +12,10 @@ in the second case it must take readings and give them true log times.
 
 **Tests.** `a_depot_that_boots_hours_ahead_settles_no_window_early` and `a_window_that_has_just_begun_is_not_too_low_because_a_log_is_ahead`.
 
-**Cost.** None. After the roots themselves have been ahead, windows can settle as early as before, and are amended.
+At first that time was counted on at the full rate. A review of the fix found that a leader that booted an hour fast, and was overruled within seconds, then left it an hour ahead
+for good. It now gives up one part in twenty, as a log does: `a_root_that_once_booted_fast_does_not_let_windows_settle_early_for_good`.
+
+**Cost.** A field in the snapshot. After a leader has been ahead, and for twenty times as long as its lead, the windows of a log that is ahead too can settle early, and are amended.
 
 ## A slow sensor
 

@@ -69,7 +69,7 @@ pub(crate) struct LogClock {
 
 impl LogClock {
     /// A clock that is ahead loses one part in this many. More would hide a silent sensor for over 10 s.
-    const SLEW: i64 = 20;
+    pub const SLEW: i64 = 20;
 
     pub fn new(now: Now, last_logged: Option<Time>) -> LogClock {
         let wall = now.wall.to_time();

@@ -344,7 +344,20 @@ fn a_query_added_after_a_relabel_counts_what_an_old_copy_logs() {
 
 #[test]
 fn a_depot_that_boots_hours_ahead_settles_no_window_early() {
-    let mut world = running(plan());
+    assert_no_window_settles_early(running(plan()));
+}
+
+#[test]
+fn a_root_that_once_booted_fast_does_not_let_windows_settle_early_for_good() {
+    let mut world = running(Plan { true_clocks: false, ..plan() });
+    for (error, millis) in [(100_000, 1500), (0, 2_200_000)] {
+        let (set, start) = (Action::SetClock { node: ROOT, error }, Action::Start { node: ROOT });
+        play(&mut world, &[(Action::Kill { node: ROOT }, 0), (set, 0), (start, millis)]);
+    }
+    assert_no_window_settles_early(world);
+}
+
+fn assert_no_window_settles_early(mut world: World) {
     (0..2).for_each(|depot| after(&mut world, Action::Reboot { depot, error: HOUR }, 20_000));
     let time = world.shown.0.time;
     let is_early = |row: &Row| row.settled && row.window > Some(time - 60_000);

@@ -167,7 +167,7 @@ impl State {
         Ok(ReadSnapshot {
             version: self.version,
             time,
-            latest_end: self.horizon.0.max(time) + crate::timing::CLOCKS_AGREE,
+            latest_end: self.ended_to.max(time) + crate::timing::CLOCKS_AGREE,
             catalog: self.catalog.clone(),
             index: self.index.clone(),
             timeline: self.timeline.clone(),

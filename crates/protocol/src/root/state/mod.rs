@@ -104,6 +104,9 @@ pub struct State {
     ticked_at: Option<Time>,
     restore_id: u64,
     pub(super) horizon: Horizon,
+    /// Windows have ended up to here. It never goes back, and gives up a lead from a wrong clock as fast as a depot's log does.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub(super) ended_to: Time,
     pub(super) tuning: Tuning,
     pub(super) catalog: Shared<Catalog>,
     access: Access,
@@ -312,6 +315,9 @@ impl State {
             self.depots.iter_mut().for_each(|depot| depot.liveness.follow_step(step, clock.epoch));
         }
         self.horizon.advance(elapsed.max(TICK), time);
+        if !self.is_replaying_older {
+            self.ended_to = (self.ended_to + elapsed - elapsed / crate::clock::LogClock::SLEW).max(time);
+        }
         self.meter.tick(self.ticks, self.catalog.version);
         self.tend_hubs(elapsed);
         self.choose_archive();
