@@ -21,3 +21,9 @@ so they must show the same row.
   the bound is less than half that width. No value is within it of both. Exact reports would prevent that, and are what a bound is there to spare.
 
 The one true answer is the row at its earlier coverage, which is what holding it shows. Both are known issues.
+
+## Still open
+
+A tester found that a depot which is retired and brought back has its rows held in the same way, though its disk is whole. It is reset as it returns, and after a reset no query counts what was
+logged before. A fix would have a depot that shows it has a whole era evaluate that for the later queries alone, and has not been tried.
+`known_issue_a_depot_that_is_brought_back_holds_a_new_querys_window_that_it_had_read_into` shows it.

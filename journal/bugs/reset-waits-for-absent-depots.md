@@ -19,3 +19,7 @@ excuses any wait for a neighbour, even the one that the contract allows.
 
 **Cost.** The roots' state has remnants. A place, a sync, an adoption and a report each have a new field. While a remnant stands, the old cohort keeps its allowance, so the
 depot reports more exactly than it need. A hub of release 0.2.0 cannot adopt a depot whose values are being left out, so there it still waits.
+
+**Found in a review,** in 1 of 400 simulated plans. A reset still waited 15 s for a hub that was down, in case it was only between links. If the hub fell silent just as the 12 s for a passing copy
+ended, a depot with a path was stale for over 30 s. That wait is now 5 s, so a hub that is away for longer leaves a remnant until it is back. The test is
+`a_new_disk_is_current_in_time_though_its_hub_falls_silent_just_as_it_is_due_to_be_reset`.

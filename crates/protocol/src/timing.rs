@@ -232,6 +232,9 @@ pub(crate) const OWNER_HOLD: Duration = STALE_AFTER;
 /// is switched on by mistake, and off again, then changes nothing. Promise 6 leaves room for no more: such a process repeats
 /// its claim only every [`REDIAL_EVERY`], and the reset and its first report follow.
 pub(crate) const RESET_WAIT: Duration = secs(12);
+/// How long a reset then waits for the depot's old hub, if that is down and has other members. It is time for one dial, and with the
+/// time that it takes to find a hub silent it still fits in promise 6.
+pub(crate) const RESET_AWAITS_HUB: Duration = secs(5);
 /// Its silence proves less while its move, or a hub's word of it, may be waiting for budget.
 pub(crate) const OWNER_HOLD_WHEN_SHORT: Duration = LONGEST_WAIT_FOR_SPARE;
 /// Against a proven copy, or while its hub is throttled, it keeps its place through an outage of this length. A copy that

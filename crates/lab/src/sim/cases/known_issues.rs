@@ -715,3 +715,17 @@ fn a_revived_sensor_moves_no_rows_coverage_back() {
     after(&mut world, MEND, 60_000);
     assert!(!world.control.state.catalog().depots[1].revived.is_empty());
 }
+
+/// It is reset as it is brought back, and its evaluator then starts above the floor, though its disk has the reading.
+#[test]
+#[should_panic(expected = "a row is held for good")]
+fn known_issue_a_depot_that_is_brought_back_holds_a_new_querys_window_that_it_had_read_into() {
+    let mut world = hushed(plan());
+    read(&mut world, 50_000, 1, 5000);
+    after(&mut world, Action::Retire { node: DEPOT }, 15_000);
+    let time = world.control.time(world.now);
+    put_query(&mut world, time, count(10_000));
+    world.run_for(2000).unwrap();
+    after(&mut world, Action::BringBack { node: DEPOT }, 120_000);
+    assert!(all_rows(&mut world, 1).iter().all(|row| !row.held), "a row is held for good");
+}

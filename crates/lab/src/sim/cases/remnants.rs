@@ -139,3 +139,18 @@ fn known_issue_a_retired_depot_waits_for_an_absent_neighbour_that_it_shares_a_ro
     world.run_for(60_000).unwrap();
     assert!(!world.shown.0.retired.is_empty(), "it is still a source");
 }
+
+/// The oracle demands that it is current 30 s after it has a path, which it has through the other hub throughout.
+#[test]
+fn a_new_disk_is_current_in_time_though_its_hub_falls_silent_just_as_it_is_due_to_be_reset() {
+    for (lead, back) in (9000..15_000).step_by(500).flat_map(|lead| [500, 1500, 3000].map(|back| (lead, back))) {
+        let mut world = network();
+        after(&mut world, Action::Unplug { node: ABSENT }, 0);
+        after(&mut world, Action::Wipe { depot: 0 }, 0);
+        after(&mut world, Action::Pause { node: HOME }, 0);
+        after(&mut world, Action::Start { node: RESET }, lead - back);
+        after(&mut world, Action::Start { node: HOME }, back);
+        after(&mut world, Action::Pause { node: HOME }, 40_000);
+        assert!(!world.shown.0.sources[0].stale && world.oracle.gaps.is_empty(), "{lead}, {back}");
+    }
+}

@@ -17,7 +17,7 @@ use super::revisions::CONFIGS_AT_ONCE;
 use super::rows::merge_parts;
 use crate::message::{Adoption, CohortId, Home, Place, ProcessId, RootToHub, Verdict};
 use crate::time::Duration;
-use crate::timing::{GATHER, LEADERLESS, RESET_WAIT};
+use crate::timing::{GATHER, LEADERLESS, RESET_AWAITS_HUB, RESET_WAIT, STEADY};
 use crate::{Cursor, Last, Past, Silence, Silent};
 
 /// What the root has decided about a depot's link to a hub.
@@ -262,7 +262,9 @@ impl State {
                 // Only its hub can part it from members that are away, so one that is between links is waited for.
                 let cohort = &self.cohorts[&id];
                 let has_others = cohort.members.iter().any(|&member| !self.depots[member as usize].evicted);
-                if self.is_live(cohort) || (has_others && !self.hubs[hub as usize].is_gone(self.now)) {
+                let is_lost = self.catalog.depots[depot as usize].retired_at.is_none() && !self.is_replaying_older;
+                let patience = if is_lost { RESET_AWAITS_HUB } else { STEADY };
+                if self.is_live(cohort) || (has_others && !self.hubs[hub as usize].is_down_for(self.now, patience)) {
                     return;
                 }
                 // Even after that it may be back, with its memory, so the cohort stays its own.

@@ -114,9 +114,9 @@ impl HubRecord {
         self.slow_at.is_some()
     }
 
-    /// Whether it has been down for too long to be waited for.
-    pub fn is_gone(&self, now: Mono) -> bool {
-        matches!(self.health, Health::Down { since } if now - since >= STEADY)
+    /// Whether it has been down for this long.
+    pub fn is_down_for(&self, now: Mono, time: Duration) -> bool {
+        matches!(self.health, Health::Down { since } if now - since >= time)
     }
 }
 
