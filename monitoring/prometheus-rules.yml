@@ -39,12 +39,12 @@ groups:
         annotations:
           summary: "The reports of hub {{ $labels.hub }} are being delayed to stay within the traffic limit."
       - alert: TiertrackTrafficNearLimit
-        # Three quarters of the default limit, which is 2% of raw volume.
-        expr: max(tiertrack_ingress_share) > 0.015
+        # The limit is 2% of raw volume by default, and more in a small fleet.
+        expr: max(tiertrack_ingress_share) / max(tiertrack_ingress_share_limit) > 0.75
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: "Traffic to the roots is {{ $value | humanizePercentage }} of raw volume."
+          summary: "Traffic to the roots is {{ $value | humanizePercentage }} of its limit."
       - alert: TiertrackDepotBehind
         expr: min by (depot) (tiertrack_source_stale) == 1
         for: 5m

@@ -138,3 +138,17 @@ fn the_dashboard_and_the_rules_work_on_the_demo_with_prometheus() {
     kill("r1");
     until("the lack of answers has raised its alert", || prometheus.active().contains("NoAnswers"));
 }
+
+#[test]
+fn the_rule_for_traffic_goes_by_the_fleets_own_limit() {
+    let network = Network::start();
+    let rules = fs::read_to_string(repository().join("monitoring/prometheus-rules.yml")).unwrap();
+    assert!(rules.contains("/ max(tiertrack_ingress_share_limit) > 0.75"));
+    let limit: f64 = eventually("the limit is exported", || {
+        let metrics = std::io::read_to_string(network.api("r1").stream("/metrics").ok()?).ok()?;
+        metrics
+            .lines()
+            .find_map(|line| line.strip_prefix("tiertrack_ingress_share_limit")?.rsplit(' ').next()?.parse().ok())
+    });
+    assert!(limit > 0.02, "{limit}");
+}

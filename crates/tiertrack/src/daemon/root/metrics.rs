@@ -56,6 +56,7 @@ pub(super) fn register_answers(registry: &mut Registry, answers: Arc<Answers>, s
             "Whether the hub's reports are being slowed",
             hubs(|hub| hub.throttled.into()),
         )?;
+        gauge(out, "ingress_share_limit", "The most that the share may be", [(Labels::new(), status.limit)])?;
         gauge(out, "ingress_share", "Estimated ingress over raw volume", [(Labels::new(), status.share)])
     })));
 }

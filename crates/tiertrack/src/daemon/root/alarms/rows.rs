@@ -38,7 +38,7 @@ impl Table<'_> {
         if self.answer.rows.is_empty() {
             signs.waiting.push(self.answer.query.clone());
         }
-        let mut breaches = Vec::new();
+        let (mut breaches, mut signed) = (Vec::new(), Vec::new());
         for (life, rows) in self.groups().filter(|(life, _)| life.times.end == Time::MAX) {
             for test in self.tests(life) {
                 let sign = test.sign(&rows);
@@ -49,9 +49,13 @@ impl Table<'_> {
                     // Most rows are well, and naming their troubles would be most of the work.
                     continue;
                 }
-                signs.of.insert(self.trouble(&test, rows[0]), sign);
+                signed.push((self.trouble(&test, rows[0]), sign));
             }
         }
+        if has_alarms {
+            signs.of.extend(regrouped(record, &signed));
+        }
+        signs.of.extend(signed);
         breaches
     }
 
@@ -109,6 +113,33 @@ impl Table<'_> {
         let windows: RangeSet<Time> = starts.into_iter().map(|start| start..start + every).collect();
         Some(Breach { trouble, reason, windows })
     }
+}
+
+fn row_of(trouble: &Trouble) -> Option<(&RowName, bool)> {
+    match trouble {
+        Trouble::Breached(row) => Some((row, true)),
+        Trouble::PossiblyBreached(row) => Some((row, false)),
+        _ => None,
+    }
+}
+
+/// Signs for the alarms that a query raised under another `GROUP BY`, from those of its present groups. Such an alarm stands until
+/// each group that may have its sensors is well, or has an alarm of its own.
+fn regrouped(record: &AlarmRecord, present: &[(Trouble, Sign)]) -> Vec<(Trouble, Sign)> {
+    let Some((any, _)) = present.first().and_then(|it| row_of(&it.0)) else { return Vec::new() };
+    let sign = |trouble: &Trouble| {
+        let (old, certainly) =
+            row_of(trouble).filter(|(old, _)| old.query == any.query && !old.group.keys().eq(any.group.keys()))?;
+        let overlaps = |(new, is_certain): (&RowName, bool)| {
+            is_certain == certainly
+                && old.group.iter().all(|(column, text)| new.group.get(column).is_none_or(|it| it == text))
+        };
+        let heirs = present.iter().filter(|(heir, _)| row_of(heir).is_some_and(overlaps));
+        let unraised = heirs.filter(|(heir, _)| !record.latest.get(heir).is_some_and(|it| it.stands()));
+        let well_to = unraised.map(|(_, sign)| if let Sign::Absent(time) = sign { Some(*time) } else { None }).min()?;
+        Some((trouble.clone(), well_to.map_or(Sign::Unknown, Sign::Absent)))
+    };
+    record.latest.iter().filter(|(_, episode)| episode.stands()).filter_map(|(trouble, _)| sign(trouble)).collect()
 }
 
 /// Whether a group is past its limit, certainly or possibly.
@@ -288,6 +319,26 @@ mod tests {
         assert_eq!(signs(ABOVE, &[row(0, 0, json!({"value": null, "low": null, "high": null}))]), ["unknown"; 2]);
         assert_eq!(signs(BELOW, &[row(0, 0, json!({"stale_sources": 1}))]), ["in time"; 2]);
         assert_eq!(signs(BELOW, &[row(0, 0, json!({"covered_to": null}))]), ["unknown", "in time"]);
+    }
+
+    #[test]
+    fn a_new_group_by_clears_an_alarm_only_on_current_data() {
+        let group = [("region".to_owned(), "north".to_owned())].into();
+        let (old, mut record) = (Trouble::Breached(RowName { query: "q".into(), group }), AlarmRecord::default());
+        record.latest.insert(old.clone(), Default::default());
+        let sign = |stale: [u32; 2]| {
+            let rows = ["north", "south"].into_iter().zip(stale).map(|(region, stale)| {
+                row(0, 0, json!({"group": {"region": region, "kind": "t"}, "stale_sources": stale}))
+            });
+            let answer = json!({"query": "q", "id": 1, "since": null, "rows": Vec::from_iter(rows)});
+            let (answer, rule) =
+                (&serde_json::from_value(answer).unwrap(), Rule { fold: Fold::Max, scale: Scale::Flat, every: None });
+            let mut signs = Signs { time: 25_000, of: Default::default(), waiting: Vec::new() };
+            let table = Table { answer, alarm: ABOVE, rule, may_match_none: false, lifetimes: vec![ALWAYS, ALWAYS] };
+            table.read_current(&record, true, &mut signs);
+            signs.of.remove(&old)
+        };
+        assert_eq!([sign([1, 0]), sign([0, 1])], [Some(Sign::Unknown), Some(Sign::Absent(25_000))]);
     }
 
     #[test]
