@@ -217,7 +217,9 @@ impl Archiver {
             None => numbering.at_root(sensor),
         };
         for (floor, held_to) in history.held(cursor.floor) {
-            let (from, counts) = (after.max(floor.logged_at), history.counting_floor(floor));
+            let mut eras = history.settlement(cursor.floor).into_iter().flat_map(|it| &it.eras);
+            let unclear_to = eras.find(|era| era.floor == floor).and_then(|era| era.unclear_to);
+            let (from, counts) = (after.max(unclear_to.unwrap_or(floor.logged_at)), history.counting_floor(floor));
             if from >= to.min(held_to) {
                 continue;
             }

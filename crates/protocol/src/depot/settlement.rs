@@ -38,6 +38,8 @@ pub(super) const MOST_BOOTS: usize = 32;
 pub struct Settlement {
     pub(super) floor: Floor,
     pub(super) restore_id: u64,
+    /// Another disk settled this era, and this one, an image of it, has worked out what that did.
+    is_inferred: bool,
     /// Cursors of earlier eras have accounted for the log up to this time.
     pub(super) shared_to: Time,
     /// By the log's numbers. Sensors that came later have logged nothing that intake had not checked against these.
@@ -66,6 +68,8 @@ pub(super) struct Held {
     pub to: Time,
     /// The last of those counted at this time. If a copy ran on in the depot's place, this log has others after it.
     pub last: Time,
+    /// It cannot tell which of its readings up to this time counted.
+    pub unclear_to: Option<Time>,
     pub end: Time,
     pub archived_to: Time,
 }
@@ -126,10 +130,14 @@ impl Settlement {
             let revives = history.settlement(floor).is_some_and(|it| it.revived_after().is_some());
             // Damage may also have joined what it logged again to what the era before had.
             let is_own = revives || whole && history.settlement(floor).is_some();
+            // The other disk may have listed its damage later than it was logged, so any reading up to there may be in it.
+            let damaged = era.harm.damaged().filter(|range| (floor.logged_at..=end).contains(&range.0));
+            let inferred = history.settlement(floor).filter(|it| it.is_inferred);
+            let unclear_to = damaged.map(|range| range.1).max().zip(inferred).map(|(to, it)| to.max(it.end()));
             let last = shared.filter(|&time| time > shared_to || is_own).map_or(-1, counted_at).max(floor.logged_at);
             // Readings that were logged again share their log times with others, which this disk may lack.
             let is_moved = shared.is_some_and(|time| time != last);
-            let to = if era.revived_after.is_some() && !revives {
+            let to = if unclear_to.is_some() || era.revived_after.is_some() && !revives {
                 floor.logged_at
             } else if whole {
                 end
@@ -138,7 +146,7 @@ impl Settlement {
             } else {
                 last.min(end)
             };
-            held.push(Held { floor, to, last, end, archived_to });
+            held.push(Held { floor, to, last, unclear_to, end, archived_to });
             shared_to = shared.unwrap_or(-1).max(shared_to);
         }
         let [early, elsewhere] =
@@ -148,6 +156,7 @@ impl Settlement {
         let mut settlement = Settlement {
             floor,
             restore_id,
+            is_inferred: like.is_some(),
             shared_to,
             floors,
             early,
@@ -163,6 +172,7 @@ impl Settlement {
         settlement.find_doubt(&search)?;
         let limit = like.map_or(Time::MAX, |like| like.1);
         if let Some((era, (time, whole, has_remembered))) = eras.last().zip(last_shared)
+            && (like.is_some() || history.settlement(era.floor).is_none_or(|it| !it.is_inferred))
             && let shared = (time.min(limit), has_remembered || whole && time <= limit)
             && let Some((after, revived)) = revival::find(log, (era, history.settlement(era.floor)), shared)?
             && like.is_none_or(|like| like.0 == Some(after))

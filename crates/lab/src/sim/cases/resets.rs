@@ -249,6 +249,20 @@ fn an_image_archives_none_of_its_later_readings_with_an_era_that_it_shares() {
     assert!(crate::sim::run(args).unwrap());
 }
 
+/// The depot's own disk lost some of its outage to damage, and logged the rest again. The image has all of it.
+#[test]
+fn an_image_from_just_before_a_reset_archives_nothing_that_damage_kept_from_counting() {
+    for archive_down in [0, 60_000] {
+        let mut world = network(true);
+        play(&mut world, &[(MEND, 10_000), (CUT, 15_000), (Action::Displace { depot: 1 }, 70_000)]);
+        play(&mut world, &[(Action::StopCopy { depot: 1 }, 5000), (BACKUP, 2000)]);
+        after(&mut world, Action::Damage { depot: 1, percent: 60, batches: 5 }, 2000);
+        play(&mut world, &[(Action::ArchiveDown { millis: archive_down }, 0), (MEND, 40_000)]);
+        play(&mut world, &[(RESTORE, 0), (START, 150_000)]);
+        assert!(!outcome(world).0.lost.is_empty());
+    }
+}
+
 fn displace(world: &mut World) {
     play(world, &[(MEND, 50_000), (CUT, 15_000), (Action::Displace { depot: 1 }, 70_000)]);
     after(world, Action::StopCopy { depot: 1 }, 12_000);

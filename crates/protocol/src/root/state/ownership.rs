@@ -17,7 +17,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{DepotId, HubId};
+use tiertrack_query::{DepotId, Floor, HubId, Millis};
 
 use super::hubs::Health;
 use crate::Cursor;
@@ -34,6 +34,8 @@ const ROUNDING: u64 = 2;
 /// A refusal ends a link, and a process that has died can have left one at every hub. So a hub's first does not count.
 const REFUSALS_TO_ALARM: u32 = 4;
 const MOST_RIVALS: usize = 4;
+/// For so long after a reset, a process that turns up may be on the disk that was taken for lost.
+const NEW_DISK: Millis = 86_400_000;
 
 fn ticks(length: Duration) -> u64 {
     (length / TICK) as u64
@@ -72,10 +74,10 @@ struct Rival {
     /// It has only had to wait for the holder, and has never been admitted.
     #[serde(with = "tiertrack_query::format::added")]
     has_only_waited: bool,
-    /// It was outrun only by holders that have logged nothing, as a copy with no sensors does not.
+    /// It was outrun only by holders that may be copies: they have logged nothing, or took over while it was cut off.
     #[serde(with = "tiertrack_query::format::added")]
     may_be_original: bool,
-    /// It was running before the holder, or its first request said that it may have been.
+    /// It was running before the holder, or its first request said that it may have been, or the holder's disk is new.
     #[serde(with = "tiertrack_query::format::added")]
     was_cut_off: bool,
 }
@@ -123,10 +125,15 @@ impl Ownership {
         // One that has reported is no newcomer, and the next must not be let off with what is left of its wait.
         self.newcomer.take_if(|newcomer| cursor.mark.is_some_and(|mark| mark.boot as ProcessId == newcomer.0));
         let has_logged = cursor.mark.is_some_and(|it| self.is_held_by(it.boot as ProcessId));
+        let is_new_disk = cursor.floor != Floor::NONE && cursor.time - cursor.floor.logged_at < NEW_DISK;
         for rival in &mut self.rivals {
-            // Where nothing has ever been logged, the original is the one that was running first.
-            let is_original =
-                if cursor.readings == 0 { !rival.was_cut_off && !self.has_taken_over } else { has_logged };
+            rival.was_cut_off |= is_new_disk && !rival.is_copy;
+            // Where nothing has ever been logged, the original is the one that was running first. And a copy that has
+            // taken over may well be sent readings.
+            let is_original = match cursor.readings {
+                0 => !rival.was_cut_off && !self.has_taken_over,
+                _ => has_logged && !(rival.was_cut_off && self.has_taken_over),
+            };
             rival.may_be_original = !is_original && (rival.may_be_original || !rival.is_copy);
         }
     }
@@ -503,6 +510,34 @@ mod tests {
             assert_eq!(ownership.judge(2, 0, 105), Verdict::Copy);
             assert_eq!(ownership.judge(2, 0, 104 + ticks(OWNER_HOLD)), verdict);
         }
+    }
+
+    /// What a refused process is told once the holder, which logs readings from this floor on, has been silent for a while.
+    fn verdict_after(has_taken_over: bool, was_cut_off: bool, floor: Floor) -> Verdict {
+        let mut ownership = Ownership { has_taken_over, ..held_by(1) };
+        ownership.turn_away(2, 100).was_cut_off = was_cut_off;
+        let mark = Some(tiertrack_query::Mark { count: 5, boot: 1 });
+        for (time, tick) in [(9000, 104), (9000 + NEW_DISK, 200_000)] {
+            ownership.weigh_holder(Cursor { time, readings: 5, mark, floor, ..Cursor::START });
+            ownership.confirm(tick);
+            assert_eq!(ownership.judge(2, 0, tick + 1), Verdict::Copy);
+        }
+        ownership.judge(2, 0, 200_000 + ticks(OWNER_HOLD))
+    }
+
+    #[test]
+    fn a_depot_that_restarted_gets_its_place_back_from_a_copy_that_took_over_and_was_sent_readings() {
+        let reset = Floor { logged_at: 1000, time: 1000 };
+        assert_eq!(verdict_after(true, true, Floor::NONE), Verdict::Admitted);
+        assert_eq!(verdict_after(true, false, reset), Verdict::Admitted);
+        assert_eq!(verdict_after(false, true, reset), Verdict::Copy);
+    }
+
+    /// It looks just like a copy that is switched on beside a depot which has once had a power cut.
+    #[test]
+    #[should_panic(expected = "the depot is kept out")]
+    fn known_issue_a_depot_that_starts_beside_a_copy_which_caused_no_reset_is_taken_for_the_copy() {
+        assert!(verdict_after(true, false, Floor::NONE) == Verdict::Admitted, "the depot is kept out");
     }
 
     /// A later move to that hub would name the dead process, and be refused as a copy's.

@@ -1,0 +1,15 @@
+# A depot was shut out for an hour after its copy had been switched off
+
+**How it showed.** A tester found it. A depot was cut off, and restarted meanwhile. A spare with its image took its place and was sent readings. The depot's link came back, and the spare was switched off.
+The depot stayed refused, answered 503, and its readings did not count.
+
+**Cause.** A process that is refused while another reports is kept out for an hour, unless it may be the original. That was granted only to the very process that had lost its place, or if the holder had logged nothing.
+
+**Fix.** It is also granted if the holder took over after a silence, and either the refused process had been running out of reach, or the holder's disk caused a reset in the day before it asked.
+
+**Test.** `a_depot_that_restarted_gets_its_place_back_from_a_copy_that_took_over_and_was_sent_readings`.
+
+**Cost.** A true copy that turns up in those ways takes the place if the depot is silent for 10 s. That costs a reset.
+
+**What is left.** A depot that starts with a good link, beside a copy that caused no recent reset, looks just like a copy that starts beside a depot which once had a power cut. To let it in would let
+nearly every copy in at the depot's next outage.
