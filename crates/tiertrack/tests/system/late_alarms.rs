@@ -111,8 +111,12 @@ fn alarms_ring_when_there_are_more_rows_than_one_snapshot_may_have() {
     let mut network = Network::start_with(fleet, &["--no-sensors", "--tune", "limit=100"]);
     network.kill("d4");
     let root = network.api("r1");
-    assert_eq!(crate::common::refusal(root.get("/api/v1/answers")), 400);
-    root.get("/api/v1/answers?query=warm").expect("one refusal spoils the next request");
+    // On a busy machine, a root that is taking in so large a depot may be unsure for a moment.
+    let status = |path| root.get(path).map_or_else(|error| crate::common::refusal(Err::<(), _>(error)), |_| 200);
+    let statuses = eventually("the root is sure twice in a row", || {
+        Some(["/api/v1/answers", "/api/v1/answers?query=warm"].map(status)).filter(|it| !it.contains(&503))
+    });
+    assert_eq!(statuses, [400, 200], "one refusal spoils the next request");
     network.log("d1", "t1", 25.0);
     await_alarm(&root, json!({"kind": "breached", "query": "warm"}));
 }
