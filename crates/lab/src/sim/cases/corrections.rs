@@ -192,3 +192,20 @@ fn a_window_that_a_fast_sensor_read_into_before_its_depot_was_retired_had_a_read
     world.run_for(5000).unwrap();
     after(&mut world, Action::Retire { node: Node::Depot(1) }, 60_000);
 }
+
+/// The first depot is slow to hear, and says that its sensor read only when the window ends. The oracle checks `no_readings`.
+#[test]
+fn a_window_that_a_retired_sensor_read_into_is_not_empty_once_the_rows_other_depots_are_retired() {
+    let (condition, group_by) = (Some(Condition::Value(Ordering::Greater, 5)), Vec::new());
+    let (aggregate, every, bound) = (Aggregate::Count, Some(30_000), Bound::Absolute(0.0));
+    let question = Question { aggregate, every, over: None, held_for: None, ranking: None, condition, group_by, bound };
+    let (mut world, node) = (hushed([("q0".to_owned(), question)].into(), None), Node::Depot(0));
+    after(&mut world, Action::cut(node, None), 0);
+    after(&mut world, Action::RetireSensor { depot: 0, sensor: 0 }, 2000);
+    after(&mut world, Action::Retire { node: Node::Depot(1) }, 0);
+    world.run_for(61_000 - world.now % 30_000).unwrap();
+    read(&mut world, (0, 0), 0, 0);
+    after(&mut world, Action::Mend { node }, 15_000);
+    after(&mut world, Action::cut(node, None), 30_000);
+    after(&mut world, Action::Mend { node }, 30_000);
+}

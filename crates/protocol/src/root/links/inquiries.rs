@@ -139,10 +139,12 @@ impl State {
                     let advice = format!("ask for 1 to {MOST_SAMPLES} points, with `to` at most 31 days after `from`");
                     return Err(InquiryError::Invalid(advice));
                 }
-                // A sensor that has moved is asked for where it was last.
+                // A sensor that has moved is asked for where it works, or else where it was last. A restore takes retired ones back later.
                 let named = (0..).zip(self.catalog.depots.iter()).filter_map(|(depot, entry)| {
                     let no = entry.sensors.iter().rposition(|known| known.name == *sensor)?;
-                    Some((entry.sensors[no].added, (depot, no as u16)))
+                    let is_working = entry.retired_at.is_none()
+                        && entry.sensors.iter().any(|it| it.name == *sensor && it.retired.is_none());
+                    Some(((is_working, entry.sensors[no].added), (depot, no as u16)))
                 });
                 let found = named.max().map(|(_, place)| place);
                 let (depot, sensor) = found.ok_or_else(|| InquiryError::NotFound(format!("sensor named {sensor}")))?;

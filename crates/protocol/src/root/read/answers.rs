@@ -339,8 +339,8 @@ impl<'a> View<'a> {
         };
         // Neither a zero nor `no_readings` would be known to be true, so the row does not settle. If a retired depot is the
         // cause, `lacks` says so instead.
-        let is_in_doubt =
-            no_readings && estimate.is_some() && (lost_before(Time::MAX) || departed.iter().any(is_cut_short));
+        let is_owed = departed.iter().any(is_cut_short);
+        let is_in_doubt = no_readings && estimate.is_some() && (lost_before(Time::MAX) || is_owed);
         let no_readings = no_readings && (lacks.is_empty() || !contributors.iter().any(is_cut_short));
         // A fast sensor may also have read into a window that began after its depot was retired, where nothing is lacking.
         let no_readings =
@@ -354,8 +354,10 @@ impl<'a> View<'a> {
         {
             summary = CoverageSummary::NOBODY;
         }
-        // A window that began after all its sensors were retired had nothing to lose, unless the disk was lost before that.
-        let is_in_doubt = is_in_doubt && (summary.time != Time::MAX || lost_before(snapshot.retired_at(group)));
+        // A window that began after all its sensors were retired had nothing to lose, unless the disk was lost before that, or
+        // a depot was slow to hear and read into it.
+        let is_in_doubt =
+            is_in_doubt && (summary.time != Time::MAX || is_owed || lost_before(snapshot.retired_at(group)));
         let is_past = |end| match summary.time {
             Time::MAX => snapshot.time > end,
             covered_to => covered_to > end && end <= snapshot.latest_end,

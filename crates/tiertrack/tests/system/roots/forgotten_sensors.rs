@@ -130,3 +130,18 @@ fn a_forgotten_sensor_that_is_added_again_is_not_subtracted_when_its_depot_moves
     network.await_source("d1", "is covered", |source| source["covered_to"].as_i64() >= Some(logged_at));
     assert_eq!(network.await_value("total", 0), Some(72.0));
 }
+
+#[test]
+fn a_sensors_history_is_asked_of_its_present_depot_after_a_restore_undoes_its_move() {
+    let mut network = Network::start();
+    add(&network, "d1", &["t4"]);
+    network.await_source("d1", "knows the sensor", |source| source["fleet"] != 0);
+    succeeded(network.cli("r1", &["backup", "saved"]));
+    apply(&network, &["t4"]);
+    network.await_value("total", network.log("d3", "t4", 50.0));
+
+    restore(&mut network);
+    network.await_value("total", network.log("d3", "t3", 1.0));
+    let history = network.api("r1").get(&format!("/api/v1/history?sensor=t4&from={}", now() - 60_000)).unwrap();
+    assert_eq!(history["depot"], "d1");
+}
