@@ -651,6 +651,9 @@ pub struct Sync {
     /// Depots that were reset while the hub was away. Their values at the cursors of these times are still in `intervals`.
     #[serde(with = "tiertrack_query::format::added")]
     pub left_behind: Vec<(DepotId, Time)>,
+    /// The process that has each member's place, where its cursor does not show that. A place may have been lost with a link.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub holders: BTreeMap<DepotId, ProcessId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -166,6 +166,15 @@ impl ControlRoom {
         self.proposed.front().map_or(NEVER, |proposal| proposal.commits_at)
     }
 
+    /// Whether the next command to commit says that a process asks at its depot's own hub, where no other is left.
+    #[cfg(test)]
+    pub fn is_about_to_hear_a_request(&self) -> bool {
+        use tiertrack_protocol::message::{HubToRoot, Presence};
+        let is_alone = |it: &Presence| it.link.and_then(|link| link.request).is_some_and(|it| it.applicant.is_alone);
+        let next = self.proposed.front().and_then(|proposal| proposal.command.message());
+        matches!(next, Some(HubToRoot::Presence(changes)) if changes.iter().any(is_alone))
+    }
+
     pub fn take_committed(&mut self) -> Option<Proposal> {
         self.proposed.pop_front()
     }

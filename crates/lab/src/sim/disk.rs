@@ -41,7 +41,8 @@ impl Disk {
     }
 
     fn write(&mut self, write: impl FnOnce(&mut Disk) -> io::Result<()>) -> io::Result<()> {
-        if (self.full && !std::mem::take(&mut self.is_reserve_released)) || self.failed {
+        self.check_power()?;
+        if self.full && !std::mem::take(&mut self.is_reserve_released) {
             return Err(io::ErrorKind::StorageFull.into());
         }
         let Some(durable) = self.fails_in_write.take() else { return write(self) };
@@ -49,7 +50,12 @@ impl Disk {
         if durable {
             write(self)?;
         }
-        Err(io::Error::other("the power failed"))
+        self.check_power()
+    }
+
+    /// The process runs to the end of its step, but nothing that it does after the power has failed reaches the disk.
+    fn check_power(&self) -> io::Result<()> {
+        if self.failed { Err(io::Error::other("the power failed")) } else { Ok(()) }
     }
 }
 
@@ -96,6 +102,7 @@ impl Log for Disk {
     }
 
     fn trim(&mut self, time: Time) -> io::Result<()> {
+        self.check_power()?;
         self.log.trim(time)?;
         self.trimmed = self.log.tip_at(0).is_err();
         Ok(())
@@ -138,11 +145,8 @@ impl Log for Disk {
     }
 
     fn save_totals(&mut self, time: Time, totals: &[u8]) -> io::Result<()> {
-        if self.full || self.failed {
-            Err(io::ErrorKind::StorageFull.into())
-        } else {
-            self.log.save_totals(time, totals)
-        }
+        self.check_power()?;
+        if self.full { Err(io::ErrorKind::StorageFull.into()) } else { self.log.save_totals(time, totals) }
     }
 
     fn totals(&self) -> Option<Vec<u8>> {

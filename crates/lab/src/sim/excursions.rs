@@ -105,8 +105,9 @@ struct Trail {
     until: Option<Time>,
     /// What the depot's log time really was when the rule ended, if it was running.
     log_time_at_end: Option<Time>,
-    /// When it had last logged a reading then. A restart can take its clock back as far as that.
-    logged_by_end: Option<Time>,
+    /// When it had last logged a reading then, and on which disk. A restart can take its clock back as far as that, and
+    /// another disk knows nothing of it.
+    logged_by_end: Option<(Time, usize)>,
 }
 
 #[derive(Clone)]
@@ -203,8 +204,8 @@ impl Excursions {
             ruling.trails.resize_with(truths.len(), Trail::default);
             for (depot, (trail, truth)) in ruling.trails.iter_mut().zip(truths).enumerate() {
                 let earlier = latest.get(&(ruling.name.clone(), depot)).copied();
-                let confirmed_at = truth.confirmed_at.filter(|_| !true_clocks);
-                let log_time = confirmed_at.map(|at| truth.covered_to + (now - at) + PLACING_ERROR);
+                let reached_at = truth.reached_at.filter(|_| !true_clocks);
+                let log_time = reached_at.map(|at| truth.covered_to + (now - at) + PLACING_ERROR);
                 let terms = state.catalog().rules.get(id).map(|rule| rule.terms_at(depot as DepotId));
                 if trail.since.is_none() {
                     trail.since = terms.map_or(ruling.since, |terms| terms.since);
@@ -213,7 +214,7 @@ impl Excursions {
                 }
                 if trail.until.is_none() {
                     trail.until = terms.map_or(ruling.until, |terms| terms.until);
-                    trail.logged_by_end = truth.last_logged_at();
+                    trail.logged_by_end = truth.last_logged_at().zip(truth.only_disk());
                     trail.log_time_at_end = log_times.get(depot).copied().flatten().filter(|_| !true_clocks);
                     let most = ruling.until.max(trail.since).max(log_time);
                     ensure!((ruling.until..=most).contains(&trail.until), "a rule ends wrongly: d{depot}, {terms:?}");
@@ -232,7 +233,8 @@ impl Excursions {
             for (depot, (trail, truth)) in (0..).zip(ruling.trails.iter_mut().zip(truths)) {
                 let (terms, covered_to) = (rule.terms_at(depot), Some(truth.covered_to));
                 let latest = trail.until.max(trail.log_time_at_end.map(|time| time + PLACING_ERROR));
-                let earliest = ruling.until.max(trail.until.min(trail.logged_by_end));
+                let logged = trail.logged_by_end.filter(|it| truth.only_disk() == Some(it.1)).map(|it| it.0);
+                let earliest = ruling.until.max(trail.until.min(logged));
                 let moves = [
                     (&mut trail.until, terms.until, earliest..=latest),
                     (&mut trail.since.clone(), terms.since, ruling.since..=trail.since),
@@ -363,8 +365,11 @@ impl Ruling {
             for fact in &truth.facts[std::mem::replace(&mut trail.facts, truth.facts.len())..] {
                 let (logged, sensor) = (fact.logged, usize::from(fact.logged.reading.sensor));
                 // Another disk may have heard of a retirement before this one did.
-                let is_over =
-                    |&shown_at: &Time| logged.logged_at <= shown_at || sensors[sensor].retired_in <= Some(self.born);
+                // A rule is still for a sensor that was retired before it, unless the depot had been covered past that.
+                let is_over = |&shown_at: &Time| {
+                    logged.logged_at <= shown_at
+                        || (sensors[sensor].retired_in <= Some(self.born) && shown_at <= made_at)
+                };
                 if self.until.is_some_and(|until| logged.logged_at > until)
                     || trail.retired.get(&sensor).is_some_and(is_over)
                 {

@@ -20,6 +20,9 @@ use super::clock::{EPOCH, Instant};
 use super::gap::{self, Gaps};
 use super::resets::Claim;
 
+/// The moment that a report reaches, and whether its depot confirms in with it.
+type Moment = (Instant, bool);
+
 const YEAR_2000: Time = 946_684_800_000;
 /// A disk that lacks a sensor's last covered reading may doubt what is up to this much newer.
 const DOUBT: Millis = 1500;
@@ -93,7 +96,7 @@ pub struct DepotTruth {
     /// The disk that was last counted from, and how far.
     counted: (usize, usize),
     /// The cursor times that it has reported, each with when it really did, from which disk, and what that counts.
-    reports: VecDeque<(Time, Instant, usize, Option<Claim>)>,
+    reports: VecDeque<(Time, Moment, usize, Option<Claim>)>,
     /// The keys of the readings that count, and of those that have been listed as in doubt.
     counted_keys: HashSet<Key>,
     doubted: HashSet<Key>,
@@ -104,6 +107,8 @@ pub struct DepotTruth {
     logged_again: usize,
     displaced: usize,
     pub confirmed_at: Option<Instant>,
+    /// When its log time was `covered_to`, whether or not that report confirmed in.
+    pub reached_at: Option<Instant>,
     lost: Vec<LostRange>,
     /// The roots have been restored, so they may ask for what it had every right to forget.
     pub has_gone_back: bool,
@@ -150,6 +155,7 @@ impl DepotTruth {
             counted,
             reports,
             confirmed_at: None,
+            reached_at: None,
             lost: Vec::new(),
             has_gone_back: false,
             is_at_backup: false,
@@ -168,6 +174,11 @@ impl DepotTruth {
     pub fn replace_disk(&mut self, history: History) {
         self.current = self.disks.len();
         self.disks.push(history);
+    }
+
+    /// The number of its disk, unless another machine may be speaking for it.
+    pub fn only_disk(&self) -> Option<usize> {
+        self.rival.is_none().then_some(self.current)
     }
 
     pub fn add_rival(&mut self, history: History) {
@@ -306,7 +317,7 @@ impl DepotTruth {
             source.lost.strip_prefix(&self.lost[..]).with_context(|| format!("a loss was forgotten: {source:?}"))?;
         for &(from, to) in new {
             ensure!(from > self.covered_to && Some(to) <= source.covered_to, "covered time was lost: {source:?}");
-            let is_gone = |(_, _, disk, claim): &(Time, Instant, usize, Option<Claim>)| {
+            let is_gone = |(_, _, disk, claim): &(Time, Moment, usize, Option<Claim>)| {
                 let (disk, at) = (&self.disks[*disk], |time| Claim::counted_at(claim.as_ref(), time));
                 let doubt = claim.as_ref().and_then(Claim::in_doubt).filter(|_| self.may_doubt(disk));
                 let gaps = || {
@@ -324,7 +335,7 @@ impl DepotTruth {
         Ok(())
     }
 
-    pub fn reported(&mut self, time: Time, at: Instant, is_of_copy: bool, claim: Option<Claim>) {
+    pub fn reported(&mut self, time: Time, at: Moment, is_of_copy: bool, claim: Option<Claim>) {
         let disk = if is_of_copy { self.rival } else { Some(self.current) };
         self.reports.extend(disk.map(|disk| (time, at, disk, claim)));
     }
@@ -437,7 +448,9 @@ impl DepotTruth {
             self.reports.retain(|report| report.0 >= covered_to);
         }
         if let Some(report) = self.reports.iter().rfind(|report| report.0 == covered_to) {
-            self.confirmed_at = self.confirmed_at.max(Some(report.1));
+            let (at, vouches) = report.1;
+            self.reached_at = self.reached_at.max(Some(at));
+            self.confirmed_at = self.confirmed_at.max(vouches.then_some(at));
         }
         if self.versions.last().is_none_or(|last| last.1 != source.fleet) {
             self.versions.push((covered_to, source.fleet));

@@ -10,7 +10,7 @@ use tiertrack_protocol::answers::Answers;
 use tiertrack_protocol::hub::{self, ArchiveReply, Hub};
 use tiertrack_protocol::message::{DepotToHub, HubToRoot};
 use tiertrack_protocol::root::{Command, Outcome};
-use tiertrack_protocol::time::Duration;
+use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::{Effect, Effects};
 use tiertrack_query::{Catalog, Millis};
 
@@ -420,7 +420,10 @@ impl World {
                         let claim = Claim::of(site, &self.oracle.roster.depots[depot], report.cursor);
                         let log_time = site.process.as_ref().map(|it| it.status(site.clock.now(now)).log_time);
                         let short = log_time.filter(|_| report.behind).map_or(0, |time| time - report.cursor.time);
-                        self.oracle.truths[depot].reported(report.cursor.time, now - short.max(0), is_copy, claim);
+                        // And none, if a sensor passes for active there only by a reading from before the depot's start.
+                        let vouches = !report.behind || report.confirmed > Mono::ZERO;
+                        let at = (now - short.max(0), vouches);
+                        self.oracle.truths[depot].reported(report.cursor.time, at, is_copy, claim);
                     }
                 }
             }

@@ -65,6 +65,9 @@ impl Incarnation {
         self.profile = layout.sensors[sensor].profile();
         self.guess.digest = layout.labels.digest_of(sensor).or(self.guess.digest.filter(|_| layout.labels.is_empty()));
         let Some(labels) = layout.labels.of(sensor) else { return };
+        // A column that came after it had ended was filled in by the roots, and other roots may have filled it otherwise.
+        let known = self.labels.clone().filter(|_| self.ended.is_some());
+        let labels = labels.filter(|label| known.as_ref().is_none_or(|own| own.iter().any(|it| it.0 == *label.0)));
         let own = self.labels.get_or_insert_default();
         own.retain(|it| labels.clone().all(|label| label != (&it.0, &it.1)));
         own.drain(..own.len().saturating_sub(MOST_FORMER_LABELS));

@@ -109,6 +109,14 @@ mod tests {
         assert_eq!(hour(|now, no| (now, now + if no == 0 { 50_000 } else { 0 })), (78, JITTER));
     }
 
+    /// The root would need every sensor's time in every report, which the traffic limit has no room for.
+    #[test]
+    #[should_panic(expected = "a bound is loose")]
+    fn known_issue_sensors_that_do_not_keep_step_have_a_longer_doubt() {
+        let (_, loosest) = hour(|now, no| [(now + 250 * no) / 10_000 * 10_000 - 250 * no; 2].into());
+        assert!(loosest <= TOLERANCE, "a bound is loose: by {loosest} ms");
+    }
+
     #[test]
     fn a_quiet_sensors_bound_is_exact() {
         assert_eq!(hour(|now, no| if no == 0 { (900_000, 800_123) } else { (now, now) }), (1, 0));

@@ -70,8 +70,8 @@ use crate::io::Outbox;
 use crate::message::{DepotToHub, Home, HubHeartbeat, HubToDepot, Need, ProcessId, Welcome};
 use crate::time::{Duration, Mono};
 use crate::timing::{
-    CLOCK_WAIT, FIRST_START_WAIT, MAY_BE_STALE, OWNER_HOLD_AGAINST_COPY, RESET_WAIT, RESTART_WAIT, SEAL_LEASE,
-    SENSOR_QUIET,
+    CLOCK_WAIT, FIRST_START_WAIT, MAY_BE_STALE, OWNER_HOLD, OWNER_HOLD_AGAINST_COPY, OWNER_HOLD_WHEN_SHORT,
+    REDIAL_EVERY, RESET_WAIT, RESTART_WAIT, SEAL_LEASE, SENSOR_QUIET,
 };
 use crate::{Conn, Cursor, DepotConfig, Effects, Event, Horizon, Now, Route, validate};
 
@@ -306,7 +306,7 @@ impl<L: Log> Depot<L> {
             // The next welcome starts again from what is on disk.
             self.note_failure(&error, "cannot report");
             self.fault = Some(error.to_string());
-            self.parents.give_up(now.mono, &mut self.out);
+            self.parents.give_up(now.mono + 2 * REDIAL_EVERY, &mut self.out);
         }
         self.upload_if_due(now.mono);
         self.answer_inquiry(now.mono);
@@ -486,8 +486,13 @@ impl<L: Log> Depot<L> {
             return Ok(());
         };
         self.lacks_labels = false;
-        if self.suspects(now, conn, &welcome, &config) || self.is_forgotten_copy(now, &welcome) {
+        if self.suspects(now, conn, &welcome, &config) {
             self.parents.hang_up(now.mono, conn, &mut self.out);
+            return Ok(());
+        }
+        if self.is_forgotten_copy(now, &welcome) {
+            // It has been given the depot's place, and each request would keep that for it.
+            self.parents.give_up(now.mono + OWNER_HOLD_WHEN_SHORT + OWNER_HOLD, &mut self.out);
             return Ok(());
         }
         // Any image that is newer than their backup fits restored roots' cursor, so no wait for a reset keeps a brief one out.

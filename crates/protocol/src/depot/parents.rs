@@ -321,10 +321,10 @@ impl Parents {
         self.close_where(out, |other, _| other == conn);
     }
 
-    /// The same for every hub, after a failure of the depot's own.
-    pub fn give_up(&mut self, mono: Mono, out: &mut Outbox) {
+    /// The same for every hub and `until` some time, after a failure of the depot's own.
+    pub fn give_up(&mut self, until: Mono, out: &mut Outbox) {
         self.close_where(out, |_, _| true);
-        self.hubs.iter_mut().for_each(|hub| hub.not_before = mono + 2 * REDIAL_EVERY);
+        self.hubs.iter_mut().for_each(|hub| hub.not_before = until);
     }
 
     /// Makes a link the active one. The hub of the last is told that its session is over.

@@ -300,10 +300,13 @@ impl Session {
         }
         self.cursor.archival = archiver.archival(disk, history, self.cursor);
 
-        // A period can confirm a run with no new reading, and so even after its sensor has been retired.
+        // A period can confirm a run with no new reading, and so even after its sensor has been retired. But restored roots may
+        // know of a retirement that this disk had not heard of, so a sensor is not over before its last reading.
         let layout = &self.numbering.layout;
         let excursions = events.into_iter().chain(step.excursions).filter_map(|event| {
-            let is_retired = layout.sensors[usize::from(event.sensor)].is_retired_by(fleet_at(event.at));
+            let last = disk.tip().last.get(usize::from(event.sensor)).copied().flatten();
+            let is_retired = layout.sensors[usize::from(event.sensor)].is_retired_by(fleet_at(event.at))
+                && last.is_none_or(|last| last.logged_at < log.log.logged_by(event.at));
             Some(ExcursionEvent { sensor: self.numbering.at_root(event.sensor).filter(|_| !is_retired)?, ..event })
         });
         let excursions = excursions.collect();

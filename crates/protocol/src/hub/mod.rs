@@ -264,9 +264,7 @@ impl Hub {
 
     pub fn step(&mut self, now: Now, event: Event) -> Effects {
         (self.clock, self.wall) = (now.mono + self.offset, now.wall);
-        if self.uplink.heartbeat().is_some_and(|heartbeat| heartbeat.has_leader) {
-            self.rooted_at = self.clock;
-        }
+        self.rooted_at = self.uplink.rooted_at(self.clock).unwrap_or(self.rooted_at);
         // The links that a hub dials have odd numbers.
         match event {
             _ if self.watch.hear(self.clock, &event, &mut self.reported, &mut self.out) => {}
@@ -331,7 +329,7 @@ impl Hub {
     }
 
     /// Whether depots should keep links to other hubs than this.
-    fn has_no_root(&self) -> bool {
+    pub fn has_no_root(&self) -> bool {
         self.uplink.heartbeat().map_or(self.clock - self.rooted_at >= LEADERLESS, |heartbeat| !heartbeat.has_leader)
             || self.uplink.is_ignored(self.clock)
     }
@@ -456,6 +454,7 @@ impl Hub {
                 gone.push(depot);
             }
         }
+        sync.holders.into_iter().for_each(|(depot, process)| self.follow_holder(depot, process));
         has_news |= gone.iter().any(|depot| !self.members[depot].is_parking());
         gone.into_iter().for_each(|depot| self.dismiss(depot));
 

@@ -256,3 +256,19 @@ fn a_busy_network_is_current_soon_after_each_of_three_restores() {
         world.run_for(20_000).unwrap();
     }
 }
+
+/// Each new link costs it a handshake, for which it soon has to save up.
+#[test]
+fn a_throttled_hub_is_named_while_it_saves_up_for_a_handshake() {
+    let mut world = network_of(1, 60, 5000, Temper::Walk, costly());
+    for _ in 0..6 {
+        while world.relays[0].process.as_ref().unwrap().status().root.is_none() {
+            world.run_for(500).unwrap();
+            assert!(!world.shown.0.throttled.is_empty() || !world.shown.0.sources[0].stale, "at {}", world.now);
+        }
+        world.run_for(3000).unwrap();
+        (0..3).map(Node::Root).for_each(|node| after(&mut world, Action::Kill { node }, 0));
+        (0..3).map(Node::Root).for_each(|node| after(&mut world, Action::Start { node }, 0));
+        world.run_for(500).unwrap();
+    }
+}

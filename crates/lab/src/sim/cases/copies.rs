@@ -130,3 +130,54 @@ fn a_dead_holder_gives_way_while_its_hub_is_throttled() {
     }
     assert!(world.shown.0.time - time < 40_000, "after {} ms", world.shown.0.time - time);
 }
+
+/// The copy remembers that it is one, so it takes no welcome from restored roots, which have forgotten that.
+#[test]
+fn a_copy_that_takes_no_welcome_does_not_keep_the_place_that_restored_roots_have_given_it() {
+    let (mut world, node) = (network(2, 1), Node::Depot(0));
+    after(&mut world, Action::BackupRoots, 5000);
+    after(&mut world, Action::StartCopy { depot: 0 }, 40_000);
+    after(&mut world, Action::cut(Node::Copy(0), None), 0);
+    after(&mut world, Action::RestoreRoots, 10_000);
+    after(&mut world, Action::Kill { node }, 0);
+    after(&mut world, Action::Mend { node: Node::Copy(0) }, 20_000);
+    after(&mut world, Action::Start { node }, 45_000);
+    assert!(!world.shown.0.sources[0].stale);
+}
+
+/// The root gives the place to a copy while the depot is cut off, and its word of that is lost with the hub's link.
+#[test]
+fn a_hub_that_has_missed_a_place_does_not_go_on_speaking_for_the_wrong_process() {
+    let (mut world, node, root) = (network(2, 1), Node::Depot(0), Some(Node::Root(0)));
+    after(&mut world, Action::Pause { node }, 0);
+    after(&mut world, Action::Reset { node }, 20);
+    after(&mut world, Action::Displace { depot: 0 }, 0);
+    while !world.control.is_about_to_hear_a_request() {
+        assert!(world.now < 60_000);
+        world.run_for(1).unwrap();
+    }
+    after(&mut world, Action::Cut { node: HOME, other: root, delay: None, deaf: true, mute: false }, 100);
+    after(&mut world, Action::StopCopy { depot: 0 }, 0);
+    after(&mut world, Action::Reset { node: HOME }, 0);
+    after(&mut world, Action::Heal, 40_000);
+    after(&mut world, Action::Kill { node: HOME }, 10_000);
+    super::assert_all_fresh_through(&world, Node::Hub(1));
+}
+
+/// The root places the dead process at a hub where its idle link still stands.
+#[test]
+fn a_dead_holder_that_was_being_moved_gives_way_while_the_budget_is_short() {
+    for failure in [Action::Pause { node: HOME }, Action::Kill { node: HOME }] {
+        let (mut world, node) = (network_of(3, 30, 4666, Temper::Walk, costly()), Node::Depot(0));
+        world.run_for(60_000).unwrap();
+        let died_at = world.now;
+        after(&mut world, Action::Unplug { node }, 0);
+        after(&mut world, failure, 8000);
+        after(&mut world, Action::Start { node: HOME }, 0);
+        after(&mut world, Action::Start { node }, 0);
+        while world.sites[0].process.as_ref().unwrap().status(world.sites[0].clock.now(world.now)).hub.is_none() {
+            world.run_for(500).unwrap();
+        }
+        assert!(world.now - died_at < 45_000, "after {} ms", world.now - died_at);
+    }
+}

@@ -71,3 +71,17 @@ fn an_old_copy_excuses_the_archive_only_of_what_it_lacks() {
     let verdicts = [0, truth.facts.len() - 1].map(|no| truth.may_have_lost(&truth.facts[no].logged, true));
     assert_eq!(verdicts, [None, Some(None)]);
 }
+
+/// A step of a catch-up that ends within 3 s of a reading from before the start cannot vouch for that reading's sensor.
+#[test]
+fn a_report_that_does_not_confirm_in_keeps_no_depot_fresh() {
+    let world = network(1, 1);
+    let (source, cursor) = (&world.shown.0.sources[0], world.control.state.cursor(0));
+    let confirmed_at = |vouches| {
+        let mut truth = world.oracle.truths[0].clone();
+        truth.reported(cursor.time, (world.now + 1, vouches), false, None);
+        truth.follow(source, cursor).unwrap();
+        truth.confirmed_at
+    };
+    assert_eq!([true, false].map(confirmed_at), [Some(world.now + 1), world.oracle.truths[0].confirmed_at]);
+}

@@ -125,6 +125,22 @@ fn a_welcome_from_a_hub_that_cannot_hear_does_not_call_off_a_move() {
     }
 }
 
+/// The root places it at the second hub first, and at the third when nothing comes of that.
+#[test]
+fn a_place_that_comes_late_does_not_take_a_depot_from_the_hub_that_it_has_found_since() {
+    at_each_phase(&calm(3, 1), |world| {
+        let (node, other) = (Node::Hub(1), Some(Node::Root(0)));
+        after(world, Action::Cut { node, other, delay: Some(13_000), deaf: true, mute: false }, 0);
+        world.progress.interrupt(world.now, |_| true);
+        after(world, Action::Kill { node: HOME }, 0);
+        for _ in 0..200 {
+            world.run_for(100).unwrap();
+            let status = world.sites[0].process.as_ref().unwrap().status(Now::from_millis(0, 0));
+            assert!(world.shown.0.sources[0].hub != "h2" || status.hub.as_deref() == Some("h2"), "at {}", world.now);
+        }
+    });
+}
+
 /// Its restarts have used up the budget, so it has no second link.
 #[test]
 fn a_hub_that_is_waiting_for_credit_finds_another_root_when_its_own_stops() {
@@ -177,6 +193,32 @@ fn a_hub_whose_credit_runs_out_unanswered_sends_its_depots_looking() {
         assert_eq!(world.relays[0].process.as_ref().unwrap().status().root, None, "{phase}");
         world.run_for(10_000).unwrap();
         super::assert_all_fresh_through(&world, Node::Hub(3));
+    }
+}
+
+/// Its depots have begun to look for another hub by then.
+#[test]
+fn a_hub_that_gives_up_on_a_root_that_ignores_it_does_not_tell_its_depots_that_all_is_well() {
+    let mut world = super::network(1, 2);
+    let status = |world: &World| world.relays[0].process.as_ref().unwrap().status();
+    after(&mut world, Action::Cut { node: HOME, other: Some(Node::Root(0)), delay: None, deaf: true, mute: false }, 0);
+    while status(&world).root.is_some() {
+        world.run_for(100).unwrap();
+    }
+    for _ in 0..150 {
+        world.run_for(100).unwrap();
+        assert!(world.relays[0].process.as_ref().unwrap().has_no_root());
+    }
+}
+
+/// Its kernel never gives up, and by then resends only every minute or two.
+#[test]
+fn a_hub_leaves_a_link_on_which_it_hears_a_root_that_has_long_not_heard_it() {
+    for cut_for in [60_000, 110_000, 260_000] {
+        let (mut world, other) = (super::network(1, 2), Some(Node::Root(0)));
+        after(&mut world, Action::Cut { node: HOME, other, delay: None, deaf: false, mute: true }, cut_for);
+        after(&mut world, Action::Mend { node: HOME }, 30_000);
+        super::assert_all_fresh_through(&world, HOME);
     }
 }
 

@@ -86,3 +86,17 @@ fn random_restores_and_changes_of_fleet_lose_nothing() {
         (0..160).filter_map(|seed| run_seed(seed, false).map(|it| it.unwrap_or_else(|e| panic!("{seed}: {e:#}"))));
     assert!(outcomes.sum::<u64>() > 0, "no restore undid a change");
 }
+
+/// Each time that the column is added, the sensor's first incarnation is given the text that its name has by then.
+#[test]
+fn a_retired_sensor_is_known_again_though_other_roots_filled_a_later_column_otherwise() {
+    let (node, mut rewinds) = (Node::Depot(0), Rewinds::new(0, false).unwrap());
+    let unheard = [relabel(1), Fault(Action::cut(node, None)), Step::ToggleColumn, Backup, Restore(1)];
+    let otherwise = [Fault(Action::Heal), Step::ToggleColumn, Restore(0)];
+    unheard.into_iter().for_each(|step| rewinds.after(step, 3000).unwrap());
+    otherwise.into_iter().for_each(|step| rewinds.after(step, 25_000).unwrap());
+    // It has had three changes of kind. With one more, the roots would have its first readings under another number.
+    let sensors = &rewinds.world.control.state.catalog().depots[0].sensors;
+    assert_eq!(sensors.iter().filter(|sensor| sensor.name == "s0-0").count(), 4);
+    rewinds.come_to_rest().unwrap();
+}

@@ -191,6 +191,19 @@ fn an_excursion_in_an_outage_is_cut_where_another_disk_took_over_even_if_that_ha
     }
 }
 
+/// Restored roots say nothing of when a disk heard of a change of fleet, so it takes them to have had theirs all along.
+#[test]
+fn an_old_copy_lists_an_excursion_under_old_labels_though_the_roots_have_been_restored() {
+    let mut world = with_a_rule_for_warmth(None);
+    play(&mut world, &[(BACKUP, 0), (Action::Relabel { depot: 1, sensor: 0 }, 20_000), (Action::BackupRoots, 5000)]);
+    play(&mut world, &[(CUT, 0), (RESTORE, 0), (Action::RestoreRoots, 0), (START, 15_000)]);
+    send(&mut world, 0, [12_000, 0]);
+    after(&mut world, MEND, 60_000);
+    at_rest(&mut world);
+    let record = world.control.state.excursions();
+    assert_eq!(record.newest_first(None, false).filter(|(id, _)| id.depot == 1 && id.rule >= 6).count(), 1);
+}
+
 /// Whether a copy has moved the depot's cursor after `millis`.
 fn is_counted(world: &mut World, millis: Millis) -> bool {
     let before = world.control.state.cursor(1).time;

@@ -7,6 +7,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use tiertrack_query::DepotId;
+
 use super::{DepotLink, MOST_LINKS, Stage};
 use crate::hub::Hub;
 use crate::hub::uplink::schedule::Burst;
@@ -136,6 +138,16 @@ impl Hub {
         }
     }
 
+    /// Takes a sync's word on which process has a member's place.
+    pub(crate) fn follow_holder(&mut self, depot: DepotId, process: ProcessId) {
+        let Some(member) = self.members.get_mut(&depot).filter(|it| it.is_adopted() && it.process() != Some(process))
+        else {
+            return;
+        };
+        member.admit(process);
+        self.hang_up_on(|_, link| link.speaks_for(depot) && link.process != process);
+    }
+
     /// Takes the root's word on a depot.
     pub(crate) fn place(&mut self, name: &str, place: Option<Place>) {
         let is_retired = place.as_ref().is_some_and(|place| place.retired);
@@ -204,6 +216,10 @@ impl Hub {
             return self.announcer.requests.note(self.clock);
         };
         link.config = place.config.take().or(link.config.take()).filter(|config| config.digest == place.digest);
+        // The root has given up on a move this old, and the depot may have found a hub that hears the root sooner.
+        if self.root_delay >= LEADERLESS && link.need == Need::Standby && link.stage == Stage::Idle {
+            return self.announcer.repeat(name);
+        }
         if link.config.is_none() {
             link.invite();
             return self.announcer.requests.note(self.clock);

@@ -41,6 +41,8 @@ struct RootLink {
     is_patient: bool,
     /// When it was dialled, or last heard from.
     heard_at: Mono,
+    /// When its root last granted credit, or said that it had none to spare.
+    served_at: Mono,
     /// When the oldest unanswered ping was sent, and whether the last said that the hub is seeking.
     asked_at: Option<Mono>,
     told_seeking: bool,
@@ -181,10 +183,16 @@ impl Uplink {
         self.link().is_some_and(|link| !link.held.0.is_empty() || link.credit.is_blocked())
     }
 
-    /// Whether a root with budget to spare has let the hub's credit run out, and said nothing for long since. One that works does not.
+    /// Whether a root with budget to spare has let the hub's credit run out, and granted none for long since. One that works does not.
     pub fn is_ignored(&self, clock: Mono) -> bool {
         let link = self.link().filter(|link| link.heartbeat.as_ref().is_some_and(|heartbeat| heartbeat.has_spare));
-        link.zip(self.blocked_at).is_some_and(|(link, at)| clock - at.max(link.heard_at) >= LEADERLESS)
+        link.zip(self.blocked_at).is_some_and(|(link, at)| clock - at.max(link.served_at) >= LEADERLESS)
+    }
+
+    /// Until when the active link can be taken to have led to a leader. One that has fallen silent earns no more time by ending.
+    pub fn rooted_at(&self, clock: Mono) -> Option<Mono> {
+        let link = self.link().filter(|link| link.heartbeat.as_ref().is_some_and(|heartbeat| heartbeat.has_leader))?;
+        Some(if self.is_ignored(clock) { clock - LEADERLESS } else { clock.min(link.heard_at + ROOT_TO_HUB_HEARTBEAT) })
     }
 
     /// Sends a message on the active link, which must be free. Returns what it costs.
@@ -365,6 +373,10 @@ impl Uplink {
         // Credit that is queued behind words from long ago would come sooner on a new link.
         let has_waited = self.blocked_at.is_some_and(|at| clock - at >= GIVE_UP) && self.is_blocked();
         self.close_where(clock, out, |link| has_waited && Some(link.conn) == active && link.delay() > 2 * GIVE_UP);
+        // A root that goes on having budget to spare and granting none does not hear this hub, though the hub hears it.
+        let blocked_at = self.blocked_at.filter(|_| has_waited).unwrap_or(Mono::NEVER);
+        let is_unheard = |link: &RootLink| link.heard_at.saturating_since(link.served_at.max(blocked_at)) >= GIVE_UP;
+        self.close_where(clock, out, |link| Some(link.conn) == active && is_unheard(link));
         self.blocked_at = self.blocked_at.or(Some(clock)).filter(|_| self.is_blocked());
 
         // The root has entered the handshakes of open links in its own budget.
@@ -473,6 +485,7 @@ impl RootLink {
             stage: Stage::Dialling,
             is_patient: false,
             heard_at: clock,
+            served_at: clock,
             asked_at: None,
             told_seeking: false,
             heartbeat: None,
@@ -511,7 +524,8 @@ impl RootLink {
         self.clock.get_or_insert(PeerClock::new(heartbeat.clock, clock)).hear(heartbeat.clock, clock);
         let is_grant = heartbeat.granted > self.credit.granted;
         self.credit.granted = self.credit.granted.max(heartbeat.granted);
-        self.heartbeat = Some(heartbeat.clone());
+        let had_spare = self.heartbeat.replace(heartbeat.clone()).is_some_and(|last| last.has_spare);
+        self.served_at = if is_grant || !had_spare || !heartbeat.has_spare { clock } else { self.served_at };
         self.round_trip = self.asked_at.map_or(self.round_trip, |at| clock - at);
         if let Some(asked_at) = self.asked_at.take().filter(|_| !self.is_timed) {
             self.late_answers += 1;

@@ -143,6 +143,7 @@ impl State {
             let evicted = self.depots[depot as usize].evicted;
             (depot, Membership { reported, config: self.index.digest(depot), evicted })
         };
+        let holder = |&id: &DepotId| Some((id, self.depots[id as usize].ownership.unproven_holder(self.cursor(id))?));
         let sync = Sync {
             generation,
             answers,
@@ -159,6 +160,7 @@ impl State {
             archive: self.registry.archive,
             withheld: cohort.members.iter().map(|&it| (it, self.withheld(it))).filter(|it| !it.1.is_empty()).collect(),
             left_behind: self.remnants_in(id).map(|remnant| (remnant.depot, remnant.cursor.time)).collect(),
+            holders: cohort.members.iter().filter_map(holder).collect(),
         };
         self.tell(hub, RootToHub::Sync(Box::new(sync)));
     }

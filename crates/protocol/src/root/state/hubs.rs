@@ -101,6 +101,11 @@ impl HubRecord {
         self.link.is_some() || !self.standbys.is_empty()
     }
 
+    /// Whether it has no link, though it has neither fallen silent nor closed one `since`.
+    pub fn has_only_lost_its_root(&self, since: Mono) -> bool {
+        !self.has_links() && self.closed_at < Some(since) && self.slow_at < Some(since)
+    }
+
     pub fn is_up(&self) -> bool {
         matches!(self.health, Health::Up { .. })
     }

@@ -138,6 +138,14 @@ impl Ownership {
         }
     }
 
+    /// A step of a catch-up confirms nothing. But if it has the holder's own readings, a rival that is known to be running is a copy.
+    pub fn has_covered(&mut self, cursor: Cursor) {
+        if cursor.readings > 0 && cursor.mark.is_some_and(|it| self.is_held_by(it.boot as ProcessId)) {
+            let running = self.rivals.iter_mut().filter(|rival| rival.is_running());
+            running.for_each(|rival| (rival.is_copy, rival.may_be_original) = (true, false));
+        }
+    }
+
     /// Notes that a process other than the holder asks for its place.
     fn hear_newcomer(&mut self, process: ProcessId, has_holder_hung_up: bool, now: u64) {
         // Two that ask in turn must not keep each other waiting.
@@ -182,6 +190,12 @@ impl Ownership {
 
     pub fn may_be_original(&self, process: ProcessId) -> bool {
         self.rivals.iter().any(|rival| rival.process == process && rival.may_be_original)
+    }
+
+    /// A holder that has followed another, and has had no reading covered by this cursor.
+    pub fn unproven_holder(&self, cursor: Cursor) -> Option<ProcessId> {
+        let has_logged = |holder| cursor.mark.is_some_and(|mark| mark.boot as ProcessId == holder);
+        self.holder.filter(|&holder| self.former.is_some() && !has_logged(holder))
     }
 
     pub fn is_held_by(&self, process: ProcessId) -> bool {
@@ -322,12 +336,14 @@ impl State {
         // A hub that is short of budget may be holding back the holder's reports. It parks one that has really gone.
         let is_throttled = own.is_some_and(|own| self.is_throttled(own));
         // A hub sees a holder's link close when it restarts, but also when it leaves for another hub.
-        let is_seeking = is_placed || self.placement.is_asking(depot, &self.depots[depot as usize].ownership);
+        let is_asking = self.placement.is_asking(depot, &self.depots[depot as usize].ownership);
+        let is_seeking = is_placed || is_asking;
         let is_gone = is_member && applicant.is_alone;
         // This ends well before the depot's hub stops being named as throttled, which leaves time to get it going.
         let is_short = self.was_held_up_by_limit(depot, 2 * self.tuning.beat);
         // Once its hub has reported without it, and it is asking nowhere, only the word that hubs keep back is left to wait for.
-        let is_missed = own.is_none_or(|own| self.hubs[own as usize].is_up()) && !is_seeking && !is_gone;
+        // A hub that it was placed at would have adopted it by then.
+        let is_missed = own.is_none_or(|own| self.hubs[own as usize].is_up()) && !is_asking && !is_gone;
         let hold = match cohort {
             Some(_) if is_missed && is_short && !self.is_replaying_older => {
                 ticks(2 * OWNER_HOLD) + self.ticks - self.all_heard_to(own)
@@ -487,6 +503,20 @@ mod tests {
         };
         assert!((0..6).all(|hub| !raises_alarm(hub, 105)));
         assert!(raises_alarm(0, 105 + ticks(REDIAL_EVERY)));
+    }
+
+    #[test]
+    fn a_copy_that_has_run_beside_a_holder_that_is_catching_up_stays_out_when_that_is_cut_off() {
+        for (is_proven, verdict) in [(true, Verdict::Copy), (false, Verdict::Admitted)] {
+            let mut ownership = held_by(1);
+            ownership.judge(2, ticks(OWNER_HOLD), 100);
+            if is_proven {
+                ownership.both_ask([1, 2], 104);
+            }
+            let mark = Some(tiertrack_query::Mark { count: 5, boot: 1 });
+            ownership.has_covered(Cursor { readings: 5, mark, ..Cursor::START });
+            assert_eq!(ownership.judge(2, ticks(OWNER_HOLD), 104 + ticks(OWNER_HOLD)), verdict);
+        }
     }
 
     #[test]

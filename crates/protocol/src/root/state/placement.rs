@@ -21,6 +21,7 @@ use super::hubs::Health;
 use super::liveness::Liveness;
 use super::ownership::Ownership;
 use crate::message::{CohortId, Place, Presence, Request, RootToHub, Standby, Verdict, tag};
+use crate::packets::{DIAL_BYTES_PER_S, HANDSHAKE_BYTES};
 use crate::time::{Duration, Mono};
 use crate::timing::{
     ANSWER, GIVE_UP, HOME_FIRST, HOME_FIRST_WHEN_STALE, LEADERLESS, LONGEST_WAIT_FOR_SPARE, STALE_AFTER, STEADY,
@@ -32,6 +33,8 @@ const MOST_MOVES: usize = 3000;
 const MOVES_WHILE_BEHIND: usize = 600;
 /// Going home can wait, so about this many depots are called home in a tick, or one hub's guests while the leader is behind.
 const CALLS_HOME: usize = 120;
+/// How long an empty dial bucket takes to pay for a handshake.
+const SAVING_UP: Duration = Duration::from_secs(HANDSHAKE_BYTES.div_ceil(DIAL_BYTES_PER_S) as i64);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct StandbyLink {
@@ -417,6 +420,8 @@ impl State {
                     (is_invited && !(is_served && is_slow(hub)))
                         || (applicant.is_alone && (!is_served || self.hub_of(id) == Some(hub)))
                         || is_displaced
+                        // Its own hub passes on the holder's request only if it takes another process for the holder.
+                        || (self.hub_of(id) == Some(hub) && is_holder(link) && !self.is_replaying_older)
                         || (has_waited && !(is_served && depot.ownership.is_held_by(applicant.process)))
                 }
             };
@@ -453,7 +458,12 @@ impl State {
             || self.placement.short_at >= Some(since)
             || record.ownership.placed_at().chain(self.hub_of(depot)).any(is_waiting_at)
             || (0..self.hubs.len() as HubId).any(|hub| may_have_asked(hub) && is_waiting_at(hub));
-        may_be_back && self.was_held_up_by_limit(depot, STALE_AFTER)
+        // A hub that lost its root while it was waiting for credit may have to save up for a handshake too.
+        let is_saving_up = |hub: HubId| {
+            let since = since - SAVING_UP;
+            self.hubs[hub as usize].has_only_lost_its_root(since) && self.budget.was_refused(hub, since)
+        };
+        (may_be_back && self.was_held_up_by_limit(depot, STALE_AFTER)) || self.hub_of(depot).is_some_and(is_saving_up)
     }
 
     pub(super) fn was_held_up_by_limit(&self, depot: DepotId, within: Duration) -> bool {

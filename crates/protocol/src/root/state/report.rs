@@ -84,6 +84,7 @@ impl State {
             depot.reported.silent.apply(&member.silent);
             if has_moved && !self.is_replaying_older {
                 depot.reported.lasts.apply(member.lasts.as_ref());
+                depot.ownership.has_covered(member.cursor);
                 depot.chronicle.cursor_moved(member.cursor, &member.boot_ends);
             } else if !has_moved && member.lasts.is_some() && !self.departing.contains(&member.depot) {
                 depot.reported.lasts.apply(member.lasts.as_ref());

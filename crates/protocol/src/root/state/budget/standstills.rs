@@ -20,7 +20,7 @@ pub(super) struct Standstills {
     epoch: u64,
     /// The budget's clock less the state's.
     made_up: Duration,
-    /// For each in the last minute, the budget's clock then, and the time of the last entry that was made before it.
+    /// For each in the last minute and the one before, the budget's clock then, and the time of the last entry that was made before it.
     recent: Vec<(Mono, Mono)>,
     /// What a hub heard the clock read, and what it should read now. That waits for a tick, when the state's is up to date.
     claim: Option<(Mono, Mono)>,
@@ -37,7 +37,9 @@ impl Budget {
             // That sets them apart from the entries that are made before the clock next moves.
             let (apart, clock) = (Duration::from_millis(1), self.clock(now));
             self.age(now, apart);
-            self.standstills.recent.retain(|it| now - it.1 <= WINDOW);
+            // The last that is over stays. A hub that has heard nothing since cannot say how much the later ones took.
+            let over = self.standstills.recent.iter().take_while(|it| now - it.1 > WINDOW).count();
+            self.standstills.recent.drain(..over.saturating_sub(1));
             self.standstills.recent.push((clock, now - apart));
         }
     }
@@ -54,7 +56,7 @@ impl Budget {
     /// Call at each tick.
     pub fn make_up_time(&mut self, now: Mono, limit: Limit) {
         let Some((read, should_read)) = self.standstills.claim.take() else { return };
-        let first = self.standstills.recent.iter().find(|it| it.0 >= read);
+        let first = self.standstills.recent.iter().find(|it| it.0 >= read).filter(|it| now - it.1 <= WINDOW);
         let Some(&(_, last_entry)) = first.filter(|_| should_read > self.clock(now)) else { return };
         let lost = (should_read - self.clock(now)).min(2 * WINDOW);
         self.standstills.made_up += lost;
@@ -99,6 +101,21 @@ mod tests {
         }
         assert_eq!([21, 29, 31, 41].map(|now| certain(&budget, now)), [54_300, 54_300, 4300, 300]);
         assert_eq!(budget.spent_within(at(21), MINUTE), 54_300 + 40 * 4 * 60);
+    }
+
+    /// Only two minutes of the first standstill were made up, and the second hub has been cut off since before it.
+    #[test]
+    fn what_is_left_of_an_old_standstill_is_not_put_down_to_a_later_one() {
+        let (mut budget, at) = (Budget::default(), |seconds: i64| Mono::from_millis(1000 * seconds));
+        budget.follow_leader(at(0), 1);
+        budget.follow_leader(at(20), 2);
+        budget.hear_elapsed(at(15), Duration::from_secs(600));
+        budget.make_up_time(at(21), LIMIT);
+        budget.charge(at(50), 50_000);
+        budget.follow_leader(at(51), 3);
+        budget.hear_elapsed(at(15), Duration::from_secs(635));
+        budget.make_up_time(at(52), LIMIT);
+        assert_eq!(budget.certainly_spent(at(52)), 50_000);
     }
 
     #[test]
