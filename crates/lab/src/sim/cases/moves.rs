@@ -28,9 +28,9 @@ fn a_depot_that_restarts_finds_the_hub_that_replaced_all_those_it_was_started_wi
     world.run_for(20_000).unwrap();
     after(&mut world, Action::AddHub, 10_000);
     (0..2).for_each(|depot| after(&mut world, Action::Rehome { depot, hub: 1 }, 90_000));
-    after(&mut world, Action::Retire { node: Node::Hub(0) }, 30_000);
+    after(&mut world, Action::Kill { node: HOME }, 30_000);
     after(&mut world, Action::Reboot { depot: 1, error: 0 }, 20_000);
-    assert!(!world.shown.0.sources[1].stale, "it has forgotten its hub");
+    super::assert_all_fresh_through(&world, Node::Hub(1));
 }
 
 /// The root has no hub for them any more, and they have not yet found that out.
