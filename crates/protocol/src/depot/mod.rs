@@ -382,7 +382,7 @@ impl<L: Log> Depot<L> {
                 self.parents.refused();
                 self.parents.hang_up(now.mono, conn, &mut self.out);
             }
-            HubToDepot::Retired => self.retire(conn)?,
+            HubToDepot::Retired => self.retire(now.mono, conn)?,
             HubToDepot::Call if self.parents.active() == Some(conn) => {}
             HubToDepot::Call => {
                 let config = self.digest();

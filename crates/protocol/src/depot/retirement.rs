@@ -12,16 +12,22 @@ use tiertrack_query::{Floor, Log, Sensor, SensorNo};
 
 use super::counting_history::CountingHistory;
 use super::{Depot, Settlement};
+use crate::message::Need;
 use crate::time::Mono;
 use crate::{Conn, Cursor, DepotConfig, Era, Past};
 
 impl<L: Log> Depot<L> {
-    pub(super) fn retire(&mut self, conn: Conn) -> io::Result<()> {
-        // A welcome from another hub may be the newer news.
-        let is_welcome_elsewhere = self.session.as_ref().is_some_and(|session| session.conn != conn);
-        let Some(note) = self.note.as_mut().filter(|note| !note.config.is_retired() && !is_welcome_elsewhere) else {
-            return Ok(());
-        };
+    pub(super) fn retire(&mut self, mono: Mono, conn: Conn) -> io::Result<()> {
+        if let Some(own) = self.session.as_ref().map(|session| session.conn).filter(|&own| own != conn) {
+            // A welcome from another hub may be the newer news, unless that hub has lost the root, as it does if it was retired
+            // too. A hub says this once on a link, so the depot comes again to ask.
+            if self.parents.need(mono, None) == Need::Standby {
+                self.parents.hang_up(mono, conn, &mut self.out);
+                return Ok(());
+            }
+            self.seek_again(mono, own);
+        }
+        let Some(note) = self.note.as_mut().filter(|note| !note.config.is_retired()) else { return Ok(()) };
         tracing::warn!("this depot has been retired, so it now refuses every token and takes no readings");
         let config = Arc::new(DepotConfig::new(note.config.layout.clone(), Vec::new(), note.config.revoked.clone()));
         let (floor, restore_id) = (note.floor, note.restore_id);

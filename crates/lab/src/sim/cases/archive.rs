@@ -1,11 +1,13 @@
 //! Plans in which the archive is down for longer than a depot means to keep its readings.
 
 use tiertrack_protocol::answers::Source;
+use tiertrack_protocol::root::{Change, Command};
 use tiertrack_query::{Log, Millis, Time};
 
 use super::{after, calm};
 use crate::sim::action::Action;
 use crate::sim::clock::{EPOCH, HOUR};
+use crate::sim::oracle::Edit;
 use crate::sim::plan::Plan;
 use crate::sim::question::{Aggregate, Bound, Question};
 use crate::sim::roster::Node;
@@ -160,4 +162,24 @@ fn a_depot_that_is_retired_twice_while_it_is_away_archives_its_last_readings() {
         assert!(source.reset_at.is_some());
         assert_eq!((source.archived_to, source.unarchived, world.unstored(1)), (source.covered_to, None, 0));
     }
+}
+
+/// Its own hub can tell it nothing, and it still has its session there when another says that it is retired.
+#[test]
+fn a_depot_that_is_retired_with_its_hub_hears_of_it_and_archives_its_last_readings() {
+    let mut world =
+        World::new(Plan { has_archive: true, ..Plan::quiet(&[1, 1], 2, Default::default()) }, false).unwrap();
+    world.run_for(100_000).unwrap();
+    let mut roster = world.oracle.roster.clone();
+    (roster.hubs[1], roster.depots[1].retired, roster.depots[1].home) = (false, true, 0);
+    let (time, change) = (world.control.time(world.now), Change::ApplyFleet(roster.fleet().into()));
+    world.control.administer(
+        world.now,
+        Command::Admin { who: "operator".into(), time, change },
+        Some(Edit::Fleet(roster)),
+    );
+    world.run_for(60_000).unwrap();
+    assert!(world.sites[1].process.as_ref().unwrap().config().unwrap().is_retired());
+    let source = &world.shown.0.retired[0];
+    assert_eq!((source.archived_to, source.unarchived), (source.covered_to, None));
 }

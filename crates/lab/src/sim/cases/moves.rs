@@ -141,6 +141,28 @@ fn a_place_that_comes_late_does_not_take_a_depot_from_the_hub_that_it_has_found_
     });
 }
 
+/// Its own hub comes back while the root's answer is on its way to the other.
+#[test]
+fn a_depot_that_has_taken_back_its_request_is_not_moved_to_a_slow_hub() {
+    for cut_for in (3000..7000).step_by(250) {
+        let (mut world, node, other) = (super::network(2, 1), Node::Depot(0), Some(Node::Root(0)));
+        after(&mut world, Action::Cut { node: Node::Hub(1), other, delay: Some(2800), deaf: true, mute: false }, 0);
+        after(
+            &mut world,
+            Action::Cut { node, other: Some(HOME), delay: Some(cut_for), deaf: false, mute: true },
+            cut_for,
+        );
+        after(&mut world, Action::Mend { node }, 0);
+        let (mended_at, mut is_back) = (world.shown.0.time, false);
+        for _ in 0..100 {
+            world.run_for(100).unwrap();
+            let hub = world.sites[0].process.as_ref().unwrap().status(Now::from_millis(0, 0)).hub;
+            assert!(!is_back || hub.as_deref() == Some("h0"), "{cut_for}");
+            is_back |= hub.as_deref() == Some("h0") && world.shown.0.sources[0].covered_to > Some(mended_at - 2000);
+        }
+    }
+}
+
 /// Its restarts have used up the budget, so it has no second link.
 #[test]
 fn a_hub_that_is_waiting_for_credit_finds_another_root_when_its_own_stops() {

@@ -65,6 +65,8 @@ pub(crate) struct DepotLink {
     /// Until when it is told that this hub has no root, on the root's own word.
     stranded_until: Mono,
     need: Need,
+    /// When it last took back a request, until a place has been passed over for that.
+    withdrew_at: Option<Mono>,
     /// When it was called, if it has yet to answer.
     called_at: Option<Mono>,
     /// The depot's config, which is kept after it leaves since it may well come again.
@@ -194,6 +196,7 @@ impl Hub {
             was_empty: false,
             stranded_until: Mono::ZERO,
             need: Need::Standby,
+            withdrew_at: None,
             called_at: None,
             config: None,
             place: None,
@@ -430,6 +433,9 @@ impl Hub {
         let link = self.links.get_mut(&conn).expect("the caller found it");
         // A withdrawal is as urgent as the request, or the root would move a depot that has found its own hub again.
         let was_seeking = matches!(link.need, Need::Seeking(_));
+        if need == Need::Standby && link.need != Need::Standby {
+            link.withdrew_at = Some(self.clock);
+        }
         link.need = if matches!(need, Need::Called(_)) && !is_prompt { Need::Standby } else { need };
         // An answer to a call is news even if the last was the same, since the root lets the last lapse.
         if matches!(link.need, Need::Called(_)) {

@@ -216,9 +216,11 @@ impl Hub {
             return self.announcer.requests.note(self.clock);
         };
         link.config = place.config.take().or(link.config.take()).filter(|config| config.digest == place.digest);
-        // The root has given up on a move this old, and the depot may have found a hub that hears the root sooner.
-        if self.root_delay >= LEADERLESS && link.need == Need::Standby && link.stage == Stage::Idle {
-            return self.announcer.repeat(name);
+        // It has found another hub since it asked here. Or it may have, if the move is so old that the root has given up on it.
+        let has_withdrawn = link.withdrew_at.take().is_some_and(|at| self.clock - at < LEADERLESS);
+        if (has_withdrawn || self.root_delay >= LEADERLESS) && link.need == Need::Standby && link.stage == Stage::Idle {
+            self.announcer.repeat(name);
+            return self.announcer.requests.note(self.clock);
         }
         if link.config.is_none() {
             link.invite();
