@@ -24,3 +24,7 @@ dials more slowly if it loses its root within the minute, and replaces no standb
 **Left.** A hub that the root cannot hear may be dead, or may be spending its credit, its dial bucket and that bucket's rate, which are up to 29% of its share. The limit must
 hold in the second case, and the others must be let send 75% in the first. The root cannot tell them apart, so both cannot hold once most hubs are so. A slower rate of dials would
 mend that, but a hub with an empty bucket would then wait over 30 s for a handshake. Under a limit below 2%, one handshake is up to 14% of a hub's minute, and the same happens sooner.
+
+**The other way round,** the simulator found depots that were stale with no hub named (seeds 77100554, 77106380, 88215240 and 88215249). A request for a reset had waited up to 18 s for budget,
+and then the 12 s that keep out a passing copy, but a hub was named for only 10 s. It is now named until that wait is over. That costs nothing, and the test is
+`a_depot_whose_reset_began_late_for_want_of_budget_is_not_stale_with_no_hub_named`.

@@ -17,3 +17,9 @@ run's logs, hubs with no fault of their own fell silent again and again, and the
 also throttled three times as much as the first, and that could be a cost of the fixes. The hidden staleness came while a root's clock was wrong, and has not been traced.
 
 All three missed the target of 120 s for the oldest coverage in any row. A row that a reset depot shares with an absent one can miss it for as long as that is away.
+
+## A fourth run, at b309a77
+
+It failed too, with 1,487 violations of progress, one missing alarm and two faults without effect. Hubs were throttled for 46% of the time. The machine's load passed 300 at about 230 s,
+and reached 570. Checked again from its record with every example kept, **all the examples of stale depots lie between 180 and 480 s,** as do the other three. There is none in the last 420 s, which had
+the same kinds of fault and a load that fell below 50. That points to starvation, but only a run on an idle machine can show it.

@@ -174,3 +174,39 @@ At 0cd2ce0, 50,000 new seeds had 40 stale depots and 7 that never went home. We 
 
 The rate fell from 8 in 10,000 seeds to 4, and rose again when a depot was allowed to keep its place against a copy for longer while the budget is
 short. That change stopped readings from being lost, so it stays. [BENCHMARKS.md](../../BENCHMARKS.md#in-simulation) has the last sweep.
+
+## Sweeps after the fixes to 0.2.0
+
+A seed has several worlds, and counts once here. "Other" is any violation but a stale depot with a path.
+
+| Build | Seeds | Stale | Other |
+|---|---|---|---|
+| b309a77 | 8,000 from 77100000 | 3 | 2 |
+| 343f34c | 20,000 from 88200000 | 10 | 15 |
+| 94a9661, before its last rebase | 8,000 from 77100000 | 5 | 2 |
+| The same | 20,000 from 88200000 | 4 | 6 |
+
+The system's bugs among them are in [one file on copies](../bugs/hub-speaks-for-the-wrong-process.md), [one on hubs](../bugs/hub-not-heard-by-its-root.md) and
+[one on restores](../bugs/restore-mistakes-a-retired-sensor.md). Nine were mistakes of the simulation itself:
+
+| Seeds | The mistake |
+|---|---|
+| 88204611, 88206007, 88208269, 88209860, 88214440 | It held a new disk to the readings that the last had logged, when a rule's end was moved |
+| 88201322, 88202776 | It took every report to confirm in, though a step of a catch-up says when it cannot. Such a report now keeps no depot fresh either |
+| 88207119 | After a power cut its disk passed for full, and could still be trimmed |
+| 88215261 | It took a new rule not to be for a sensor whose retirement the depot was not yet covered past. Our first mending of that failed 88204217 and 88209007 |
+
+These were read, and are not fixed:
+
+| Seeds | Cause |
+|---|---|
+| 77104291, 77104177 | One or two hubs hear the root slowly for good, and a depot is moved to them in turn |
+| 77106294 | A depot stops amid three new rules, and its hub's depots are recalled. It is a known issue |
+| 88219563 | A lone hub keeps restarting under a limit of 0.6%, and has nothing left to dial with |
+| 88208681 | Under a limit of 1%, damage cuts the last step of a long catch-up in two |
+| 88211498 | A beat of 3 s, and lost packets |
+| 88219635 | A copy is welcomed after 10 s of silence from a depot that has had no reading covered since it started. That is by design, since it may be the copy itself |
+| 88200456 | Erratic sensors have drained the budget for tightening their bounds, and the depot then loses its disk. It is a known issue |
+
+We also drew 600 worlds with heavy traffic, in which the roots are restored or are down for minutes and hubs keep restarting. None went over the limit. Two had stale depots below three
+quarters of it, after four and eight restores in about a minute, since each restore makes the minute that it inherits up to 10 s younger.

@@ -272,3 +272,19 @@ fn a_throttled_hub_is_named_while_it_saves_up_for_a_handshake() {
         world.run_for(500).unwrap();
     }
 }
+
+/// The root hears first of a process that has died since, so the next has to dial again, and then waits as a passing copy would.
+#[test]
+fn a_depot_whose_reset_began_late_for_want_of_budget_is_not_stale_with_no_hub_named() {
+    for (resets, wait) in [4, 6, 8].into_iter().flat_map(|resets| [0, 6000, 12_000, 18_000].map(|wait| (resets, wait)))
+    {
+        let (mut plan, node) = (calm(1, 2), Node::Depot(1));
+        plan.tuning.limit_ppm = 6000;
+        let mut world = World::new(plan, false).unwrap();
+        world.run_for(70_000).unwrap();
+        after(&mut world, Action::Wipe { depot: 1 }, 0);
+        (0..resets).for_each(|_| after(&mut world, Action::Reset { node: HOME }, 1500));
+        after(&mut world, Action::Start { node }, 3000 + wait);
+        after(&mut world, Action::Reboot { depot: 1, error: 0 }, 80_000);
+    }
+}

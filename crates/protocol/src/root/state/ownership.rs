@@ -160,6 +160,11 @@ impl Ownership {
         self.newcomer.is_some_and(|(newcomer, until)| newcomer == process && now < until)
     }
 
+    /// Whether a process is waiting for that, or has had no time since to be reset and report.
+    pub fn has_newcomer(&self, now: u64) -> bool {
+        self.newcomer.is_some_and(|(_, until)| now < until + ticks(LEADERLESS))
+    }
+
     /// Whether that has just changed, for a process that has been placed and not adopted.
     pub fn ends_wait(&self, now: u64) -> bool {
         self.newcomer.is_some_and(|(process, until)| now == until && self.admitted.values().any(|&it| it == process))

@@ -24,7 +24,8 @@ use crate::message::{CohortId, Place, Presence, Request, RootToHub, Standby, Ver
 use crate::packets::{DIAL_BYTES_PER_S, HANDSHAKE_BYTES};
 use crate::time::{Duration, Mono};
 use crate::timing::{
-    ANSWER, GIVE_UP, HOME_FIRST, HOME_FIRST_WHEN_STALE, LEADERLESS, LONGEST_WAIT_FOR_SPARE, STALE_AFTER, STEADY,
+    ANSWER, GIVE_UP, HOME_FIRST, HOME_FIRST_WHEN_STALE, LEADERLESS, LONGEST_WAIT_FOR_SPARE, RESET_WAIT, STALE_AFTER,
+    STEADY,
 };
 
 /// No more moves than this are under way, so that each is over before it is given up and made again. The roots compile and
@@ -463,7 +464,12 @@ impl State {
             let since = since - SAVING_UP;
             self.hubs[hub as usize].has_only_lost_its_root(since) && self.budget.was_refused(hub, since)
         };
-        (may_be_back && self.was_held_up_by_limit(depot, STALE_AFTER)) || self.hub_of(depot).is_some_and(is_saving_up)
+        // The wait for a reset begins only once the root has heard the request.
+        let is_reset_late =
+            record.ownership.has_newcomer(self.ticks) && self.budget.was_any_refused(since - RESET_WAIT);
+        (may_be_back && self.was_held_up_by_limit(depot, STALE_AFTER))
+            || self.hub_of(depot).is_some_and(is_saving_up)
+            || is_reset_late
     }
 
     pub(super) fn was_held_up_by_limit(&self, depot: DepotId, within: Duration) -> bool {
