@@ -1,6 +1,6 @@
 # A displaced depot's readings between those of the copy never counted
 
-**How it showed.** A copy had the place of a depot that was cut off, and a gateway sent it some of the same readings. When the depot returned, its readings from the span that the copy
+**How it showed.** The outside check found it. A copy had the place of a depot that was cut off, and a gateway sent it some of the same readings. When the depot returned, its readings from the span that the copy
 had counted were listed in `lost`: 1,788 in one run. If the copy had caused no reset, so was the whole outage. And what the copy had counted was never archived, though the depot had it.
 
 **Cause.** The root knew only bounds on what the copy had counted, and bounds cannot tell a reading that both disks have from one that only the depot has.

@@ -74,3 +74,28 @@ Nine of the eighteen runs missed a target, and so exited non-zero: five of 1501f
 
 Catch-up is that of the one worst depot. Seed by seed it was 12,508, 19,655 and 5,351 bytes before, and 21,431, 17,470 and 5,684 after.
 These runs cannot tell whether that miss is a cost of the fixes or chance.
+
+## The later fixes
+
+We then compared 6689140 with ebb9fed in the same way. These builds had 16 code units and no debug information, so their memory cannot be compared with that above. Beside the
+three runs went `chaos --cellular --variant harsh --hubs 10 --seconds 240`, on ten cores, with seeds 931208 to 931210. These are medians of three:
+
+| Run | Commit | Share, % | Steady share, % | Lag p99, ms | Recovery, ms | Steady uplink, B/s | Depot, MB | Hub, MB | Root, MB |
+|---|---|---|---|---|---|---|---|---|---|
+| `calm` | 6689140 | 0.513 | 0.299 | 2,566 |  | 109.8 | 21.8 | 37.2 | 192 |
+|  | ebb9fed | 0.512 | 0.300 | 2,560 |  | 110.1 | 22.5 | 38.4 | 196 |
+| `reparent` | 6689140 | 0.536 | 0.328 | 2,568 | 922 | 116.3 | 21.9 | 43.7 | 181 |
+|  | ebb9fed | 0.540 | 0.333 | 2,566 | 1,165 | 118.3 | 22.8 | 45.3 | 189 |
+| `storm` | 6689140 | 0.551 | 0.311 | 2,564 | 1,322 | 122.7 | 24.1 | 38.0 | 190 |
+|  | ebb9fed | 0.553 | 0.308 | 2,575 | 1,266 | 121.9 | 24.6 | 38.4 | 187 |
+| `harsh` | 6689140 | 1.425 | 1.235 | 6,481 | 30,627 | 300.5 | 25.8 | 60.7 | 93 |
+|  | ebb9fed | 1.592 | 1.405 | 2,563 | 30,159 | 327.0 | 26.9 | 59.6 | 95 |
+
+Without faults the cost is up to 5% more memory. **Under harsh faults the share rose by a tenth of itself, and some hub was `throttled` for 48 to 59% of the time, against 26 to 40%.** The worst
+minute was 1.84%. That fits the fixes that [let a hub borrow](../bugs/throttled-below-three-quarters.md) and [a backlog go on](../bugs/backlog-without-spare-budget.md) when the budget is short, but it was not traced to them.
+
+- ebb9fed had no violation in any run. 6689140 had 11 with seed 931210: 7 of clocks, and 4 of depots that were stale too soon.
+- Both missed `calm`'s targets for share and uplink in every run, as before.
+- ebb9fed missed `reparent`'s target with seed 601: recovery took 1,628 ms, against 922 ms before, and a hub was throttled for 4% of that run. The other seeds took 1,165 and 877 ms, against 1,091 and 770.
+
+Fixes after ebb9fed are not in these figures. [Exact floors](../bugs/doubt-after-a-lost-disk.md) added about 2 B/s of uplink.

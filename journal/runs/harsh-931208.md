@@ -23,3 +23,6 @@ All three missed the target of 120 s for the oldest coverage in any row. A row t
 It failed too, with 1,487 violations of progress, one missing alarm and two faults without effect. Hubs were throttled for 46% of the time. The machine's load passed 300 at about 230 s,
 and reached 570. Checked again from its record with every example kept, **all the examples of stale depots lie between 180 and 480 s,** as do the other three. There is none in the last 420 s, which had
 the same kinds of fault and a load that fell below 50. That points to starvation, but only a run on an idle machine can show it.
+
+**A fourth run,** of a release build of b309a77, had 1,487 violations of progress, one missing alarm and two faults without effect. Those of progress all fell in the five minutes in which the load was
+between 200 and 570. [Runs of 240 s on an idle machine](cost-of-the-fixes.md#the-later-fixes), with this seed and the next two, had none.
