@@ -13,7 +13,17 @@ If the broker refuses that, it asks for each. It does not join two filters into 
 **A filter that was refused took the depot's own with it.** A mapping for `#device/state` had the depot ask for `#`, and drop `readings/#` at once. The broker refused, and kept nothing more for it. A filter that another is to stand
 for is now dropped only once that is granted, and is asked for again if it is refused.
 
+**A review of those fixes** found three more.
+
+- A session of release 0.2.0 kept its narrow filters beside the joined one, so messages counted twice for good. A session of which there is no record is now taken to have those too, and they are dropped.
+- What had been queued under a mapping's filter was still read as the depot's own JSON once that mapping was edited. The depot now remembers which filters were its own, and makes any other's message a dead letter.
+- A retained reading was dropped if the connection ended between the first subscription and its sync. A new filter is now saved as unread until the broker has sent no retained message for 2 s.
+
+Their tests are `the_filters_of_a_session_that_has_no_record_are_dropped_for_the_one_that_joins_them`, `another_topic_that_was_queued_for_a_mapping_is_no_reading_once_that_has_changed` and
+`a_retained_reading_is_logged_though_the_first_connection_ends_before_it_is_taken`.
+
 **Tests.** `a_filter_is_dropped_for_a_wider_one_only_once_that_is_granted`, `filters_that_overlap_are_joined_unless_the_broker_refuses_and_what_they_bring_besides_is_passed_over`, `filters_that_share_some_topics_are_joined` and
 `a_retained_reading_is_logged_when_a_resumed_session_first_subscribes_to_it`.
 
-**Cost.** Where filters overlap, the broker sends and queues more than the mappings read. When one filter takes over from another, the depot has both for a round trip.
+**Cost.** Where filters overlap, the broker sends and queues more than the mappings read. When one filter takes over from another, the depot has both for a round trip. At a broker that sends a copy for each, a message without a time
+then counts twice. Dropping the old one first would lose messages instead.

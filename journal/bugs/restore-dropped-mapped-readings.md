@@ -2,11 +2,16 @@
 
 **How it showed.** A tester added a sensor that a mapping reads, and restored the roots from before that. Its next 20 messages were acknowledged and gone, with no alarm.
 
-**The cause.** A mapping passes over fields that name no working sensor, such as a battery's level.
+**The cause.** The restored roots' config replaced the depot's sensors and mappings. A mapping passes over fields that name no working sensor, such as a battery's level, and the depot unsubscribed from a mapping that had gone.
+Rejecting those readings, as over HTTP, raised an alarm but saved none: a publisher never hears of it.
 
-**The fix.** A sensor that the roots have only forgotten is not passed over. Its readings are rejected, as they are over HTTP, which keeps dead letters and raises `rejecting`.
+**The fix** is in `mqtt/forgotten.rs`. The MQTT client saves the sensors and mappings that it last had, with the id of their restore. When that id changes, what is missing has been forgotten rather than retired. Those mappings stay, after the
+fleet's own. Those sensors' readings wait in the spool, and are logged when the fleet has the sensor again. Where both have a mapping for a topic, the old one reads only the sensors that wait.
 
-**Test.** `a_mapped_reading_of_a_sensor_that_restored_roots_lack_is_kept_as_a_dead_letter`.
+**Tests.** `readings_of_a_sensor_that_restored_roots_lack_count_once_the_fleet_is_applied_again` and the two after it, and
+`only_what_a_restore_took_away_is_kept_and_only_until_it_is_back_or_a_month_has_passed`.
 
-**What is left.** Those readings do not count, and only the latest are kept. If the mapping is newer than the backup too, the depot unsubscribes. To keep it, the depot would have to save its mappings from before the restore,
-and tell the fleet that is applied again from one in which they are meant to go. That has not been tried.
+**Cost.** One more file, `mqtt-fleet`, written at each change of fleet, and up to a gigabyte of spool. A restore no longer takes a mapping away by itself.
+
+**What is left.** If the restore undid a move, and both depots hear one broker, the other logs those readings too. Neither depot is told what the other has logged, and dropping the readings of every moved sensor would lose them in the usual
+case, where each site has its own broker.

@@ -34,17 +34,32 @@ impl Doubts {
 }
 
 impl Selection {
+    /// The depot of a sensor's last readings here, or with none, all that it has been at.
+    pub fn last_depots(&self, sensor: &str) -> Vec<String> {
+        let stays = self.stays(sensor);
+        let last = stays.values().map(|stay| stay.1).max();
+        let depots = self.coverage_of(sensor).map(|it| it.0);
+        depots.filter(|depot| stays.get(depot).map(|stay| stay.1) == last).map(String::from).collect()
+    }
+
     /// A depot's troubles do not count for the times at which the sensor was reading at another.
     pub fn doubts(&self, sensor: &str) -> Doubts {
         let (stays, start, end) = (self.stays(sensor), self.period.start - 1, self.period.end - 1);
         let (mut lost, mut missing, mut reach) = (Ranges::default(), Ranges::default(), None::<i64>);
         let (mut lost_if_late, reached) = (Ranges::default(), self.reached.get(&segment(sensor)));
         let reached_by = |time| reached.into_iter().flatten().filter(|it| it.0 <= time).map(|it| it.1).max();
-        for (depot, coverage) in self.coverage_of(sensor) {
-            // A depot that has none of its readings here may have had it before the others, unless it has it now.
-            let has_moved_here = !stays.contains_key(depot) && self.homes.get(sensor).is_some_and(|home| home == depot);
+        // Its present depot has a stay that is yet to show here, unless that has its last readings.
+        let last_of = |depot: &str| stays.get(depot).map(|stay| stay.1);
+        let newest = stays.values().map(|stay| stay.1).max();
+        let is_awaited = |depot: &str| {
+            self.homes.get(sensor).is_some_and(|home| home == depot) && (newest.is_none() || last_of(depot) < newest)
+        };
+        let earlier = self.coverage_of(sensor).filter(|it| stays.contains_key(it.0) || !is_awaited(it.0));
+        let awaited = self.coverage_of(sensor).filter(|it| is_awaited(it.0));
+        for ((depot, coverage), has_moved_here) in earlier.map(|it| (it, false)).chain(awaited.map(|it| (it, true))) {
+            // Any other depot that has none of its readings here may have had it before the others.
             let unknown = if has_moved_here { i64::MAX } else { i64::MIN };
-            let (first, last) = stays.get(depot).copied().unwrap_or((unknown, unknown));
+            let (first, last) = stays.get(depot).copied().filter(|_| !has_moved_here).unwrap_or((unknown, unknown));
             let came = stays.values().filter(|other| other.0 < first).map(|other| other.1.min(first)).max();
             let left = stays.values().filter(|other| other.1 > last).map(|other| other.0.max(last)).min();
             let stay = Ranges::of(came.unwrap_or(start).max(start), left.unwrap_or(end).min(end));

@@ -8,7 +8,7 @@
 use std::io;
 
 use crate::segment::{Head, MAX_FILE, Segment};
-use crate::{Disk, DiskFile, Fault, cut, folder, frame};
+use crate::{Disk, DiskFile, Fault, cut, folder, frame, mirror};
 
 const NAME: &str = "length";
 
@@ -43,13 +43,14 @@ pub fn verify(disk: &dyn Disk) -> io::Result<()> {
     if is_whole { Ok(()) } else { Err(segment.damage(Fault::Short)) }
 }
 
-/// Begins a cut if neither the `last` segment nor its mirror is as long as was noted. Call before either is changed.
+/// Begins a cut if neither the `last` segment nor what its mirror makes of it is as long as was noted. Call before either is changed.
 pub fn check(disk: &dyn Disk, last: Option<u64>) -> io::Result<()> {
     let Some((number, bytes)) = read(disk) else { return Ok(()) };
     let name = folder::segment_name(number);
-    let reaches = |name: &str| disk.read(name, MAX_FILE).is_ok_and(|file| file.len() as u64 >= bytes);
+    let file = disk.read(&name, MAX_FILE).unwrap_or_default();
+    let reaches = |file: &[u8]| file.len() as u64 >= bytes;
     let is_plain_last = last.is_some_and(|last| last <= number) && !Head::read(disk, number).is_ok_and(|it| it.packed);
-    if is_plain_last && !reaches(&name) && !reaches(&folder::mirror_name(number)) {
+    if is_plain_last && !reaches(&file) && !mirror::merged(disk, number, &file).is_some_and(|it| reaches(&it)) {
         tracing::error!(file = name, bytes, "the end of the log is missing");
         cut::begin(disk)?;
         folder::mark_damaged(disk, &name)?;

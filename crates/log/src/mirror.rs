@@ -10,7 +10,7 @@
 use std::io;
 
 use crate::segment::{Head, MAX_FILE};
-use crate::{Disk, DiskFile, copies, folder, frame};
+use crate::{Disk, DiskFile, copies, folder, frame, recovery};
 
 /// In a long outage the totals stand still. The oldest mirrors are then kept, since they hold what has been reported.
 const MOST_KEPT: usize = 15;
@@ -74,23 +74,29 @@ pub fn forget_before(disk: &dyn Disk, number: u64) -> io::Result<usize> {
 }
 
 /// A plain segment made of each frame that either the file or its mirror has whole, and then of whatever is left of the file.
+/// If the mirror goes on past that with more than a torn write, its bytes follow, so that the damage is found.
 /// `None` if there is no mirror, or if the two are not of one history. A packed file has no frame in common with its mirror.
 pub fn merged(disk: &dyn Disk, number: u64, file: &[u8]) -> Option<Vec<u8>> {
     let mirror = folder::read(disk, &folder::mirror_name(number), MAX_FILE).ok()?;
+    let repaired = recovery::repaired(number, mirror.clone());
     let own_head = Head::decode(number, file).ok();
     let file = if own_head.as_ref().is_some_and(|(head, _)| head.packed) { &[] } else { file };
-    let heads = [file, &mirror].map(|bytes| Head::decode(number, bytes).ok().map(|(head, end)| (head, &bytes[..end])));
+    let heads =
+        [file, &repaired].map(|bytes| Head::decode(number, bytes).ok().map(|(head, end)| (head, &bytes[..end])));
     let salt = heads.iter().flatten().next()?.0.salt;
     let mut merged = agreed(heads.map(|head| Some(head?.1)))??.to_vec();
     let spliced = copies::spliced(file, &mirror);
     loop {
         let offset = merged.len();
-        let frames = [file, &mirror, &spliced[0], &spliced[1]]
+        let frames = [file, &mirror, &spliced[0], &spliced[1], &repaired]
             .map(|bytes| Some(&bytes[offset..frame::decode(salt, bytes, offset).ok()?.1]));
-        let Some(frame) = agreed([frames[0], frames[1]])?.or(frames[2]).or(frames[3]) else { break };
+        let Some(frame) = agreed([frames[0], frames[1]])?.or(frames[2]).or(frames[3]).or(frames[4]) else { break };
         merged.extend(frame);
     }
+    let is_torn = mirror.len() < merged.len() + frame::HEADER
+        || frame::header(salt, &mirror, merged.len()).is_ok_and(|(end, _)| end > mirror.len());
     merged.extend(file.get(merged.len()..).unwrap_or_default());
+    merged.extend(mirror.get(merged.len()..).filter(|_| !is_torn).unwrap_or_default());
     Some(merged)
 }
 

@@ -217,7 +217,7 @@ fn or_empty(file: io::Result<Vec<u8>>) -> io::Result<Vec<u8>> {
     file.or_else(|error| if Damage::of(&error).is_some() { Ok(Vec::new()) } else { Err(error) })
 }
 
-fn repaired(number: u64, mut file: Vec<u8>) -> Vec<u8> {
+pub fn repaired(number: u64, mut file: Vec<u8>) -> Vec<u8> {
     let mut offset = repair::first(&mut file);
     if let Ok((head, _)) = Head::decode(number, &file) {
         while let Some(start) = offset.filter(|&start| start < file.len()) {

@@ -269,7 +269,7 @@ pub(crate) const DEPOT_CLOCK_WAIT: Duration = secs(12);
 /// A wall clock that is behind the log by less than this is merely in need of NTP.
 pub(crate) const SLOW_WALL_CLOCK: Duration = secs(60);
 /// How far ahead of the depot's clock a reading may be.
-pub(crate) const READING_AHEAD: Duration = secs(60);
+pub const READING_AHEAD: Duration = secs(60);
 /// A root follows a step of its wall clock at once if it is no larger than this.
 pub(crate) const SMALL_CLOCK_STEP: Duration = secs(2);
 /// A larger step must last this long, so that a mistake can be corrected before any log has followed it.

@@ -64,6 +64,11 @@ impl Client {
         }
     }
 
+    /// A client of another node, with the same token.
+    pub(crate) fn at(&self, url: &str) -> Self {
+        Self { url: url.trim_end_matches('/').into(), ..self.clone() }
+    }
+
     pub fn url(&self) -> &str {
         &self.url
     }

@@ -59,6 +59,18 @@ async fn a_record_reaches_no_further_than_the_depot_that_its_sensor_has_moved_to
 }
 
 #[tokio::test]
+async fn so_it_does_if_the_sensor_had_been_there_before() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = in_folder(folder.path());
+    let at_d1 = [upload("d1", &["b"], 0..1), upload("d1", &["a"], 1..2), upload("d1", &["b"], 2..6)];
+    let at_d2 = [upload("d2", &["a"], 0..1), upload("d2", &["c"], 1..3)];
+    archive.store("h1", at_d1.into_iter().chain(at_d2).collect()).await.unwrap();
+    let (wanted, homes) = (Wanted::Sensors(["a".into()].into()), [("a".into(), "d2".into())].into());
+    let selection = archive.select_with_homes(wanted, START..START + 6 * HOUR, homes).await.unwrap();
+    assert_eq!(selection.doubts("a").reach, START + 3 * HOUR);
+}
+
+#[tokio::test]
 #[should_panic(expected = "it goes by the old depot")]
 async fn known_issue_with_no_fleet_a_record_goes_by_the_old_depot_until_the_new_one_stores_a_reading() {
     assert!(reach_after_a_move(&[]).await == START + 3 * HOUR, "it goes by the old depot");

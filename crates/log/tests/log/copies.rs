@@ -101,6 +101,27 @@ fn a_log_that_is_shortened_with_its_mirror_lists_the_loss() {
 }
 
 #[test]
+fn a_short_last_segment_whose_mirror_is_damaged_too_is_repaired_or_lists_the_loss() {
+    let disk = FaultyDisk::default();
+    drop(sample(&disk, 9));
+    let length = disk.files()[SEGMENT].len();
+    for (kept, from_end) in (0..length).step_by(7).flat_map(|kept| [0, 15, 50, 100].map(|from_end| (kept, from_end))) {
+        for is_wide in [false, true] {
+            let mut files = disk.files();
+            files.get_mut(SEGMENT).unwrap().truncate(kept);
+            match is_wide {
+                true => spoil(&mut files, MIRROR, from_end, 20),
+                false => files.get_mut(MIRROR).unwrap()[length - 1 - from_end] ^= 4,
+            }
+            let mut log = open(&FaultyDisk::holding(files)).unwrap();
+            append(&mut log, 50, 8).unwrap();
+            let is_listed = !(log.gaps().is_empty() && log.cut_ends().is_empty()) && log.damaged_files() > 0;
+            assert!(read(&mut log).len() == 10 || is_wide && is_listed, "{kept} {from_end} {is_wide}");
+        }
+    }
+}
+
+#[test]
 fn a_backup_that_took_the_length_last_is_only_an_older_log() {
     let [live, backup] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let mut log = DiskLog::open(live.path()).unwrap();

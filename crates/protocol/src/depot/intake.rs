@@ -137,6 +137,13 @@ impl<L: Log> Depot<L> {
         self.rejections.note(self.clock.at(now), Reason::SharedSession, None, why, || broker.to_owned());
     }
 
+    /// Records that a reading is being kept out of the log until the fleet has its sensor again.
+    pub fn note_waiting(&mut self, now: Now, name: &str) {
+        let why = "the restored roots lack this sensor, so its readings wait at the depot; apply the fleet again";
+        self.rejections.note_unknown_sensor(self.clock.at(now), name);
+        self.rejections.note(self.clock.at(now), Reason::RetiredSensor, None, why, || name.to_owned());
+    }
+
     /// Records a field that came beside the readings, and names no sensor.
     pub fn note_unused_field(&mut self, now: Now, name: &str) {
         self.rejections.note_unused_field(self.clock.at(now), name);

@@ -281,6 +281,11 @@ impl<L: Log> Depot<L> {
         self.is_admitted().then_some(&self.numbering.layout)
     }
 
+    /// Of the roots that its config is from.
+    pub fn restore_id(&self) -> u64 {
+        self.numbering.incarnations.restore_id
+    }
+
     pub fn log(&self) -> &L {
         &self.log
     }

@@ -49,6 +49,8 @@ pub struct Recorded {
     pub lacks_some: bool,
     /// It has nothing that was logged in the period after this.
     pub reach: Time,
+    /// Where it last knows the sensor to have been. There may be several if it has no reading in the period.
+    pub depots: Vec<String>,
 }
 
 #[derive(Default)]

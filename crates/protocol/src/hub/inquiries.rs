@@ -33,6 +33,8 @@ struct History {
     sensor: Option<String>,
     /// The sensor was added after the fleet began, so it may have been at another depot.
     may_have_moved: bool,
+    /// The depot's, if it is a member.
+    name: Option<String>,
     is_awaiting_archive: bool,
     /// The depot may not have what it logged up to this time.
     left_to_archive: Time,
@@ -49,6 +51,10 @@ impl History {
             None => depot_lacks_some || was_archive_asked,
             Some(Recorded { lacks_some: true, .. }) => true,
             Some(it) if !has_depot_answered => it.reach < last,
+            // The archive has not seen it come here, so it cannot tell when the earlier depot's part ends.
+            Some(it) if !it.depots.is_empty() && it.depots.iter().all(|it| Some(it) != self.name.as_ref()) => {
+                it.reach < last
+            }
             Some(it) if depot_lacks_some => it.reach < self.left_to_archive.max(period.start).min(last),
             // Only an earlier depot's part is in question.
             Some(it) => it.reach < self.left_to_archive.min(last) && self.left_to_archive >= period.start,
@@ -68,6 +74,7 @@ impl Hub {
                 stretches,
                 sensor,
                 may_have_moved,
+                name: self.members.get(&depot).map(|member| member.name().to_owned()),
                 is_awaiting_archive: false,
                 left_to_archive,
                 recorded: None,

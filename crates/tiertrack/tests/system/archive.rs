@@ -138,6 +138,49 @@ fn an_exported_window_with_no_readings_is_not_a_zero() {
     assert_eq!(values, ["d1,1,", "d2,0,", "d3,,"]);
 }
 
+/// Moves `t1` to `d3` once the archive has a reading of it from `d1`, and after doing `then`. Returns that reading's time.
+fn move_after(network: &mut Network, then: impl FnOnce(&mut Network)) -> i64 {
+    let start = now();
+    await_past(network, "d1", "archived_to", send(network, "d1", "t1", start, 4.0)["logged_at"].as_i64().unwrap());
+    then(network);
+    await_fleet(network, "d3", applied(network, DEPOTS, &SENSORS.replace("t1,d1", "t1,d3")));
+    start
+}
+
+#[test]
+fn a_record_says_that_the_depot_which_its_sensor_has_moved_to_is_not_archived() {
+    let mut network = Network::start_with(write_fleet, &QUICK);
+    let from = move_after(&mut network, |_| ()).to_string();
+    network.kill("d3");
+    let to = now() + 2000;
+    await_past(&network, "d1", "archived_to", to);
+    let period = ["--from", &from, "--to", &to.to_string()];
+    let said = with_archive(&network, &[&["record", "t1"], &period[..]].concat()).stderr;
+    assert!(String::from_utf8_lossy(&said).contains("What d3 logged"));
+    let report = succeeded(with_archive(&network, &[&["report", "--sensor", "t1"], &period[..]].concat()));
+    assert!(report.contains("not archived yet"));
+}
+
+/// Both depots are archived equally far, as they are for most of each minute.
+#[test]
+fn a_history_is_incomplete_while_the_depot_that_its_sensor_has_left_is_not_archived() {
+    let mut network = Network::start_with(write_fleet, &QUICK);
+    let from = move_after(&mut network, |network| {
+        // A folder in which `h2` cannot store.
+        let folder = network.path("network/archive/incoming/h2");
+        until("h2 is kept out", || {
+            fs::remove_dir_all(&folder).ok();
+            fs::write(&folder, "").is_ok()
+        });
+        await_past(network, "d1", "archived_to", now());
+        network.kill("d1");
+    });
+    let path = format!("/api/v1/history?sensor=t1&from={from}&to={}", now() + 5000);
+    let is_answered = |it: &Value| it["unreachable"] == json!([]) && it["points"][0].is_object();
+    let history = eventually("both answer", || network.api("r1").get(&path).ok().filter(is_answered));
+    assert_eq!(history["incomplete"], true);
+}
+
 #[test]
 fn a_record_has_each_reading_once_across_a_relabel_a_move_and_a_bring_back() {
     let mut network = Network::start_with(write_fleet, &QUICK);

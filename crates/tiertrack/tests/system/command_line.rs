@@ -8,7 +8,8 @@ use std::process::{Command, Stdio};
 use serde_json::{Value, json};
 use tiertrack::utc::rfc3339;
 
-use crate::common::{Group, Network, PROGRAM, Sensors, now, succeeded, tiertrack, until};
+use crate::common::{DEPOTS, Group, Network, PROGRAM, SENSORS, Sensors, now, succeeded, tiertrack, until};
+use crate::corrections::{applied, await_fleet, send};
 
 /// A command with no flags and no environment, beside a folder named `demo`.
 fn bare(network: &Network, args: &[&str]) -> Command {
@@ -151,6 +152,40 @@ fn exports_hold_only_settled_windows_and_a_whole_record() {
         let output = bare(&network, &["export", "windows", "readings", "--from", &from]).output().unwrap();
         String::from_utf8_lossy(&output.stderr).contains("Wrote 0 settled rows. Left out 1 rows")
     });
+}
+
+#[test]
+fn an_export_has_a_moved_sensors_past_or_says_which_depot_it_could_not_ask() {
+    let mut network = Network::start();
+    network.log("d3", "t3", 1.0);
+    await_fleet(&network, "d1", applied(&network, DEPOTS, &SENSORS.replace("t3,d3", "t3,d1")));
+    network.log("d1", "t3", 2.0);
+    let record = run(&network, &["export", "readings", "t3"]);
+    assert!(record.lines().map(|line| line.rsplit(',').next().unwrap()).eq(["value", "1", "2"]), "{record}");
+    network.kill("d3");
+    let output = bare(&network, &["export", "readings", "t3"]).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("Could not ask d3."));
+}
+
+#[test]
+fn an_export_of_windows_tells_of_readings_that_may_be_lost() {
+    let mut network = Network::start();
+    let logged_at = network.log("d3", "t3", 1.0);
+    network.await_source("d3", "has it covered", |source| source["covered_to"].as_i64() >= Some(logged_at));
+    network.wipe("d3");
+    network.restart("d3");
+    network.await_source("d3", "has been reset", |source| source["reset_at"].is_i64());
+    let output = bare(&network, &["export", "windows", "readings"]).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("d3 was reset, so windows may lack"));
+}
+
+#[test]
+fn a_range_of_windows_may_have_only_an_end() {
+    let network = Network::start();
+    let window = now() / 10_000 * 10_000 - 600_000;
+    send(&network, "d3", "t3", window, 1.0);
+    let answers = || network.api("r1").get(&format!("/api/v1/answers?query=readings&to={window}")).unwrap_or_default();
+    until("it is shown", || answers()["answers"][0]["rows"][0]["window"] == window);
 }
 
 #[test]

@@ -219,7 +219,7 @@ impl State {
             return (first..=current).step_by(every as usize).map(Some).collect();
         }
         let recent = current - 2 * every;
-        let first = match selection.from {
+        let first = match selection.from.or(selection.to.map(|_| 0)) {
             None => recent,
             Some(from) if from >= horizon.max(current - KEPT_WINDOWS * every) => {
                 (from.min(time + every) + every - 1) / every * every

@@ -1,13 +1,14 @@
 //! `tiertrack export`: CSV that an auditor can rely on. It holds only exact figures, and what it leaves out is counted.
 
-use std::io;
+use std::io::{self, BufRead, BufReader, BufWriter, Write};
 
 use anyhow::{Context, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::from_value;
-use tiertrack_protocol::answers::{Answer, Answers, Row};
+use tiertrack_protocol::answers::{Answer, Answers, Row, Source};
 use tiertrack_protocol::inquiry::History;
 use tiertrack_protocol::root::kept_for;
+use tiertrack_protocol::timing::READING_AHEAD;
 use tiertrack_query::{Millis, Time};
 
 use super::text::spinner;
@@ -30,8 +31,8 @@ pub enum Command {
         #[command(flatten)]
         client: ClientArgs,
     },
-    /// Every reading of a sensor, from its depot's log and by log time. With --url, give the depot's URL and not a
-    /// root's. `tiertrack record` reads the archive instead, by the readings' own times.
+    /// Every reading of a sensor, from the logs of the depots that it has been at and by log time. With --url, give one
+    /// depot's URL and not a root's. `tiertrack record` reads the archive instead, by the readings' own times.
     Readings {
         sensor: String,
         #[command(flatten)]
@@ -54,7 +55,7 @@ pub struct Period {
 pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Windows { query, period, client } => windows(&client.connect()?, &query, &period),
-        Command::Readings { sensor, period, client } => readings(&depot_of(&sensor, &client)?, &sensor, &period),
+        Command::Readings { sensor, period, client } => readings(&sensor, &period, &client),
     }
 }
 
@@ -91,7 +92,7 @@ fn windows(root: &Client, query: &str, period: &Period) -> anyhow::Result<()> {
     drop(progress);
     csv.flush()?;
     eprintln!("Wrote {written} settled rows. Left out {unsettled} rows of ended windows that have not settled.");
-    Ok(())
+    tell_of_losses(root, start)
 }
 
 fn record(row: Row, every: Millis) -> Vec<String> {
@@ -101,24 +102,82 @@ fn record(row: Row, every: Millis) -> Vec<String> {
     times.chain(row.group.values().cloned()).chain([value, row.lacks.join(" ")]).collect()
 }
 
-/// A root can name a sensor's depot, but only `nodes.json` knows its address.
-fn depot_of(sensor: &str, args: &ClientArgs) -> anyhow::Result<Client> {
-    let Some(network) = args.network()? else { return args.connect() };
-    let _waiting = spinner("Finding the sensor's depot");
-    let found = args.connect()?.get(&format!("/api/v1/history?sensor={}&points=1", escape(sensor)))?;
-    let History { depot, .. } = from_value(found)?;
-    let node = network.nodes.iter().find(|node| node.role == Role::Depot && node.name == depot);
-    let node = node.with_context(|| format!("{sensor} is at {depot}, which runs elsewhere: give its --url"))?;
-    Ok(Client::new(&node.http, &network.token))
+/// A window's row counts what was covered, so the readings that never were have to be told of apart from it.
+fn tell_of_losses(root: &Client, from: Time) -> anyhow::Result<()> {
+    let Answers { sources, retired, .. } = from_value(root.get("/api/v1/answers?to=0")?)?;
+    // A reading is logged at most a minute before its own time, and any time after it.
+    let matters = |logged_at: Time| logged_at + READING_AHEAD >= from;
+    for Source { depot, lost, reset_at, .. } in sources.into_iter().chain(retired) {
+        for (first, last) in lost.into_iter().filter(|lost| matters(lost.1)) {
+            eprintln!("What {depot} logged from {} to {} is lost, and in no window.", rfc3339(first), rfc3339(last));
+        }
+        if let Some(time) = reset_at.filter(|&time| matters(time)) {
+            eprintln!("{depot} was reset, so windows may lack what it logged just after {}.", rfc3339(time));
+        }
+    }
+    Ok(())
 }
 
-fn readings(depot: &Client, sensor: &str, period: &Period) -> anyhow::Result<()> {
+/// A depot's name, and a client of it if it runs on this machine.
+type Depot = (String, Option<Client>);
+
+/// The sensor's present depot, and then the network's others, since a root knows only where it is now.
+fn depots_of(sensor: &str, args: &ClientArgs) -> anyhow::Result<(Client, Vec<Depot>)> {
+    let Some(network) = args.network()? else { return Ok((args.connect()?, Vec::new())) };
+    let (root, _waiting) = (args.connect()?, spinner("Finding the sensor's depot"));
+    let History { depot, .. } = from_value(root.get(&format!("/api/v1/history?sensor={}&points=1", escape(sensor)))?)?;
+    // Only `nodes.json` knows their addresses.
+    let client = |name: &str| {
+        let node = network.nodes.iter().find(|node| node.role == Role::Depot && node.name == name)?;
+        Some(root.at(&node.http))
+    };
+    let present =
+        client(&depot).with_context(|| format!("{sensor} is at {depot}, which runs elsewhere: give its --url"))?;
+    let Answers { sources, retired, .. } = from_value(root.get("/api/v1/answers?to=0")?)?;
+    let others = sources.into_iter().chain(retired).filter(|source| source.depot != depot);
+    Ok((present, others.map(|source| (source.depot.to_string(), client(&source.depot))).collect()))
+}
+
+fn readings(sensor: &str, period: &Period, args: &ClientArgs) -> anyhow::Result<()> {
+    let (depot, others) = depots_of(sensor, args)?;
     let to = period.to.map(|to| format!("&to={}", to - 1)).unwrap_or_default();
     let path = format!("/api/v1/readings?sensor={}&from={}{to}", escape(sensor), period.from.unwrap_or(0));
-    let record =
-        depot.stream(&path).with_context(|| format!("cannot read {sensor} from a depot at {}", depot.url()))?;
     let progress = spinner("Reading the depot's log:");
     progress.set_style(ProgressStyle::with_template("{spinner} {msg} {decimal_bytes}")?);
-    io::copy(&mut progress.wrap_read(record), &mut io::stdout().lock()).context("the record is incomplete")?;
+    let (mut elsewhere, mut unasked) = (Vec::new(), Vec::new());
+    for (name, client) in others {
+        let Some(record) = client.and_then(|client| client.stream(&path).ok()) else {
+            unasked.push(name);
+            continue;
+        };
+        for line in BufReader::new(record).lines().skip(1) {
+            let line = line.with_context(|| format!("the record from {name} is incomplete"))?;
+            elsewhere.push((logged_at(&line), line));
+        }
+    }
+    elsewhere.sort_by_key(|it| it.0);
+
+    let record =
+        depot.stream(&path).with_context(|| format!("cannot read {sensor} from a depot at {}", depot.url()))?;
+    let (mut out, mut elsewhere) = (BufWriter::new(io::stdout().lock()), elsewhere.into_iter().peekable());
+    for line in BufReader::new(progress.wrap_read(record)).lines() {
+        let line = line.context("the record is incomplete")?;
+        while let Some((_, earlier)) = elsewhere.next_if(|it| it.0 < logged_at(&line)) {
+            writeln!(out, "{earlier}")?;
+        }
+        writeln!(out, "{line}")?;
+    }
+    elsewhere.try_for_each(|(_, line)| writeln!(out, "{line}"))?;
+    out.flush()?;
+    drop(progress);
+    if let [first, rest @ ..] = &unasked[..] {
+        let others = if rest.is_empty() { String::new() } else { format!(" or {} other depots", rest.len()) };
+        eprintln!("Could not ask {first}{others}. If {sensor} was ever there, those readings are left out.");
+    }
     Ok(())
+}
+
+/// The header has none, and so comes first.
+fn logged_at(line: &str) -> Option<Time> {
+    line.split(',').next()?.parse().ok()
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use tiertrack_log::{Directory, DiskLog, Reader};
 use tiertrack_protocol::depot::{LogOrder, layout_in_note, log_order_in_note};
-use tiertrack_query::{Layout, Log, Time};
+use tiertrack_query::{Gap, Layout, Log, Time};
 use tracing::subscriber::{NoSubscriber, set_default};
 
 use super::csv::{Csv, Selection};
@@ -47,7 +47,10 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             new_damage(&dir, &reader)?
                 .iter()
                 .for_each(|file| eprintln!("{file} is damaged. What can be saved of it is shown."));
-            for gap in log.gaps().into_iter().filter(|gap| gap.after >= 0).chain(log.cut_ends()) {
+            // A gap at the start may only have been trimmed.
+            let damaged = reader.damaged_gaps()?;
+            let is_damage = |gap: &Gap| gap.after >= 0 || damaged.iter().any(|(_, it)| it.after < 0 && it.to >= 0);
+            for gap in log.gaps().into_iter().filter(is_damage).chain(log.cut_ends()) {
                 eprintln!("Damage has taken what was logged from {} to {}.", gap.after + 1, gap.to);
             }
             let mut out = io::stdout().lock();
@@ -59,7 +62,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         }
         Command::Verify { dir } => {
             // This comes first, so that a running depot cannot give it more than the segments have.
-            let mended = draft(&dir).map(|log| log.reader());
+            let mended = draft(&dir).map(|log| (log.reader(), log.cut_ends()));
             let reader = Directory::inspect(&dir).and_then(|folder| Reader::open(Arc::new(folder)));
             let reader = reader.with_context(|| cannot_read(&dir))?;
             describe(&dir, &reader)?;
@@ -70,7 +73,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
                 times.get_or_insert((batch.logged_at, 0)).1 = batch.logged_at;
             }
             reader.verify_end()?;
-            let mended = mended?;
+            let (mended, cuts) = mended?;
             let damaged = new_damage(&dir, &mended)?;
             anyhow::ensure!(damaged.is_empty(), "{} is damaged at its end", damaged.join(", "));
             let span = times.map(|(first, last)| format!(", logged from {first} to {last}")).unwrap_or_default();
@@ -80,6 +83,9 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             }
             for (file, gap) in reader.damaged_gaps()?.into_iter().filter(|(_, gap)| gap.after < gap.to) {
                 println!("{file} was damaged, and lacks the readings logged from {} to {}", gap.after + 1, gap.to);
+            }
+            for gap in cuts {
+                println!("its end was once lost, with any readings logged from {} to {}", gap.after + 1, gap.to);
             }
             Ok(())
         }

@@ -3,6 +3,7 @@
 //! It waits for the disk but never for a client: it is handed only batches that are authorised, complete and parsed.
 //! Between any two of them it attends to the link and the clock, so a report is late by one batch at most.
 
+use std::collections::HashMap;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -150,10 +151,10 @@ impl DepotTask {
         self.metrics.connected.set(status.hub.is_some().into());
         self.metrics.confirmed.set(status.confirmed.unwrap_or(0) / 1000);
         let shown = self.shown.config.load().as_ref().map(|config| config.digest);
-        if let Some(config) = self.depot.config().filter(|config| Some(config.digest) != shown) {
-            self.shown
-                .vocabulary
-                .store(Vocabulary::new(&config.layout, self.depot.layout().unwrap_or(&config.layout)).into());
+        let is_restored = self.shown.vocabulary.load().restore_id != self.depot.restore_id();
+        if let Some(config) = self.depot.config().filter(|config| Some(config.digest) != shown || is_restored) {
+            let in_log = self.depot.layout().unwrap_or(&config.layout);
+            self.shown.vocabulary.store(Vocabulary::new(&config.layout, in_log, self.depot.restore_id()).into());
             self.shown.config.store(Some(config.clone()));
         }
     }
@@ -243,11 +244,11 @@ impl Handle {
         self.call(|task| task.depot.can_judge_to(clock::now())).await
     }
 
-    /// The batch with the times that its readings would be given now.
-    pub async fn dated(&self, mut batch: Batch) -> Result<Batch, IntakeError> {
+    /// The batch with the times that its readings would be given now. `unlogged` has the last times of some that are not in the log.
+    pub async fn dated(&self, mut batch: Batch, unlogged: HashMap<String, Time>) -> Result<Batch, IntakeError> {
         self.call(move |DepotTask { depot, .. }| {
             depot.check_ready()?;
-            batch.date(depot.date(clock::now()), |name| depot.last_time_of(name));
+            batch.date(depot.date(clock::now()), |name| depot.last_time_of(name).max(unlogged.get(name).copied()));
             Ok(batch)
         })
         .await
@@ -284,6 +285,11 @@ impl Handle {
     /// Records a message that could not be split into items.
     pub async fn note_malformed(&self, why: String, excerpt: String) {
         self.call(move |task| task.depot.note_malformed(clock::now(), Malformed { why, excerpt: &excerpt })).await;
+    }
+
+    /// See [`Depot::note_waiting`].
+    pub async fn note_waiting(&self, names: Vec<String>) {
+        self.call(move |task| names.iter().for_each(|name| task.depot.note_waiting(clock::now(), name))).await;
     }
 
     pub async fn note_shared_session(&self, broker: String) {

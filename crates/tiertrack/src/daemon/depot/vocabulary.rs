@@ -1,29 +1,58 @@
 //! What it takes to parse a message for this depot. It is made anew from each config, and shared with the front thread.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 
 use tiertrack_mapping::Mappings;
-use tiertrack_query::Layout;
+use tiertrack_query::{Layout, Version};
 
 #[derive(Default)]
 pub struct Vocabulary {
-    sensors: HashSet<String>,
+    /// Of the roots that it is from.
+    pub restore_id: u64,
+    pub fleet: Version,
+    pub working: BTreeSet<String>,
+    /// Those that restored roots have forgotten still count as sensors here, so that their readings do not pass for unused fields.
+    pub forgotten: BTreeSet<String>,
+    pub mapping_texts: Vec<String>,
     pub mappings: Mappings,
+    /// Only for MQTT: the sensors whose readings wait for the fleet to be applied again, and the mappings from before the restore.
+    pub waiting: BTreeSet<String>,
+    pub former_mappings: Mappings,
 }
 
 impl Vocabulary {
-    /// `in_log` is the same layout in the log's numbers. A sensor that restored roots have forgotten still counts as one here, so that
-    /// its readings are rejected, and do not pass for unused fields.
-    pub fn new(layout: &Layout, in_log: &Layout) -> Vocabulary {
+    /// `in_log` is the same layout in the log's numbers.
+    pub fn new(layout: &Layout, in_log: &Layout, restore_id: u64) -> Vocabulary {
         let latest: HashMap<_, _> = in_log.sensors.iter().map(|sensor| (&sensor.name, sensor)).collect();
         let forgotten = latest.into_values().filter(|sensor| sensor.retired == Some(sensor.added));
-        let working = layout.sensors.iter().filter(|sensor| sensor.retired.is_none()).chain(forgotten);
+        let working = layout.sensors.iter().filter(|sensor| sensor.retired.is_none());
         let (mappings, problems) = Mappings::load(layout.mappings.iter().map(|text| &**text));
         problems.iter().for_each(|problem| tracing::error!("a mapping cannot be used: {problem:.300}"));
-        Vocabulary { sensors: working.map(|sensor| sensor.name.clone()).collect(), mappings }
+        Vocabulary {
+            restore_id,
+            fleet: layout.fleet,
+            working: working.map(|sensor| sensor.name.clone()).collect(),
+            forgotten: forgotten.map(|sensor| sensor.name.clone()).collect(),
+            mapping_texts: layout.mappings.iter().map(|text| text.to_string()).collect(),
+            mappings,
+            ..Vocabulary::default()
+        }
+    }
+
+    /// The former mappings also come last among its own.
+    pub fn with_former(&self, waiting: &BTreeSet<String>, mappings: &[String]) -> Vocabulary {
+        Vocabulary {
+            working: self.working.clone(),
+            forgotten: self.forgotten.clone(),
+            mapping_texts: self.mapping_texts.clone(),
+            mappings: Mappings::load(self.mapping_texts.iter().chain(mappings).map(String::as_str)).0,
+            waiting: waiting.clone(),
+            former_mappings: Mappings::load(mappings.iter().map(String::as_str)).0,
+            ..*self
+        }
     }
 
     pub fn is_sensor(&self, name: &str) -> bool {
-        self.sensors.contains(name)
+        self.working.contains(name) || self.forgotten.contains(name) || self.waiting.contains(name)
     }
 }

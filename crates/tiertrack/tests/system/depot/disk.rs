@@ -142,6 +142,34 @@ fn verify_names_a_lost_end_and_dump_takes_it_from_the_mirror_and_neither_changes
 }
 
 #[test]
+fn a_dump_tells_of_damage_to_the_start_of_the_log_and_verify_of_an_end_that_was_once_lost() {
+    let mut network = Network::start();
+    let (start, data) = (now() - 1000, network.node("d1").data.clone());
+    let mut spoil = |times: std::ops::Range<i64>, spoil: fn(&mut Vec<u8>)| {
+        for n in times {
+            network.api("d1").post(READINGS, &json!([reading("t1", start + n, n)])).unwrap();
+        }
+        network.kill("d1");
+        for file in ["0000000000.log", "0000000000.mirror"].map(|name| data.join(name)) {
+            let mut bytes = fs::read(&file).unwrap();
+            spoil(&mut bytes);
+            fs::write(file, bytes).unwrap();
+        }
+        network.restart("d1");
+        network.await_ready("d1");
+    };
+    spoil(0..20, |bytes| bytes.truncate(bytes.len() - 50));
+    spoil(20..40, |bytes| bytes[..100].fill(0));
+    network.log("d1", "t1", 1.0);
+    network.kill("d1");
+    assert!(
+        String::from_utf8_lossy(&offline(&network, "dump").stderr)
+            .contains("Damage has taken what was logged from 0 to")
+    );
+    assert!(succeeded(offline(&network, "verify")).contains("its end was once lost"));
+}
+
+#[test]
 fn a_depot_does_not_start_on_anothers_folder() {
     let mut network = Network::start();
     let logged_at = network.log("d1", "t1", 4.0);

@@ -14,7 +14,8 @@ use tokio_util::bytes::BytesMut;
 
 use super::{logged, reading};
 use crate::common::wrong_clock::unset;
-use crate::common::{Network, eventually, now, succeeded, until, write_fleet};
+use crate::common::{Network, eventually, now, succeeded, until};
+use crate::corrections::await_fleet;
 use crate::mappings::{chirpstack, write_mapped_fleet};
 
 /// Some time in the past.
@@ -399,20 +400,14 @@ fn the_spool_does_not_overtake_the_rest_of_a_message_that_could_not_be_logged() 
     assert_eq!(network.api("d1").get("/api/v1/mqtt/unusable").unwrap(), json!([]));
 }
 
-/// The root is restored from before a sensor was added, and before its mapping too unless it `has_mapping`.
-fn publish_after_a_restore(has_mapping: bool) -> bool {
-    let mut network =
-        Network::start_with(if has_mapping { write_mapped_fleet } else { write_fleet }, &["--no-sensors"]);
-    let mut broker = Mosquitto::start(&mut network, false);
-    succeeded(network.cli("r1", &["backup", "saved"]));
-    write_mapped_fleet(&network.path("fleet"));
-    let sensors = network.path("fleet/sensors.csv");
-    fs::write(&sensors, fs::read_to_string(&sensors).unwrap() + "new/temperature,d1,temperature\n").unwrap();
-    succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
-    until("it is logged", || {
-        broker.publish("zigbee2mqtt/new", json!({"temperature": 4}));
-        !logged(&network).is_empty()
-    });
+/// Applies the network's fleet folder, and waits until `d1` and `d2` have heard.
+fn apply(network: &Network) {
+    let said = succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
+    let version = said.split_whitespace().last().unwrap().parse().unwrap();
+    ["d1", "d2"].into_iter().for_each(|depot| drop(await_fleet(network, depot, version)));
+}
+
+fn restore(network: &mut Network) {
     network.wipe("r1");
     let (data, tls) = (network.node("r1").data.to_str().unwrap(), network.node("r1").tls.to_str().unwrap());
     succeeded(network.cli("r1", &["restore", "saved", "--name", "r1", "--data", data, "--tls", tls]));
@@ -420,22 +415,152 @@ fn publish_after_a_restore(has_mapping: bool) -> bool {
     network.await_ready("r1");
     let time = now();
     network.await_source("d1", "has reported", |source| source["covered_to"].as_i64() > Some(time + 3000));
-    broker.publish("zigbee2mqtt/new", json!({"temperature": 5}));
+}
+
+/// The root is restored from before a sensor was added, when the fleet had these mappings.
+fn publish_after_a_restore(old_mappings: Option<&str>) {
+    let mut network = Network::start_with(write_mapped_fleet, &["--no-sensors"]);
+    let mut broker = Mosquitto::start(&mut network, false);
+    if let Some(text) = old_mappings {
+        fs::write(network.path("fleet/mappings.toml"), text).unwrap();
+        apply(&network);
+    }
+    succeeded(network.cli("r1", &["backup", "saved"]));
+    write_mapped_fleet(&network.path("fleet"));
+    let sensors = network.path("fleet/sensors.csv");
+    fs::write(&sensors, fs::read_to_string(&sensors).unwrap() + "new/temperature,d1,temperature\n").unwrap();
+    apply(&network);
+    until("it is logged", || {
+        broker.publish("zigbee2mqtt/new", json!({"temperature": 0, "last_seen": T}));
+        !logged(&network).is_empty()
+    });
+    restore(&mut network);
+    broker.publish("zigbee2mqtt/new", json!({"temperature": 1, "last_seen": T + 1}));
+    let is_rejecting = |source: &serde_json::Value| source["rejecting"].to_string().contains("retired_sensor");
+    network.await_source("d1", "says that they wait", is_rejecting);
+    network.restart("d1");
+    (2..600).for_each(|value| broker.publish("zigbee2mqtt/new", json!({ "temperature": value })));
     broker.publish("readings/last", "not JSON");
-    let letters = || network.api("d1").get("/api/v1/mqtt/unusable").unwrap().to_string();
-    until("both have come", || letters().contains("readings/last"));
-    letters().contains("zigbee2mqtt/new")
+    await_subscription(&network);
+    let letters = || network.api("d1").get("/api/v1/mqtt/unusable").unwrap();
+    until("all have come", || letters().to_string().contains("readings/last"));
+    assert_eq!(letters().as_array().unwrap().len(), 1, "{}", letters());
+
+    apply(&network);
+    broker.publish("zigbee2mqtt/new", json!({"temperature": 600}));
+    network.await_source("d1", "has them all covered", |source| source["readings"] == 601);
+    let values = logged(&network).into_iter().map(|line| line.rsplit(',').next().unwrap().parse::<i64>().unwrap());
+    assert!(values.eq(0..=600));
 }
 
 #[test]
-fn a_mapped_reading_of_a_sensor_that_restored_roots_lack_is_kept_as_a_dead_letter() {
-    assert!(publish_after_a_restore(true));
+fn readings_of_a_sensor_that_restored_roots_lack_count_once_the_fleet_is_applied_again() {
+    publish_after_a_restore(None);
 }
 
 #[test]
-#[should_panic(expected = "a message is gone without a trace")]
-fn known_issue_a_depot_unsubscribes_from_a_mapping_that_restored_roots_lack() {
-    assert!(publish_after_a_restore(false), "a message is gone without a trace");
+fn so_do_those_of_a_mapping_that_restored_roots_lack() {
+    publish_after_a_restore(Some(""));
+}
+
+#[test]
+fn so_do_those_that_the_restored_roots_mapping_does_not_find() {
+    let old = r#"[old]
+        topic = "zigbee2mqtt/+device"
+        values = [{ path = "humidity", sensor = "{device}/humidity" }]"#;
+    publish_after_a_restore(Some(old));
+}
+
+/// The restore gives the sensor back to `d2`, which hears the same broker.
+#[test]
+#[should_panic(expected = "it counts at both depots")]
+fn known_issue_a_reading_on_a_shared_broker_counts_twice_if_a_restore_undoes_its_sensors_move() {
+    let mut network = Network::start_with(write_mapped_fleet, &["--no-sensors"]);
+    let mut broker = Mosquitto::start(&mut network, false);
+    let option = network.node("d1").command.last().unwrap().clone();
+    network.node_mut("d2").command.push(option);
+    network.restart("d2");
+    let place = |network: &Network, depot: &str| {
+        write_mapped_fleet(&network.path("fleet"));
+        fs::write(network.path("fleet/mappings.toml"), "[all]\npreset = \"zigbee2mqtt\"").unwrap();
+        let (sensors, line) = (network.path("fleet/sensors.csv"), format!("new/temperature,{depot},temperature\n"));
+        fs::write(&sensors, fs::read_to_string(&sensors).unwrap() + &line).unwrap();
+        apply(network);
+    };
+    place(&network, "d2");
+    succeeded(network.cli("r1", &["backup", "saved"]));
+    place(&network, "d1");
+    restore(&mut network);
+    until("d2 has logged it", || {
+        broker.publish("zigbee2mqtt/new", json!({"temperature": 1, "last_seen": T}));
+        network.metrics("d2").contains("readings_accepted_total 1")
+    });
+    place(&network, "d1");
+    broker.publish("zigbee2mqtt/new", json!({"temperature": 2, "last_seen": T + 1}));
+    until("the second is logged", || logged(&network).iter().any(|line| line.ends_with(",2")));
+    assert_eq!(logged(&network).len(), 1, "it counts at both depots");
+}
+
+#[test]
+fn another_topic_that_was_queued_for_a_mapping_is_no_reading_once_that_has_changed() {
+    let mut network = Network::start();
+    let mut broker = Mosquitto::start(&mut network, false);
+    let map = |network: &Network, wildcard: char| {
+        let values = r#"values = [{ path = "value", sensor = "{device}" }]"#;
+        let text = format!("[m]\ntopic = 'site/{wildcard}device/state'\ntime = 'time'\n{values}");
+        fs::write(network.path("fleet/mappings.toml"), text).unwrap();
+        apply(network);
+    };
+    map(&network, '#');
+    until("it is logged", || {
+        broker.publish("site/t1/state", json!({"time": T, "value": 1}));
+        !logged(&network).is_empty()
+    });
+    let option = network.node_mut("d1").command.pop().unwrap();
+    network.restart("d1");
+    broker.publish("site/setpoint/t1", json!({"time": T + 2, "value": 4}));
+    broker.publish("site/t1/state", json!({"time": T + 1, "value": 14}));
+    map(&network, '+');
+    network.node_mut("d1").command.push(option);
+    network.restart("d1");
+    await_subscription(&network);
+    until("one more is logged", || logged(&network).len() > 1);
+    assert_eq!(logged(&network), [format!("t1,{T},1"), format!("t1,{},14", T + 1)]);
+}
+
+#[test]
+fn a_retained_reading_is_logged_though_the_first_connection_ends_before_it_is_taken() {
+    let mut network = Network::start();
+    let listener = stand_in_for_broker(&mut network);
+    let mut first = listener.accept().unwrap().0;
+    next_packet(&mut first).unwrap();
+    // A CONNACK that accepts, with a new session.
+    first.write_all(&[0x20, 2, 0, 0]).unwrap();
+    assert!(matches!(next_packet(&mut first), Some(Packet::Subscribe(_))));
+    network.restart("d1");
+    let mut stream = accept_session(&listener, &mut Vec::new());
+    let message = Publish::new("readings/t1", QoS::AtLeastOnce, json!({"time": T, "value": 1}).to_string());
+    send_packet(&mut stream, Packet::Publish(Publish { pkid: 1, retain: true, ..message }));
+    while !matches!(next_packet(&mut stream).unwrap(), Packet::PubAck(_)) {}
+    assert_eq!(logged(&network), [format!("t1,{T},1")]);
+}
+
+#[test]
+fn one_sensors_messages_without_times_keep_their_order_whatever_their_qos() {
+    let mut network = Network::start_with(write_mapped_fleet, &["--no-sensors"]);
+    let sensors = network.path("fleet/sensors.csv");
+    fs::write(&sensors, fs::read_to_string(&sensors).unwrap() + "new/temperature,d1,temperature\n").unwrap();
+    apply(&network);
+    let listener = stand_in_for_broker(&mut network);
+    let mut stream = accept_session(&listener, &mut Vec::new());
+    let mut bytes = BytesMut::new();
+    for (pkid, qos) in (1..=200).zip([QoS::AtMostOnce, QoS::AtLeastOnce].into_iter().cycle()) {
+        let message = Publish::new("zigbee2mqtt/new", qos, json!({ "temperature": pkid }).to_string());
+        Packet::Publish(Publish { pkid, ..message }).write(&mut bytes, usize::MAX).unwrap();
+    }
+    stream.write_all(&bytes).unwrap();
+    until("all have come", || network.metrics("d1").contains("mqtt_messages_total 200"));
+    assert_eq!(logged(&network).len(), 200);
 }
 
 /// Has `d1` use a listener of the test's own as its broker.

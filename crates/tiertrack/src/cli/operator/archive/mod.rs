@@ -1,15 +1,18 @@
-//! The commands that read the archive. They need no running node, though two of them can say more when given a root.
+//! The commands that read the archive. They need no running node, though they can say more when given a root.
 
 pub mod record;
 pub mod report;
 mod verify;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use anyhow::ensure;
 use tiertrack_archive::Location;
 use tiertrack_query::Time;
 
+use super::escape;
+use crate::client::{self, Client};
 use crate::utc::{self, rfc3339};
 
 #[derive(clap::Subcommand)]
@@ -46,6 +49,19 @@ impl Period {
         ensure!(!range.is_empty(), "--from is later than --to");
         Ok(range)
     }
+}
+
+/// The depots that the roots have these sensors at. The archive knows of a move only once the new depot has stored a reading.
+fn homes(root: Option<&Client>, sensors: &[String]) -> BTreeMap<String, String> {
+    let mut homes = BTreeMap::new();
+    for (root, sensor) in root.into_iter().cycle().zip(sensors) {
+        match root.get(&format!("/api/v1/history?sensor={}&from=0&to=0&points=1", escape(sensor))) {
+            Ok(history) => homes.extend(history["depot"].as_str().map(|depot| (sensor.clone(), depot.to_owned()))),
+            Err(client::Error::Refused { status: 404, .. }) => {}
+            Err(error) => eprintln!("The root cannot say whether {sensor} has moved to another depot: {error}."),
+        }
+    }
+    homes
 }
 
 /// The log times that are later than `after`, up to and including `to`, in words.

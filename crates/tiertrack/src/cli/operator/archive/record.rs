@@ -6,7 +6,8 @@ use std::pin::pin;
 use futures_util::TryStreamExt;
 use tiertrack_archive::{Archive, Point, Ranges, Wanted};
 
-use super::{ArchiveArgs, Period, block_on, stretch};
+use super::{ArchiveArgs, Period, block_on, homes, stretch};
+use crate::cli::operator::ClientArgs;
 use crate::daemon::depot::parse::Thousandths;
 use crate::utc::Rfc3339;
 
@@ -17,13 +18,17 @@ pub struct Args {
     archive: ArchiveArgs,
     #[command(flatten)]
     period: Period,
+    #[command(flatten)]
+    client: ClientArgs,
 }
 
-pub fn run(Args { sensor, archive, period }: Args) -> anyhow::Result<()> {
+pub fn run(Args { sensor, archive, period, client }: Args) -> anyhow::Result<()> {
     let (has_end, period) = (period.to.is_some(), period.range()?);
+    let root = client.connect_if_named().inspect_err(|error| eprintln!("No root is asked: {error:#}.")).ok().flatten();
+    let homes = homes(root.as_ref(), std::slice::from_ref(&sensor));
     block_on(async {
         let wanted = Wanted::Sensors([sensor.clone()].into());
-        let selection = Archive::open(&archive.archive)?.select(wanted, period.clone()).await?;
+        let selection = Archive::open(&archive.archive)?.select_with_homes(wanted, period.clone(), homes).await?;
         let selection = selection.with_later_losses().await;
         let (doubts, mut doubted) = (selection.doubts(&sensor), Vec::new());
         let (after, to) = doubts.lost_if_late.span().unwrap_or_default();

@@ -7,10 +7,12 @@
 //! without a time, and that is [given the same time again](redeliveries).
 //!
 //! A publisher cannot be told that its reading was rejected. So one that seems to come from the future waits in
-//! the spool until the root has confirmed that the depot's own clock is not slow.
+//! the spool until the root has confirmed that the depot's own clock is not slow. So does one of a sensor that restored roots have
+//! [forgotten](forgotten), until the fleet is applied again.
 
 mod broker;
 mod dead_letters;
+mod forgotten;
 mod framing;
 mod redeliveries;
 mod spool;
@@ -32,6 +34,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use self::broker::Connection;
 pub use self::broker::{Args, Broker};
 pub use self::dead_letters::{DeadLetters, Unusable};
+use self::forgotten::Forgotten;
 use self::framing::{Frame, MAX_PACKET};
 use self::redeliveries::Redeliveries;
 use self::spool::Spool;
@@ -44,6 +47,8 @@ const KEEP_ALIVE: Duration = Duration::from_secs(30);
 const RETRY: Duration = Duration::from_secs(1);
 /// Longer, since each attempt reads the whole spool while messages wait.
 const SPOOL_RETRY: Duration = Duration::from_secs(5);
+/// A broker that has sent no retained message for so long, while it was being acknowledged, has no more for a new filter.
+const RETAINED_WITHIN: Duration = Duration::from_secs(2);
 /// Messages that have already arrived share one sync, up to this many and about `MAX_PACKET` bytes.
 const MAX_GROUP: usize = 256;
 /// While it may not take messages, it reads this many bytes of them, so as to see whether the broker hangs up.
@@ -64,8 +69,9 @@ pub fn subscribe(
     data: &Path,
 ) -> std::io::Result<impl Future<Output = ()> + use<>> {
     let (spools, redeliveries) = (Spool::open_all(data)?, Redeliveries::open(data));
-    let (topics, unkept) = (broker.topics.clone(), Vec::new());
-    let store = Store { task: task.clone(), topics, dead_letters, spools, redeliveries, unkept, listed: None };
+    let (topics, unkept, forgotten) = (broker.topics.clone(), Vec::new(), Forgotten::open(broker.topics.clone(), data));
+    let store =
+        Store { task: task.clone(), topics, dead_letters, spools, redeliveries, forgotten, unkept, listed: None };
     let subscriptions = Subscriptions::new(broker.topics.clone(), data);
     Ok(keep_connected(broker, task, store, subscriptions))
 }
@@ -124,11 +130,11 @@ async fn session(
     subscriptions.reconnected(resumed);
     store.redeliveries.connected(resumed);
     takeovers.connected(Instant::now());
-    let (mut replies, mut spool_at) = (Vec::new(), Instant::now());
+    let (mut replies, mut spool_at, mut quiet_at) = (Vec::new(), Instant::now(), Instant::now() + RETAINED_WITHIN);
     // The acknowledgements of what is held, and its size.
     let (mut unsent, mut held_bytes) = (Vec::new(), 0);
     loop {
-        replies.extend(subscriptions.update(task.vocabulary()));
+        replies.extend(subscriptions.update(store.vocabulary().await));
         if let Some(save) = subscriptions.save()
             && let Err(error) = task.background.run(save).await
         {
@@ -143,6 +149,7 @@ async fn session(
         // It wakes now and then, to see whether the mappings have changed.
         let wake_at = ping_at.min(Instant::now() + RETRY / 2);
         let receiving = receive(&mut connection, subscriptions, &mut store.redeliveries, task);
+        let mut has_retained = false;
         if held_bytes >= MOST_HELD {
             drop(receiving);
             sleep_until(wake_at).await;
@@ -154,7 +161,8 @@ async fn session(
             held_bytes += messages.iter().map(|(message, _)| size_of::<Message>() + message.size()).sum::<usize>();
             // A retained message of a topic that the session had is a copy of one that it gets anyway. If it jumped the
             // queue, the older readings behind it would be rejected.
-            messages.retain(|(message, _)| !(message.retain && subscriptions.had(&message.topic)));
+            has_retained = messages.iter().any(|(message, _)| message.retain);
+            messages.retain(|(message, _)| !(message.retain && subscriptions.had(message)));
             held.extend((!messages.is_empty()).then_some(messages));
         }
         if takeovers.may_take(Instant::now(), task.metrics.connected.get() == 1) {
@@ -162,8 +170,15 @@ async fn session(
                 store.take(messages.clone()).await?;
                 held.pop_front();
             }
+            if has_retained || !subscriptions.is_granted() {
+                quiet_at = Instant::now() + RETAINED_WITHIN;
+            } else if Instant::now() >= quiet_at {
+                subscriptions.retained_are_taken();
+            }
             replies.append(&mut unsent);
             held_bytes = 0;
+        } else {
+            quiet_at = Instant::now() + RETAINED_WITHIN;
         }
         // If the session ended here, the broker would send again what has just been logged.
         if Instant::now() >= spool_at

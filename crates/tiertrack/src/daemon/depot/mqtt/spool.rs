@@ -1,4 +1,5 @@
-//! Readings that seem to come from the future, kept on disk until the depot can tell whose clock is wrong.
+//! Readings that seem to come from the future, kept on disk until the depot can tell whose clock is wrong. Those of sensors
+//! that restored roots have forgotten wait here too.
 //!
 //! If they stayed with the broker, one sensor with a fast clock would hold up all the others, and a broker drops what it has
 //! no room for. Each sensor's times must rise, so a spooled reading is handed back before any later one of its sensor is logged.
@@ -63,8 +64,8 @@ pub struct Spool {
     data: PathBuf,
     pub number: u64,
     bytes: usize,
-    /// By sensor, the time of its earliest reading here.
-    earliest: HashMap<String, Time>,
+    /// By sensor, the times of its earliest reading here and of the last to arrive.
+    times: HashMap<String, (Time, Time)>,
     /// Its files were damaged or unlike when it was opened.
     pub needs_mending: bool,
 }
@@ -112,7 +113,7 @@ impl Spool {
     }
 
     fn empty(data: &Path, number: u64) -> Spool {
-        Spool { data: data.to_owned(), number, bytes: 0, earliest: HashMap::new(), needs_mending: false }
+        Spool { data: data.to_owned(), number, bytes: 0, times: HashMap::new(), needs_mending: false }
     }
 
     fn open(data: &Path, number: u64) -> io::Result<Spool> {
@@ -134,19 +135,23 @@ impl Spool {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.earliest.is_empty()
+        self.times.is_empty()
     }
 
     pub fn is_full(&self) -> bool {
         self.bytes >= MOST_BYTES
     }
 
-    pub fn earliest(&self) -> Option<Time> {
-        self.earliest.values().copied().min()
+    pub fn earliest_but(&self, sensors: &BTreeSet<String>) -> Option<Time> {
+        self.times.iter().filter(|(sensor, _)| !sensors.contains(*sensor)).map(|(_, times)| times.0).min()
+    }
+
+    pub fn last_of(&self, sensor: &str) -> Option<Time> {
+        self.times.get(sensor).map(|times| times.1)
     }
 
     pub fn has_before(&self, sensor: &str, time: Time) -> bool {
-        self.earliest.get(sensor).is_some_and(|&earliest| earliest < time)
+        self.times.get(sensor).is_some_and(|&(earliest, _)| earliest < time)
     }
 
     pub fn read(&self) -> io::Result<(Vec<Spooled>, Option<Damage>)> {
@@ -196,8 +201,8 @@ impl Spool {
     fn note(&mut self, readings: &[Spooled]) {
         for reading in readings {
             self.bytes += reading.line().len();
-            let earliest = self.earliest.entry(reading.0.clone()).or_insert(reading.1);
-            *earliest = reading.1.min(*earliest);
+            let times = self.times.entry(reading.0.clone()).or_insert((reading.1, reading.1));
+            *times = (reading.1.min(times.0), reading.1);
         }
     }
 }

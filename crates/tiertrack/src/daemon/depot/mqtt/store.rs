@@ -1,14 +1,17 @@
 //! Puts each message somewhere safe before it is acknowledged: in the log, in the spool, or among the dead letters.
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::sync::Arc;
 
 use anyhow::Context;
 use rumqttc::{Publish, QoS};
 use tiertrack_log::MAX_BATCH;
-use tiertrack_mapping::{Route, includes, joined};
+use tiertrack_mapping::{Captures, Mapping, Route, includes, joined};
 use tiertrack_protocol::depot::Incoming;
+use tiertrack_protocol::timing::READING_AHEAD;
 use tiertrack_query::Time;
 
+use super::forgotten::Forgotten;
 use super::redeliveries::Redeliveries;
 use super::spool::{Damage, Spool, Spooled};
 use super::{DeadLetters, MAX_GROUP, Message, RETRY, SPOOL_RETRY, Unusable};
@@ -18,6 +21,8 @@ use crate::daemon::depot::vocabulary::Vocabulary;
 
 /// So many spooled readings share a sync, and hold up a report by only a few milliseconds.
 const SPOOLED_AT_ONCE: usize = 4096;
+/// The readings of forgotten sensors may fill so many parts of the spool, which is a gigabyte on disk.
+const MOST_WAITING_PARTS: usize = 32;
 
 pub struct Store {
     pub task: Handle,
@@ -29,17 +34,22 @@ pub struct Store {
     /// The part whose loss has been listed, until it has been written afresh.
     pub listed: Option<u64>,
     pub redeliveries: Redeliveries,
+    pub forgotten: Forgotten,
     /// Dead letters that the disk had no room for: the latest `MAX_GROUP`.
     pub unkept: Vec<Unusable>,
 }
 
 impl Store {
+    pub async fn vocabulary(&mut self) -> Arc<Vocabulary> {
+        self.forgotten.vocabulary(&self.task).await
+    }
+
     /// Logs the messages as one batch, and keeps as dead letters those that were neither logged nor spooled in full.
     pub async fn take(&mut self, mut messages: Vec<Message>) -> anyhow::Result<()> {
         let task = self.task.clone();
         // For each item of the batch, the message that it came in.
         let (mut batch, mut sources) = (Batch::default(), Vec::new());
-        let (vocabulary, mut malformed) = (task.vocabulary(), Vec::new());
+        let (vocabulary, mut malformed) = (self.vocabulary().await, Vec::new());
         for (source, (message, trouble)) in messages.iter_mut().enumerate() {
             let excerpt = || format!("{}: {}", parse::excerpt(&message.topic), parse::excerpt(&message.payload));
             // A filter that was refused is told of in an empty message.
@@ -47,6 +57,11 @@ impl Store {
             if !is_refusal && self.passes_over(message, &vocabulary) {
                 *trouble = None;
                 continue;
+            }
+            let topic = String::from_utf8_lossy(&message.topic);
+            if matches!(vocabulary.mappings.route(&topic), Route::Unmapped) && self.forgotten.was_for_a_mapping(&topic)
+            {
+                trouble.get_or_insert_with(|| "it was queued for a mapping that has since changed or gone".to_owned());
             }
             match trouble.take().map_or_else(|| read(message, &vocabulary).map_err(|bad| bad.to_string()), Err) {
                 Ok(items) if sources.len() + items.iter().len() > MAX_BATCH => {
@@ -67,10 +82,10 @@ impl Store {
         if !self.spools.iter().all(Spool::is_empty)
             || batch.iter().flatten().any(|reading| reading.time > task.log_time().min(task.date()))
         {
-            let spooled = self.take_early_readings(&mut batch, &mut early).await?;
-            let kept = sources.iter().enumerate().filter(|(index, _)| spooled.binary_search(index).is_err());
-            sources = kept.map(|(_, &source)| source).collect();
-            self.log_spooled_before(&batch).await?;
+            let limit = self.task.can_judge_to().await;
+            let indexes = self.early_readings(&batch, limit, &vocabulary)?;
+            early = take_out(&mut batch, &mut sources, &indexes);
+            self.log_spooled_before(&batch, limit, &vocabulary).await?;
         }
         for (message, trouble) in messages.iter_mut().filter(|_| self.redeliveries.reuses_ids) {
             if self.redeliveries.times_of(message).is_some() {
@@ -78,10 +93,21 @@ impl Store {
                 task.note_malformed(trouble.insert(why.to_owned()).clone(), parse::excerpt(&message.topic)).await;
             }
         }
-        let batch = self.date_for_good(batch, &sources, &messages).await?;
+        let mut batch = self.date_for_good(batch, &sources, &messages, &vocabulary).await?;
         self.redeliveries.taken(&messages);
+        let waiting = self.waiting_readings(&mut batch, &vocabulary).await;
+        early.extend(take_out(&mut batch, &mut sources, &waiting));
         if !sources.is_empty() || !batch.extras.is_empty() {
-            for (index, reason) in self.log(batch).await? {
+            let mut rejected = self.log(&batch).await?;
+            // The depot may have heard of a restore since these were read.
+            let newer = self.vocabulary().await;
+            if !Arc::ptr_eq(&newer, &vocabulary) {
+                let mut waiting = self.waiting_readings(&mut batch, &newer).await;
+                waiting.retain(|index| rejected.binary_search_by_key(index, |it| it.0).is_ok());
+                rejected.retain(|(index, _)| waiting.binary_search(index).is_err());
+                early.extend(take_out(&mut batch, &mut Vec::new(), &waiting));
+            }
+            for (index, reason) in rejected {
                 messages[sources[index]].1.get_or_insert(reason);
             }
         }
@@ -103,7 +129,6 @@ impl Store {
         match vocabulary.mappings.route(&topic) {
             Route::Mapped(..) => false,
             Route::Ignored => true,
-            // One that no filter brings any more was queued under an earlier one, and is read as it would have been.
             Route::Unmapped => {
                 let all = || joined(self.topics.iter().cloned().chain(vocabulary.mappings.filters()));
                 !brings_it(&self.topics) && brings_it(&all())
@@ -114,7 +139,7 @@ impl Store {
     /// Takes what a broker sends to nobody again: the messages at QoS 0. Those that came before them for the same sensors
     /// go in first, though they have not been acknowledged, since they would be too old when they came again.
     pub async fn take_unrepeated(&mut self, mut groups: VecDeque<Vec<Message>>) -> anyhow::Result<()> {
-        let (vocabulary, mut overtaken) = (self.task.vocabulary(), HashSet::new());
+        let (vocabulary, mut overtaken) = (self.vocabulary().await, HashSet::new());
         for messages in groups.iter_mut().rev() {
             messages.reverse();
             messages.retain(|(message, _)| {
@@ -138,6 +163,7 @@ impl Store {
         mut batch: Batch,
         sources: &[usize],
         messages: &[Message],
+        vocabulary: &Vocabulary,
     ) -> anyhow::Result<Batch> {
         let mut undated = BTreeMap::<usize, Vec<usize>>::new();
         for (index, &source) in sources.iter().enumerate() {
@@ -152,18 +178,21 @@ impl Store {
             let times = self.redeliveries.times_of(&messages[source].0).unwrap_or_default();
             indexes.iter().zip(times).for_each(|(&index, &time)| batch.fix_date(index, time));
         }
-        let mut batch = self.task.dated(batch).await?;
+        let last_times = self.last_waiting_times(&batch, vocabulary);
+        let mut batch = self.task.dated(batch, last_times).await?;
         for (source, indexes) in undated {
             let times = Vec::from_iter(indexes.iter().map(|&index| batch.time_of(index)));
-            indexes.iter().zip(&times).for_each(|(&index, &time)| batch.fix_date(index, time));
             self.redeliveries.note(&messages[source].0, times);
         }
+        // Those at QoS 0 too, or they would be dated after some that came behind them.
+        (0..sources.len()).for_each(|index| batch.fix_date(index, batch.time_of(index)));
         self.task.background.run(self.redeliveries.save()).await.context("cannot save the times of messages")?;
         Ok(batch)
     }
 
     /// Logs a batch, in parts if it is too wide for one. Returns the items that were rejected.
-    async fn log(&self, mut batch: Batch) -> anyhow::Result<Vec<(usize, String)>> {
+    async fn log(&self, batch: &Batch) -> anyhow::Result<Vec<(usize, String)>> {
+        let mut batch = batch.clone();
         batch.is_divisible = true;
         let (mut rejected, mut done) = (Vec::new(), 0);
         loop {
@@ -200,33 +229,51 @@ impl Store {
     pub async fn empty_spool_if_confirmed(&mut self) -> anyhow::Result<()> {
         self.keep_unusable(Vec::new()).await;
         self.log_spooled(|spool| spool.needs_mending, |_| false).await?;
-        if let Some(earliest) = self.spools.iter().filter_map(Spool::earliest).min() {
+        let waiting = &self.vocabulary().await.waiting;
+        if let Some(earliest) = self.spools.iter().filter_map(|spool| spool.earliest_but(waiting)).min() {
             // Each pass rewrites a part, so while the doubt lasts, readings leave it a minute's worth at a time.
             let limit = self.task.can_judge_to().await;
             if limit == Time::MAX || earliest <= self.task.date().min(limit) {
-                let has_some = |spool: &Spool| spool.earliest().is_some_and(|earliest| earliest <= limit);
-                self.log_spooled(has_some, |reading| reading.time <= limit).await?;
+                let has_some = |spool: &Spool| spool.earliest_but(waiting).is_some_and(|earliest| earliest <= limit);
+                self.log_spooled(has_some, |it| it.time <= limit && !waiting.contains(it.sensor)).await?;
             }
         }
         Ok(())
     }
 
-    /// Moves to `early` the readings that cannot be judged yet, and returns the indexes that they had. It fails if the spool is full.
-    async fn take_early_readings(&mut self, batch: &mut Batch, early: &mut Vec<Spooled>) -> anyhow::Result<Vec<usize>> {
-        let (vocabulary, mut indexes) = (self.task.vocabulary(), Vec::new());
-        batch.take_after(self.task.can_judge_to().await, |index, reading| {
-            let is_known = vocabulary.is_sensor(reading.sensor);
-            if is_known {
-                indexes.push(index);
-                early.push(Spooled::of(reading));
-            }
-            is_known
-        });
-        if let Some(full) = self.spools.last().filter(|spool| !early.is_empty() && spool.is_full()) {
+    /// The indexes of the readings that cannot be judged yet. It fails if the spool is full.
+    fn early_readings(&self, batch: &Batch, limit: Time, vocabulary: &Vocabulary) -> anyhow::Result<Vec<usize>> {
+        let is_early = |it: Incoming| it.time > limit && vocabulary.working.contains(it.sensor);
+        let mut indexes = indexes_of(batch, is_early);
+        indexes.retain(|&index| !batch.is_undated(index));
+        if let Some(full) = self.spools.last().filter(|spool| !indexes.is_empty() && spool.is_full()) {
             let why = "the disk is nearly full of readings that are ahead of the depot's clock, so messages stay with the broker";
             full.next().context(why)?;
         }
         Ok(indexes)
+    }
+
+    /// The indexes of the readings that are to wait for the fleet, which it dates. With no room for them there are none, so
+    /// that they are rejected and hold up no others.
+    async fn waiting_readings(&self, batch: &mut Batch, vocabulary: &Vocabulary) -> Vec<usize> {
+        let is_waiting = |it: &Incoming| vocabulary.waiting.contains(it.sensor);
+        let names = Vec::from_iter(batch.iter().flatten().filter(is_waiting).map(|it| it.sensor.to_owned()));
+        let is_last = |spool: &Spool| self.spools.len() >= MOST_WAITING_PARTS || spool.next().is_none();
+        if names.is_empty() || self.spools.last().is_some_and(|spool| spool.is_full() && is_last(spool)) {
+            return Vec::new();
+        }
+        self.task.note_waiting(names).await;
+        let last_times = self.last_waiting_times(batch, vocabulary);
+        batch.date(self.task.date(), |name| last_times.get(name).copied());
+        indexes_of(batch, |it| is_waiting(&it))
+    }
+
+    /// For the batch's sensors that wait, the time that a reading without one has to be dated after.
+    fn last_waiting_times(&self, batch: &Batch, vocabulary: &Vocabulary) -> HashMap<String, Time> {
+        let names = batch.iter().flatten().map(|it| it.sensor).filter(|name| vocabulary.waiting.contains(*name));
+        let last_of = |name| self.spools.iter().rev().find_map(|spool| spool.last_of(name));
+        let lasts = names.filter_map(|name| Some((name.to_owned(), last_of(name)?)));
+        lasts.filter(|&(_, time)| time < self.task.date() + READING_AHEAD).collect()
     }
 
     /// This comes after the rest of their batch is logged, which they would otherwise overtake if that failed. So it tries until it works.
@@ -245,12 +292,14 @@ impl Store {
     }
 
     /// Logs the spooled readings that this batch would make too old.
-    async fn log_spooled_before(&mut self, batch: &Batch) -> anyhow::Result<()> {
-        let mut newest = HashMap::new();
+    async fn log_spooled_before(&mut self, batch: &Batch, limit: Time, vocabulary: &Vocabulary) -> anyhow::Result<()> {
+        // Those that came in a burst without times were dated a little ahead.
+        let (mut newest, undated) = (HashMap::new(), limit.min(self.task.date() + READING_AHEAD).max(self.task.date()));
         for (index, reading) in batch.iter().enumerate().filter_map(|(index, item)| Some((index, item.ok()?))) {
-            let time = if batch.is_undated(index) { self.task.date() } else { reading.time };
+            let time = if batch.is_undated(index) { undated } else { reading.time };
             newest.entry(reading.sensor).and_modify(|newest| *newest = time.max(*newest)).or_insert(time);
         }
+        newest.retain(|sensor, _| !vocabulary.waiting.contains(*sensor));
         let has_some = |spool: &Spool| newest.iter().any(|(sensor, &time)| spool.has_before(sensor, time));
         self.log_spooled(has_some, |reading| newest.get(reading.sensor).is_some_and(|&time| reading.time < time)).await
     }
@@ -276,18 +325,25 @@ impl Store {
         if let Some(damage) = damage {
             self.note_spool_damage(self.spools[part].number, damage).await?;
         }
-        let (due, rest): (Vec<_>, Vec<_>) = all.into_iter().partition(|it| is_due(it.reading()));
+        let (due, mut rest): (Vec<_>, Vec<_>) = all.into_iter().partition(|it| is_due(it.reading()));
+        let mut again = Vec::new();
         for readings in due.chunks(SPOOLED_AT_ONCE) {
             let mut batch = Batch::default();
             readings.iter().try_for_each(|it| batch.push(Ok(it.reading())))?;
+            let mut rejected = self.log(&batch).await?;
+            // The depot may have heard of a restore meanwhile.
+            let waiting = &self.vocabulary().await.waiting;
+            let waits = |it: &mut (usize, String)| waiting.contains(readings[it.0].reading().sensor);
+            again.extend(rejected.extract_if(.., waits).map(|(index, _)| readings[index].clone()));
             let describe = |(index, reason): (usize, String)| {
                 let Incoming { sensor, time, value } = readings[index].reading();
                 let payload = serde_json::json!({"sensor": sensor, "time": time, "value": value as f64 / 1000.0});
                 Unusable::new(self.task.log_time(), b"", payload.to_string().as_bytes(), &reason)
             };
-            let unusable = self.log(batch).await?.into_iter().map(describe).collect();
+            let unusable = rejected.into_iter().map(describe).collect();
             self.keep_unusable(unusable).await;
         }
+        rest.splice(..0, again);
         let spool = self.spools[part].clone();
         self.spools[part] =
             self.task.background.run(move || spool.with_only(&rest)).await.context("cannot write the spool")?;
@@ -312,12 +368,47 @@ impl Store {
     }
 }
 
+fn indexes_of(batch: &Batch, is_wanted: impl Fn(Incoming) -> bool) -> Vec<usize> {
+    batch.iter().enumerate().filter(|(_, item)| item.is_ok_and(&is_wanted)).map(|(index, _)| index).collect()
+}
+
+/// Takes the readings at these indexes, which are in order, out of a batch and the list of its items' messages.
+fn take_out(batch: &mut Batch, sources: &mut Vec<usize>, indexes: &[usize]) -> Vec<Spooled> {
+    let is_taken = |index: usize| indexes.binary_search(&index).is_ok();
+    let taken = batch.iter().enumerate().filter(|it| is_taken(it.0)).flat_map(|it| it.1).map(Spooled::of).collect();
+    batch.remove(indexes);
+    *sources = sources.iter().enumerate().filter(|it| !is_taken(it.0)).map(|it| *it.1).collect();
+    taken
+}
+
+/// The mapping from before a restore may find sensors that the backup's does not.
+fn read_mapped(
+    mapping: &Mapping,
+    captures: &Captures,
+    message: &Publish,
+    vocabulary: &Vocabulary,
+) -> Result<Batch, BadBody> {
+    let (topic, is_sensor) = (String::from_utf8_lossy(&message.topic), |name: &str| vocabulary.is_sensor(name));
+    let own = parse::mapped(mapping, captures, &message.payload, &is_sensor);
+    let Route::Mapped(mapping, captures) = vocabulary.former_mappings.route(&topic) else { return own };
+    let Ok(former) = parse::mapped(mapping, &captures, &message.payload, &is_sensor) else { return own };
+    let Ok(mut batch) = own else { return Ok(former) };
+    let is_waiting = |reading: Incoming| vocabulary.waiting.contains(reading.sensor);
+    batch.remove(&indexes_of(&batch, is_waiting));
+    for (index, reading) in former.iter().enumerate().filter_map(|(index, item)| Some((index, item.ok()?))) {
+        if is_waiting(reading) {
+            batch.push_from(&former, index, reading)?;
+        }
+    }
+    Ok(batch)
+}
+
 /// Reads a message with the mapping for its topic, or else as a depot's own JSON.
 fn read(message: &Publish, vocabulary: &Vocabulary) -> Result<Batch, BadBody> {
     let topic = String::from_utf8_lossy(&message.topic);
     match vocabulary.mappings.route(&topic) {
         Route::Mapped(mapping, captures) => {
-            let batch = parse::mapped(mapping, &captures, &message.payload, &|name| vocabulary.is_sensor(name))?;
+            let batch = read_mapped(mapping, &captures, message, vocabulary)?;
             // A retained message may be years old, so it must not be dated now.
             let is_of_unknown_age = message.retain && (0..batch.iter().len()).any(|index| batch.is_undated(index));
             Ok(if is_of_unknown_age { Batch::default() } else { batch })

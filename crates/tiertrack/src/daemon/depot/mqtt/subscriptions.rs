@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use anyhow::ensure;
-use rumqttc::{Packet, QoS, SubAck, Subscribe, SubscribeFilter, SubscribeReasonCode, Unsubscribe};
+use rumqttc::{Packet, Publish, QoS, SubAck, Subscribe, SubscribeFilter, SubscribeReasonCode, Unsubscribe};
+use serde::{Deserialize, Serialize};
 use tiertrack_mapping::{includes, joined, without_overlap};
 
 use crate::daemon::depot::vocabulary::Vocabulary;
@@ -22,10 +23,13 @@ pub struct Subscriptions {
     /// Dropped, and not yet acknowledged as such.
     dropped: Vec<String>,
     path: PathBuf,
-    /// All that the broker may have, as that file lists them.
-    saved: Vec<String>,
+    saved: Saved,
     /// Those that the session had before the last request.
     had: Vec<String>,
+    /// New ones whose retained messages may not all have been taken yet, and those of them that are from an earlier connection.
+    unread: Vec<String>,
+    interrupted: Vec<String>,
+    is_granted: bool,
     /// The broker began a new session for this connection, and has not been asked for anything yet.
     is_new_session: bool,
     /// On this connection the broker has refused these, each of which stood for others. Those are asked for by themselves.
@@ -34,14 +38,21 @@ pub struct Subscriptions {
     are_replaced: bool,
 }
 
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Saved {
+    /// All that the broker may have.
+    all: Vec<String>,
+    unread: Vec<String>,
+}
+
 impl Subscriptions {
     pub fn new(own: Vec<String>, data: &Path) -> Subscriptions {
         let path = data.join("mqtt-filters");
         let read = |file: Vec<u8>| serde_json::from_slice(&file).ok();
-        let mut saved: Vec<String> = fs::read(&path).ok().and_then(read).unwrap_or_default();
-        saved.retain(|filter| rumqttc::valid_filter(filter) && !filter.contains(char::is_control));
+        let mut saved: Saved = fs::read(&path).ok().and_then(read).unwrap_or_default();
+        saved.all.retain(|filter| rumqttc::valid_filter(filter) && !filter.contains(char::is_control));
         let (vocabulary, asked, last_id, had, is_new_session, too_wide, are_replaced) = Default::default();
-        let dropped = saved.clone();
+        let Saved { all: dropped, unread } = saved.clone();
         Subscriptions {
             own,
             vocabulary,
@@ -51,6 +62,9 @@ impl Subscriptions {
             path,
             saved,
             had,
+            unread,
+            interrupted: Vec::new(),
+            is_granted: false,
             is_new_session,
             too_wide,
             are_replaced,
@@ -59,10 +73,10 @@ impl Subscriptions {
 
     /// The work of saving them, for another thread, if they have changed. It comes before the broker is asked.
     pub fn save(&mut self) -> Option<impl FnOnce() -> io::Result<()> + use<>> {
-        if self.asked.iter().chain(&self.dropped).eq(&self.saved) {
+        if self.asked.iter().chain(&self.dropped).eq(&self.saved.all) && self.unread == self.saved.unread {
             return None;
         }
-        self.saved = [&self.asked[..], &self.dropped[..]].concat();
+        self.saved = Saved { all: [&self.asked[..], &self.dropped[..]].concat(), unread: self.unread.clone() };
         let (path, json) = (self.path.clone(), serde_json::json!(self.saved).to_string());
         Some(move || files::replace(&path, json, Readers::Everyone))
     }
@@ -70,11 +84,23 @@ impl Subscriptions {
     pub fn reconnected(&mut self, is_resumed: bool) {
         (self.vocabulary, self.is_new_session, self.too_wide, self.are_replaced) =
             (None, !is_resumed, Vec::new(), false);
+        self.interrupted = self.unread.clone();
     }
 
-    /// Whether the session was being sent this topic before it was last asked for.
-    pub fn had(&self, topic: &[u8]) -> bool {
-        self.had.iter().any(|filter| includes(filter, &String::from_utf8_lossy(topic)))
+    /// Whether the last request has been answered.
+    pub fn is_granted(&self) -> bool {
+        self.is_granted
+    }
+
+    pub fn retained_are_taken(&mut self) {
+        (self.unread, self.interrupted) = Default::default();
+    }
+
+    /// Whether the session was being sent this retained message's topic before it was last asked for, and has had its own copy.
+    /// One at QoS 0 cannot be the one that was owed, and would come ahead of the queue.
+    pub fn had(&self, message: &Publish) -> bool {
+        let topic = String::from_utf8_lossy(&message.topic);
+        is_within(&self.had, &topic) && (message.qos == QoS::AtMostOnce || !is_within(&self.interrupted, &topic))
     }
 
     /// The requests that bring the broker into line with the mappings.
@@ -86,15 +112,19 @@ impl Subscriptions {
             return Vec::new();
         }
         let wanted = self.own.iter().cloned().chain(vocabulary.mappings.filters());
-        let wanted = wanted.filter(|filter| !self.too_wide.contains(filter));
-        let wanted = if self.too_wide.is_empty() { joined(wanted) } else { without_overlap(wanted) };
+        let parts = without_overlap(wanted.filter(|filter| !self.too_wide.contains(filter)));
+        let wanted = if self.too_wide.is_empty() { joined(parts.clone()) } else { parts.clone() };
         if self.vocabulary.replace(vocabulary).is_some() && wanted == self.asked {
             return Vec::new();
         }
         self.dropped.append(&mut self.asked);
-        // A session of which there is no record may have had them all.
-        let had = if self.dropped.is_empty() { &wanted } else { &self.dropped };
-        self.had = if std::mem::take(&mut self.is_new_session) { Vec::new() } else { had.clone() };
+        // A session of which there is no record may have had them all, and release 0.2.0 joined none.
+        if self.dropped.is_empty() && !self.is_new_session {
+            self.dropped = [&parts[..], &wanted].concat();
+        }
+        self.had = if std::mem::take(&mut self.is_new_session) { Vec::new() } else { self.dropped.clone() };
+        let new = wanted.iter().filter(|filter| !is_within(&self.had, filter));
+        (self.unread, self.is_granted) = (without_overlap(new.chain(&self.unread).cloned()), false);
         self.dropped.retain(|filter| !wanted.contains(filter));
         (self.asked, self.last_id) = (wanted, self.last_id % 30_000 + 3);
         let filters = self.asked.iter().map(|filter| SubscribeFilter::new(filter.clone(), QoS::AtLeastOnce)).collect();
@@ -116,6 +146,7 @@ impl Subscriptions {
             return Ok(refused);
         }
         let mut is_settled = true;
+        self.is_granted = true;
         for (filter, code) in self.asked.iter().zip(&reply.return_codes) {
             let (is_mapped, is_refused) = (mapped.contains(filter), *code == SubscribeReasonCode::Failure);
             if *code == SubscribeReasonCode::Success(QoS::AtLeastOnce) || is_mapped && !is_refused {
@@ -158,12 +189,38 @@ mod tests {
         requests.into_iter().flat_map(describe).collect()
     }
 
+    /// Has the broker grant the one filter that was asked for, and returns what is asked next.
+    fn grant(subscriptions: &mut Subscriptions, vocabulary: &Arc<Vocabulary>) -> Vec<String> {
+        let return_codes = vec![SubscribeReasonCode::Success(QoS::AtLeastOnce)];
+        subscriptions.granted(&SubAck { pkid: subscriptions.last_id, return_codes }).unwrap();
+        words(subscriptions.update(vocabulary.clone()))
+    }
+
+    #[test]
+    fn the_filters_of_a_session_that_has_no_record_are_dropped_for_the_one_that_joins_them() {
+        let (dir, vocabulary) = (tempfile::tempdir().unwrap(), Arc::<Vocabulary>::default());
+        let mut subscriptions = Subscriptions::new(vec!["site/+/door".into(), "site/dock/+".into()], dir.path());
+        subscriptions.reconnected(true);
+        assert_eq!(words(subscriptions.update(vocabulary.clone())), ["ask site/+/+"]);
+        assert_eq!(grant(&mut subscriptions, &vocabulary), ["drop site/+/door", "drop site/dock/+"]);
+    }
+
+    #[test]
+    #[should_panic(expected = "the broker has both for a round trip")]
+    fn known_issue_a_filter_and_the_one_that_replaces_it_overlap_for_a_round_trip() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut subscriptions = Subscriptions::new(vec!["site/+/door".into()], dir.path());
+        subscriptions.update(Arc::default());
+        let text = r#"["m", {"topic": "site/dock/+what", "values": [{"path": "", "sensor": "{what}"}]}]"#;
+        let wider = Vocabulary { mappings: Mappings::load([text]).0, ..Vocabulary::default() };
+        let requests = words(subscriptions.update(wider.into()));
+        assert!(requests.contains(&"drop site/+/door".to_owned()), "the broker has both for a round trip");
+    }
+
     #[test]
     fn a_filter_is_dropped_for_a_wider_one_only_once_that_is_granted() {
-        let mut wide = Vocabulary::default();
         let text = r##"["m", {"topic": "#device/state", "values": [{"path": "", "sensor": "{device}"}]}]"##;
-        wide.mappings = Mappings::load([text]).0;
-        let wide = Arc::new(wide);
+        let wide = Arc::new(Vocabulary { mappings: Mappings::load([text]).0, ..Vocabulary::default() });
         let granted = SubscribeReasonCode::Success(QoS::AtLeastOnce);
         for (code, next) in [(granted, "drop readings/#"), (SubscribeReasonCode::Failure, "ask readings/#")] {
             let dir = tempfile::tempdir().unwrap();

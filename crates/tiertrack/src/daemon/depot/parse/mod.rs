@@ -18,6 +18,7 @@ pub use mapped::mapped;
 use tiertrack_log::MAX_BATCH;
 use tiertrack_mapping::{BadReading, Unusable};
 use tiertrack_protocol::depot::{Incoming, Malformed};
+use tiertrack_protocol::timing::READING_AHEAD;
 use tiertrack_query::{MAX_NAME, Time};
 
 /// A batch remembers the names of this many fields that are not sensors.
@@ -144,15 +145,15 @@ impl Batch {
         Ok(())
     }
 
-    /// Drops the readings that are dated later than `time` and that `take` takes. It is told each one's index.
-    pub fn take_after(&mut self, time: Time, mut take: impl FnMut(usize, Incoming) -> bool) {
-        let mut indexes = 0..;
-        self.items.retain(|item| match (indexes.next(), item) {
-            (Some(index), Ok(item)) if item.time > time && !item.is_undated => {
-                !take(index, Incoming { sensor: &self.names[item.sensor.clone()], time: item.time, value: item.value })
-            }
-            _ => true,
-        });
+    /// Drops the items at these indexes, which are in order and are all readings.
+    pub fn remove(&mut self, indexes: &[usize]) {
+        let mut index = 0..;
+        self.items.retain(|_| index.next().is_some_and(|index| indexes.binary_search(&index).is_err()));
+    }
+
+    /// Adds one of another batch's readings.
+    pub fn push_from(&mut self, other: &Batch, index: usize, reading: Incoming) -> Result<(), BadBody> {
+        self.push(Ok(reading)).map(|()| self.mark_last(other.is_undated(index)))
     }
 
     /// What is left without the first `count` items.
@@ -169,11 +170,15 @@ impl Batch {
     /// Gives the time `now` to each reading that came without one. A broker hands over its backlog in a burst, so where
     /// that would not be after the sensor's reading before, it is one millisecond after that instead.
     pub fn date(&mut self, now: Time, last_logged: impl Fn(&str) -> Option<Time>) {
+        if !self.items.iter().flatten().any(|item| item.is_undated) {
+            return;
+        }
         let mut lasts = HashMap::new();
-        for item in self.items.iter_mut().flatten().filter(|item| item.is_undated) {
+        let may_be_logged = |item: &Item| item.is_undated || item.time < now + READING_AHEAD;
+        for item in self.items.iter_mut().flatten().filter(|item| may_be_logged(item)) {
             let name = &self.names[item.sensor.clone()];
             let last = lasts.entry(name).or_insert_with(|| last_logged(name).unwrap_or(0));
-            item.time = if item.is_fixed { item.time } else { now.max(*last + 1) };
+            item.time = if item.is_fixed || !item.is_undated { item.time } else { now.max(*last + 1) };
             *last = item.time.max(*last);
         }
     }
@@ -202,6 +207,19 @@ mod tests {
 
     pub fn items(batch: &Batch) -> Vec<Result<(&str, Time, i64), Flaw>> {
         batch.iter().map(|item| item.map(|reading| (reading.sensor, reading.time, reading.value))).collect()
+    }
+
+    #[test]
+    fn a_reading_without_a_time_is_dated_after_one_just_before_it_whose_clock_is_a_little_fast() {
+        for (ahead, dated) in [(2000, 3001), (3_600_000, 1000)] {
+            let mut batch = Batch::default();
+            for time in [1000 + ahead, 0] {
+                batch.push(Ok(Incoming { sensor: "t1", time, value: 4 })).unwrap();
+            }
+            batch.mark_last(true);
+            batch.date(1000, |_| None);
+            assert_eq!([batch.time_of(0), batch.time_of(1)], [1000 + ahead, dated]);
+        }
     }
 
     const NEARLY_VALID: &str =

@@ -23,7 +23,7 @@ use tiertrack_query::{Millis, Time};
 
 use self::figures::{Figures, longest_wait, usual_wait};
 use self::subject::{Sensor, Subject};
-use super::{ArchiveArgs, Period, block_on};
+use super::{ArchiveArgs, Period, block_on, homes};
 use crate::cli::operator::text::spinner;
 use crate::cli::operator::{ClientArgs, escape};
 use crate::client::Client;
@@ -100,9 +100,10 @@ pub fn run(Args { subject, archive, period, gap, output, client }: Args) -> anyh
     let (root, made_at) = (client.connect_if_named()?, clock::now().wall.to_time());
     let asked = Period { to: period.to.or(Some(made_at)), ..period }.range()?;
     let gap = gap.map(|gap| gap.as_millis() as Millis);
+    let homes = homes(root.as_ref(), subject.sensors_without_fleet());
     let waiting = spinner("Reading the archive");
     let mut report = block_on(async {
-        let (selection, sensors) = subject.select(&Archive::open(&archive.archive)?, asked.clone(), gap).await?;
+        let (selection, sensors) = subject.select(&Archive::open(&archive.archive)?, asked.clone(), gap, homes).await?;
         let selection = selection.with_later_losses().await;
         let start = period.from.or(selection.first_time());
         let period = start.context("the archive has no such readings; give --from to report that as a gap")?..asked.end;

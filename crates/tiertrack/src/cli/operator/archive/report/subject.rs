@@ -55,12 +55,18 @@ impl Sensor {
 }
 
 impl Subject {
+    /// Those that are named, if there is no fleet to say where they are.
+    pub fn sensors_without_fleet(&self) -> &[String] {
+        if self.fleet.is_none() { &self.sensors } else { &[] }
+    }
+
     /// The readings, with any that may still stand as the period starts, and every sensor that should have some.
     pub async fn select(
         &self,
         archive: &Archive,
         period: Range<Time>,
         gap: Option<Millis>,
+        mut homes: BTreeMap<String, String>,
     ) -> anyhow::Result<(Selection, Vec<Sensor>)> {
         let fleet = self.fleet.as_deref().map(tiertrack_query::load).transpose()?.map(|loaded| sensors_of(&loaded.0));
         let known = |name: &str| fleet.as_ref().and_then(|fleet| fleet.get(name));
@@ -76,8 +82,8 @@ impl Subject {
         let wanted = self.depot.clone().map_or_else(|| Wanted::Sensors(names.clone()), Wanted::Depot);
         let slowest = names.iter().filter_map(|name| known(name)?.period).fold(SLOWEST, Millis::max);
         let start = (period.start - gap.unwrap_or(longest_wait(Some(slowest)))).max(0);
-        let homes = names.iter().filter_map(|name| Some((name.clone(), known(name)?.labels.get("depot")?.clone())));
-        let selection = archive.select_with_homes(wanted, start..period.end, homes.collect()).await?;
+        homes.extend(names.iter().filter_map(|name| Some((name.clone(), known(name)?.labels.get("depot")?.clone()))));
+        let selection = archive.select_with_homes(wanted, start..period.end, homes).await?;
         // A depot may have had sensors that have since left it.
         let is_meant = |name: &&str| self.labels.is_empty() || known(name).is_some_and(has_labels);
         names.extend(selection.sensors().filter(is_meant).map(String::from));
