@@ -4,8 +4,15 @@
 
 **Cause.** An id has the catalog's numbers for its depot, sensor and rule. Restored roots give those out again, in the order in which they are told.
 
-**Still open.** The roots cannot learn the old order before the depot connects. Ids could be made of names instead. But those that have been given must not change, and restored roots
-cannot tell which kind an excursion had before. So only what is added under this release could have the new kind, and a rule's name would need a digest of its terms beside it, since
-a run that outlasts a change of rule is listed under both. That was not built.
+**Fix.** For a sensor that came after the founding, and after the upgrade from 0.2.0, the id has a digest of its name and its depot's in place of their numbers. Any backup of this release knows which sensors
+those are. The others are in every such backup, and keep their numbers, so no id that has been given changes.
 
-**Test.** `known_issue_an_excursion_of_a_sensor_that_is_added_again_after_a_restore_can_have_another_id`.
+**Tests.** `an_excursion_of_a_sensor_that_is_added_again_after_a_restore_keeps_its_id` and `the_ids_that_the_last_release_gave_stay_as_they_are`.
+
+**Cost.** Ids have two forms. The snapshot has one more number. A request that has ids of the new form costs a digest of each later sensor's name.
+
+**What is left.**
+
+- A rule is still named by its number. Its name would not do, since a run that outlasts a change of rule is listed under both, and restored roots cannot know how many changes there were.
+  `known_issue_an_excursion_under_a_rule_that_is_put_again_after_a_restore_can_have_another_id` shows it.
+- An id that 0.2.0 gave changes if a backup from before its sensor is restored, and roots that start anew give new ones. By reading, so may one of a first sensor that was relabelled and back since the backup.

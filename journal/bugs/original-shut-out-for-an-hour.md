@@ -5,9 +5,13 @@ The depot stayed refused, answered 503, and its readings did not count.
 
 **Cause.** A process that is refused while another reports is kept out for an hour, unless it may be the original. That was granted only to the very process that had lost its place, or if the holder had logged nothing.
 
-**Fix.** It is also granted if the holder took over after a silence, and either the refused process had been running out of reach, or the holder's disk caused a reset in the day before it asked.
+**Fix.** It is also granted if the holder took over after a silence and the refused process had been running out of reach, or if the holder's disk caused a reset in the day before it asked.
 
-**Test.** `a_depot_that_restarted_gets_its_place_back_from_a_copy_that_took_over_and_was_sent_readings`.
+**It came back.** A review of the fix and the check of the promises both found that a later change had undone it. That took any running process for a true copy once the holder had covered readings of its own. Such a report is now
+weighed as one that confirms in is. The review also found that a spare which started within 10 s of the depot's stop kept it out in spite of a reset, since a silence was needed then too.
+
+**Tests.** `a_depot_that_restarted_gets_its_place_back_from_a_copy_that_took_over_and_was_sent_readings` and
+`a_depot_gets_its_place_back_from_a_spare_that_started_at_once_and_caused_a_reset`.
 
 **Cost.** A true copy that turns up in those ways takes the place if the depot is silent for 10 s. That costs a reset.
 

@@ -48,6 +48,9 @@ pub struct Source {
     /// The first covered time after that. It is only for the alarms.
     #[serde(skip)]
     pub resumed_at: Option<i64>,
+    /// That reset was only its return to the fleet. Likewise.
+    #[serde(skip)]
+    pub was_brought_back: bool,
     /// The first and last log time of each stretch of readings that was damaged or trimmed before it could be covered. No
     /// answer includes them.
     #[serde(default)]

@@ -524,7 +524,7 @@ pub struct MemberReport {
     /// What has happened between the cursor that the root holds and this one.
     pub excursions: Vec<ExcursionEvent>,
     pub silent: Vec<(SensorNo, Option<Silence>)>,
-    /// If the cursor has not moved, there are none unless the depot is being parked.
+    /// If the cursor has not moved, there are none unless the depot is being parked. `None` if it or its hub is of release 0.2.0.
     #[serde(with = "tiertrack_query::format::added")]
     pub lasts: Option<LastChanges>,
     /// The last so many readings that count since the cursor that the root holds.

@@ -57,6 +57,8 @@ pub(crate) struct Chronicle {
     marks: Vec<(Mark, Time)>,
     tally: Option<Arc<Tally>>,
     harm: Harm,
+    /// The start of the last range that release 0.2.0 listed, which did not say whether that left its marks short.
+    may_be_short_at: Option<Time>,
 }
 
 impl Past {
@@ -98,6 +100,13 @@ impl Era {
 }
 
 impl Chronicle {
+    /// Takes a cursor's ranges for ones that release 0.2.0 listed, unless [`Chronicle::cursor_moved`] has had them.
+    pub fn note_older_losses(&mut self, cursor: Cursor) {
+        let starts = cursor.losses.ranges().map(|range| range.0);
+        let unseen = starts.filter(|&time| time > cursor.floor.logged_at && self.harm.spares(time - 1, time));
+        self.may_be_short_at = self.may_be_short_at.max(unseen.max());
+    }
+
     pub fn cursor_moved(&mut self, cursor: Cursor, boot_ends: &[Mark]) {
         self.harm.note(cursor);
         for mark in boot_ends.iter().copied().chain(cursor.losses.start).chain(cursor.mark) {
@@ -137,7 +146,9 @@ impl Chronicle {
     }
 
     pub fn end_era(&mut self, cursor: Cursor, lasts: &Lasts) {
+        self.note_older_losses(cursor);
         self.cursor_moved(cursor, &[]);
+        let short_at = cursor.losses.short_at.max(self.may_be_short_at.take());
         let (eras, marks) = (&mut self.past.0, std::mem::take(&mut self.marks));
         let start = self.start.filter(|start| start.0 == cursor.floor);
         let tally = self.tally.take().map(|tally| Arc::unwrap_or_clone(tally).ending_at(cursor).into());
@@ -150,7 +161,7 @@ impl Chronicle {
                 floor: cursor.floor,
                 is_settled: cursor.losses.is_settled,
                 revived_after: cursor.losses.revived_after,
-                short_at: cursor.losses.short_at,
+                short_at,
                 version: cursor.version,
                 end: cursor.time,
                 archived_to: cursor.archival.to,

@@ -31,7 +31,8 @@ pub struct ReportedMark {
     pub archived: (Time, Time),
 }
 
-/// One for each of the last boots, oldest first.
+/// One for each of the last boots, oldest first. A boot that has outlasted a restore also keeps its last from before that, since
+/// the restored roots may never hear of the later one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reported(pub Vec<ReportedMark>);
 
@@ -50,7 +51,9 @@ impl Reported {
     fn merge(&mut self, marks: impl IntoIterator<Item = ReportedMark>) {
         for new in marks {
             if self.0.iter().all(|known| known.mark.boot != new.mark.boot || known.mark.count < new.mark.count) {
-                self.0.retain(|known| known.mark.boot != new.mark.boot);
+                let is_earlier = |it: &&ReportedMark| it.mark.boot == new.mark.boot && it.restore_id != new.restore_id;
+                let earlier = self.0.iter().rfind(is_earlier).copied();
+                self.0.retain(|known| known.mark.boot != new.mark.boot || Some(*known) == earlier);
                 self.0.push(new);
             }
             self.0.drain(..self.0.len().saturating_sub(MOST_MARKS));
@@ -88,5 +91,24 @@ impl Memory {
         let mut reported = Reported::default();
         reported.merge(marks);
         (!reported.0.is_empty()).then_some(reported)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The depot may die before its hub has passed that on, and an image goes by the marks of earlier roots alone.
+    #[test]
+    fn a_report_that_is_meant_for_restored_roots_does_not_hide_what_the_earlier_ones_covered() {
+        let mut memory = Memory::default();
+        let mut report = |count, restore_id| {
+            let cursor = Cursor { time: count as Time, mark: Some(Mark { count, boot: 7 }), ..Cursor::START };
+            memory.note("d", 7, cursor, restore_id);
+            Vec::from_iter(memory.for_process("d", 8).unwrap().0.iter().map(|it| (it.mark.count, it.restore_id)))
+        };
+        assert_eq!([30, 40].map(|count| report(count, 1)), [[(30, 1)], [(40, 1)]]);
+        assert_eq!([42, 44].map(|count| report(count, 2)), [[(40, 1), (42, 2)], [(40, 1), (44, 2)]]);
+        assert_eq!(report(50, 3), [(44, 2), (50, 3)]);
     }
 }

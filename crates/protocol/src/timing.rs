@@ -16,6 +16,8 @@
 //!  | depots report | hub reports ... silence ... | root moves the hub's depots | they are current again
 //! ```
 
+use tiertrack_query::Millis;
+
 use crate::Tuning;
 use crate::clock::LogClock;
 use crate::time::Duration;
@@ -322,6 +324,11 @@ pub(crate) const FACTS_GAP: Duration = secs(15);
 pub(crate) const FACTS_WITHOUT_SPARE: Duration = secs(20);
 /// After this long, a depot's next handshake is reported even if it shows nothing new.
 pub(crate) const FACTS_REFRESH: Duration = hours(1);
+
+// ---- Alarms ----
+
+/// A loss cannot be undone, so its alarm stands until every shift has seen it.
+pub const LOSS_STANDS_FOR: Millis = 86_400_000;
 
 // ---- Alerts for excursions ----
 

@@ -277,7 +277,7 @@ impl Excursions {
             for (id, excursion) in record.newest_first(None, false).filter(|(id, _)| id.depot as usize == depot) {
                 let of_rule = listed.get_mut(id.rule as usize).context("an excursion is of no rule")?;
                 of_rule.insert((id.sensor.into(), id.start), excursion);
-                ensure!(record.rule(id.rule).name == self.rulings[id.rule as usize].name, "a rule is misnamed: {id}");
+                ensure!(record.rule(id.rule).name == self.rulings[id.rule as usize].name, "a rule is misnamed: {id:?}");
             }
             for ((ruling, listed), id) in self.rulings.iter_mut().zip(listed).zip(0..) {
                 ruling.trails.resize_with(depots, Trail::default);

@@ -217,9 +217,13 @@ impl Archiver {
             None => numbering.at_root(sensor),
         };
         for (floor, held_to) in history.held(cursor.floor) {
-            let mut eras = history.settlement(cursor.floor).into_iter().flat_map(|it| &it.eras);
-            let unclear_to = eras.find(|era| era.floor == floor).and_then(|era| era.unclear_to);
-            let (from, counts) = (after.max(unclear_to.unwrap_or(floor.logged_at)), history.counting_floor(floor));
+            let settlement = history.settlement(cursor.floor);
+            let unclear_to = settlement.and_then(|it| it.eras.iter().find(|era| era.floor == floor)?.unclear_to);
+            let (from, counts) = (after.max(floor.logged_at), history.counting_floor(floor));
+            let is_named = |it: Reading| settlement.is_some_and(|by| by.named.holding(it.sensor, it.time).is_some());
+            let has_counted = |logged_at, it: Reading| {
+                counts.admits(logged_at, it.time) && (Some(logged_at) > unclear_to || is_named(it))
+            };
             if from >= to.min(held_to) {
                 continue;
             }
@@ -229,7 +233,7 @@ impl Archiver {
                     to = last;
                     return ControlFlow::Break(());
                 }
-                for reading in batch.iter().map(|it| it.reading).filter(|it| counts.admits(logged_at, it.time)) {
+                for reading in batch.iter().map(|it| it.reading).filter(|&it| has_counted(logged_at, it)) {
                     // A hub can name only the sensors that the root knows.
                     if let Some(key) = key_of(reading.sensor) {
                         series.entry(key.into()).or_default().push(Point { time: reading.time, value: reading.value });

@@ -26,6 +26,7 @@ use super::counting_history::CountingHistory;
 use super::elsewhere::{Evidence, Stretches};
 use super::numbering::Numbering;
 use super::{resent, revival};
+use crate::tally::check;
 use crate::{Era, LostRange, Tally, Trail};
 
 /// No cursor can fall inside one log time, so what is logged again is spread over several. Each takes about this many readings,
@@ -48,6 +49,8 @@ pub struct Settlement {
     pub(super) elsewhere: Stretches,
     /// More that have counted. Only the archive goes by these, since an image of this disk could not find them again.
     pub(super) resent: Stretches,
+    /// Those that a tally shows to have counted, where it is [unclear](Held::unclear_to) otherwise.
+    pub(super) named: Stretches,
     /// Nothing that was logged by this time counts again.
     pub(super) after: Time,
     /// The log times that are listed for the readings in doubt.
@@ -98,7 +101,7 @@ impl Settlement {
         let mut floors = vec![-1; numbering.layout.sensors.len()];
         let mut evidence = vec![Vec::new(); floors.len()];
         let (mut shared_to, mut held, mut may_know_more) = (-1, Vec::new(), false);
-        let mut last_shared = None;
+        let (mut last_shared, mut named) = (None, Stretches::default());
         for (place, era) in eras.iter().enumerate() {
             let shared = search.shared(era)?;
             let whole = shared.as_ref().is_some_and(|it| it.is_whole);
@@ -134,6 +137,9 @@ impl Settlement {
             let damaged = era.harm.damaged().filter(|range| (floor.logged_at..=end).contains(&range.0));
             let inferred = history.settlement(floor).filter(|it| it.is_inferred);
             let unclear_to = damaged.map(|range| range.1).max().zip(inferred).map(|(to, it)| to.max(it.end()));
+            if let Some((inferred, to)) = inferred.zip(shared).filter(|_| unclear_to.is_some()) {
+                named = named.followed_by(named_in(era, log, numbering, (inferred.after.max(shared_to), to))?);
+            }
             let last = shared.filter(|&time| time > shared_to || is_own).map_or(-1, counted_at).max(floor.logged_at);
             // Readings that were logged again share their log times with others, which this disk may lack.
             let is_moved = shared.is_some_and(|time| time != last);
@@ -162,6 +168,7 @@ impl Settlement {
             early,
             elsewhere,
             resent: resent.unwrap_or_default(),
+            named,
             after: shared_to,
             doubt,
             start,
@@ -357,6 +364,22 @@ fn weigh(era: &Era, shared: Option<&Shared>, numbering: &Numbering) -> impl Iter
     })
 }
 
+/// The readings of `after < logged_at <= to` that are in an era's tally.
+fn named_in(era: &Era, log: &dyn Log, numbering: &Numbering, (after, to): (Time, Time)) -> io::Result<Stretches> {
+    let mut named = Stretches::default();
+    let Some(times) = era.tally.as_deref().and_then(|tally| by_name(tally, numbering)) else { return Ok(named) };
+    log.replay(after, to.max(after), &mut |logged_at, batch| {
+        for &Replayed { reading: Reading { sensor, time, value }, previous } in batch {
+            let own = numbering.layout.sensors.get(usize::from(sensor)).and_then(|it| times.get(&*it.name));
+            if own.is_some_and(|own| own.binary_search(&(time, check(value))).is_ok()) {
+                named.add(sensor, Logged { logged_at, time, value }, |last| previous.is_some_and(|it| it.time == last));
+            }
+        }
+        ControlFlow::Continue(())
+    })?;
+    Ok(named)
+}
+
 /// A tally's times in order, or `None` if it has a sensor that this depot has yet to hear of.
 fn by_name<'a>(tally: &Tally, numbering: &'a Numbering) -> Option<HashMap<&'a str, Vec<(Time, u8)>>> {
     let (mut times, mut by_name) = (tally.times()?, HashMap::<_, Vec<_>>::new());
@@ -467,24 +490,77 @@ impl Search<'_> {
 
 #[cfg(test)]
 mod tests {
-    use tiertrack_query::MemoryLog;
+    use tiertrack_query::{Layout, MemoryLog, Sensor};
 
     use super::*;
+    use crate::depot::incarnations::Incarnations;
+    use crate::depot::settled::Settled;
     use crate::past::Chronicle;
     use crate::{Cursor, Lasts};
+
+    /// One boot has logged a reading of its only sensor at each of these times.
+    fn log_of(times: &[Time]) -> MemoryLog {
+        let mut log = MemoryLog::new();
+        times.iter().for_each(|&time| log.append(time, 7, &[Reading { sensor: 0, time, value: 0 }]).unwrap());
+        log
+    }
+
+    fn settle(log: &MemoryLog, floor: Floor, eras: &[Era]) -> Settlement {
+        let sensors = vec![Sensor { name: "s".into(), ..Sensor::default() }];
+        let layout = Layout { sensors, ..Layout::default() }.into();
+        let numbering = Numbering::new(&layout, Incarnations::by_position(&[], &layout, 1)).unwrap();
+        Settlement::new(log, &numbering, &mut CountingHistory::default(), (floor, 1), (eras, None)).unwrap()
+    }
+
+    /// The damaged disk lists its gaps at the times to which it has moved them, and the image has a reading at one of those.
+    #[test]
+    fn an_image_from_before_a_reset_revives_no_reading_for_damage_that_was_listed_at_its_time() {
+        let (times, floor) = ([10, 20, 30, 40, 50, 104, 200], Floor { logged_at: 100, time: -1 });
+        let mut log = log_of(&times);
+        [20, 40].into_iter().for_each(|time| _ = log.damage(time - 1, time));
+        let first = settle(&log, floor, &[]);
+        let mark = Some(Mark { count: 7, boot: 7 });
+        let mut cursor = Cursor { time: 300, newest: 200, readings: 5, mark, floor, ..Cursor::START };
+        let gaps = Settled { log: &log, settlement: Some(&first) }.gaps();
+        gaps.iter().for_each(|gap| cursor.losses.push((gap.after + 1, gap.to)));
+        (cursor.losses.damaged_files, cursor.losses.is_settled) = (1, true);
+        let is_listed = |time| gaps.iter().any(|gap| gap.holds(time));
+        assert!(is_listed(104) && first.admits(104, 0, 104) && !is_listed(first.counted_at(104)));
+
+        let mut chronicle = Chronicle::default();
+        chronicle.cursor_moved(cursor, &[]);
+        let past = chronicle.ending_at(cursor, &Lasts::default());
+        assert!(!settle(&log_of(&times), cursor.after_loss().floor, &past.0).admits(104, 0, 104), "it counts twice");
+    }
+
+    /// The damaged log forgot the second of three readings, and took it again. The backup has the first two, and so has its mark.
+    #[test]
+    fn a_backup_revives_no_reading_that_a_log_of_the_last_release_may_have_taken_again() {
+        for (is_older, is_revived) in [(true, false), (false, true)] {
+            let mark = Mark { count: 2, boot: 7 };
+            let mut cursor = Cursor { time: 40, newest: 30, readings: 2, mark: Some(mark), ..Cursor::START };
+            cursor.losses.push((11, 29));
+            cursor.losses.damaged_files = 1;
+            let mut chronicle = Chronicle::default();
+            chronicle.note_older_losses(if is_older { cursor } else { Cursor::START });
+            chronicle.cursor_moved(cursor, &[]);
+            cursor = Cursor { time: 60, readings: 3, mark: Some(Mark { count: 3, boot: 8 }), ..cursor };
+            let past = chronicle.ending_at(cursor, &Lasts::default());
+            assert_eq!(settle(&log_of(&[10, 20]), cursor.after_loss().floor, &past.0).admits(20, 0, 20), is_revived);
+        }
+    }
 
     /// The damaged log went on as if it had never had the second of three readings, so the third made its count two.
     #[test]
     fn a_backup_does_not_take_a_damaged_logs_short_mark_for_all_that_counted() {
-        let mut log = MemoryLog::new();
-        [10, 20, 30]
-            .into_iter()
-            .for_each(|time| log.append(time, 7, &[Reading { sensor: 0, time, value: 0 }]).unwrap());
+        let log = log_of(&[10, 20, 30]);
         let mut cursor =
             Cursor { time: 40, newest: 30, readings: 2, mark: Some(Mark { count: 2, boot: 7 }), ..Cursor::START };
         cursor.losses.push((11, 29));
         cursor.losses.damaged_files = 1;
-        let past = Chronicle::default().ending_at(cursor, &Lasts::default());
+        let mut chronicle = Chronicle::default();
+        chronicle.cursor_moved(cursor, &[]);
+        let past = chronicle.ending_at(cursor, &Lasts::default());
         let shared = Search { log: &log, gaps: Vec::new() }.shared(&past.0[0]).unwrap().unwrap();
         assert!(!shared.is_whole && shared.tip.is_none(), "the third reading would count again");
     }

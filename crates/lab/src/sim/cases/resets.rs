@@ -90,6 +90,23 @@ fn the_root_notes_when_a_depot_came_back_with_a_new_disk() {
     }
 }
 
+/// The alarm for a lost disk goes by these.
+#[test]
+fn a_depot_that_is_brought_back_is_known_to_have_lost_its_disk_only_if_it_has() {
+    let (retire, wipe) = (Action::Retire { node: DEPOT }, Action::Wipe { depot: 1 });
+    let after_return = |actions: &[(Action, Millis)]| {
+        let mut world = network(true);
+        play(&mut world, actions);
+        after(&mut world, Action::BringBack { node: DEPOT }, 40_000);
+        let source = &world.shown.0.sources[1];
+        assert!(source.reset_at.is_some() && !source.stale, "{source:?}");
+        (source.was_brought_back, source.unarchived.is_some_and(|it| Some(it.to) >= source.reset_at))
+    };
+    assert_eq!(after_return(&[(retire, 120_000)]), (true, false));
+    assert_eq!(after_return(&[(retire, 120_000), (wipe, 0), (START, 0)]), (true, true));
+    assert_eq!(after_return(&[(wipe, 0), (START, 30_000), (retire, 120_000)]), (false, false));
+}
+
 #[test]
 fn one_sensors_floor_keeps_out_no_reading_of_another() {
     for loss in [RESTORE, Action::Wipe { depot: 1 }] {

@@ -57,6 +57,22 @@ fn restoring_an_older_backup_and_then_a_newer_one_neither_merges_nor_misses_excu
     play(&[relabel(1), Backup, relabel(0), Backup, Restore(1), Restore(0), Restore(1)]).come_to_rest().unwrap();
 }
 
+/// No other depot has been in the third region. The backup has this one as having left it, and it has gone back since.
+#[test]
+fn no_window_of_a_retired_group_settles_after_a_restore_until_its_depot_has_been_heard() {
+    let [first, second] = HUBS.map(|node| Fault(Action::Kill { node }));
+    let [there, back] = [2, 0].map(|region| RelabelDepot { depot: 0, region });
+    let mut rewinds = play(&[there, back, Backup, there, first, second, Restore(0)]);
+    let settled = |rewinds: &mut Rewinds| {
+        let answer = rewinds.answers().unwrap().answers.into_iter().find(|it| it.query == "windows").unwrap();
+        Vec::from_iter(answer.rows.into_iter().filter(|row| row.settled).map(|it| (it.window, it.group, it.value)))
+    };
+    let early = settled(&mut rewinds);
+    rewinds.come_to_rest().unwrap();
+    let last = settled(&mut rewinds);
+    assert_eq!(early.iter().find(|row| !last.contains(row)), None);
+}
+
 /// One query has a group for each sensor.
 #[test]
 fn readings_that_restored_roots_have_no_room_for_are_listed_as_lost() {

@@ -294,3 +294,11 @@ fn nothing_that_follows_the_return_of_a_backup_counts_a_revived_reading_twice() 
         play(seed, &turns, false).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
     }
 }
+
+/// The seeds that showed it. The disk that heard of the reset then listed damage, and was lost before it had archived the rest.
+#[test]
+fn an_image_from_just_before_a_reset_archives_what_a_tally_shows_to_have_counted() {
+    for seed in [77_100_373, 77_107_461] {
+        play(seed, &steps(seed), false).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+    }
+}

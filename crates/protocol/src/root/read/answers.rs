@@ -181,6 +181,7 @@ impl ReadSnapshot {
             silent: silent.collect(),
             reset_at: depot.reset_at,
             resumed_at: depot.resumed_at,
+            was_brought_back: depot.was_brought_back,
             lost: depot.lost.clone(),
             damaged_files: depot.cursor.losses.damaged_files,
             rejecting: depot.cursor.rejecting.iter().collect(),
@@ -363,7 +364,15 @@ impl<'a> View<'a> {
             covered_to => covered_to > end && end <= snapshot.latest_end,
         };
         let is_exact = || cells.iter().flatten().all(|span| span.width() == 0);
-        let settled = query.over.is_none() && window_end.is_some_and(is_past) && is_exact() && !is_in_doubt;
+        // A restore may have undone the return of a retired sensor, and only its depot can tell.
+        let may_return = |&id: &DepotId| {
+            let depot = &snapshot.depots[id as usize];
+            depot.may_claim_sensors && Some(depot.cursor.time) <= window_end
+        };
+        let is_awaited =
+            || if summary.time == Time::MAX { &contributors[..] } else { &departed }.iter().any(may_return);
+        let settled =
+            query.over.is_none() && window_end.is_some_and(is_past) && is_exact() && !is_in_doubt && !is_awaited();
         let [low, value, high] = numbers(estimate);
         Row {
             group: group.labels.clone(),

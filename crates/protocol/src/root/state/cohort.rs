@@ -43,6 +43,9 @@ pub(crate) struct Depot {
     /// Part of a backlog that no hub is sending at present.
     #[serde(with = "tiertrack_query::format::added")]
     pub(super) staged: Option<super::staged::Staged>,
+    /// The roots have been restored since its last report, so it may know of sensors that they have forgotten.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub may_claim_sensors: bool,
 }
 
 impl Default for Depot {
@@ -61,6 +64,7 @@ impl Default for Depot {
             revivals_paid_at: 0,
             chronicle: Chronicle::default(),
             staged: None,
+            may_claim_sensors: false,
         }
     }
 }

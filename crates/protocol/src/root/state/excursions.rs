@@ -5,15 +5,13 @@
 //! depot may have no log left to tell of it: a change of rule, a retirement, or a lost disk.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
 use std::ops::{Bound, Deref};
-use std::str::FromStr;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{
     DepotId, ExcursionEvent, Extremes, Limit, MAX_ENDED_RULES, Millis, Problems, RuleId, RuleTerms, SensorNo, Shared,
-    Stage, Time,
+    Stage, Time, Version,
 };
 
 use super::fair_shares::Excess;
@@ -31,32 +29,13 @@ const MOST_KEPT: usize = 1_000_000;
 /// Excursions are kept in pages by their starts, so that a report copies only one while a snapshot holds the record.
 const PAGE: Millis = 600_000;
 
-/// It follows from the depot's log and the catalog, so it is the same at every root, and again after a restore of that catalog.
+/// It follows from the depot's log and the catalog, so it is the same at every root. Users see its [text](super::excursion_ids).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ExcursionId {
     pub start: Time,
     pub depot: DepotId,
     pub sensor: SensorNo,
     pub rule: RuleId,
-}
-
-impl fmt::Display for ExcursionId {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{}-{}-{}-{}", self.start, self.depot, self.sensor, self.rule)
-    }
-}
-
-impl FromStr for ExcursionId {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<ExcursionId, String> {
-        let parse = || {
-            let [start, depot, sensor, rule] = <[&str; 4]>::try_from(Vec::from_iter(text.splitn(4, '-'))).ok()?;
-            let (start, depot) = (start.parse().ok()?, depot.parse().ok()?);
-            Some(ExcursionId { start, depot, sensor: sensor.parse().ok()?, rule: rule.parse().ok()? })
-        };
-        parse().ok_or_else(|| format!("{text:.60} is not the id of an excursion"))
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -107,6 +86,9 @@ pub struct ExcursionRecord {
     /// For each ended rule that the catalog still has.
     #[serde(with = "tiertrack_query::format::added")]
     pub(super) clocks_at_end: BTreeMap<RuleId, ClocksAtEnd>,
+    /// The last version of the catalog that release 0.2.0 made. Ids have numbers for the sensors that it had.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub(super) numbered_to: Version,
 }
 
 impl ExcursionRecord {
@@ -353,7 +335,11 @@ impl State {
         let changed = self.excursions.acknowledge(ids, given.clone());
         let name = |id: &ExcursionId| {
             let sensor = &self.catalog.depots[id.depot as usize].sensors[usize::from(id.sensor)].name;
-            format!("{id} ({} of {sensor})", self.excursions.rule(id.rule).name)
+            format!(
+                "{} ({} of {sensor})",
+                self.excursions.text_of(&self.catalog, *id),
+                self.excursions.rule(id.rule).name
+            )
         };
         if !changed.is_empty() {
             let what = format!("acknowledged {}: {}", Vec::from_iter(changed.iter().map(name)).join(", "), given.note);
@@ -374,34 +360,7 @@ impl State {
 
 #[cfg(test)]
 mod tests {
-    use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor};
-
     use super::*;
-
-    /// Two sensors were added one by one after the backup, and the restored roots are given the last fleet.
-    #[test]
-    #[should_panic(expected = "its id has changed")]
-    fn known_issue_an_excursion_of_a_sensor_that_is_added_again_after_a_restore_can_have_another_id() {
-        let fleet = |names: &[&str]| Fleet {
-            hubs: vec![FleetHub { name: "h".into(), address: None }],
-            depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: vec![] }],
-            sensors: names
-                .iter()
-                .map(|&it| FleetSensor { name: it.into(), depot: "d".into(), labels: vec![] })
-                .collect(),
-            ..Fleet::default()
-        };
-        let id_after = |fleets: &[&[&str]]| {
-            let mut catalog = Catalog::found(&fleet(&["a"]), &Default::default()).unwrap();
-            for names in fleets {
-                catalog.apply(&fleet(names), 0).unwrap();
-            }
-            let sensor = catalog.depots[0].sensors.iter().position(|it| it.name == "vaccines").unwrap() as SensorNo;
-            ExcursionId { start: 0, depot: 0, sensor, rule: 0 }
-        };
-        let last = ["a", "butter", "vaccines"];
-        assert_eq!(id_after(&[&["a", "vaccines"], &last]), id_after(&[&last]), "its id has changed");
-    }
 
     #[test]
     fn a_depot_that_makes_up_excursions_pushes_out_only_its_own() {
@@ -451,6 +410,7 @@ mod tests {
         let listed = |before, only| Vec::from_iter(record.newest_first(before, only).map(|(id, _)| id.sensor));
         assert_eq!((listed(None, false), listed(None, true)), (vec![5, 4, 3, 0], vec![5, 3, 0]));
         assert_eq!((listed(Some(id(5)), false), record.unacknowledged()), (vec![4, 3, 0], 3));
-        assert_eq!(id(4).to_string().parse(), Ok(id(4)));
+        let catalog = Default::default();
+        assert_eq!(record.ids_of(&catalog, &[record.text_of(&catalog, id(4))]), Ok(vec![id(4)]));
     }
 }

@@ -346,7 +346,9 @@ impl State {
                 self.depots[id].evicted = false;
                 self.departing.remove(&(id as DepotId));
             } else if self.cursor(id as DepotId).covered_to().is_some() {
+                let is_quiet = self.depots[id].losses.is_quiet_at(self.cursor(id as DepotId));
                 self.release(id as DepotId);
+                self.depots[id].losses.was_brought_back = is_quiet && !self.is_replaying_older;
             }
         }
     }

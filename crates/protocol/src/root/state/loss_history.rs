@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Time, Version};
 
+use crate::timing::LOSS_STANDS_FOR;
 use crate::{Cursor, LostRange};
 
 /// A disk that has failed this often has long needed replacing. Beyond it, the oldest ranges are forgotten.
@@ -19,6 +20,9 @@ pub(crate) struct LossHistory {
     /// How far the first report after `reset_at` covered it, which may be weeks later.
     #[serde(with = "tiertrack_query::format::added")]
     pub resumed_at: Option<Time>,
+    /// It was last reset only because it was brought back, and so may have lost nothing.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub was_brought_back: bool,
 }
 
 impl LossHistory {
@@ -60,11 +64,17 @@ impl LossHistory {
         self.ranges.drain(..self.ranges.len().saturating_sub(MOST_RANGES));
     }
 
+    /// Whether, at this cursor, no alarm is due for a lost disk.
+    pub(super) fn is_quiet_at(&self, cursor: Cursor) -> bool {
+        let is_old = |at: Time| !cursor.is_at_floor() && cursor.time - self.resumed_at.unwrap_or(at) >= LOSS_STANDS_FOR;
+        self.was_brought_back || self.reset_at.is_none_or(is_old)
+    }
+
     pub(super) fn disk_lost(&mut self, last: Cursor) {
         self.last_words = self.last_words();
         self.last_words.push((last.time, last.newest));
         self.last_words.drain(..self.last_words.len().saturating_sub(MOST_RANGES));
-        (self.reset_at, self.resumed_at) = (last.covered_to(), None);
+        (self.reset_at, self.resumed_at, self.was_brought_back) = (last.covered_to(), None, false);
         self.forgotten.retain(|&(version, _)| version < last.version);
         self.forgotten.push((last.version, last.newest));
     }

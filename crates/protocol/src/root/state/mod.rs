@@ -25,6 +25,7 @@ pub(super) mod configs;
 pub(super) mod derived;
 mod digest;
 mod estimate;
+mod excursion_ids;
 pub(super) mod excursions;
 mod fair_shares;
 mod handover;
@@ -187,7 +188,9 @@ impl State {
         self.applied.version = self.version;
         self.forget_remnants();
         self.publish();
-        self.is_replaying_older = false;
+        if std::mem::take(&mut self.is_replaying_older) {
+            self.keep_excursion_ids();
+        }
         std::mem::take(&mut self.applied)
     }
 
@@ -263,6 +266,9 @@ impl State {
         let mut state: State = format::older_if(format == OLDER_SNAPSHOT_VERSION, || postcard::from_bytes(rest))?;
         state.index = Index::new(&state.catalog, state.access.tokens(), state.access.revoked()).into();
         state.recount();
+        if format == OLDER_SNAPSHOT_VERSION {
+            state.keep_excursion_ids();
+        }
         Ok(state)
     }
 
@@ -270,7 +276,7 @@ impl State {
     pub fn branch(&mut self, restore_id: u64) {
         self.restore_id = restore_id;
         self.budget.forget();
-        self.depots.iter_mut().for_each(|depot| depot.turns_since_restore = 0);
+        self.depots.iter_mut().for_each(|depot| (depot.turns_since_restore, depot.may_claim_sensors) = (0, true));
     }
 
     pub fn is_founded(&self) -> bool {

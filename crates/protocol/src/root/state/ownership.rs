@@ -55,7 +55,7 @@ pub(crate) struct Ownership {
     /// The last process that asked for the holder's place, and the tick from which it may have the depot reset.
     #[serde(with = "tiertrack_query::format::added")]
     newcomer: Option<(ProcessId, u64)>,
-    /// The holder, or one before it, was given its place because the last had long been silent, as a copy would be.
+    /// The holder, or one before it, was given its place because the last had long been silent, or with a reset, as a copy would be.
     #[serde(with = "tiertrack_query::format::added")]
     has_taken_over: bool,
 }
@@ -124,9 +124,15 @@ impl Ownership {
     pub fn weigh_holder(&mut self, cursor: Cursor) {
         // One that has reported is no newcomer, and the next must not be let off with what is left of its wait.
         self.newcomer.take_if(|newcomer| cursor.mark.is_some_and(|mark| mark.boot as ProcessId == newcomer.0));
+        self.weigh_rivals(cursor, |_| true);
+    }
+
+    /// Works out which of these rivals may be the original, if the holder that has reached this cursor outruns them.
+    fn weigh_rivals(&mut self, cursor: Cursor, is_wanted: impl Fn(&Rival) -> bool) {
         let has_logged = cursor.mark.is_some_and(|it| self.is_held_by(it.boot as ProcessId));
         let is_new_disk = cursor.floor != Floor::NONE && cursor.time - cursor.floor.logged_at < NEW_DISK;
-        for rival in &mut self.rivals {
+        self.has_taken_over |= is_new_disk;
+        for rival in self.rivals.iter_mut().filter(|rival| is_wanted(rival)) {
             rival.was_cut_off |= is_new_disk && !rival.is_copy;
             // Where nothing has ever been logged, the original is the one that was running first. And a copy that has
             // taken over may well be sent readings.
@@ -138,11 +144,11 @@ impl Ownership {
         }
     }
 
-    /// A step of a catch-up confirms nothing. But if it has the holder's own readings, a rival that is known to be running is a copy.
+    /// A step of a catch-up confirms nothing. But if it has the holder's own readings, it outruns a rival that is known to be running.
     pub fn has_covered(&mut self, cursor: Cursor) {
         if cursor.readings > 0 && cursor.mark.is_some_and(|it| self.is_held_by(it.boot as ProcessId)) {
-            let running = self.rivals.iter_mut().filter(|rival| rival.is_running());
-            running.for_each(|rival| (rival.is_copy, rival.may_be_original) = (true, false));
+            self.weigh_rivals(cursor, Rival::is_running);
+            self.rivals.iter_mut().for_each(|rival| rival.is_copy |= rival.is_running());
         }
     }
 
@@ -550,10 +556,13 @@ mod tests {
     /// What a refused process is told once the holder, which logs readings from this floor on, has been silent for a while.
     fn verdict_after(has_taken_over: bool, was_cut_off: bool, floor: Floor) -> Verdict {
         let mut ownership = Ownership { has_taken_over, ..held_by(1) };
-        ownership.turn_away(2, 100).was_cut_off = was_cut_off;
+        let rival = ownership.turn_away(2, 100);
+        (rival.was_cut_off, rival.refusals) = (was_cut_off, REFUSALS_TO_ALARM);
         let mark = Some(tiertrack_query::Mark { count: 5, boot: 1 });
         for (time, tick) in [(9000, 104), (9000 + NEW_DISK, 200_000)] {
-            ownership.weigh_holder(Cursor { time, readings: 5, mark, floor, ..Cursor::START });
+            let cursor = Cursor { time, readings: 5, mark, floor, ..Cursor::START };
+            ownership.has_covered(cursor);
+            ownership.weigh_holder(cursor);
             ownership.confirm(tick);
             assert_eq!(ownership.judge(2, 0, tick + 1), Verdict::Copy);
         }
@@ -565,7 +574,13 @@ mod tests {
         let reset = Floor { logged_at: 1000, time: 1000 };
         assert_eq!(verdict_after(true, true, Floor::NONE), Verdict::Admitted);
         assert_eq!(verdict_after(true, false, reset), Verdict::Admitted);
-        assert_eq!(verdict_after(false, true, reset), Verdict::Copy);
+        assert_eq!(verdict_after(false, true, Floor::NONE), Verdict::Copy);
+    }
+
+    /// A hub that has seen the depot hang up admits the spare at once.
+    #[test]
+    fn a_depot_gets_its_place_back_from_a_spare_that_started_at_once_and_caused_a_reset() {
+        assert_eq!(verdict_after(false, false, Floor { logged_at: 1000, time: 1000 }), Verdict::Admitted);
     }
 
     /// It looks just like a copy that is switched on beside a depot which has once had a power cut.

@@ -113,7 +113,7 @@ mod tests {
     #[test]
     fn an_alert_waits_for_its_alertmanager_however_long_that_is_away() {
         for has_alertmanager in [false, true] {
-            let (mut state, id) = (State::default(), "1-0-0-0".parse().unwrap());
+            let (mut state, id) = (State::default(), ExcursionId { start: 1, depot: 0, sensor: 0, rule: 0 });
             if has_alertmanager {
                 state.take_delivered(Delivered::default());
             }

@@ -85,12 +85,14 @@ impl State {
             if has_moved && !self.is_replaying_older {
                 depot.reported.lasts.apply(member.lasts.as_ref());
                 depot.ownership.has_covered(member.cursor);
+                depot.chronicle.note_older_losses(if member.lasts.is_some() { before } else { member.cursor });
                 depot.chronicle.cursor_moved(member.cursor, &member.boot_ends);
             } else if !has_moved && member.lasts.is_some() && !self.departing.contains(&member.depot) {
                 depot.reported.lasts.apply(member.lasts.as_ref());
             }
             let age = transit.min(Duration::from_millis(u32::MAX.into())) + i64::from(member.age) * AGE_UNIT;
             depot.via = Some(hub);
+            depot.may_claim_sensors &= !has_moved;
             let is_a_turn = has_moved && !self.is_replaying_older;
             depot.turns_since_restore = depot.turns_since_restore.saturating_add(is_a_turn.into());
             depot.liveness.hear(self.now, age, self.tuning.depot_overdue());

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use tiertrack_protocol::answers::{Answers, HubStatus, Source, Unarchived};
 use tiertrack_protocol::root::{Cause, Trouble};
+use tiertrack_protocol::timing::LOSS_STANDS_FOR;
 use tiertrack_query::{Millis, Time};
 
 use crate::daemon::root::api::nodes::ListedNode;
@@ -31,8 +32,6 @@ const ROOT_FAULT_FOR: Millis = 15_000;
 const ARCHIVE_LAG: Millis = 120_000;
 /// Longer than a depot that is back from an outage usually takes to send its backlog.
 const ARCHIVE_BEHIND_FOR: Millis = 30_000;
-/// A loss cannot be undone, so its alarm stands until every shift has seen it.
-const LOSS_STANDS_FOR: Millis = 86_400_000;
 /// Longer than the depots of a failed hub take to move.
 const WAITING_FOR: Millis = 30_000;
 const SENSORS_NAMED: usize = 10;
@@ -194,12 +193,13 @@ fn loss(source: &Source) -> Sign {
     let unarchived = source.unarchived.filter(|it| covered_to - it.noticed_at < LOSS_STANDS_FOR);
     // A disk may be lost when all that it had reported is in the archive, and then no stretch is named. The new disk's
     // first report tells. Until then it is covered just past the reset.
-    if source.reset_at == Some(covered_to - 1) && !source.stale {
+    if source.reset_at == Some(covered_to - 1) && (!source.stale || source.was_brought_back) {
         return Sign::Unknown;
     }
     let is_recent = |at: Time| covered_to - source.resumed_at.unwrap_or(at) < LOSS_STANDS_FOR;
     let bare_reset = source.reset_at.filter(|&at| is_recent(at) && unarchived.is_none_or(|it| it.to < at));
-    if let Some(reset_at) = bare_reset {
+    // One that is brought back is reset whatever its disk has. If that lacks anything, a stretch is named.
+    if let Some(reset_at) = bare_reset.filter(|_| !source.was_brought_back) {
         let rest = if source.archiving { "" } else { ". So is any older reading that it lacks: there is no archive" };
         let reason = format!(
             "its disk was lost or replaced. Anything that only the old disk had, and logged after {}, is gone{rest}",
@@ -388,6 +388,18 @@ mod tests {
             ..serde_json::from_value(source.clone()).unwrap()
         };
         assert_eq!([6, 7].map(|days| matches!(loss(&back_after(days)), Sign::Several { .. })), [false, true]);
+    }
+
+    #[test]
+    fn a_depot_that_is_brought_back_has_lost_only_what_it_names() {
+        let is_lost = |reset_at: Time, unarchived| {
+            let source = serde_json::json!({"depot": "d", "hub": "h1", "home": "h1", "covered_to": 200_000, "readings": 0,
+                "stale": true, "silent": {}, "reset_at": reset_at});
+            let source = Source { was_brought_back: true, unarchived, ..serde_json::from_value(source).unwrap() };
+            matches!(loss(&source), Sign::Several { .. })
+        };
+        assert!(!is_lost(199_999, None) && !is_lost(150_000, None));
+        assert!(is_lost(150_000, Some(Unarchived { from: 120_001, to: 150_001, noticed_at: 190_000 })));
     }
 
     #[test]

@@ -82,7 +82,7 @@ impl ListedExcursion {
         let (depot, rule) = (&catalog.depots[id.depot as usize], record.rule(id.rule));
         let limit = |is_upper| it.limit.filter(|limit| limit.is_upper == is_upper).map(|limit| units(limit.value));
         ListedExcursion {
-            id: id.to_string(),
+            id: record.text_of(catalog, id),
             rule: rule.name.clone(),
             sensor: depot.sensors[usize::from(id.sensor)].name.clone(),
             depot: depot.name.clone(),
@@ -120,7 +120,7 @@ pub(super) fn units(thousandths: i64) -> f64 {
 }
 
 fn select(catalog: &Catalog, record: &ExcursionRecord, filter: &Filter) -> Result<ExcursionList, ApiError> {
-    let after = filter.after.as_deref().map(str::parse::<ExcursionId>).transpose().map_err(ApiError::bad_request)?;
+    let after = record.ids_of(catalog, filter.after.as_slice()).map_err(ApiError::bad_request)?;
     let to = filter.to.map(|to| ExcursionId { start: to.saturating_add(1), depot: 0, sensor: 0, rule: 0 });
     let before = after.into_iter().chain(to).min();
     let candidates: Box<dyn Iterator<Item = _>> = if filter.open == Some(true) {
@@ -231,7 +231,9 @@ pub(super) async fn acknowledge_many(
 }
 
 async fn commit(root: &Root, who: &Author, ids: &[String], note: String) -> Result<Acknowledgement, ApiError> {
-    let ids = ids.iter().map(|id| id.parse()).collect::<Result<_, String>>().map_err(ApiError::not_found)?;
+    let (catalog, record) = root.glance(|state| (state.shared_catalog(), state.excursions())).await;
+    let ids = record.ids_of(&catalog, ids).map_err(ApiError::not_found)?;
+    drop((catalog, record));
     if note.trim().is_empty() || note.chars().count() > LONGEST_NOTE {
         return Err(ApiError::bad_request(format!("say in `note` what was done, in up to {LONGEST_NOTE} characters")));
     }
