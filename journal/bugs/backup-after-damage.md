@@ -13,6 +13,8 @@
   With real processes and 130 readings, that gave a sum of 846,368 for 715,520, under the right count. It now goes by the root's bounds, and the sum is right.
 - That went by the ranges in `lost`. A review of the fix found that it missed damage to covered readings, which lists none, and a backup that lacks just as many readings as the damage took, whose mark is then the same.
   Cursors now name the gap that left their marks short, and a log without that gap takes none of those marks for its own.
+- A further review found that any damage in the newest segment leaves marks short, and that the backup then took the two logs to part as many readings too early as were lost. It so revived none unless it had more
+  than that after them. It now adds its own readings in the listed range to the mark: see `a_backup_brings_back_forgotten_readings_though_it_has_fewer_after_them`.
 
 **Tests.** Those in `sim/cases/short_marks.rs`, `a_backup_brings_back_readings_that_were_listed_as_lost`, `a_backup_fills_a_hole_that_damage_left_in_the_archive`,
 `nothing_that_follows_the_return_of_a_backup_counts_a_revived_reading_twice` and `a_backup_does_not_take_a_damaged_logs_short_mark_for_all_that_counted`.
@@ -21,10 +23,10 @@
 
 **What is left.**
 
-- A damaged log may have forgotten a reading and taken it again from a gateway. Only damage at a log's end does that, and cursors say when it has. Otherwise every lost reading is revived, which a review of the fix added:
+- A damaged log may have forgotten a reading and taken it again from a gateway. Only damage in the newest segment does that, and cursors say when it has. Otherwise every lost reading is revived, which a review of the fix added:
   see `a_backup_that_ends_with_a_lost_reading_brings_it_back`. After such damage one is revived only if the backup has a later reading of its sensor. To know more, the root would have to keep each sensor's first time after the gap.
 - A loss from before the depot's last reset is left alone, since that reset may have revived it. So are all losses once there have been 32, and those before a gap in the backup's own log.
-- After damage that left a mark short, as many of the backup's last readings as were lost are in doubt. They have counted, so `lost` lists a millisecond for nothing.
+- After damage that left a mark short, and began in covered time, as many of the backup's last readings as were lost are in doubt. They have counted, so `lost` lists a millisecond for nothing.
 - A backup that has all that was covered causes no reset, and so is not told.
 - A revived reading is older than some that have counted, so it is its sensor's `latest` until the next, as any early reading is.
 

@@ -57,7 +57,7 @@ pub(crate) struct Chronicle {
     marks: Vec<(Mark, Time)>,
     tally: Option<Arc<Tally>>,
     harm: Harm,
-    /// The start of the last range that release 0.2.0 listed, which did not say whether that left its marks short.
+    /// The end of the last range that release 0.2.0 listed, which did not say whether that left its marks short.
     may_be_short_at: Option<Time>,
 }
 
@@ -102,8 +102,8 @@ impl Era {
 impl Chronicle {
     /// Takes a cursor's ranges for ones that release 0.2.0 listed, unless [`Chronicle::cursor_moved`] has had them.
     pub fn note_older_losses(&mut self, cursor: Cursor) {
-        let starts = cursor.losses.ranges().map(|range| range.0);
-        let unseen = starts.filter(|&time| time > cursor.floor.logged_at && self.harm.spares(time - 1, time));
+        let ends = cursor.losses.ranges().map(|range| range.1);
+        let unseen = ends.filter(|&time| time > cursor.floor.logged_at && self.harm.spares(time - 1, time));
         self.may_be_short_at = self.may_be_short_at.max(unseen.max());
     }
 

@@ -458,10 +458,20 @@ impl Search<'_> {
         Ok(None)
     }
 
+    /// How many of this log's readings an era's short mark is known to have passed without counting them.
+    fn left_out_of(&self, era: &Era, mark: Mark) -> io::Result<u64> {
+        // A range that is only suspected of that is named by its end.
+        let range = era.harm.damaged().find(|&(from, to)| era.short_at == Some(from) && from < to);
+        let is_sound = |&(from, to): &LostRange| self.gaps.iter().all(|gap| gap.to < from || to <= gap.after);
+        let Some((from, to)) = range.filter(is_sound) else { return Ok(0) };
+        let (before, after) = (self.near(from - 1)?.1.mark.count, self.near(to)?.1.mark.count);
+        Ok(if mark.count > before { after.saturating_sub(before) } else { 0 })
+    }
+
     /// A boot appends to only one log, so two logs that have a boot in common are the same as far as both have it.
     fn shared(&self, era: &Era) -> io::Result<Option<Shared>> {
         let Some((mark, to)) = self.common_boot(era)? else { return Ok(None) };
-        let count = self.near(to)?.1.mark.count.min(mark.count);
+        let count = self.near(to)?.1.mark.count.min(mark.count.saturating_add(self.left_out_of(era, mark)?));
         let (mut time, mut tip) = self.near(self.first(0, to, |tip| tip.mark.count >= count)?)?;
         // An image may have been made between two batches of one log time.
         if tip.mark.count > count && !self.gaps.iter().any(|gap| gap.holds(time)) {

@@ -59,6 +59,23 @@ fn a_backup_that_lacks_as_many_readings_as_damage_took_is_not_taken_for_the_dama
     assert_eq!(send(&mut world, start + 4), None, "it counts twice");
 }
 
+/// The short mark alone would have the two logs part before the last reading, which shows that none was taken again.
+#[test]
+fn a_backup_brings_back_forgotten_readings_though_it_has_fewer_after_them() {
+    let (mut world, start) = unjudged();
+    play(&mut world, &[(CUT, 0)]);
+    let logged = [1, 2, 3, 4].map(|number| send(&mut world, start + number).unwrap());
+    play(&mut world, &[(BACKUP, 0)]);
+    world.stop(DEPOT, Host::Off);
+    world.sites[1].disk().damage_at_end(logged[0], logged[2]).unwrap();
+    play(&mut world, &[(MEND, 0), (START, 40_000)]);
+    send(&mut world, start + 5);
+    assert_eq!(world.control.state.cursor(1).readings, 3);
+    play(&mut world, &[(RESTORE, 0), (START, 40_000)]);
+    assert_eq!([1, 2, 3, 4, 5].map(|number| send(&mut world, start + number)), [None; 5]);
+    assert_eq!(world.control.state.cursor(1).readings, 5);
+}
+
 /// The backup ends with the second of three readings, which damage takes before it is covered.
 fn put_back_after_a_forgotten_reading(is_sent_again: bool) -> u64 {
     let (mut world, start) = unjudged();
