@@ -15,3 +15,4 @@ left with the one that is away. Its exact part is on its disk. Its hub knew it, 
 | Have the hub keep each depot's part on disk | The hub has only an interval for a depot that it has lent a slice, and it may be lost with the depot, as when a site burns |
 
 **Test.** `known_issue_a_retired_depots_last_window_does_not_settle_if_its_hub_failed_with_it`. Exact queries settle, and so do all later windows.
+The simulation had excused such a window in silence. It now counts it as `UnsettledAfterRetirement`, and excuses none of an exact query.

@@ -6,4 +6,6 @@
 
 **Fix.** After a theft, [the steps](../../docs/operations.md#certificates) keep the issuer off the roots until the old authority is gone. The program is unchanged.
 
+**Test.** `the_steps_for_a_stolen_issuer_shut_out_the_certificates_that_it_made`.
+
 **Cost.** Every depot needs a new key by hand.

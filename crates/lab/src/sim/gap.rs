@@ -43,6 +43,9 @@ pub enum Gap {
     /// A row is not current, and never will be, because of a lost disk:
     /// `known_issue_a_new_querys_window_that_was_on_a_lost_disk_is_held_for_good`
     HeldForGood,
+    /// A window that was open at a retired depot's last report has not settled:
+    /// `known_issue_a_retired_depots_last_window_does_not_settle_if_its_hub_failed_with_it`
+    UnsettledAfterRetirement,
     /// A second machine or link failed while a depot was being moved from the first, and it was stale for a few seconds:
     /// `known_issue_silent_failures_in_a_row_leave_a_depot_stale`
     StaleInDoubleFault,

@@ -194,9 +194,7 @@ impl Net {
             }
             Effect::Send(conn, mut bytes) => {
                 let Some(&side) = self.sides.get(&(node, conn)) else { return };
-                // An echo takes one draw, whatever news it carries.
-                let is_echo = self.links[&side.0].iter().all(|end| matches!(end.node, Node::Hub(_)));
-                while bytes.len() > 1 && !is_echo && self.rng.u32(0..100) < self.weather.split_percent {
+                while bytes.len() > 1 && self.rng.u32(0..100) < self.weather.split_percent {
                     let rest = bytes.split_off(self.rng.usize(1..bytes.len()));
                     self.push(now, side, Segment::Data(std::mem::replace(&mut bytes, rest)));
                 }

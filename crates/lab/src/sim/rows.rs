@@ -298,11 +298,15 @@ impl Watch {
         seen.settled |= row.settled && least.is_some();
         let is_relative = matches!(self.question.bound, Bound::Percent(_));
         // A relative bound can shrink below the width that a lost disk left in a window, and then nothing can narrow that.
-        let is_outgrown = || row.held && is_relative && end.is_some() && self.has_unknown_part(group, row, scene);
+        let [was_reset, was_retired] = self.unknown_parts(group, row, scene);
+        let is_outgrown = || row.held && is_relative && end.is_some() && (was_reset || was_retired);
         if scene.must_be_current && !self.is_unknowable(group, row, scene) && !is_outgrown() {
             ensure!(least.is_none_or(|least| scene.time - least <= 10_000), "a row is not current: at {}", scene.time);
-            let is_due = end.is_some_and(|end| scene.time - end > 10_000) && !self.has_unknown_part(group, row, scene);
-            ensure!(row.settled || !is_due, "an ended window has not settled: at {}", scene.time);
+            if !row.settled && !was_reset && end.is_some_and(|end| scene.time - end > 10_000) {
+                let has_bound = !matches!(self.question.bound, Bound::Absolute(0.0) | Bound::Percent(0.0));
+                ensure!(was_retired && has_bound, "an ended window has not settled: at {}", scene.time);
+                self.gaps.insert(Gap::UnsettledAfterRetirement);
+            }
         } else if scene.must_be_current && least.is_some_and(|least| scene.time - least > 10_000) {
             self.gaps.insert(Gap::HeldForGood);
         }
@@ -404,15 +408,16 @@ impl Watch {
         sensors.iter().filter_map(value).collect()
     }
 
-    /// "Windows that were open at `reset_at` stay within bound and may never settle." A retirement ends a log too.
-    fn has_unknown_part(&self, group: &Group, row: &Row, scene: &Scene) -> bool {
-        let Some((start, every)) = row.window.zip(self.question.every) else { return false };
+    /// Whether a row's window was open when one of its depots was reset, and when one was retired. "Windows that were open at
+    /// `reset_at` stay within bound and may never settle." The contract allows a retirement no such thing.
+    fn unknown_parts(&self, group: &Group, row: &Row, scene: &Scene) -> [bool; 2] {
+        let Some((start, every)) = row.window.zip(self.question.every) else { return [false; 2] };
         let was_open = |(at, newest): (Time, Time)| at < start + every && start <= at.max(newest);
-        group.members.iter().any(|&(depot, _)| {
-            let truth = &scene.truths[depot];
-            truth.resets.iter().copied().any(was_open)
-                || (scene.released >> depot & 1 == 1 && was_open((truth.covered_to, truth.newest())))
-        })
+        let mut truths = group.members.iter().map(|&(depot, _)| (depot, &scene.truths[depot]));
+        let was_reset = truths.clone().any(|(_, truth)| truth.resets.iter().copied().any(was_open));
+        let was_retired = truths
+            .any(|(depot, truth)| scene.released >> depot & 1 == 1 && was_open((truth.covered_to, truth.newest())));
+        [was_reset, was_retired]
     }
 
     /// Whether a row has readings that were covered, and whose disk was lost before its depot had reported on this query. No

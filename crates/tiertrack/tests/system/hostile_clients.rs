@@ -3,10 +3,11 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::time::{Duration, Instant};
 
 use serde_json::json;
 
-use crate::common::{Network, refusal, succeeded, until, write_fleet};
+use crate::common::{Network, eventually, refusal, succeeded, until, write_fleet};
 
 fn new_token(network: &Network, name: &str, role: &str) -> String {
     let made = network.api("r1").post("/api/v1/tokens", &json!({ "name": name, "role": role })).unwrap();
@@ -52,6 +53,32 @@ fn a_request_that_was_open_when_its_token_was_revoked_changes_nothing() {
         let mut status = [0; 12];
         stream.read_exact(&mut status).unwrap();
         assert_eq!(String::from_utf8_lossy(&status), "HTTP/1.1 401", "{body}");
+    }
+}
+
+/// The simulation shows that the gap between changes is enough for the traffic limit. This shows that a root keeps to it.
+#[test]
+fn changes_are_kept_apart_and_further_while_the_budget_is_short() {
+    let mut network = Network::start();
+    let api = network.api("r1");
+    let put =
+        |no: usize| api.put("/api/v1/queries/q", &json!({ "sql": "SELECT max(value) FROM latest", "within": no }));
+    let create = |no: usize| api.post("/api/v1/tokens", &json!({ "name": format!("t{no}"), "role": "view" }));
+    let (changes, mut numbers): ([&dyn Fn(usize) -> _; 2], _) = ([&put, &create], 0..);
+    let mut time = |change: &dyn Fn(usize) -> Result<_, _>, count| {
+        let started = Instant::now();
+        numbers.by_ref().take(count).all(|no| change(no).is_ok()).then(|| started.elapsed())
+    };
+    for change in changes {
+        assert!(eventually("all are made", || time(change, 21)) >= 20 * Duration::from_millis(50));
+    }
+    for change in changes {
+        until("they are a second apart", || {
+            // Handshakes use up the budget.
+            ["h1", "h2"].into_iter().for_each(|hub| network.restart(hub));
+            ["h1", "h2"].into_iter().for_each(|hub| network.await_ready(hub));
+            time(change, 3) >= Some(Duration::from_secs(2))
+        });
     }
 }
 

@@ -1,11 +1,12 @@
 //! Thieves who hold a revoked parent's key and its address too. Its children must have nothing to do with them.
 
+use std::fs;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tiertrack::enrolment::{self, Ask};
 use tiertrack::link::{Dialer, Listener, Remote, Stream};
-use tiertrack::pki::{Identity, Issuer, Peer, Role};
+use tiertrack::pki::{Applicant, Identity, Issuer, Peer, Role};
 use tiertrack_protocol::enrolment::Reply;
 use tiertrack_protocol::message::{Home, HubToDepot, RootToHub, Welcome};
 use tiertrack_protocol::wire::Encoder;
@@ -13,7 +14,7 @@ use tiertrack_protocol::{DepotConfig, Route, Token, depot};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 
-use crate::common::{Network, PATIENCE, RUNTIME, succeeded, until, write_fleet};
+use crate::common::{Network, PATIENCE, RUNTIME, now, succeeded, until, write_fleet};
 
 /// Kills `victim`, revokes it through `root`, and waits until `depot` has a config that says so. Its hub then knows too.
 fn revoke(network: &mut Network, victim: &str, root: &str, depot: &str) {
@@ -68,7 +69,7 @@ fn a_hub_tells_a_revoked_root_nothing_and_heeds_nothing_that_it_says() {
     assert_eq!(tempt(stream, &Encoder::default().encode(&RootToHub::Refused)), [0; 0]);
     network.restart("r2");
     assert_eq!(network.await_value("total", network.log("d1", "t1", 2.0)), Some(2.0));
-    let log = std::fs::read_to_string(&network.node("h1").log).unwrap();
+    let log = fs::read_to_string(&network.node("h1").log).unwrap();
     assert!(!log.contains("the root says that this hub is revoked"), "{log}");
 }
 
@@ -124,7 +125,7 @@ fn a_depot_that_a_stolen_hub_has_told_to_shun_the_honest_ones_finds_its_way_back
     drop(port);
     network.restart("h2");
     assert_eq!(network.await_value("total", network.log("d1", "t1", 2.0)), Some(2.0));
-    let log = std::fs::read_to_string(&network.node("d1").log).unwrap();
+    let log = fs::read_to_string(&network.node("d1").log).unwrap();
     assert!(log.contains("a root says that it is not"), "{log}");
 }
 
@@ -140,6 +141,56 @@ fn no_root_vouches_for_a_revoked_hub() {
         Some(Reply::Issued(_)) => panic!("a root has vouched for it"),
         reply => matches!(reply, Some(Reply::Refused(why)) if why.contains("revoked")),
     });
+}
+
+/// As in docs/operations.md. At each step the thief asks for a renewal of a certificate that he made with the issuer.
+#[test]
+fn the_steps_for_a_stolen_issuer_shut_out_the_certificates_that_it_made() {
+    let mut network = Network::start();
+    let (nodes, root, loot) = (network.nodes.clone(), network.node("r1").tls.clone(), network.path("loot"));
+    let through = Remote { name: "h1".into(), address: network.node("h1").listen.clone().unwrap() };
+    let renew = |tls: &std::path::Path, name: &str| {
+        let dialer = Dialer { identity: Identity::load(tls, Role::Depot, name).unwrap(), from: None };
+        RUNTIME.block_on(enrolment::ask(&dialer, Role::Hub, &through, &Ask::Renew))
+    };
+    succeeded(network.cli("r1", &["cert", "init", "--ca", "new-ca"]));
+    let both = [root.join("ca.pem"), network.path("new-ca/ca.pem")].map(|file| fs::read(file).unwrap()).concat();
+    fs::create_dir(&loot).unwrap();
+    let made_up = Peer { name: "d2".into(), role: Role::Depot, serial: 7, expires: now() / 1000 + 3600 };
+    let chain = Issuer::open(&root).unwrap().sign(&made_up, Applicant::open(&loot).unwrap().public_key()).unwrap();
+    fs::write(loot.join("cert.pem"), chain).unwrap();
+    for tls in nodes.iter().map(|node| &node.tls).chain([&loot]) {
+        fs::write(tls.join("ca.pem"), &both).unwrap();
+    }
+    until("his certificate is taken", || matches!(renew(&loot, "d2"), Some(Reply::Issued(_))));
+
+    fs::remove_file(root.join("issuer-key.pem")).unwrap();
+    for node in &nodes {
+        let (role, name) = (node.role.to_string(), &*node.name);
+        succeeded(
+            network.cli("r1", &["cert", "issue", "--ca", "new-ca", "--tls", name, "--role", &role, "--name", name]),
+        );
+        for file in ["cert.pem", "key.pem"].into_iter().chain((node.role == Role::Root).then_some("issuer.pem")) {
+            fs::copy(network.path(name).join(file), node.tls.join(file)).unwrap();
+        }
+    }
+    until("a root declines", || match renew(&loot, "d2") {
+        Some(Reply::Issued(_)) => panic!("he has moved to the new authority"),
+        Some(Reply::Refused(why) | Reply::Unavailable(why)) => {
+            why.contains("no issuer") || why.contains("did not issue")
+        }
+        None => false,
+    });
+
+    for node in &nodes {
+        fs::copy(network.path("new-ca/ca.pem"), node.tls.join("ca.pem")).unwrap();
+    }
+    nodes.iter().filter(|node| node.role != Role::Depot).for_each(|node| network.restart(&node.name));
+    succeeded(network.cli("r1", &["cert", "renew", "--ca", "new-ca", "--tls", root.to_str().unwrap()]));
+    until("honest depots can renew", || matches!(renew(&network.node("d1").tls, "d1"), Some(Reply::Issued(_))));
+    let reply = renew(&loot, "d2");
+    assert!(matches!(&reply, Some(Reply::Unavailable(why)) if why.contains("cannot reach h1")), "{reply:?}");
+    assert_eq!(network.await_value("total", network.log("d2", "t2", 2.0)), Some(2.0));
 }
 
 #[test]

@@ -3,10 +3,14 @@
 use tiertrack_protocol::depot::Receipt;
 use tiertrack_query::{Millis, Reading, Time};
 
-use super::{after, network};
+use super::known_issues::count;
+use super::resets::play;
+use super::{HOME, after, calm, network};
 use crate::sim::action::Action;
 use crate::sim::clock::EPOCH;
 use crate::sim::gap::Gap;
+use crate::sim::plan::Plan;
+use crate::sim::question::{Bound, Question};
 use crate::sim::roster::Node;
 use crate::sim::truth::{DepotTruth, Excuses};
 use crate::sim::world::World;
@@ -70,6 +74,20 @@ fn an_old_copy_excuses_the_archive_only_of_what_it_lacks() {
     let truth = &world.oracle.truths[0];
     let verdicts = [0, truth.facts.len() - 1].map(|no| truth.may_have_lost(&truth.facts[no].logged, true));
     assert_eq!(verdicts, [None, Some(None)]);
+}
+
+#[test]
+fn a_retired_depots_window_that_does_not_settle_is_counted_as_a_gap() {
+    let has_gap = |bound| {
+        let question = Question { bound: Bound::Absolute(bound), ..count(30_000) };
+        let mut world = World::new(Plan { questions: [("q0".into(), question)].into(), ..calm(1, 2) }, false).unwrap();
+        world.run_for(70_000).unwrap();
+        let node = Node::Depot(1);
+        play(&mut world, &[(Action::Unplug { node }, 3000), (Action::Kill { node: HOME }, 0)]);
+        play(&mut world, &[(Action::Start { node: HOME }, 25_000), (Action::Retire { node }, 45_000)]);
+        world.oracle.gaps.contains(&Gap::UnsettledAfterRetirement)
+    };
+    assert_eq!([0.0, 40.0].map(has_gap), [false, true]);
 }
 
 /// A step of a catch-up that ends within 3 s of a reading from before the start cannot vouch for that reading's sensor.

@@ -36,7 +36,7 @@ fn plan() -> Plan {
     Plan { true_clocks: false, questions: [("q0".into(), count(60_000))].into(), ..calm(1, 2) }
 }
 
-fn count(every: Millis) -> Question {
+pub(super) fn count(every: Millis) -> Question {
     let (over, held_for, ranking, condition, group_by) = Default::default();
     let (aggregate, every, bound) = (Aggregate::Count, Some(every), Bound::Absolute(0.0));
     Question { aggregate, every, over, held_for, ranking, condition, group_by, bound }

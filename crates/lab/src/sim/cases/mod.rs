@@ -428,19 +428,46 @@ fn depots_move_within_three_seconds_of_their_hub_being_cut_off_from_the_root() {
     }
 }
 
-#[test]
-fn depots_move_before_they_are_stale_when_the_first_fallback_is_dead_too() {
-    for phase in (0..2000).step_by(250) {
+/// Fails the home and its first `fallbacks` at once, in many ways. For each way in which a depot was stale, returns whether the
+/// home had a report then that the root lacked.
+fn stale_after_a_failure_with(fallbacks: usize, beats_per_heartbeat: i64) -> Vec<bool> {
+    let (tuning, mut found) = (Tuning { beats_per_heartbeat, ..Tuning::default() }, Vec::new());
+    for (seed, phase) in (0..5).flat_map(|seed| (0..2000).step_by(250).map(move |phase| (seed, phase))) {
         for fault in [|node| Action::Pause { node }, |node| Action::Unplug { node }] {
-            let mut world = cellular(calm(4, 4));
+            let mut world = cellular(Plan { seed, tuning, ..calm(4, 4) });
             world.run_for(phase).unwrap();
-            after(&mut world, fault(Node::Hub(1)), 0);
-            after(&mut world, fault(Node::Hub(2)), 0);
+            let age = EPOCH + world.now - (0..4).map(|depot| world.control.state.cursor(depot).time).min().unwrap();
+            (1..=fallbacks).for_each(|hub| after(&mut world, fault(Node::Hub(hub)), 0));
             after(&mut world, fault(HOME), 10_000);
-            assert_all_fresh_through(&world, Node::Hub(3));
-            assert!(world.oracle.gaps.is_empty(), "{phase}");
+            assert_all_fresh_through(&world, Node::Hub(fallbacks + 1));
+            assert!(world.oracle.gaps.iter().all(|&gap| gap == Gap::StaleInDoubleFault), "{seed}, {phase}");
+            found.extend(world.oracle.gaps.first().map(|_| age > tuning.beat.as_millis()));
         }
     }
+    found
+}
+
+#[test]
+fn depots_move_before_they_are_stale_when_the_first_fallback_is_dead_too() {
+    assert_eq!(stale_after_a_failure_with(1, Tuning::default().beats_per_heartbeat), [false; 0]);
+}
+
+#[test]
+fn depots_move_before_they_are_stale_when_both_standbys_are_dead_too_unless_a_report_is_lost_with_their_hub() {
+    assert!(!stale_after_a_failure_with(2, Tuning::default().beats_per_heartbeat).contains(&false));
+}
+
+#[test]
+fn with_a_heartbeat_in_every_beat_depots_move_before_they_are_stale_when_both_standbys_are_dead_too() {
+    assert_eq!(stale_after_a_failure_with(2, 1), [false; 0]);
+}
+
+/// The hub has just answered the depot, which then asks it nothing for two beats.
+#[test]
+#[should_panic(expected = "a depot with a path is stale")]
+fn known_issue_a_depot_is_stale_if_both_standbys_fail_with_its_hub_and_a_report() {
+    let found = stale_after_a_failure_with(2, Tuning::default().beats_per_heartbeat);
+    assert!(found.is_empty(), "a depot with a path is stale");
 }
 
 /// Its home has yet to hear that it left, and so welcomes it without a lookup.
