@@ -10,3 +10,6 @@ restarted. It dialled only the old hub, for ever, and 47 of its 138 readings cou
 **Tests.** `a_depot_that_restarts_finds_the_hub_that_replaced_all_those_it_was_started_with` and `a_learned_home_follows_the_fleet_to_a_new_address_and_is_recalled_in_its_place`.
 
 **Cost.** A field in the note, which is written when the home changes. A depot that loses its disk knows only the hubs on its command line.
+
+**Found by a tester of the fix.** A new address reached a depot only when it moved, so one that knew no other hub was stale for good once its hub had gone there. The root now sends the address when the fleet is applied,
+and the hub keeps it for later welcomes. The test is `a_depot_follows_the_only_hub_that_it_has_learned_of_to_a_new_address`.

@@ -10,3 +10,6 @@ The same held for a query that was only given another limit.
 **Test.** `a_window_that_was_reported_hides_no_breach_of_a_new_query_or_a_new_limit`.
 
 **Cost.** A window that is past both the old limit and the new one pages again.
+
+**Found by a tester of the fix.** A new limit did not page again if the window before had been breached too, since the two passed for one trouble going on. The last window that an alarm stands for
+is now news when it is reported again. The test is `a_new_limit_is_news_though_the_window_before_was_breached_too`.

@@ -3,10 +3,11 @@
 **How it showed.** Found by a review of the known issue about a hub that alone answers. It did not have to be alone. A root that boots years out closed its vote 2 s after
 the first answer, and after a power cut hubs come back further apart than that. A thief, or a hub with a fast clock, only had to be first. Depots then followed, and logs never go back.
 
-**Fix.** If one clock alone would move the time by over 25 hours, the vote stays open for 10 s more. Any hub that answers meanwhile with the true time outvotes it.
+**Fix.** If one clock alone would move the time by over a minute, the vote stays open for 10 s more. Any hub that answers meanwhile with the true time outvotes it.
+At first that was so only from 25 hours, and a tester showed that a hub which was out by a time zone still put every log ahead.
 
 **Test.** `the_first_hub_to_answer_does_not_move_a_root_days_ahead_while_others_are_on_their_way`.
 
-**Cost.** After a shutdown of over a day, a root with a wrong clock and one hub answers 10 s later.
+**Cost.** After a shutdown of over a minute, a root with a wrong clock and one hub answers 10 s later.
 
 **What is left.** A hub that [really is alone](clocks-that-cannot-be-told-apart.md) is still believed.

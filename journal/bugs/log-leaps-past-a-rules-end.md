@@ -7,7 +7,7 @@ A depot whose log was ahead, and which was switched off for five minutes, kept a
 
 **Fix.** If a rule ends in its uncovered log, and either that end or the log is over 5 s ahead, a depot that has just started first offers the root its log times.
 The root moves the end, and the depot is welcomed again. Delay makes the depot's measure of its lead too great and the root's too small, so an end moves only
-if it is outside both, and never with true clocks. It never moves into covered time, nor past the `since` of a rule that follows it, which has been promised.
+if it is outside both, and never with true clocks. It never moves into covered time.
 
 **Tests.** `a_log_that_leaps_ahead_in_an_outage_ends_a_rule_when_it_was_deleted` and `a_log_that_is_ahead_and_switched_off_does_not_keep_a_rule_that_has_ended`.
 The simulator checks each move against the log time that the depot really had, and `rules_may_change_at_any_point_of_an_outage_with_wrong_boots` draws such histories.
@@ -22,7 +22,13 @@ Three more faults were found by a review of the fix. Each has a test in `root/st
   For both, the root now notes how its clocks stood when the rule ended. Time without a leader looks like a step, so an end may be left that much too late.
 - Any hub could offer log times for any depot, and so keep a deleted rule in force there. They are now heard only from a hub that the depot is placed at.
 
-**Cost.** A field in the offer, one in the catalog, and three numbers in the snapshot for each ended rule. Such a depot is current one round trip to the root later.
+A tester found two more ways to lose the excursion.
+
+- The root booted fast after the deletion, which put its horizon ahead too. It now goes by its present time, less any step back since. The test is `a_rules_end_is_moved_on_though_the_root_has_been_fast_since`.
+- The rule was replaced, and its end was never moved past the next one's `since`. That has been promised, so it stays, and the two rules now overlap. A run that breaks both is listed
+  under each, which is a known issue, and is better than a run that is never listed. The test is `a_log_that_leaps_ahead_in_an_outage_keeps_a_rule_until_it_was_replaced`.
+
+**Cost.** A field in the offer, one in the catalog, and two numbers in the snapshot for each ended rule. Such a depot is current one round trip to the root later.
 
 **What is left.** A depot that starts twice in one outage, with the deletion in between. Take one whose first start had the fast clock, and one that was
 really off for that long and whose second start had it. If the first was off for as much longer before its second start, the two have the same log and the same lead,

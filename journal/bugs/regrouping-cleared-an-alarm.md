@@ -9,3 +9,6 @@
 **Test.** `a_new_group_by_clears_an_alarm_only_on_current_data`.
 
 **Cost.** If the two share no column, any stale group keeps it standing.
+
+**So did a relabel,** as a tester of the fix found. A group that the fleet had left with no sensors lost its alarm, though its depot was offline and its row still showed the breach. The alarm now stands until
+that depot has reported under the new labels. So does that of a sensor which is retired at such a depot meanwhile. The test is `a_relabel_clears_no_alarm_until_its_depot_has_reported_under_the_new_labels`.

@@ -11,7 +11,7 @@ just answered, it asks again only after two beats, and waits 2 s more.
 | Tried | Of 400 | Why not |
 |---|---|---|
 | Dial the next hub without waiting for the standbys to answer | 6 | It does not help against a hub that is paused, and each failure of one hub would cost a handshake for every depot |
-| A heartbeat in every beat (`--tune pulse=1`) | 0 | It doubles what heartbeats cost, and a depot's uplink is within 3 B/s of its target |
+| A heartbeat in every beat (`--tune pulse=1`) | 0 | It doubles what heartbeats cost, by about 18 B/s, and a depot's uplink is within 3 B/s of its target |
 
 **Tests.** `known_issue_a_depot_is_stale_if_both_standbys_fail_with_its_hub_and_a_report`. Three beside it demand that nobody is stale with one standby left, with no report lost, or with `pulse=1`.
 They have five seeds, where the old test had one.

@@ -194,12 +194,10 @@ impl RuleSet {
             // Of a rule that ended before this run, it is known only that it had ended by then.
             let latest = (ended_at + lead.end()).max(*run.start()).max(ended_at).max(covered + 1);
             let earliest = Some(ended_at + lead.start()).filter(|time| time >= run.start()).unwrap_or(until);
-            // A rule that follows it is promised every reading after its `since`.
-            let next = || self.by_id.range(id + 1..).map(|it| it.1).find(|it| it.name == rule.name);
             let end = match until {
                 _ if until <= covered || !rule.is_for(depot) || rule.moved_by.contains(&depot) => until,
                 _ if until >= earliest => until.min(latest),
-                _ => earliest.min(next().and_then(|it| it.terms_at(depot).since).unwrap_or(*run.end())).max(until),
+                _ => earliest.min(*run.end()).max(until),
             };
             (end != until).then_some((id, end))
         };
@@ -300,7 +298,8 @@ impl Catalog {
         });
     }
 
-    /// Takes [`RuleSet::misplaced_ends`]. A rule that began where one of them ended begins where that now does.
+    /// Takes [`RuleSet::misplaced_ends`]. A rule that began where one of them ended begins where that now does, if that is
+    /// earlier. It is promised every reading after its `since`, so otherwise the two overlap.
     pub fn move_ends(&mut self, depot: DepotId, ends: Vec<(RuleId, Time)>) {
         self.version += 1;
         for (id, end) in ends {
@@ -310,7 +309,9 @@ impl Catalog {
             let end = old.since.map_or(end, |since| since.max(end));
             rule.later_until.insert(depot, end);
             rule.moved_by.insert(depot);
-            let next = rules.find(|it| it.name == rule.name).filter(|it| it.terms_at(depot).since == old.until);
+            let next = rules
+                .find(|it| it.name == rule.name)
+                .filter(|it| it.terms_at(depot).since == old.until && Some(end) < old.until);
             if let Some(next) = next {
                 next.later_since.insert(depot, end);
             }

@@ -334,12 +334,12 @@ impl Vote {
     }
 
     /// Whether a vote has waited long enough. The first hub to answer may be a thief, so the slower ones are waited for before
-    /// a clock that stands alone moves the time by over a day.
+    /// a clock that stands alone moves the time on by over a minute.
     fn can_be_counted(&self, now: Now, current: ClockOffset) -> bool {
         let is_lone_leap = || {
             let chosen = self.count(now, current);
             let clocks = self.clocks.values().copied().chain([now.wall_offset()]);
-            chosen - current > LONGEST_LEAP && clocks.filter(|&it| (it - chosen).abs() <= LONGEST_LEAP).count() < 2
+            chosen - current > VOTES_AGREE && clocks.filter(|&it| (it - chosen).abs() <= LONGEST_LEAP).count() < 2
         };
         self.closes_at.is_some_and(|at| at <= now.mono && (at + WAIT_FOR_VOTERS <= now.mono || !is_lone_leap()))
     }
@@ -389,8 +389,11 @@ mod tests {
         (0..)
             .zip(hubs)
             .for_each(|(hub, error)| clock.hear(at(100), Voter::Hub(hub), Wall::from_millis(T + 100 + error)));
-        assert!(!clock.can_answer(at(200)) && clock.can_answer(at(3000)));
-        clock.shown(at(3000)) - (T + 3000)
+        // A hub is not believed at once if no other clock is within a day of it.
+        let is_lone = matches!(hubs, [only] if (only - own).abs() > 25 * HOUR && only + downtime < 168 * HOUR);
+        let due = if is_lone { 12_100 } else { 3000 };
+        assert!(!clock.can_answer(at(200)) && clock.can_answer(at(due)));
+        clock.shown(at(due)) - (T + due)
     }
 
     #[test]
@@ -431,10 +434,13 @@ mod tests {
     #[test]
     fn the_first_hub_to_answer_does_not_move_a_root_days_ahead_while_others_are_on_their_way() {
         let at = |mono| Now::from_millis(mono, T + mono - 3 * YEAR);
-        for (has_second, error) in [(true, 0), (false, 72 * HOUR)] {
+        for (has_second, fast) in
+            [true, false].into_iter().flat_map(|it| [HOUR, 20 * HOUR, 72 * HOUR].map(|by| (it, by)))
+        {
+            let error = if has_second { 0 } else { fast };
             let mut clock = SteadyClock::new(at(0));
             clock.check(at(0), Some(T - 60_000));
-            clock.hear(at(100), Voter::Hub(0), Wall::from_millis(T + 100 + 72 * HOUR));
+            clock.hear(at(100), Voter::Hub(0), Wall::from_millis(T + 100 + fast));
             assert_eq!(clock.confirmed(at(9000)), None);
             has_second.then(|| clock.hear(at(9000), Voter::Hub(1), Wall::from_millis(T + 9000)));
             assert_eq!(clock.confirmed(at(12_100)), Some(T + 12_100 + error));

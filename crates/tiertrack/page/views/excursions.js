@@ -105,10 +105,11 @@ export function List({ title, list: { excursions, next }, aside, chosen }) {
 function Line({ it, isChosen }) {
   const isAnswering = store.drafts.has(it.id);
   const answer = () => setDraft(it.id, { ids: [it.id], subject: `${it.sensor} at ${it.depot}` });
-  const [worst, limit] = it.below === null ? [it.max, it.above] : [it.min, it.below];
-  // With no limit, either extreme may be the worse.
-  const isRange = limit === null && it.min !== it.max;
-  const excess = limit !== null && `${number(Math.abs(worst - limit))} ${it.below === null ? "above" : "below"}`;
+  const limit = it.below ?? it.above;
+  // With no limit, or on both sides of it, either extreme may be the worse.
+  const isRange = limit === null ? it.min !== it.max : it.min < limit && limit < it.max;
+  const worst = it.below === null || isRange ? it.max : it.min;
+  const excess = limit !== null && !isRange && `${number(Math.abs(worst - limit))} ${it.below === null ? "above" : "below"}`;
   const isBlind = it.end === null && (store.sources.get(it.depot)?.stale || it.sensor in (store.sources.get(it.depot)?.silent ?? {}));
   const { acknowledged } = it;
   return html`

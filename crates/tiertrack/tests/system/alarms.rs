@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tiertrack::cli::launch::Ports;
 use tiertrack::client::Client;
 
-use crate::common::{Group, Network, Sensors, eventually, now, outside, until, write_fleet};
+use crate::common::{DEPOTS, Group, Network, Sensors, eventually, now, outside, succeeded, until, write_fleet};
 
 const WARM: &str = "SELECT region, count(*) FROM latest WHERE kind = 'temperature' AND value > 8 GROUP BY region";
 /// Twice the stretch of coverage that clears an alarm, and longer than a repeat of its delivery.
@@ -64,6 +64,24 @@ fn the_bound_decides_between_possibly_and_certainly_breached() {
     await_alarms(&root, &["breached total"]);
     root.delete("/api/v1/queries/total").unwrap();
     await_alarms(&root, &[]);
+}
+
+#[test]
+fn a_relabel_clears_no_alarm_until_its_depot_has_reported_under_the_new_labels() {
+    let mut network = Network::start();
+    let root = network.api("r1");
+    set_alarm(&root, "warm_units", WARM, 0.0, json!({"above": 0}));
+    network.log("d3", "t3", 9.0);
+    let has = |region: &str| standing(&root).map(|alarms| alarms.contains(&format!("breached warm_units {region}")));
+    until("it is raised", || has("south") == Some(true));
+    network.kill("d3");
+    fs::write(network.path("fleet/depots.csv"), DEPOTS.replace("south", "east")).unwrap();
+    succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
+    throughout(|| assert_ne!(has("south"), Some(false)));
+    network.restart("d3");
+    until("it has gone with its group", || has("south") == Some(false));
+    network.log("d3", "t3", 9.0);
+    until("the new group has one", || has("east") == Some(true));
 }
 
 #[test]

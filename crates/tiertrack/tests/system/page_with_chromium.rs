@@ -272,6 +272,20 @@ fn the_history_follows_an_open_excursion_and_shows_both_extremes_if_its_rule_has
 }
 
 #[test]
+fn an_excursion_that_has_been_past_both_limits_of_its_rule_shows_both_extremes() {
+    let (network, sensors, mut page) = open();
+    let rule = serde_json::json!({"when": "value < -10 OR value > 20", "for": "5s"});
+    network.api("r1").put("/api/v1/rules/band", &rule).unwrap();
+    sensors.set("t1", 21.0);
+    go(&mut page, "#/?history=yes");
+    page.see(".excursion.open .worst", "21");
+    sensors.set("t1", -45.0);
+    until("the list has both", || succeeded(network.cli("r1", &["excursions"])).contains("-45 to 21"));
+    page.see(".excursion.open .worst", "45 to 21");
+    assert_eq!(page.errors, [""; 0]);
+}
+
+#[test]
 fn the_cost_of_a_draft_is_that_of_the_query_that_would_be_saved() {
     let (_network, _sensors, mut page) = open();
     page.evaluate(

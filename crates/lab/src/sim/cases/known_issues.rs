@@ -246,6 +246,29 @@ fn a_log_that_leaps_ahead_in_an_outage_ends_a_rule_when_it_was_deleted() {
     assert_eq!((source(&mut world).readings, excursion_starts(&world)), (8, vec![start]));
 }
 
+/// How often an excursion in a log that has leapt ahead is listed, if its rule is then given this `for`.
+fn listed_after_a_leap_and_an_edit(held_for: Millis) -> usize {
+    let mut world = cut_off_under_a_rule();
+    after(&mut world, Action::Reboot { depot: 1, error: 600_000 }, 15_000);
+    have_excursion(&mut world);
+    put_rule(&mut world, held_for);
+    world.run_for(10_000).unwrap();
+    after(&mut world, MEND, 30_000);
+    excursion_starts(&world).len()
+}
+
+#[test]
+fn a_log_that_leaps_ahead_in_an_outage_keeps_a_rule_until_it_was_replaced() {
+    assert_eq!(listed_after_a_leap_and_an_edit(HOUR), 1);
+}
+
+/// The new rule's `since` was promised before the leap was known.
+#[test]
+#[should_panic(expected = "an excursion is listed twice")]
+fn known_issue_a_log_that_leaps_ahead_in_an_outage_is_judged_by_both_a_rule_and_its_replacement() {
+    assert!(listed_after_a_leap_and_an_edit(6000) < 2, "an excursion is listed twice");
+}
+
 #[test]
 fn a_log_that_is_ahead_and_switched_off_does_not_keep_a_rule_that_has_ended() {
     for is_replaced in [false, true] {

@@ -150,6 +150,10 @@ impl Member {
         &self.home
     }
 
+    pub fn set_home(&mut self, home: &Home) {
+        self.home.clone_from(home);
+    }
+
     pub fn config(&self) -> &Arc<DepotConfig> {
         &self.config
     }

@@ -621,6 +621,9 @@ impl Hub {
     }
 
     pub(super) fn check_links(&mut self, depots: &[DepotId], home: &Option<Home>) {
+        for depot in depots {
+            self.members.get_mut(depot).zip(home.as_ref()).into_iter().for_each(|(member, home)| member.set_home(home));
+        }
         for conn in self.conns(|link| link.depot.is_some_and(|depot| depots.contains(&depot))) {
             self.send(conn, &HubToDepot::CheckLinks(home.clone()));
         }

@@ -33,6 +33,8 @@ pub struct Lifetime {
     pub furthest: Time,
     /// A window that ends after this is still open, however far its depots are covered.
     pub latest_end: Time,
+    /// It has no sensors left in the fleet, but a depot whose sensors were relabelled has yet to report under the new labels.
+    pub awaits_relabel: bool,
 }
 
 /// What the rows that share one set of contributors have in common.
@@ -112,7 +114,13 @@ impl ReadSnapshot {
     pub fn lifetimes(&self, query: QueryId) -> Vec<Lifetime> {
         let (mut sets, asked) = (HashMap::default(), &self.catalog.queries[&query]);
         let slides_from = asked.over.and(asked.since);
+        let mut relabelling = HashMap::default();
         let of_group = |group: &Group| {
+            let awaits_relabel = group.versions.retired != Version::MAX
+                && self.index.sets[group.set].iter().any(|&id| {
+                    self.depots[id as usize].cursor.fleet < group.versions.retired
+                        && *relabelling.entry(id).or_insert_with(|| self.owes_relabel(id))
+                });
             let (first, furthest) = *sets.entry(group.set).or_insert_with(|| {
                 let depots = self.index.sets[group.set].iter();
                 let first = depots.clone().filter_map(|&id| self.timeline.first_covered(id)).min();
@@ -120,9 +128,17 @@ impl ReadSnapshot {
                 (first.unwrap_or(Time::MAX), furthest.unwrap_or(-1))
             });
             let start = first.max(self.timeline.time_of(group.versions.added)).max(slides_from.unwrap_or(Time::MIN));
-            Lifetime { times: start..self.retired_at(group), furthest, latest_end: self.latest_end }
+            Lifetime { times: start..self.retired_at(group), furthest, latest_end: self.latest_end, awaits_relabel }
         };
         self.index.groups[&query].iter().step_by(asked.cells_per_group()).map(of_group).collect()
+    }
+
+    /// Whether a depot in the fleet last reported on a sensor that it now has under other labels.
+    fn owes_relabel(&self, id: DepotId) -> bool {
+        let (entry, fleet) = (&self.catalog.depots[id as usize], self.depots[id as usize].cursor.fleet);
+        let outgoing: HashSet<_> =
+            entry.sensors.iter().filter(|it| it.retired > Some(fleet)).map(|it| &it.name).collect();
+        entry.retired_at.is_none() && entry.sensors.iter().any(|it| it.retired.is_none() && outgoing.contains(&it.name))
     }
 
     fn retired_at(&self, group: &Group) -> Time {

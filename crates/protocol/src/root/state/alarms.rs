@@ -243,11 +243,16 @@ impl AlarmRecord {
                 continue;
             }
             let stands_alone = windows.iter().any(|it| !reported.overlaps(&(it.start - 1..it.end + 1)));
+            // The last window that it stands for comes again only once its limit has changed.
+            let last_known = self.latest.get(&trouble).and_then(|it| Some(it.windows.as_ref()?.end - 1));
+            let is_past_new_limit = last_known.is_some_and(|time| windows.contains(&time) && !reported.contains(&time));
             reported.extend(windows.iter().cloned());
             let episode = self.raise(&trouble, reason.clone(), time, true, &mut news);
             // Windows that follow on from those it stands for are the same trouble going on.
             let is_apart = |known: &Range<Time>| {
-                stands_alone || windows.iter().any(|it| it.end < known.start || known.end < it.start)
+                stands_alone
+                    || is_past_new_limit
+                    || windows.iter().any(|it| it.end < known.start || known.end < it.start)
             };
             if has_alerts && !news.contains_key(&trouble) && episode.windows.as_ref().is_none_or(is_apart) {
                 news.insert(trouble, Some(episode.clone()));
@@ -396,5 +401,19 @@ mod tests {
         }
         let history: Vec<_> = record.history().map(|(number, _, it)| (number, it.raised_at)).collect();
         assert_eq!(history, [(2, 400), (1, 300), (0, 100)]);
+    }
+
+    #[test]
+    fn a_new_limit_is_news_though_the_window_before_was_breached_too() {
+        let (mut record, trouble) = (AlarmRecord::default(), Trouble::Stale("d1".into()));
+        let report = |record: &mut AlarmRecord, window: Time, reason: &str| {
+            let windows = std::iter::once(window..window + 10).collect();
+            let breaches = vec![Breach { trouble: trouble.clone(), reason: reason.into(), windows }];
+            record.apply(Verdicts { time: 100, breaches, has_alerts: true, ..Verdicts::default() });
+            record.latest[&trouble].reason.clone()
+        };
+        assert_eq!([report(&mut record, 0, "above 8"), report(&mut record, 10, "still")], ["above 8"; 2]);
+        record.reported.values_mut().for_each(|windows| windows.remove(10..Time::MAX));
+        assert_eq!([report(&mut record, 10, "above 20"), report(&mut record, 20, "still")], ["above 20"; 2]);
     }
 }

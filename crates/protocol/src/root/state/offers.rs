@@ -5,7 +5,7 @@
 //! One that revives a sensor can only bring back a group that the fleet once had, and is heard at any time.
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Claim, Claims, DepotId, HubId, Millis, RuleId, Time};
+use tiertrack_query::{Claim, Claims, DepotId, HubId, RuleId, Time};
 
 use super::State;
 use super::cohort::Depot;
@@ -32,13 +32,11 @@ fn is_revival(claim: &Claim) -> bool {
 pub(super) struct ClocksAtEnd {
     time: Time,
     now: Mono,
-    /// How far the horizon was ahead of it, as it stays for good after a clock that was fast.
-    surplus: Millis,
 }
 
 impl State {
     pub(super) fn note_clocks_at_end(&mut self, rule: RuleId, time: Time) {
-        let clocks = ClocksAtEnd { time, now: self.now, surplus: (self.horizon.0 - time).max(0) };
+        let clocks = ClocksAtEnd { time, now: self.now };
         self.excursions.clocks_at_end.retain(|&id, _| self.catalog.rules.get(id).is_some());
         self.excursions.clocks_at_end.insert(rule, clocks);
     }
@@ -56,10 +54,10 @@ impl State {
         for &(depot, times) in offers {
             let lead = |rule| {
                 let then = self.excursions.clocks_at_end.get(&rule);
-                // Delay makes this too little, and the horizon is not taken back by a step of the root's clock.
-                let least = times.now - self.horizon.0 + then.map_or(0, |it| it.surplus);
                 // A step forward has taken as much off the lead. Time without a leader looks the same.
                 let step = then.zip(self.ticked_at).map_or(0, |(it, time)| time - (it.time + (self.now - it.now)));
+                // Delay makes this too little. A step back is left out, since the rule ended by the time before it.
+                let least = times.now - then.and(self.ticked_at).map_or(self.horizon.0, |time| time - step.min(0));
                 let most = times.most_lead.as_millis();
                 least.min(most) - TICK.as_millis()..=most + step.max(0) + CLOCKS_AGREE.as_millis()
             };
@@ -130,7 +128,7 @@ impl State {
 
 #[cfg(test)]
 mod tests {
-    use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, RuleText};
+    use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, Millis, RuleText};
 
     use super::*;
     use crate::Tuning;
@@ -188,6 +186,14 @@ mod tests {
     #[test]
     fn a_rules_end_is_moved_on_though_the_root_was_once_fast() {
         let mut state = with_a_deleted_rule(3_600_000, 0);
+        state.hear_log_times(&[(0, log_times(600_000))]);
+        assert!((699_000..=700_000).contains(&end_in_log(&state)), "{}", end_in_log(&state));
+    }
+
+    #[test]
+    fn a_rules_end_is_moved_on_though_the_root_has_been_fast_since() {
+        let mut state = with_a_deleted_rule(0, 0);
+        [3_600_000, 0].into_iter().for_each(|error| tick(&mut state, 200_000, error));
         state.hear_log_times(&[(0, log_times(600_000))]);
         assert!((699_000..=700_000).contains(&end_in_log(&state)), "{}", end_in_log(&state));
     }

@@ -212,6 +212,22 @@ impl State {
         }
     }
 
+    /// A depot that has its home's address only from the fleet must have the new one before that hub moves there.
+    pub(super) fn tell_of_new_addresses(&mut self, readdressed: &[String]) {
+        let mut by_hub_and_home: BTreeMap<(HubId, HubId), Vec<DepotId>> = BTreeMap::new();
+        for (depot, entry) in (0..self.depots.len() as DepotId).zip(&self.catalog.depots) {
+            if let Some(hub) = self.hub_of(depot)
+                && readdressed.contains(&self.catalog.hubs[entry.home as usize].name)
+            {
+                by_hub_and_home.entry((hub, entry.home)).or_default().push(depot);
+            }
+        }
+        for ((hub, _), depots) in by_hub_and_home {
+            let home = self.home(depots[0]);
+            self.tell(hub, RootToHub::CheckLinks(depots, Some(home)));
+        }
+    }
+
     /// A cohort is being let go. Members that were waiting for that would ask again only every few seconds.
     pub(super) fn end_waits(&mut self, cohort: CohortId) {
         self.call_waiting(self.cohorts[&cohort].members.iter().copied().collect());

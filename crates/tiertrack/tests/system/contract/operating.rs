@@ -7,7 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 use serde_json::{Value, json};
 
 use super::{covering, list, log, rows, source, start};
-use crate::common::{DEPOTS, Flow, Network, QUERIES, SENSORS, now, succeeded, until};
+use crate::common::{DEPOTS, Flow, Network, QUERIES, RUNTIME, Relay, SENSORS, now, succeeded, until};
 
 #[test]
 fn secrets_are_readable_by_their_owner_only() {
@@ -48,6 +48,41 @@ fn a_running_depot_finds_its_new_home_at_the_address_in_hubs_csv() {
     fs::write(network.path("fleet/hubs.csv"), format!("hub,address\nh2,{address}\n")).unwrap();
     succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
     network.await_source("d1", "is at its new home", |source| source["home"] == "h2" && source["hub"] == "h2");
+}
+
+/// The second time, the depot is off when the fleet is applied, and is told when it is next welcomed.
+#[test]
+fn a_depot_follows_the_only_hub_that_it_has_learned_of_to_a_new_address() {
+    let (mut network, runtime) = (Network::start(), RUNTIME.enter());
+    let address = network.node("h2").listen.clone().unwrap();
+    let relays = [(); 3].map(|()| Relay::open(address.clone()).unwrap());
+    drop(runtime);
+    let command = &mut network.node_mut("d1").command;
+    let at = command.iter().position(|word| word.ends_with(&address)).unwrap();
+    command.drain(at - 1..=at);
+    network.restart("d1");
+    let give = |network: &Network, relay: &Relay| {
+        fs::write(network.path("fleet/hubs.csv"), format!("hub,address\nh2,{}\n", relay.address())).unwrap();
+        succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
+    };
+    let await_reports = |network: &Network| {
+        let time = now() + 3000;
+        network.await_source("d1", "reports to h2", |it| it["hub"] == "h2" && it["covered_to"].as_i64() > Some(time));
+    };
+    fs::write(network.path("fleet/depots.csv"), DEPOTS.replace("d1,h1", "d1,h2")).unwrap();
+    give(&network, &relays[0]);
+    await_reports(&network);
+    network.kill("h1");
+
+    for (no, is_off) in [(1, false), (2, true)] {
+        is_off.then(|| network.kill("d1"));
+        give(&network, &relays[no]);
+        is_off.then(|| network.restart("d1"));
+        await_reports(&network);
+        relays[no - 1].set(Flow::Cut);
+        network.restart("d1");
+        await_reports(&network);
+    }
 }
 
 #[test]

@@ -53,6 +53,10 @@ impl Table<'_> {
             }
         }
         if has_alarms {
+            // The group that its sensors have gone to says nothing of them yet.
+            for (life, rows) in self.groups().filter(|(life, _)| life.awaits_relabel) {
+                signs.of.extend(self.tests(life).map(|test| (self.trouble(&test, rows[0]), Sign::Unknown)));
+            }
             signs.of.extend(regrouped(record, &signed));
         }
         signs.of.extend(signed);
@@ -259,7 +263,8 @@ mod tests {
         serde_json::from_value(row).unwrap()
     }
 
-    const ALWAYS: Lifetime = Lifetime { times: Time::MIN..Time::MAX, furthest: 25_000, latest_end: 27_000 };
+    const ALWAYS: Lifetime =
+        Lifetime { times: Time::MIN..Time::MAX, furthest: 25_000, latest_end: 27_000, awaits_relabel: false };
 
     /// What a count's rows say of a certain breach, and of a possible one.
     fn signs(alarm: Alarm, rows: &[Row]) -> [&'static str; 2] {

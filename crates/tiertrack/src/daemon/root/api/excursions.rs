@@ -100,12 +100,14 @@ impl ListedExcursion {
         }
     }
 
-    /// The value that is furthest past its limit. Under a rule with no limit either extreme may be the worse, so it is both.
+    /// The value that is furthest past its limit. If there is no limit, or it has been on both sides of it, either extreme may be
+    /// the worse, so it is both.
     pub fn worst(&self) -> String {
         match (self.above, self.below) {
-            (_, Some(_)) => self.min.to_string(),
-            (None, None) if self.min != self.max => format!("{} to {}", self.min, self.max),
-            _ => self.max.to_string(),
+            (Some(limit), _) if self.min >= limit => self.max.to_string(),
+            (_, Some(limit)) if self.max <= limit => self.min.to_string(),
+            _ if self.min == self.max => self.max.to_string(),
+            _ => format!("{} to {}", self.min, self.max),
         }
     }
 
