@@ -166,9 +166,9 @@ impl Ownership {
         self.newcomer.is_some_and(|(newcomer, until)| newcomer == process && now < until)
     }
 
-    /// Whether a process is waiting for that, or has had no time since to be reset and report.
+    /// Whether a process is waiting for that or for the holder to be silent, or has had no time since to be reset and report.
     pub fn has_newcomer(&self, now: u64) -> bool {
-        self.newcomer.is_some_and(|(_, until)| now < until + ticks(LEADERLESS))
+        self.newcomer.is_some_and(|(_, until)| now < until.max(self.alive_at + ticks(OWNER_HOLD)) + ticks(LEADERLESS))
     }
 
     /// Whether that has just changed, for a process that has been placed and not adopted.
@@ -490,6 +490,17 @@ mod tests {
         ownership.confirm(103);
         assert_eq!(ownership.judge(2, ticks(OWNER_HOLD), 102 + ticks(OWNER_HOLD)), Verdict::Wait);
         assert_eq!(ownership.judge(2, ticks(OWNER_HOLD), 103 + ticks(OWNER_HOLD)), Verdict::Admitted);
+    }
+
+    /// That word may have waited for budget, and the hub is named for as long as a newcomer waits.
+    #[test]
+    fn a_newcomer_is_still_waiting_after_late_word_that_the_holder_was_running() {
+        let mut ownership = held_by(1);
+        ownership.hear_newcomer(3, false, 120);
+        ownership.both_ask([2, 1], 140);
+        let admitted_at = 140 + ticks(OWNER_HOLD);
+        assert_eq!(ownership.judge(3, ticks(OWNER_HOLD), admitted_at - 1), Verdict::Wait);
+        assert!(ownership.has_newcomer(admitted_at) && !ownership.has_newcomer(admitted_at + ticks(LEADERLESS)));
     }
 
     #[test]
