@@ -73,6 +73,14 @@ fn no_window_of_a_retired_group_settles_after_a_restore_until_its_depot_has_been
     assert_eq!(early.iter().find(|row| !last.contains(row)), None);
 }
 
+/// The roots fill the column of the sensor's old number from its new row, so its depot takes that number for another sensor's.
+#[test]
+#[should_panic(expected = "a row is not of what was logged under its labels")]
+fn known_issue_an_open_window_loses_a_relabelled_sensors_readings_if_a_column_came_back_while_its_depot_was_off() {
+    let (off, toggle) = (Fault(Action::Kill { node: Node::Depot(0) }), Step::ToggleColumn);
+    play(&[toggle, off, Relabel { sensor: 1, kind: 0 }, toggle, toggle, Backup, Restore(0)]).come_to_rest().unwrap();
+}
+
 /// One query has a group for each sensor.
 #[test]
 fn readings_that_restored_roots_have_no_room_for_are_listed_as_lost() {
