@@ -5,7 +5,8 @@ Testers found all four.
 **`export readings` had only what a moved sensor had logged at its present depot.** A root knows only where a sensor is now. The command now asks every depot of the local network, merges by log time, and names those that it
 could not ask. That costs a scan of each log. Test: `an_export_has_a_moved_sensors_past_or_says_which_depot_it_could_not_ask`.
 
-**`export windows` said nothing of lost readings.** It now names each loss and reset that may touch its period, on standard error. It marks no rows, since a loss is known by log time and not by window or group.
+**`export windows` said nothing of lost readings.** It now names each loss that may touch its period, on standard error, and each depot's last reset, since a review showed that its stretch can end long after `reset_at`.
+It marks no rows, since a loss is known by log time and not by window or group.
 Test: `an_export_of_windows_tells_of_readings_that_may_be_lost`.
 
 **A history was not `incomplete` for up to a minute after its sensor moved off a dead depot.** The hub compared how far the two depots were archived, which is the same until the next piece. It now also asks whether the archive has seen the sensor

@@ -5,13 +5,16 @@
 **The cause.** The restored roots' config replaced the depot's sensors and mappings. A mapping passes over fields that name no working sensor, such as a battery's level, and the depot unsubscribed from a mapping that had gone.
 Rejecting those readings, as over HTTP, raised an alarm but saved none: a publisher never hears of it.
 
-**The fix** is in `mqtt/forgotten.rs`. The MQTT client saves the sensors and mappings that it last had, with the id of their restore. When that id changes, what is missing has been forgotten rather than retired. Those mappings stay, after the
-fleet's own. Those sensors' readings wait in the spool, and are logged when the fleet has the sensor again. Where both have a mapping for a topic, the old one reads only the sensors that wait.
+**The fix** is in `mqtt/forgotten.rs`. The MQTT client saves the sensors and mappings that it last had, with the id of their restore. When that id changes, what is missing has been forgotten rather than retired. Those mappings stay.
+Those sensors' readings wait in the spool, and are logged when the fleet has the sensor again.
+
+**Found in a review of the fix.** At first a message was read with both mappings, the kept one only for the sensors that wait. A sensor that had been renamed then counted under both names, and a field that had been renamed was dropped. Now one
+mapping reads it: that of the later fleet. The tests are `they_do_not_also_count_under_the_name_that_the_restored_roots_mapping_gives_them` and `the_mappings_of_the_later_fleet_come_first`.
 
 **Tests.** `readings_of_a_sensor_that_restored_roots_lack_count_once_the_fleet_is_applied_again` and the two after it, and
 `only_what_a_restore_took_away_is_kept_and_only_until_it_is_back_or_a_month_has_passed`.
 
-**Cost.** One more file, `mqtt-fleet`, written at each change of fleet, and up to a gigabyte of spool. A restore no longer takes a mapping away by itself.
+**Cost.** One more file, `mqtt-fleet`, written at each change of fleet, and up to a gigabyte of spool. A restore no longer takes a mapping away, or undoes an edit of one, by itself.
 
 **What is left.** If the restore undid a move, and both depots hear one broker, the other logs those readings too. Neither depot is told what the other has logged, and dropping the readings of every moved sensor would lose them in the usual
 case, where each site has its own broker.

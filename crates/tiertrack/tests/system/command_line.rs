@@ -175,7 +175,8 @@ fn an_export_of_windows_tells_of_readings_that_may_be_lost() {
     network.wipe("d3");
     network.restart("d3");
     network.await_source("d3", "has been reset", |source| source["reset_at"].is_i64());
-    let output = bare(&network, &["export", "windows", "readings"]).output().unwrap();
+    let from = (now() + 120_000).to_string();
+    let output = bare(&network, &["export", "windows", "readings", "--from", &from]).output().unwrap();
     assert!(String::from_utf8_lossy(&output.stderr).contains("d3 was reset, so windows may lack"));
 }
 

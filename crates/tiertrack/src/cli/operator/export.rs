@@ -111,8 +111,9 @@ fn tell_of_losses(root: &Client, from: Time) -> anyhow::Result<()> {
         for (first, last) in lost.into_iter().filter(|lost| matters(lost.1)) {
             eprintln!("What {depot} logged from {} to {} is lost, and in no window.", rfc3339(first), rfc3339(last));
         }
-        if let Some(time) = reset_at.filter(|&time| matters(time)) {
-            eprintln!("{depot} was reset, so windows may lack what it logged just after {}.", rfc3339(time));
+        // A source does not say when that stretch ended.
+        if let Some(time) = reset_at.map(rfc3339) {
+            eprintln!("{depot} was reset, so windows may lack what it logged from {time} until it started afresh.");
         }
     }
     Ok(())

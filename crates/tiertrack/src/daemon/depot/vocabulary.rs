@@ -15,9 +15,8 @@ pub struct Vocabulary {
     pub forgotten: BTreeSet<String>,
     pub mapping_texts: Vec<String>,
     pub mappings: Mappings,
-    /// Only for MQTT: the sensors whose readings wait for the fleet to be applied again, and the mappings from before the restore.
+    /// Only for MQTT: the sensors whose readings wait for the fleet to be applied again.
     pub waiting: BTreeSet<String>,
-    pub former_mappings: Mappings,
 }
 
 impl Vocabulary {
@@ -39,15 +38,14 @@ impl Vocabulary {
         }
     }
 
-    /// The former mappings also come last among its own.
-    pub fn with_former(&self, waiting: &BTreeSet<String>, mappings: &[String]) -> Vocabulary {
+    /// With these mappings in place of its own.
+    pub fn for_mqtt(&self, waiting: &BTreeSet<String>, mappings: &[String]) -> Vocabulary {
         Vocabulary {
             working: self.working.clone(),
             forgotten: self.forgotten.clone(),
             mapping_texts: self.mapping_texts.clone(),
-            mappings: Mappings::load(self.mapping_texts.iter().chain(mappings).map(String::as_str)).0,
+            mappings: Mappings::load(mappings.iter().map(String::as_str)).0,
             waiting: waiting.clone(),
-            former_mappings: Mappings::load(mappings.iter().map(String::as_str)).0,
             ..*self
         }
     }

@@ -471,6 +471,14 @@ fn so_do_those_that_the_restored_roots_mapping_does_not_find() {
     publish_after_a_restore(Some(old));
 }
 
+#[test]
+fn they_do_not_also_count_under_the_name_that_the_restored_roots_mapping_gives_them() {
+    let old = r#"[old]
+        topic = "zigbee2mqtt/+device"
+        values = [{ path = "temperature", sensor = "fridge/temperature" }]"#;
+    publish_after_a_restore(Some(old));
+}
+
 /// The restore gives the sensor back to `d2`, which hears the same broker.
 #[test]
 #[should_panic(expected = "it counts at both depots")]

@@ -1,7 +1,7 @@
 //! The sensors and mappings that a restore of the roots has taken from the depot.
 //!
 //! A publisher cannot be refused, and a broker keeps nothing for a topic that nobody subscribes to. So until the fleet is applied
-//! again those mappings stay, after the fleet's own, and those sensors' readings wait in the spool.
+//! again those mappings stay, and those sensors' readings wait in the spool.
 //!
 //! It also remembers what earlier filters were for, since the broker may still have messages that they brought.
 
@@ -30,6 +30,8 @@ struct Record {
     mappings: Vec<String>,
     waiting: BTreeSet<String>,
     former_mappings: Vec<String>,
+    /// Those are of a later fleet than the restored one, so they know better what gateways send, and come first.
+    are_former_newer: bool,
     /// The log time at which it gives up on those two.
     until: Time,
     /// Every filter that has been the depot's own, and every one that it has asked for.
@@ -55,11 +57,35 @@ impl Record {
             }
         }
         waiting.retain(|name| !new.working.contains(name));
-        former_mappings.retain(|text| !new.mapping_texts.contains(text));
+        let mut seen = BTreeSet::new();
+        former_mappings.retain(|text| seen.insert(text.clone()));
+        if former_mappings.iter().all(|text| new.mapping_texts.contains(text)) {
+            former_mappings.clear();
+        }
+        let are_former_newer =
+            !former_mappings.is_empty() && old.is_some_and(|old| old.are_former_newer || new.fleet < old.fleet);
         let (working, mappings) = (new.working.clone(), new.mapping_texts.clone());
         let (own_filters, filters) = old.map(|old| (old.own_filters.clone(), old.filters.clone())).unwrap_or_default();
         let Vocabulary { restore_id, fleet, .. } = *new;
-        Record { restore_id, fleet, working, mappings, waiting, former_mappings, until, own_filters, filters }
+        Record {
+            restore_id,
+            fleet,
+            working,
+            mappings,
+            waiting,
+            former_mappings,
+            are_former_newer,
+            until,
+            own_filters,
+            filters,
+        }
+    }
+
+    fn all_mappings(&self) -> Vec<String> {
+        match self.are_former_newer {
+            true => [&self.former_mappings[..], &self.mappings].concat(),
+            false => [&self.mappings[..], &self.former_mappings].concat(),
+        }
     }
 
     fn has_expired(&self, now: Time) -> bool {
@@ -97,7 +123,7 @@ impl Forgotten {
         let (own, now, was_saved) = (task.vocabulary(), task.log_time(), self.is_saved);
         if !Arc::ptr_eq(&own, &self.vocabularies.0) || self.record.as_ref().is_some_and(|it| it.has_expired(now)) {
             let mut record = Record::after(self.record.as_ref(), &own, now);
-            let wider = own.with_former(&record.waiting, &record.former_mappings);
+            let wider = own.for_mqtt(&record.waiting, &record.all_mappings());
             record.own_filters.extend(self.own_filters.clone());
             record.filters.extend(joined(self.own_filters.iter().cloned().chain(wider.mappings.filters())));
             self.is_saved &= self.record.as_ref() == Some(&record);
@@ -136,10 +162,18 @@ mod tests {
         let last = next(&first, (1, 2), "a b c", "m n", 0);
         assert_eq!(kept(&last), "");
         let restored = next(&next(&last, (2, 0), "a", "m", 0), (3, 0), "a", "m", 0);
-        assert_eq!(kept(&restored), "b c n");
-        assert_eq!(kept(&next(&restored, (3, 1), "a b", "m", 0)), "c n");
+        assert_eq!(kept(&restored), "b c m n");
+        assert_eq!(kept(&next(&restored, (3, 1), "a b", "m", 0)), "c m n");
         assert_eq!(kept(&next(&restored, (3, 1), "a b", "m other", 0)), "c");
         assert_eq!(kept(&next(&restored, (3, 1), "a b c", "m", 0)), "");
         assert_eq!(kept(&next(&restored, (3, 0), "a", "m", LONGEST_WAIT + 1)), "");
+    }
+
+    #[test]
+    fn the_mappings_of_the_later_fleet_come_first() {
+        let last = next(&Record::default(), (0, 5), "a", "known", 0);
+        let restored = next(&last, (1, 4), "a", "older", 0);
+        assert_eq!(next(&restored, (2, 4), "a", "older", 0).all_mappings()[0], "known");
+        assert_eq!(next(&last, (1, 6), "a", "newer", 0).all_mappings()[0], "newer");
     }
 }

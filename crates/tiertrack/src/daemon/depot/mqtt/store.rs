@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use rumqttc::{Publish, QoS};
 use tiertrack_log::MAX_BATCH;
-use tiertrack_mapping::{Captures, Mapping, Route, includes, joined};
+use tiertrack_mapping::{Route, includes, joined};
 use tiertrack_protocol::depot::Incoming;
 use tiertrack_protocol::timing::READING_AHEAD;
 use tiertrack_query::Time;
@@ -381,34 +381,12 @@ fn take_out(batch: &mut Batch, sources: &mut Vec<usize>, indexes: &[usize]) -> V
     taken
 }
 
-/// The mapping from before a restore may find sensors that the backup's does not.
-fn read_mapped(
-    mapping: &Mapping,
-    captures: &Captures,
-    message: &Publish,
-    vocabulary: &Vocabulary,
-) -> Result<Batch, BadBody> {
-    let (topic, is_sensor) = (String::from_utf8_lossy(&message.topic), |name: &str| vocabulary.is_sensor(name));
-    let own = parse::mapped(mapping, captures, &message.payload, &is_sensor);
-    let Route::Mapped(mapping, captures) = vocabulary.former_mappings.route(&topic) else { return own };
-    let Ok(former) = parse::mapped(mapping, &captures, &message.payload, &is_sensor) else { return own };
-    let Ok(mut batch) = own else { return Ok(former) };
-    let is_waiting = |reading: Incoming| vocabulary.waiting.contains(reading.sensor);
-    batch.remove(&indexes_of(&batch, is_waiting));
-    for (index, reading) in former.iter().enumerate().filter_map(|(index, item)| Some((index, item.ok()?))) {
-        if is_waiting(reading) {
-            batch.push_from(&former, index, reading)?;
-        }
-    }
-    Ok(batch)
-}
-
 /// Reads a message with the mapping for its topic, or else as a depot's own JSON.
 fn read(message: &Publish, vocabulary: &Vocabulary) -> Result<Batch, BadBody> {
     let topic = String::from_utf8_lossy(&message.topic);
     match vocabulary.mappings.route(&topic) {
         Route::Mapped(mapping, captures) => {
-            let batch = read_mapped(mapping, &captures, message, vocabulary)?;
+            let batch = parse::mapped(mapping, &captures, &message.payload, &|name| vocabulary.is_sensor(name))?;
             // A retained message may be years old, so it must not be dated now.
             let is_of_unknown_age = message.retain && (0..batch.iter().len()).any(|index| batch.is_undated(index));
             Ok(if is_of_unknown_age { Batch::default() } else { batch })

@@ -151,11 +151,6 @@ impl Batch {
         self.items.retain(|_| index.next().is_some_and(|index| indexes.binary_search(&index).is_err()));
     }
 
-    /// Adds one of another batch's readings.
-    pub fn push_from(&mut self, other: &Batch, index: usize, reading: Incoming) -> Result<(), BadBody> {
-        self.push(Ok(reading)).map(|()| self.mark_last(other.is_undated(index)))
-    }
-
     /// What is left without the first `count` items.
     pub fn after(mut self, count: usize) -> Batch {
         let flaws = self.items.drain(..count).filter(Result::is_err).count();
