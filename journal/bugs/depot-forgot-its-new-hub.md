@@ -13,3 +13,6 @@ restarted. It dialled only the old hub, for ever, and 47 of its 138 readings cou
 
 **Found by a tester of the fix.** A new address reached a depot only when it moved, so one that knew no other hub was stale for good once its hub had gone there. The root now sends the address when the fleet is applied,
 and the hub keeps it for later welcomes. The test is `a_depot_follows_the_only_hub_that_it_has_learned_of_to_a_new_address`.
+
+At first the new address took the old one's place, and a tester showed that a mistyped one then stranded the depot. Both are now dialled in turn, and kept in the note, until the new one has answered.
+The test is `a_learned_homes_old_address_is_dialled_too_until_a_new_one_has_answered`.

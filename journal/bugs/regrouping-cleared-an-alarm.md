@@ -12,3 +12,4 @@
 
 **So did a relabel,** as a tester of the fix found. A group that the fleet had left with no sensors lost its alarm, though its depot was offline and its row still showed the breach. The alarm now stands until
 that depot has reported under the new labels. So does that of a sensor which is retired at such a depot meanwhile. The test is `a_relabel_clears_no_alarm_until_its_depot_has_reported_under_the_new_labels`.
+It also changes the `GROUP BY` meanwhile, since a tester found that the two together still cleared the alarm.

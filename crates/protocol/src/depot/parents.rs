@@ -41,6 +41,7 @@ enum Stage {
 struct HubLink {
     /// An index into [`Parents::hubs`].
     hub: usize,
+    address: String,
     stage: Stage,
     is_patient: bool,
     dialled_at: Mono,
@@ -67,6 +68,8 @@ struct HubLink {
 
 struct Hub {
     route: Route,
+    /// Its address before the fleet gave it another, which may be early or mistyped. Both are dialled until the new one has answered.
+    former: Option<String>,
     dials: usize,
     dialled_at: Mono,
     /// Handshakes cost real bytes, so one that came to nothing is not repeated at once.
@@ -283,6 +286,9 @@ impl Parents {
     pub fn connected(&mut self, mono: Mono, conn: Conn, config: Option<Digest>, out: &mut Outbox) {
         let Some(hub) = self.links.get(&conn).map(|link| link.hub) else { return };
         (self.hubs[hub].not_before, self.hubs[hub].has_hung_up) = (mono + LEADERLESS, false);
+        if self.links[&conn].address == self.hubs[hub].route.address {
+            self.hubs[hub].former = None;
+        }
         // A hub keeps only a depot's newest link, and the older one may have recovered since this was dialled.
         if self.links.values().any(|link| link.hub == hub && link.is_answering(mono)) {
             return self.close_where(out, |other, _| other == conn);
@@ -496,8 +502,13 @@ impl Parents {
     fn dial(&mut self, mono: Mono, hub: usize, out: &mut Outbox) {
         tracing::debug!(hub = self.hubs[hub].route.name, "dialling");
         (self.hubs[hub].dialled_at, self.hubs[hub].dials) = (mono, self.hubs[hub].dials + 1);
+        let Hub { route, former, dials, .. } = &self.hubs[hub];
+        // The patient dials take turns too.
+        let former = former.as_ref().filter(|_| (dials + dials / PATIENT_DIALS).is_multiple_of(2));
+        let route = Route { name: route.name.clone(), address: former.unwrap_or(&route.address).clone() };
         let link = HubLink {
             hub,
+            address: route.address.clone(),
             stage: Stage::Dialling,
             is_patient: self.hubs[hub].dials.is_multiple_of(PATIENT_DIALS),
             dialled_at: mono,
@@ -515,17 +526,17 @@ impl Parents {
             encoder: Encoder::default(),
             decoder: Decoder::default(),
         };
-        self.links.insert(out.dial(&self.hubs[hub].route), link);
+        self.links.insert(out.dial(&route), link);
     }
 
     /// What a later start needs to find the hubs that it has learned of, in the same order. Without any, nothing.
     pub fn homes(&self) -> Vec<Home> {
         let length = self.hubs.iter().rposition(|hub| hub.is_learned).map_or(0, |last| last + 1);
-        let home = |Hub { route, is_learned, .. }: &Hub| Home {
-            name: route.name.clone(),
-            address: is_learned.then(|| route.address.clone()),
+        let homes = |Hub { route, former, is_learned, .. }: &Hub| {
+            let addresses = [is_learned.then(|| route.address.clone())].into_iter().chain(former.clone().map(Some));
+            Vec::from_iter(addresses.map(|address| Home { name: route.name.clone(), address }))
         };
-        self.hubs[..length].iter().map(home).collect()
+        self.hubs[..length].iter().flat_map(homes).collect()
     }
 
     pub fn recall_homes(&mut self, homes: &[Home]) {
@@ -540,7 +551,9 @@ impl Parents {
         if let Some((known, address)) = known.filter(|&known| self.hubs[known].is_learned).zip(address) {
             let mut open = self.links.iter().filter(|(_, link)| link.hub == known && link.stage == Stage::Open);
             if open.all(|(&conn, _)| Some(conn) == told_on) {
-                self.hubs[known].route.address.clone_from(address);
+                let Hub { route, former, .. } = &mut self.hubs[known];
+                let old = std::mem::replace(&mut route.address, address.clone());
+                *former = Some(former.take().unwrap_or(old)).filter(|former| former != address);
             }
         }
         let place = match (known, address) {
@@ -591,6 +604,7 @@ impl Hub {
     fn new(route: Route) -> Hub {
         Hub {
             route,
+            former: None,
             dials: 0,
             dialled_at: Mono::LONG_AGO,
             not_before: Mono::LONG_AGO,
@@ -666,6 +680,22 @@ mod tests {
         }
         restarted.recall_homes(&parents.homes());
         assert_eq!(Vec::from_iter(restarted.hubs.iter().map(|hub| &*hub.route.address)), ["own", "new"]);
+    }
+
+    #[test]
+    fn a_learned_homes_old_address_is_dialled_too_until_a_new_one_has_answered() {
+        let start = || Parents::new(1, vec![Route { name: "h0".into(), address: "own".into() }], Mono::NEVER);
+        let (mut parents, mut restarted, mut out) = (start(), start(), Outbox::default());
+        for address in ["old", "mistyped", "new"] {
+            parents.learn_home(&Home { name: "h1".into(), address: Some(address.into()) }, None);
+        }
+        restarted.recall_homes(&parents.homes());
+        (0..2).for_each(|_| restarted.dial(Mono::ZERO, 0, &mut out));
+        let (conns, addresses): (Vec<_>, Vec<_>) =
+            restarted.links.iter().map(|(&conn, it)| (conn, &*it.address)).unzip();
+        assert_eq!(addresses, ["new", "old"]);
+        restarted.connected(Mono::ZERO, conns[0], None, &mut out);
+        assert_eq!(restarted.homes(), [Home { name: "h1".into(), address: Some("new".into()) }]);
     }
 
     #[test]

@@ -78,6 +78,8 @@ fn a_relabel_clears_no_alarm_until_its_depot_has_reported_under_the_new_labels()
     fs::write(network.path("fleet/depots.csv"), DEPOTS.replace("south", "east")).unwrap();
     succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
     throughout(|| assert_ne!(has("south"), Some(false)));
+    set_alarm(&root, "warm_units", &WARM.replace("region", "region, kind"), 0.0, json!({"above": 0}));
+    throughout(|| assert_ne!(has("south"), Some(false)));
     network.restart("d3");
     until("it has gone with its group", || has("south") == Some(false));
     network.log("d3", "t3", 9.0);

@@ -55,7 +55,7 @@ impl Table<'_> {
         if has_alarms {
             // The group that its sensors have gone to says nothing of them yet.
             for (life, rows) in self.groups().filter(|(life, _)| life.awaits_relabel) {
-                signs.of.extend(self.tests(life).map(|test| (self.trouble(&test, rows[0]), Sign::Unknown)));
+                signed.extend(self.tests(life).map(|test| (self.trouble(&test, rows[0]), Sign::Unknown)));
             }
             signs.of.extend(regrouped(record, &signed));
         }
