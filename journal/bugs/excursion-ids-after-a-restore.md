@@ -7,7 +7,9 @@
 **Fix.** For a sensor that came after the founding, and after the upgrade from 0.2.0, the id has a digest of its name and its depot's in place of their numbers. Any backup of this release knows which sensors
 those are. The others are in every such backup, and keep their numbers, so no id that has been given changes.
 
-**Tests.** `an_excursion_of_a_sensor_that_is_added_again_after_a_restore_keeps_its_id` and `the_ids_that_the_last_release_gave_stay_as_they_are`.
+A review of the fix found that it missed a first sensor which had been retired and brought back since the backup. Restored roots give that a successor which is as old as itself, and is now taken for a later one.
+
+**Tests.** `an_excursion_of_a_sensor_that_is_added_again_after_a_restore_keeps_its_id`, `a_first_sensor_that_was_retired_and_brought_back_since_the_backup_keeps_its_ids` and `the_ids_that_the_last_release_gave_stay_as_they_are`.
 
 **Cost.** Ids have two forms. The snapshot has one more number. A request that has ids of the new form costs a digest of each later sensor's name.
 
@@ -15,4 +17,4 @@ those are. The others are in every such backup, and keep their numbers, so no id
 
 - A rule is still named by its number. Its name would not do, since a run that outlasts a change of rule is listed under both, and restored roots cannot know how many changes there were.
   `known_issue_an_excursion_under_a_rule_that_is_put_again_after_a_restore_can_have_another_id` shows it.
-- An id that 0.2.0 gave changes if a backup from before its sensor is restored, and roots that start anew give new ones. By reading, so may one of a first sensor that was relabelled and back since the backup.
+- An id that 0.2.0 gave changes if a backup from before its sensor is restored, and roots that start anew give new ones.

@@ -4,7 +4,7 @@
 //! a later sensor another number, so its ids have a digest of its name and its depot's instead. A name's times rise at one depot,
 //! and so the start tells apart the sensors that have had it. Ids that release 0.2.0 has given stay as they are.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use tiertrack_query::{Catalog, DepotEntry, DepotId, Sensor, SensorNo};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -50,13 +50,19 @@ impl ExcursionRecord {
 
     fn named_sensor<'a>(&self, catalog: &'a Catalog, id: ExcursionId) -> Option<(&'a DepotEntry, &'a Sensor)> {
         let depot = catalog.depots.get(id.depot as usize)?;
-        Some((depot, depot.sensors.get(usize::from(id.sensor)).filter(|it| it.added > self.numbered_to)?))
+        let (sensor, earlier) = depot.sensors.get(..=usize::from(id.sensor))?.split_last()?;
+        // The successor that a restore gives a sensor is as old as that one.
+        let is_successor = || earlier.iter().any(|it| it.added == sensor.added && it.name == sensor.name);
+        (sensor.added > self.numbered_to || is_successor()).then_some((depot, sensor))
     }
 
-    fn named_sensors(&self, catalog: &Catalog) -> HashMap<String, Vec<(DepotId, SensorNo)>> {
+    fn named_sensors<'a>(&self, catalog: &'a Catalog) -> HashMap<String, Vec<(DepotId, SensorNo)>> {
         let mut all = HashMap::<_, Vec<_>>::new();
         for (depot, id) in catalog.depots.iter().zip(0..) {
-            for (sensor, no) in depot.sensors.iter().zip(0..=SensorNo::MAX).filter(|it| it.0.added > self.numbered_to) {
+            let mut seen = HashSet::new();
+            let is_named =
+                |(it, _): &(&'a Sensor, _)| it.added > self.numbered_to || !seen.insert((it.added, &it.name));
+            for (sensor, no) in depot.sensors.iter().zip(0..=SensorNo::MAX).filter(is_named) {
                 all.entry(digest(depot, sensor)).or_default().push((id, no));
             }
         }
@@ -75,7 +81,7 @@ impl State {
 
 #[cfg(test)]
 mod tests {
-    use tiertrack_query::{Fleet, FleetDepot, FleetHub, FleetSensor, RuleText};
+    use tiertrack_query::{Claim, Claims, Fleet, FleetDepot, FleetHub, FleetSensor, RuleText};
 
     use super::*;
     use crate::Tuning;
@@ -122,6 +128,14 @@ mod tests {
         assert_eq!(last.map(|name| text(&before, name, "")), last.map(|name| text(&after, name, "")));
         assert_ne!(text(&after, "butter", ""), text(&after, "vaccines", ""));
         assert!(after.excursions.ids_of(&after.catalog, &["5-0-1-0".into()]).is_err());
+    }
+
+    #[test]
+    fn a_first_sensor_that_was_retired_and_brought_back_since_the_backup_keeps_its_ids() {
+        let (before, mut after) = (state_after([apply(&["b"]), apply(&["a"])]), state_after([]));
+        let claims = &[Claim::Ended { sensor: 0, ended: 1 }];
+        assert!(after.catalog.reclaim(&[Claims { depot: 0, covered_to: 0, claims }]));
+        assert_eq!(text(&before, "a", ""), text(&after, "a", ""));
     }
 
     #[test]
