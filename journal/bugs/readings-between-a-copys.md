@@ -18,7 +18,8 @@ roots had no need to reset a copy that was newer than their backup. That wait on
 Its rows all held, by a judge that starts a sensor afresh at each of the copy's readings. A judge that counts a reading only if it is its sensor's newest so far can accept no fix for such a copy.
 
 **Cost.** Reports and requests gain a field. A reading takes one or two bytes on the uplink and at the root's door, for the first 20,000 after such a start. A hub spends at most a sixth of its
-part of the limit on that. The root keeps about 70 kB for each tally until 200,000 more readings have counted, and 32 MB in all. A depot that starts just as the roots are restored is current up to 12 s later.
+part of the limit on that. The root keeps about 70 kB for each tally until 200,000 more readings have counted, and 32 MB in all. In a harsh run that [raised the share from 1.38 to 1.62%](../runs/cost-of-the-fixes.md#where-the-rise-came-from), and [some of it was for nothing](tallies-for-nothing.md).
+A depot that starts just as the roots are restored is current up to 12 s later.
 
 **What is left.** Naming every reading for good would take 10% of raw volume, and the root cannot know that there is a disk to come back. So what a copy counts after its tally still puts the depot's readings of
 that time in doubt. The archive could settle all but the last minute of that, if a hub read it for the depot. That has not been built.

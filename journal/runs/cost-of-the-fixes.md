@@ -92,10 +92,39 @@ three runs went `chaos --cellular --variant harsh --hubs 10 --seconds 240`, on t
 |  | ebb9fed | 1.592 | 1.405 | 2,563 | 30,159 | 327.0 | 26.9 | 59.6 | 95 |
 
 Without faults the cost is up to 5% more memory. **Under harsh faults the share rose by a tenth of itself, and some hub was `throttled` for 48 to 59% of the time, against 26 to 40%.** The worst
-minute was 1.84%. That fits the fixes that [let a hub borrow](../bugs/throttled-below-three-quarters.md) and [a backlog go on](../bugs/backlog-without-spare-budget.md) when the budget is short, but it was not traced to them.
+minute was 1.84%. That [comes from tallies](#where-the-rise-came-from).
 
 - ebb9fed had no violation in any run. 6689140 had 11 with seed 931210: 7 of clocks, and 4 of depots that were stale too soon.
 - Both missed `calm`'s targets for share and uplink in every run, as before.
 - ebb9fed missed `reparent`'s target with seed 601: recovery took 1,628 ms, against 922 ms before, and a hub was throttled for 4% of that run. The other seeds took 1,165 and 877 ms, against 1,091 and 770.
 
 Fixes after ebb9fed are not in these figures. [Exact floors](../bugs/doubt-after-a-lost-disk.md) added about 2 B/s of uplink.
+
+## Where the rise came from
+
+It is the price of the [tallies](../bugs/readings-between-a-copys.md) of 95f29a4. We ran `harsh` with seed 931209 twice, side by side, on a build of d31c270 that logged each message to the roots and in which
+tallies could be switched off. These are single runs of a development build, with no rules, on a busy machine.
+
+| | With tallies | Without |
+|---|---|---|
+| Share, % | 1.618 | 1.380 |
+| Steady share, % | 1.427 | 1.193 |
+| Answers that name some hub as `throttled` | 52% | 32% |
+| Seconds in which a depot was owed progress and its hub was named | 32% | 17% |
+| The same, with too little ingress to excuse it | 0 | 0 |
+| Hubs' reports, kB | 637 | 504 |
+| Of that, tallies, by the ration's estimate | 224 | 0 |
+| Hubs' other messages on credit, kB | 178 | 172 |
+
+So tallies account for as much as the whole rise, and no hub was named against the contract. Borrowing and the other fixes of the budget were on in both. The run restarts 47 depots before its load begins, and more
+later. Each names its next 20,000 readings, so the hubs spent about all of their ration, which is a sixth of the limit, from start to end. A network in which few depots restart does not pay that.
+
+Not all of it was of use. The roots kept 91,319 of the readings that were named, and dropped 196,587. [One cause of that waste is fixed, and one is open](../bugs/tallies-for-nothing.md). With that fix, a release build
+with rules had a share of 1.66% and named a hub in 59% of answers, against 1.63% and 58% for a16fda4. Neither had a violation. The first missed the target for the age of coverage, with 133 s against 120: one depot's link
+was down for 91 s, until just before the restore.
+
+Two things were not explained:
+
+- `reparent` with seed 601 was not run again. It restarts no depot, so tallies are an unlikely cause there.
+- Both runs in the table failed the check that no depot is stale for another's backlog, as did a run of 1501fcd. The restore brings back some depots' backlogs, and also makes every depot catch up, and some were stale for a
+  few seconds at a time, 30 s or more later, under `throttled`. The check blames a backlog unless ingress was near the limit before it began. We did not find out how much the backlogs added. The run with tallies also had a log that was not trimmed.

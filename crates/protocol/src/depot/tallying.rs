@@ -24,6 +24,8 @@ pub(super) struct Tallying {
     after: u64,
     /// When it took over.
     since: Time,
+    /// The time of the latest cursor that this process has been welcomed with, or has reported.
+    reached: Option<Time>,
 }
 
 impl Tallying {
@@ -31,15 +33,20 @@ impl Tallying {
     pub fn welcomed(&mut self, cursor: Cursor, (boot, inherited): (u64, u64), wall: Time) {
         // A process that is still running keeps its place for longer than this.
         let is_restart = Duration::between(cursor.time, wall).as_millis().abs() < OWNER_HOLD.as_millis() / 2;
+        // The mark is another boot's until one of this process's readings is covered, so it cannot show who had the place last.
+        let has_kept_place = self.reached >= Some(cursor.time);
+        let is_newcomer = cursor.mark.is_some_and(|mark| mark.boot != boot) && !has_kept_place;
         if cursor.is_at_floor() {
-            *self = Tallying { left: MOST_TALLIED, after: 0, since: cursor.time.max(wall) };
-        } else if cursor.mark.is_some_and(|mark| mark.boot != boot) && !is_restart && self.left == 0 {
-            *self = Tallying { left: MOST_TALLIED, after: inherited, since: cursor.time.max(wall) };
+            (self.left, self.after, self.since) = (MOST_TALLIED, 0, cursor.time.max(wall));
+        } else if is_newcomer && !is_restart && self.left == 0 {
+            (self.left, self.after, self.since) = (MOST_TALLIED, inherited, cursor.time.max(wall));
         }
+        self.reached = self.reached.max(Some(cursor.time));
     }
 
     /// What to name in the report that moves from `old` to `new`.
     pub fn times(&mut self, log: &Counted, numbering: &Numbering, old: Cursor, new: Cursor) -> io::Result<Times> {
+        self.reached = self.reached.max(Some(new.time));
         let counted = new.readings.wrapping_sub(old.readings);
         let wanted = counted.min(new.mark.map_or(0, |mark| mark.count.saturating_sub(self.after))) as usize;
         let has_room = wanted <= self.left && old.time < self.since.saturating_add(LONGEST);
@@ -59,5 +66,27 @@ impl Tallying {
         let mut times = times.filter(|_| seen == counted).unwrap_or_default();
         times.sort_unstable();
         Ok(times)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tiertrack_query::Mark;
+
+    use super::*;
+
+    /// Boot 2 started on a log that was empty, or whose last reading was boot 1's, and has logged nothing since.
+    #[test]
+    fn a_process_that_only_changes_hubs_before_its_first_reading_begins_no_tally() {
+        for mark in [Mark::default(), Mark { count: 100, boot: 1 }] {
+            let (mut tallying, log) = (Tallying::default(), (2, mark.count));
+            let at = |time| Cursor { time, mark: Some(mark), ..Cursor::START };
+            tallying.welcomed(at(10_000), log, 11_000);
+            tallying.welcomed(at(10_000), log, 30_000);
+            assert_eq!(tallying.left, 0);
+            // Another process has moved the cursor meanwhile.
+            tallying.welcomed(at(50_000), log, 70_000);
+            assert_eq!(tallying.left, MOST_TALLIED);
+        }
     }
 }

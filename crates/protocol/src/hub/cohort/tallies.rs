@@ -86,7 +86,10 @@ impl Lists {
 
 #[cfg(test)]
 mod tests {
+    use tiertrack_query::Mark;
+
     use super::*;
+    use crate::past::Chronicle;
 
     #[test]
     fn forty_depots_that_take_over_at_once_stay_within_the_ration_and_one_alone_is_passed_on_whole() {
@@ -104,6 +107,28 @@ mod tests {
             }
             assert!(bytes <= RATE * 445, "{bytes}");
             assert!(depots > 1 || !lists[0].is_cut);
+        }
+    }
+
+    /// Neither the depot nor a hub that it opens with afterwards knows that a list was left out.
+    #[test]
+    #[should_panic(expected = "a list is passed on for nothing")]
+    fn known_issue_a_tally_that_was_cut_short_is_passed_on_again_after_the_depots_next_opening() {
+        let (mut ration, mut lists, mut chronicle) = (Ration::default(), Lists::default(), Chronicle::default());
+        let mut old = Cursor::START;
+        for (count, is_opening) in [(10, true), (10_000, false), (10, true)] {
+            let readings = old.readings + count;
+            let new = Cursor { readings, mark: Some(Mark { count: readings, boot: 1 }), ..old };
+            let mut times = Vec::from_iter((old.readings..readings).map(|it| (0, it as Time, 0)));
+            if is_opening {
+                lists.opened();
+            }
+            ration.charge(&mut lists, (&mut times, new), Tuning::default(), Mono::ZERO);
+            let kept = chronicle.tallied_bytes();
+            chronicle.tally(old, new, &times, || true);
+            let is_of_use = times.is_empty() || chronicle.tallied_bytes() > kept;
+            assert!(is_of_use, "{}", if readings > 10_010 { "a list is passed on for nothing" } else { "too soon" });
+            old = new;
         }
     }
 }
