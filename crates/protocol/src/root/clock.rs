@@ -339,7 +339,7 @@ impl Vote {
         let is_lone_leap = || {
             let chosen = self.count(now, current);
             let clocks = self.clocks.values().copied().chain([now.wall_offset()]);
-            chosen - current > VOTES_AGREE && clocks.filter(|&it| (it - chosen).abs() <= LONGEST_LEAP).count() < 2
+            chosen - current > VOTES_AGREE && clocks.filter(|&it| (it - chosen).abs() <= VOTES_AGREE).count() < 2
         };
         self.closes_at.is_some_and(|at| at <= now.mono && (at + WAIT_FOR_VOTERS <= now.mono || !is_lone_leap()))
     }
@@ -389,8 +389,8 @@ mod tests {
         (0..)
             .zip(hubs)
             .for_each(|(hub, error)| clock.hear(at(100), Voter::Hub(hub), Wall::from_millis(T + 100 + error)));
-        // A hub is not believed at once if no other clock is within a day of it.
-        let is_lone = matches!(hubs, [only] if (only - own).abs() > 25 * HOUR && only + downtime < 168 * HOUR);
+        // A hub is not believed at once if no other clock agrees with it.
+        let is_lone = matches!(hubs, [only] if (only - own).abs() > 60_000 && *only < YEAR);
         let due = if is_lone { 12_100 } else { 3000 };
         assert!(!clock.can_answer(at(200)) && clock.can_answer(at(due)));
         clock.shown(at(due)) - (T + due)
@@ -445,6 +445,17 @@ mod tests {
             has_second.then(|| clock.hear(at(9000), Voter::Hub(1), Wall::from_millis(T + 9000)));
             assert_eq!(clock.confirmed(at(12_100)), Some(T + 12_100 + error));
         }
+    }
+
+    #[test]
+    fn two_wrong_clocks_that_are_hours_apart_do_not_close_a_vote_early() {
+        let at = |mono| Now::from_millis(mono, T + mono + 30 * HOUR);
+        let mut clock = SteadyClock::new(at(0));
+        clock.check(at(0), Some(T - 60_000));
+        clock.hear(at(100), Voter::Hub(0), Wall::from_millis(T + 100 + 10 * HOUR));
+        assert_eq!(clock.confirmed(at(5000)), None);
+        (1..3).for_each(|hub| clock.hear(at(5000), Voter::Hub(hub), Wall::from_millis(T + 5000)));
+        assert_eq!(clock.confirmed(at(6000)), Some(T + 6000));
     }
 
     /// The error in the time that depots are given by a root that starts from a record two minutes old.
