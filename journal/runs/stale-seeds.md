@@ -185,6 +185,8 @@ A seed has several worlds, and counts once here. "Other" is any violation but a 
 | 343f34c | 20,000 from 88200000 | 10 | 15 |
 | 94a9661, before its last rebase | 8,000 from 77100000 | 5 | 2 |
 | The same | 20,000 from 88200000 | 4 | 6 |
+| 33b934f | 6,000 from 77100000 | 2 | 1 |
+| About b88c546 | 8,000 from 5510000 | 5 | 3 |
 
 The system's bugs among them are in [one file on copies](../bugs/hub-speaks-for-the-wrong-process.md), [one on hubs](../bugs/hub-not-heard-by-its-root.md) and
 [one on restores](../bugs/restore-mistakes-a-retired-sensor.md). Nine were mistakes of the simulation itself:

@@ -167,8 +167,23 @@ fn a_depot_that_is_retired_twice_while_it_is_away_archives_its_last_readings() {
 /// Its own hub can tell it nothing, and it still has its session there when another says that it is retired.
 #[test]
 fn a_depot_that_is_retired_with_its_hub_hears_of_it_and_archives_its_last_readings() {
+    retire_with_its_hub(&[1, 0]);
+}
+
+#[test]
+#[should_panic(expected = "it has not heard")]
+fn known_issue_a_depot_that_knows_only_its_own_hub_is_stranded_when_that_is_retired() {
+    retire_with_its_hub(&[1]);
+}
+
+/// The depot is started with these hubs.
+fn retire_with_its_hub(hubs: &[usize]) {
     let mut world =
         World::new(Plan { has_archive: true, ..Plan::quiet(&[1, 1], 2, Default::default()) }, false).unwrap();
+    if world.sites[1].hubs != hubs {
+        world.sites[1].hubs = hubs.to_vec();
+        world.act(Action::Reboot { depot: 1, error: 0 }).unwrap();
+    }
     world.run_for(100_000).unwrap();
     let mut roster = world.oracle.roster.clone();
     (roster.hubs[1], roster.depots[1].retired, roster.depots[1].home) = (false, true, 0);
@@ -179,7 +194,7 @@ fn a_depot_that_is_retired_with_its_hub_hears_of_it_and_archives_its_last_readin
         Some(Edit::Fleet(roster)),
     );
     world.run_for(60_000).unwrap();
-    assert!(world.sites[1].process.as_ref().unwrap().config().unwrap().is_retired());
+    assert!(world.sites[1].process.as_ref().unwrap().config().unwrap().is_retired(), "it has not heard");
     let source = &world.shown.0.retired[0];
     assert_eq!((source.archived_to, source.unarchived), (source.covered_to, None));
 }
