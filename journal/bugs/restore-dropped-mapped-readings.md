@@ -11,6 +11,9 @@ Those sensors' readings wait in the spool, and are logged when the fleet has the
 **Found in a review of the fix.** At first a message was read with both mappings, the kept one only for the sensors that wait. A sensor that had been renamed then counted under both names, and a field that had been renamed was dropped. Now one
 mapping reads it: that of the later fleet. The tests are `they_do_not_also_count_under_the_name_that_the_restored_roots_mapping_gives_them` and `the_mappings_of_the_later_fleet_come_first`.
 
+**Found in a second review.** A reading that was dated 75 s ahead waited with the rest, and was judged only when the fleet came. By then it passed, and the 20 behind it were rejected as too old. Now one that is over a minute ahead
+of a sure clock does not wait, and becomes a dead letter. One that comes while the depot's clock is in doubt still waits. The test is `a_reading_from_the_future_does_not_cost_those_that_wait_behind_it_after_a_restore`.
+
 **Tests.** `readings_of_a_sensor_that_restored_roots_lack_count_once_the_fleet_is_applied_again` and the two after it, and
 `only_what_a_restore_took_away_is_kept_and_only_until_it_is_back_or_a_month_has_passed`.
 

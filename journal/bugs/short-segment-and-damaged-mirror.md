@@ -10,3 +10,6 @@
 
 The same review found that `log dump` took damage to the first segment for trimming, and that `log verify` said nothing of a lost end once the depot had started. Both now tell of those:
 `a_dump_tells_of_damage_to_the_start_of_the_log_and_verify_of_an_end_that_was_once_lost`.
+
+**The fix made a false alarm,** which a tester found: zeros or junk after the end of a mirror were taken for damaged frames, so a whole log listed a loss. They are now passed over if they begin at the noted length and hold no frame's header.
+With no such note, as in a copy of the folder, they cannot be told from lost frames and are still listed. Test: `junk_after_the_end_of_a_mirror_is_no_loss`.

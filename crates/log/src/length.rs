@@ -44,17 +44,19 @@ pub fn verify(disk: &dyn Disk) -> io::Result<()> {
 }
 
 /// Begins a cut if neither the `last` segment nor what its mirror makes of it is as long as was noted. Call before either is changed.
-pub fn check(disk: &dyn Disk, last: Option<u64>) -> io::Result<()> {
-    let Some((number, bytes)) = read(disk) else { return Ok(()) };
+/// Returns the number and the length that were noted.
+pub fn check(disk: &dyn Disk, last: Option<u64>) -> io::Result<Option<(u64, u64)>> {
+    let Some((number, bytes)) = read(disk) else { return Ok(None) };
     let name = folder::segment_name(number);
     let file = disk.read(&name, MAX_FILE).unwrap_or_default();
     let reaches = |file: &[u8]| file.len() as u64 >= bytes;
     let is_plain_last = last.is_some_and(|last| last <= number) && !Head::read(disk, number).is_ok_and(|it| it.packed);
-    if is_plain_last && !reaches(&file) && !mirror::merged(disk, number, &file).is_some_and(|it| reaches(&it)) {
+    let merged = || mirror::merged_last(disk, number, &file, Some(bytes));
+    if is_plain_last && !reaches(&file) && !merged().is_some_and(|it| reaches(&it)) {
         tracing::error!(file = name, bytes, "the end of the log is missing");
         cut::begin(disk)?;
         folder::mark_damaged(disk, &name)?;
     }
     // Recovery may shorten the segment, and lists what that costs.
-    disk.remove(NAME).and_then(|()| disk.sync())
+    disk.remove(NAME).and_then(|()| disk.sync()).map(|()| Some((number, bytes)))
 }

@@ -74,9 +74,19 @@ pub fn forget_before(disk: &dyn Disk, number: u64) -> io::Result<usize> {
 }
 
 /// A plain segment made of each frame that either the file or its mirror has whole, and then of whatever is left of the file.
-/// If the mirror goes on past that with more than a torn write, its bytes follow, so that the damage is found.
 /// `None` if there is no mirror, or if the two are not of one history. A packed file has no frame in common with its mirror.
 pub fn merged(disk: &dyn Disk, number: u64, file: &[u8]) -> Option<Vec<u8>> {
+    merge(disk, number, file, None).map(|(merged, _)| merged)
+}
+
+/// The same for the last segment, whose end no checkpoint shows. If the mirror goes on with more than a torn write, its bytes
+/// follow, so that the damage is found. They are only junk if they begin at the `noted` length and have no sign of a frame.
+pub fn merged_last(disk: &dyn Disk, number: u64, file: &[u8], noted: Option<u64>) -> Option<Vec<u8>> {
+    merge(disk, number, file, noted).map(|(merged, rest)| [merged, rest].concat())
+}
+
+/// The merged segment, and what may be damaged frames after it in the mirror.
+fn merge(disk: &dyn Disk, number: u64, file: &[u8], noted: Option<u64>) -> Option<(Vec<u8>, Vec<u8>)> {
     let mirror = folder::read(disk, &folder::mirror_name(number), MAX_FILE).ok()?;
     let repaired = recovery::repaired(number, mirror.clone());
     let own_head = Head::decode(number, file).ok();
@@ -95,9 +105,11 @@ pub fn merged(disk: &dyn Disk, number: u64, file: &[u8]) -> Option<Vec<u8>> {
     }
     let is_torn = mirror.len() < merged.len() + frame::HEADER
         || frame::header(salt, &mirror, merged.len()).is_ok_and(|(end, _)| end > mirror.len());
+    let is_junk = noted == Some(merged.len() as u64)
+        && (merged.len()..mirror.len()).all(|offset| frame::header(salt, &mirror, offset).is_err());
     merged.extend(file.get(merged.len()..).unwrap_or_default());
-    merged.extend(mirror.get(merged.len()..).filter(|_| !is_torn).unwrap_or_default());
-    Some(merged)
+    let rest = mirror.get(merged.len()..).filter(|_| !is_torn && !is_junk).unwrap_or_default().to_vec();
+    Some((merged, rest))
 }
 
 /// Whichever of the two there is, unless both are there and differ.

@@ -27,8 +27,8 @@ pub fn prepare(disk: &dyn Disk) -> io::Result<()> {
     recover_note(disk)?;
     // Last segments that are missing leave no other trace than their mirrors.
     let mut end = folder::mirrors(disk)?.into_iter().fold(segments.end, |end, it| end + u64::from(it == end));
-    length::check(disk, end.checked_sub(1))?;
-    while end > segments.start && !recover_last(disk, segments.start..end)? {
+    let noted = length::check(disk, end.checked_sub(1))?;
+    while end > segments.start && !recover_last(disk, segments.start..end, noted)? {
         end -= 1;
     }
     let absent = folder::absent(disk, segments.start..end)?;
@@ -106,12 +106,14 @@ pub fn recover_sealed(disk: &dyn Disk, segments: Range<u64>, number: u64) -> io:
 }
 
 /// Returns whether the last segment is still there. If nothing in it is readable, the log ends before it, like an old copy.
-fn recover_last(disk: &dyn Disk, segments: Range<u64>) -> io::Result<bool> {
+fn recover_last(disk: &dyn Disk, segments: Range<u64>, noted: Option<(u64, u64)>) -> io::Result<bool> {
     let number = segments.end - 1;
+    let noted = noted.filter(|it| it.0 == number).map(|it| it.1);
     let mut file = bytes_of(disk, number)?;
     // Only a copy of a live folder ends in a packed segment, and that segment is whole.
     let is_packed = read_through(number, &file).is_some_and(|(head, _)| head.packed);
-    if let Some(merged) = mirror::merged(disk, number, &file).filter(|merged| *merged != file && !is_packed) {
+    if let Some(merged) = mirror::merged_last(disk, number, &file, noted).filter(|merged| *merged != file && !is_packed)
+    {
         match merged.starts_with(&file) {
             // A copy of a live folder may have taken the mirror a moment after the segment.
             true => mend(disk, number, &file, &merged)?,

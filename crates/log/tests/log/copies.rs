@@ -122,6 +122,24 @@ fn a_short_last_segment_whose_mirror_is_damaged_too_is_repaired_or_lists_the_los
 }
 
 #[test]
+fn junk_after_the_end_of_a_mirror_is_no_loss() {
+    let disk = FaultyDisk::default();
+    drop(sample(&disk, 9));
+    let mut rng = Rng::with_seed(1);
+    let noise = Vec::from_iter((0..4096).map(|_| rng.u8(..)));
+    for junk in [&[0; 30][..], &[0; 4096], &noise[..30], &noise] {
+        let mut files = disk.files();
+        files.get_mut(MIRROR).unwrap().extend(junk);
+        let disk = FaultyDisk::holding(files);
+        drop(open(&disk).unwrap());
+        let mut log = open(&disk).unwrap();
+        append(&mut log, 50, 8).unwrap();
+        assert!(log.gaps().is_empty() && log.cut_ends().is_empty(), "{} bytes", junk.len());
+        assert_eq!((read(&mut log).len(), log.damaged_files()), (10, 0));
+    }
+}
+
+#[test]
 fn a_backup_that_took_the_length_last_is_only_an_older_log() {
     let [live, backup] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let mut log = DiskLog::open(live.path()).unwrap();

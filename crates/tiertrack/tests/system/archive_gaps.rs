@@ -5,8 +5,8 @@ use std::fs;
 use serde_json::{Value, json};
 
 use crate::archive::{QUICK, await_past, with_archive};
-use crate::common::{Flow, Network, eventually, now, succeeded, write_fleet};
-use crate::corrections::send;
+use crate::common::{DEPOTS, Flow, Network, SENSORS, eventually, now, succeeded, write_fleet};
+use crate::corrections::{applied, await_fleet, send};
 
 const MINUTE: i64 = 60_000;
 
@@ -106,4 +106,22 @@ fn an_object_that_is_missing_at_the_start_of_a_period_is_named() {
     objects.filter(|path| path.to_string_lossy().contains(&name)).for_each(|path| fs::remove_file(path).unwrap());
     assert!(remarks(&network, "t3", logged_at, last).contains("was not found"));
     assert!(report(&network, "t3", first, last).contains("or is missing"));
+}
+
+/// Neither the archive nor the sensor's present depot knows that it was at `d1`.
+#[test]
+#[should_panic(expected = "the stay is left out without a word")]
+fn known_issue_a_stay_at_a_depot_that_is_away_is_left_out_once_the_sensor_has_moved_on() {
+    let mut network = Network::start_with(write_fleet, &QUICK);
+    let relays = network.relay("d1", ["h1", "h2"]);
+    let (first, _) = archived(&network, "d3", "t3");
+    await_fleet(&network, "d1", applied(&network, DEPOTS, &SENSORS.replace("t3,d3", "t3,d1")));
+    relays.iter().for_each(|relay| relay.set(Flow::Cut));
+    assert_eq!(send(&network, "d1", "t3", now(), 25.0)["accepted"], 1);
+    await_fleet(&network, "d3", applied(&network, DEPOTS, SENSORS));
+    let (last, _) = archived(&network, "d3", "t3");
+
+    let is_named = remarks(&network, "t3", first, last).contains("What d1 logged");
+    let is_incomplete = history(&network, "t3", first, last)["incomplete"] == true;
+    assert!(is_named && is_incomplete, "the stay is left out without a word");
 }

@@ -479,6 +479,31 @@ fn they_do_not_also_count_under_the_name_that_the_restored_roots_mapping_gives_t
     publish_after_a_restore(Some(old));
 }
 
+#[test]
+fn a_reading_from_the_future_does_not_cost_those_that_wait_behind_it_after_a_restore() {
+    let mut network = Network::start_with(write_mapped_fleet, &["--no-sensors"]);
+    let mut broker = Mosquitto::start(&mut network, false);
+    succeeded(network.cli("r1", &["backup", "saved"]));
+    let sensors = network.path("fleet/sensors.csv");
+    fs::write(&sensors, fs::read_to_string(&sensors).unwrap() + "new/temperature,d1,temperature\n").unwrap();
+    apply(&network);
+    until("it is logged", || {
+        broker.publish("zigbee2mqtt/new", json!({"temperature": 0, "last_seen": T}));
+        !logged(&network).is_empty()
+    });
+    restore(&mut network);
+    let start = now();
+    broker.publish("zigbee2mqtt/new", json!({"temperature": 99, "last_seen": start + 80_000}));
+    (1..=3).for_each(|it| broker.publish("zigbee2mqtt/new", json!({"temperature": it, "last_seen": start + it})));
+    // By then it is less than a minute ahead.
+    std::thread::sleep(std::time::Duration::from_secs(22));
+    apply(&network);
+    until("those that waited are logged", || logged(&network).len() > 1);
+    let values = logged(&network).into_iter().map(|line| line.rsplit(',').next().unwrap().parse::<i64>().unwrap());
+    assert_eq!(Vec::from_iter(values), [0, 1, 2, 3]);
+    assert_eq!(network.api("d1").get("/api/v1/mqtt/unusable").unwrap().as_array().unwrap().len(), 1);
+}
+
 /// The restore gives the sensor back to `d2`, which hears the same broker.
 #[test]
 #[should_panic(expected = "it counts at both depots")]

@@ -254,7 +254,8 @@ impl Store {
     }
 
     /// The indexes of the readings that are to wait for the fleet, which it dates. With no room for them there are none, so
-    /// that they are rejected and hold up no others.
+    /// that they are rejected and hold up no others. Nor does one wait that is known to be in the future: by the time that
+    /// it was judged it might pass, and make all those behind it too old.
     async fn waiting_readings(&self, batch: &mut Batch, vocabulary: &Vocabulary) -> Vec<usize> {
         let is_waiting = |it: &Incoming| vocabulary.waiting.contains(it.sensor);
         let names = Vec::from_iter(batch.iter().flatten().filter(is_waiting).map(|it| it.sensor.to_owned()));
@@ -265,7 +266,11 @@ impl Store {
         self.task.note_waiting(names).await;
         let last_times = self.last_waiting_times(batch, vocabulary);
         batch.date(self.task.date(), |name| last_times.get(name).copied());
-        indexes_of(batch, |it| is_waiting(&it))
+        let is_clock_sure = self.task.can_judge_to().await == Time::MAX;
+        let latest = if is_clock_sure { self.task.date() + READING_AHEAD } else { Time::MAX };
+        let mut indexes = indexes_of(batch, |it| is_waiting(&it));
+        indexes.retain(|&index| batch.is_undated(index) || batch.time_of(index) <= latest);
+        indexes
     }
 
     /// For the batch's sensors that wait, the time that a reading without one has to be dated after.
