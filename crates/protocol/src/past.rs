@@ -18,6 +18,9 @@ pub(crate) const MOST_ERAS: usize = 8;
 pub(crate) const MOST_STARTS: usize = 128;
 /// A hub remembers this many, which need only be those since the roots' last backup.
 pub(crate) const MOST_MARKS: usize = 16;
+/// An era's `short_at` if release 0.2.0 began it, and so did not say whether damage before that had left its marks short.
+/// It is below any real one.
+pub(crate) const UNSAID: Time = -1;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Era {
@@ -57,7 +60,7 @@ pub(crate) struct Chronicle {
     marks: Vec<(Mark, Time)>,
     tally: Option<Arc<Tally>>,
     harm: Harm,
-    /// The end of the last range that release 0.2.0 listed, which did not say whether that left its marks short.
+    /// The end of the last range that release 0.2.0 listed, which did not say whether that left its marks short. Or else [`UNSAID`].
     may_be_short_at: Option<Time>,
 }
 
@@ -107,6 +110,11 @@ impl Chronicle {
         self.may_be_short_at = self.may_be_short_at.max(unseen.max());
     }
 
+    /// Release 0.2.0 began this era. Damage to covered readings may have been the cause, for which it listed no range.
+    pub fn note_older_floor(&mut self) {
+        self.may_be_short_at = self.may_be_short_at.max(Some(UNSAID));
+    }
+
     pub fn cursor_moved(&mut self, cursor: Cursor, boot_ends: &[Mark]) {
         self.harm.note(cursor);
         for mark in boot_ends.iter().copied().chain(cursor.losses.start).chain(cursor.mark) {
@@ -148,14 +156,15 @@ impl Chronicle {
     pub fn end_era(&mut self, cursor: Cursor, lasts: &Lasts) {
         self.note_older_losses(cursor);
         self.cursor_moved(cursor, &[]);
-        let short_at = cursor.losses.short_at.max(self.may_be_short_at.take());
-        let (eras, marks) = (&mut self.past.0, std::mem::take(&mut self.marks));
         let start = self.start.filter(|start| start.0 == cursor.floor);
         let tally = self.tally.take().map(|tally| Arc::unwrap_or_clone(tally).ending_at(cursor).into());
         // Release 0.2.0 made this floor.
         if start.is_none() && cursor.floor.time >= 0 {
-            *eras = vec![Era::before(cursor.floor)];
+            self.past.0 = vec![Era::before(cursor.floor)];
+            self.note_older_floor();
         }
+        let short_at = cursor.losses.short_at.max(self.may_be_short_at.take());
+        let (eras, marks) = (&mut self.past.0, std::mem::take(&mut self.marks));
         if cursor.mark.is_some() && cursor.readings != start.map_or(0, |start| start.1) {
             eras.push(Era {
                 floor: cursor.floor,

@@ -26,6 +26,7 @@ use super::counting_history::CountingHistory;
 use super::elsewhere::{Evidence, Stretches};
 use super::numbering::Numbering;
 use super::{resent, revival};
+use crate::past::UNSAID;
 use crate::tally::check;
 use crate::{Era, LostRange, Tally, Trail};
 
@@ -113,7 +114,8 @@ impl Settlement {
                 all.push(of_era);
             }
             // A log whose marks count what damage took also knows each sensor's last time in that, and takes none of it again.
-            let has_remembered = era.short_at.is_none() && shared.as_ref().is_some_and(|it| it.tip.is_some());
+            let has_remembered =
+                matches!(era.short_at, None | Some(UNSAID)) && shared.as_ref().is_some_and(|it| it.tip.is_some());
             let shared = shared.map(|it| it.time);
             last_shared = shared.filter(|&time| time >= shared_to).map(|time| (time, whole, has_remembered));
             // This disk is an image of the one that settled that era, from before it did. It comes to the same floors.
@@ -489,7 +491,11 @@ impl Search<'_> {
         }
         // Damage at the end of the era's log may have left its marks short. This log then has more by the time of one than it says.
         let mut is_true = self.near(to)?.1.mark.count <= mark.count || era.harm.damaged().all(|range| range.0 > to);
-        is_true &= self.shares_gap(era.short_at);
+        is_true &= match era.short_at {
+            // Such damage came before the era's first mark, so a log that has a later boot has the gap too.
+            Some(UNSAID) => era.marks[0].0 != mark,
+            short_at => self.shares_gap(short_at),
+        };
         for &gap in self.gaps.iter().filter(|gap| (0..time).contains(&gap.after)) {
             is_true &= !self.takes_for_empty(gap)?;
         }
@@ -558,6 +564,45 @@ mod tests {
             let past = chronicle.ending_at(cursor, &Lasts::default());
             assert_eq!(settle(&log_of(&[10, 20]), cursor.after_loss().floor, &past.0).admits(20, 0, 20), is_revived);
         }
+    }
+
+    /// Damage took the first of three readings, which was covered. The other two counted after the reset, under a mark of two.
+    #[test]
+    fn a_backup_counts_nothing_again_after_damage_to_covered_readings_under_the_last_release() {
+        let mark = |count, boot| Some(Mark { count, boot });
+        let covered = Cursor { time: 15, newest: 10, readings: 1, mark: mark(1, 7), ..Cursor::START };
+        for is_root_older in [true, false] {
+            let mut chronicle = Chronicle::default();
+            if !is_root_older {
+                chronicle.end_era(covered, &Lasts::default());
+                chronicle.note_older_floor();
+            }
+            let cursor = Cursor { time: 40, newest: 30, readings: 3, mark: mark(2, 7), ..covered.after_loss() };
+            chronicle.cursor_moved(cursor, &[]);
+            let past = chronicle.ending_at(cursor, &Lasts::default());
+            // The shorter backup is sent the third reading again.
+            for times in [&[10, 20, 30][..], &[10, 20]] {
+                assert_eq!(
+                    settle(&log_of(times), cursor.after_loss().floor, &past.0).floor_of(0),
+                    30,
+                    "it counts twice"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn a_log_with_a_boot_from_after_a_reset_by_the_last_release_still_holds_its_era_whole() {
+        let mut log = log_of(&[20]);
+        log.append(50, 8, &[Reading { sensor: 0, time: 50, value: 0 }]).unwrap();
+        let mut cursor = Cursor { time: 15, newest: 10, readings: 1, ..Cursor::START }.after_loss();
+        let mut chronicle = Chronicle::default();
+        for (time, count, boot) in [(20, 1, 7), (50, 2, 8)] {
+            cursor = Cursor { time, newest: time, readings: count + 1, mark: Some(Mark { count, boot }), ..cursor };
+            chronicle.cursor_moved(cursor, &[]);
+        }
+        let past = chronicle.ending_at(cursor, &Lasts::default());
+        assert!(Search { log: &log, gaps: Vec::new() }.shared(&past.0[1]).unwrap().unwrap().is_whole);
     }
 
     /// The damaged log went on as if it had never had the second of three readings, so the third made its count two.

@@ -86,6 +86,9 @@ impl State {
                 depot.reported.lasts.apply(member.lasts.as_ref());
                 depot.ownership.has_covered(member.cursor);
                 depot.chronicle.note_older_losses(if member.lasts.is_some() { before } else { member.cursor });
+                if member.lasts.is_none() && before.is_at_floor() {
+                    depot.chronicle.note_older_floor();
+                }
                 depot.chronicle.cursor_moved(member.cursor, &member.boot_ends);
             } else if !has_moved && member.lasts.is_some() && !self.departing.contains(&member.depot) {
                 depot.reported.lasts.apply(member.lasts.as_ref());
