@@ -15,4 +15,5 @@ The root's noticing of an older node's first report has none.
 **Cost.** No format changes. The root cannot tell why 0.2.0 reset a depot. So after any such reset, a disk with no covered reading from a later boot goes by the root's bounds at the next one,
 and may list as lost uncovered readings that are not above them.
 
-**What is left.** By reading, a backup can still be trusted wrongly if the backlog from before the damage spans several boots, and the roots of this release saw it covered in several steps.
+**What is left.** The backup cannot tell that its last readings counted, so it lists a range as lost for them.
+By reading, a backup can still be trusted wrongly if the backlog from before the damage spans several boots, and the roots of this release saw it covered in several steps.
