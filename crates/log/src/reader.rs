@@ -12,7 +12,7 @@ use tiertrack_query::{Gap, Replayed, Time, Tip, gone};
 
 use crate::checkpoint::Checkpoint;
 use crate::segment::{Head, Segment};
-use crate::{Batch, Disk, Fault, folder, length};
+use crate::{Batch, Damage, Disk, Fault, folder, length};
 
 #[derive(Clone)]
 pub struct Reader {
@@ -108,7 +108,22 @@ impl Reader {
     fn scan_from(&self, number: u64, after: Time, to: Time) -> io::Result<Scan> {
         let segment = self.segments.contains(&number).then(|| Segment::read(&*self.disk, number)).transpose()?;
         let at = segment.as_ref().map(|segment| segment.head.checkpoint.clone()).unwrap_or_default();
-        Ok(Scan { reader: self.clone(), segment, at, after, to })
+        let segment_end = segment.as_ref().map_or(Ok(Time::MAX), |segment| self.end_of(&segment.head))?;
+        Ok(Scan { reader: self.clone(), segment, segment_end, at, after, to })
+    }
+
+    /// The last log time that a segment answers for. Release 0.2.0 could leave batches in one with a gap that it had also
+    /// copied to the next. They count only there.
+    fn end_of(&self, head: &Head) -> io::Result<Time> {
+        if head.gap.is_none() || head.number + 1 == self.segments.end {
+            return Ok(Time::MAX);
+        }
+        match Head::read(&*self.disk, head.number + 1) {
+            Ok(next) => Ok(next.checkpoint.last_time.unwrap_or(Time::MIN)),
+            // A scan meets that damage when it gets there.
+            Err(error) if Damage::of(&error).is_some() => Ok(Time::MAX),
+            Err(error) => Err(error),
+        }
     }
 }
 
@@ -116,6 +131,8 @@ impl Reader {
 pub struct Scan {
     reader: Reader,
     segment: Option<Segment>,
+    /// Batches of that segment that are later than this are passed over.
+    segment_end: Time,
     at: Checkpoint,
     after: Time,
     to: Time,
@@ -126,7 +143,7 @@ impl Scan {
     pub(crate) fn advance(&mut self, mut each: impl FnMut(Replayed)) -> io::Result<Option<Batch>> {
         let Some(mut segment) = self.segment.take() else { return Ok(None) };
         while self.at.tip.mark.count < self.reader.end.tip.mark.count {
-            let Some(batch) = segment.next()? else {
+            let Some(batch) = segment.next()?.filter(|batch| batch.logged_at <= self.segment_end) else {
                 if segment.head.gap.is_some_and(|gap| gap.to > self.to) {
                     break;
                 }
@@ -157,6 +174,7 @@ impl Scan {
             return Err(ended.damage(Fault::Short));
         }
         let next = Segment::read(&*self.reader.disk, number)?;
+        self.segment_end = self.reader.end_of(&next.head)?;
         if ended.head.gap.is_some() {
             self.at = next.head.checkpoint.clone();
         }

@@ -141,16 +141,12 @@ fn recover_last(disk: &dyn Disk, segments: Range<u64>, noted: Option<(u64, u64)>
     if frame::survivors(&file).last().is_none_or(|(_, payload)| payload.as_ptr_range().end != file.as_ptr_range().end) {
         cut::begin(disk)?;
     }
-    let mut later = good_end(&file);
-    let Some(&Batch { logged_at: to, boot, .. }) = later.first() else {
-        if own_head.is_none() && (number > segments.start || number == 0) {
-            tracing::error!(file = folder::segment_name(number), "set aside the last segment, which is unreadable");
-            return folder::remove_to_aside(disk, number).map(|()| false);
-        }
-        // Nothing says how far the damage runs, so it can only be cut off.
-        return replace(disk, number, &file, &encode(&head, &batches), head.gap).map(|()| true);
-    };
-    if let Some((checkpoint, _)) = folder::read_totals(disk).filter(|(saved, _)| saved.last_time >= Some(to)) {
+    let mut later = good_end(&file, batches.len());
+    // A next segment must begin past the damage, and past all that stays in this one, or both would hold the same readings.
+    let edge = batches.last().into_iter().chain(later.first()).max_by_key(|batch| batch.logged_at);
+    let saved =
+        edge.zip(folder::read_totals(disk)).filter(|(edge, (saved, _))| saved.last_time >= Some(edge.logged_at));
+    if let Some((&Batch { boot, .. }, (checkpoint, _))) = saved {
         let rest = Vec::from_iter(later.iter().filter(|batch| Some(batch.logged_at) > checkpoint.last_time).cloned());
         let next =
             encode(&Head { number: number + 1, salt: boot ^ head.salt, packed: false, checkpoint, gap: None }, &rest);
@@ -159,6 +155,14 @@ fn recover_last(disk: &dyn Disk, segments: Range<u64>, noted: Option<(u64, u64)>
             return recover_sealed(disk, segments.start..number + 2, number).map(|_| true);
         }
     }
+    let Some(&Batch { logged_at: to, boot, .. }) = later.first() else {
+        if own_head.is_none() && (number > segments.start || number == 0) {
+            tracing::error!(file = folder::segment_name(number), "set aside the last segment, which is unreadable");
+            return folder::remove_to_aside(disk, number).map(|()| false);
+        }
+        // Nothing says how far the damage runs, so it can only be cut off.
+        return replace(disk, number, &file, &encode(&head, &batches), head.gap).map(|()| true);
+    };
     drop_last_time(&mut batches);
     let after = last_time(&head, &batches);
     let to = to.max(after);
@@ -272,10 +276,10 @@ fn good_start(number: u64, file: &[u8]) -> Vec<Batch> {
     std::iter::from_fn(|| segment.next().ok()?.filter(|batch| end.apply(batch, |_| ()).is_ok())).collect()
 }
 
-/// The batches after the last damage, in a plain segment.
-fn good_end(file: &[u8]) -> Vec<Batch> {
+/// The last unbroken run of batches in a plain segment, leaving out the `before_damage` batches that it starts with.
+fn good_end(file: &[u8], before_damage: usize) -> Vec<Batch> {
     let (mut run, mut end) = (Vec::new(), Checkpoint::default());
-    for (follows, payload) in frame::survivors(file) {
+    for (follows, payload) in frame::survivors(file).into_iter().skip(before_damage) {
         let batch = Batch::from_plain(payload).ok();
         if !follows || batch.is_none() {
             (run, end) = Default::default();
@@ -346,5 +350,36 @@ fn mend(disk: &dyn Disk, number: u64, old: &[u8], new: &[u8]) -> io::Result<()> 
     match folder::replace(disk, &file, new) {
         Err(error) if is_out_of_room(&error) => with_room(disk, number, || folder::write_over(disk, &file, old, new)),
         outcome => outcome,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tiertrack_query::Reading;
+
+    use super::*;
+    use crate::{Directory, DiskLog};
+
+    #[test]
+    fn readings_that_an_earlier_recovery_left_in_two_segments_are_read_once() {
+        let batch = |time| Batch { logged_at: time, boot: 7, readings: vec![Reading { sensor: 0, time, value: time }] };
+        let (batches, mut saved) = (Vec::from_iter((1..=9).map(batch)), Checkpoint::default());
+        batches[..3].iter().for_each(|batch| saved.apply(batch, |_| ()).unwrap());
+        // The gap ended before it began, unless it was joined to an earlier one.
+        for (after, lost) in [(8, None), (2, Some(3))] {
+            let path = tempfile::tempdir().unwrap();
+            let disk = Arc::new(Directory::lock(path.path()).unwrap());
+            let head = |number, checkpoint| Head { number, salt: 1, packed: false, checkpoint, gap: None };
+            rewrite(&*disk, &[], head(0, Checkpoint::default()), &batches[..8], Gap { after, to: 3, newest: 3 })
+                .unwrap();
+            folder::replace(&*disk, &folder::segment_name(1), &encode(&head(1, saved.clone()), &batches[3..])).unwrap();
+            let log = DiskLog::recovering(disk, 600).unwrap().reader();
+            for (after, to) in (0..=9).flat_map(|after| (after..=9).map(move |to| (after, to))) {
+                let read = Vec::from_iter(log.scan(after, to).unwrap().map(|batch| batch.unwrap().logged_at));
+                assert_eq!(read, Vec::from_iter((after + 1..=to).filter(|&time| Some(time) != lost)));
+            }
+        }
     }
 }

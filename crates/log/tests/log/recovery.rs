@@ -157,6 +157,42 @@ fn damage_in_the_last_segment_that_the_totals_are_past_leaves_later_tips_as_they
     }
 }
 
+/// The sample with its totals saved at `saved_at`, and the last `bytes` of its last segment destroyed.
+fn with_damaged_end(files: &Files, saved_at: Time, bytes: usize) -> Files {
+    let disk = FaultyDisk::holding(files.clone());
+    open(&disk).unwrap().save_totals(saved_at, TOTALS).unwrap();
+    let mut files = disk.files();
+    let last = files.get_mut(&segments(&files).pop().unwrap()).unwrap();
+    last.iter_mut().rev().take(bytes).for_each(|byte| *byte = 0xa5);
+    files
+}
+
+#[test]
+fn damage_at_the_end_of_the_last_segment_leaves_each_reading_in_one_place() {
+    let ((files, truth, contents), rng) = (sample(), &mut Rng::with_seed(6));
+    let first = contents.values().next_back().unwrap()[0];
+    // Damage that begins in a frame's header passes for a torn write. This much begins in the last payload but one.
+    const PAST_A_HEADER: usize = 35;
+    for saved_at in (first - 20..=LAST_TIME).step_by(5) {
+        let whole = [10, PAST_A_HEADER, 50].map(|bytes| (bytes, usize::MAX));
+        for (bytes, failing) in whole.into_iter().chain((0..60).map(|failing| (PAST_A_HEADER, failing))) {
+            let disk = FaultyDisk::holding(with_damaged_end(&files, saved_at, bytes));
+            disk.state().failing = failing..usize::MAX;
+            drop(open(&disk));
+            let mut log = open(&disk.after_power_cut(rng)).unwrap();
+            log.append(LAST_TIME + 10, 8, &[]).unwrap();
+            let (kept, gaps) = (read(&mut log), [log.gaps(), log.cut_ends()].concat());
+            let due = Vec::from_iter(truth.iter().filter(|it| !gaps.iter().any(|gap| gap.holds(it.0))).cloned());
+            assert_eq!(kept, due, "saved at {saved_at}, {gaps:?}");
+            assert!(kept.len() + 3 >= truth.len(), "saved at {saved_at}, {gaps:?}");
+            assert!(log.reader().damaged_gaps().unwrap().iter().all(|(_, gap)| gap.after <= gap.to));
+            if (saved_at, bytes) == (LAST_TIME, PAST_A_HEADER) {
+                assert_eq!(log.tip().last[0].unwrap().time, LAST_TIME, "the totals know how the log ended");
+            }
+        }
+    }
+}
+
 #[test]
 fn several_files_may_be_damaged_at_once_and_the_power_may_fail_during_recovery() {
     let ((files, truth, _), rng) = (sample(), &mut Rng::with_seed(4));
