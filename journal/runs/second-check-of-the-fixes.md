@@ -41,3 +41,26 @@ judge's mistake in the five cases that were traced: it does not expect restored 
 
 Most of those 34 took only plain use or one fault. Each is in [the journal of bugs](../bugs/README.md), and those that are still open are among the README's known issues.
 They did not try S3 archives, the Debian packages, clusters of Alertmanagers, MQTT over TLS, delay on links, or Coldway's size.
+
+## Testers of the fixes
+
+New testers then read each batch of fixes and attacked it on the real programs. They found 29 more bugs, and the next run of the check found two, one of them among those 29.
+At least five had been caused by a fix. Three counted readings twice after damage or a restore, and one after an upgrade. One fix [was undone](../bugs/column-came-back-with-other-texts.md).
+Several of their random runs failed with readings that were missing after damage, and listed in `lost`. Not all of those were traced.
+
+## The check after those fixes
+
+| Seeds | Commit | Broken, beside P72 |
+|---|---|---|
+| 293100 to 293103 | 94a9661 | 293101: P1 and P7, since a fix had let [a depot be shut out](../bugs/original-shut-out-for-an-hour.md) again |
+| 293200, with two kinds of fault | 94a9661 | P55: a report that reached only the hub hid a lost disk. P72 held |
+| 293104 to 293107 | 5419670 | |
+| 293108 to 293111 | a16fda4 | 293109: P7 for under 2 s, at a load of 288 |
+| 293112 to 293115 | b5aca60 | 293114: P2, P9, P34 and P39, from an error of 1 ms in the judge |
+| 293116 to 293120 | b88c546 | |
+| 293000 to 293007 | 15f1499 | 293007: P2 for 5 s. A restore undid a quiet sensor's relabel, and it left `latest` while `silent` still gave its time |
+
+In the last eight nothing was lost, counted twice or wrongly stale. **None held in full,** since each broke P72. Three later fixes, to a log's recovery, to marks from 0.2.0 and to MQTT, are not in them.
+
+Of the 78 scripts that show the bugs of 0.2.0, 75 pass at 65e1930. One shows the known issue of a root that reboots while another is down. Two cannot run as written, and pass once adapted: one's
+Alertmanager has no timers, and the other fills a disk only once.
