@@ -504,6 +504,43 @@ fn a_reading_from_the_future_does_not_cost_those_that_wait_behind_it_after_a_res
     assert_eq!(network.api("d1").get("/api/v1/mqtt/unusable").unwrap().as_array().unwrap().len(), 1);
 }
 
+/// The depot is away until the fleet has been applied again, and its own fleet's number is the higher.
+#[test]
+#[should_panic(expected = "an old mapping has read it")]
+fn known_issue_a_mapping_from_before_a_restore_can_overrule_one_that_was_applied_since() {
+    let mut network = Network::start_with(write_mapped_fleet, &["--no-sensors"]);
+    let mut broker = Mosquitto::start(&mut network, false);
+    let map = |network: &Network, path: &str| {
+        let values = format!("values = [{{ path = '{path}', sensor = 'fridge/temperature' }}]");
+        fs::write(network.path("fleet/mappings.toml"), format!("[m]\ntopic = 'site/fridge'\n{values}")).unwrap();
+    };
+    succeeded(network.cli("r1", &["backup", "saved"]));
+    for path in ["a", "b", "old"] {
+        map(&network, path);
+        apply(&network);
+    }
+    until("it is logged", || {
+        broker.publish("site/fridge", json!({"old": 0}));
+        !logged(&network).is_empty()
+    });
+    network.kill("d1");
+    network.wipe("r1");
+    let (data, tls) = (network.node("r1").data.to_str().unwrap(), network.node("r1").tls.to_str().unwrap());
+    succeeded(network.cli("r1", &["restore", "saved", "--name", "r1", "--data", data, "--tls", tls]));
+    network.restart("r1");
+    network.await_ready("r1");
+    map(&network, "new");
+    until("it is applied", || network.cli("r1", &["fleet", "apply", "fleet", "--yes"]).status.success());
+    network.restart("d1");
+    let time = now();
+    network.await_source("d1", "has reported", |source| source["covered_to"].as_i64() > Some(time + 3000));
+    let last = crate::common::eventually("it is logged", || {
+        broker.publish("site/fridge", json!({"old": 1, "new": 2}));
+        logged(&network).pop().filter(|line| !line.ends_with(",0"))
+    });
+    assert!(last.ends_with(",2"), "an old mapping has read it");
+}
+
 /// The restore gives the sensor back to `d2`, which hears the same broker.
 #[test]
 #[should_panic(expected = "it counts at both depots")]
