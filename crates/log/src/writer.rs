@@ -615,6 +615,10 @@ impl Log for DiskLog {
         self.cuts.ended.clone()
     }
 
+    fn has_open_cut(&self) -> bool {
+        self.cuts.open.is_some()
+    }
+
     fn add_cut(&mut self, time: Time) -> io::Result<()> {
         self.cuts.add(&*self.synced.disk, time)
     }

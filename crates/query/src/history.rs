@@ -177,12 +177,17 @@ pub trait Log {
         Vec::new()
     }
 
+    /// Whether one more such stretch has begun. It ends just before whatever is logged or sealed next.
+    fn has_open_cut(&self) -> bool {
+        false
+    }
+
     /// The sensors and times of readings that newer ones of another disk have overtaken, in order. A run ends with such a one.
     fn overtaken(&self) -> Vec<(SensorNo, Time)> {
         Vec::new()
     }
 
-    /// Adds one log time to those. It must be sealed, and hold no batch.
+    /// Adds one log time to the [`Log::cut_ends`]. It must be sealed, and hold no batch.
     fn add_cut(&mut self, _time: Time) -> io::Result<()> {
         Err(io::ErrorKind::Unsupported.into())
     }

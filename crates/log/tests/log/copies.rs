@@ -139,6 +139,26 @@ fn junk_after_the_end_of_a_mirror_is_no_loss() {
     }
 }
 
+/// Damage that takes a tenth batch off the segment, and zeroes it in the mirror, leaves the very same files.
+#[test]
+#[should_panic(expected = "a whole log lists a loss")]
+fn known_issue_junk_after_the_end_of_a_mirror_is_listed_as_lost_if_its_length_is_unknown() {
+    let disk = FaultyDisk::default();
+    let mut log = sample(&disk, 9);
+    let mut whole = disk.files();
+    append(&mut log, 10, 7).unwrap();
+    let (mut damaged, length) = (disk.files(), whole[SEGMENT].len());
+    whole.get_mut(MIRROR).unwrap().resize(damaged[MIRROR].len(), 0);
+    damaged.get_mut(SEGMENT).unwrap().truncate(length);
+    damaged.get_mut(MIRROR).unwrap()[length..].fill(0);
+    [&mut whole, &mut damaged].into_iter().for_each(|files| drop(files.remove("length")));
+    assert!(whole == damaged);
+
+    let mut log = open(&FaultyDisk::holding(whole)).unwrap();
+    append(&mut log, 50, 8).unwrap();
+    assert!(log.cut_ends().is_empty(), "a whole log lists a loss");
+}
+
 #[test]
 fn a_backup_that_took_the_length_last_is_only_an_older_log() {
     let [live, backup] = [(); 2].map(|()| tempfile::tempdir().unwrap());

@@ -551,6 +551,9 @@ impl<L: Log> Depot<L> {
             self.archiver.owe(&self.history, start);
             let floor = self.raised_floor(start.floor, welcome.restore_id);
             self.save_note(config, numbering, floor, welcome.restore_id)?;
+            if intact {
+                self.end_open_cut(now)?;
+            }
             let time = if self.log.last_time().is_some() { start.time } else { self.clock.at(now) - SEAL_LEASE };
             self.seal(time.max(start.time).max(0))?;
         }
@@ -751,6 +754,18 @@ impl<L: Log> Depot<L> {
             self.write_seal(time)?;
         }
         self.sealed = self.sealed.max(time);
+        Ok(())
+    }
+
+    /// What damage took off the end of the log may have been logged at any time until now. So the stretch that is listed for it
+    /// must not be ended by a seal in the past, nor be passed by a report that needs no seal.
+    fn end_open_cut(&mut self, now: Now) -> io::Result<()> {
+        if self.log.has_open_cut() {
+            let time = self.clock.at(now).max(self.sealed + 2);
+            self.save_note_for_seal()?;
+            self.write_seal(time)?;
+            self.sealed = time;
+        }
         Ok(())
     }
 

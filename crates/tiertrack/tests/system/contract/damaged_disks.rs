@@ -162,8 +162,7 @@ fn a_depot_that_cannot_write_is_not_ready_until_it_can() {
 }
 
 #[test]
-#[should_panic(expected = "the loss is not listed")]
-fn known_issue_damage_to_both_copies_of_a_logs_end_from_a_covered_seal_on_hides_a_loss() {
+fn damage_to_both_copies_of_a_logs_end_from_a_covered_seal_on_lists_the_loss() {
     let mut network = start(DEPOTS, SENSORS, QUERIES);
     let data = network.node("d1").data.clone();
     let files = ["log", "mirror"].map(|it| data.join(format!("0000000000.{it}")));
@@ -171,7 +170,7 @@ fn known_issue_damage_to_both_copies_of_a_logs_end_from_a_covered_seal_on_hides_
     let length = fs::metadata(&files[0]).unwrap().len();
     covering(&network, now() + 6000);
     ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
-    log(&network, "d1", &[("t1", now(), 2.0)]);
+    let logged_at = log(&network, "d1", &[("t1", now(), 2.0)]);
     network.kill("d1");
     for file in files {
         fs::File::options().write(true).open(file).unwrap().set_len(length).unwrap();
@@ -179,5 +178,7 @@ fn known_issue_damage_to_both_copies_of_a_logs_end_from_a_covered_seal_on_hides_
     ["d1", "h1", "h2"].into_iter().for_each(|node| network.restart(node));
     covering(&network, now() + 3000);
     let (source, _) = state(&network);
-    assert!(!list(&source["lost"]).is_empty() || !source["reset_at"].is_null(), "the loss is not listed");
+    let lost: Vec<[i64; 2]> = serde_json::from_value(source["lost"].clone()).unwrap();
+    assert!(lost.iter().any(|&[from, to]| (from..=to).contains(&logged_at)), "the loss is not listed: {source}");
+    assert_eq!((&source["readings"], &source["reset_at"]), (&json!(1), &Value::Null));
 }
