@@ -25,11 +25,48 @@ Three more faults were found by a review of the fix. Each has a test in `root/st
 A tester found two more ways to lose the excursion.
 
 - The root booted fast after the deletion, which put its horizon ahead too. It now goes by its present time, less any step back since. The test is `a_rules_end_is_moved_on_though_the_root_has_been_fast_since`.
-- The rule was replaced, and its end was never moved past the next one's `since`. That has been promised, so it stays, and the two rules now overlap. A run that breaks both is listed
-  under each, which is a known issue, and is better than a run that is never listed. The test is `a_log_that_leaps_ahead_in_an_outage_keeps_a_rule_until_it_was_replaced`.
+- The rule was replaced, and its end was never moved past the next one's `since`. That has been promised, so it stays, and the two rules now overlap.
+  The test is `a_log_that_leaps_ahead_in_an_outage_keeps_a_rule_until_it_was_replaced`.
 
 **Cost.** A field in the offer, one in the catalog, and two numbers in the snapshot for each ended rule. Such a depot is current one round trip to the root later.
 
-**What is left.** A depot that starts twice in one outage, with the deletion in between. Take one whose first start had the fast clock, and one that was
-really off for that long and whose second start had it. If the first was off for as much longer before its second start, the two have the same log and the same lead,
-and the deletion falls at different places in it. So no rule is right for both, and the end stays where true clocks would put it.
+## A run that was listed under both rules
+
+**How it showed.** The overlap listed a run that broke both rules twice, with the same name and start, and so paged twice. The fix above caused it, and it was found by reading.
+
+**Fix.** While two rules of one name are both in force in a log, the root lists a run under whichever confirms it first. It follows the other's events without listing
+them, and lists that run only if it outlasts the overlap, as after any change of rule. Moving the new rule's start instead would have made its `since` untrue.
+Runs with different starts are still listed under each rule, since each is promised.
+
+**Tests.** `a_run_in_a_log_that_leapt_ahead_is_listed_under_only_one_of_a_rule_and_its_replacement` and
+`a_run_in_a_log_that_leapt_ahead_is_listed_anew_only_if_it_outlasts_the_change_of_its_rule`.
+
+**Cost.** A field in the snapshot, which is empty except while such a log is being reported.
+
+## A second start in the same outage
+
+**How it showed.** A depot booted fast, had an excursion, and started again after its rule had been deleted. The excursion was never listed. It was found by reading.
+
+**Cause.** The depot vouched for its lead only since its last start.
+
+**Fix.** A leap leaves a stretch with no readings where the log passes from one boot to the next. The depot offers those stretches too. The root takes the leap to be
+at the first that has room for all of it, and if none has, takes each to have leapt as far as it could. A start that carried on from the log's end has lost lead, so the
+present lead is then no limit. Every doubt keeps the rule for longer, since an excursion too many does less harm than one too few.
+
+**Test.** `a_log_that_leaps_ahead_and_starts_again_in_one_outage_ends_a_rule_when_it_was_deleted`. After two starts, the simulator lets an end move as far as the second.
+It counts a gap if the rule then takes in a reading that came after its deletion.
+
+**Cost.** Two times in the offer for each start of the outage, up to 33.
+
+## What cannot be had
+
+A depot cannot tell time that it was off from a leap. In each of these pairs the two depots have the same log and the same lead, and the deletion falls at
+different places in that log. So whatever the root does is wrong for one of them.
+
+| One depot | The other | The root takes it to be |
+|---|---|---|
+| Is off for 1,000 s, starts true, and later restarts at once, 600 s fast | Is off for 400 s, starts 600 s fast, and is later off for 600 s | The other, so the first keeps its rule for 600 s too long |
+| Restarts at once, 600 s fast, is later off for 700 s, and starts true | Has a true clock, and is off for 600 s and later for 100 s | The other, or every power cut would keep rules in force. The first loses its rule 600 s early |
+
+The tests are `known_issue_a_rule_outlasts_its_deletion_if_either_of_two_starts_can_have_had_the_fast_clock` and
+`known_issue_a_rule_ends_too_early_if_a_fast_clock_is_put_right_while_its_depot_is_off`.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{
-    Allowance, Amendment, Cell, Claim, DepotId, ExcursionEvent, Layout, MeasureNo, QueryId, SensorNo, Spans, Time,
-    Version,
+    Allowance, Amendment, Cell, Claim, DepotId, ExcursionEvent, Layout, MeasureNo, QueryId, SensorNo, Spans, Starts,
+    Time, Version,
 };
 
 use crate::enrolment::{self, NodeFacts, RequestId};
@@ -101,8 +101,8 @@ pub struct Offer {
     pub log_times: Option<LogTimes>,
 }
 
-/// Where a depot's log stands in time, since its last start.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+/// Where a depot's log stands in time, and where it may have leapt.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LogTimes {
     /// It comes back in [`HubToDepot::Declined`], in place of a restore id, to say that they need not be offered again.
     pub boot: u64,
@@ -110,6 +110,7 @@ pub struct LogTimes {
     pub now: Time,
     /// How far `now` is ahead of the root's time. Any delay in hearing that makes this too much.
     pub most_lead: Duration,
+    pub starts: Starts,
 }
 
 impl Offer {
@@ -125,13 +126,17 @@ impl Offer {
     }
 
     pub(crate) fn size(&self) -> usize {
-        self.claims.iter().map(Offer::size_of).sum::<usize>() + self.log_times.map_or(0, |it| size_of_val(&it))
+        let times = |it: &LogTimes| size_of_val(it) + size_of_val(&it.starts.earlier[..]);
+        self.claims.iter().map(Offer::size_of).sum::<usize>() + self.log_times.as_ref().map_or(0, times)
     }
 
     pub(crate) fn is_bounded(&self) -> bool {
-        let are_times = |it: LogTimes| [it.began, it.now, it.most_lead.as_millis()].into_iter().all(is_time);
+        let are_times = |it: &LogTimes| {
+            let starts = it.starts.earlier.iter().chain([&it.starts.last]).flat_map(|&(from, to)| [from, to]);
+            [it.began, it.now, it.most_lead.as_millis()].into_iter().chain(starts).all(is_time)
+        };
         (1..=Offer::MOST_BYTES).contains(&self.size())
-            && self.log_times.is_none_or(|it| self.claims.is_empty() && are_times(it))
+            && self.log_times.as_ref().is_none_or(|it| self.claims.is_empty() && are_times(it))
     }
 }
 

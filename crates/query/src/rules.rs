@@ -88,6 +88,37 @@ pub struct Monitor {
     pub period_changes: Vec<(SensorNo, Time)>,
 }
 
+/// A depot's starts in one outage. Each is the stretch of log time between the readings on either side of it. That holds the time
+/// for which the depot was off, and any leap that a fast clock added, and nothing in the log tells the two apart.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Starts {
+    /// In order.
+    pub earlier: Vec<(Time, Time)>,
+    pub last: (Time, Time),
+    /// The last found its clock behind the log, and carried on from the log's end. That lost some of the lead.
+    pub is_carried_on: bool,
+}
+
+impl Starts {
+    /// Where a moment before the last start is in the log. It is `known` by the lead that the log had before all of them, and
+    /// `present` by the lead that it has now.
+    ///
+    /// A clock is wrong by one amount, so the leap is taken to be at the first start that has room for all of it. If none has,
+    /// each is taken to have leapt as far as it could. Both guesses err late, so that a rule loses no excursion by them.
+    fn place(&self, known: Time, present: Time) -> Time {
+        let has_room = |&&(from, to): &&(Time, Time)| to - from >= present - known;
+        let leaps = match self.earlier.iter().find(has_room) {
+            _ if present <= known => &[],
+            Some(leap) => std::slice::from_ref(leap),
+            None if has_room(&&self.last) => &[],
+            None => &self.earlier[..],
+        };
+        let past = |time, &(from, to): &(Time, Time)| if from < time { time + (to - from).max(0) } else { time };
+        let latest = leaps.iter().fold(known, past);
+        if self.is_carried_on { latest } else { latest.min(present.max(known)) }
+    }
+}
+
 impl Monitor {
     /// Whether a sensor had a period at any log time from `from` to `to`.
     pub fn has_period(&self, sensor: SensorNo, from: Time, to: Time) -> bool {
@@ -180,12 +211,12 @@ impl RuleSet {
     }
 
     /// The rules that end in the wrong place in a depot's log, past what is `covered`, each with the right one. The log has had
-    /// the times of `run` since the depot last started, and is ahead of the time that dated a rule's end by something within `lead`.
+    /// the times of `run` since the last of its `starts`, and is ahead of the time that dated a rule's end by something within `lead`.
     pub fn misplaced_ends(
         &self,
         depot: DepotId,
         covered: Time,
-        run: RangeInclusive<Time>,
+        (starts, run): (&Starts, RangeInclusive<Time>),
         lead: impl Fn(RuleId) -> RangeInclusive<Millis>,
     ) -> Vec<(RuleId, Time)> {
         let right_end = |(&id, rule): (&RuleId, &ExcursionRule)| {
@@ -193,7 +224,10 @@ impl RuleSet {
             let lead = lead(id);
             // Of a rule that ended before this run, it is known only that it had ended by then.
             let latest = (ended_at + lead.end()).max(*run.start()).max(ended_at).max(covered + 1);
-            let earliest = Some(ended_at + lead.start()).filter(|time| time >= run.start()).unwrap_or(until);
+            let earliest = match ended_at + lead.start() {
+                time if time >= *run.start() => time,
+                time => starts.place(until, time).min(*run.start()),
+            };
             let end = match until {
                 _ if until <= covered || !rule.is_for(depot) || rule.moved_by.contains(&depot) => until,
                 _ if until >= earliest => until.min(latest),

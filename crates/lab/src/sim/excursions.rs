@@ -104,6 +104,8 @@ struct Trail {
     /// Where the rule begins and ends in this depot's log, which is later if that was ahead at a change of the rule.
     since: Option<Time>,
     until: Option<Time>,
+    /// When the rule really ended.
+    ended_at: Instant,
     /// What the depot's log time really was when the rule ended, if it was running.
     log_time_at_end: Option<Time>,
     /// When it had last logged a reading then, and on which disk. A restart can take its clock back as far as that, and
@@ -215,6 +217,7 @@ impl Excursions {
                 }
                 if trail.until.is_none() {
                     trail.until = terms.map_or(ruling.until, |terms| terms.until);
+                    trail.ended_at = now;
                     trail.logged_by_end = truth.last_logged_at().zip(truth.only_disk());
                     trail.log_time_at_end = log_times.get(depot).copied().flatten().filter(|_| !true_clocks);
                     let most = ruling.until.max(trail.since).max(log_time);
@@ -227,17 +230,22 @@ impl Excursions {
     }
 
     /// A depot that has started again may have a change of rule moved, where it is not yet covered. That may be only
-    /// towards where its log really was, and never to before the change.
+    /// towards where its log really was, and never to before the change. After two starts it may go too far, but not past the last.
     fn follow_moves(&mut self, state: &State, truths: &[DepotTruth]) -> Result<()> {
         for (id, ruling) in (0..).zip(&mut self.rulings) {
             let Some(rule) = state.catalog().rules.get(id) else { continue };
             for (depot, (trail, truth)) in (0..).zip(ruling.trails.iter_mut().zip(truths)) {
                 let (terms, covered_to) = (rule.terms_at(depot), Some(truth.covered_to));
                 let latest = trail.until.max(trail.log_time_at_end.map(|time| time + PLACING_ERROR));
+                let furthest = latest.max(truth.second_start_after(trail.ended_at));
+                let unruled = truth.first_logged_after(trail.ended_at + PLACING_ERROR);
+                let is_late =
+                    trail.until.is_some() && terms.until > latest && unruled.is_some() && unruled <= terms.until;
+                self.gaps.extend(is_late.then_some(Gap::RuleOutlastsItsEnd));
                 let logged = trail.logged_by_end.filter(|it| truth.only_disk() == Some(it.1)).map(|it| it.0);
                 let earliest = ruling.until.max(trail.until.min(logged));
                 let moves = [
-                    (&mut trail.until, terms.until, earliest..=latest),
+                    (&mut trail.until, terms.until, earliest..=furthest),
                     (&mut trail.since.clone(), terms.since, ruling.since..=trail.since),
                 ];
                 for (old, new, allowed) in moves.into_iter().filter(|(old, new, _)| old.is_some() && **old != *new) {
@@ -251,6 +259,19 @@ impl Excursions {
             }
         }
         Ok(())
+    }
+
+    /// What is listed under the other rules of one rule's name that overlap with it at a depot.
+    fn twins(&self, no: usize, depot: usize, listed: &[Listed]) -> Twins {
+        let terms = |it: &Ruling| it.trails.get(depot).map(|trail| (trail.since, trail.until.unwrap_or(Time::MAX)));
+        let (own, mut twins) = (&self.rulings[no], Twins::new());
+        for (_, (other, listed)) in self.rulings.iter().zip(listed).enumerate().filter(|it| it.0 != no) {
+            let Some((a, b)) = terms(own).zip(terms(other)).filter(|_| other.name == own.name) else { continue };
+            for &key in listed.keys().filter(|_| a.0.max(b.0) < Some(a.1.min(b.1))) {
+                twins.entry(key).and_modify(|until| *until = b.1.max(*until)).or_insert(b.1);
+            }
+        }
+        twins
     }
 
     pub fn outcomes(&self) -> impl Iterator<Item = (&'static str, u64)> {
@@ -279,16 +300,17 @@ impl Excursions {
                 of_rule.insert((id.sensor.into(), id.start), excursion);
                 ensure!(record.rule(id.rule).name == self.rulings[id.rule as usize].name, "a rule is misnamed: {id:?}");
             }
-            for ((ruling, listed), id) in self.rulings.iter_mut().zip(listed).zip(0..) {
+            let twins = Vec::from_iter((0..listed.len()).map(|no| self.twins(no, depot, &listed)));
+            for (((ruling, listed), twins), id) in self.rulings.iter_mut().zip(listed).zip(&twins).zip(0..) {
                 ruling.trails.resize_with(depots, Trail::default);
                 if state.catalog().rules.get(id).is_some() {
                     ruling.shown_since = record.later_since(id).or(ruling.since);
                 }
                 let (everywhere, trail) = ((ruling.since, ruling.until), &ruling.trails[depot]);
                 (ruling.since, ruling.until) = (trail.since.or(ruling.since), trail.until.or(ruling.until));
-                let outcome = ruling
-                    .follow(depot, cursor, scene)
-                    .and_then(|()| ruling.judge(depot, listed, scene, &mut self.tallies[depot], &mut self.gaps));
+                let outcome = ruling.follow(depot, cursor, scene).and_then(|()| {
+                    ruling.judge(depot, (listed, twins), scene, &mut self.tallies[depot], &mut self.gaps)
+                });
                 (ruling.since, ruling.until) = everywhere;
                 outcome.with_context(|| {
                     format!("d{depot}, {:?} from {:?} to {:?}", ruling.rule.text(), ruling.since, ruling.until)
@@ -301,6 +323,8 @@ impl Excursions {
 
 /// By sensor and start.
 type Listed<'a> = BTreeMap<(usize, Time), &'a Excursion>;
+/// The same, with the end of the rule that each is listed under.
+type Twins = BTreeMap<(usize, Time), Time>;
 
 impl Ruling {
     /// `None` if either answer is right: for a sensor that has had a period for only part of the run.
@@ -419,21 +443,35 @@ impl Ruling {
         Ok(())
     }
 
-    fn judge(&self, depot: usize, listed: Listed, scene: &Scene, tally: &mut [u64; 3], gaps: &mut Gaps) -> Result<()> {
+    fn judge(
+        &self,
+        depot: usize,
+        (listed, twins): (Listed, &Twins),
+        scene: &Scene,
+        tally: &mut [u64; 3],
+        gaps: &mut Gaps,
+    ) -> Result<()> {
         let (trail, truth) = (&self.trails[depot], &scene.truths[depot]);
         for (&(sensor, _), excursion) in listed.iter().filter(|(_, excursion)| excursion.end.is_none()) {
             ensure!(trail.running.contains_key(&sensor), "an excursion is left open: sensor {sensor}, {excursion:?}");
         }
         if truth.may_lack_covered_readings(self.since.is_some()) {
             tally[2] += listed.len() as u64;
-            let verdict = self.compare(depot, listed, scene, &mut [0; 3]);
+            let verdict = self.compare(depot, listed, twins, scene, &mut [0; 3]);
             gaps.extend(verdict.is_err().then_some(Gap::ExcursionWrongAfterDamage));
             return Ok(());
         }
-        self.compare(depot, listed, scene, tally)
+        self.compare(depot, listed, twins, scene, tally)
     }
 
-    fn compare(&self, depot: usize, mut listed: Listed, scene: &Scene, tally: &mut [u64; 3]) -> Result<()> {
+    fn compare(
+        &self,
+        depot: usize,
+        mut listed: Listed,
+        twins: &Twins,
+        scene: &Scene,
+        tally: &mut [u64; 3],
+    ) -> Result<()> {
         let (trail, truth) = (&self.trails[depot], &scene.truths[depot]);
         for run in trail.ended.iter().chain(trail.running.values()) {
             let (first, sensor) = (run.readings[0], usize::from(run.readings[0].reading.sensor));
@@ -450,6 +488,11 @@ impl Ruling {
             let starts = run.readings.iter().take(if is_trimmed { usize::MAX } else { old.max(1) }).enumerate();
             let found = starts.into_iter().find_map(|(at, it)| Some((at, listed.remove(&(sensor, it.reading.time))?)));
             let Some((skipped, excursion)) = found else {
+                // Where two rules of one name overlap, a run is listed under one of them for as long as that holds.
+                let last = run.readings[run.readings.len() - 1].logged_at;
+                if twins.get(&(sensor, first.reading.time)).is_some_and(|&until| last <= until) {
+                    continue;
+                }
                 let last_trimmed = run.readings.iter().rfind(|it| Some(it.logged_at) <= truth.trimmed_to());
                 let kept =
                     run.readings.iter().find(|it| it.reading.time > last_trimmed.map_or(0, |it| it.reading.time));

@@ -109,6 +109,8 @@ pub struct DepotTruth {
     pub confirmed_at: Option<Instant>,
     /// When its log time was `covered_to`, whether or not that report confirmed in.
     pub reached_at: Option<Instant>,
+    /// When each of its processes started, and at which log time.
+    pub starts: Vec<(Instant, Time)>,
     lost: Vec<LostRange>,
     /// The roots have been restored, so they may ask for what it had every right to forget.
     pub has_gone_back: bool,
@@ -156,6 +158,7 @@ impl DepotTruth {
             reports,
             confirmed_at: None,
             reached_at: None,
+            starts: Vec::new(),
             lost: Vec::new(),
             has_gone_back: false,
             is_at_backup: false,
@@ -217,6 +220,7 @@ impl DepotTruth {
             is_at_backup: true,
             newest_ever: std::mem::take(&mut self.newest_ever),
             gaps: std::mem::take(&mut self.gaps),
+            starts: std::mem::take(&mut self.starts),
             current: self.current,
             rival: self.rival,
             rivals: self.rivals,
@@ -342,6 +346,17 @@ impl DepotTruth {
 
     pub fn last_logged_at(&self) -> Option<Time> {
         self.disk().logged.last().map(|last| last.logged_at)
+    }
+
+    /// The log time of the first reading on its disk that was really logged after a moment.
+    pub fn first_logged_after(&self, at: Instant) -> Option<Time> {
+        self.disk().logged.iter().find(|it| it.at > at).map(|it| it.logged_at)
+    }
+
+    /// The log time of its last start, if that was after a moment, and another has come since its last covered reading.
+    pub fn second_start_after(&self, at: Instant) -> Option<Time> {
+        let [.., (earlier, _), (last, began)] = self.starts[..] else { return None };
+        (last >= at && self.facts.last().is_none_or(|fact| fact.logged.at <= earlier)).then_some(began)
     }
 
     pub fn log(&mut self, logged: Logged) {

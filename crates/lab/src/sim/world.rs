@@ -194,7 +194,12 @@ impl World {
         match node {
             _ if was == Host::Up => {}
             _ if was == Host::Paused => *self.wake_at(node) = now + self.rng.i64(0..2),
-            Node::Depot(depot) => self.sites[depot].start(&mut self.rng, now)?,
+            Node::Depot(depot) => {
+                let site = &mut self.sites[depot];
+                site.start(&mut self.rng, now)?;
+                let began = site.process.as_ref().map(|it| (now, it.status(site.clock.now(now)).log_time));
+                self.oracle.truths[depot].starts.extend(began);
+            }
             Node::Copy(depot) => {
                 let mut rng = self.rng.fork();
                 self.copy(depot).start(&mut rng, now)?;

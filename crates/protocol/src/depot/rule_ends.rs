@@ -3,9 +3,12 @@
 //! The root places that end by the lead that the log had when it was last heard. A start can change the lead: a fast clock
 //! adds to it, and time spent switched off takes from it.
 
-use tiertrack_query::{Log, Time};
+use std::io;
+
+use tiertrack_query::{Log, Starts, Time};
 
 use super::Depot;
+use super::settlement::{MOST_BOOTS, Search};
 use crate::clock::PeerClock;
 use crate::message::{DepotToHub, LogTimes, Offer, Welcome};
 use crate::time::Duration;
@@ -27,10 +30,37 @@ impl<L: Log> Depot<L> {
             return false;
         }
         // A clock that has been set forward since has not had this lead all along.
-        let began = if log_time > began + (now.mono - started) { log_time } else { began };
-        let log_times = Some(LogTimes { boot: self.boot, began, now: log_time, most_lead: lead });
+        let (began, starts) = match log_time > began + (now.mono - started) {
+            true => (log_time, Starts::default()),
+            false => (began, self.starts(welcome.cursor.time, began).unwrap_or_default()),
+        };
+        let log_times = Some(LogTimes { boot: self.boot, began, now: log_time, most_lead: lead, starts });
         let offer = Offer { log_times, ..Offer::default() };
         self.parents.send(now.mono, conn, DepotToHub::Offer { session: welcome.session, offer }, &mut self.out);
         true
+    }
+
+    /// What the log shows of the starts after the time that is `covered`, of which this one `began` at some log time.
+    fn starts(&self, covered: Time, began: Time) -> io::Result<Starts> {
+        let search = Search { log: &self.log, gaps: self.log.gaps() };
+        let (mut earlier, mut from, end) = (Vec::new(), covered, self.inherited);
+        let last_reading = |from, by| {
+            let count = search.near(by)?.1.mark.count;
+            search.first(from, by, |tip| tip.mark.count >= count)
+        };
+        while from < end {
+            let boot = search.near(from)?.1.mark.boot;
+            // The rest of a great many are taken as one.
+            let next = match earlier.len() < MOST_BOOTS {
+                true => search.first(from + 1, end + 1, |tip| tip.mark.boot != boot)?,
+                false => last_reading(from, end)?,
+            };
+            if next > end || next == from {
+                break;
+            }
+            earlier.push((if earlier.len() < MOST_BOOTS { last_reading(from, next - 1)? } else { from }, next));
+            from = next;
+        }
+        Ok(Starts { earlier, last: (last_reading(from.min(end), end)?, began), is_carried_on: began <= end })
     }
 }

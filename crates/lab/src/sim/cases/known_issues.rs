@@ -262,11 +262,29 @@ fn a_log_that_leaps_ahead_in_an_outage_keeps_a_rule_until_it_was_replaced() {
     assert_eq!(listed_after_a_leap_and_an_edit(HOUR), 1);
 }
 
-/// The new rule's `since` was promised before the leap was known.
 #[test]
-#[should_panic(expected = "an excursion is listed twice")]
-fn known_issue_a_log_that_leaps_ahead_in_an_outage_is_judged_by_both_a_rule_and_its_replacement() {
-    assert!(listed_after_a_leap_and_an_edit(6000) < 2, "an excursion is listed twice");
+fn a_run_in_a_log_that_leapt_ahead_is_listed_under_only_one_of_a_rule_and_its_replacement() {
+    assert_eq!(listed_after_a_leap_and_an_edit(6000), 1);
+}
+
+/// Each run is confirmed by one of the rules a reading before the other. A leap of hours is reported in several steps.
+#[test]
+fn a_run_in_a_log_that_leapt_ahead_is_listed_anew_only_if_it_outlasts_the_change_of_its_rule() {
+    for (old, new, error) in [(5000, 15_000, 600_000), (15_000, 5000, 600_000), (5000, 15_000, 3 * HOUR)] {
+        let mut world = hushed(plan());
+        put_rule(&mut world, old);
+        play(&mut world, &[(MEND, 10_000), (CUT, 1000), (Action::Reboot { depot: 1, error }, 15_000)]);
+        let start = now(&world);
+        [WARM, WARM, WARM, COLD, WARM, WARM, WARM].into_iter().for_each(|value| read(&mut world, 0, value, 10_000));
+        put_rule(&mut world, new);
+        world.run_for(10_000).unwrap();
+        [WARM, COLD].into_iter().for_each(|value| read(&mut world, 0, value, 10_000));
+        after(&mut world, MEND, 60_000);
+        let record = world.control.state.excursions();
+        let listed = Vec::from_iter(record.newest_first(None, false).map(|(id, it)| (id.start - start, it.is_cut)));
+        let cut = (old < new).then_some((40_000, true));
+        assert_eq!(listed, Vec::from_iter([(40_000, false)].into_iter().chain(cut).chain([(0, false)])));
+    }
 }
 
 #[test]
@@ -311,18 +329,53 @@ fn known_issue_a_depot_that_took_a_roots_slow_time_is_stale_when_that_is_correct
     demand_promises(&mut world, 90_000);
 }
 
-/// Nothing then shows which of its starts had the wrong clock.
-#[test]
-#[should_panic(expected = "an excursion is never listed")]
-fn known_issue_a_log_that_leaps_ahead_and_starts_again_in_one_outage_ends_a_rule_too_early() {
-    let mut world = cut_off_under_a_rule();
-    after(&mut world, Action::Reboot { depot: 1, error: 600_000 }, 15_000);
+/// How many excursions are listed of one before a rule's deletion and one after. The depot is cut off, and starts before them and after
+/// them. Each time it has been off for so long, and its clock has such an error.
+fn listed_between_starts(first: &[(Millis, Millis)], second: &[(Millis, Millis)]) -> usize {
+    let mut world = hushed(plan());
+    put_rule(&mut world, 5000);
+    read(&mut world, 0, COLD, 10_000);
+    after(&mut world, CUT, 1000);
+    let start = |world: &mut World, starts: &[(Millis, Millis)]| {
+        for &(off, error) in starts {
+            play(world, &[(Action::Unplug { node: DEPOT }, off), (Action::Reboot { depot: 1, error }, 15_000)]);
+        }
+    };
+    start(&mut world, first);
     have_excursion(&mut world);
     delete_rule(&mut world);
-    play(&mut world, &[(CUT, 20_000), (Action::Reboot { depot: 1, error: 600_000 }, 15_000)]);
+    have_excursion(&mut world);
+    start(&mut world, second);
     after(&mut world, MEND, 60_000);
-    assert_eq!(source(&mut world).readings, 4);
-    assert_eq!(excursion_starts(&world).len(), 1, "an excursion is never listed");
+    assert_eq!(source(&mut world).readings, 9);
+    excursion_starts(&world).len()
+}
+
+#[test]
+fn a_log_that_leaps_ahead_and_starts_again_in_one_outage_ends_a_rule_when_it_was_deleted() {
+    const FAST: Millis = 600_000;
+    for off in [0, 100_000, 1_000_000] {
+        assert_eq!(listed_between_starts(&[(off, FAST)], &[(0, FAST)]), 1, "off for {off} before the leap");
+        assert_eq!(listed_between_starts(&[(0, FAST)], &[(off, FAST), (0, FAST)]), 1, "off for {off} after it");
+    }
+    assert_eq!(listed_between_starts(&[(100_000, 0)], &[(0, FAST)]), 1, "it leapt after the deletion");
+    assert_eq!(listed_between_starts(&[(1_000_000, 0)], &[(1_000_000, 0)]), 1, "it never leapt");
+    assert_ne!(listed_between_starts(&[(0, FAST)], &[(0, 2 * FAST)]), 0, "it leapt twice");
+    assert_ne!(listed_between_starts(&[(0, FAST)], &[(100_000, 0)]), 0, "its clock was put right");
+}
+
+/// It has the log and the lead of a depot that was off for 400 s, started fast, and was then off for 600 s.
+#[test]
+#[should_panic(expected = "a rule has outlasted its deletion")]
+fn known_issue_a_rule_outlasts_its_deletion_if_either_of_two_starts_can_have_had_the_fast_clock() {
+    assert_eq!(listed_between_starts(&[(1_000_000, 0)], &[(0, 600_000)]), 1, "a rule has outlasted its deletion");
+}
+
+/// It has the log of a depot with a true clock that was off for 600 s, and then for 100 s.
+#[test]
+#[should_panic(expected = "an excursion is never listed")]
+fn known_issue_a_rule_ends_too_early_if_a_fast_clock_is_put_right_while_its_depot_is_off() {
+    assert_eq!(listed_between_starts(&[(0, 600_000)], &[(700_000, 0)]), 1, "an excursion is never listed");
 }
 
 /// Damage in the simulation takes the mirror too.

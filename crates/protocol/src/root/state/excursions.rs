@@ -16,6 +16,7 @@ use tiertrack_query::{
 
 use super::fair_shares::Excess;
 use super::offers::ClocksAtEnd;
+use super::overlaps::Repeat;
 use super::paging::Outbox;
 use super::rule_starts::LateStart;
 use crate::Cursor;
@@ -89,6 +90,9 @@ pub struct ExcursionRecord {
     /// The last version of the catalog that release 0.2.0 made. Ids have numbers for the sensors that it had.
     #[serde(with = "tiertrack_query::format::added")]
     pub(super) numbered_to: Version,
+    /// Runs that are not listed under one rule for now, since they are under another of its name.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub(super) repeats: Shared<BTreeMap<(DepotId, SensorNo, RuleId), Repeat>>,
 }
 
 impl ExcursionRecord {
@@ -124,6 +128,13 @@ impl ExcursionRecord {
 
     pub fn changes(&self) -> u64 {
         self.changes
+    }
+
+    /// The excursions of a sensor that have one start, under whichever rules.
+    pub(super) fn of_same_run(&self, id: ExcursionId) -> impl Iterator<Item = (ExcursionId, &Excursion)> {
+        let rules = ExcursionId { rule: 0, ..id }..=ExcursionId { rule: RuleId::MAX, ..id };
+        let page = self.pages.get(&id.start.div_euclid(PAGE));
+        page.into_iter().flat_map(move |page| page.excursions.range(rules.clone())).map(|(&id, it)| (id, it))
     }
 
     fn open_at(&self, depot: DepotId) -> impl Iterator<Item = ExcursionId> {
@@ -193,6 +204,7 @@ impl State {
     /// Applies the events of a report that has just moved a depot's cursor on from `before`.
     pub(super) fn take_excursions(&mut self, depot: DepotId, before: Cursor, events: &[ExcursionEvent]) {
         events.iter().for_each(|&event| self.take_event(depot, before, event));
+        self.review_repeats(depot);
         self.cut_overtaken(depot);
     }
 
@@ -228,6 +240,9 @@ impl State {
         if was_over || has_ended || entry.sensors[usize::from(sensor)].is_retired_by(before.fleet) && !is_news {
             return;
         }
+        if self.follow_repeat(depot, event) {
+            return;
+        }
         let (now, record) = (self.ticked_at.unwrap_or(at), &mut *self.excursions);
         let id = |start| ExcursionId { start, depot, sensor, rule: rule_id };
         match (record.open.get(&(depot, sensor, rule_id)).copied().map(id), stage, extremes) {
@@ -238,22 +253,29 @@ impl State {
                     record.end(id, end, stage == Stage::Cut(end), now);
                 }
             }
-            (None, Stage::Confirmed(start), Some(extremes)) if record.get(id(start)).is_none() => {
-                let predicate = self.catalog.predicate_of(rule, depot, sensor);
-                let limit = predicate.limit_passed_by(extremes.max).or(predicate.limit_passed_by(extremes.min));
-                let caption = || RuleCaption { name: rule.name.clone(), unit: rule.text.unit.clone() };
-                record.rules.entry(rule_id).or_insert_with(caption);
-                let (end, acknowledged) = (None, None);
-                record
-                    .begin(id(start), Excursion { end, is_cut: false, extremes, limit, listed_at: now, acknowledged });
-                record.outbox.listed(id(start), self.catalog.labels(depot, sensor));
-            }
+            (None, Stage::Confirmed(start), Some(extremes)) => self.list_excursion(id(start), extremes, at),
             (None, _, _) => {}
         }
     }
 
+    /// Lists a run that is an excursion at the log time `at`, unless it is listed already.
+    pub(super) fn list_excursion(&mut self, id: ExcursionId, extremes: Extremes, at: Time) {
+        if self.excursions.get(id).is_some() || self.hold_if_repeat(id, extremes, at) {
+            return;
+        }
+        let Some(rule) = self.catalog.rules.get(id.rule) else { return };
+        let (listed_at, record) = (self.ticked_at.unwrap_or(at), &mut *self.excursions);
+        let predicate = self.catalog.predicate_of(rule, id.depot, id.sensor);
+        let limit = predicate.limit_passed_by(extremes.max).or(predicate.limit_passed_by(extremes.min));
+        let caption = || RuleCaption { name: rule.name.clone(), unit: rule.text.unit.clone() };
+        record.rules.entry(id.rule).or_insert_with(caption);
+        record.begin(id, Excursion { end: None, is_cut: false, extremes, limit, listed_at, acknowledged: None });
+        record.outbox.listed(id, self.catalog.labels(id.depot, id.sensor));
+    }
+
     /// Ends every excursion at a depot that has lost its disk or left the fleet.
     pub(super) fn cut_excursions(&mut self, depot: DepotId, end: Time) {
+        self.excursions.take_repeats(depot, |_, _| true);
         for id in Vec::from_iter(self.excursions.open_at(depot)) {
             self.excursions.end(id, end, true, self.ticked_at.unwrap_or(end));
         }

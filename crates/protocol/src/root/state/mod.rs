@@ -37,6 +37,7 @@ mod liveness;
 mod loss_history;
 mod meter;
 mod offers;
+mod overlaps;
 mod ownership;
 pub(super) mod paging;
 mod placement;

@@ -49,7 +49,7 @@ impl State {
     }
 
     /// Moves the ends of rules in logs that have started again since the root last heard how far ahead they are.
-    fn hear_log_times(&mut self, offers: &[(DepotId, LogTimes)]) {
+    fn hear_log_times(&mut self, offers: &[(DepotId, &LogTimes)]) {
         let before = self.catalog.clone();
         for &(depot, times) in offers {
             let lead = |rule| {
@@ -61,7 +61,8 @@ impl State {
                 let most = times.most_lead.as_millis();
                 least.min(most) - TICK.as_millis()..=most + step.max(0) + CLOCKS_AGREE.as_millis()
             };
-            let ends = self.catalog.rules.misplaced_ends(depot, self.cursor(depot).time, times.began..=times.now, lead);
+            let (covered, run) = (self.cursor(depot).time, times.began..=times.now);
+            let ends = self.catalog.rules.misplaced_ends(depot, covered, (&times.starts, run), lead);
             if !ends.is_empty() {
                 self.catalog.move_ends(depot, ends);
             }
@@ -73,8 +74,8 @@ impl State {
 
     pub(super) fn hear_offers(&mut self, hub: HubId, offers: Vec<(String, Offer)>) {
         let (mut heard, mut declined) = (Vec::<Claims>::new(), Vec::<DepotId>::new());
-        let log_times = |(name, offer): &(String, Offer)| self.offering_depot(hub, name).zip(offer.log_times);
-        self.hear_log_times(&Vec::from_iter(offers.iter().filter_map(log_times)));
+        let timed = offers.iter().filter_map(|(name, it)| self.offering_depot(hub, name).zip(it.log_times.as_ref()));
+        self.hear_log_times(&Vec::from_iter(timed));
         for (name, offer) in offers.iter().filter(|(_, it)| it.restore_id == self.restore_id && it.log_times.is_none())
         {
             let Some(depot) = self.offering_depot(hub, name) else { continue };
@@ -168,7 +169,8 @@ mod tests {
 
     /// It started again 10 s after it was last heard, with a clock that was this fast.
     fn log_times(lead: Millis) -> LogTimes {
-        LogTimes { boot: 1, began: T + 10_000 + lead, now: T + 200_000 + lead, most_lead: Duration::from_millis(lead) }
+        let (began, most_lead) = (T + 10_000 + lead, Duration::from_millis(lead));
+        LogTimes { boot: 1, began, now: T + 200_000 + lead, most_lead, starts: Default::default() }
     }
 
     fn end_in_log(state: &State) -> Time {
@@ -179,14 +181,14 @@ mod tests {
     fn a_rules_end_is_not_moved_back_by_a_later_correction_of_a_slow_root() {
         let mut state = with_a_deleted_rule(-50_000, -50_000);
         assert_eq!(end_in_log(&state), 100_000);
-        state.hear_log_times(&[(0, log_times(10_000))]);
+        state.hear_log_times(&[(0, &log_times(10_000))]);
         assert!((100_000..=110_000).contains(&end_in_log(&state)), "{}", end_in_log(&state));
     }
 
     #[test]
     fn a_rules_end_is_moved_on_though_the_root_was_once_fast() {
         let mut state = with_a_deleted_rule(3_600_000, 0);
-        state.hear_log_times(&[(0, log_times(600_000))]);
+        state.hear_log_times(&[(0, &log_times(600_000))]);
         assert!((699_000..=700_000).contains(&end_in_log(&state)), "{}", end_in_log(&state));
     }
 
@@ -194,7 +196,7 @@ mod tests {
     fn a_rules_end_is_moved_on_though_the_root_has_been_fast_since() {
         let mut state = with_a_deleted_rule(0, 0);
         [3_600_000, 0].into_iter().for_each(|error| tick(&mut state, 200_000, error));
-        state.hear_log_times(&[(0, log_times(600_000))]);
+        state.hear_log_times(&[(0, &log_times(600_000))]);
         assert!((699_000..=700_000).contains(&end_in_log(&state)), "{}", end_in_log(&state));
     }
 
