@@ -8,7 +8,17 @@ Another tester showed the same for a sensor that the backup lacks, and for a tex
 **Tried, and undone.** The depot noted when the text had changed, and listed the stretch as `lost` if restored roots had not covered it that far. Both testers' scripts then passed. But a stretch is lost
 for all of a depot's sensors, and whether or not any query uses the column. In seed 5514247 the roots started anew, and a depot's whole intact log stopped counting for a column that nobody asked about. That is worse than the bug.
 
-**Still open.** The fix that is left to try is for the roots to treat such a column as a relabel of each sensor whose text differs. They would have to keep a digest of each dropped column's texts.
-That may also mend [the window that loses readings](column-comes-back-while-a-depot-is-off.md).
+**Fix.** No sensor's number now stands for readings under two texts.
 
-**Test.** `known_issue_after_a_restore_readings_count_under_another_text_of_a_column_that_was_dropped_and_added_again`.
+- The roots keep each sensor's text when a column is dropped, and give it back when the column returns. Where the fleet says otherwise, that is an ordinary relabel, and `fleet apply` lists it.
+  This also mends a case that needed no restore, found by reading: what a depot logged as dairy while it was cut off counted as vaccines.
+- Restored roots may never have had the column. If they are given it with another text, the depot ends that sensor's number and offers them `Claim::EndedUnder`, with the text that it had. They retire the number
+  under that text and add a successor. They hear this at any time until the depot has reported under the new column, and change no text that a query has already counted by.
+
+**Tests.** `a_column_that_comes_back_relabels_only_the_sensors_whose_text_differs`, and in `sim/cases/restores.rs`: `after_a_restore_readings_keep_the_text_of_a_column_that_was_dropped_and_added_again`,
+`a_depot_that_is_cut_off_counts_its_readings_under_the_text_that_a_column_had_before_it_was_dropped`, `a_depot_that_is_cut_off_keeps_its_texts_though_restored_roots_fill_the_column_otherwise`,
+`readings_keep_the_text_of_a_column_that_two_sets_of_roots_filled_differently` and `random_restores_and_changes_of_columns_count_every_reading_under_its_own_texts`. They replace the known issue's
+test, which gave a depot a change of text that no root makes any more.
+
+**Cost.** Such a sensor starts afresh in `latest`, as at any relabel. The texts of up to 16 dropped columns stay in the roots' state and backups. Three fields in the catalog, one in a config, and one kind of claim.
+After a column is added, a stolen key can do [a little more](../../SECURITY.md). Of a column that release 0.2.0 dropped, only the depots have the texts.

@@ -6,7 +6,14 @@ When the depot returned, the window that had been open showed 0 for readings tha
 **Cause.** After a restore, a depot tells which of the roots' sensors is which by their labels. The roots had filled the column of the sensor's old number from its new row. The depot took that number for one that it
 had never had, and offered its own as forgotten.
 
-**Still open.** Passing over blank labels was tried, and does not help, since the column is filled. To match any retired sensor by position would list readings as lost that now count rightly. A fix needs the roots to
-say in which version each column was added, so that a depot can pass over those that it has not heard of.
+It took no dropped column, as reading showed. A column was added after the backup, a sensor was relabelled in it, and the restored roots were given the newest fleet before the hubs were back, as the guide advises.
 
-**Test.** `known_issue_an_open_window_loses_a_relabelled_sensors_readings_if_a_column_came_back_while_its_depot_was_off`.
+**Tried.** Passing over blank labels does not help, since the column is filled. To match any retired sensor by position would list readings as lost that now count rightly.
+
+**Fix.** Labels can change with their columns, so they no longer decide for a sensor that the depot has been told of before. Each change that adds sensors to a depot is named by a hash of those and of all before
+(`query/lineage.rs`). A config carries these, and the depot keeps its numbers for each list that it has seen. Restored roots' list is matched by the longest beginning that it knows, and only the rest by labels.
+
+**Tests.** `an_open_window_keeps_a_relabelled_sensors_readings_if_a_column_came_back_while_its_depot_was_off`, `restored_roots_may_be_given_a_column_with_its_later_texts_before_the_hubs_are_back`.
+
+**Cost.** About 12 bytes for each of a depot's last 256 such changes, in the catalog, its config and its note. The note keeps the numbers of up to 32 earlier sets of roots. A backup of release 0.2.0
+has no hashes, so it is matched by labels unless that depot's sensors were still the same at the upgrade.

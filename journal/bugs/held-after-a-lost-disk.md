@@ -22,8 +22,15 @@ so they must show the same row.
 
 The one true answer is the row at its earlier coverage, which is what holding it shows. Both are known issues.
 
-## Still open
+## A depot that is brought back
 
-A tester found that a depot which is retired and brought back has its rows held in the same way, though its disk is whole. It is reset as it returns, and after a reset no query counts what was
-logged before. A fix would have a depot that shows it has a whole era evaluate that for the later queries alone, and has not been tried.
-`known_issue_a_depot_that_is_brought_back_holds_a_new_querys_window_that_it_had_read_into` shows it.
+**How it showed.** A tester found that a depot which is retired and brought back had its rows held in the same way, though its disk was whole.
+
+**Cause.** It is reset as it returns, and after a reset no query counted what was logged before.
+
+**Fix.** A disk that has all of the era before the reset works out that era's totals for the later queries, and adds them to its open values and entries (`depot/recount.rs`). Its cursor says that it does. The root
+waits for the first report of a depot that it has brought back, and holds those windows only if that does not say so. Until then the depot is no part of those rows.
+
+**Test.** `a_depot_that_is_brought_back_makes_up_a_new_querys_window_that_it_had_read_into`.
+
+**Cost.** A field in a cursor, and one in the root's record of a depot. The rows are still held if that era had a loss of its own, or if the reading is from an era before it.

@@ -29,4 +29,4 @@ brought back does, so the system test of that expects 404 where it expected 454,
 - A depot with something to offer needs a second welcome, and the root revises its layouts once for each hub's batch of offers.
 - For five minutes after a restore or founding, a depot's key can add groups to queries.
 
-**What is left.** A column that was dropped, added again with other texts and then restored, all while a depot was cut off, looks like a relabel there.
+**What was left.** [A column that comes back](column-came-back-with-other-texts.md), and [a quiet sensor](restore-undoes-a-quiet-sensors-relabel.md).

@@ -32,6 +32,9 @@ pub struct Losses {
     /// lacks the gap.
     #[serde(with = "tiertrack_query::format::added")]
     pub short_at: Option<Time>,
+    /// The queries that were born after this version have been given their part of the era before the floor.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub recounts_after: Option<tiertrack_query::Version>,
 }
 
 impl Losses {
@@ -43,6 +46,7 @@ impl Losses {
         oldest: None,
         revived_after: None,
         short_at: None,
+        recounts_after: None,
     };
 
     pub fn ranges(self) -> impl DoubleEndedIterator<Item = LostRange> {

@@ -12,8 +12,8 @@ use crate::query::Flaw;
 use crate::retirements::Retirements;
 use crate::sql::Schema;
 use crate::{
-    Cell, Compiler, Fleet, Layout, Problems, Queries, Query, QueryId, QueryText, RuleSet, Sensor, SensorNo, Shared,
-    Time, Version,
+    Cell, Compiler, Fleet, Layout, Lineage, Problems, Queries, Query, QueryId, QueryText, RuleSet, Sensor, SensorNo,
+    Shared, Time, Version,
 };
 
 /// An index into [`Catalog::depots`]. Never reused.
@@ -28,6 +28,9 @@ pub const MAX_GROUPS: usize = 5_000;
 pub const MAX_BUCKETS: usize = 10_000;
 /// Over thirty times Coldway's. Every query costs every depot memory and traffic.
 pub const MAX_QUERIES: usize = 10_000;
+
+/// Columns, each with a text.
+type Texts = Vec<(String, String)>;
 
 /// Round-trips through any serde format, postcard included. Every change is deterministic, and all or nothing. A copy
 /// shares the large parts.
@@ -75,6 +78,17 @@ pub struct DepotEntry {
     /// The version that first revived each of those, and its time then.
     #[serde(with = "crate::format::added")]
     pub first_revivals: BTreeMap<SensorNo, (Version, Time)>,
+    #[serde(with = "crate::format::added")]
+    pub(crate) lineage: Lineage,
+    /// The texts of columns that have been dropped, oldest first, and the sensors that had just those.
+    #[serde(with = "crate::format::added")]
+    pub(crate) dropped_labels: Vec<(Texts, Vec<SensorNo>)>,
+    /// The version that last added a column, and how many sensors it had ever had by then.
+    #[serde(with = "crate::format::added")]
+    pub(crate) filled: (Version, usize),
+    /// The version in which a [`crate::Claim::EndedUnder`] gave each of these sensors its own texts back.
+    #[serde(with = "crate::format::added")]
+    pub(crate) corrected: BTreeMap<SensorNo, Version>,
 }
 
 impl DepotEntry {
@@ -86,12 +100,38 @@ impl DepotEntry {
                 && query.since.is_some_and(|since| since <= newest)
                 && self.retirements.leave_out(sensor, query.born, query.since)
         };
-        self.first_revivals.get(&number).filter(brought_it_in).map_or(sensor.added, |it| it.0)
+        // A copy of it is in every row that it was in until then.
+        let added = self.corrected.get(&number).copied().unwrap_or(sensor.added);
+        self.first_revivals.get(&number).filter(brought_it_in).map_or(added, |it| it.0)
+    }
+
+    /// Whether [`DepotEntry::joined`] can be later than a sensor's `added`.
+    pub fn has_late_joiners(&self) -> bool {
+        !(self.first_revivals.is_empty() && self.corrected.is_empty())
     }
 
     /// Its own labels, as they are for the readings of one of its sensors.
     pub(crate) fn labels_of(&self, sensor: usize) -> &[String] {
         self.former_labels.iter().find(|(until, _)| sensor < *until).map_or(&self.labels, |(_, labels)| labels)
+    }
+
+    pub(crate) fn set_labels_of(&mut self, sensor: usize, labels: Vec<String>) {
+        let old = self.labels_of(sensor).to_vec();
+        if old != labels {
+            let place = self.former_labels.partition_point(|(until, _)| *until <= sensor);
+            self.former_labels.splice(place..place, [(sensor, old), (sensor + 1, labels)]);
+        }
+    }
+
+    /// Sets those for each of its sensors in turn.
+    pub(crate) fn set_labels_of_all(&mut self, rows: &[Vec<String>]) {
+        let mut until = 0;
+        let runs = rows.chunk_by(|a, b| a == b).map(|run| {
+            until += run.len();
+            (until, run[0].clone())
+        });
+        self.former_labels = runs.collect();
+        self.former_labels.pop_if(|(_, labels)| *labels == self.labels);
     }
 }
 
@@ -106,7 +146,7 @@ impl Catalog {
     /// The catalog of a sound fleet, which is of no use if any query has a flaw.
     pub(crate) fn build<'a>(fleet: &Fleet, queries: &'a Queries) -> (Catalog, Vec<(&'a str, Flaw)>) {
         let mut catalog = Catalog::default();
-        catalog.merge(fleet, 0).expect("an empty catalog contradicts no fleet");
+        catalog.merge(fleet, 0, true).expect("an empty catalog contradicts no fleet");
         let (mut names, mut flaws) = (Vec::new(), Vec::new());
         for (name, text) in queries {
             match Query::compile(name, text, &catalog.schema).and_then(|query| catalog.has_room().map(|()| query)) {

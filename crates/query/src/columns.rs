@@ -2,11 +2,18 @@
 //!
 //! Compiled queries name a label by its place in the schema. So a column that is dropped leaves its place vacant, with an
 //! empty name and empty values, until another is added.
+//!
+//! A sensor keeps the text of a column that is dropped, and has it again if that column comes back. Where the fleet then gives
+//! another, that is a relabel. So no number ever stands for readings that were logged under two texts.
 
-use indexmap::IndexSet;
+use indexmap::{IndexMap, IndexSet};
 
 use crate::condition::Label;
-use crate::{Catalog, Fleet, FleetDiff, Problems, Profile};
+use crate::sql::Schema;
+use crate::{Catalog, Fleet, FleetDiff, Problems, Profile, SensorNo, Version};
+
+/// For each sensor. Its depot remembers as many.
+const MOST_DROPPED: usize = 16;
 
 /// How to turn a row of a file into a row of labels.
 pub(crate) struct Columns(Vec<Column>);
@@ -65,8 +72,14 @@ impl Columns {
 }
 
 impl Catalog {
-    /// Gives the catalog the fleet's columns, and returns those of depots and of sensors. No sensor starts afresh.
-    pub(crate) fn merge_columns(&mut self, fleet: &Fleet, diff: &mut FleetDiff) -> Result<[Columns; 2], Problems> {
+    /// Gives the catalog the fleet's columns, and returns those of depots and of sensors.
+    pub(crate) fn merge_columns(
+        &mut self,
+        fleet: &Fleet,
+        diff: &mut FleetDiff,
+        keeps_texts: bool,
+    ) -> Result<[Columns; 2], Problems> {
+        let schema = self.schema.clone();
         let (of_depots, from_depots) =
             Columns::update(&mut self.schema.depot_labels, &fleet.depot_labels, |_| true, diff);
         let is_label = |name: &str| !Profile::has_column(name);
@@ -83,9 +96,22 @@ impl Catalog {
         }))?;
 
         if !(diff.columns_added.is_empty() && diff.columns_dropped.is_empty()) {
+            let mut before = self.clone();
+            before.schema = schema;
             self.carry_labels(fleet, &of_depots, &of_sensors);
+            if keeps_texts {
+                self.keep_texts(&before, !diff.columns_added.is_empty());
+            }
         }
         Ok([of_depots, of_sensors])
+    }
+
+    /// Whether a query or a rule that was there by this version reads a label.
+    pub(crate) fn is_read_by(&self, label: Label, version: Version) -> bool {
+        let mut queries = self.queries.values().filter(|query| query.born <= version);
+        let mut rules = self.rules.by_id.values().filter(|rule| rule.terms.born <= version && rule.pinned.is_none());
+        queries.any(|it| it.group_by.contains(&label) || it.labels().contains(&label))
+            || rules.any(|rule| rule.condition.labels().contains(&label))
     }
 
     fn user_of(&self, label: Label) -> Option<String> {
@@ -106,6 +132,43 @@ impl Catalog {
             for (sensor, set) in depot.sensors.iter().zip(&mut depot.label_sets) {
                 let labels = of_sensors.carried(&self.label_sets[*set], sensor_rows.get(&sensor.name).copied());
                 *set = sets.insert_full(labels).0;
+            }
+        }
+        self.label_sets = sets.into_iter().collect();
+    }
+
+    /// Gives each sensor back the texts that it has had in the columns that are new, and sets aside those of the ones that are gone.
+    fn keep_texts(&mut self, before: &Catalog, has_added: bool) {
+        let (mut sets, Schema { sensor_labels, depot_labels }) = (IndexSet::new(), &self.schema);
+        for (depot, id) in self.depots.iter_mut().zip(0..) {
+            let old = std::mem::take(&mut depot.dropped_labels);
+            let dropped_at = old.iter().flat_map(|(texts, sensors)| sensors.iter().map(move |&no| (no, texts)));
+            let dropped_at: foldhash::HashMap<_, _> = dropped_at.collect();
+            let (mut dropped, mut of_depot) = (IndexMap::<_, Vec<_>>::new(), Vec::new());
+            for number in 0..depot.sensors.len() {
+                let no = number as SensorNo;
+                let earlier = dropped_at.get(&no).copied().into_iter().flatten().map(|it| (&*it.0, &*it.1));
+                let (mut own, mut shared) =
+                    (self.label_sets[depot.label_sets[number]].clone(), depot.labels_of(number).to_vec());
+                let mut gone = Vec::new();
+                for (column, text) in earlier.chain(before.labels(id, no)) {
+                    let mut places = sensor_labels.iter().zip(&mut own).chain(depot_labels.iter().zip(&mut shared));
+                    match places.find(|(name, _)| *name == column) {
+                        Some((_, place)) => text.clone_into(place),
+                        None => gone.push((column.to_owned(), text.to_owned())),
+                    }
+                }
+                gone.drain(..gone.len().saturating_sub(MOST_DROPPED));
+                if !gone.is_empty() {
+                    dropped.entry(gone).or_default().push(no);
+                }
+                depot.label_sets[number] = sets.insert_full(own).0;
+                of_depot.push(shared);
+            }
+            depot.dropped_labels = dropped.into_iter().collect();
+            depot.set_labels_of_all(&of_depot);
+            if has_added {
+                depot.filled = (self.version, depot.sensors.len());
             }
         }
         self.label_sets = sets.into_iter().collect();

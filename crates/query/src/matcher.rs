@@ -13,6 +13,8 @@ use crate::{Catalog, DepotEntry, MAX_BUCKETS, Predicate, Query, SensorNo, effort
 
 /// The number of the predicate that never holds.
 const NEVER: u32 = 0;
+/// A bucket takes about 50 bytes of a layout, so this many take over half of what a depot has room for.
+const MAX_BUCKETS_WITH_REVIVED: usize = 5 * MAX_BUCKETS;
 
 /// A sensor that can contribute to a query.
 #[derive(Clone, Copy)]
@@ -22,6 +24,8 @@ pub(crate) struct Match {
     pub sensor: SensorNo,
     /// An index into [`Matcher::predicates`].
     pub predicate: u32,
+    /// The query would leave it out, had an old copy not gone on logging for it.
+    is_revived: bool,
 }
 
 pub(crate) struct Matcher<'a> {
@@ -52,6 +56,8 @@ struct Memo<'a> {
     groups: Vec<Option<u32>>,
     /// The rows of the groups that it does not have yet.
     new_groups: Vec<usize>,
+    /// One of those is for a sensor that is not just revived.
+    needs_room: bool,
     /// Its groups by their labels, once one has not been found by halving.
     numbers: Option<HashMap<Vec<&'a str>, usize>>,
 }
@@ -74,6 +80,7 @@ impl<'a> Matcher<'a> {
                 grouped_by,
                 groups: Vec::new(),
                 new_groups: Vec::new(),
+                needs_room: false,
                 numbers: None,
             }
         });
@@ -100,8 +107,9 @@ impl<'a> Matcher<'a> {
         }
 
         let mut matches = Vec::new();
-        for Memo { query, filtered_by, predicates, by_cell, grouped_by, groups, new_groups, numbers } in &mut self.memos
-        {
+        for memo in &mut self.memos {
+            let Memo { query, filtered_by, predicates, by_cell, grouped_by, groups, new_groups, needs_room, numbers } =
+                memo;
             effort::check();
             matches.clear();
             let cells = query.cells_per_group() as u32;
@@ -111,11 +119,13 @@ impl<'a> Matcher<'a> {
                     effort::check();
                     self.predicates.insert_full(query.predicate(&|label| text(number, label))).0 as u32
                 });
-                let is_revived =
-                    || query.since.is_some() && query.since <= depot.revived.get(&(number as SensorNo)).copied();
-                let is_over =
-                    || depot.retirements.leave_out(&depot.sensors[number], query.born, query.since) && !is_revived();
-                if predicate == NEVER || is_over() {
+                if predicate == NEVER {
+                    continue;
+                }
+                let sensor = number as SensorNo;
+                let is_over = depot.retirements.leave_out(&depot.sensors[number], query.born, query.since);
+                let is_revived = is_over && query.since.is_some() && query.since <= depot.revived.get(&sensor).copied();
+                if is_over && !is_revived {
                     continue;
                 }
                 let group = *slot(groups, group_rows[number]).get_or_insert_with(|| {
@@ -125,9 +135,9 @@ impl<'a> Matcher<'a> {
                         query.groups.len() + new_groups.len() - 1
                     }) as u32
                 });
-                let sensor = number as SensorNo;
+                *needs_room |= !is_revived && group as usize >= query.groups.len();
                 if cells == 1 {
-                    matches.push(Match { group, sensor, predicate });
+                    matches.push(Match { group, sensor, predicate, is_revived });
                     continue;
                 }
                 effort::check();
@@ -139,6 +149,7 @@ impl<'a> Matcher<'a> {
                     group,
                     sensor,
                     predicate,
+                    is_revived,
                 }));
             }
             visit(&mut matches);
@@ -146,6 +157,7 @@ impl<'a> Matcher<'a> {
     }
 
     /// For each query, the groups of these depots that it lacks, in order; or `None` if with them it would have too many.
+    /// A revived sensor's readings are logged already and cannot be refused, so its group may go beyond the usual limits.
     pub fn new_groups(mut self, depots: impl IntoIterator<Item = &'a DepotEntry>) -> Vec<Option<Vec<Vec<String>>>> {
         let mut is_crowded: Vec<Option<bool>> =
             self.memos.iter().map(|memo| (memo.query.cells_per_group() > 1).then_some(false)).collect();
@@ -153,7 +165,11 @@ impl<'a> Matcher<'a> {
             let mut queries = is_crowded.iter_mut();
             self.scan(depot, |matches| {
                 if let Some(Some(is_crowded)) = queries.next() {
-                    *is_crowded |= matches.iter().map(|it| it.group).collect::<HashSet<_>>().len() > MAX_BUCKETS;
+                    let usual = matches.iter().filter(|it| !it.is_revived);
+                    let mut buckets: HashSet<_> = usual.map(|it| it.group).collect();
+                    *is_crowded |= buckets.len() > MAX_BUCKETS;
+                    buckets.extend(matches.iter().filter(|it| it.is_revived).map(|it| it.group));
+                    *is_crowded |= buckets.len() > MAX_BUCKETS_WITH_REVIVED;
                 }
             });
         }
@@ -164,7 +180,9 @@ impl<'a> Matcher<'a> {
             groups.sort_unstable();
             groups
         };
-        let fits = |memo: &Memo| memo.query.groups.len() + memo.new_groups.len() <= memo.query.max_groups();
+        let fits = |memo: &Memo| {
+            !memo.needs_room || memo.query.groups.len() + memo.new_groups.len() <= memo.query.max_groups()
+        };
         let memos = self.memos.iter().zip(is_crowded);
         memos.map(|(memo, is_crowded)| (fits(memo) && is_crowded != Some(true)).then(|| of_query(memo))).collect()
     }

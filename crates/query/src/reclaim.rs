@@ -9,8 +9,9 @@ use std::collections::BTreeMap;
 use indexmap::IndexSet;
 use serde::{Deserialize, Serialize};
 
+use crate::condition::Label;
 use crate::fleet::{MAX_SENSORS, check_name};
-use crate::{Catalog, DepotId, LONGEST_PERIOD, Profile, Sensor, SensorNo, Time};
+use crate::{Catalog, DepotId, LONGEST_PERIOD, Lineage, Profile, Sensor, SensorNo, Time, Version};
 
 /// A depot's note has each different row twice, and 2 MiB to spare beside its layout. This is about 5,000 rows.
 const MOST_NOTED: usize = 512 << 10;
@@ -26,6 +27,9 @@ pub struct Labels {
     of_sensor: Option<Vec<u16>>,
     /// By sensor, if there is no room for the labels themselves. They can show that a sensor is the same, but not what it was.
     digests: Vec<u32>,
+    pub lineage: Lineage,
+    /// The version that last added a column.
+    pub filled_in: Version,
 }
 
 impl Labels {
@@ -55,6 +59,9 @@ impl Labels {
 
     /// Whether a depot has room for them, in its note and in memory.
     pub fn fit(&self) -> bool {
+        if !self.lineage.fits() {
+            return false;
+        }
         let Some(of_sensor) = &self.of_sensor else { return self.digests.len() <= MAX_SENSORS };
         let size = |texts: &Vec<String>| texts.iter().map(|text| text.len() + 2).sum::<usize>();
         let header = size(&self.columns);
@@ -75,12 +82,16 @@ pub enum Claim {
     Ended { sensor: SensorNo, ended: Time },
     /// It is retired, and yet has readings that are still to be covered. The newest has this time.
     Revived { sensor: SensorNo, newest: Time },
+    /// As [`Claim::Ended`], of a sensor that these roots filled a column of. It was logged under these other texts.
+    EndedUnder { sensor: SensorNo, labels: Vec<(String, String)>, ended: Time },
 }
 
 /// One depot's claims, and the time to which it is covered. What has been covered keeps its meaning.
 pub struct Claims<'a> {
     pub depot: DepotId,
     pub covered_to: Time,
+    /// The version of the catalog that it is covered under.
+    pub version: Version,
     pub claims: &'a [Claim],
 }
 
@@ -99,13 +110,28 @@ impl Catalog {
             xxhash_rust::xxh3::xxh3_64(&bytes.expect("labels can be serialised")) as u32
         };
         let digests = || Labels { digests: (0..entry.sensors.len()).map(digest).collect(), ..Labels::default() };
-        Some(Labels { columns, rows, of_sensor, digests: Vec::new() }).filter(Labels::fit).unwrap_or_else(digests)
+        let labels = Some(Labels { columns, rows, of_sensor, ..Labels::default() }).filter(Labels::fit);
+        Labels { lineage: self.lineage(depot), filled_in: entry.filled.0, ..labels.unwrap_or_else(digests) }
+    }
+
+    /// Whether a claim is one that a new column can call for, at a depot that is covered under the version `fleet`. Each
+    /// sensor can be ended so only once for each time that columns are added.
+    pub fn is_for_new_column(&self, depot: DepotId, fleet: Version, claim: &Claim) -> bool {
+        let entry = &self.depots[depot as usize];
+        let is_retired = |no: SensorNo| entry.sensors.get(usize::from(no)).is_some_and(|it| it.retired.is_some());
+        entry.filled.0 > fleet
+            && match *claim {
+                Claim::EndedUnder { sensor, .. } => usize::from(sensor) < entry.filled.1,
+                Claim::Ended { sensor, .. } => is_retired(sensor),
+                Claim::Forgotten { .. } | Claim::Revived { .. } => false,
+            }
     }
 
     /// Grants all of these claims or none, and says which. None are if one is malformed, or would overfill a depot or a query.
     pub fn reclaim(&mut self, all: &[Claims]) -> bool {
         let mut changed = self.clone();
         changed.version += 1;
+        all.iter().for_each(|it| changed.keep_lineage(it.depot));
         let mut sets: IndexSet<_> = changed.label_sets.drain(..).collect();
         let is_sound = all.iter().all(|it| it.claims.iter().all(|claim| changed.grant(it, claim, &mut sets).is_some()));
         changed.label_sets.extend(sets);
@@ -151,6 +177,21 @@ impl Catalog {
                 }
                 (number, ended)
             }
+            Claim::EndedUnder { sensor, labels, ended } => {
+                let number = usize::from(*sensor);
+                if entry.ended.contains_key(sensor) {
+                    return Some(());
+                }
+                // Cells that differ must differ for ever. So if it gets no successor, a retired copy keeps the texts that it had.
+                if entry.sensors.get(number)?.retired.is_some() {
+                    entry.sensors.push(entry.sensors[number].clone());
+                    entry.label_sets.push(entry.label_sets[number]);
+                    entry.set_labels_of(count, entry.labels_of(number).to_vec());
+                }
+                self.grant(of, &Claim::Ended { sensor: *sensor, ended: *ended }, sets)?;
+                self.correct(of, *sensor, labels, sets);
+                return Some(());
+            }
             Claim::Revived { sensor, newest } => {
                 entry.sensors.get(usize::from(*sensor))?.retired?;
                 let known = entry.revived.entry(*sensor).or_insert(*newest);
@@ -163,6 +204,30 @@ impl Catalog {
         entry.ended.entry(number as SensorNo).or_insert(of.covered_to.max(*ended));
         Some(())
     }
+
+    /// Gives a sensor the texts that it was logged under, but for those that its covered readings have been counted by.
+    fn correct(
+        &mut self,
+        of: &Claims,
+        sensor: SensorNo,
+        labels: &[(String, String)],
+        sets: &mut IndexSet<Vec<String>>,
+    ) {
+        let (entry, number) = (&self.depots[of.depot as usize], usize::from(sensor));
+        let corrected = |columns: &[String], row: &[String], label: fn(usize) -> Label| -> Vec<String> {
+            let text = |(at, (column, text)): (usize, (&String, &String))| {
+                let claimed = labels.iter().rfind(|it| it.0 == *column && !column.is_empty());
+                claimed.filter(|_| !self.is_read_by(label(at), of.version)).map_or(text, |it| &it.1).clone()
+            };
+            columns.iter().zip(row).enumerate().map(text).collect()
+        };
+        let own = corrected(&self.schema.sensor_labels, &sets[entry.label_sets[number]], Label::OfSensor);
+        let of_depot = corrected(&self.schema.depot_labels, entry.labels_of(number), Label::OfDepot);
+        let entry = &mut self.depots[of.depot as usize];
+        entry.label_sets[number] = sets.insert_full(own).0;
+        entry.set_labels_of(number, of_depot);
+        entry.corrected.insert(sensor, self.version);
+    }
 }
 
 #[cfg(test)]
@@ -170,32 +235,52 @@ mod tests {
     use super::*;
     use crate::{Fleet, FleetDepot, FleetHub, FleetSensor, MAX_GROUPS, QueryText, Within};
 
-    /// Whether a relabelled sensor can be revived, for a query that has so many groups without it.
-    fn is_revived(groups: usize) -> bool {
-        let fleet = |first: &str| {
-            let kind = |no: usize| if no == 0 { first.to_owned() } else { format!("k{no}") };
-            let sensor = |no| FleetSensor { name: format!("s{no}"), depot: "d".into(), labels: vec![kind(no)] };
-            Fleet {
-                hubs: vec![FleetHub { name: "h".into(), address: None }],
-                depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: Vec::new() }],
-                sensor_labels: vec!["kind".into()],
-                sensors: (0..groups).map(sensor).collect(),
-                ..Fleet::default()
-            }
-        };
-        let mut catalog = Catalog::found(&fleet("old"), &Default::default()).unwrap();
-        catalog.apply(&fleet("new"), 0).unwrap();
+    /// Of one depot, with a sensor of each of these kinds.
+    fn fleet(kinds: impl Iterator<Item = String>) -> Fleet {
+        let sensor = |(no, kind)| FleetSensor { name: format!("s{no}"), depot: "d".into(), labels: vec![kind] };
+        Fleet {
+            hubs: vec![FleetHub { name: "h".into(), address: None }],
+            depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: Vec::new() }],
+            sensor_labels: vec!["kind".into()],
+            sensors: kinds.enumerate().map(sensor).collect(),
+            ..Fleet::default()
+        }
+    }
+
+    /// So many sensors, each of an old kind of its own, are relabelled as so many `kinds`. Then a query is added, and they are revived.
+    fn revived(sensors: usize, kinds: usize, aggregate: &str) -> (Option<Catalog>, Fleet) {
+        let old = fleet((0..sensors).map(|no| format!("old{no}")));
+        let new = fleet((0..sensors).map(|no| format!("new{}", no % kinds)));
+        let mut catalog = Catalog::found(&old, &Default::default()).unwrap();
+        catalog.apply(&new, 0).unwrap();
         catalog.note_coverage(0, catalog.fleet_version, 0);
-        let (sql, every) = ("SELECT kind, count(*) FROM readings GROUP BY kind".into(), Some("1m".into()));
-        let text = QueryText { sql, within: Within::Absolute(0.0), every, over: None, held_for: None, alarm: None };
-        catalog.put_query("q", &text, 0).unwrap();
-        catalog.reclaim(&[Claims { depot: 0, covered_to: 0, claims: &[Claim::Revived { sensor: 0, newest: 90_000 }] }])
+        let sql = format!("SELECT kind, {aggregate} FROM readings WHERE value BETWEEN 0 AND 1000 GROUP BY kind");
+        let (within, every) = (Within::Absolute(1.0), Some("1m".into()));
+        catalog.put_query("q", &QueryText { sql, within, every, over: None, held_for: None, alarm: None }, 0).unwrap();
+        let claims = Vec::from_iter((0..sensors as SensorNo).map(|sensor| Claim::Revived { sensor, newest: 90_000 }));
+        let is_granted = catalog.reclaim(&[Claims { depot: 0, covered_to: 0, version: 0, claims: &claims }]);
+        (is_granted.then_some(catalog), new)
+    }
+
+    const MEDIAN: &str = "percentile_disc(value, 0.5)";
+
+    #[test]
+    fn a_query_that_is_full_still_takes_in_what_an_old_copy_logs() {
+        for (kinds, aggregate) in [(MAX_GROUPS, "count(*)"), (20, MEDIAN)] {
+            let (catalog, mut fleet) = revived(kinds, kinds, aggregate);
+            let mut catalog = catalog.expect("its readings are in no row");
+            assert_eq!(catalog.query("q").unwrap().1.groups.len(), 2 * kinds);
+            fleet.sensors.push(FleetSensor { name: "more".into(), ..fleet.sensors[0].clone() });
+            catalog.apply(&fleet, 0).expect("a change that needs no room is refused");
+            fleet.sensors[0].labels = vec!["another".into()];
+            assert!(catalog.apply(&fleet, 0).is_err());
+        }
     }
 
     #[test]
     #[should_panic(expected = "its readings are in no row")]
-    fn known_issue_a_query_with_no_room_for_a_group_misses_what_an_old_copy_logs() {
-        assert!(is_revived(MAX_GROUPS - 1));
-        assert!(is_revived(MAX_GROUPS), "its readings are in no row");
+    fn known_issue_a_percentile_that_would_outgrow_its_depot_misses_what_an_old_copy_logs() {
+        assert!(revived(90, 1, MEDIAN).0.is_some());
+        assert!(revived(110, 1, MEDIAN).0.is_some(), "its readings are in no row");
     }
 }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::too_many_groups;
 use crate::columns::Columns;
 use crate::fleet::{MAX_SENSORS, too_many_sensors};
-use crate::{Catalog, DepotEntry, Fleet, HubEntry, HubId, Problems, Profile, Sensor, Time, Version};
+use crate::{Catalog, DepotEntry, DepotId, Fleet, HubEntry, HubId, Problems, Profile, Sensor, Time, Version};
 
 /// What applying a fleet would do, by name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -53,23 +53,31 @@ impl FleetDiff {
 
 impl Catalog {
     pub fn diff(&self, fleet: &Fleet) -> Result<FleetDiff, Problems> {
-        self.changed(fleet, 0).map(|(_, diff)| diff)
+        self.changed(fleet, 0, false).map(|(_, diff)| diff)
     }
 
     /// Makes `fleet` the fleet. A fleet that changes nothing leaves the version as it is.
     pub fn apply(&mut self, fleet: &Fleet, now: Time) -> Result<FleetDiff, Problems> {
-        let (changed, diff) = self.changed(fleet, now)?;
+        self.apply_as(fleet, now, false)
+    }
+
+    /// The same, but if `is_older`, as release 0.2.0 did it. That kept nothing of a column that it dropped.
+    pub fn apply_as(&mut self, fleet: &Fleet, now: Time, is_older: bool) -> Result<FleetDiff, Problems> {
+        let (changed, diff) = self.changed(fleet, now, is_older)?;
         if !diff.is_empty() {
             *self = changed;
         }
         Ok(diff)
     }
 
-    fn changed(&self, fleet: &Fleet, now: Time) -> Result<(Catalog, FleetDiff), Problems> {
+    fn changed(&self, fleet: &Fleet, now: Time, is_older: bool) -> Result<(Catalog, FleetDiff), Problems> {
         Problems::check(fleet.flaws().into_iter().map(|(_, flaw)| flaw))?;
         let mut changed = self.clone();
         changed.version += 1;
-        let mut diff = changed.merge(fleet, now)?;
+        if !is_older {
+            (0..self.depots.len() as DepotId).for_each(|depot| changed.keep_lineage(depot));
+        }
+        let mut diff = changed.merge(fleet, now, !is_older)?;
         diff.version = if diff.is_empty() { self.fleet_version } else { changed.version };
         changed.fleet_version = diff.version;
         let overfull = changed.find_groups(self);
@@ -78,9 +86,9 @@ impl Catalog {
     }
 
     /// Brings in a sound fleet under the present version. After an error the catalog must be dropped.
-    pub(crate) fn merge(&mut self, fleet: &Fleet, now: Time) -> Result<FleetDiff, Problems> {
+    pub(crate) fn merge(&mut self, fleet: &Fleet, now: Time, keeps_texts: bool) -> Result<FleetDiff, Problems> {
         let mut diff = FleetDiff::default();
-        let [of_depots, of_sensors] = self.merge_columns(fleet, &mut diff)?;
+        let [of_depots, of_sensors] = self.merge_columns(fleet, &mut diff, keeps_texts)?;
         let mut merge = Merge { catalog: self, fleet, diff, refusals: Vec::new() };
         let hubs = merge.hubs();
         let depots = merge.depots(&hubs, &of_depots, now);
@@ -210,6 +218,7 @@ impl<'a> Merge<'a> {
             }
         }
         let mut sets: IndexSet<_> = label_sets.drain(..).collect();
+        let relabelled_depots: HashSet<_> = diff.depots_relabelled.iter().cloned().collect();
         for sensor in &self.fleet.sensors {
             let (name, id) = (&sensor.name, depot_ids[&sensor.depot]);
             let (set, _) = sets.insert_full(columns.labels(&sensor.labels));
@@ -225,7 +234,11 @@ impl<'a> Merge<'a> {
                     diff.sensors_moved.push((name.clone(), depots[old].name.clone(), sensor.depot.clone()));
                 }
                 Some((_, number)) if depots[id].label_sets[number] != set => diff.sensors_relabelled.push(name.clone()),
-                Some((_, number)) if depots[id].labels_of(number) != depots[id].labels => {}
+                Some((_, number)) if depots[id].labels_of(number) != depots[id].labels => {
+                    // A column has come back with another text, unless all of the depot's sensors start afresh anyway.
+                    let is_own = !relabelled_depots.contains(&sensor.depot);
+                    diff.sensors_relabelled.extend(is_own.then(|| name.clone()));
+                }
                 Some((_, number)) => {
                     if depots[id].sensors[number].profile != profile {
                         depots[id].sensors[number].profile = profile;

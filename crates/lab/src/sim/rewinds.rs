@@ -28,6 +28,7 @@ use super::world::World;
 /// So many seeds must between them meet this.
 pub const OUTCOME: &str = "sensors_taken_back";
 const WINDOW: Millis = 10_000;
+const BY_SPARE: &str = "by_spare";
 const HELD_FOR: Millis = 5000;
 /// Every name that a sensor may have. Each depot is sent readings under all of them.
 const NAMES: [&str; 6] = ["s0-0", "s0-1", "s1-0", "s1-1", "s2-0", "extra"];
@@ -51,6 +52,12 @@ pub enum Step {
         sensor: usize,
     },
     ToggleColumn,
+    /// Gives every sensor this text in the spare column, and has a query group by it. Or drops both.
+    #[cfg(test)]
+    Column(Option<&'static str>),
+    /// This sensor stops reading, and any other starts again.
+    #[cfg(test)]
+    Hush(Option<usize>),
     /// Applies the fleet that was last applied, as an operator would after a restore.
     ApplyAgain,
     Backup,
@@ -67,6 +74,7 @@ struct Acknowledged {
     value: i64,
     kind: String,
     region: String,
+    spare: Option<String>,
 }
 
 pub struct Rewinds {
@@ -82,6 +90,7 @@ pub struct Rewinds {
     /// By depot, name and number in the log.
     readings: BTreeMap<(usize, &'static str, SensorNo), Vec<Acknowledged>>,
     is_feeding: bool,
+    hushed: Option<usize>,
     /// Whoever drives it sends the readings, and checks the answers.
     has_own_checker: bool,
     /// When `throttled` last waived promise 6.
@@ -102,6 +111,24 @@ pub fn run_seed(seed: u64, trace: bool) -> Option<Result<u64>> {
         rewinds.come_to_rest()?;
         Ok(rewinds.world.control.state.catalog().depots.iter().map(|depot| depot.ended.len() as u64).sum())
     })
+}
+
+/// Such a world in which a column comes and goes with changing texts, and sensors fall quiet.
+#[cfg(test)]
+pub fn run_seed_with_columns(seed: u64) -> Result<()> {
+    let (rng, mut rewinds) = (&mut Rng::with_seed(seed), Rewinds::new(seed, false)?);
+    for _ in 0..rng.u32(4..24) {
+        let step = match (rng.u32(0..10), draw(rng)) {
+            (0..3, _) | (_, Step::ToggleColumn) => Step::Column(pick(rng, &[None, None, Some("x"), Some("y")])),
+            (3, _) => Step::Hush(pick(rng, &[None, Some(0), Some(1)])),
+            // The roots may have a query that needs the column, and then refuse a fleet without it.
+            (_, Step::ApplyAgain) if !rewinds.applied.sensor_labels.contains(&"spare".to_owned()) => Step::Column(None),
+            (_, step) => step,
+        };
+        rewinds.after(step, pick(rng, &[0, 300, 3000, 8000, 15_000]))?;
+    }
+    rewinds.after(Step::Hush(None), 0)?;
+    rewinds.come_to_rest()
 }
 
 fn draw(rng: &mut Rng) -> Step {
@@ -161,6 +188,7 @@ impl Rewinds {
             values,
             readings,
             is_feeding: true,
+            hushed: None,
             has_own_checker: false,
             throttled_at: None,
             may_lose: false,
@@ -185,6 +213,10 @@ impl Rewinds {
             }
             Step::Fault(action) => self.world.act(action)?,
             Step::ApplyAgain => self.apply(self.applied.clone())?,
+            #[cfg(test)]
+            Step::Hush(sensor) => self.hushed = sensor,
+            #[cfg(test)]
+            Step::Column(text) => self.set_column(text)?,
             change => self.apply(changed(self.fleet.clone(), change))?,
         }
         self.run_for(millis)
@@ -202,16 +234,39 @@ impl Rewinds {
         roots.try_for_each(|root| self.world.start(root))
     }
 
-    pub fn apply(&mut self, fleet: Fleet) -> Result<()> {
+    #[cfg(test)]
+    fn set_column(&mut self, text: Option<&str>) -> Result<()> {
+        let (name, mut fleet) = (BY_SPARE.to_owned(), self.fleet.clone());
+        if fleet.sensor_labels.iter().any(|column| column == "spare") != text.is_some() {
+            fleet = changed(fleet, Step::ToggleColumn);
+        }
+        let Some(text) = text else {
+            return self.administer(Change::DeleteQuery { name }).and_then(|()| self.apply(fleet));
+        };
+        let labels = fleet.sensors.iter_mut().filter_map(|sensor| sensor.labels.last_mut());
+        labels.for_each(|label| text.clone_into(label));
+        self.apply(fleet)?;
+        let sql = "SELECT spare, count(*) FROM readings GROUP BY spare".to_owned();
+        self.administer(Change::PutQuery {
+            name,
+            text: tiertrack_query::QueryText { sql, ..self.world.plan.questions["windows"].text() },
+        })
+    }
+
+    fn administer(&mut self, change: Change) -> Result<()> {
         while !self.world.control.takes_changes(self.world.now) {
             self.run_for(50)?;
         }
-        let change = Change::ApplyFleet(fleet.clone().into());
         let command = Command::Admin { who: "operator".to_owned(), time: self.time(), change };
         self.world.control.administer(self.world.now, command, None);
         while !self.world.control.takes_changes(self.world.now) {
             self.world.run_for(1)?;
         }
+        Ok(())
+    }
+
+    pub fn apply(&mut self, fleet: Fleet) -> Result<()> {
+        self.administer(Change::ApplyFleet(fleet.clone().into()))?;
         self.versions.push((self.world.control.state.catalog().fleet_version, fleet.clone()));
         (self.fleet, self.applied) = (fleet.clone(), fleet);
         Ok(())
@@ -240,10 +295,12 @@ impl Rewinds {
         for (number, site) in self.world.sites.iter_mut().enumerate().filter(|_| self.is_feeding) {
             let is_up = self.world.net.host(Node::Depot(number)) == Host::Up;
             let Some(depot) = site.process.as_mut().filter(|_| is_up) else { continue };
-            let batch = NAMES.iter().zip(self.values).map(|(sensor, value)| Ok(Incoming { sensor, time, value }));
+            let mut names = NAMES;
+            self.hushed.into_iter().for_each(|hushed| names[hushed] = "unknown");
+            let batch = names.iter().zip(self.values).map(|(sensor, value)| Ok(Incoming { sensor, time, value }));
             let Ok(receipt) = depot.ingest(site.clock.now(at), batch) else { continue };
             let (config, in_log) = depot.config().zip(depot.layout()).context("a depot with no layout has logged")?;
-            for (index, name) in NAMES.into_iter().enumerate() {
+            for (index, name) in names.into_iter().enumerate() {
                 let is_working = |sensor: &tiertrack_query::Sensor| sensor.name == name && sensor.retired.is_none();
                 let working = config.layout.sensors.iter().position(is_working);
                 let is_rejected = receipt.rejected.iter().any(|it| it.0 == index);
@@ -257,7 +314,8 @@ impl Rewinds {
                 let is_so = fleets.any(|it| labels_in(&it.1, number, name) == Some((&kind, &region)));
                 ensure!(is_so, "a sensor has labels that no such fleet gave it: {name} is {labels:?}: {receipt:?}");
                 let no = in_log.sensors.iter().position(is_working).context("a working sensor has no number")?;
-                let reading = Acknowledged { logged_at, time, value: self.values[index], kind, region };
+                let spare = labels.get(&"spare".to_owned()).map(|&it| it.clone());
+                let reading = Acknowledged { logged_at, time, value: self.values[index], kind, region, spare };
                 self.readings.entry((number, name, no as SensorNo)).or_default().push(reading);
             }
         }
@@ -295,7 +353,23 @@ impl Rewinds {
         }
         let shown = Vec::from_iter(answers.sources.iter().map(|source| source.readings));
         ensure!(shown == counts, "readings are miscounted: {shown:?} are shown, of {counts:?}");
+        self.check_spare(&answers)?;
         compare(rows(&answers, "windows"), sums)
+    }
+
+    /// A reading that was logged without the column may count under any text.
+    fn check_spare(&self, answers: &Answers) -> Result<()> {
+        for row in rows(answers, BY_SPARE).filter(|row| row.coverage.is_empty()) {
+            let all = self.readings.iter().flat_map(|(&(depot, ..), all)| all.iter().map(move |it| (depot, it)));
+            let covered = all.filter(|(depot, it)| Some(it.logged_at) <= answers.sources[*depot].covered_to);
+            let within = covered.filter(|(_, it)| Some(it.time - it.time % WINDOW) == row.window);
+            let texts = Vec::from_iter(within.map(|(_, it)| it.spare.as_deref()));
+            let count = |text| texts.iter().filter(|&&it| it == text).count() as f64;
+            let own = count(Some(&*row.group["spare"]));
+            let is_right = (own..=own + count(None)).contains(&row.value.unwrap_or(0.0));
+            ensure!(is_right, "readings count under another text than their own: {own}: {row:?}");
+        }
+        Ok(())
     }
 
     /// Ends every fault, and checks what can be known only once every depot has the roots' fleet.

@@ -3,9 +3,12 @@
 //! A name has one **incarnation** for each time that it was added or relabelled here. The log's list only grows, while the
 //! root's goes back with every restore. Of those with one name and the same labels, the root's nth is the log's nth. That
 //! gives the same answer whichever backup is restored, so what a backup has counted always means what it meant.
+//! Columns come and go, so labels decide only for sensors that it has never been told of. The rest it knows by their [`Lineage`].
 //!
-//! After a restore, an incarnation that has ended is never taken up again, since its `previous` and its runs would leap
-//! the time between. The root is offered those that it lacks, and a successor for each that it thinks is still working.
+//! One that the root gives another text in some column ends there, so that no number has readings under two.
+//!
+//! After a restore, an incarnation that has ended is not taken up again, since its `previous` and its runs would leap
+//! the time between, unless its name has been here throughout and has not read since. The root is offered those that it lacks, and a successor for each that it thinks is still working.
 //!
 //! A note without labels has to match by position. Unless a digest or the roots' own cursor bears that out, the readings that they
 //! have yet to cover are listed as lost.
@@ -13,7 +16,7 @@
 use std::collections::{HashMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Claim, Layout, Profile, SensorNo, Time, Tip, Version};
+use tiertrack_query::{Claim, Layout, Lineage, Profile, SensorNo, Time, Tip, Version};
 
 use crate::Cursor;
 use crate::message::Offer;
@@ -21,13 +24,15 @@ use crate::message::Offer;
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct Incarnation {
     pub name: String,
-    /// Each column that it has had, with its text. One that was dropped and added again may be there twice, the newest last.
+    /// Each column that it has had, with its text. One is there twice, the newest last, only if the root would not let it end.
     /// `None` if it is from a note of release 0.2.0, and no root has named its labels since.
     labels: Option<Vec<(String, String)>>,
     guess: Guess,
     pub profile: Profile,
     /// The last log time at which it was working.
     pub ended: Option<Time>,
+    /// Its name has been out of this depot since, and so may have read elsewhere.
+    has_left: bool,
 }
 
 /// What is known of one that has to be matched by position, for want of labels.
@@ -49,6 +54,7 @@ impl Incarnation {
             guess: Guess::default(),
             profile: Profile::default(),
             ended: None,
+            has_left: false,
         }
     }
 
@@ -61,13 +67,19 @@ impl Incarnation {
         }))
     }
 
+    /// The texts that it has, in the columns in which a layout's sensor has others.
+    fn texts_unlike(&self, layout: &Layout, sensor: usize) -> impl Iterator<Item = &(String, String)> {
+        layout.labels.of(sensor).into_iter().flatten().filter_map(|(column, text)| {
+            self.labels.as_ref()?.iter().rfind(|it| it.0 == *column).filter(|it| it.1 != *text)
+        })
+    }
+
     fn learn(&mut self, layout: &Layout, sensor: usize) {
         self.profile = layout.sensors[sensor].profile();
         self.guess.digest = layout.labels.digest_of(sensor).or(self.guess.digest.filter(|_| layout.labels.is_empty()));
-        let Some(labels) = layout.labels.of(sensor) else { return };
         // A column that came after it had ended was filled in by the roots, and other roots may have filled it otherwise.
-        let known = self.labels.clone().filter(|_| self.ended.is_some());
-        let labels = labels.filter(|label| known.as_ref().is_none_or(|own| own.iter().any(|it| it.0 == *label.0)));
+        let can_learn = self.ended.is_none() || self.labels.is_none();
+        let Some(labels) = layout.labels.of(sensor).filter(|_| can_learn) else { return };
         let own = self.labels.get_or_insert_default();
         own.retain(|it| labels.clone().all(|label| label != (&it.0, &it.1)));
         own.drain(..own.len().saturating_sub(MOST_FORMER_LABELS));
@@ -83,6 +95,12 @@ impl Incarnation {
 
 /// Of columns that have been dropped, or have changed their text.
 const MOST_FORMER_LABELS: usize = 16;
+/// Of roots before the present ones. Together they may have twice the numbers that a log can, which is 400 KB in a note.
+const MOST_FORMER_LISTS: usize = 32;
+const MOST_FORMER_NUMBERS: usize = 2 * SensorNo::MAX as usize;
+
+/// The lineage of some roots' sensors, and the log's number for each of those.
+type List = (Lineage, Vec<SensorNo>);
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct Incarnations {
@@ -92,8 +110,12 @@ pub(super) struct Incarnations {
     pub in_log: Vec<SensorNo>,
     /// Of the roots that `in_log` is for.
     pub restore_id: u64,
-    /// They were restored, and may still have to be offered something.
+    /// They were restored, or have filled a column otherwise than the log did, and may still have to be offered something.
     pub is_unsettled: bool,
+    /// Of the sensors in `in_log`.
+    lineage: Lineage,
+    /// Oldest first.
+    former_lists: Vec<List>,
 }
 
 /// [`Incarnations`] in a note, where they take a few bytes for each sensor that the layout beside them has too.
@@ -101,8 +123,8 @@ pub(super) struct Incarnations {
 pub(super) struct SavedIncarnations {
     /// The different lists of labels.
     labels: Vec<Vec<(String, String)>>,
-    /// By the log's numbers, an index into those, and when it ended.
-    all: Vec<(Option<usize>, Option<Time>)>,
+    /// By the log's numbers, an index into those, when it ended, and whether its name has left since.
+    all: Vec<(Option<usize>, Option<Time>, bool)>,
     /// By the log's numbers, or none if there is nothing to say of any.
     guesses: Vec<Guess>,
     /// The names and profiles of those that the layout lacks, in order.
@@ -110,6 +132,8 @@ pub(super) struct SavedIncarnations {
     in_log: Vec<SensorNo>,
     restore_id: u64,
     is_unsettled: bool,
+    lineage: Lineage,
+    former_lists: Vec<List>,
 }
 
 impl SavedIncarnations {
@@ -130,14 +154,16 @@ impl SavedIncarnations {
         }
         let mut unknown = self.unknown_at_root.iter().cloned();
         let mut guesses = self.guesses.iter().copied();
-        let all = self.all.iter().zip(known).map(|(&(labels, ended), known)| {
+        let all = self.all.iter().zip(known).map(|(&(labels, ended, has_left), known)| {
             let (name, profile) = known.or_else(|| unknown.next())?;
             let (labels, guess) =
                 (labels.and_then(|at| self.labels.get(at).cloned()), guesses.next().unwrap_or_default());
-            Some(Incarnation { name, labels, guess, profile, ended })
+            Some(Incarnation { name, labels, guess, profile, ended, has_left })
         });
         let (all, in_log) = (all.collect::<Option<_>>()?, self.in_log.clone());
-        let loaded = Incarnations { all, in_log, restore_id: self.restore_id, is_unsettled: self.is_unsettled };
+        let SavedIncarnations { restore_id, is_unsettled, .. } = *self;
+        let (lineage, former_lists) = (self.lineage.clone(), self.former_lists.clone());
+        let loaded = Incarnations { all, in_log, restore_id, is_unsettled, lineage, former_lists };
         (self.in_log.len() == layout.sensors.len()).then_some(loaded)
     }
 }
@@ -151,7 +177,7 @@ impl Incarnations {
                 labels.len() - 1
             })
         };
-        let all = self.all.iter().map(|it| (it.labels.as_ref().map(&mut place_of), it.ended)).collect();
+        let all = self.all.iter().map(|it| (it.labels.as_ref().map(&mut place_of), it.ended, it.has_left)).collect();
         let unknown_at_root =
             self.unknown_at_root().map(|no| (self.all[no].name.clone(), self.all[no].profile)).collect();
         let Incarnations { restore_id, is_unsettled, .. } = *self;
@@ -165,6 +191,8 @@ impl Incarnations {
             in_log: self.in_log.clone(),
             restore_id,
             is_unsettled,
+            lineage: self.lineage.clone(),
+            former_lists: self.former_lists.clone(),
         }
     }
 
@@ -178,11 +206,29 @@ impl Incarnations {
     }
 
     /// Takes in a layout that is in force after `time`. `None` if the log's numbers have run out.
-    pub fn follow(mut self, layout: &Layout, restore_id: u64, time: Time) -> Option<Incarnations> {
-        // Between restores the root's list only grows too, and a column that is added again may change a sensor's labels.
+    pub fn follow(self, layout: &Layout, restore_id: u64, time: Time) -> Option<Incarnations> {
+        self.follow_or_resume(layout, restore_id, time, &|_| false)
+    }
+
+    /// The same, but one that has ended is taken up again if restored roots have it as working, and `can_resume` says so.
+    pub fn follow_or_resume(
+        mut self,
+        layout: &Layout,
+        restore_id: u64,
+        time: Time,
+        can_resume: &dyn Fn(SensorNo) -> bool,
+    ) -> Option<Incarnations> {
+        // Between restores the root's list only grows too.
         let is_restored = restore_id != self.restore_id && !self.all.is_empty();
-        let pairs = self.in_log.iter().zip(&layout.sensors).filter(|_| !is_restored);
-        let kept = pairs.take_while(|(no, sensor)| self.all[usize::from(**no)].name == sensor.name).count();
+        if is_restored {
+            self.go_back_to(&layout.labels.lineage);
+        }
+        if !layout.labels.lineage.is_empty() {
+            self.lineage.clone_from(&layout.labels.lineage);
+        }
+        let pairs = self.in_log.iter().zip(&layout.sensors);
+        let is_same = |no: SensorNo, name: &String| self.all.get(usize::from(no)).is_some_and(|it| it.name == *name);
+        let kept = pairs.take_while(|(no, sensor)| is_same(**no, &sensor.name)).count();
         self.in_log.truncate(kept);
         (self.restore_id, self.is_unsettled) = (restore_id, self.is_unsettled || is_restored);
 
@@ -208,7 +254,13 @@ impl Incarnations {
                 self.in_log.push(no as SensorNo);
             }
             let no = usize::from(self.in_log[theirs]);
-            self.all[no].learn(layout, theirs);
+            let own = &mut self.all[no];
+            if self.is_unsettled && own.texts_unlike(layout, theirs).next().is_some() {
+                own.ended.get_or_insert(time);
+            } else if is_restored && sensor.retired.is_none() && own.ended.is_some() && !own.has_left {
+                own.ended.take_if(|_| can_resume(no as SensorNo));
+            }
+            own.learn(layout, theirs);
             working.extend(sensor.retired.is_none().then_some((no, theirs)));
         }
 
@@ -227,7 +279,31 @@ impl Incarnations {
         for (it, is_working) in self.all.iter_mut().zip(is_working) {
             it.ended = (!is_working).then(|| it.ended.map_or(time, |ended| ended.min(time)));
         }
+        let here = layout.sensors.iter().filter(|it| it.retired.is_none()).map(|it| &it.name);
+        let here: foldhash::HashSet<_> = here.collect();
+        self.all
+            .iter_mut()
+            .for_each(|it| it.has_left = it.ended.is_some() && (it.has_left || !here.contains(&it.name)));
         Some(self)
+    }
+
+    /// Sets the present roots' numbers aside, and begins those of restored ones with all that it has been told of before.
+    fn go_back_to(&mut self, lineage: &Lineage) {
+        let (present, lists) = (std::mem::take(&mut self.lineage), &mut self.former_lists);
+        lists.retain(|(former, in_log)| former.shared_with(&present) < in_log.len());
+        lists.push((present, std::mem::take(&mut self.in_log)));
+        let shared = lists.iter().map(|(former, in_log)| &in_log[..former.shared_with(lineage).min(in_log.len())]);
+        self.in_log = shared.max_by_key(|in_log| in_log.len()).unwrap_or_default().to_vec();
+        while lists.len() > MOST_FORMER_LISTS || lists.iter().map(|it| it.1.len()).sum::<usize>() > MOST_FORMER_NUMBERS
+        {
+            lists.remove(0);
+        }
+    }
+
+    /// Whether the present roots give a sensor that is still logging another text than it has had.
+    pub fn has_other_texts(&self, layout: &Layout) -> bool {
+        let mut known = self.in_log.iter().map(|&no| &self.all[usize::from(no)]).enumerate();
+        known.any(|(theirs, own)| own.ended.is_none() && own.texts_unlike(layout, theirs).next().is_some())
     }
 
     /// Settles the matches that were made by position. A sensor that restored roots had told this depot of, by the `cursor` in
@@ -245,8 +321,9 @@ impl Incarnations {
     /// With none but the first `count` numbers.
     pub fn first(&self, count: usize) -> Incarnations {
         let all = self.all.iter().take(count).cloned().collect();
-        let in_log = self.in_log.iter().copied().take_while(|&no| usize::from(no) < count).collect();
-        Incarnations { all, in_log, ..*self }
+        let cut = |numbers: &[SensorNo]| numbers.iter().copied().take_while(|&no| usize::from(no) < count).collect();
+        let former_lists = self.former_lists.iter().map(|(lineage, in_log)| (lineage.clone(), cut(in_log))).collect();
+        Incarnations { all, in_log: cut(&self.in_log), lineage: self.lineage.clone(), former_lists, ..*self }
     }
 
     /// The next claims to make of a root that has this layout, and covers the depot under the version `fleet`.
@@ -256,8 +333,11 @@ impl Incarnations {
         let ended = (0..=SensorNo::MAX).zip(&layout.sensors).zip(&self.in_log).filter_map(|((sensor, theirs), &no)| {
             let has_read = tip.last.get(usize::from(no)).is_some_and(Option::is_some);
             let is_news = theirs.retired.is_none() || (has_read && !theirs.is_retired_by(fleet));
-            let ended = self.all[usize::from(no)].ended.filter(|_| is_news && !layout.ended.contains_key(&sensor))?;
-            Some(Claim::Ended { sensor, ended })
+            let own = &self.all[usize::from(no)];
+            let ended = own.ended.filter(|_| is_news && !layout.ended.contains_key(&sensor))?;
+            let labels = Vec::from_iter(own.texts_unlike(layout, sensor.into()).cloned());
+            let under = (!labels.is_empty()).then_some(Claim::EndedUnder { sensor, labels, ended });
+            Some(under.filter(|it| Offer::size_of(it) <= Offer::MOST_BYTES).unwrap_or(Claim::Ended { sensor, ended }))
         });
         let mut size = 0;
         let fits = |claim: &Claim| {
@@ -375,14 +455,6 @@ mod tests {
         assert!(!counts(&mut noted, &anew, Cursor::START, 90), "a door's readings count as temperatures");
         assert!(!counts(&mut noted, &anew, Cursor::START, 100), "they do at the next start");
         assert!(counts(&mut noted, &anew, Cursor { time: 95, ..Cursor::START }, 110));
-    }
-
-    #[test]
-    #[should_panic(expected = "vaccines count as dairy")]
-    fn known_issue_after_a_restore_readings_count_under_another_text_of_a_column_that_was_dropped_and_added_again() {
-        let (before, after) = (layout_of("dairy", 0), layout_of("vaccines", 0));
-        let mut noted = Incarnations::default().follow(&before, 1, 0).unwrap().follow(&after, 1, 50).unwrap();
-        assert!(!counts(&mut noted, &before, Cursor { time: 10, ..Cursor::START }, 90), "vaccines count as dairy");
     }
 
     #[test]

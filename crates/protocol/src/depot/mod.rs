@@ -19,6 +19,7 @@ mod older_notes;
 mod parents;
 mod recall;
 mod reclaiming;
+mod recount;
 mod rejection_log;
 mod resent;
 mod reset;
@@ -55,6 +56,7 @@ pub use self::log_order::{LogOrder, Pass};
 use self::numbering::Numbering;
 use self::parents::Parents;
 use self::recall::Recall;
+use self::recount::Recount;
 use self::rejection_log::RejectionLog;
 use self::session::Session;
 use self::settled::Settled;
@@ -524,7 +526,7 @@ impl<L: Log> Depot<L> {
         if self.offers_sensors(now, conn, &welcome, &config, was_declined)? {
             return Ok(());
         }
-        let numbering = Arc::new(self.renumber(now, &config.layout, welcome.restore_id)?);
+        let numbering = Arc::new(self.renumber(now, &config.layout, welcome.restore_id, false)?);
         if cursor.is_at_floor() {
             self.settle(&welcome, cursor.floor, &config, &numbering)?;
         }
@@ -594,7 +596,8 @@ impl<L: Log> Depot<L> {
         }
         let log = Counted::new(&self.log, &layout, cursor, &self.history);
         let evaluator = self.snapshots.rewind(&log, &layout, cursor, self.history.counting_floor(cursor.floor))?;
-        Session::open(conn, hub, welcome, numbering, evaluator, &log).map(Some)
+        let recount = Recount::at(&self.log, &layout, cursor, &self.history)?;
+        Session::open(conn, hub, welcome, numbering, (evaluator, recount), &log).map(Some)
     }
 
     /// Whether the cursor is a place in this log.
@@ -769,11 +772,15 @@ impl<L: Log> Depot<L> {
         Ok(())
     }
 
-    fn renumber(&self, now: Now, layout: &Arc<Layout>, restore_id: u64) -> io::Result<Numbering> {
+    fn renumber(&self, now: Now, layout: &Arc<Layout>, restore_id: u64, will_offer: bool) -> io::Result<Numbering> {
         // A false config may have used up the numbers. Those after the last sensor that has a reading are free.
         let in_use = self.log.tip().last.iter().rposition(Option::is_some).map_or(0, |last| last + 1);
         let ended = self.sealed.max(self.log.last_time().unwrap_or(-1));
-        let follow = |count| self.numbering.incarnations.first(count).follow(layout, restore_id, ended);
+        let follow = |count| {
+            let mut known = self.numbering.incarnations.first(count);
+            known.is_unsettled |= will_offer;
+            known.follow_or_resume(layout, restore_id, ended, &|no| self.can_resume(no))
+        };
         let numbering = Numbering::new(layout, follow(usize::MAX).or_else(|| follow(in_use)))?;
         // A period goes on applying while nothing is logged, so its end is dated by the clock if that can be trusted.
         let just_past = (!self.clock.is_tentative()).then(|| self.clock.at(now) - 1);

@@ -7,7 +7,7 @@ use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use tiertrack_query::{Claim, Log, SensorNo, Time};
+use tiertrack_query::{Claim, Log, Logged, SensorNo, Time, Tip};
 
 use super::Depot;
 use super::fleet_history::FleetHistory;
@@ -30,7 +30,10 @@ impl<L: Log> Depot<L> {
     ) -> io::Result<bool> {
         let (cursor, layout, old) = (welcome.cursor, &config.layout, self.numbering.incarnations.clone());
         let is_restored = old.restore_id != welcome.restore_id;
-        let Some(note) = self.note.as_mut().filter(|_| is_restored || old.is_unsettled) else { return Ok(false) };
+        // A restore may have made these roots forget a column, which they have now been given with other texts.
+        let is_refilled = !was_declined && layout.labels.filled_in > cursor.fleet && old.has_other_texts(layout);
+        let may_offer = is_restored || old.is_unsettled || is_refilled;
+        let Some(note) = self.note.as_mut().filter(|_| may_offer) else { return Ok(false) };
         let (floor, restore_id) = (note.floor, note.restore_id);
         self.sealed = self.sealed.max(self.log.last_time().unwrap_or(-1));
         if is_restored {
@@ -39,7 +42,7 @@ impl<L: Log> Depot<L> {
             note.fleets.end(cursor.fleet, self.sealed, self.confirmed);
         }
 
-        let mut numbering = self.renumber(now, layout, welcome.restore_id)?;
+        let mut numbering = self.renumber(now, layout, welcome.restore_id, true)?;
         let mut claims = numbering.incarnations.claims(layout, cursor.fleet, self.log.tip());
         if claims.is_empty() || was_declined || !layout.labels.are_known() {
             claims.clear();
@@ -92,6 +95,24 @@ impl<L: Log> Depot<L> {
         let offer = Offer { restore_id: welcome.restore_id, basis: Offer::basis_of(&layout), claims, log_times: None };
         self.parents.send(now.mono, conn, DepotToHub::Offer { session: welcome.session, offer }, &mut self.out);
         true
+    }
+
+    /// Whether a sensor has its name's last reading, and the log still has all that a query over `latest` could need of it.
+    /// Trimming keeps nothing for one that has ended.
+    pub(super) fn can_resume(&self, no: SensorNo) -> bool {
+        let last_in = |tip: &Tip, no: SensorNo| tip.last.get(usize::from(no)).copied().flatten();
+        let (tip, name) = (self.log.tip(), &self.numbering.incarnations.all[usize::from(no)].name);
+        let Some(last) = last_in(tip, no) else { return false };
+        let mut others = self.numbering.all_of_name(name).iter().filter_map(|&other| last_in(tip, other));
+        if others.any(|other| other.logged_at > last.logged_at) {
+            return false;
+        }
+        let Some(gone_to) = self.log.gaps().iter().map(|gap| gap.to).max() else { return true };
+        let last_by = |time| self.log.tip_at(time).ok().map(|tip| last_in(&tip, no));
+        let is_old_enough = |it: Logged| it.logged_at > gone_to && last.time - it.time >= self.longest_for;
+        last_by(gone_to) == Some(None)
+            || last_by(gone_to + (last.logged_at - gone_to).max(0) / 4).flatten().is_some_and(is_old_enough)
+            || self.log.remnant(no).is_ok_and(|it| it.is_some_and(|it| it.readings.first() == Some(&last)))
     }
 
     /// The log times of the first and the last reading of these sensors after `time`.

@@ -16,6 +16,7 @@ use super::drill_down::DrillDown;
 use super::fleet_history::FleetHistory;
 use super::last_times::LastTimes;
 use super::numbering::Numbering;
+use super::recount::Recount;
 use super::settlement::{MOST_BOOTS, Search};
 use super::silence::{freshness, silent};
 use super::tallying::Tallying;
@@ -48,6 +49,7 @@ pub(super) struct Session {
     opened_at: Time,
     pub cursor: Cursor,
     pub evaluator: Evaluator,
+    recount: Recount,
     /// The hub's copies.
     intervals: Intervals<MeasureNo>,
     silent: Silent,
@@ -81,13 +83,14 @@ impl Session {
         hub: PeerClock,
         welcome: &Welcome,
         numbering: Arc<Numbering>,
-        evaluator: Evaluator,
+        (evaluator, recount): (Evaluator, Recount),
         log: &dyn Log,
     ) -> io::Result<(Session, DepotToHub)> {
         let layout = &numbering.layout;
         // The root may subtract these from another hub's part, so they must be just what went into that.
         let (cursor, mut values) =
             (welcome.cursor, evaluator.opened_under(log, welcome.cursor.version, welcome.cursor.fleet)?);
+        recount.add_to_open(layout, cursor.time, &mut values);
         let is_per_depot =
             |no: MeasureNo| layout.measures.get(no as usize).is_some_and(|m| welcome.tuning.is_per_depot(m.rule));
         values.retain(|key, _| !is_per_depot(key.id));
@@ -118,6 +121,7 @@ impl Session {
             drill_down: DrillDown::default(),
             numbering,
             evaluator,
+            recount,
         };
         Ok((session, DepotToHub::Opening { session: welcome.session, values, silent }))
     }
@@ -278,6 +282,7 @@ impl Session {
             merge_into(&mut entries, key, measures[key.id as usize].rule, span);
         }
         let time = self.evaluator.time();
+        self.recount.add_to_entries(&self.numbering.layout, time, &mut entries);
         // What is logged again is still of the fleet that it was first logged under.
         let fleet_at = |time| fleets.at(log.log.logged_by(time), self.numbering.layout.fleet);
         let (fleet, tip) = (old.fleet.max(fleet_at(time)), log.log.tip_at(time)?);
@@ -290,7 +295,11 @@ impl Session {
             newest: old.newest.max(step.newest.unwrap_or(-1)),
             mark: Some(tip.mark),
             floor: old.floor,
-            losses: Losses { start: if tip.mark.boot == boot { first_mark } else { None }, ..log.losses_at(time)? },
+            losses: Losses {
+                start: if tip.mark.boot == boot { first_mark } else { None },
+                recounts_after: self.recount.after,
+                ..log.losses_at(time)?
+            },
             freshness: freshness(&self.numbering, &self.evaluator, fleet),
             archival: old.archival,
         };
@@ -314,7 +323,9 @@ impl Session {
         let beat = self.tuning.beat;
         let beats = u32::try_from((Duration::between(old.time, time) + beat / 2) / beat).unwrap_or(u32::MAX);
         let terms = |no: MeasureNo| (measures[no as usize].rule, self.slices[no as usize]);
-        let changes = self.intervals.drifted(self.tuning.split, beats, &self.evaluator.open(fleet), terms);
+        let mut open = self.evaluator.open(fleet);
+        self.recount.add_to_open(layout, time, &mut open);
+        let changes = self.intervals.drifted(self.tuning.split, beats, &open, terms);
         self.intervals.advance(beats, &changes, |no| self.tuning.predicts(measures[no as usize].rule), |_, _, _| {});
         let silent = self.silent.changes_to(&silent(&self.numbering, &self.evaluator, fleet));
         self.silent.apply(&silent);

@@ -1,6 +1,6 @@
 //! Which sensors are silent at a cursor, and how long the depot may count as fresh for the sake of the rest.
 
-use tiertrack_query::{Evaluator, SensorNo, Time, Version};
+use tiertrack_query::{Evaluator, SensorNo, Version};
 
 use super::numbering::Numbering;
 use crate::time::Duration;
@@ -26,19 +26,11 @@ fn working(numbering: &Numbering, evaluator: &Evaluator, fleet: Version) -> impl
         let grace = Duration::from_millis(2 * sensor.profile().period.unwrap_or(0));
         Some(Quiet {
             sensor: numbering.at_root(no)?,
-            silence: Silence { since: since.or_else(|| before_restore(numbering, evaluator, &sensor.name)) },
+            silence: Silence { since },
             overdue: quiet.map(|quiet| quiet - grace),
             is_silent: quiet.is_none_or(|quiet| quiet > SENSOR_QUIET.max(grace + LOG_TIME_ERROR)),
         })
     })
-}
-
-/// When a name last logged, if a restore has ended it since, and that is long enough ago to be listed.
-fn before_restore(numbering: &Numbering, evaluator: &Evaluator, name: &str) -> Option<Time> {
-    let lasts = numbering.all_of_name(name).iter().filter_map(|&no| Some((evaluator.last(no)?.logged_at, no)));
-    let (time, no) = lasts.max()?;
-    let has_successor = numbering.layout.sensors[usize::from(no)].retired > Some(numbering.layout.fleet);
-    (has_successor && Duration::between(time, evaluator.time()) > SENSOR_QUIET).then_some(time)
 }
 
 pub(super) fn silent(numbering: &Numbering, evaluator: &Evaluator, fleet: Version) -> Silent {

@@ -88,6 +88,7 @@ fn cursor() -> BoxedStrategy<Cursor> {
             latest: [None, None, None, mark.map(|_| (newest, time))],
             damaged_files: version as u16,
             is_settled: time > 0,
+            recounts_after: (time % 5 == 0).then_some(3),
             revived_after: (time % 3 == 0).then_some(time),
             short_at: (time % 5 == 0).then_some(newest),
             start: mark,

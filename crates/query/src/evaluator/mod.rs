@@ -111,10 +111,24 @@ impl Evaluator {
     /// The entries up to [`Evaluator::time`] of measures born after `version`, which no earlier step could have had.
     pub fn backfill(&self, log: &dyn Log, version: Version) -> io::Result<Spans<MeasureNo>> {
         let mut entries = Spans::new();
-        let mut windows = gather(log, &self.plan, self.floor, &self.first_unsent(version), self.time)?;
+        let mut windows = gather(log, &self.plan, self.floor, &first_unsent(&self.plan, version), self.time)?;
         windows.end(&self.plan, self.time, &mut entries);
-        entries.retain(|key, _| self.is_born_after(key.id, version));
+        entries.retain(|key, _| is_born_after(&self.plan, key.id, version));
         Ok(entries)
+    }
+
+    /// The totals up to `time` of measures born after `version`, in every window, whether or not it has ended.
+    pub fn all_windows(
+        log: &dyn Log,
+        layout: Arc<Layout>,
+        floor: Floor,
+        time: Time,
+        version: Version,
+    ) -> io::Result<Spans<MeasureNo>> {
+        let (plan, mut totals) = (Plan::new(layout)?, Spans::new());
+        gather(log, &plan, floor, &first_unsent(&plan, version), time)?.end(&plan, NEVER / 2, &mut totals);
+        totals.retain(|key, _| is_born_after(&plan, key.id, version));
+        Ok(totals)
     }
 
     /// The events up to [`Evaluator::time`] that no step under `version` and `fleet` could have had.
@@ -220,16 +234,16 @@ impl Evaluator {
             (!self.plan.layout.is_over(sensor, version, self.time)).then_some((sensor, value))
         })
     }
+}
 
-    fn is_born_after(&self, measure: MeasureNo, version: Version) -> bool {
-        self.plan.layout.measures[measure as usize].feeds.first().is_some_and(|feed| feed.born > version)
-    }
+fn is_born_after(plan: &Plan, measure: MeasureNo, version: Version) -> bool {
+    plan.layout.measures[measure as usize].feeds.first().is_some_and(|feed| feed.born > version)
+}
 
-    /// By rhythm, its first window if it has a measure born after `version`, and otherwise [`NEVER`].
-    fn first_unsent(&self, version: Version) -> Vec<Time> {
-        let is_new = |measures: &[MeasureNo]| measures.iter().any(|&measure| self.is_born_after(measure, version));
-        self.plan.rhythms.iter().map(|rhythm| if is_new(&rhythm.measures) { rhythm.since } else { NEVER }).collect()
-    }
+/// By rhythm, its first window if it has a measure born after `version`, and otherwise [`NEVER`].
+fn first_unsent(plan: &Plan, version: Version) -> Vec<Time> {
+    let is_new = |measures: &[MeasureNo]| measures.iter().any(|&measure| is_born_after(plan, measure, version));
+    plan.rhythms.iter().map(|rhythm| if is_new(&rhythm.measures) { rhythm.since } else { NEVER }).collect()
 }
 
 /// By rhythm, the first of its windows that has not ended by `time`.

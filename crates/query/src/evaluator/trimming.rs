@@ -9,7 +9,7 @@ use std::io;
 
 use super::excursions::last_checkpoint;
 use super::latest::{admitted, follow_chains};
-use super::{Evaluator, first_open};
+use super::{Evaluator, first_open, first_unsent};
 use crate::{Log, Logged, Millis, Remnant, SensorNo, Time, Version, is_gone};
 
 impl Evaluator {
@@ -61,7 +61,7 @@ impl Evaluator {
         wish: Time,
         longest_for: Millis,
     ) -> io::Result<Option<Time>> {
-        let firsts = first_open(&self.plan, self.time).into_iter().chain(self.first_unsent(version));
+        let firsts = first_open(&self.plan, self.time).into_iter().chain(first_unsent(&self.plan, version));
         let mut time = firsts.min().map_or(self.time, |first| log.before(first)).min(self.time).min(wish);
         if !self.plan.layout.monitors.is_empty() {
             // The root has an open excursion's extremes only up to here.

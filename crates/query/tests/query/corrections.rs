@@ -58,6 +58,26 @@ fn a_new_query_has_a_retired_sensor_only_while_that_may_have_readings_for_it() {
 }
 
 #[test]
+fn a_column_that_comes_back_relabels_only_the_sensors_whose_text_differs() {
+    let (mut catalog, plain) = (catalog(&[]), fleet(&DEPOTS, &SENSORS));
+    let room = |catalog: &Catalog, no| catalog.labels(0, no).find(|it| it.0 == "room").unwrap().1.to_owned();
+    catalog.apply(&with_column(plain.clone(), "room", &["a", "b", "c"]), 0).unwrap();
+    catalog.apply(&plain, 0).unwrap();
+    let mut older = catalog.clone();
+    let back = with_column(plain.clone(), "room", &["z", "b", "c"]);
+    assert_eq!(catalog.apply(&back, 0).unwrap().sensors_relabelled, ["s1"]);
+    assert_eq!([0, 1, 2].map(|no| room(&catalog, no)), ["a", "b", "z"]);
+    assert!(older.apply_as(&back, 0, true).unwrap().sensors_relabelled.is_empty());
+
+    let mut of_depots = plain;
+    of_depots.depot_labels.push("room".into());
+    of_depots.depots.iter_mut().for_each(|depot| depot.labels.push("b".into()));
+    assert_eq!(catalog.apply(&of_depots, 0).unwrap().sensors_relabelled, ["s1", "s3"]);
+    assert_eq!([0, 1, 2, 3].map(|no| room(&catalog, no)), ["a", "b", "z", "b"]);
+    assert!(catalog.apply(&of_depots, 0).unwrap().is_empty());
+}
+
+#[test]
 fn adding_and_dropping_columns_restarts_no_sensor() {
     let mut catalog = catalog(&["SELECT count(*) FROM latest GROUP BY line"]);
     let before = catalog.compiler().layout(0);

@@ -792,16 +792,33 @@ fn a_revived_sensor_moves_no_rows_coverage_back() {
     assert!(!world.control.state.catalog().depots[1].revived.is_empty());
 }
 
-/// It is reset as it is brought back, and its evaluator then starts above the floor, though its disk has the reading.
+/// It is reset as it is brought back. The query comes before that or after, and the reading's window is open then or has ended.
 #[test]
-#[should_panic(expected = "a row is held for good")]
-fn known_issue_a_depot_that_is_brought_back_holds_a_new_querys_window_that_it_had_read_into() {
-    let mut world = hushed(plan());
-    read(&mut world, 50_000, 1, 5000);
-    after(&mut world, Action::Retire { node: DEPOT }, 15_000);
-    let time = world.control.time(world.now);
-    put_query(&mut world, time, count(10_000));
-    world.run_for(2000).unwrap();
-    after(&mut world, Action::BringBack { node: DEPOT }, 120_000);
-    assert!(all_rows(&mut world, 1).iter().all(|row| !row.held), "a row is held for good");
+fn a_depot_that_is_brought_back_makes_up_a_new_querys_window_that_it_had_read_into() {
+    const BACK: Action = Action::BringBack { node: DEPOT };
+    let restart = [(Action::Kill { node: HUB }, 1000), (Action::Start { node: HUB }, 0)];
+    const HUB: Node = Node::Hub(0);
+    let cases: [(&[_], &[_], bool); 7] = [
+        (&[], &[(BACK, 0)], false),
+        (&[], &[(MEND, 60_000), (BACK, 0)], false),
+        (&[(BACK, 12_000)], &[], false),
+        (&[], &[(BACK, 12_000), restart[0], restart[1]], false),
+        (&[], &[(BACK, 12_000), (Action::Kill { node: DEPOT }, 1000), (START, 0)], false),
+        (&[], &[(BACK, 50_000), (Action::Retire { node: DEPOT }, 15_000), (BACK, 0)], false),
+        (&[], &[(WIPE, 0), (BACK, 0), (START, 0)], true),
+    ];
+    for (case, (before, afterwards, is_held)) in cases.into_iter().enumerate() {
+        let mut world = hushed(plan());
+        read(&mut world, 50_000, 1, 5000);
+        after(&mut world, Action::Retire { node: DEPOT }, 15_000);
+        play(&mut world, before);
+        let time = world.control.time(world.now);
+        put_query(&mut world, time, count(10_000));
+        world.run_for(2000).unwrap();
+        play(&mut world, afterwards);
+        world.run_for(120_000).unwrap();
+        let rows = all_rows(&mut world, 1);
+        assert_eq!(rows.iter().any(|row| row.held), is_held, "case {case}");
+        assert_eq!(rows.iter().filter_map(|row| row.value).sum::<f64>(), f64::from(!is_held), "case {case}");
+    }
 }

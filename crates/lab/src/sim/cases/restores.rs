@@ -3,8 +3,10 @@
 use tiertrack_query::{FleetSensor, MAX_GROUPS};
 
 use crate::sim::action::Action;
-use crate::sim::rewinds::Step::{ApplyAgain, Backup, Fault, Move, Relabel, RelabelDepot, Restore, StartAnew};
-use crate::sim::rewinds::{Rewinds, Step, run_seed};
+use crate::sim::rewinds::Step::{
+    ApplyAgain, Backup, Column, Fault, Hush, Move, Relabel, RelabelDepot, Restore, StartAnew,
+};
+use crate::sim::rewinds::{Rewinds, Step, run_seed, run_seed_with_columns};
 use crate::sim::roster::Node;
 
 const HUBS: [Node; 2] = [Node::Hub(0), Node::Hub(1)];
@@ -73,12 +75,79 @@ fn no_window_of_a_retired_group_settles_after_a_restore_until_its_depot_has_been
     assert_eq!(early.iter().find(|row| !last.contains(row)), None);
 }
 
-/// The roots fill the column of the sensor's old number from its new row, so its depot takes that number for another sensor's.
 #[test]
-#[should_panic(expected = "a row is not of what was logged under its labels")]
-fn known_issue_an_open_window_loses_a_relabelled_sensors_readings_if_a_column_came_back_while_its_depot_was_off() {
+fn an_open_window_keeps_a_relabelled_sensors_readings_if_a_column_came_back_while_its_depot_was_off() {
     let (off, toggle) = (Fault(Action::Kill { node: Node::Depot(0) }), Step::ToggleColumn);
     play(&[toggle, off, Relabel { sensor: 1, kind: 0 }, toggle, toggle, Backup, Restore(0)]).come_to_rest().unwrap();
+}
+
+const DAIRY: Step = Column(Some("dairy"));
+const VACCINES: Step = Column(Some("vaccines"));
+
+#[test]
+fn after_a_restore_readings_keep_the_text_of_a_column_that_was_dropped_and_added_again() {
+    play(&[DAIRY, Backup, Column(None), VACCINES, Restore(0)]).come_to_rest().unwrap();
+    play(&[DAIRY, Backup, Column(None), VACCINES, Column(None), DAIRY, Restore(0)]).come_to_rest().unwrap();
+}
+
+#[test]
+fn a_depot_that_is_cut_off_counts_its_readings_under_the_text_that_a_column_had_before_it_was_dropped() {
+    let cut = Fault(Action::cut(Node::Depot(0), None));
+    play(&[DAIRY, cut, Column(None), VACCINES]).come_to_rest().unwrap();
+}
+
+/// The backup has the sensors without the column, and the depots have had them with each text.
+#[test]
+fn restored_roots_may_be_given_a_column_with_its_later_texts_before_the_hubs_are_back() {
+    let [first, second] = HUBS.map(|node| Fault(Action::Kill { node }));
+    play(&[Backup, DAIRY, VACCINES, first, second, Restore(0), VACCINES]).come_to_rest().unwrap();
+}
+
+#[test]
+fn a_depot_that_is_cut_off_keeps_its_texts_though_restored_roots_fill_the_column_otherwise() {
+    let cut = Fault(Action::cut(Node::Depot(0), None));
+    play(&[Backup, DAIRY, cut, Restore(0), VACCINES]).come_to_rest().unwrap();
+    play(&[Backup, DAIRY, cut, Restore(0), VACCINES, relabel(1)]).come_to_rest().unwrap();
+}
+
+/// It is added long after the restore, when the roots take no other offers.
+#[test]
+fn readings_keep_the_text_of_a_column_that_two_sets_of_roots_filled_differently() {
+    let mut rewinds = play(&[Backup, DAIRY, Backup]);
+    rewinds.after(Restore(1), 400_000).unwrap();
+    [VACCINES, Restore(0)].into_iter().for_each(|step| rewinds.after(step, 25_000).unwrap());
+    rewinds.come_to_rest().unwrap();
+}
+
+/// Whether the first sensor is in `latest`, and what `silent` says of it.
+fn first_sensor(rewinds: &mut Rewinds) -> (bool, Option<i64>) {
+    let answers = rewinds.answers().unwrap();
+    let rows = &answers.answers.iter().find(|it| it.query == "count").unwrap().rows;
+    let is_in_latest = rows.iter().any(|row| &*row.group["sensor"] == "s0-0" && row.value == Some(1.0));
+    (is_in_latest, answers.sources[0].silent["s0-0"])
+}
+
+#[test]
+fn a_quiet_sensor_stays_in_latest_if_a_restore_undoes_its_relabel() {
+    let mut rewinds = play(&[Hush(Some(0)), Backup]);
+    let before = first_sensor(&mut rewinds);
+    assert!(before.0 && before.1.is_some());
+    [relabel(1), Restore(0)].into_iter().for_each(|step| rewinds.after(step, 25_000).unwrap());
+    assert_eq!(first_sensor(&mut rewinds), before);
+    rewinds.after(Hush(None), 0).unwrap();
+    rewinds.come_to_rest().unwrap();
+}
+
+/// It may have read at the other depot, and a run must not leap that.
+#[test]
+fn a_quiet_sensor_starts_afresh_in_both_latest_and_silent_if_a_restore_undoes_its_move() {
+    let mut rewinds = play(&[Hush(Some(0)), Backup, Move { sensor: 0, depot: 1 }, Restore(0)]);
+    assert_eq!(first_sensor(&mut rewinds), (false, None));
+}
+
+#[test]
+fn random_restores_and_changes_of_columns_count_every_reading_under_its_own_texts() {
+    (0..80).for_each(|seed| run_seed_with_columns(seed).unwrap_or_else(|e| panic!("{seed}: {e:#}")));
 }
 
 /// One query has a group for each sensor.

@@ -114,7 +114,7 @@ impl State {
             }
             Change::Acknowledge { .. } => unreachable!("it changes nothing that depots hear of, and is made apart"),
             Change::ApplyFleet(fleet) => {
-                let diff = self.catalog.apply(&fleet, time).map_err(Outcome::Refused)?;
+                let diff = self.catalog.apply_as(&fleet, time, self.is_replaying_older).map_err(Outcome::Refused)?;
                 self.tell_of_new_addresses(&diff.hubs_readdressed);
                 let what =
                     format!("applied a fleet: {}", serde_json::to_string(&diff).expect("names can be serialised"));

@@ -134,7 +134,7 @@ mod tests {
     fn a_first_sensor_that_was_retired_and_brought_back_since_the_backup_keeps_its_ids() {
         let (before, mut after) = (state_after([apply(&["b"]), apply(&["a"])]), state_after([]));
         let claims = &[Claim::Ended { sensor: 0, ended: 1 }];
-        assert!(after.catalog.reclaim(&[Claims { depot: 0, covered_to: 0, claims }]));
+        assert!(after.catalog.reclaim(&[Claims { depot: 0, covered_to: 0, version: 0, claims }]));
         assert_eq!(text(&before, "a", ""), text(&after, "a", ""));
     }
 

@@ -347,13 +347,17 @@ impl State {
                 self.departing.remove(&(id as DepotId));
             } else if self.cursor(id as DepotId).covered_to().is_some() {
                 let is_quiet = self.depots[id].losses.is_quiet_at(self.cursor(id as DepotId));
-                self.release(id as DepotId);
+                self.release_as(id as DepotId, !self.is_replaying_older);
                 self.depots[id].losses.was_brought_back = is_quiet && !self.is_replaying_older;
             }
         }
     }
 
     pub(super) fn release(&mut self, id: DepotId) {
+        self.release_as(id, false);
+    }
+
+    fn release_as(&mut self, id: DepotId, may_be_whole: bool) {
         self.departing.remove(&id);
         assert!(self.hub_of(id).is_none(), "a depot is released only once no report can move its cursor");
         self.transfer(id, None);
@@ -373,11 +377,20 @@ impl State {
                 .filter(|(sensor, _)| sensor.is_working_in(old.fleet));
             depot.reported.silent = Silent(sensors.map(|(_, no)| (no, Silence { since: None })).collect());
             depot.losses.disk_lost(old);
+            depot.losses.may_recount = may_be_whole.then_some((old.floor.time, old.version));
             if !self.is_replaying_older {
                 depot.chronicle.end_era(old, &std::mem::take(&mut depot.reported.lasts));
             }
             // Older queries have been held for earlier losses already, and a group that they have gained since lost nothing.
             self.hold_forgotten_windows(id, old.version + 1);
+        }
+    }
+
+    /// Call when a report has moved a depot's cursor. If it was brought back, that shows whether its disk could make up those windows.
+    pub(super) fn hold_unless_recounted(&mut self, id: DepotId) {
+        let after = self.cursor(id).losses.recounts_after;
+        if let Some((_, version)) = self.depots[id as usize].losses.may_recount.take_if(|it| Some(it.1) != after) {
+            self.hold_forgotten_windows(id, version + 1);
         }
     }
 
@@ -389,6 +402,9 @@ impl State {
             for cell in self.index.outline(depot).cells().to_vec() {
                 let Query { born, since, over, .. } = self.catalog.queries[&cell.query];
                 if let Some(since) = since.filter(|&since| born > version && born >= born_from && since <= newest) {
+                    if self.depots[depot as usize].losses.may_recount.is_some_and(|(floor, _)| floor < since) {
+                        continue;
+                    }
                     let known = had_sensors.get_or_insert_with(|| self.catalog.cells_of_sensors_by(depot, version));
                     if !known.contains(&cell) && !self.is_replaying_older {
                         continue; // Its sensors here all came after the last that the lost disk reported of.

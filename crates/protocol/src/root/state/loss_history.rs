@@ -23,6 +23,9 @@ pub(crate) struct LossHistory {
     /// It was last reset only because it was brought back, and so may have lost nothing.
     #[serde(with = "tiertrack_query::format::added")]
     pub was_brought_back: bool,
+    /// Its disk may still have all of the era before the floor. That began in this floor's time, and ended under this version.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub may_recount: Option<(Time, Version)>,
 }
 
 impl LossHistory {

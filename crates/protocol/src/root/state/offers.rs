@@ -2,7 +2,8 @@
 //!
 //! A claim adds groups to queries on a depot's word alone. So a depot is heard only until it has been reporting for a few
 //! minutes, after the roots were founded or restored, and only through a hub that it has been placed at.
-//! One that revives a sensor can only bring back a group that the fleet once had, and is heard at any time.
+//! One that revives a sensor can only bring back a group that the fleet once had, and is heard at any time. So is one that a new
+//! column calls for, until the depot has reported under that.
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Claim, Claims, DepotId, HubId, RuleId, Time};
@@ -85,15 +86,22 @@ impl State {
             if offer.basis != basis || heard.iter().any(|it| it.depot == depot) {
                 continue;
             }
+            let cursor = self.cursor(depot);
+            let is_timeless = |claim| is_revival(claim) || self.catalog.is_for_new_column(depot, cursor.fleet, claim);
+            let are_timeless = offer.claims.iter().all(is_timeless);
             let Depot { turns_since_restore: turns, revivals_paid_at: paid_at, .. } = &mut self.depots[depot as usize];
-            let may_revive =
-                offer.claims.iter().all(is_revival) && *paid_at <= self.ticks + REVIVALS_AT_ONCE * REVIVAL_TICKS;
+            let may_revive = are_timeless && *paid_at <= self.ticks + REVIVALS_AT_ONCE * REVIVAL_TICKS;
             if may_revive {
                 *paid_at = self.ticks.max(*paid_at) + REVIVAL_TICKS;
             }
             *turns = turns.saturating_add(1);
             match may_revive || *turns <= MOST_TURNS {
-                true => heard.push(Claims { depot, covered_to: self.cursor(depot).time, claims: &offer.claims }),
+                true => heard.push(Claims {
+                    depot,
+                    covered_to: cursor.time,
+                    version: cursor.version,
+                    claims: &offer.claims,
+                }),
                 false => declined.push(depot),
             }
         }

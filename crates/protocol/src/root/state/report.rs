@@ -77,6 +77,9 @@ impl State {
             let has_moved = member.cursor != self.cursor(member.depot);
             let before = self.cursor(member.depot);
             self.move_depot(member.depot, member.cursor, &member.per_depot);
+            if has_moved {
+                self.hold_unless_recounted(member.depot);
+            }
             self.take_excursions(member.depot, before, &member.excursions);
             self.take_times(member, before);
             self.drop_staged(member.depot);

@@ -289,7 +289,7 @@ fn feeders(catalog: &Catalog, outlines: &[Arc<Outline>], first: QueryId) -> Feed
                 let (depots, measures, versions, changed) = feeders.entry(cell).or_default();
                 *versions = versions.and(own);
                 let (entry, mut own) = (&catalog.depots[depot], own);
-                if !entry.first_revivals.is_empty()
+                if entry.has_late_joiners()
                     && let Some(query) = catalog.queries.get(&cell.query)
                 {
                     own.added =

@@ -1,0 +1,51 @@
+//! Names a depot's list of sensors, so that the depot knows it again whichever backup is restored.
+//!
+//! Labels alone cannot do that. A column that is added is filled in for the sensors that are there already, and other roots
+//! may fill it otherwise. So each change that adds sensors is named by a hash of those, with the labels that they came with, and
+//! of all that went before. Two lists that share a hash are the same up to there.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Catalog, DepotId, SensorNo};
+
+/// From further back than so many changes at one depot, sensors are known only by their labels.
+const MOST_CHANGES: usize = 256;
+
+/// How many sensors a depot had after each change that added some, with the hash of them. Oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage(Vec<(usize, u64)>);
+
+impl Lineage {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(crate) fn fits(&self) -> bool {
+        self.0.len() <= MOST_CHANGES
+    }
+
+    /// How many sensors the two lists are known to begin with alike.
+    pub fn shared_with(&self, other: &Lineage) -> usize {
+        self.0.iter().rfind(|change| other.0.contains(change)).map_or(0, |change| change.0)
+    }
+}
+
+impl Catalog {
+    pub(crate) fn lineage(&self, depot: DepotId) -> Lineage {
+        let entry = &self.depots[depot as usize];
+        let (mut changes, count) = (entry.lineage.0.clone(), entry.sensors.len());
+        let (known, before) = changes.last().copied().unwrap_or_default();
+        if known < count {
+            let sensor = |no: usize| (&entry.sensors[no].name, Vec::from_iter(self.labels(depot, no as SensorNo)));
+            let bytes = postcard::to_stdvec(&(before, Vec::from_iter((known..count).map(sensor))));
+            changes.drain(..(changes.len() + 1).saturating_sub(MOST_CHANGES));
+            changes.push((count, xxhash_rust::xxh3::xxh3_64(&bytes.expect("labels can be serialised"))));
+        }
+        Lineage(changes)
+    }
+
+    /// Call before a depot's sensors or their labels change. The last change is not kept until then, since release 0.2.0 kept none.
+    pub(crate) fn keep_lineage(&mut self, depot: DepotId) {
+        self.depots[depot as usize].lineage = self.lineage(depot);
+    }
+}
