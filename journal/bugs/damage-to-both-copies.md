@@ -15,6 +15,13 @@ Two damaged files are joined between their damage, and the frame's checksum deci
 
 **Cost.** One more sync for each report that follows a write.
 
+**A quiet depot** was exposed for longest, since its answers go on resting on its last readings, and its totals were saved only once a minute. It now saves them as soon as all that it has logged is confirmed, which takes
+about 15 s. That writes at most 43 MB a day, and nothing at a depot that is never quiet. The tests are `damage_to_both_copies_of_the_last_minute_changes_no_answer_once_the_depot_is_quiet` and
+`damage_to_the_covered_start_of_a_run_leaves_its_excursion_once_the_depot_is_quiet`.
+
+That was tried as a whole fix, and failed both known issues' tests: a depot hears what is confirmed only seconds after the root has shown it. Saving totals that are not yet confirmed would be worse. Recovery gives up all
+between the damage and the saved totals, so if that report never arrived it would cost intact readings.
+
 **What is left** is the destruction of the same bytes in both files, which is what the simulation's damage stands for.
 
 - Those readings are then nowhere. The archive has only minutes that the root has confirmed, and the root and the hub have only intervals. A window's exact total, or the value of a

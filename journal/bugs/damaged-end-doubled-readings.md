@@ -13,4 +13,7 @@ A log that is like this already is left as it is. A scan reads a segment with a 
 
 **Tests.** `damage_at_the_end_of_the_last_segment_leaves_each_reading_in_one_place` and `readings_that_an_earlier_recovery_left_in_two_segments_are_read_once`.
 
-**Cost.** A scan reads one more head for each segment with a gap. Totals that have counted such readings twice already are not put right by the upgrade.
+**Cost.** A scan reads one more head for each segment with a gap.
+
+**What is left.** Totals that have counted such readings twice already are not put right by the upgrade: `known_issue_totals_that_the_last_release_doubled_stay_so_after_an_upgrade`. The roots keep each window's total over all
+depots, and nothing says which of a depot's reports were made from the doubled log. So nobody can work out what to take away. Restoring the same backup again has every depot report those windows afresh.

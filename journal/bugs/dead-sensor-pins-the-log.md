@@ -14,4 +14,8 @@ through a sensor's readings carries on in its remnant where the log ends (`follo
 **Found in review.** The remnant was made only once room was short, so a disk that something else filled at once had none for it. It is now made as soon as the sensor holds the log, and used when room is short.
 The test is `a_dead_sensor_does_not_keep_a_disk_that_fills_at_once_from_being_trimmed`.
 
-**What is left** is a disk that is full before then, and has no copies to give up. The reserve is too small for a remnant, and spending it on one would leave none for the note that retires the sensor.
+A disk that is full before then spends its reserve on a remnant, if that is small and is the only one missing, since trimming then gives the room back. The test is
+`a_sensor_that_dies_as_the_disk_fills_gets_its_remnant_from_the_reserve`.
+
+**What is left** is such a disk, with no copies to give up, and a remnant of over 3,000 readings or several that are missing. Spending the reserve on those would leave none for the note that retires the sensors.
+A reserve for every sensor's remnant would take 0.8 MB each. Trimming without one would have the next query with `for` reset the depot.

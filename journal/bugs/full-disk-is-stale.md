@@ -13,5 +13,9 @@
 **Found in review.** Any note that could not be saved even with the reserve [stopped all seals](full-disk-refuses-configs.md), so a new query or token made the depot stale. But no log time marks such a change, and
 a restart that finds the old config is like a depot that was away. Seals now go on. The test is `a_depot_that_has_no_room_for_a_new_query_stays_current`.
 
-**What is left.** A change of the fleet still stops them. Each sensor's end and each change of period is dated in the note, and reports past that date rest on it. A restart that lost the note would date them again, later, and
-could not work out what it had reported. A file system that has no room to rename a file stops seals too.
+A change of the fleet still stopped them, since it is dated in the note, and reports past that date rest on it. Such a change is now *put off*: nothing is logged meanwhile, reports name the fleet of the saved note, and
+the date moves on with each seal until there is room. A restart then finds just what was reported. The test is `a_depot_that_has_no_room_for_a_change_of_its_sensors_stays_current`. The cost is that a retired sensor
+stays in `latest` until then.
+
+**What is left.** The date at which a sensor gains or loses its period is built into the rules, and cannot move. And what counts after a reset or a restore must be on the disk before a report rests on it, or a restart
+could settle it otherwise and count a reading twice. Those still stop seals, as does a file system that has no room to rename a file. The test is `known_issue_a_depot_that_has_no_room_for_a_reset_is_stale`.

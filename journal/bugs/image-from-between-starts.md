@@ -13,3 +13,6 @@ image was put back, its last readings were listed in `lost`. So were all of an i
 **Cost.** A list in reports, in place of a field in the cursor. The root keeps 24 bytes for each start in which a depot logged anything.
 
 **What is left.** Boots have random ids, so a root that keeps a bounded record of a depot must forget some: now those before the last 128. A report looks for at most 32, since each takes a search of the log.
+
+No fix is possible with a bounded record. An image knows only its own boots, and any start may have been a copy's, so no numbering shows that one is in the line that counted. Only the root's memory of that boot does.
+A summary such as a Bloom filter errs by saying yes, which would take a copy's readings for counted and drop them unlisted. Raising the limits only moves the case.

@@ -579,7 +579,9 @@ impl Log for DiskLog {
     }
 
     fn save_remnant(&mut self, sensor: SensorNo, remnant: &Remnant) -> io::Result<()> {
-        self.making_room(|log| remnants::write(&*log.synced.disk, sensor, remnant))
+        let written = self.making_room(|log| remnants::write(&*log.synced.disk, sensor, remnant));
+        drop(self.fill_reserve());
+        written
     }
 
     fn remnant(&self, sensor: SensorNo) -> io::Result<Option<Remnant>> {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{Floor, Mark, SensorNo, Time, Version};
 
 use crate::tally::PAGE;
-use crate::{Cursor, Harm, Last, Lasts, Tally, Times};
+use crate::{Cursor, Firsts, Harm, Last, Lasts, Tally, Times};
 
 /// Beyond this many, the oldest two are joined, and no disk can then show that it holds them.
 pub(crate) const MOST_ERAS: usize = 8;
@@ -42,6 +42,9 @@ pub struct Era {
     /// Nor is any older than this, where it is known.
     pub oldest: Option<Time>,
     pub tally: Option<Arc<Tally>>,
+    pub firsts: Option<Firsts>,
+    /// The first boot that is known to have reported in it. Earlier ones may have ended before it began.
+    pub first_reporter: Option<u64>,
     /// Of this era and all before it.
     pub harm: Harm,
 }
@@ -59,6 +62,8 @@ pub(crate) struct Chronicle {
     /// Of the present era.
     marks: Vec<(Mark, Time)>,
     tally: Option<Arc<Tally>>,
+    firsts: Option<Firsts>,
+    first_reporter: Option<u64>,
     harm: Harm,
     /// The end of the last range that release 0.2.0 listed, which did not say whether that left its marks short. Or else [`UNSAID`].
     may_be_short_at: Option<Time>,
@@ -89,8 +94,17 @@ impl Era {
             newest,
             oldest: None,
             tally: None,
+            firsts: None,
+            first_reporter: None,
             harm: Harm::default(),
         }
+    }
+
+    /// Whether a log that has this boot also has any gap that damage had left before the era began.
+    pub(crate) fn has_begun_by(&self, boot: u64) -> bool {
+        let place = |boot| self.marks.iter().position(|known| known.0.boot == boot);
+        // A first reporter that is no longer among the marks came before them all.
+        self.first_reporter.is_some_and(|first| place(first) <= place(boot))
     }
 
     fn join(&mut self, next: Era) {
@@ -98,7 +112,8 @@ impl Era {
         let sensors = self.lasts.keys().chain(next.lasts.keys());
         let lasts = sensors.map(|&sensor| (sensor, of(self, sensor).max(of(&next, sensor)))).collect();
         let newest = self.newest.max(next.newest);
-        *self = Era { floor: self.floor, marks: Vec::new(), lasts, newest, oldest: None, tally: None, ..next };
+        let (marks, oldest, tally, firsts) = Default::default();
+        *self = Era { floor: self.floor, marks, lasts, newest, oldest, tally, firsts, ..next };
     }
 }
 
@@ -117,6 +132,8 @@ impl Chronicle {
 
     pub fn cursor_moved(&mut self, cursor: Cursor, boot_ends: &[Mark]) {
         self.harm.note(cursor);
+        // A cursor has a `start` only if its mark is of the boot that made it.
+        self.first_reporter = self.first_reporter.or(cursor.losses.start.and(cursor.mark).map(|mark| mark.boot));
         for mark in boot_ends.iter().copied().chain(cursor.losses.start).chain(cursor.mark) {
             if self.marks.iter().rfind(|known| known.0.boot == mark.boot).is_none_or(|known| known.0 != mark) {
                 self.marks.retain(|known| known.0.boot != mark.boot);
@@ -134,6 +151,7 @@ impl Chronicle {
         if times.is_empty() || times.len() as u64 > new.readings.wrapping_sub(old.readings) {
             return;
         }
+        Firsts::note(&mut self.firsts, times, new);
         let before_era = self.start.filter(|start| start.0 == new.floor).map_or(0, |start| start.1);
         if !self.tally.as_ref().is_some_and(|tally| tally.is_followed_by(times, new)) {
             let Some(tally) = Tally::begin(times, new, before_era) else { return };
@@ -164,6 +182,7 @@ impl Chronicle {
             self.note_older_floor();
         }
         let short_at = cursor.losses.short_at.max(self.may_be_short_at.take());
+        let (firsts, first_reporter) = (self.firsts.take(), self.first_reporter.take());
         let (eras, marks) = (&mut self.past.0, std::mem::take(&mut self.marks));
         if cursor.mark.is_some() && cursor.readings != start.map_or(0, |start| start.1) {
             eras.push(Era {
@@ -179,6 +198,8 @@ impl Chronicle {
                 newest: cursor.newest,
                 oldest: cursor.losses.oldest,
                 tally,
+                firsts,
+                first_reporter,
                 harm: Harm::default(),
             });
         }

@@ -163,7 +163,7 @@ pub trait Log {
     /// even after a power cut.
     fn harden(&mut self) {}
 
-    /// Lets the next note or seal use the room that is kept back for a full disk. Returns whether there was any.
+    /// Lets the next note, remnant or seal use the room that is kept back for a full disk. Returns whether there was any.
     fn release_reserve(&mut self) -> bool {
         false
     }

@@ -23,6 +23,8 @@ pub struct Disk {
     /// A batch that reached the disk, but whose sender was never told.
     pub unacknowledged: Option<(Time, Vec<Reading>)>,
     pub trimmed: bool,
+    /// It gives each batch twice, as release 0.2.0 could after damage.
+    pub replays_twice: bool,
 }
 
 impl Disk {
@@ -87,6 +89,7 @@ impl Log for Disk {
 
     fn save_remnant(&mut self, sensor: SensorNo, remnant: &Remnant) -> io::Result<()> {
         if self.refuses_remnants {
+            self.is_reserve_released = false;
             return Err(io::ErrorKind::StorageFull.into());
         }
         self.write(|disk| disk.log.save_remnant(sensor, remnant))
@@ -121,6 +124,9 @@ impl Log for Disk {
     }
 
     fn replay(&self, after: Time, to: Time, visit: &mut Visitor) -> io::Result<()> {
+        if self.replays_twice {
+            self.log.replay(after, to, visit)?;
+        }
         self.log.replay(after, to, visit)
     }
 

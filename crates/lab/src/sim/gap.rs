@@ -20,7 +20,7 @@ pub enum Gap {
     /// `known_issue_a_depot_doubts_its_readings_among_those_that_a_copy_counted_after_its_tally`
     AfreshInDoubt,
     /// A backup has readings that damage destroyed, but they do not come to count, or to be archived:
-    /// `known_issue_a_backup_does_not_bring_back_a_last_reading_that_the_damaged_log_forgot`
+    /// `known_issue_a_backup_does_not_bring_back_what_damage_took_before_an_earlier_reset`
     DamageOutlastsBackup,
     /// A true reading was rejected by a clock that is behind, and that the root had confirmed:
     /// `known_issue_a_wrong_clock_that_the_root_shares_rejects_true_readings`
@@ -41,7 +41,7 @@ pub enum Gap {
     /// `known_issue_a_depot_is_stale_early_on_a_link_that_is_always_slow`
     StaleEarlyOnSlowLink,
     /// A depot with a path is stale because its disk has no room for its note:
-    /// `known_issue_a_depot_that_has_no_room_for_a_change_of_its_sensors_is_stale`
+    /// `known_issue_a_depot_that_has_no_room_for_a_reset_is_stale`
     StaleWithFullDisk,
     /// A row is not current, and never will be, because of a lost disk:
     /// `known_issue_a_new_querys_window_that_was_on_a_lost_disk_is_held_for_good`

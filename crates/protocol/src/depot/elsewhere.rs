@@ -39,7 +39,7 @@ impl Evidence {
         self.named.get(self.named.partition_point(|it| it.0 < from)).is_some_and(|it| it.0 <= to)
     }
 
-    fn may_have_any(&self, from: Time, to: Time) -> bool {
+    pub fn may_have_any(&self, from: Time, to: Time) -> bool {
         let (from, to) = (from.max(self.oldest), to.min(self.newest));
         from <= to && (from <= self.exact.0 || to > self.exact.1 || self.names_any(from, to))
     }
@@ -47,7 +47,13 @@ impl Evidence {
 
 impl Stretches {
     /// The early readings, and those that have counted elsewhere, of all that were logged after `after`. `evidence` is by sensor.
-    pub fn sort_out(log: &dyn Log, after: Time, evidence: &[Vec<Evidence>]) -> io::Result<[Stretches; 2]> {
+    /// Those that are `uncounted` are known not to have counted, whatever that leaves open.
+    pub fn sort_out(
+        log: &dyn Log,
+        after: Time,
+        evidence: &[Vec<Evidence>],
+        uncounted: &Stretches,
+    ) -> io::Result<[Stretches; 2]> {
         let [mut early, mut elsewhere] = <[Stretches; 2]>::default();
         let mut disputed = BTreeSet::new();
         log.replay(after, log.last_time().unwrap_or(-1), &mut |logged_at, batch| {
@@ -60,8 +66,11 @@ impl Stretches {
                     elsewhere.add(sensor, reading, |last| Some(last) == before);
                     let is_same = eras.iter().any(|era| era.named.binary_search(&(time, check(value))).is_ok());
                     disputed.extend((!is_same).then_some(sensor));
-                } else if eras.iter().any(|era| time <= era.newest) && is_clear(time) {
-                    early.add(sensor, reading, is_clear);
+                } else if eras.iter().any(|era| time <= era.newest) {
+                    let known = uncounted.holding(sensor, time);
+                    if known.is_some() || is_clear(time) {
+                        early.add(sensor, reading, |last| known.is_some_and(|it| it.first <= last) || is_clear(last));
+                    }
                 }
             }
             ControlFlow::Continue(())

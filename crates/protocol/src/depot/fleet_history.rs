@@ -21,6 +21,11 @@ impl FleetHistory {
         self.0.push((version, time));
     }
 
+    /// Has the last version that ended stay in force to `time`.
+    pub fn put_off(&mut self, time: Time) {
+        self.0.last_mut().into_iter().for_each(|last| last.1 = time.max(last.1));
+    }
+
     /// Nothing more may be logged at or before this.
     pub fn last_change(&self) -> Time {
         self.0.last().map_or(-1, |&(_, until)| until)

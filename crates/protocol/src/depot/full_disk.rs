@@ -4,7 +4,7 @@
 //! and failing all else to the seal of a report that trimming is waiting for. If
 //! even so a config cannot be saved, it is used from memory. That is safe while nothing more is logged: all that is
 //! reported then was logged under the note that a restart would find. A change of the fleet is dated by the last seal, so
-//! until that is saved nothing is sealed either.
+//! until that is saved it is **put off**: reports name the fleet that the saved note has, and its date moves on with each seal.
 
 use std::io;
 use std::sync::Arc;
@@ -24,11 +24,31 @@ pub(super) enum Unsaved {
     Nothing,
     /// Only what the next welcome would bring again, such as queries and tokens, or what can be done without.
     Undated,
+    /// That, and a change of the fleet that is put off. No sensor of the note on disk ended after this log time.
+    PutOff(Time),
     /// Something that reports of a later log time would rest on.
     Dated,
 }
 
+impl Unsaved {
+    pub fn is_put_off(self) -> bool {
+        matches!(self, Unsaved::PutOff(_))
+    }
+}
+
 impl<L: Log> Depot<L> {
+    /// Dates a change of the fleet that is put off by the last seal. Comes before any use of that date.
+    pub(super) fn put_off_fleet(&mut self) {
+        let (Unsaved::PutOff(last_end), Some(note)) = (self.unsaved, &mut self.note) else { return };
+        if note.fleets.last_change() < self.sealed {
+            note.fleets.put_off(self.sealed);
+            let incarnations = Arc::make_mut(&mut Arc::make_mut(&mut self.numbering).incarnations);
+            let ends = incarnations.all.iter_mut().filter_map(|it| it.ended.as_mut());
+            ends.filter(|end| **end > last_end).for_each(|end| *end = self.sealed);
+            note.incarnations = incarnations.save().into();
+        }
+    }
+
     /// Saves a note, or decides that it may be used though it is not saved. On failure its tokens hold all the same.
     pub(super) fn write_or_keep(&mut self, note: &SavedConfig) -> io::Result<()> {
         let Err(error) = self.write_note(note) else { return Ok(()) };
@@ -42,8 +62,17 @@ impl<L: Log> Depot<L> {
             SavedConfig { config, names, fleets, period_changes, incarnations, calendar, homes, ..old.clone() };
         if is_full(&error) && is_routine && *note == renewed {
             tracing::error!(%error, "cannot save the new config, so nothing is logged until there is room");
-            if *note == (SavedConfig { config: renewed.config, homes: renewed.homes, calendar, ..old.clone() }) {
+            let fleets = if before.is_put_off() { renewed.fleets } else { old.fleets.clone() };
+            if *note == (SavedConfig { config: renewed.config, homes: renewed.homes, calendar, fleets, ..old.clone() })
+            {
                 self.unsaved = before.max(Unsaved::Undated);
+            } else if before < Unsaved::Dated
+                && note.config.layout.fleet > old.config.layout.fleet
+                // The rules go by the date of a change of period, so that cannot move.
+                && note.period_changes.iter().all(|change| old.period_changes.contains(change))
+            {
+                let last_end = in_force.all.iter().filter_map(|it| it.ended).max().unwrap_or(-1);
+                self.unsaved = if before.is_put_off() { before } else { Unsaved::PutOff(last_end) };
             }
             return Ok(());
         }
@@ -54,12 +83,13 @@ impl<L: Log> Depot<L> {
 
     /// Comes before anything is logged.
     pub(super) fn save_unsaved_note(&mut self) -> io::Result<()> {
+        self.put_off_fleet();
         let note = self.note.as_ref().filter(|_| self.unsaved != Unsaved::Nothing).cloned();
         note.map_or(Ok(()), |note| self.write_note(&note))
     }
 
     pub(super) fn save_note_for_seal(&mut self) -> io::Result<()> {
-        self.save_unsaved_note().or_else(|error| if self.unsaved == Unsaved::Undated { Ok(()) } else { Err(error) })
+        self.save_unsaved_note().or_else(|error| if self.unsaved < Unsaved::Dated { Ok(()) } else { Err(error) })
     }
 
     fn write_note(&mut self, note: &SavedConfig) -> io::Result<()> {

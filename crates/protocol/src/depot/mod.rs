@@ -573,7 +573,11 @@ impl<L: Log> Depot<L> {
         }
 
         self.session = Some(session);
-        self.tallying.welcomed(cursor, (self.boot, self.first_mark.map_or(0, |mark| mark.count)), now.wall.to_time());
+        let (inherited, wall) = (self.first_mark.map_or(0, |mark| mark.count), now.wall.to_time());
+        if let Err(error) = self.tallying.follow_damage(&self.log, cursor, inherited, wall) {
+            tracing::warn!(%error, "cannot tell what has been logged since the log was damaged");
+        }
+        self.tallying.welcomed(cursor, (self.boot, inherited), wall);
         // A clock that waited out a pause would make a new report look old. The opening fetches a better one.
         self.on_heartbeat(now, conn, HubHeartbeat { hold: welcome.heartbeat.hold || !is_timely, ..welcome.heartbeat });
         // Only now, or the welcome's own heartbeat would pass for the answer to it.
@@ -651,6 +655,7 @@ impl<L: Log> Depot<L> {
                 return Ok(());
             }
         }
+        self.put_off_fleet();
         let session = self.session.as_mut().expect("it was there a moment ago");
         let (conn, from) = (session.conn, session.cursor);
         let loss = self.history.forgotten_reset(from).unwrap_or(Time::MAX);
@@ -801,7 +806,10 @@ impl<L: Log> Depot<L> {
         restore_id: u64,
     ) -> io::Result<()> {
         let mut fleets = self.note.as_ref().map(|old| old.fleets.clone()).unwrap_or_default();
-        if self.note.is_some() && self.numbering.layout.fleet != config.layout.fleet {
+        if self.unsaved.is_put_off() {
+            // The fleet in memory has never been in force.
+            fleets.put_off(self.sealed);
+        } else if self.note.is_some() && self.numbering.layout.fleet != config.layout.fleet {
             // No log time is shared by batches of two versions.
             self.sealed = self.sealed.max(self.log.last_time().unwrap_or(-1));
             fleets.end(self.numbering.layout.fleet, self.sealed, self.confirmed);

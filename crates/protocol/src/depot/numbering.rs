@@ -12,7 +12,7 @@ use tiertrack_query::{Layout, Profile, Sensor, SensorNo, Time};
 
 use super::incarnations::Incarnations;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Numbering {
     /// The root's layout in the log's numbers. A sensor that the root has yet to take back is in it as long retired.
     pub layout: Arc<Layout>,

@@ -72,7 +72,7 @@ impl<L: Log> Depot<L> {
         }
         // What restored roots say of single sensors may be under other numbers.
         let is_restored = self.note.as_ref().is_some_and(|note| note.restore_id != at.1);
-        let by_marks = |era: &Era| Era { lasts: BTreeMap::new(), tally: None, ..era.clone() };
+        let by_marks = |era: &Era| Era { lasts: BTreeMap::new(), tally: None, firsts: None, ..era.clone() };
         let eras = if is_restored { past.0.iter().map(by_marks).collect() } else { past.0.clone() };
         if is_restored && eras.iter().any(|era| era.is_settled && self.history.settlement(era.floor).is_none()) {
             return Ok(None);

@@ -2,7 +2,8 @@
 //!
 //! They did not count where they were logged. But a damaged log may have forgotten them, and then taken them again from a gateway.
 //! So one is **revived** only where that cannot have counted: the damaged log forgot nothing, or its sensor has a later reading in what
-//! both logs have, or nothing that the damaged log took later was covered. It is then logged again, as an early reading is.
+//! both logs have, or nothing that the damaged log took later was covered, or the root knows that what it took later does not
+//! have this one. It is then logged again, as an early reading is.
 //!
 //! Only the last era's losses are looked at. An earlier era's may have been revived already.
 
@@ -13,44 +14,75 @@ use tiertrack_query::{Log, Logged, Reading, SensorNo, Time};
 use tiertrack_series::Ranges;
 
 use super::Settlement;
-use super::elsewhere::Stretches;
+use super::elsewhere::{Evidence, Stretches};
 use crate::Era;
 
-/// The readings to revive, and a log time before them all. This log has the same readings as `era` had up to `shared_to`, and
-/// `settlement` is the one that the era was counted by. If `all_are_safe`, it is known that none was taken again and counted.
+/// An era, and the settlement that it was counted by.
+type CountedEra<'a> = (&'a Era, Option<&'a Settlement>);
+
+/// The readings to revive, and a log time before them all. This log has the same readings as `era` had up to `shared_to`. If
+/// `all_are_safe`, it is known that none was taken again and counted, as it is of those that are `uncounted`.
 pub(super) fn find(
     log: &dyn Log,
-    (era, settlement): (&Era, Option<&Settlement>),
+    era: CountedEra,
     (shared_to, all_are_safe): (Time, bool),
+    uncounted: &Stretches,
 ) -> io::Result<Option<(Time, Stretches)>> {
-    // A gap after the first of them would be listed a second time.
-    let gaps = log.gaps().into_iter().filter(|gap| gap.after < shared_to).map(|gap| gap.to);
-    let start = gaps.chain(settlement.map(Settlement::end)).fold(era.floor.logged_at, Time::max);
-    let ranges = era.harm.damaged().map(|(from, to)| ((from - 1).max(start), to.min(shared_to)));
-    let ranges = Ranges::from_iter(ranges);
-    if ranges.is_empty() || era.is_settled && settlement.is_none() {
+    let ranges = lost_ranges(log, era, shared_to);
+    if ranges.is_empty() {
         return Ok(None);
     }
     let lasts = log.tip_at(shared_to)?.last;
-    let is_safe = |sensor: SensorNo| {
+    let is_safe = |sensor: SensorNo, time| {
         let last = lasts.get(usize::from(sensor)).copied().flatten();
-        all_are_safe || last.is_some_and(|last| !era.harm.is_lost(last.logged_at))
+        all_are_safe
+            || last.is_some_and(|last| !era.0.harm.is_lost(last.logged_at))
+            || uncounted.holding(sensor, time).is_some()
     };
-    let (mut first, mut revived) = (None::<Time>, Stretches::default());
+    pick(log, era, &ranges, is_safe, |_, _, _| true)
+}
+
+/// The lost readings, of those logged by `to`, that were not taken again. `later` is by sensor, and says what can have been.
+pub(super) fn uncounted(log: &dyn Log, era: CountedEra, to: Time, later: &[Evidence]) -> io::Result<Stretches> {
+    let is_clear =
+        |sensor: SensorNo, from, to| later.get(usize::from(sensor)).is_some_and(|it| !it.may_have_any(from, to));
+    let found = pick(log, era, &lost_ranges(log, era, to), |sensor, time| is_clear(sensor, time, time), is_clear)?;
+    Ok(found.map(|it| it.1).unwrap_or_default())
+}
+
+/// The log times up to `to` that damage kept from counting, as far as this log can make that good.
+fn lost_ranges(log: &dyn Log, (era, settlement): CountedEra, to: Time) -> Ranges {
+    // A gap after the first of them would be listed a second time.
+    let gaps = log.gaps().into_iter().filter(|gap| gap.after < to).map(|gap| gap.to);
+    let start = gaps.chain(settlement.map(Settlement::end)).fold(era.floor.logged_at, Time::max);
+    let ranges = era.harm.damaged().filter(|_| !era.is_settled || settlement.is_some());
+    ranges.map(|range| ((range.0 - 1).max(start), range.1.min(to))).collect()
+}
+
+/// The safe readings of those ranges that would have counted, and a log time before them all.
+fn pick(
+    log: &dyn Log,
+    (era, settlement): CountedEra,
+    ranges: &Ranges,
+    is_safe: impl Fn(SensorNo, Time) -> bool,
+    may_join: impl Fn(SensorNo, Time, Time) -> bool,
+) -> io::Result<Option<(Time, Stretches)>> {
+    let (mut first, mut picked) = (None::<Time>, Stretches::default());
     for (after, to) in ranges.iter() {
         log.replay(after, to, &mut |logged_at, batch| {
             for replayed in batch {
                 let Reading { sensor, time, value } = replayed.reading;
                 let would_have_counted =
                     settlement.map_or(era.floor.admits(logged_at, time), |it| time > it.floor_of(sensor));
-                if would_have_counted && is_safe(sensor) {
+                if would_have_counted && is_safe(sensor, time) {
                     let before = replayed.previous.map(|it| it.time);
-                    revived.add(sensor, Logged { logged_at, time, value }, |last| Some(last) == before);
+                    let follows = |last| Some(last) == before && may_join(sensor, last, time);
+                    picked.add(sensor, Logged { logged_at, time, value }, follows);
                     first.get_or_insert(logged_at);
                 }
             }
             ControlFlow::Continue(())
         })?;
     }
-    Ok(first.map(|first| (first - 1, revived)))
+    Ok(first.map(|first| (first - 1, picked)))
 }

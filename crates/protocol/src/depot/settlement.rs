@@ -28,7 +28,7 @@ use super::numbering::Numbering;
 use super::{resent, revival};
 use crate::past::UNSAID;
 use crate::tally::check;
-use crate::{Era, LostRange, Tally, Trail};
+use crate::{Era, Firsts, LostRange, Tally, Trail};
 
 /// No cursor can fall inside one log time, so what is logged again is spread over several. Each takes about this many readings,
 /// and readings whose own times are about this far apart.
@@ -157,8 +157,18 @@ impl Settlement {
             held.push(Held { floor, to, last, unclear_to, end, archived_to });
             shared_to = shared.unwrap_or(-1).max(shared_to);
         }
-        let [early, elsewhere] =
-            if may_know_more { Stretches::sort_out(log, shared_to, &evidence)? } else { Default::default() };
+        let limit = like.map_or(Time::MAX, |like| like.1);
+        let last_era = eras.last().map(|era| (era, history.settlement(era.floor)));
+        let revivable =
+            last_era.filter(|era| like.is_some() || era.1.is_none_or(|it| !it.is_inferred)).zip(last_shared);
+        let uncounted =
+            revivable.map(|(era, _)| search.uncounted(era, numbering, limit)).transpose()?.unwrap_or_default();
+        may_know_more |= uncounted.end() > Some(shared_to);
+        let [early, elsewhere] = if may_know_more {
+            Stretches::sort_out(log, shared_to, &evidence, &uncounted)?
+        } else {
+            Default::default()
+        };
         let resent = trail.map(|trail| resent::find(&search, shared_to, numbering, (trail, eras))).transpose()?;
         let (doubt, start, ends) = (None, floor.logged_at + 1, Vec::new());
         let mut settlement = Settlement {
@@ -179,11 +189,9 @@ impl Settlement {
             holes: eras.last().map(|era| era.harm.holes()).unwrap_or_default(),
         };
         settlement.find_doubt(&search)?;
-        let limit = like.map_or(Time::MAX, |like| like.1);
-        if let Some((era, (time, whole, has_remembered))) = eras.last().zip(last_shared)
-            && (like.is_some() || history.settlement(era.floor).is_none_or(|it| !it.is_inferred))
+        if let Some((era, (time, whole, has_remembered))) = revivable
             && let shared = (time.min(limit), has_remembered || whole && time <= limit)
-            && let Some((after, revived)) = revival::find(log, (era, history.settlement(era.floor)), shared)?
+            && let Some((after, revived)) = revival::find(log, era, shared, &uncounted)?
             && like.is_none_or(|like| like.0 == Some(after))
         {
             (settlement.after, settlement.early) = (after, revived.followed_by(settlement.early));
@@ -366,6 +374,23 @@ fn weigh(era: &Era, shared: Option<&Shared>, numbering: &Numbering) -> impl Iter
     })
 }
 
+/// The same for only the readings that come after the first `count` of the era's log.
+fn weigh_after(era: &Era, count: u64, numbering: &Numbering) -> Vec<Evidence> {
+    let none = Shared { count, time: -1, tip: Some(Tip::default()), is_whole: false };
+    let mut evidence = Vec::from_iter(weigh(era, Some(&none), numbering));
+    // A number that this depot has yet to hear of may stand for any name.
+    let is_known =
+        |firsts: &&Firsts| firsts.times.keys().all(|&no| usize::from(no) < numbering.incarnations.in_log.len());
+    if let Some(firsts) = era.firsts.as_ref().filter(|firsts| firsts.after <= count).filter(is_known) {
+        for (evidence, sensor) in evidence.iter_mut().zip(&numbering.layout.sensors) {
+            let numbers = numbering.all_of_name(&sensor.name).iter();
+            let first = numbers.filter_map(|&no| firsts.times.get(&numbering.at_root(no)?)).min();
+            evidence.oldest = first.map_or(evidence.oldest, |&first| first.max(evidence.oldest));
+        }
+    }
+    evidence
+}
+
 /// The readings of `after < logged_at <= to` that are in an era's tally.
 fn named_in(era: &Era, log: &dyn Log, numbering: &Numbering, (after, to): (Time, Time)) -> io::Result<Stretches> {
     let mut named = Stretches::default();
@@ -447,9 +472,10 @@ impl Search<'_> {
     }
 
     /// The era's mark of the last boot that this log has too, and a log time by which all of that boot that they share was logged.
-    fn common_boot(&self, era: &Era) -> io::Result<Option<(Mark, Time)>> {
+    /// It goes by the log up to `limit`.
+    fn common_boot(&self, era: &Era, limit: Time) -> io::Result<Option<(Mark, Time)>> {
         // A boot that began after the era's last mark was seen is not one of its own, however many there have been.
-        let mut end = era.marks.last().map_or(-1, |last| last.1).min(self.log.last_time().unwrap_or(-1));
+        let mut end = era.marks.last().map_or(-1, |last| last.1).min(self.log.last_time().unwrap_or(-1)).min(limit);
         for _ in 0..MOST_BOOTS {
             let Mark { count: 1.., boot } = self.near(end)?.1.mark else { break };
             if let Some(&(mark, seen_at)) = era.marks.iter().find(|known| known.0.boot == boot) {
@@ -458,6 +484,36 @@ impl Search<'_> {
             end = self.first(0, end, |tip| tip.mark.boot == boot)? - 1;
         }
         Ok(None)
+    }
+
+    /// The last log time before a boot follows the one that had logged last by `time`.
+    pub fn end_of_boot(&self, time: Time) -> io::Result<Time> {
+        let (boot, end) = (self.near(time)?.1.mark.boot, self.log.last_time().unwrap_or(-1).max(time));
+        Ok(self.first(time + 1, end + 1, |tip| tip.mark.boot != boot)? - 1)
+    }
+
+    /// The readings up to `limit` that damage took from an era's log, and that it is known not to have taken again.
+    ///
+    /// A boot forgets nothing while it runs. So what the last common boot logged or inherited can have been taken again only by a
+    /// later one, after that boot's mark. So can this log's later readings, if it has just the era's up to that mark.
+    fn uncounted(
+        &self,
+        counted: (&Era, Option<&Settlement>),
+        numbering: &Numbering,
+        limit: Time,
+    ) -> io::Result<Stretches> {
+        let era = counted.0;
+        let is_harmed = era.harm.damaged().any(|range| range.1 > era.floor.logged_at);
+        let Some((mark, seen_by)) = (if is_harmed { self.common_boot(era, limit)? } else { None }) else {
+            return Ok(Stretches::default());
+        };
+        let reached_at = self.first(0, seen_by, |tip| tip.mark.count >= mark.count)?;
+        let has_all = self.near(reached_at)?.1.mark == mark
+            && era.harm.spares(era.floor.logged_at, reached_at)
+            && (era.floor == Floor::NONE || era.has_begun_by(mark.boot))
+            && self.gaps.iter().all(|gap| gap.after < 0);
+        let to = if has_all { self.log.last_time().unwrap_or(-1) } else { self.end_of_boot(seen_by)? };
+        revival::uncounted(self.log, counted, to.min(limit), &weigh_after(era, mark.count, numbering))
     }
 
     /// How many of this log's readings an era's short mark is known to have passed without counting them.
@@ -472,7 +528,7 @@ impl Search<'_> {
 
     /// A boot appends to only one log, so two logs that have a boot in common are the same as far as both have it.
     fn shared(&self, era: &Era) -> io::Result<Option<Shared>> {
-        let Some((mark, to)) = self.common_boot(era)? else { return Ok(None) };
+        let Some((mark, to)) = self.common_boot(era, Time::MAX)? else { return Ok(None) };
         let count = self.near(to)?.1.mark.count.min(mark.count.saturating_add(self.left_out_of(era, mark)?));
         let (mut time, mut tip) = self.near(self.first(0, to, |tip| tip.mark.count >= count)?)?;
         // An image may have been made between two batches of one log time.
@@ -492,8 +548,7 @@ impl Search<'_> {
         // Damage at the end of the era's log may have left its marks short. This log then has more by the time of one than it says.
         let mut is_true = self.near(to)?.1.mark.count <= mark.count || era.harm.damaged().all(|range| range.0 > to);
         is_true &= match era.short_at {
-            // Such damage came before the era's first mark, so a log that has a later boot has the gap too.
-            Some(UNSAID) => era.marks[0].0 != mark,
+            Some(UNSAID) => era.has_begun_by(mark.boot),
             short_at => self.shares_gap(short_at),
         };
         for &gap in self.gaps.iter().filter(|gap| (0..time).contains(&gap.after)) {
@@ -591,6 +646,21 @@ mod tests {
         }
     }
 
+    /// The same, but the backlog is of two boots, and both had ended before the damage.
+    #[test]
+    fn a_backup_counts_nothing_again_after_such_damage_though_the_backlog_spanned_several_starts() {
+        let mut cursor = Cursor { time: 15, newest: 10, readings: 1, ..Cursor::START }.after_loss();
+        let mut chronicle = Chronicle::default();
+        for (time, count, boot) in [(20, 1, 7), (40, 3, 8)] {
+            cursor = Cursor { time, newest: time, readings: count + 1, mark: Some(Mark { count, boot }), ..cursor };
+            chronicle.cursor_moved(cursor, &[]);
+        }
+        let past = chronicle.ending_at(cursor, &Lasts::default());
+        let mut log = log_of(&[10, 20]);
+        [30, 40].into_iter().for_each(|time| log.append(time, 8, &[Reading { sensor: 0, time, value: 0 }]).unwrap());
+        assert!(!settle(&log, cursor.after_loss().floor, &past.0).admits(40, 0, 40), "it counts twice");
+    }
+
     #[test]
     fn a_log_with_a_boot_from_after_a_reset_by_the_last_release_still_holds_its_era_whole() {
         let mut log = log_of(&[20]);
@@ -599,6 +669,7 @@ mod tests {
         let mut chronicle = Chronicle::default();
         for (time, count, boot) in [(20, 1, 7), (50, 2, 8)] {
             cursor = Cursor { time, newest: time, readings: count + 1, mark: Some(Mark { count, boot }), ..cursor };
+            cursor.losses.start = (boot == 8).then_some(Mark { count: 1, boot: 7 });
             chronicle.cursor_moved(cursor, &[]);
         }
         let past = chronicle.ending_at(cursor, &Lasts::default());

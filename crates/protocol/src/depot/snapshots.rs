@@ -19,6 +19,11 @@ const OLDER_TOTALS_VERSION: u8 = 4;
 /// Totals are saved once the root has confirmed this much more log time, or this many more readings. Both are a small
 /// part of a segment, which holds about 35 minutes or 80,000 readings.
 const SAVE_AFTER: (Millis, u64) = (60_000, 10_000);
+/// They are also saved as soon as all that has been logged is confirmed, since a quiet depot's answers rest on its last readings for
+/// long. Such saves write at most so many bytes a second, which is 43 MB a day, and may be so far ahead of that.
+const WHEN_QUIET: (i64, Millis) = (500, 60_000);
+/// A save writes a block more than it holds.
+const BLOCK: i64 = 4096;
 
 #[derive(Default)]
 pub(super) struct Snapshots {
@@ -26,6 +31,8 @@ pub(super) struct Snapshots {
     /// The cursor of the totals that were last saved, or that there was an attempt to save.
     attempted: Cursor,
     saved_to: Option<Time>,
+    /// The log time by which the saves of a quiet depot will have been paid for.
+    paid_by: Time,
 }
 
 impl Snapshots {
@@ -43,7 +50,7 @@ impl Snapshots {
             Some((Evaluator::load(saved).ok().filter(|_| is_ours)?, cursor))
         };
         let Some((evaluator, cursor)) = log.totals().and_then(read) else { return Snapshots::default() };
-        Snapshots { kept: [(evaluator, cursor)].into(), attempted: cursor, saved_to: Some(cursor.time) }
+        Snapshots { kept: [(evaluator, cursor)].into(), attempted: cursor, saved_to: Some(cursor.time), paid_by: 0 }
     }
 
     pub fn save_if_due(&mut self, log: &mut dyn Log, confirmed: Time) -> io::Result<()> {
@@ -51,11 +58,16 @@ impl Snapshots {
         let (cursor, last) = (*cursor, self.attempted);
         let is_recent = (0..SAVE_AFTER.0).contains(&(cursor.time - last.time))
             && cursor.readings.abs_diff(last.readings) < SAVE_AFTER.1;
-        if is_recent && (cursor.floor, cursor.losses) == (last.floor, last.losses) {
+        let is_due = !is_recent || (cursor.floor, cursor.losses) != (last.floor, last.losses);
+        let has_gone_quiet = cursor.readings != last.readings && cursor.mark == Some(log.tip().mark);
+        if !is_due && (!has_gone_quiet || self.paid_by > cursor.time + WHEN_QUIET.1) {
             return Ok(());
         }
         let bytes = postcard::to_stdvec(&(TOTALS_VERSION, cursor, evaluator.save())).expect("totals can be serialised");
         self.attempted = cursor;
+        if !is_due {
+            self.paid_by = self.paid_by.max(cursor.time) + (bytes.len() as i64 + BLOCK) * 1000 / WHEN_QUIET.0;
+        }
         log.save_totals(cursor.time, &bytes)?;
         self.saved_to = Some(cursor.time);
         Ok(())

@@ -1,13 +1,15 @@
-//! A depot's part in a [tally](crate::tally): it names the first readings that it counts after it has taken over.
+//! A depot's part in a [tally](crate::tally): it names the first readings that it counts after it has taken over, or after
+//! its log has forgotten some.
 
 use std::collections::VecDeque;
 use std::io;
 use std::ops::ControlFlow;
 
-use tiertrack_query::Time;
+use tiertrack_query::{Log, Time};
 
 use super::counted::Counted;
 use super::numbering::Numbering;
+use super::settlement::Search;
 use crate::tally::{MOST_TALLIED, check};
 use crate::time::Duration;
 use crate::timing::OWNER_HOLD;
@@ -42,6 +44,26 @@ impl Tallying {
             (self.left, self.after, self.since) = (MOST_TALLIED, inherited, cursor.time.max(wall));
         }
         self.reached = self.reached.max(Some(cursor.time));
+    }
+
+    /// Comes before that. If damage that has yet to be reported made the log forget readings, then any start since may have taken
+    /// them again. So it names what those logged too, if there is room.
+    pub fn follow_damage(&mut self, log: &dyn Log, cursor: Cursor, inherited: u64, wall: Time) -> io::Result<()> {
+        if self.reached.is_some() {
+            return Ok(());
+        }
+        let (search, mut ends) =
+            (Search { log, gaps: log.gaps() }, Vec::from_iter(log.cut_ends().iter().map(|cut| cut.to)));
+        for &gap in search.gaps.iter().filter(|gap| gap.after >= 0 && gap.to > cursor.time) {
+            ends.extend(search.takes_for_empty(gap)?.then_some(gap.to));
+        }
+        if let Some(end) = ends.into_iter().max().filter(|&end| end > cursor.time) {
+            let after = search.near(search.end_of_boot(end)?)?.1.mark.count.min(inherited);
+            let has_room = log.tip().mark.count - after <= MOST_TALLIED as u64 / 2;
+            (self.left, self.since) = (MOST_TALLIED, cursor.time.max(wall));
+            self.after = if has_room { after } else { inherited };
+        }
+        Ok(())
     }
 
     /// What to name in the report that moves from `old` to `new`.

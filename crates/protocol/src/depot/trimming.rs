@@ -17,6 +17,8 @@ use crate::{Cursor, Now};
 
 /// A full disk gives up one part in this many of what is expired but not archived, so that it loses little at a time.
 const PARTS: i64 = 16;
+/// A remnant of so many readings fits in the reserve with its copy, and leaves room for a note. That is a day of one reading in 30 s.
+const FIT_IN_RESERVE: usize = 3000;
 
 /// The date that readings expire by. It is saved, so that no restart lets it leap.
 pub(super) struct Ageing {
@@ -113,7 +115,14 @@ impl<L: Log> Depot<L> {
             }
         }
         if let Some((sensor, last, remnant)) = new {
-            match self.log.save_remnant(sensor, &remnant) {
+            // The reserve gets its room back only if the log can then be trimmed, so it goes only to the last that is missing.
+            let missing = silent.iter().filter(|(sensor, last)| remnants.get(sensor) != Some(last)).count();
+            let may_use_reserve = is_full && missing == 1 && remnant.readings.len() <= FIT_IN_RESERVE;
+            let mut saved = self.log.save_remnant(sensor, &remnant);
+            if saved.is_err() && may_use_reserve && self.log.release_reserve() {
+                saved = self.log.save_remnant(sensor, &remnant);
+            }
+            match saved {
                 Ok(()) => drop(remnants.insert(sensor, last)),
                 Err(error) => tracing::warn!(%error, "cannot set aside the last readings of a silent sensor"),
             }

@@ -65,6 +65,7 @@ fn is_before(era: &Era, cursor: Cursor) -> bool {
     era.marks.len() <= MOST_STARTS
         && era.harm.fits(cursor.time)
         && era.tally.as_ref().is_none_or(|tally| tally.fits())
+        && era.firsts.as_ref().is_none_or(|firsts| firsts.fits())
         && log_times.into_iter().all(|time| (-1..=cursor.time).contains(&time))
         && era.lasts.values().chain([&era.newest]).all(|time| (-1..=cursor.newest).contains(time))
 }

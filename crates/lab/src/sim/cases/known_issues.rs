@@ -378,30 +378,53 @@ fn known_issue_a_rule_ends_too_early_if_a_fast_clock_is_put_right_while_its_depo
     assert_eq!(listed_between_starts(&[(0, 600_000)], &[(700_000, 0)]), 1, "an excursion is never listed");
 }
 
-/// Damage in the simulation takes the mirror too.
-#[test]
-#[should_panic(expected = "damage to covered readings has changed an answer")]
-fn known_issue_damage_to_both_copies_of_the_last_minute_resets_a_depot() {
+/// Damage in the simulation takes the mirror too. It comes once the depot has been quiet for so much longer.
+fn damage_the_last_minute(quiet_for: Millis) {
     let max = Question { aggregate: Aggregate::Max, every: None, ..count(0) };
     let mut world = hushed(Plan { questions: [("q0".into(), max), ("q1".into(), count(HOUR))].into(), ..plan() });
     [1000, 2000, 3000].into_iter().for_each(|value| read(&mut world, 0, value, 3000));
+    world.run_for(quiet_for).unwrap();
     assert_eq!(all_rows(&mut world, 0)[0].value, Some(3.0));
     after(&mut world, Action::Damage { depot: 1, percent: 50, batches: 1 }, 40_000);
-    assert_eq!(all_rows(&mut world, 0)[0].value, Some(3.0), "damage to covered readings has changed an answer");
+    let is_reset = source(&mut world).reset_at.is_some();
+    assert!(
+        !is_reset && all_rows(&mut world, 0)[0].value == Some(3.0),
+        "damage to covered readings has changed an answer"
+    );
+}
+
+#[test]
+fn damage_to_both_copies_of_the_last_minute_changes_no_answer_once_the_depot_is_quiet() {
+    damage_the_last_minute(15_000);
+}
+
+#[test]
+#[should_panic(expected = "damage to covered readings has changed an answer")]
+fn known_issue_damage_to_both_copies_of_the_last_minute_resets_a_depot() {
+    damage_the_last_minute(0);
+}
+
+fn damage_the_start_of_a_run(quiet_for: Millis) {
+    let mut world = hushed(plan());
+    put_rule(&mut world, 15_000);
+    world.run_for(5000).unwrap();
+    let start = now(&world);
+    read(&mut world, 0, WARM, quiet_for);
+    after(&mut world, Action::Damage { depot: 1, percent: 0, batches: 1 }, 15_000);
+    (0..4).for_each(|_| read(&mut world, 0, WARM, 10_000));
+    assert_eq!(source(&mut world).readings, 5);
+    assert_eq!(excursion_starts(&world), [start], "an excursion does not start with its run");
+}
+
+#[test]
+fn damage_to_the_covered_start_of_a_run_leaves_its_excursion_once_the_depot_is_quiet() {
+    damage_the_start_of_a_run(18_000);
 }
 
 #[test]
 #[should_panic(expected = "an excursion does not start with its run")]
 fn known_issue_damage_to_the_covered_start_of_a_run_moves_its_excursion() {
-    let mut world = hushed(plan());
-    put_rule(&mut world, 15_000);
-    world.run_for(5000).unwrap();
-    let start = now(&world);
-    read(&mut world, 0, WARM, 5000);
-    after(&mut world, Action::Damage { depot: 1, percent: 0, batches: 1 }, 15_000);
-    (0..4).for_each(|_| read(&mut world, 0, WARM, 10_000));
-    assert_eq!(source(&mut world).readings, 5);
-    assert_eq!(excursion_starts(&world), [start], "an excursion does not start with its run");
+    damage_the_start_of_a_run(5000);
 }
 
 #[test]
@@ -583,11 +606,21 @@ fn a_dead_sensor_does_not_keep_a_disk_that_fills_at_once_from_being_trimmed() {
     assert!(trimmed_to > EPOCH + 200_000, "the log is not trimmed");
 }
 
+#[test]
+fn a_sensor_that_dies_as_the_disk_fills_gets_its_remnant_from_the_reserve() {
+    die_as_the_disk_fills(true);
+}
+
 /// There is no room for its remnant.
 #[test]
 #[should_panic(expected = "the log is not trimmed")]
 fn known_issue_a_sensor_that_dies_as_the_disk_fills_keeps_the_log_from_being_trimmed() {
+    die_as_the_disk_fills(false);
+}
+
+fn die_as_the_disk_fills(fits_in_reserve: bool) {
     let mut world = running(Plan { retention: 0, ..plan() });
+    world.sites[1].disk().has_reserve = fits_in_reserve;
     world.sites[1].sensors.kill_first();
     let died_at = now(&world);
     world.run_for(10_000).unwrap();
@@ -639,12 +672,30 @@ fn a_depot_that_has_no_room_for_a_new_query_stays_current() {
     assert_eq!(source(&mut world).reset_at, None);
 }
 
+/// The change comes into force when there is room, whatever the depot has been through meanwhile.
+#[test]
+fn a_depot_that_has_no_room_for_a_change_of_its_sensors_stays_current() {
+    let (retire, relabel) = (Action::RetireSensor { depot: 1, sensor: 0 }, Action::Relabel { depot: 1, sensor: 1 });
+    let reboot = (Action::Reboot { depot: 1, error: -20_000 }, 5000);
+    for then in [&[][..], &[(relabel, 30_000)], &[reboot, (MEND, 30_000)], &[(CUT, 0), reboot]] {
+        let mut world = running(plan());
+        put_rule(&mut world, 5000);
+        play(&mut world, &[(MEND, 20_000), (Action::FillDisk { depot: 1 }, 5000), (retire, 60_000)]);
+        play(&mut world, then);
+        assert!(!world.oracle.gaps.contains(&Gap::StaleWithFullDisk), "a depot with a path is stale: {then:?}");
+        world.sites[1].disk().full = false;
+        world.run_for(20_000).unwrap();
+        after(&mut world, MEND, 0);
+        crate::sim::trial::come_to_rest(&mut world).unwrap();
+        assert_eq!(source(&mut world).reset_at, None);
+    }
+}
+
 #[test]
 #[should_panic(expected = "a depot with a path is stale")]
-fn known_issue_a_depot_that_has_no_room_for_a_change_of_its_sensors_is_stale() {
+fn known_issue_a_depot_that_has_no_room_for_a_reset_is_stale() {
     let mut world = running(plan());
-    after(&mut world, Action::FillDisk { depot: 1 }, 5000);
-    after(&mut world, Action::RetireSensor { depot: 1, sensor: 0 }, 0);
+    play(&mut world, &[(BACKUP, 20_000), (RESTORE, 0), (Action::FillDisk { depot: 1 }, 0), (START, 0)]);
     world.run_for(60_000).unwrap();
     assert!(!world.oracle.gaps.contains(&Gap::StaleWithFullDisk), "a depot with a path is stale");
 }

@@ -1,11 +1,19 @@
 //! Plans in which a log goes on after damage as if it had never had a reading, and a backup that has it is then put back.
 
-use tiertrack_protocol::depot::Incoming;
-use tiertrack_query::Time;
+use std::ops::ControlFlow;
 
+use fastrand::Rng;
+use tiertrack_protocol::depot::Incoming;
+use tiertrack_query::{Log, Millis, Time};
+
+use super::calm;
+use super::known_issues::count;
 use super::resets::{BACKUP, CUT, DEPOT, MEND, RESTORE, START, network, play};
-use crate::sim::clock::EPOCH;
+use crate::sim::action::Action;
+use crate::sim::clock::{DAY, EPOCH};
 use crate::sim::net::Host;
+use crate::sim::plan::Plan;
+use crate::sim::question::{Aggregate, Question};
 use crate::sim::world::World;
 
 /// The oracle has no model of such damage, so these go by the count of readings.
@@ -18,9 +26,13 @@ fn unjudged() -> (World, Time) {
 
 /// Sends a reading, as a gateway that had no answer may do again. Returns its log time, if it is taken.
 fn send(world: &mut World, time: Time) -> Option<Time> {
+    send_of(world, 0, time)
+}
+
+fn send_of(world: &mut World, sensor: usize, time: Time) -> Option<Time> {
     let site = &mut world.sites[1];
     let depot = site.process.as_mut().unwrap();
-    let sensor = depot.layout().unwrap().sensors[0].name.clone();
+    let sensor = depot.layout().unwrap().sensors[sensor].name.clone();
     let receipt = depot.ingest(site.clock.now(world.now), [Ok(Incoming { sensor: &sensor, time, value: 9000 })]);
     world.run_for(5000).unwrap();
     receipt.unwrap().logged_at
@@ -76,26 +88,148 @@ fn a_backup_brings_back_forgotten_readings_though_it_has_fewer_after_them() {
     assert_eq!(world.control.state.cursor(1).readings, 5);
 }
 
-/// The backup ends with the second of three readings, which damage takes before it is covered.
-fn put_back_after_a_forgotten_reading(is_sent_again: bool) -> u64 {
+const REBOOT: Action = Action::Reboot { depot: 1, error: 0 };
+
+/// The backup ends with the second and third readings, which damage takes before they are covered. The depot is still cut off.
+fn forget_a_backups_last_readings(between: &[(Action, Millis)]) -> (World, Time) {
     let (mut world, start) = unjudged();
     play(&mut world, &[(CUT, 0)]);
-    let logged = [1, 2].map(|number| send(&mut world, start + number));
+    send(&mut world, start + 1);
+    play(&mut world, between);
+    let logged = [2, 3].map(|number| send(&mut world, start + number).unwrap());
     play(&mut world, &[(BACKUP, 0)]);
-    damage(&mut world, logged[1]);
-    [2, 3].into_iter().skip(usize::from(!is_sent_again)).for_each(|number| _ = send(&mut world, start + number));
-    play(&mut world, &[(RESTORE, 0), (START, 40_000)]);
+    world.stop(DEPOT, Host::Off);
+    world.sites[1].disk().damage_at_end(logged[0] - 1, logged[1]).unwrap();
+    play(&mut world, &[(START, 5000)]);
+    (world, start)
+}
+
+/// How many readings count once the backup has been put back, and has been sent all four.
+fn put_back(world: &mut World, start: Time) -> u64 {
+    play(world, &[(MEND, 40_000), (RESTORE, 0), (START, 40_000)]);
+    (1..=4).for_each(|number| _ = send(world, start + number));
     world.control.state.cursor(1).readings
 }
 
 #[test]
-fn a_backup_does_not_bring_back_a_reading_that_the_damaged_log_took_again() {
-    assert_eq!(put_back_after_a_forgotten_reading(true), 3);
+fn a_backup_brings_back_just_those_of_its_last_readings_that_the_damaged_log_did_not_take_again() {
+    let reboot = [(REBOOT, 5000)];
+    for sent in [&[][..], &[4], &[2], &[3], &[3, 4], &[2, 3, 4]] {
+        for (before, after) in [(&[][..], &[][..]), (&reboot, &[]), (&[], &reboot), (&[], &[(MEND, 30_000), reboot[0]])]
+        {
+            let (mut world, start) = forget_a_backups_last_readings(before);
+            sent.iter().for_each(|number| _ = send(&mut world, start + number).unwrap());
+            play(&mut world, after);
+            assert_eq!(put_back(&mut world, start), 4, "{sent:?} {before:?} {after:?}");
+            assert_eq!(put_back(&mut world, start), 4, "once more: {sent:?} {before:?} {after:?}");
+        }
+    }
 }
 
-/// For all that the backup knows, it was taken again.
+/// The tally of the later start takes the place of the one that followed the damage.
+#[test]
+fn a_backup_brings_back_its_last_readings_though_the_depot_has_been_off_since() {
+    let (mut world, start) = forget_a_backups_last_readings(&[]);
+    send(&mut world, start + 4);
+    play(&mut world, &[(MEND, 30_000), (Action::Kill { node: DEPOT }, 60_000), (START, 15_000)]);
+    send(&mut world, start + 5);
+    assert_eq!(put_back(&mut world, start), 5);
+}
+
+/// The backup has a later reading in common with the damaged log, but that is another sensor's.
+#[test]
+fn a_backup_brings_back_a_sensors_last_reading_from_before_the_end_of_what_it_shares() {
+    for is_sent_again in [false, true] {
+        let (mut world, start) = unjudged();
+        play(&mut world, &[(CUT, 0)]);
+        let logged = [1, 2].map(|number| send(&mut world, start + number));
+        send_of(&mut world, 1, start + 3);
+        play(&mut world, &[(BACKUP, 0)]);
+        damage(&mut world, logged[1]);
+        [2, 4].into_iter().skip(usize::from(!is_sent_again)).for_each(|number| _ = send(&mut world, start + number));
+        play(&mut world, &[(RESTORE, 0), (START, 40_000)]);
+        assert_eq!(world.control.state.cursor(1).readings, 4, "{is_sent_again}");
+    }
+}
+
+/// The nth reading's value is 4 to the power of n, so each digit of the sum says how often one has counted.
+#[test]
+fn no_mixture_of_forgetting_sending_again_and_backups_counts_a_reading_twice() {
+    for seed in 0..150 {
+        let sum = Question { aggregate: Aggregate::Sum, ..count(DAY) };
+        let plan =
+            Plan { true_clocks: false, retention: 30 * DAY, questions: [("q0".into(), sum)].into(), ..calm(1, 2) };
+        let (mut world, mut rng, mut sent) = (World::new(plan, false).unwrap(), Rng::with_seed(seed), 0);
+        (world.feeding, world.has_own_checker) = (false, true);
+        play(&mut world, &[(MEND, 20_000), (BACKUP, 0), (CUT, 0)]);
+        let (start, mut story) = (EPOCH + world.now, Vec::new());
+        for _ in 0..30 {
+            let turn = rng.u8(..14);
+            story.push(turn);
+            match turn {
+                0..=6 => {
+                    sent = (sent + u32::from(turn < 4)).clamp(1, 19);
+                    let number = sent - if turn < 4 { 0 } else { rng.u32(..sent.min(4)) };
+                    let site = &mut world.sites[1];
+                    let depot = site.process.as_mut().unwrap();
+                    let sensor = depot.layout().unwrap().sensors[usize::from(number % 3 == 0)].name.clone();
+                    let reading =
+                        Incoming { sensor: &sensor, time: start + Time::from(number), value: 4_i64.pow(number) };
+                    drop(depot.ingest(site.clock.now(world.now), [Ok(reading)]));
+                    world.run_for(1000).unwrap();
+                }
+                7 => play(&mut world, &[(BACKUP, 0)]),
+                8 => play(&mut world, &[(REBOOT, 3000)]),
+                9 => play(&mut world, &[(MEND, 40_000), (CUT, 0)]),
+                10 => play(&mut world, &[(MEND, 40_000), (CUT, 0), (RESTORE, 0), (START, 3000)]),
+                11 => play(&mut world, &[(MEND, 40_000)]),
+                _ => {
+                    play(&mut world, &[(BACKUP, 0)][..rng.usize(..2)]);
+                    world.stop(DEPOT, Host::Off);
+                    let (disk, mut times) = (world.sites[1].disk(), Vec::new());
+                    let mut note = |logged_at, _: &[_]| {
+                        times.push(logged_at);
+                        ControlFlow::Continue(())
+                    };
+                    disk.replay(-1, Time::MAX, &mut note).unwrap();
+                    if let Some(&from) = times.iter().rev().nth(rng.usize(..3)) {
+                        disk.damage_at_end(from - 1, from + rng.i64(..3000));
+                    }
+                    play(&mut world, &[(START, 3000)]);
+                }
+            }
+        }
+        play(&mut world, &[(MEND, 60_000)]);
+        let rows = world.control.answers(world.now, None).unwrap().answers.remove(0).rows;
+        let sum = rows.iter().filter_map(|row| row.value).map(|value| (value * 1000.0).round() as u64).sum::<u64>();
+        assert_eq!(
+            u64::from(sum.count_ones()),
+            world.control.state.cursor(1).readings,
+            "seed {seed}: {sum:b} {story:?}"
+        );
+    }
+}
+
 #[test]
 #[should_panic(expected = "a reading on the disk does not count")]
-fn known_issue_a_backup_does_not_bring_back_a_last_reading_that_the_damaged_log_forgot() {
-    assert!(put_back_after_a_forgotten_reading(false) == 3, "a reading on the disk does not count");
+fn known_issue_a_backup_does_not_bring_back_what_damage_took_before_an_earlier_reset() {
+    let (mut world, start) = forget_a_backups_last_readings(&[]);
+    send(&mut world, start + 4);
+    play(&mut world, &[(MEND, 30_000), (Action::Wipe { depot: 1 }, 0), (START, 40_000)]);
+    let time = EPOCH + world.now;
+    send(&mut world, time).unwrap();
+    assert!(put_back(&mut world, start) == 5, "a reading on the disk does not count");
+}
+
+/// Release 0.2.0 could leave batches in two segments, and read them from both.
+#[test]
+#[should_panic(expected = "readings still count twice")]
+fn known_issue_totals_that_the_last_release_doubled_stay_so_after_an_upgrade() {
+    let (mut world, start) = unjudged();
+    world.sites[1].disk().replays_twice = true;
+    send(&mut world, start + 1);
+    assert_eq!(world.control.state.cursor(1).readings, 2);
+    world.sites[1].disk().replays_twice = false;
+    play(&mut world, &[(REBOOT, 40_000)]);
+    assert!(world.control.state.cursor(1).readings == 1, "readings still count twice");
 }
