@@ -27,3 +27,19 @@ Their tests are `the_filters_of_a_session_that_has_no_record_are_dropped_for_the
 
 **Cost.** Where filters overlap, the broker sends and queues more than the mappings read. When one filter takes over from another, the depot has both for a round trip. At a broker that sends a copy for each, a message without a time
 then counts twice. Dropping the old one first would lose messages instead.
+
+## Filters that only one for all topics can join
+
+**How it showed.** With `dock/#` and `+/door`, every message without a time on `dock/door` counted twice, at a Mosquitto with `allow_duplicate_messages`.
+
+**The fix.** When two such messages come together, just alike and on a topic that two of its filters share, the depot asks for `#` in their place. It keeps that for as long as they overlap there, through restarts. It does not
+do so from the start, since any mapping whose topic begins with `+` overlaps `readings/#`, though no message may ever come for both.
+
+**Test.** `filters_that_only_one_for_all_topics_can_join_are_joined_once_the_broker_has_sent_copies`.
+
+**Cost.** That broker then queues all its traffic for the depot, and needs room for it. A sensor that really sends one value twice at once has the same effect.
+
+**What is left** are the copies that were sent or queued by then, all of them if the broker refuses the wider filter, and those of the round trip in which one filter replaces another. Under MQTT 3.1.1 no fix is possible for
+these. A message does not say which filter it came for, so two copies are byte for byte what a counter of pulses sends through a broker that makes no copies, and dropping one would lose a reading there. Nor can one request
+both add a filter and drop another, so for a moment the broker has both or neither. MQTT 5 names the filters in each message, but the depot does not speak it, and nor do all brokers.
+The tests are `known_issue_the_first_message_that_comes_for_each_of_two_filters_counts_twice` and `known_issue_a_filter_and_the_one_that_replaces_it_overlap_for_a_round_trip`.

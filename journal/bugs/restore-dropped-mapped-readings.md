@@ -12,12 +12,14 @@ Those sensors' readings wait in the spool, and are logged when the fleet has the
 mapping reads it: that of the later fleet. The tests are `they_do_not_also_count_under_the_name_that_the_restored_roots_mapping_gives_them` and `the_mappings_of_the_later_fleet_come_first`.
 
 **Found in a second review.** A reading that was dated 75 s ahead waited with the rest, and was judged only when the fleet came. By then it passed, and the 20 behind it were rejected as too old. Now one that is over a minute ahead
-of a sure clock does not wait, and becomes a dead letter. One that comes while the depot's clock is in doubt still waits. The test is `a_reading_from_the_future_does_not_cost_those_that_wait_behind_it_after_a_restore`.
+of a sure clock does not wait, and becomes a dead letter. The test is `a_reading_from_the_future_does_not_cost_those_that_wait_behind_it_after_a_restore`.
+
+**Found by reading.** One that came while the depot's clock was in doubt still waited, with the same result. It now becomes a dead letter when that clock is confirmed. And the spool is logged in order of time, across its parts,
+with no reading ahead of a confirmed clock, so none can make another too old. The tests are `nor_does_one_that_came_while_the_clock_was_in_doubt` and `readings_leave_the_spool_in_order_of_time_whichever_part_they_are_in`.
 
 **Tests.** `readings_of_a_sensor_that_restored_roots_lack_count_once_the_fleet_is_applied_again` and the two after it, and
 `only_what_a_restore_took_away_is_kept_and_only_until_it_is_back_or_a_month_has_passed`.
 
 **Cost.** One more file, `mqtt-fleet`, written at each change of fleet, and up to a gigabyte of spool. A restore no longer takes a mapping away, or undoes an edit of one, by itself.
 
-**What is left.** If the restore undid a move, and both depots hear one broker, the other logs those readings too. Neither depot is told what the other has logged, and dropping the readings of every moved sensor would lose them in the usual
-case, where each site has its own broker.
+**It caused two bugs,** which are fixed: [an old mapping overruled a new one](old-mapping-overrules-a-new-one.md), and [readings counted twice on a shared broker](undone-move-on-a-shared-broker.md).

@@ -137,11 +137,4 @@ mod tests {
             ["site/+/door", "site/dock/+", "site/a/b", "x/+/y/#", "x/z/+", "x/z", "$SYS/a/b/c/d", "+/+/b/c/d"];
         assert_eq!(joined(filters.map(String::from)), ["$SYS/a/b/c/d", "+/+/b/c/d", "site/+/+", "x/+/+/#", "x/z"]);
     }
-
-    #[test]
-    #[should_panic(expected = "a message may come twice")]
-    fn known_issue_filters_that_only_a_wildcard_for_all_topics_would_join_still_overlap() {
-        let filters = joined(["dock/#", "+/door"].map(String::from));
-        assert!(filters.iter().filter(|it| includes(it, "dock/door")).count() == 1, "a message may come twice");
-    }
 }

@@ -621,7 +621,7 @@ pub struct MemberRevision {
 pub enum LayoutChange {
     #[default]
     None,
-    Amended(Amendment),
+    Amended(Box<Amendment>),
     /// Its sensors have changed, so this is its whole config. `None` only until the root has compiled that.
     Replaced(Option<Arc<DepotConfig>>),
 }

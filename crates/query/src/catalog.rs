@@ -12,8 +12,8 @@ use crate::query::Flaw;
 use crate::retirements::Retirements;
 use crate::sql::Schema;
 use crate::{
-    Cell, Compiler, Fleet, Layout, Lineage, Problems, Queries, Query, QueryId, QueryText, RuleSet, Sensor, SensorNo,
-    Shared, Time, Version,
+    Applied, Cell, Compiler, Fleet, Layout, Lineage, Problems, Queries, Query, QueryId, QueryText, RuleSet, Sensor,
+    SensorNo, Shared, Time, Version,
 };
 
 /// An index into [`Catalog::depots`]. Never reused.
@@ -48,6 +48,12 @@ pub struct Catalog {
     /// The different rows of sensor labels, of which a fleet has far fewer than it has sensors.
     pub(crate) label_sets: Vec<Vec<String>>,
     pub(crate) mappings: Vec<Definition>,
+    /// As in a [`Layout`].
+    #[serde(with = "crate::format::added")]
+    pub(crate) applied: Option<Applied>,
+    /// Depots may know of a later fleet: it is from a backup or was founded anew, and none has been applied since.
+    #[serde(with = "crate::format::added")]
+    pub is_restored: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -89,6 +95,9 @@ pub struct DepotEntry {
     /// The version in which a [`crate::Claim::EndedUnder`] gave each of these sensors its own texts back.
     #[serde(with = "crate::format::added")]
     pub(crate) corrected: BTreeMap<SensorNo, Version>,
+    /// As in its [`Layout`].
+    #[serde(with = "crate::format::added")]
+    pub(crate) moved: Vec<SensorNo>,
 }
 
 impl DepotEntry {

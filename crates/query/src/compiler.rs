@@ -83,6 +83,8 @@ impl<'a> Compiler<'a> {
         let predicates = used.iter().map(|&number| self.matcher.predicates[number as usize].clone()).collect();
         let (fleet, mappings) = (self.catalog.fleet_version, self.catalog.mappings_of(depot));
         let (ended, revived) = (depot.ended.clone(), depot.revived.clone());
-        Layout { fleet, mappings, ended, revived, ..Layout::new(depot.sensors.clone(), measures, predicates, monitors) }
+        let (applied, moved) = (self.catalog.applied, depot.moved.clone());
+        let layout = Layout::new(depot.sensors.clone(), measures, predicates, monitors);
+        Layout { fleet, mappings, ended, revived, applied, moved, ..layout }
     }
 }

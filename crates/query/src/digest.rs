@@ -27,6 +27,8 @@ impl Layout {
             measures: _,
             predicates: _,
             labels: _,
+            applied: _,
+            moved: _,
         } = self;
         let of_ended = if ended.is_empty() { 0 } else { hash(&mut Vec::new(), ended) };
         let of_revived = if revived.is_empty() { 0 } else { hash(&mut Vec::new(), &(0, revived)) };

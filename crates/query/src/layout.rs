@@ -81,6 +81,21 @@ pub struct Layout {
     /// Nothing is evaluated by them. They let a depot tell restored roots what its readings were logged as.
     #[serde(with = "crate::format::added")]
     pub labels: Arc<Labels>,
+    /// `None` for a fleet that release 0.2.0 applied or passed on.
+    #[serde(with = "crate::format::added")]
+    pub applied: Option<Applied>,
+    /// The retired sensors whose names are working at other depots, if the fleet has an `applied`.
+    #[serde(with = "crate::format::added")]
+    pub moved: Vec<SensorNo>,
+}
+
+/// When a fleet was applied. Its version cannot say, since restored roots give the same versions to other fleets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Applied {
+    /// Of the roots that it was applied at.
+    pub restore_id: u64,
+    /// Later than that of the fleet that it replaced, whatever the clock said.
+    pub time: Time,
 }
 
 impl Layout {

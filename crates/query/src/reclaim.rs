@@ -138,6 +138,12 @@ impl Catalog {
         let is_granted = is_sound && changed.find_groups(self).is_empty();
         if is_granted {
             *self = changed;
+            // Roots that were founded anew learn only now that there were others before them.
+            let is_undone = |claim: &Claim| !matches!(claim, Claim::Revived { .. });
+            self.is_restored |= self.fleet_version == 0 && all.iter().flat_map(|it| it.claims).any(is_undone);
+            if self.applied.is_some() {
+                self.find_moved();
+            }
         }
         is_granted
     }

@@ -12,7 +12,9 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::too_many_groups;
 use crate::columns::Columns;
 use crate::fleet::{MAX_SENSORS, too_many_sensors};
-use crate::{Catalog, DepotEntry, DepotId, Fleet, HubEntry, HubId, Problems, Profile, Sensor, Time, Version};
+use crate::{
+    Applied, Catalog, DepotEntry, DepotId, Fleet, HubEntry, HubId, Problems, Profile, Sensor, SensorNo, Time, Version,
+};
 
 /// What applying a fleet would do, by name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -43,6 +45,9 @@ pub struct FleetDiff {
     pub columns_dropped: Vec<String>,
     /// The mappings that are added, changed, dropped or put in another order.
     pub mappings_changed: Vec<String>,
+    /// It is the first fleet since a restore, and is just the backup's. Depots are told to give up any later one that they had.
+    #[serde(default, with = "crate::format::added")]
+    pub confirms_backup: bool,
 }
 
 impl FleetDiff {
@@ -56,7 +61,7 @@ impl Catalog {
         self.changed(fleet, 0, false).map(|(_, diff)| diff)
     }
 
-    /// Makes `fleet` the fleet. A fleet that changes nothing leaves the version as it is.
+    /// Makes `fleet` the fleet. A fleet that changes nothing leaves the version as it is, unless it is the first since a restore.
     pub fn apply(&mut self, fleet: &Fleet, now: Time) -> Result<FleetDiff, Problems> {
         self.apply_as(fleet, now, false)
     }
@@ -70,6 +75,24 @@ impl Catalog {
         Ok(diff)
     }
 
+    /// Call when the first fleet or a change of it has been applied, before its layouts are compiled.
+    pub fn note_applied(&mut self, restore_id: u64, now: Time) {
+        self.applied = Some(Applied { restore_id, time: self.applied.map_or(now, |last| now.max(last.time + 1)) });
+        self.find_moved();
+    }
+
+    /// What it finds for a depot changes only with the fleet's version or that depot's sensors, so a layout's digest leaves it out.
+    pub(crate) fn find_moved(&mut self) {
+        let all = self.depots.iter().enumerate().flat_map(|(id, it)| it.sensors.iter().map(move |sensor| (id, sensor)));
+        let places: HashMap<_, _> = all.filter(|it| it.1.retired.is_none()).map(|(id, it)| (&it.name, id)).collect();
+        let moved_from = |(id, depot): (usize, &DepotEntry)| {
+            let is_elsewhere = |it: &Sensor| it.retired.is_some() && places.get(&it.name).is_some_and(|&at| at != id);
+            Vec::from_iter((0..=SensorNo::MAX).zip(&depot.sensors).filter(|it| is_elsewhere(it.1)).map(|it| it.0))
+        };
+        let moved = Vec::from_iter(self.depots.iter().enumerate().map(moved_from));
+        self.depots.iter_mut().zip(moved).for_each(|(depot, moved)| depot.moved = moved);
+    }
+
     fn changed(&self, fleet: &Fleet, now: Time, is_older: bool) -> Result<(Catalog, FleetDiff), Problems> {
         Problems::check(fleet.flaws().into_iter().map(|(_, flaw)| flaw))?;
         let mut changed = self.clone();
@@ -78,6 +101,7 @@ impl Catalog {
             (0..self.depots.len() as DepotId).for_each(|depot| changed.keep_lineage(depot));
         }
         let mut diff = changed.merge(fleet, now, !is_older)?;
+        diff.confirms_backup = std::mem::take(&mut changed.is_restored) && diff.is_empty();
         diff.version = if diff.is_empty() { self.fleet_version } else { changed.version };
         changed.fleet_version = diff.version;
         let overfull = changed.find_groups(self);

@@ -14,6 +14,9 @@ use crate::rejections::{Reason, Reasons, Rejections};
 use crate::timing::READING_AHEAD;
 use crate::{Now, YEAR_2000};
 
+/// Why a reading from the future is rejected.
+pub const EARLY: &str = "more than a minute ahead of the depot's clock";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Incoming<'a> {
     pub sensor: &'a str,
@@ -137,11 +140,21 @@ impl<L: Log> Depot<L> {
         self.rejections.note(self.clock.at(now), Reason::SharedSession, None, why, || broker.to_owned());
     }
 
-    /// Records that a reading is being kept out of the log until the fleet has its sensor again.
+    /// Records that a reading is being kept out of the log until the fleet is applied again.
     pub fn note_waiting(&mut self, now: Now, name: &str) {
-        let why = "the restored roots lack this sensor, so its readings wait at the depot; apply the fleet again";
-        self.rejections.note_unknown_sensor(self.clock.at(now), name);
+        let why = if self.numbering.working(name).is_some() {
+            "a restore has given this sensor back to the depot, so its readings wait there; apply the fleet again"
+        } else {
+            self.rejections.note_unknown_sensor(self.clock.at(now), name);
+            "the restored roots lack this sensor, so its readings wait at the depot; apply the fleet again"
+        };
         self.rejections.note(self.clock.at(now), Reason::RetiredSensor, None, why, || name.to_owned());
+    }
+
+    /// Records the rejection of a reading that had been kept until the depot's clock was confirmed.
+    pub fn note_early(&mut self, now: Now, Incoming { sensor: name, time, value }: Incoming) {
+        let sample = || format!("{name:.100} read {} at {time}", decimal(value));
+        self.rejections.note(self.clock.at(now), Reason::WrongClock, None, EARLY, sample);
     }
 
     /// Records a field that came beside the readings, and names no sensor.
@@ -258,7 +271,7 @@ impl<L: Log> Depot<L> {
             let why = format!("not newer than what may have been covered of this sensor before a reset, at {floor}");
             reject(Reason::OutOfOrder, &why)
         } else if time > doubtful.end + READING_AHEAD {
-            reject(Reason::WrongClock, "more than a minute ahead of the depot's clock")
+            reject(Reason::WrongClock, EARLY)
         } else if time > doubtful.start + READING_AHEAD {
             Err(IntakeError::ClockInDoubt)
         } else if self.doubted.is_some_and(|newest| time <= newest) {

@@ -52,7 +52,7 @@ fn revised(
 ) -> Option<Arc<DepotConfig>> {
     let layout = match new.layout {
         LayoutChange::Replaced(whole) => return whole,
-        LayoutChange::Amended(amendment) => Arc::new(old.layout.amended(deleted, amendment)?),
+        LayoutChange::Amended(amendment) => Arc::new(old.layout.amended(deleted, *amendment)?),
         LayoutChange::None => old.layout.clone(),
     };
     let config = DepotConfig::new(layout, new.tokens.unwrap_or_else(|| old.tokens.clone()), revoked.clone());

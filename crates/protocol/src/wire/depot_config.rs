@@ -53,6 +53,8 @@ pub(super) fn code(
         mut ended,
         mut revived,
         mut labels,
+        mut applied,
+        mut moved,
     } = Layout::clone(&layout);
     coder.digest(context!(Field::Layout, 9), expected, &mut digest);
     coder.int(Field::Layout, &[1], old.layout.version.into(), &mut version);
@@ -72,6 +74,8 @@ pub(super) fn code(
         coder.usually(context!(Field::Layout, 11), &BTreeMap::new(), &mut ended);
         coder.usually(context!(Field::Layout, 12), &old.layout.labels, &mut labels);
         coder.usually(context!(Field::Layout, 13), &old.layout.revived, &mut revived);
+        coder.usually(context!(Field::Layout, 20), &old.layout.applied, &mut applied);
+        coder.usually(context!(Field::Layout, 21), &Vec::new(), &mut moved);
     }
     let recipes =
         Some(std::mem::take(&mut common.recipes)).filter(|recipes| recipes.len() < MOST_SEEN).unwrap_or_default();
@@ -79,8 +83,20 @@ pub(super) fn code(
     speller.code(coder, &old.layout.measures, &mut measures);
     common.recipes = speller.recipes;
 
-    let layout =
-        Arc::new(Layout { version, fleet, mappings, sensors, measures, predicates, monitors, ended, revived, labels });
+    let layout = Arc::new(Layout {
+        version,
+        fleet,
+        mappings,
+        sensors,
+        measures,
+        predicates,
+        monitors,
+        ended,
+        revived,
+        labels,
+        applied,
+        moved,
+    });
     *old = config.get_or_insert_with(|| Arc::new(DepotConfig { digest, layout, tokens, revoked })).clone();
 }
 

@@ -16,6 +16,9 @@ impl State {
         if !self.is_founded() {
             (self.founded_at, self.catalog, self.tuning) = (Some(time), catalog.into(), tuning);
             self.restore_id = time as u64;
+            if !self.is_replaying_older {
+                self.catalog.note_applied(self.restore_id, time);
+            }
             self.horizon.advance(Duration::ZERO, time);
             let token = Token { hash: admin, role: Role::Admin };
             self.access.add_token("admin".to_owned(), token, time);
@@ -115,9 +118,13 @@ impl State {
             Change::Acknowledge { .. } => unreachable!("it changes nothing that depots hear of, and is made apart"),
             Change::ApplyFleet(fleet) => {
                 let diff = self.catalog.apply_as(&fleet, time, self.is_replaying_older).map_err(Outcome::Refused)?;
+                if !diff.is_empty() && !self.is_replaying_older {
+                    self.catalog.note_applied(self.restore_id, time);
+                }
                 self.tell_of_new_addresses(&diff.hubs_readdressed);
-                let what =
-                    format!("applied a fleet: {}", serde_json::to_string(&diff).expect("names can be serialised"));
+                // The entries of release 0.2.0 lack that field, and must be the same when they are replayed.
+                let text = serde_json::to_string(&diff).expect("names can be serialised");
+                let what = format!("applied a fleet: {}", text.replace(r#","confirms_backup":false"#, ""));
                 return Ok((what, Outcome::Fleet(Box::new(diff))));
             }
             Change::CreateToken { name, token } => {

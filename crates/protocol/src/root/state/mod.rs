@@ -276,6 +276,7 @@ impl State {
     /// Marks a state from a backup as having parted from the history that followed it. `restore_id` is random.
     pub fn branch(&mut self, restore_id: u64) {
         self.restore_id = restore_id;
+        self.catalog.is_restored = true;
         self.budget.forget();
         self.depots.iter_mut().for_each(|depot| (depot.turns_since_restore, depot.may_claim_sensors) = (0, true));
     }

@@ -104,7 +104,7 @@ impl State {
             let (new, change, renumbering) = if catalog.has_same_sensors(before, id) {
                 let Some(revised) = reviser.revise(id, old) else { return };
                 let renumbering = Renumbering::of(revised.kept.into_iter().map(Some), old_count);
-                (revised.outline, LayoutChange::Amended(revised.amendment), renumbering)
+                (revised.outline, LayoutChange::Amended(revised.amendment.into()), renumbering)
             } else {
                 let new = Outline::of(&compiler.get_or_insert_with(|| catalog.compiler()).layout(id));
                 let renumbering = Renumbering::of(new.ancestors(old), old_count);

@@ -292,6 +292,15 @@ impl Handle {
         self.call(move |task| names.iter().for_each(|name| task.depot.note_waiting(clock::now(), name))).await;
     }
 
+    /// See [`Depot::note_early`].
+    pub async fn note_early(&self, batch: Batch) {
+        self.call(move |task| {
+            batch.iter().flatten().for_each(|reading| task.depot.note_early(clock::now(), reading));
+            task.metrics.rejected.inc_by(batch.iter().len() as u64);
+        })
+        .await;
+    }
+
     pub async fn note_shared_session(&self, broker: String) {
         self.call(move |task| task.depot.note_shared_session(clock::now(), &broker)).await;
     }

@@ -3,14 +3,17 @@
 use std::collections::{BTreeSet, HashMap};
 
 use tiertrack_mapping::Mappings;
-use tiertrack_query::{Layout, Version};
+use tiertrack_query::{Applied, Layout, Version};
 
 #[derive(Default)]
 pub struct Vocabulary {
     /// Of the roots that it is from.
     pub restore_id: u64,
     pub fleet: Version,
+    pub applied: Option<Applied>,
     pub working: BTreeSet<String>,
+    /// Those that have been here, and that the fleet has at other depots.
+    pub moved: BTreeSet<String>,
     /// Those that restored roots have forgotten still count as sensors here, so that their readings do not pass for unused fields.
     pub forgotten: BTreeSet<String>,
     pub mapping_texts: Vec<String>,
@@ -30,6 +33,12 @@ impl Vocabulary {
         Vocabulary {
             restore_id,
             fleet: layout.fleet,
+            applied: layout.applied,
+            moved: layout
+                .moved
+                .iter()
+                .filter_map(|&no| Some(layout.sensors.get(usize::from(no))?.name.clone()))
+                .collect(),
             working: working.map(|sensor| sensor.name.clone()).collect(),
             forgotten: forgotten.map(|sensor| sensor.name.clone()).collect(),
             mapping_texts: layout.mappings.iter().map(|text| text.to_string()).collect(),
@@ -42,12 +51,18 @@ impl Vocabulary {
     pub fn for_mqtt(&self, waiting: &BTreeSet<String>, mappings: &[String]) -> Vocabulary {
         Vocabulary {
             working: self.working.clone(),
+            moved: self.moved.clone(),
             forgotten: self.forgotten.clone(),
             mapping_texts: self.mapping_texts.clone(),
             mappings: Mappings::load(mappings.iter().map(String::as_str)).0,
             waiting: waiting.clone(),
             ..*self
         }
+    }
+
+    /// Whether these very roots were given the fleet, and did not just find it in a backup.
+    pub fn is_given(&self) -> bool {
+        self.applied.is_some_and(|it| it.restore_id == self.restore_id)
     }
 
     pub fn is_sensor(&self, name: &str) -> bool {

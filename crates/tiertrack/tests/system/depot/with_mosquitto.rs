@@ -31,6 +31,10 @@ struct Mosquitto {
 impl Mosquitto {
     /// Starts a broker, and restarts `d1` as its subscriber. With `tls`, that is over TLS.
     fn start(network: &mut Network, tls: bool) -> Mosquitto {
+        Mosquitto::start_with(network, tls, "")
+    }
+
+    fn start_with(network: &mut Network, tls: bool, more_settings: &str) -> Mosquitto {
         let [plain, secure] = [(); 2].map(|()| crate::common::free_address().port());
         let (config, cert, key) =
             (network.path("mosquitto.conf"), network.path("broker.pem"), network.path("broker.key"));
@@ -43,7 +47,7 @@ impl Mosquitto {
             "user root\nallow_anonymous true\nmax_queued_messages 0\nlistener {plain} 127.0.0.1\n\
              listener {secure} 127.0.0.1\ncertfile {cert}\nkeyfile {key}\n"
         );
-        fs::write(&config, settings).unwrap();
+        fs::write(&config, more_settings.to_owned() + &settings).unwrap();
         let process = Command::new("mosquitto").arg("-c").arg(config).stderr(Stdio::null()).spawn();
         let process = process.expect("mosquitto is not installed, or not on the PATH");
         let stream = eventually("mosquitto listens", || TcpStream::connect(("127.0.0.1", plain)).ok());
@@ -504,10 +508,175 @@ fn a_reading_from_the_future_does_not_cost_those_that_wait_behind_it_after_a_res
     assert_eq!(network.api("d1").get("/api/v1/mqtt/unusable").unwrap().as_array().unwrap().len(), 1);
 }
 
+/// Publishes a sensor's readings at these times while it waits for the fleet and the depot's clock is in doubt. Returns the network
+/// once the clock has been confirmed.
+fn wait_in_doubt_after_a_restore(times: impl FnOnce() -> Vec<i64>) -> (Network, Mosquitto) {
+    let mut network = Network::start();
+    let mut broker = Mosquitto::start(&mut network, false);
+    succeeded(network.cli("r1", &["backup", "saved"]));
+    let sensors = network.path("fleet/sensors.csv");
+    fs::write(&sensors, fs::read_to_string(&sensors).unwrap() + "new,d1,temperature\n").unwrap();
+    apply(&network);
+    broker.publish("readings/new", json!({"time": T, "value": 0}));
+    until("it is logged", || !logged(&network).is_empty());
+    restore(&mut network);
+    ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
+    network.restart("d1");
+    await_subscription(&network);
+    let times = times();
+    (1..).zip(&times).for_each(|(value, time)| broker.publish("readings/new", json!({"time": time, "value": value})));
+    until("they wait", || network.metrics("d1").contains(&format!("mqtt_messages_total {}", times.len())));
+    ["h1", "h2"].into_iter().for_each(|hub| network.restart(hub));
+    let time = now();
+    network.await_source("d1", "has reported", |source| source["covered_to"].as_i64() > Some(time + 3000));
+    (network, broker)
+}
+
+fn logged_values(network: &Network) -> Vec<i64> {
+    logged(network).iter().map(|line| line.rsplit(',').next().unwrap().parse().unwrap()).collect()
+}
+
+/// By the time that the fleet is applied, the first is less than a minute ahead.
+#[test]
+fn nor_does_one_that_came_while_the_clock_was_in_doubt() {
+    let mut ahead = 0;
+    let (network, mut broker) = wait_in_doubt_after_a_restore(|| {
+        ahead = now() + 70_000;
+        vec![ahead, now(), now() + 1]
+    });
+    until("it would pass", || now() > ahead - 58_000);
+    apply(&network);
+    until("those that waited are logged", || logged(&network).len() > 1);
+    broker.publish("readings/new", json!({"time": now(), "value": 4}));
+    until("that is dealt with", || network.metrics("d1").contains("mqtt_messages_total 4"));
+    assert_eq!(logged_values(&network)[..4], [0, 2, 3, 4]);
+}
+
+#[test]
+fn readings_leave_the_spool_in_order_of_time_whichever_part_they_are_in() {
+    let mut network = Network::start();
+    let mut broker = Mosquitto::start(&mut network, false);
+    ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
+    network.restart("d1");
+    await_subscription(&network);
+    let ahead = now() + 3_600_000;
+    broker.publish("readings/t1", json!({ "time": ahead + 2, "value": 2 }));
+    broker.publish("readings/t1", json!({ "time": ahead + 1, "value": 1 }));
+    for part in 0..90 {
+        let readings = (0..3000).map(|n| json!({ "time": ahead + part * 3000 + n, "value": 1 }));
+        broker.publish("readings/door1", json!(Vec::from_iter(readings)));
+    }
+    until("they are spooled", || network.metrics("d1").contains("mqtt_messages_total 92"));
+    broker.publish("readings/t1", json!({ "time": ahead, "value": 0 }));
+    until("so is the last", || network.metrics("d1").contains("mqtt_messages_total 93"));
+    network.restart_with_clock("d1", 3_900_000);
+    await_subscription(&network);
+    let second_part = network.node("d1").data.join("spool.1");
+    until("the spool is empty", || !second_part.exists());
+    assert!(network.metrics("d1").contains("readings_accepted_total 270003"), "some are rejected");
+}
+
+/// Queues messages for a depot that is off. Each has a time if it is given one, and its number as its value.
+fn queue_for_the_fridge(network: &mut Network, broker: &mut Mosquitto, times: &[Option<i64>]) {
+    network.kill("d1");
+    for (value, time) in times.iter().enumerate() {
+        let message = match time {
+            Some(time) => json!({"temperature": value, "last_seen": time}),
+            None => json!({ "temperature": value }),
+        };
+        broker.publish("zigbee2mqtt/fridge", message);
+    }
+    network.restart("d1");
+    await_subscription(network);
+}
+
+/// The longer queue is far more than the broker sends ahead of acknowledgements.
+#[test]
+fn a_message_without_a_time_does_not_cost_those_that_were_queued_behind_it() {
+    for count in [3, 300] {
+        let mut network = Network::start_with(write_mapped_fleet, &["--no-sensors"]);
+        let mut broker = Mosquitto::start(&mut network, false);
+        let times = Vec::from_iter((0..count).map(|n| (n % 100 > 0).then_some(T + n)));
+        queue_for_the_fridge(&mut network, &mut broker, &times);
+        let letters = || network.api("d1").get("/api/v1/mqtt/unusable").unwrap();
+        until("all are dealt with", || logged(&network).len() == times.len() || letters() != json!([]));
+        assert_eq!(letters(), json!([]));
+    }
+}
+
+/// They are more than a minute has milliseconds. A message has several, since the time that it takes to sync one must not slow them.
+#[test]
+fn a_long_queue_without_times_is_not_dated_so_far_ahead_that_it_is_rejected() {
+    const COUNT: usize = 90_000;
+    let mut network = Network::start_with(write_mapped_fleet, &["--no-sensors"]);
+    let mut broker = Mosquitto::start(&mut network, false);
+    network.kill("d1");
+    (0..COUNT / 100).for_each(|_| broker.publish("zigbee2mqtt/fridge", json!(vec![json!({"temperature": 4}); 100])));
+    network.restart("d1");
+    await_subscription(&network);
+    let letters = || network.api("d1").get("/api/v1/mqtt/unusable").unwrap();
+    for count in (0..=COUNT).step_by(10_000) {
+        until("more are logged", || logged(&network).len() >= count || letters() != json!([]));
+    }
+    assert!(letters() == json!([]), "some are rejected");
+}
+
+#[test]
+fn nor_does_one_at_qos_0_that_the_broker_sends_ahead_of_its_queue() {
+    let mut network = Network::start();
+    let mut broker = Mosquitto::start(&mut network, false);
+    let payload = |n: i64| json!({"time": T + n, "value": n}).to_string();
+    let mut bytes = BytesMut::new();
+    for (pkid, n) in (1..).zip(0..500) {
+        let qos = if n % 50 == 49 { QoS::AtMostOnce } else { QoS::AtLeastOnce };
+        let message = Publish { pkid, ..Publish::new("readings/t1", qos, payload(n)) };
+        Packet::Publish(message).write(&mut bytes, usize::MAX).unwrap();
+    }
+    broker.stream.write_all(&bytes).unwrap();
+    let letters = || network.api("d1").get("/api/v1/mqtt/unusable").unwrap();
+    until("all are dealt with", || logged(&network).len() == 500 || letters() != json!([]));
+    assert!(logged_values(&network).into_iter().eq(0..500), "{}", letters());
+}
+
+#[test]
+fn what_is_held_back_for_a_brokers_queue_stays_so_through_a_restart() {
+    let mut network = Network::start_with(write_mapped_fleet, &["--no-sensors"]);
+    let listener = stand_in_for_broker(&mut network);
+    for window in [0..20, 20..40] {
+        let (mut stream, mut bytes) = (accept_session(&listener, &mut Vec::new()), BytesMut::new());
+        for n in window.clone() {
+            let payload =
+                if n == 0 { json!({"temperature": n}) } else { json!({"temperature": n, "last_seen": T + n}) };
+            let message = Publish::new("zigbee2mqtt/fridge", QoS::AtLeastOnce, payload.to_string());
+            Packet::Publish(Publish { pkid: n as u16 + 1, ..message }).write(&mut bytes, usize::MAX).unwrap();
+        }
+        stream.write_all(&bytes).unwrap();
+        window.clone().for_each(|_| await_acknowledgement(&mut stream));
+        if window.start == 0 {
+            network.restart("d1");
+        }
+    }
+    let letters = || network.api("d1").get("/api/v1/mqtt/unusable").unwrap();
+    until("all are dealt with", || logged(&network).len() == 40 || letters() != json!([]));
+    assert_eq!(letters(), json!([]));
+}
+
+/// Nothing shows that the second is on its way when the first is logged.
+#[test]
+#[should_panic(expected = "the second is rejected")]
+fn known_issue_a_reading_that_comes_late_is_rejected_once_one_without_a_time_has_been_logged() {
+    let mut network = Network::start_with(write_mapped_fleet, &["--no-sensors"]);
+    let mut broker = Mosquitto::start(&mut network, false);
+    broker.publish("zigbee2mqtt/fridge", json!({"temperature": 1}));
+    until("it is logged", || !logged(&network).is_empty());
+    broker.publish("zigbee2mqtt/fridge", json!({"temperature": 2, "last_seen": T}));
+    until("both are dealt with", || network.metrics("d1").contains("mqtt_messages_total 2"));
+    assert_eq!(logged(&network).len(), 2, "the second is rejected");
+}
+
 /// The depot is away until the fleet has been applied again, and its own fleet's number is the higher.
 #[test]
-#[should_panic(expected = "an old mapping has read it")]
-fn known_issue_a_mapping_from_before_a_restore_can_overrule_one_that_was_applied_since() {
+fn a_mapping_from_before_a_restore_gives_way_to_one_that_was_applied_since() {
     let mut network = Network::start_with(write_mapped_fleet, &["--no-sensors"]);
     let mut broker = Mosquitto::start(&mut network, false);
     let map = |network: &Network, path: &str| {
@@ -541,10 +710,31 @@ fn known_issue_a_mapping_from_before_a_restore_can_overrule_one_that_was_applied
     assert!(last.ends_with(",2"), "an old mapping has read it");
 }
 
-/// The restore gives the sensor back to `d2`, which hears the same broker.
 #[test]
-#[should_panic(expected = "it counts at both depots")]
-fn known_issue_a_reading_on_a_shared_broker_counts_twice_if_a_restore_undoes_its_sensors_move() {
+fn applying_the_backups_own_fleet_ends_a_mapping_from_before_the_restore() {
+    let mut network = Network::start_with(write_mapped_fleet, &["--no-sensors"]);
+    let mut broker = Mosquitto::start(&mut network, false);
+    let map = |network: &Network, path: &str| {
+        let values = format!("values = [{{ path = '{path}', sensor = 'fridge/temperature' }}]");
+        fs::write(network.path("fleet/mappings.toml"), format!("[m]\ntopic = 'site/fridge'\n{values}")).unwrap();
+        apply(network);
+    };
+    map(&network, "right");
+    succeeded(network.cli("r1", &["backup", "saved"]));
+    map(&network, "wrong");
+    restore(&mut network);
+    map(&network, "right");
+    let first = eventually("it is logged", || {
+        broker.publish("site/fridge", json!({"wrong": 1, "right": 2}));
+        logged(&network).into_iter().next()
+    });
+    assert!(first.ends_with(",2"), "an old mapping has read it");
+    assert!(succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"])).starts_with("nothing to change"));
+}
+
+/// A restore gives a sensor back to `d2`, which hears the same broker as `d1`. It reads once before each of these placings, and once
+/// after the last. Returns how many readings each depot has logged.
+fn undo_a_move_on_a_shared_broker(placings: &[&str]) -> [usize; 2] {
     let mut network = Network::start_with(write_mapped_fleet, &["--no-sensors"]);
     let mut broker = Mosquitto::start(&mut network, false);
     let option = network.node("d1").command.last().unwrap().clone();
@@ -552,23 +742,39 @@ fn known_issue_a_reading_on_a_shared_broker_counts_twice_if_a_restore_undoes_its
     network.restart("d2");
     let place = |network: &Network, depot: &str| {
         write_mapped_fleet(&network.path("fleet"));
-        fs::write(network.path("fleet/mappings.toml"), "[all]\npreset = \"zigbee2mqtt\"").unwrap();
-        let (sensors, line) = (network.path("fleet/sensors.csv"), format!("new/temperature,{depot},temperature\n"));
+        let (sensors, line) = (network.path("fleet/sensors.csv"), format!("new,{depot},temperature\n"));
         fs::write(&sensors, fs::read_to_string(&sensors).unwrap() + &line).unwrap();
         apply(network);
     };
     place(&network, "d2");
     succeeded(network.cli("r1", &["backup", "saved"]));
     place(&network, "d1");
+    until("d2 has subscribed", || network.metrics("d2").contains("tiertrack_depot_mqtt_connected 1"));
     restore(&mut network);
-    until("d2 has logged it", || {
-        broker.publish("zigbee2mqtt/new", json!({"temperature": 1, "last_seen": T}));
-        network.metrics("d2").contains("readings_accepted_total 1")
-    });
-    place(&network, "d1");
-    broker.publish("zigbee2mqtt/new", json!({"temperature": 2, "last_seen": T + 1}));
-    until("the second is logged", || logged(&network).iter().any(|line| line.ends_with(",2")));
-    assert_eq!(logged(&network).len(), 1, "it counts at both depots");
+    let time = now();
+    network.await_source("d2", "has reported", |source| source["covered_to"].as_i64() > Some(time));
+    for (count, depot) in (1..).zip(placings.iter().map(Some).chain([None])) {
+        broker.publish("readings/new", json!({"time": T + count, "value": count}));
+        let has_it = |depot| network.metrics(depot).contains(&format!("mqtt_messages_total {count}"));
+        until("both have dealt with it", || has_it("d1") && has_it("d2"));
+        depot.into_iter().for_each(|depot| place(&network, depot));
+    }
+    let time = now();
+    let count_at = |depot| {
+        let source = network.await_source(depot, "has reported", |it| it["covered_to"].as_i64() > Some(time + 2000));
+        source["readings"].as_u64().unwrap() as usize
+    };
+    ["d1", "d2"].map(count_at)
+}
+
+#[test]
+fn a_reading_on_a_shared_broker_counts_once_if_a_restore_undoes_its_sensors_move() {
+    assert_eq!(undo_a_move_on_a_shared_broker(&["d1"]), [2, 0]);
+}
+
+#[test]
+fn so_it_does_if_the_sensor_is_left_where_the_backup_had_it_and_is_moved_later() {
+    assert_eq!(undo_a_move_on_a_shared_broker(&["d2", "d1"]), [1, 2]);
 }
 
 #[test]
@@ -630,7 +836,9 @@ fn one_sensors_messages_without_times_keep_their_order_whatever_their_qos() {
     }
     stream.write_all(&bytes).unwrap();
     until("all have come", || network.metrics("d1").contains("mqtt_messages_total 200"));
-    assert_eq!(logged(&network).len(), 200);
+    let letters = || network.api("d1").get("/api/v1/mqtt/unusable").unwrap();
+    until("none is held back", || logged(&network).len() >= 200 || letters() != json!([]));
+    assert!(logged_values(&network).into_iter().eq(1..=200), "{}", letters());
 }
 
 /// Has `d1` use a listener of the test's own as its broker.
@@ -782,6 +990,47 @@ fn filters_that_overlap_are_joined_unless_the_broker_refuses_and_what_they_bring
     }
     assert!(matches!(&logged(&network)[..], [only] if only.ends_with(",3")), "{:?}", logged(&network));
     assert_eq!(network.api("d1").get("/api/v1/mqtt/unusable").unwrap(), json!([]));
+}
+
+/// A network whose broker sends a copy for each filter, and has two for `dock/door`.
+fn with_filters_that_overlap() -> (Network, Mosquitto) {
+    let write = |folder: &std::path::Path| {
+        write_mapped_fleet(folder);
+        let values = "values = [{ path = '', sensor = 'fridge/temperature' }]";
+        let mappings = format!("a = {{ topic = 'dock/#', {values} }}\nb = {{ topic = '+/door', {values} }}");
+        fs::write(folder.join("mappings.toml"), mappings).unwrap();
+    };
+    let mut network = Network::start_with(write, &["--no-sensors"]);
+    let broker = Mosquitto::start_with(&mut network, false, "allow_duplicate_messages true\n");
+    (network, broker)
+}
+
+/// Publishes a value on the topic that two filters share, and says how often it is logged.
+fn times_logged(network: &Network, broker: &mut Mosquitto, value: i64) -> usize {
+    broker.publish("dock/door", value);
+    broker.publish("dock/next", -value);
+    until("both are logged", || logged_values(network).contains(&-value));
+    logged_values(network).into_iter().filter(|&it| it == value).count()
+}
+
+#[test]
+fn filters_that_only_one_for_all_topics_can_join_are_joined_once_the_broker_has_sent_copies() {
+    let (mut network, mut broker) = with_filters_that_overlap();
+    let mut values = 1..;
+    until("a message counts once", || times_logged(&network, &mut broker, values.next().unwrap()) == 1);
+    network.restart("d1");
+    await_subscription(&network);
+    broker.publish("other/fridge/state", json!([reading("fridge/temperature", now() + 1000, 0)]));
+    assert_eq!(times_logged(&network, &mut broker, values.next().unwrap()), 1);
+    assert!(!logged_values(&network).contains(&0), "another topic is read");
+    assert_eq!(network.api("d1").get("/api/v1/mqtt/unusable").unwrap(), json!([]));
+}
+
+#[test]
+#[should_panic(expected = "it counts for each filter")]
+fn known_issue_the_first_message_that_comes_for_each_of_two_filters_counts_twice() {
+    let (network, mut broker) = with_filters_that_overlap();
+    assert_eq!(times_logged(&network, &mut broker, 1), 1, "it counts for each filter");
 }
 
 #[test]

@@ -3,6 +3,9 @@
 //! A publisher cannot be refused, and a broker keeps nothing for a topic that nobody subscribes to. So until the fleet is applied
 //! again those mappings stay, and those sensors' readings wait in the spool.
 //!
+//! A sensor that the restore has given back may be waiting like that at the depot that it had moved to, and both may hear one
+//! broker. So its readings wait here too. The next fleet has it at one depot at most, and the other then gives them up.
+//!
 //! It also remembers what earlier filters were for, since the broker may still have messages that they brought.
 
 use std::collections::BTreeSet;
@@ -21,6 +24,23 @@ use crate::files::{self, Readers};
 /// What has not been applied again by then is taken to be meant to go.
 const LONGEST_WAIT: Millis = 30 * 86_400_000;
 
+/// Where a fleet stands among those of all the roots that the depot has had.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Age {
+    applied_at: Option<Time>,
+    version: Version,
+}
+
+impl Age {
+    fn of(vocabulary: &Vocabulary) -> Age {
+        Age { applied_at: vocabulary.applied.map(|it| it.time), version: vocabulary.fleet }
+    }
+
+    fn is_before(self, other: Age) -> bool {
+        self.applied_at.zip(other.applied_at).map_or(self.version < other.version, |(own, other)| own < other)
+    }
+}
+
 /// The last fleet is in it too, since the note of the log may have gone on to a restored one just before a crash.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Record {
@@ -28,11 +48,18 @@ struct Record {
     fleet: Version,
     working: BTreeSet<String>,
     mappings: Vec<String>,
+    /// Of the fleet that was applied last, as far as the depot knows. A restore leaves it alone.
+    latest: Age,
+    /// The sensors that a restore has taken from the depot.
     waiting: BTreeSet<String>,
+    /// Those that it has given back, though the latest fleet does not have them here.
+    returned: BTreeSet<String>,
+    /// Every sensor that has worked here.
+    known: BTreeSet<String>,
     former_mappings: Vec<String>,
     /// Those are of a later fleet than the restored one, so they know better what gateways send, and come first.
     are_former_newer: bool,
-    /// The log time at which it gives up on those two.
+    /// The log time at which it gives up on all that it has kept.
     until: Time,
     /// Every filter that has been the depot's own, and every one that it has asked for.
     own_filters: BTreeSet<String>,
@@ -42,43 +69,56 @@ struct Record {
 impl Record {
     /// With no `old` record, it goes by the sensors that the log shows to have been forgotten.
     fn after(old: Option<&Record>, new: &Vocabulary, now: Time) -> Record {
-        let (mut waiting, mut former_mappings, mut until) = (BTreeSet::new(), Vec::new(), now + LONGEST_WAIT);
+        let mut record = Record {
+            restore_id: new.restore_id,
+            fleet: new.fleet,
+            working: new.working.clone(),
+            mappings: new.mapping_texts.clone(),
+            known: old.map_or_else(|| new.working.clone(), |old| &old.known | &new.working),
+            latest: Age::of(new),
+            until: now + LONGEST_WAIT,
+            ..Record::default()
+        };
+        let (mut is_applied, mut is_older) = (new.is_given() && new.fleet > 0, false);
         match old {
-            None => waiting.clone_from(&new.forgotten),
+            None => record.waiting.clone_from(&new.forgotten),
             Some(old) if old.restore_id != new.restore_id => {
-                waiting = &old.waiting | &old.working;
-                former_mappings = [&old.former_mappings[..], &old.mappings].concat();
+                let own = &old.waiting | &(&old.working - &old.returned);
+                let mut returned = &new.working - &own;
+                if new.is_given() && new.fleet == 0 {
+                    // Roots that are founded anew may be given any folder. It is an old one if it undoes a change of sensors.
+                    returned = &returned & &old.known;
+                    is_older = !(returned.is_empty() && own.is_subset(&new.working));
+                } else {
+                    is_older = !is_applied && record.latest.is_before(old.latest);
+                }
+                // A fleet that is known to be no older than any that it had is as good as one that has just been applied.
+                is_applied |= !is_older && new.applied.is_some() && (new.is_given() || old.latest.applied_at.is_some());
+                record.returned = if is_older { returned } else { BTreeSet::new() };
+                (record.waiting, record.former_mappings) = (own, old.all_mappings());
             }
-            Some(old) if now > old.until => until = old.until,
+            Some(old) if now > old.until => record.until = old.until,
             Some(old) => {
-                (waiting, until) = (&old.waiting - &new.working, old.until);
-                let is_applied = new.mapping_texts != old.mappings || new.fleet != old.fleet && waiting.is_empty();
-                former_mappings = if is_applied { Vec::new() } else { old.former_mappings.clone() };
+                is_applied |= new.fleet != old.fleet;
+                is_older = !is_applied && old.are_former_newer;
+                (record.waiting, record.until) = (old.waiting.clone(), old.until);
+                record.returned = if is_applied { BTreeSet::new() } else { old.returned.clone() };
+                record.former_mappings =
+                    if new.mapping_texts == old.mappings { old.former_mappings.clone() } else { Vec::new() };
             }
         }
-        waiting.retain(|name| !new.working.contains(name));
-        let mut seen = BTreeSet::new();
-        former_mappings.retain(|text| seen.insert(text.clone()));
-        if former_mappings.iter().all(|text| new.mapping_texts.contains(text)) {
-            former_mappings.clear();
+        record.waiting.retain(|name| !(new.working.contains(name) || is_applied && new.moved.contains(name)));
+        let (former, mut seen) = (&mut record.former_mappings, BTreeSet::new());
+        former.retain(|text| seen.insert(text.clone()));
+        if is_applied && record.waiting.is_empty() || former.iter().all(|text| new.mapping_texts.contains(text)) {
+            former.clear();
         }
-        let are_former_newer =
-            !former_mappings.is_empty() && old.is_some_and(|old| old.are_former_newer || new.fleet < old.fleet);
-        let (working, mappings) = (new.working.clone(), new.mapping_texts.clone());
-        let (own_filters, filters) = old.map(|old| (old.own_filters.clone(), old.filters.clone())).unwrap_or_default();
-        let Vocabulary { restore_id, fleet, .. } = *new;
-        Record {
-            restore_id,
-            fleet,
-            working,
-            mappings,
-            waiting,
-            former_mappings,
-            are_former_newer,
-            until,
-            own_filters,
-            filters,
+        record.are_former_newer = is_older;
+        if let Some(old) = old {
+            record.latest = if is_older { old.latest } else { record.latest };
+            (record.own_filters, record.filters) = (old.own_filters.clone(), old.filters.clone());
         }
+        record
     }
 
     fn all_mappings(&self) -> Vec<String> {
@@ -89,7 +129,7 @@ impl Record {
     }
 
     fn has_expired(&self, now: Time) -> bool {
-        now > self.until && !(self.waiting.is_empty() && self.former_mappings.is_empty())
+        now > self.until && !(self.waiting.is_empty() && self.returned.is_empty() && self.former_mappings.is_empty())
     }
 }
 
@@ -118,12 +158,17 @@ impl Forgotten {
         self.record.as_ref().is_some_and(|record| !brings_it(&record.own_filters) && brings_it(&record.filters))
     }
 
+    /// Remembers a filter that no mapping calls for by itself. [`Forgotten::vocabulary`] saves it.
+    pub fn note_filter(&mut self, filter: &str) {
+        self.is_saved &= !self.record.as_mut().is_some_and(|record| record.filters.insert(filter.to_owned()));
+    }
+
     /// Catches up with the depot's config, and returns what to read messages with.
     pub async fn vocabulary(&mut self, task: &Handle) -> Arc<Vocabulary> {
         let (own, now, was_saved) = (task.vocabulary(), task.log_time(), self.is_saved);
         if !Arc::ptr_eq(&own, &self.vocabularies.0) || self.record.as_ref().is_some_and(|it| it.has_expired(now)) {
             let mut record = Record::after(self.record.as_ref(), &own, now);
-            let wider = own.for_mqtt(&record.waiting, &record.all_mappings());
+            let wider = own.for_mqtt(&(&record.waiting | &record.returned), &record.all_mappings());
             record.own_filters.extend(self.own_filters.clone());
             record.filters.extend(joined(self.own_filters.iter().cloned().chain(wider.mappings.filters())));
             self.is_saved &= self.record.as_ref() == Some(&record);
@@ -144,6 +189,8 @@ impl Forgotten {
 
 #[cfg(test)]
 mod tests {
+    use tiertrack_query::Applied;
+
     use super::*;
 
     fn next(old: &Record, (restore_id, fleet): (u64, Version), sensors: &str, mappings: &str, now: Time) -> Record {
@@ -167,6 +214,61 @@ mod tests {
         assert_eq!(kept(&next(&restored, (3, 1), "a b", "m other", 0)), "c");
         assert_eq!(kept(&next(&restored, (3, 1), "a b c", "m", 0)), "");
         assert_eq!(kept(&next(&restored, (3, 0), "a", "m", LONGEST_WAIT + 1)), "");
+    }
+
+    /// A fleet with this version, that was applied at this time by the roots with the id `by`.
+    fn applied(
+        (restore_id, fleet): (u64, Version),
+        (by, time): (u64, Time),
+        sensors: &str,
+        mapping: &str,
+    ) -> Vocabulary {
+        let (working, applied) =
+            (sensors.split_whitespace().map(String::from).collect(), Some(Applied { restore_id: by, time }));
+        Vocabulary { restore_id, fleet, applied, working, mapping_texts: vec![mapping.into()], ..Default::default() }
+    }
+
+    fn after_all(fleets: &[&Vocabulary]) -> Record {
+        fleets.iter().fold(None, |old, new| Some(Record::after(old.as_ref(), new, 0))).unwrap()
+    }
+
+    #[test]
+    fn which_fleet_is_later_goes_by_when_it_was_applied_and_not_by_its_version() {
+        let (own, backup) = (applied((1, 5), (1, 50), "a b", "own"), applied((2, 2), (1, 20), "a", "backup"));
+        assert_eq!(after_all(&[&own, &backup, &backup]).all_mappings(), ["own", "backup"]);
+        // The clock has been put back since, and `b` still waits.
+        assert_eq!(after_all(&[&own, &applied((2, 3), (2, 21), "a", "new")]).all_mappings(), ["new", "own"]);
+        assert_eq!(after_all(&[&own, &backup, &applied((2, 3), (2, 60), "a", "backup")]).all_mappings()[0], "backup");
+        // It was applied, backed up and restored while the depot was away.
+        let again = applied((3, 3), (2, 60), "a b", "new");
+        assert_eq!(after_all(&[&own, &again]).all_mappings(), ["new"]);
+        assert_eq!(after_all(&[&own, &backup, &again]).all_mappings(), ["new"]);
+        // A backup from before the first restore has the higher version.
+        assert_eq!(after_all(&[&own, &again, &applied((4, 5), (1, 50), "a b", "own")]).all_mappings(), ["new", "own"]);
+    }
+
+    #[test]
+    fn a_sensor_that_a_restore_gives_back_waits_until_a_fleet_is_applied_or_a_month_has_passed() {
+        let (own, backup) = (applied((1, 5), (1, 50), "a", "m"), applied((2, 2), (1, 20), "a gone", "m"));
+        let twice = after_all(&[&own, &backup, &backup, &applied((3, 2), (1, 20), "a gone", "m")]);
+        assert_eq!(Vec::from_iter(&twice.returned), ["gone"]);
+        let last = applied((3, 2), (1, 20), "a gone", "m");
+        assert!(twice.has_expired(LONGEST_WAIT + 1));
+        assert!(Record::after(Some(&twice), &last, LONGEST_WAIT + 1).returned.is_empty());
+        for next in [applied((2, 3), (2, 60), "a gone", "m"), applied((3, 5), (1, 50), "a", "m")] {
+            let record = after_all(&[&own, &backup, &next]);
+            assert!(record.returned.is_empty() && record.waiting.is_empty(), "{record:?}");
+        }
+        assert!(after_all(&[&own, &applied((2, 6), (1, 60), "a added", "m")]).returned.is_empty());
+    }
+
+    #[test]
+    fn the_fleet_of_roots_that_are_founded_anew_is_the_latest_unless_it_undoes_a_change_of_sensors() {
+        let (first, own) = (applied((1, 0), (1, 10), "a gone", "first"), applied((1, 5), (1, 50), "a b", "own"));
+        let anew = |sensors| after_all(&[&first, &own, &applied((2, 0), (2, 60), sensors, "given")]);
+        assert_eq!((anew("a b added").all_mappings(), anew("a b added").returned.len()), (vec!["given".into()], 0));
+        assert_eq!(anew("a").all_mappings(), ["own", "given"]);
+        assert_eq!(Vec::from_iter(anew("a b gone added").returned), ["gone"]);
     }
 
     #[test]

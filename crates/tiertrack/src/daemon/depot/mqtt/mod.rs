@@ -8,12 +8,13 @@
 //!
 //! A publisher cannot be told that its reading was rejected. So one that seems to come from the future waits in
 //! the spool until the root has confirmed that the depot's own clock is not slow. So does one of a sensor that restored roots have
-//! [forgotten](forgotten), until the fleet is applied again.
+//! [forgotten](forgotten), until the fleet is applied again, and one that may have overtaken others in the broker's [queue](queue).
 
 mod broker;
 mod dead_letters;
 mod forgotten;
 mod framing;
+mod queue;
 mod redeliveries;
 mod spool;
 mod store;
@@ -36,6 +37,7 @@ pub use self::broker::{Args, Broker};
 pub use self::dead_letters::{DeadLetters, Unusable};
 use self::forgotten::Forgotten;
 use self::framing::{Frame, MAX_PACKET};
+use self::queue::Queue;
 use self::redeliveries::Redeliveries;
 use self::spool::Spool;
 use self::store::Store;
@@ -45,6 +47,8 @@ use super::task::Handle;
 
 const KEEP_ALIVE: Duration = Duration::from_secs(30);
 const RETRY: Duration = Duration::from_secs(1);
+/// Readings leave the spool as their times come, and each pass rewrites it.
+const SPOOL_REST: Duration = Duration::from_millis(400);
 /// Longer, since each attempt reads the whole spool while messages wait.
 const SPOOL_RETRY: Duration = Duration::from_secs(5);
 /// A broker that has sent no retained message for so long, while it was being acknowledged, has no more for a new filter.
@@ -70,8 +74,23 @@ pub fn subscribe(
 ) -> std::io::Result<impl Future<Output = ()> + use<>> {
     let (spools, redeliveries) = (Spool::open_all(data)?, Redeliveries::open(data));
     let (topics, unkept, forgotten) = (broker.topics.clone(), Vec::new(), Forgotten::open(broker.topics.clone(), data));
-    let store =
-        Store { task: task.clone(), topics, dead_letters, spools, redeliveries, forgotten, unkept, listed: None };
+    let mut queue = Queue::default();
+    if !spools.iter().all(Spool::is_empty) {
+        queue.presume(Instant::now(), task.date(), 0);
+    }
+    let store = Store {
+        task: task.clone(),
+        topics,
+        dead_letters,
+        spools,
+        redeliveries,
+        forgotten,
+        queue,
+        unkept,
+        twins: Vec::new(),
+        has_all_topics: false,
+        listed: None,
+    };
     let subscriptions = Subscriptions::new(broker.topics.clone(), data);
     Ok(keep_connected(broker, task, store, subscriptions))
 }
@@ -82,6 +101,7 @@ async fn keep_connected(broker: Broker, task: Handle, mut store: Store, mut subs
     loop {
         if !task.is_ready() {
             sleep(RETRY).await;
+            store.queue.prolong(Instant::now());
             continue;
         }
         let bystander = match takeovers.are_suspected() {
@@ -123,6 +143,7 @@ async fn session(
     takeovers: &mut Takeovers,
     held: &mut VecDeque<Vec<Message>>,
 ) -> anyhow::Result<Infallible> {
+    store.queue.end_if_over(Instant::now(), 0);
     store.empty_spool_if_confirmed().await?;
     let (mut connection, resumed) =
         timeout(KEEP_ALIVE, broker.connect(task.log_time())).await.context("no answer")??;
@@ -130,11 +151,16 @@ async fn session(
     subscriptions.reconnected(resumed);
     store.redeliveries.connected(resumed);
     takeovers.connected(Instant::now());
+    store.queue.connected(Instant::now());
+    // What the broker has kept comes before its answer to the subscription.
+    let queue_is_in_at = Instant::now() + queue::PROMPT;
     let (mut replies, mut spool_at, mut quiet_at) = (Vec::new(), Instant::now(), Instant::now() + RETAINED_WITHIN);
     // The acknowledgements of what is held, and its size.
     let (mut unsent, mut held_bytes) = (Vec::new(), 0);
     loop {
+        store.twins.drain(..).for_each(|topic| subscriptions.note_twins(topic));
         replies.extend(subscriptions.update(store.vocabulary().await));
+        store.set_all_topics(subscriptions.has_all_topics()).await;
         if let Some(save) = subscriptions.save()
             && let Err(error) = task.background.run(save).await
         {
@@ -165,7 +191,10 @@ async fn session(
             messages.retain(|(message, _)| !(message.retain && subscriptions.had(message)));
             held.extend((!messages.is_empty()).then_some(messages));
         }
-        if takeovers.may_take(Instant::now(), task.metrics.connected.get() == 1) {
+        if takeovers.may_take(Instant::now(), task.metrics.connected.get() == 1)
+            && (subscriptions.is_granted() || Instant::now() >= queue_is_in_at)
+        {
+            store.look_for_queue(held);
             while let Some(messages) = held.front() {
                 store.take(messages.clone()).await?;
                 held.pop_front();
@@ -179,20 +208,22 @@ async fn session(
             held_bytes = 0;
         } else {
             quiet_at = Instant::now() + RETAINED_WITHIN;
+            store.queue.prolong(Instant::now());
         }
         // If the session ended here, the broker would send again what has just been logged.
-        if Instant::now() >= spool_at
-            && let Err(error) = store.empty_spool_if_confirmed().await
-        {
-            tracing::warn!("MQTT: {error:#}; trying again");
-            spool_at = Instant::now() + SPOOL_RETRY;
+        if Instant::now() >= spool_at {
+            let answered = if held.is_empty() { store.redeliveries.pings_answered() } else { 0 };
+            store.queue.end_if_over(Instant::now(), answered);
+            let outcome = store.empty_spool_if_confirmed().await;
+            let outcome = outcome.inspect_err(|error| tracing::warn!("MQTT: {error:#}; trying again"));
+            spool_at = Instant::now() + if outcome.is_ok() { SPOOL_REST } else { SPOOL_RETRY };
         }
         let is_ping_due = Instant::now() >= ping_at;
         if is_ping_due {
             ensure!(heard, "the broker fell silent");
             (ping_at, heard) = (Instant::now() + KEEP_ALIVE / 2, false);
         }
-        if is_ping_due || store.redeliveries.wants_ping() {
+        if is_ping_due || store.redeliveries.wants_ping() || store.queue.wants_ping(store.redeliveries.pings_sent()) {
             store.redeliveries.ping_sent();
             replies.push(Packet::PingReq);
         }

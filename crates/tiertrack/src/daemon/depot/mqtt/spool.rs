@@ -1,5 +1,5 @@
 //! Readings that seem to come from the future, kept on disk until the depot can tell whose clock is wrong. Those of sensors
-//! that restored roots have forgotten wait here too.
+//! that restored roots have forgotten wait here too, as do those that may have overtaken others at the broker.
 //!
 //! If they stayed with the broker, one sensor with a fast clock would hold up all the others, and a broker drops what it has
 //! no room for. Each sensor's times must rise, so a spooled reading is handed back before any later one of its sensor is logged.
@@ -64,10 +64,17 @@ pub struct Spool {
     data: PathBuf,
     pub number: u64,
     bytes: usize,
-    /// By sensor, the times of its earliest reading here and of the last to arrive.
-    times: HashMap<String, (Time, Time)>,
+    /// By sensor.
+    times: HashMap<String, Times>,
     /// Its files were damaged or unlike when it was opened.
     pub needs_mending: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Times {
+    earliest: Time,
+    latest: Time,
+    last_to_arrive: Time,
 }
 
 /// One of a part's files.
@@ -142,16 +149,31 @@ impl Spool {
         self.bytes >= MOST_BYTES
     }
 
-    pub fn earliest_but(&self, sensors: &BTreeSet<String>) -> Option<Time> {
-        self.times.iter().filter(|(sensor, _)| !sensors.contains(*sensor)).map(|(_, times)| times.0).min()
+    /// Whether it may be handed readings of the part before it, though it is full.
+    pub fn has_reserve(&self) -> bool {
+        self.bytes < 2 * MOST_BYTES
     }
 
-    pub fn last_of(&self, sensor: &str) -> Option<Time> {
-        self.times.get(sensor).map(|times| times.1)
+    pub fn earliest_but(&self, sensors: &BTreeSet<String>) -> Option<Time> {
+        self.times.iter().filter(|(sensor, _)| !sensors.contains(*sensor)).map(|(_, times)| times.earliest).min()
+    }
+
+    pub fn latest(&self) -> Option<Time> {
+        self.times.values().map(|times| times.latest).max()
+    }
+
+    pub fn latest_of(&self, sensor: &str) -> Option<Time> {
+        self.times.get(sensor).map(|times| times.latest)
+    }
+
+    /// The sensor's latest time, or else its last to arrive, if that is before `limit`.
+    pub fn last_before(&self, sensor: &str, limit: Time) -> Option<Time> {
+        let times = self.times.get(sensor)?;
+        [times.latest, times.last_to_arrive].into_iter().find(|&time| time < limit)
     }
 
     pub fn has_before(&self, sensor: &str, time: Time) -> bool {
-        self.times.get(sensor).is_some_and(|&(earliest, _)| earliest < time)
+        self.times.get(sensor).is_some_and(|times| times.earliest < time)
     }
 
     pub fn read(&self) -> io::Result<(Vec<Spooled>, Option<Damage>)> {
@@ -201,8 +223,9 @@ impl Spool {
     fn note(&mut self, readings: &[Spooled]) {
         for reading in readings {
             self.bytes += reading.line().len();
-            let times = self.times.entry(reading.0.clone()).or_insert((reading.1, reading.1));
-            *times = (reading.1.min(times.0), reading.1);
+            let (old, time) = (self.times.get(&reading.0), reading.1);
+            let (earliest, latest) = old.map_or((time, time), |old| (old.earliest.min(time), old.latest.max(time)));
+            self.times.insert(reading.0.clone(), Times { earliest, latest, last_to_arrive: time });
         }
     }
 }

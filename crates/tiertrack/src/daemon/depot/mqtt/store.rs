@@ -2,18 +2,22 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use rumqttc::{Publish, QoS};
 use tiertrack_log::MAX_BATCH;
 use tiertrack_mapping::{Route, includes, joined};
-use tiertrack_protocol::depot::Incoming;
+use tiertrack_protocol::depot::{EARLY, Incoming};
 use tiertrack_protocol::timing::READING_AHEAD;
-use tiertrack_query::Time;
+use tiertrack_query::{Millis, Time};
+use tokio::time::Instant;
 
 use super::forgotten::Forgotten;
+use super::queue::Queue;
 use super::redeliveries::Redeliveries;
 use super::spool::{Damage, Spool, Spooled};
+use super::subscriptions::ALL_TOPICS;
 use super::{DeadLetters, MAX_GROUP, Message, RETRY, SPOOL_RETRY, Unusable};
 use crate::daemon::depot::parse::{self, BadBody, Batch};
 use crate::daemon::depot::task::Handle;
@@ -23,6 +27,8 @@ use crate::daemon::depot::vocabulary::Vocabulary;
 const SPOOLED_AT_ONCE: usize = 4096;
 /// The readings of forgotten sensors may fill so many parts of the spool, which is a gigabyte on disk.
 const MOST_WAITING_PARTS: usize = 32;
+/// A sensor's readings without times are dated a millisecond apart. Once that has run this far ahead, no more are taken than time allows.
+const MOST_LEAD: Millis = 10_000;
 
 pub struct Store {
     pub task: Handle,
@@ -35,6 +41,11 @@ pub struct Store {
     pub listed: Option<u64>,
     pub redeliveries: Redeliveries,
     pub forgotten: Forgotten,
+    pub queue: Queue,
+    /// The topics of messages without times that were just like the one before them.
+    pub twins: Vec<String>,
+    /// The broker may have a filter for all topics.
+    pub has_all_topics: bool,
     /// Dead letters that the disk had no room for: the latest `MAX_GROUP`.
     pub unkept: Vec<Unusable>,
 }
@@ -42,6 +53,23 @@ pub struct Store {
 impl Store {
     pub async fn vocabulary(&mut self) -> Arc<Vocabulary> {
         self.forgotten.vocabulary(&self.task).await
+    }
+
+    /// Call before the broker is asked for anything, so that what such a filter brings is never taken for the depot's own JSON.
+    pub async fn set_all_topics(&mut self, has_all_topics: bool) {
+        self.has_all_topics = has_all_topics;
+        if has_all_topics {
+            self.forgotten.note_filter(ALL_TOPICS);
+            self.vocabulary().await;
+        }
+    }
+
+    /// Call with all that has been received, before any of it is taken.
+    pub fn look_for_queue(&mut self, groups: &VecDeque<Vec<Message>>) {
+        let count = groups.iter().flatten().filter(|(message, _)| message.qos != QoS::AtMostOnce).count();
+        if self.queue.are_many(Instant::now(), count) || count > 0 && groups.len() > 1 {
+            self.queue.presume(Instant::now(), self.task.date(), self.redeliveries.pings_sent());
+        }
     }
 
     /// Logs the messages as one batch, and keeps as dead letters those that were neither logged nor spooled in full.
@@ -78,14 +106,20 @@ impl Store {
         for (why, excerpt) in malformed {
             task.note_malformed(why, excerpt).await;
         }
-        let mut early = Vec::new();
+        let mut undated = Vec::from_iter((0..sources.len()).filter(|&it| batch.is_undated(it)).map(|it| sources[it]));
+        undated.dedup();
+        let pairs = undated.windows(2).map(|pair| (&messages[pair[0]].0, &messages[pair[1]].0));
+        let twins = pairs.filter(|(one, next)| (&one.topic, &one.payload) == (&next.topic, &next.payload));
+        self.twins.extend(twins.map(|(one, _)| String::from_utf8_lossy(&one.topic).into_owned()));
+        let (mut early, held) = (Vec::new(), self.sensors_to_hold(&batch, &sources, &messages, &vocabulary));
+        let is_spooled = |name: &str| held.contains(name) || vocabulary.waiting.contains(name);
         if !self.spools.iter().all(Spool::is_empty)
             || batch.iter().flatten().any(|reading| reading.time > task.log_time().min(task.date()))
         {
             let limit = self.task.can_judge_to().await;
             let indexes = self.early_readings(&batch, limit, &vocabulary)?;
             early = take_out(&mut batch, &mut sources, &indexes);
-            self.log_spooled_before(&batch, limit, &vocabulary).await?;
+            self.log_spooled_before(&batch, limit, is_spooled).await?;
         }
         for (message, trouble) in messages.iter_mut().filter(|_| self.redeliveries.reuses_ids) {
             if self.redeliveries.times_of(message).is_some() {
@@ -93,16 +127,16 @@ impl Store {
                 task.note_malformed(trouble.insert(why.to_owned()).clone(), parse::excerpt(&message.topic)).await;
             }
         }
-        let mut batch = self.date_for_good(batch, &sources, &messages, &vocabulary).await?;
+        let mut batch = self.date_for_good(batch, &sources, &messages, is_spooled).await?;
         self.redeliveries.taken(&messages);
-        let waiting = self.waiting_readings(&mut batch, &vocabulary).await;
+        let waiting = self.waiting_readings(&batch, &vocabulary, &held).await;
         early.extend(take_out(&mut batch, &mut sources, &waiting));
         if !sources.is_empty() || !batch.extras.is_empty() {
             let mut rejected = self.log(&batch).await?;
             // The depot may have heard of a restore since these were read.
             let newer = self.vocabulary().await;
             if !Arc::ptr_eq(&newer, &vocabulary) {
-                let mut waiting = self.waiting_readings(&mut batch, &newer).await;
+                let mut waiting = self.waiting_readings(&batch, &newer, &HashSet::new()).await;
                 waiting.retain(|index| rejected.binary_search_by_key(index, |it| it.0).is_ok());
                 rejected.retain(|(index, _)| waiting.binary_search(index).is_err());
                 early.extend(take_out(&mut batch, &mut Vec::new(), &waiting));
@@ -122,6 +156,44 @@ impl Store {
         Ok(())
     }
 
+    /// The sensors whose readings go through the spool, which puts them in order, since some may have overtaken others.
+    fn sensors_to_hold(
+        &mut self,
+        batch: &Batch,
+        sources: &[usize],
+        messages: &[Message],
+        vocabulary: &Vocabulary,
+    ) -> HashSet<String> {
+        // By sensor, the time of its first reading in the batch, and of the latest that may have overtaken others.
+        let (mut held, mut seen, date) = (HashSet::new(), HashMap::<&str, (Time, Time)>::new(), self.task.date());
+        let readings = batch.iter().enumerate().filter_map(|(index, item)| Some((index, item.ok()?)));
+        for (index, Incoming { sensor, time, .. }) in readings.filter(|it| vocabulary.working.contains(it.1.sensor)) {
+            let may_overtake = batch.is_undated(index) || messages[sources[index]].0.qos == QoS::AtMostOnce;
+            let time = if batch.is_undated(index) { date } else { time };
+            let (first, overtaker) = seen.entry(sensor).or_insert((time, Time::MIN));
+            let spooled = self.spools.iter().filter_map(|spool| spool.latest_of(sensor)).max();
+            // What is spooled would be logged before this one, and so after none of the batch.
+            let is_astride = *first < time
+                && spooled > Some(*first)
+                && self.spools.iter().any(|spool| spool.has_before(sensor, time));
+            let is_overtaken = !may_overtake && time <= *overtaker;
+            if is_overtaken || is_astride || self.queue.is_presumed() && (may_overtake || spooled.is_some()) {
+                held.insert(sensor);
+            }
+            if may_overtake {
+                *overtaker = time.max(*overtaker);
+            } else if spooled.is_some() {
+                self.queue.note_queued(Instant::now(), time);
+            }
+        }
+        held.into_iter().filter(|_| self.has_room_to_wait()).map(str::to_owned).collect()
+    }
+
+    fn has_room_to_wait(&self) -> bool {
+        let is_last = |spool: &Spool| self.spools.len() >= MOST_WAITING_PARTS || spool.next().is_none();
+        !self.spools.last().is_some_and(|spool| spool.is_full() && is_last(spool))
+    }
+
     /// Whether a mapping ignores its topic, or it has come only because a filter is wider than what it stands for.
     fn passes_over(&self, message: &Publish, vocabulary: &Vocabulary) -> bool {
         let topic = String::from_utf8_lossy(&message.topic);
@@ -131,7 +203,7 @@ impl Store {
             Route::Ignored => true,
             Route::Unmapped => {
                 let all = || joined(self.topics.iter().cloned().chain(vocabulary.mappings.filters()));
-                !brings_it(&self.topics) && brings_it(&all())
+                !brings_it(&self.topics) && (self.has_all_topics || brings_it(&all()))
             }
         }
     }
@@ -139,6 +211,7 @@ impl Store {
     /// Takes what a broker sends to nobody again: the messages at QoS 0. Those that came before them for the same sensors
     /// go in first, though they have not been acknowledged, since they would be too old when they came again.
     pub async fn take_unrepeated(&mut self, mut groups: VecDeque<Vec<Message>>) -> anyhow::Result<()> {
+        self.look_for_queue(&groups);
         let (vocabulary, mut overtaken) = (self.vocabulary().await, HashSet::new());
         for messages in groups.iter_mut().rev() {
             messages.reverse();
@@ -157,37 +230,50 @@ impl Store {
         Ok(())
     }
 
-    /// Dates the readings that have no time, if the broker may send them again, and saves those times.
+    /// Dates the readings that have no time, and saves those times if the broker may send them again.
     async fn date_for_good(
         &mut self,
         mut batch: Batch,
         sources: &[usize],
         messages: &[Message],
-        vocabulary: &Vocabulary,
+        is_spooled: impl Fn(&str) -> bool,
     ) -> anyhow::Result<Batch> {
         let mut undated = BTreeMap::<usize, Vec<usize>>::new();
-        for (index, &source) in sources.iter().enumerate() {
-            if batch.is_undated(index) && messages[source].0.qos != QoS::AtMostOnce {
-                undated.entry(source).or_default().push(index);
-            }
+        for (index, &source) in sources.iter().enumerate().filter(|it| batch.is_undated(it.0)) {
+            undated.entry(source).or_default().push(index);
         }
         if undated.is_empty() {
             return Ok(batch);
         }
+        undated.retain(|&source, _| messages[source].0.qos != QoS::AtMostOnce);
         for (&source, indexes) in &undated {
             let times = self.redeliveries.times_of(&messages[source].0).unwrap_or_default();
             indexes.iter().zip(times).for_each(|(&index, &time)| batch.fix_date(index, time));
         }
-        let last_times = self.last_waiting_times(&batch, vocabulary);
+        let last_times = self.last_spooled_times(&batch, is_spooled);
         let mut batch = self.task.dated(batch, last_times).await?;
-        for (source, indexes) in undated {
+        (0..sources.len()).for_each(|index| batch.fix_date(index, batch.time_of(index)));
+        self.keep_pace(&batch).await;
+        for (&source, indexes) in &undated {
             let times = Vec::from_iter(indexes.iter().map(|&index| batch.time_of(index)));
             self.redeliveries.note(&messages[source].0, times);
         }
-        // Those at QoS 0 too, or they would be dated after some that came behind them.
-        (0..sources.len()).for_each(|index| batch.fix_date(index, batch.time_of(index)));
-        self.task.background.run(self.redeliveries.save()).await.context("cannot save the times of messages")?;
+        if !undated.is_empty() {
+            self.task.background.run(self.redeliveries.save()).await.context("cannot save the times of messages")?;
+        }
         Ok(batch)
+    }
+
+    /// Waits out the milliseconds that the batch's readings were given beyond [`MOST_LEAD`]. A long queue would otherwise be dated
+    /// further and further ahead, until it was rejected for that.
+    async fn keep_pace(&self, batch: &Batch) {
+        let (mut counts, limit) = (HashMap::<&str, u64>::new(), self.task.date() + MOST_LEAD);
+        for (_, reading) in batch.iter().enumerate().filter(|it| batch.is_undated(it.0)) {
+            reading.into_iter().filter(|it| it.time > limit).for_each(|it| *counts.entry(it.sensor).or_default() += 1);
+        }
+        if let Some(most) = counts.into_values().max() {
+            tokio::time::sleep(Duration::from_millis(most)).await;
+        }
     }
 
     /// Logs a batch, in parts if it is too wide for one. Returns the items that were rejected.
@@ -230,14 +316,39 @@ impl Store {
         self.keep_unusable(Vec::new()).await;
         self.log_spooled(|spool| spool.needs_mending, |_| false).await?;
         let waiting = &self.vocabulary().await.waiting;
-        if let Some(earliest) = self.spools.iter().filter_map(|spool| spool.earliest_but(waiting)).min() {
-            // Each pass rewrites a part, so while the doubt lasts, readings leave it a minute's worth at a time.
-            let limit = self.task.can_judge_to().await;
-            if limit == Time::MAX || earliest <= self.task.date().min(limit) {
-                let has_some = |spool: &Spool| spool.earliest_but(waiting).is_some_and(|earliest| earliest <= limit);
-                self.log_spooled(has_some, |it| it.time <= limit && !waiting.contains(it.sensor)).await?;
+        if self.spools.iter().all(Spool::is_empty) {
+            return Ok(());
+        }
+        let (limit, date) = (self.task.can_judge_to().await, self.task.date());
+        if limit == Time::MAX {
+            self.reject_spooled_after(date + READING_AHEAD).await?;
+        }
+        // One that is logged before its time shuts out any true ones that come meanwhile. But each pass rewrites a part, so while
+        // the doubt lasts, readings leave it a minute's worth at a time.
+        let limit = if limit == Time::MAX { date } else { limit };
+        let has_some = |spool: &Spool, time| spool.earliest_but(waiting).is_some_and(|earliest| earliest <= time);
+        if !self.queue.is_presumed() && self.spools.iter().any(|spool| has_some(spool, date.min(limit))) {
+            let is_due = |it: Incoming| it.time <= limit && !waiting.contains(it.sensor);
+            self.log_spooled(|spool| has_some(spool, limit), is_due).await?;
+        }
+        Ok(())
+    }
+
+    /// Makes dead letters of the readings that a confirmed clock shows to be from the future, whether or not they wait for the fleet.
+    async fn reject_spooled_after(&mut self, latest: Time) -> anyhow::Result<()> {
+        for part in 0..self.spools.len() {
+            if self.spools[part].latest() > Some(latest) {
+                let all = self.read_part(part).await?;
+                let (early, rest): (Vec<_>, Vec<_>) = all.into_iter().partition(|it| it.reading().time > latest);
+                for readings in early.chunks(SPOOLED_AT_ONCE) {
+                    self.task.note_early(batch_of(readings)?).await;
+                    let now = self.task.log_time();
+                    self.keep_unusable(readings.iter().map(|it| dead_letter(now, it, EARLY)).collect()).await;
+                }
+                self.rewrite_part(part, rest).await?;
             }
         }
+        self.spools.retain(|spool| spool.number == 0 || !spool.is_empty());
         Ok(())
     }
 
@@ -253,32 +364,27 @@ impl Store {
         Ok(indexes)
     }
 
-    /// The indexes of the readings that are to wait for the fleet, which it dates. With no room for them there are none, so
+    /// The indexes of the readings that are to wait for the fleet, or are `held`. With no room for them there are none, so
     /// that they are rejected and hold up no others. Nor does one wait that is known to be in the future: by the time that
-    /// it was judged it might pass, and make all those behind it too old.
-    async fn waiting_readings(&self, batch: &mut Batch, vocabulary: &Vocabulary) -> Vec<usize> {
+    /// it was judged it might pass.
+    async fn waiting_readings(&self, batch: &Batch, vocabulary: &Vocabulary, held: &HashSet<String>) -> Vec<usize> {
         let is_waiting = |it: &Incoming| vocabulary.waiting.contains(it.sensor);
         let names = Vec::from_iter(batch.iter().flatten().filter(is_waiting).map(|it| it.sensor.to_owned()));
-        let is_last = |spool: &Spool| self.spools.len() >= MOST_WAITING_PARTS || spool.next().is_none();
-        if names.is_empty() || self.spools.last().is_some_and(|spool| spool.is_full() && is_last(spool)) {
+        if held.is_empty() && (names.is_empty() || !self.has_room_to_wait()) {
             return Vec::new();
         }
         self.task.note_waiting(names).await;
-        let last_times = self.last_waiting_times(batch, vocabulary);
-        batch.date(self.task.date(), |name| last_times.get(name).copied());
         let is_clock_sure = self.task.can_judge_to().await == Time::MAX;
         let latest = if is_clock_sure { self.task.date() + READING_AHEAD } else { Time::MAX };
-        let mut indexes = indexes_of(batch, |it| is_waiting(&it));
-        indexes.retain(|&index| batch.is_undated(index) || batch.time_of(index) <= latest);
-        indexes
+        indexes_of(batch, |it| (is_waiting(&it) || held.contains(it.sensor)) && it.time <= latest)
     }
 
-    /// For the batch's sensors that wait, the time that a reading without one has to be dated after.
-    fn last_waiting_times(&self, batch: &Batch, vocabulary: &Vocabulary) -> HashMap<String, Time> {
-        let names = batch.iter().flatten().map(|it| it.sensor).filter(|name| vocabulary.waiting.contains(*name));
-        let last_of = |name| self.spools.iter().rev().find_map(|spool| spool.last_of(name));
-        let lasts = names.filter_map(|name| Some((name.to_owned(), last_of(name)?)));
-        lasts.filter(|&(_, time)| time < self.task.date() + READING_AHEAD).collect()
+    /// For the batch's sensors whose readings go to the spool, the time that one without a time has to be dated after.
+    fn last_spooled_times(&self, batch: &Batch, is_spooled: impl Fn(&str) -> bool) -> HashMap<String, Time> {
+        let names = batch.iter().flatten().map(|it| it.sensor).filter(|name| is_spooled(name));
+        let limit = self.task.date() + READING_AHEAD;
+        let last_of = |name| self.spools.iter().filter_map(|spool| spool.last_before(name, limit)).max();
+        names.filter_map(|name| Some((name.to_owned(), last_of(name)?))).collect()
     }
 
     /// This comes after the rest of their batch is logged, which they would otherwise overtake if that failed. So it tries until it works.
@@ -297,14 +403,19 @@ impl Store {
     }
 
     /// Logs the spooled readings that this batch would make too old.
-    async fn log_spooled_before(&mut self, batch: &Batch, limit: Time, vocabulary: &Vocabulary) -> anyhow::Result<()> {
+    async fn log_spooled_before(
+        &mut self,
+        batch: &Batch,
+        limit: Time,
+        is_spooled: impl Fn(&str) -> bool,
+    ) -> anyhow::Result<()> {
         // Those that came in a burst without times were dated a little ahead.
         let (mut newest, undated) = (HashMap::new(), limit.min(self.task.date() + READING_AHEAD).max(self.task.date()));
         for (index, reading) in batch.iter().enumerate().filter_map(|(index, item)| Some((index, item.ok()?))) {
             let time = if batch.is_undated(index) { undated } else { reading.time };
             newest.entry(reading.sensor).and_modify(|newest| *newest = time.max(*newest)).or_insert(time);
         }
-        newest.retain(|sensor, _| !vocabulary.waiting.contains(*sensor));
+        newest.retain(|sensor, _| !is_spooled(sensor));
         let has_some = |spool: &Spool| newest.iter().any(|(sensor, &time)| spool.has_before(sensor, time));
         self.log_spooled(has_some, |reading| newest.get(reading.sensor).is_some_and(|&time| reading.time < time)).await
     }
@@ -323,35 +434,48 @@ impl Store {
         Ok(())
     }
 
-    /// They leave the spool last, so after a crash they are at worst duplicates.
+    /// They go in order of time, so that none makes another too old. They leave the spool last, so after a crash they are at worst duplicates.
     async fn log_part(&mut self, part: usize, is_due: impl Fn(Incoming) -> bool) -> anyhow::Result<()> {
+        let (mut due, mut rest): (Vec<_>, Vec<_>) =
+            self.read_part(part).await?.into_iter().partition(|it| is_due(it.reading()));
+        if let Some(next) = self.spools.get(part + 1).filter(|next| next.has_reserve()).cloned() {
+            let later_parts = &self.spools[part + 1..];
+            let is_ahead = |it: Incoming| later_parts.iter().any(|spool| spool.has_before(it.sensor, it.time));
+            let ahead = Vec::from_iter(due.extract_if(.., |it| is_ahead(it.reading())));
+            if !ahead.is_empty() {
+                self.spools[part + 1] =
+                    self.task.background.run(move || next.with(&ahead)).await.context("cannot write the spool")?;
+            }
+        }
+        due.sort_by_key(|it| it.reading().time);
+        let mut again = Vec::new();
+        for readings in due.chunks(SPOOLED_AT_ONCE) {
+            let mut rejected = self.log(&batch_of(readings)?).await?;
+            // The depot may have heard of a restore meanwhile.
+            let waiting = &self.vocabulary().await.waiting;
+            let waits = |it: &mut (usize, String)| waiting.contains(readings[it.0].reading().sensor);
+            again.extend(rejected.extract_if(.., waits).map(|(index, _)| readings[index].clone()));
+            let now = self.task.log_time();
+            let unusable = rejected.iter().map(|(index, reason)| dead_letter(now, &readings[*index], reason)).collect();
+            self.keep_unusable(unusable).await;
+        }
+        rest.splice(..0, again);
+        self.rewrite_part(part, rest).await
+    }
+
+    async fn read_part(&mut self, part: usize) -> anyhow::Result<Vec<Spooled>> {
         let spool = self.spools[part].clone();
         let (all, damage) = self.task.background.run(move || spool.read()).await.context("cannot read the spool")?;
         if let Some(damage) = damage {
             self.note_spool_damage(self.spools[part].number, damage).await?;
         }
-        let (due, mut rest): (Vec<_>, Vec<_>) = all.into_iter().partition(|it| is_due(it.reading()));
-        let mut again = Vec::new();
-        for readings in due.chunks(SPOOLED_AT_ONCE) {
-            let mut batch = Batch::default();
-            readings.iter().try_for_each(|it| batch.push(Ok(it.reading())))?;
-            let mut rejected = self.log(&batch).await?;
-            // The depot may have heard of a restore meanwhile.
-            let waiting = &self.vocabulary().await.waiting;
-            let waits = |it: &mut (usize, String)| waiting.contains(readings[it.0].reading().sensor);
-            again.extend(rejected.extract_if(.., waits).map(|(index, _)| readings[index].clone()));
-            let describe = |(index, reason): (usize, String)| {
-                let Incoming { sensor, time, value } = readings[index].reading();
-                let payload = serde_json::json!({"sensor": sensor, "time": time, "value": value as f64 / 1000.0});
-                Unusable::new(self.task.log_time(), b"", payload.to_string().as_bytes(), &reason)
-            };
-            let unusable = rejected.into_iter().map(describe).collect();
-            self.keep_unusable(unusable).await;
-        }
-        rest.splice(..0, again);
+        Ok(all)
+    }
+
+    async fn rewrite_part(&mut self, part: usize, readings: Vec<Spooled>) -> anyhow::Result<()> {
         let spool = self.spools[part].clone();
         self.spools[part] =
-            self.task.background.run(move || spool.with_only(&rest)).await.context("cannot write the spool")?;
+            self.task.background.run(move || spool.with_only(&readings)).await.context("cannot write the spool")?;
         self.listed = None;
         Ok(())
     }
@@ -371,6 +495,18 @@ impl Store {
             self.task.metrics.mqtt_unusable.inc_by(count as u64);
         }
     }
+}
+
+fn batch_of(readings: &[Spooled]) -> Result<Batch, BadBody> {
+    let mut batch = Batch::default();
+    readings.iter().try_for_each(|it| batch.push(Ok(it.reading())))?;
+    Ok(batch)
+}
+
+fn dead_letter(now: Time, spooled: &Spooled, reason: &str) -> Unusable {
+    let Incoming { sensor, time, value } = spooled.reading();
+    let payload = serde_json::json!({"sensor": sensor, "time": time, "value": value as f64 / 1000.0});
+    Unusable::new(now, b"", payload.to_string().as_bytes(), reason)
 }
 
 fn indexes_of(batch: &Batch, is_wanted: impl Fn(Incoming) -> bool) -> Vec<usize> {

@@ -12,6 +12,8 @@ use tiertrack_mapping::{includes, joined, without_overlap};
 use crate::daemon::depot::vocabulary::Vocabulary;
 use crate::files::{self, Readers};
 
+pub const ALL_TOPICS: &str = "#";
+
 /// It outlives a connection and a restart, as the broker's session does.
 pub struct Subscriptions {
     own: Vec<String>,
@@ -36,6 +38,8 @@ pub struct Subscriptions {
     too_wide: Vec<String>,
     /// It has just granted those that stand for some that were dropped.
     are_replaced: bool,
+    /// A topic on which the broker seems to have sent a copy for each filter, of a message without a time.
+    copied: Option<String>,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -43,6 +47,7 @@ struct Saved {
     /// All that the broker may have.
     all: Vec<String>,
     unread: Vec<String>,
+    copied: Option<String>,
 }
 
 impl Subscriptions {
@@ -52,7 +57,7 @@ impl Subscriptions {
         let mut saved: Saved = fs::read(&path).ok().and_then(read).unwrap_or_default();
         saved.all.retain(|filter| rumqttc::valid_filter(filter) && !filter.contains(char::is_control));
         let (vocabulary, asked, last_id, had, is_new_session, too_wide, are_replaced) = Default::default();
-        let Saved { all: dropped, unread } = saved.clone();
+        let Saved { all: dropped, unread, copied } = saved.clone();
         Subscriptions {
             own,
             vocabulary,
@@ -68,15 +73,19 @@ impl Subscriptions {
             is_new_session,
             too_wide,
             are_replaced,
+            copied,
         }
     }
 
     /// The work of saving them, for another thread, if they have changed. It comes before the broker is asked.
     pub fn save(&mut self) -> Option<impl FnOnce() -> io::Result<()> + use<>> {
-        if self.asked.iter().chain(&self.dropped).eq(&self.saved.all) && self.unread == self.saved.unread {
+        if self.asked.iter().chain(&self.dropped).eq(&self.saved.all)
+            && (&self.unread, &self.copied) == (&self.saved.unread, &self.saved.copied)
+        {
             return None;
         }
-        self.saved = Saved { all: [&self.asked[..], &self.dropped[..]].concat(), unread: self.unread.clone() };
+        let all = [&self.asked[..], &self.dropped[..]].concat();
+        self.saved = Saved { all, unread: self.unread.clone(), copied: self.copied.clone() };
         let (path, json) = (self.path.clone(), serde_json::json!(self.saved).to_string());
         Some(move || files::replace(&path, json, Readers::Everyone))
     }
@@ -85,6 +94,18 @@ impl Subscriptions {
         (self.vocabulary, self.is_new_session, self.too_wide, self.are_replaced) =
             (None, !is_resumed, Vec::new(), false);
         self.interrupted = self.unread.clone();
+    }
+
+    /// Two messages without times have come on this topic, just alike and one straight after the other. If two filters match it,
+    /// they may be copies, which nothing tells from new messages. So one for all topics is to stand for both.
+    pub fn note_twins(&mut self, topic: String) {
+        if self.too_wide.is_empty() && is_shared(&self.asked, &topic) && self.copied.as_ref() != Some(&topic) {
+            (self.copied, self.vocabulary) = (Some(topic), None);
+        }
+    }
+
+    pub fn has_all_topics(&self) -> bool {
+        self.asked.iter().chain(&self.dropped).any(|filter| filter == ALL_TOPICS)
     }
 
     /// Whether the last request has been answered.
@@ -113,7 +134,10 @@ impl Subscriptions {
         }
         let wanted = self.own.iter().cloned().chain(vocabulary.mappings.filters());
         let parts = without_overlap(wanted.filter(|filter| !self.too_wide.contains(filter)));
-        let wanted = if self.too_wide.is_empty() { joined(parts.clone()) } else { parts.clone() };
+        let mut wanted = if self.too_wide.is_empty() { joined(parts.clone()) } else { parts.clone() };
+        if self.too_wide.is_empty() && self.copied.as_ref().is_some_and(|topic| is_shared(&wanted, topic)) {
+            wanted = without_overlap(wanted.into_iter().chain([ALL_TOPICS.to_owned()]));
+        }
         if self.vocabulary.replace(vocabulary).is_some() && wanted == self.asked {
             return Vec::new();
         }
@@ -168,6 +192,10 @@ impl Subscriptions {
             |filter: &str| id == self.last_id + 2 || id == self.last_id + 1 && !is_within(&self.asked, filter);
         self.dropped.retain(|filter| !is_gone(filter));
     }
+}
+
+fn is_shared(filters: &[String], topic: &str) -> bool {
+    filters.iter().filter(|filter| includes(filter, topic)).count() > 1
 }
 
 fn is_within(filters: &[String], filter: &str) -> bool {

@@ -8,6 +8,8 @@
 //!
 //! Fields that name no sensor, such as `battery`, are left out of a line that has a reading without them.
 
+use std::borrow::Cow;
+
 use influxdb_line_protocol::{FieldValue, ParsedLine, parse_lines};
 use serde::Deserialize;
 use tiertrack_protocol::depot::Incoming;
@@ -73,9 +75,11 @@ pub fn line_protocol(
         let (text, garbled);
         (text, garbled, rest) = split_at_garbled_line(rest);
         for line in influxdb_line_protocol::split_lines(text) {
-            match parse(line) {
+            match parse(&with_whole_floats(line)) {
                 // A string may hold line breaks, so a stray quote makes one line of many.
-                Some(Err(_)) => line.split('\n').try_for_each(|line| take(line.as_bytes(), parse(line)))?,
+                Some(Err(_)) => {
+                    line.split('\n').try_for_each(|line| take(line.as_bytes(), parse(&with_whole_floats(line))))?
+                }
                 parsed => take(line.as_bytes(), parsed)?,
             }
         }
@@ -95,6 +99,32 @@ fn parse(line: &str) -> Parsed<'_> {
     }
     let mut lines = parse_lines(line.trim_end_matches(['\r', ' ', '\t']));
     lines.next().map(|parsed| parsed.map_err(|_| Flaw::Line))
+}
+
+/// InfluxDB takes `.5` and `1.`, but the library wants a digit on each side of the point.
+fn with_whole_floats(line: &str) -> Cow<'_, str> {
+    let (bytes, mut mended, mut copied) = (line.as_bytes(), String::new(), 0);
+    let (mut is_in_fields, mut is_quoted, mut value_from) = (false, false, None);
+    let mut at = line.len() - line.trim_start().len();
+    while at < bytes.len() {
+        match bytes[at] {
+            b'\\' => (at, value_from) = (at + 1, None),
+            b'"' if is_quoted || value_from == Some(at) => (is_quoted, value_from) = (!is_quoted, None),
+            _ if is_quoted => {}
+            b' ' | b',' => (is_in_fields, value_from) = (is_in_fields || bytes[at] == b' ', None),
+            b'=' if is_in_fields => value_from = Some(at + 1),
+            b'.' if value_from.take().is_some() => {
+                let [before, after] = [at - 1, at + 1].map(|at| bytes.get(at).is_some_and(u8::is_ascii_digit));
+                if before != after {
+                    mended.extend([&line[copied..at], if before { ".0" } else { "0." }]);
+                    copied = at + 1;
+                }
+            }
+            _ => {}
+        }
+        at += 1;
+    }
+    if copied == 0 { line.into() } else { (mended + &line[copied..]).into() }
 }
 
 /// What comes before the first line that is not UTF-8, that line, and what follows it.
@@ -199,5 +229,13 @@ probe value=4 7000000";
         let batch = line_protocol(body, Precision::Ns, 5, &|name| name == "s2").unwrap();
         assert_eq!(items(&batch), [Ok(("s1", 5, 1000)), Ok(("s2", 5, 2000)), Ok(("typo", 5, 3000))]);
         assert_eq!(Vec::from_iter(batch.extras), ["battery", "rssi", "state"]);
+    }
+
+    #[test]
+    fn a_float_needs_a_digit_on_only_one_side_of_its_point() {
+        let body = "a value=.5 1\na.,t=.5 value=-.5,note=\"x=.5\" 2\nm,sensor=.5 v=1. 3\nm b.=1.e+2 4\na value=. 5";
+        let batch = line_protocol(body.as_bytes(), Precision::Ms, 0, &|_| false).unwrap();
+        let taken = [("a", 1, 500), ("a.", 2, -500), (".5", 3, 1000), ("b.", 4, 100_000)].map(Ok);
+        assert_eq!(super::super::tests::items(&batch), [&taken[..], &[Err(Flaw::Line)]].concat());
     }
 }
