@@ -581,6 +581,11 @@ pub enum RootToHub {
     Answered(Vec<(String, Option<u64>)>),
     /// The root does not hear this hub, and knows of no other for these members. They must look for one.
     Stranded(Vec<DepotId>),
+    /// Follows a sync: the home of these members, whose address has changed at some time. The hub may have missed that.
+    Readdressed(Vec<DepotId>, Home),
+    /// Comes before [`RootToHub::Refused`], if the hub is retired: where the depots that it last spoke for should go. Any other should
+    /// go to the first.
+    Signposts(Vec<(Home, Vec<String>)>),
 }
 
 /// What a hub needs to take a retired depot's last pieces for the archive.

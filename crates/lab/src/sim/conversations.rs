@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::enrolment::{Issued, Join, NodeFacts, Reply, Request};
 use tiertrack_protocol::inquiry::{Question, Responses, Sample};
-use tiertrack_protocol::message::{DepotToHub, HubToDepot, HubToRoot, RootToHub, Sync};
+use tiertrack_protocol::message::{DepotToHub, Home, HubToDepot, HubToRoot, RootToHub, Sync};
 use tiertrack_protocol::wire::{Decoder, Encoder, Message, OLDER_VERSION, VERSION};
 use tiertrack_protocol::{Conn, Route};
 
@@ -114,6 +114,7 @@ fn unsimulated() -> [Sent; 4] {
     let facts =
         NodeFacts { release: "0.2.0".into(), serial_tag: 5, expires: 1_870_000_000, address: Some("a:1".into()) };
     let hubs = vec![Route { name: "h1".into(), address: "a:1".into() }];
+    let home = Home { name: "h1".into(), address: Some("a:1".into()) };
     let issued = Issued { chain: "chain".into(), time: 6, authorities: "authorities".into(), hubs };
     let replies = [Reply::Issued(issued.into()), Reply::Refused("no".into()), Reply::Unavailable("later".into())];
     let requests = vec![(7, Request::Renew(vec![8, 9])), (10, Request::Join(join))];
@@ -127,6 +128,8 @@ fn unsimulated() -> [Sent; 4] {
             RootToHub::Enrolled((0..).zip(replies).collect()),
             RootToHub::FactsTaken,
             RootToHub::Ask { id, question, depots: vec![22], sensor: Some("s1".into()) },
+            RootToHub::Readdressed(vec![23], home.clone()),
+            RootToHub::Signposts(vec![(home, vec!["d1".into()])]),
             RootToHub::Refused,
         ]),
         Sent::HubDown(vec![HubToDepot::Ask { id, question }, HubToDepot::Retired]),

@@ -44,7 +44,7 @@ use self::uplink::schedule::Schedule;
 use self::watch::Watch;
 pub use self::watch::to_watch;
 use crate::io::Outbox;
-use crate::message::{HubToRoot, Membership, Revision, RootHeartbeat, RootToHub, Sync};
+use crate::message::{Home, HubToRoot, Membership, Revision, RootHeartbeat, RootToHub, Sync};
 use crate::time::{ClockOffset, Duration, Mono, Wall};
 use crate::timing::{CLOCK_GRAIN, CLOCKS_AGREE, CLOCKS_SECOND, LEADERLESS, UNKNOWN_DEBT_WAIT};
 use crate::{Conn, Effects, Event, Horizon, Memory, Now, Route, Traffic, Tuning};
@@ -101,6 +101,8 @@ pub struct Hub {
     stream: Option<ReportStream>,
     /// Heard, and not yet taken up.
     revisions: Vec<Revision>,
+    /// Empty unless the hub is retired.
+    signposts: Vec<(Home, Vec<String>)>,
 
     links: BTreeMap<Conn, DepotLink>,
     members: BTreeMap<DepotId, Member>,
@@ -153,6 +155,7 @@ impl Hub {
             leaders: None,
             stream: None,
             revisions: Vec::new(),
+            signposts: Vec::new(),
             links: BTreeMap::new(),
             members: BTreeMap::new(),
             reported: Memory::default(),
@@ -274,7 +277,7 @@ impl Hub {
             Event::Closed(conn) if conn % 2 == 1 => self.uplink.closed(self.clock, conn),
             Event::Received(conn, bytes) if conn % 2 == 1 => {
                 for message in self.uplink.receive(self.clock, conn, bytes, &mut self.out) {
-                    if self.uplink.active() == Some(conn) {
+                    if self.uplink.active() == Some(conn) || matches!(message, RootToHub::Signposts(_)) {
                         self.hear_root(conn, message);
                     }
                 }
@@ -297,6 +300,7 @@ impl Hub {
             self.send_enrolment();
         }
         self.look_for_copies();
+        self.show_the_way();
         let offer_at = self.send_offers();
         let (announce_at, adopt_at) = (self.announce_if_due(), self.adopt_if_due());
         self.stage_backlog();
@@ -349,6 +353,8 @@ impl Hub {
             RootToHub::Call(names) => self.call(&names),
             RootToHub::CheckLinks(depots, home) => self.check_links(&depots, &home),
             RootToHub::Stranded(depots) => self.strand(&depots),
+            RootToHub::Readdressed(depots, home) => self.readdress(&depots, &home),
+            RootToHub::Signposts(signposts) => self.signposts = signposts,
             RootToHub::Probe => self.uplink.answer_probe(self.clock, &mut self.out),
             RootToHub::CheckStandby => self.uplink.check_standby(self.clock, &mut self.out),
             RootToHub::Ask { id, question, depots, sensor } => self.open_inquiry(id, question, depots, sensor),
@@ -405,6 +411,7 @@ impl Hub {
 
     /// Rolls back to what the root holds.
     fn sync(&mut self, conn: Conn, mut sync: Sync) {
+        self.signposts.clear();
         self.take_up_revisions();
         let is_first = self.synced_on.replace(conn) != Some(conn);
         if is_first {

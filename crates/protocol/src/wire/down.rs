@@ -117,7 +117,7 @@ impl Format for RootToHub {
 
     fn is_new(&self) -> bool {
         matches!(self, RootToHub::Archive(_) | RootToHub::Drain(_) | RootToHub::Answered(_))
-            || matches!(self, RootToHub::Stranded(_))
+            || matches!(self, RootToHub::Stranded(_) | RootToHub::Readdressed(..) | RootToHub::Signposts(_))
     }
 
     fn code(&mut self, coder: &mut Coder, model: &mut ToHub) {

@@ -171,13 +171,27 @@ fn a_depot_that_is_retired_with_its_hub_hears_of_it_and_archives_its_last_readin
 }
 
 #[test]
-#[should_panic(expected = "it has not heard")]
-fn known_issue_a_depot_that_knows_only_its_own_hub_is_stranded_when_that_is_retired() {
+fn so_does_one_that_knows_no_other_hub() {
     retire_with_its_hub(&[1]);
 }
 
-/// The depot is started with these hubs.
-fn retire_with_its_hub(hubs: &[usize]) {
+/// The last time, it is away for long, and the hub restarts meanwhile.
+#[test]
+fn a_depot_that_knows_only_its_own_hub_finds_its_new_home_when_that_is_retired() {
+    let (depot, hub) = (Node::Depot(1), Node::Hub(1));
+    for faults in [&[][..], &[Action::cut(hub, None)], &[Action::cut(depot, None), Action::Kill { node: hub }]] {
+        let mut world = knowing_only(&[1]);
+        faults.iter().for_each(|&fault| after(&mut world, fault, 1000));
+        retire_hub(&mut world, false);
+        after(&mut world, Action::Heal, 0);
+        after(&mut world, Action::Start { node: hub }, 40_000);
+        let source = &world.shown.0.sources[1];
+        assert!(!source.stale && source.hub == "h0", "it is stranded after {faults:?}");
+    }
+}
+
+/// The second depot is started with these hubs.
+fn knowing_only(hubs: &[usize]) -> World {
     let mut world =
         World::new(Plan { has_archive: true, ..Plan::quiet(&[1, 1], 2, Default::default()) }, false).unwrap();
     if world.sites[1].hubs != hubs {
@@ -185,8 +199,13 @@ fn retire_with_its_hub(hubs: &[usize]) {
         world.act(Action::Reboot { depot: 1, error: 0 }).unwrap();
     }
     world.run_for(100_000).unwrap();
+    world
+}
+
+/// One change retires the second hub, and rehomes or retires its depot.
+fn retire_hub(world: &mut World, is_depot_retired: bool) {
     let mut roster = world.oracle.roster.clone();
-    (roster.hubs[1], roster.depots[1].retired, roster.depots[1].home) = (false, true, 0);
+    (roster.hubs[1], roster.depots[1].retired, roster.depots[1].home) = (false, is_depot_retired, 0);
     let (time, change) = (world.control.time(world.now), Change::ApplyFleet(roster.fleet().into()));
     world.control.administer(
         world.now,
@@ -194,6 +213,11 @@ fn retire_with_its_hub(hubs: &[usize]) {
         Some(Edit::Fleet(roster)),
     );
     world.run_for(60_000).unwrap();
+}
+
+fn retire_with_its_hub(hubs: &[usize]) {
+    let mut world = knowing_only(hubs);
+    retire_hub(&mut world, true);
     assert!(world.sites[1].process.as_ref().unwrap().config().unwrap().is_retired(), "it has not heard");
     let source = &world.shown.0.retired[0];
     assert_eq!((source.archived_to, source.unarchived), (source.covered_to, None));

@@ -64,6 +64,8 @@ pub(crate) struct DepotLink {
     was_empty: bool,
     /// Until when it is told that this hub has no root, on the root's own word.
     stranded_until: Mono,
+    /// The hub that it was last told to go to, since this one is retired.
+    sent_to: Option<Home>,
     need: Need,
     /// When it last took back a request, until a place has been passed over for that.
     withdrew_at: Option<Mono>,
@@ -195,6 +197,7 @@ impl Hub {
             was_cut_off: false,
             was_empty: false,
             stranded_until: Mono::ZERO,
+            sent_to: None,
             need: Need::Standby,
             withdrew_at: None,
             called_at: None,
@@ -633,6 +636,34 @@ impl Hub {
         if !gone.is_empty() && self.uplink.is_free() {
             self.uplink.send(&HubToRoot::Gone(gone), &mut self.out);
         }
+    }
+
+    /// Tells those of these members that have not heard it where their home is.
+    pub(super) fn readdress(&mut self, depots: &[DepotId], home: &Home) {
+        for &depot in depots {
+            let Some(member) = self.members.get_mut(&depot).filter(|member| member.home() != home) else { continue };
+            member.set_home(home);
+            for conn in self.conns(|link| link.speaks_for(depot)) {
+                self.send(conn, &HubToDepot::CheckLinks(Some(home.clone())));
+            }
+        }
+    }
+
+    /// A retired hub names another to each depot that is counting on it.
+    pub(super) fn show_the_way(&mut self) {
+        let Some((any, _)) = self.signposts.first() else { return };
+        // One that the root has not named may just have been moved, and would take any hub for its home.
+        let any = Some(any).filter(|_| self.has_no_root());
+        let mut news = Vec::new();
+        for (&conn, link) in &mut self.links {
+            let is_in_need = link.stage != Stage::New && (link.depot.is_some() || link.need != Need::Standby);
+            let named = || self.signposts.iter().find(|it| it.1.contains(&link.peer.name)).map(|it| &it.0).or(any);
+            if let Some(home) = is_in_need.then(named).flatten().filter(|&home| link.sent_to.as_ref() != Some(home)) {
+                link.sent_to = Some(home.clone());
+                news.push((conn, HubToDepot::CheckLinks(Some(home.clone()))));
+            }
+        }
+        news.into_iter().for_each(|(conn, message)| self.send(conn, &message));
     }
 
     /// Sends members looking for another hub, for long enough to find that their standbys are dead and to dial past them.

@@ -275,7 +275,7 @@ impl Uplink {
         }
     }
 
-    /// Returns the messages that are for the hub: those on the active link, which a sync may have just changed.
+    /// Returns the messages that are for the hub: those on the active link, which a sync may have just changed, and signposts.
     pub fn receive(&mut self, clock: Mono, conn: Conn, bytes: &[u8], out: &mut Outbox) -> Vec<RootToHub> {
         let Some(link) = self.links.iter_mut().find(|link| link.conn == conn) else { return Vec::new() };
         link.heard_at = clock;
@@ -317,6 +317,7 @@ impl Uplink {
         match &message {
             RootToHub::Sync(sync) => link.encoder.note(sync),
             RootToHub::Heartbeat(heartbeat) => link.on_heartbeat(clock, heartbeat, out),
+            RootToHub::Signposts(_) if self.active != Some(conn) => messages.push(message.clone()),
             RootToHub::Refused => {
                 // It has no budget, so what it sends comes out of the margin.
                 self.dialled_at = clock + 4 * REDIAL_EVERY;

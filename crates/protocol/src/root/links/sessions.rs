@@ -404,7 +404,10 @@ impl Sessions {
         let Some(hub) = hub.filter(|_| !state.is_revoked(peer.serial) && self.unapplied.len() < MOST_UNAPPLIED) else {
             if is_current {
                 tracing::warn!(hub = peer.name, "refusing a hub that is revoked or not in the fleet");
-                self.encoder.out.send(conn, Encoder::default().encode(&RootToHub::Refused));
+                let retired = state.index.hubs.get(&peer.name).filter(|_| !state.is_revoked(peer.serial));
+                let (signposts, mut encoder) = (retired.and_then(|&hub| state.signposts(hub)), Encoder::default());
+                let last_words = signposts.into_iter().chain([RootToHub::Refused]);
+                self.encoder.out.send(conn, last_words.flat_map(|message| encoder.encode(&message)).collect());
             }
             return self.encoder.out.close(conn);
         };

@@ -167,5 +167,6 @@ impl State {
             holders: cohort.members.iter().filter_map(holder).collect(),
         };
         self.tell(hub, RootToHub::Sync(Box::new(sync)));
+        self.repeat_new_addresses(hub, id);
     }
 }

@@ -20,7 +20,7 @@ use super::handover::Decision;
 use super::hubs::Health;
 use super::liveness::Liveness;
 use super::ownership::Ownership;
-use crate::message::{CohortId, Place, Presence, Request, RootToHub, Standby, Verdict, tag};
+use crate::message::{CohortId, Home, Place, Presence, Request, RootToHub, Standby, Verdict, tag};
 use crate::packets::{DIAL_BYTES_PER_S, HANDSHAKE_BYTES};
 use crate::time::{Duration, Mono};
 use crate::timing::{
@@ -84,6 +84,9 @@ pub(super) struct Placement {
     calls_home: usize,
     /// When a move last had to wait for budget.
     short_at: Option<Mono>,
+    /// The hubs whose addresses have ever been changed.
+    #[serde(with = "tiertrack_query::format::added")]
+    readdressed: BTreeSet<HubId>,
 }
 
 impl Placement {
@@ -214,6 +217,8 @@ impl State {
 
     /// A depot that has its home's address only from the fleet must have the new one before that hub moves there.
     pub(super) fn tell_of_new_addresses(&mut self, readdressed: &[String]) {
+        let hubs = readdressed.iter().filter_map(|name| self.index.hubs.get(name));
+        self.placement.readdressed.extend(hubs.filter(|_| !self.is_replaying_older));
         let mut by_hub_and_home: BTreeMap<(HubId, HubId), Vec<DepotId>> = BTreeMap::new();
         for (depot, entry) in (0..self.depots.len() as DepotId).zip(&self.catalog.depots) {
             if let Some(hub) = self.hub_of(depot)
@@ -226,6 +231,41 @@ impl State {
             let home = self.home(depots[0]);
             self.tell(hub, RootToHub::CheckLinks(depots, Some(home)));
         }
+    }
+
+    /// Call after a sync. A new address is lost with the link that carries it, and misses a depot that is being adopted.
+    pub(super) fn repeat_new_addresses(&mut self, hub: HubId, cohort: CohortId) {
+        let mut by_home: BTreeMap<HubId, Vec<DepotId>> = BTreeMap::new();
+        for &depot in &self.cohorts[&cohort].members {
+            let home = self.catalog.depots[depot as usize].home;
+            if self.placement.readdressed.contains(&home) {
+                by_home.entry(home).or_default().push(depot);
+            }
+        }
+        for depots in by_home.into_values() {
+            let home = self.home(depots[0]);
+            self.tell(hub, RootToHub::Readdressed(depots, home));
+        }
+    }
+
+    /// All that a retired hub is told. A depot may know no other hub, and may have been away when this one was retired.
+    pub(crate) fn signposts(&self, retired: HubId) -> Option<RootToHub> {
+        let way_to = |hub: HubId| {
+            let entry = Some(&self.catalog.hubs[hub as usize]).filter(|entry| !entry.retired)?;
+            let address = entry.address.clone().or_else(|| self.hub_facts(hub)?.address.clone())?;
+            Some(Home { name: entry.name.clone(), address: Some(address) })
+        };
+        let is_down = |hub: &HubId| self.hubs[*hub as usize].is_down();
+        let hubs = (0..self.hubs.len() as HubId).filter(|&hub| way_to(hub).is_some());
+        let any = hubs.min_by_key(|&hub| !self.hubs[hub as usize].is_up());
+        let any = any.filter(|_| self.catalog.hubs[retired as usize].retired)?;
+        let mut by_home = BTreeMap::from([((false, any), Vec::new())]);
+        for (_, entry) in self.depots.iter().zip(&self.catalog.depots).filter(|it| it.0.via == Some(retired)) {
+            let home = Some(entry.home).filter(|&home| !is_down(&home) && way_to(home).is_some()).unwrap_or(any);
+            by_home.entry((home != any, home)).or_default().push(entry.name.clone());
+        }
+        let signposts = by_home.into_iter().filter_map(|((_, hub), depots)| Some((way_to(hub)?, depots)));
+        Some(RootToHub::Signposts(signposts.collect()))
     }
 
     /// A cohort is being let go. Members that were waiting for that would ask again only every few seconds.

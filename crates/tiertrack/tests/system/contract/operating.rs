@@ -35,14 +35,20 @@ fn a_dry_run_changes_nothing_and_every_kind_of_change_is_audited() {
     assert!(list(&entries).is_sorted_by_key(|entry| -entry["time"].as_i64().unwrap()));
 }
 
+/// Restarts a depot without a hub's address, which it returns.
+fn forget_hub(network: &mut Network, depot: &str, hub: &str) -> String {
+    let address = network.node(hub).listen.clone().unwrap();
+    let command = &mut network.node_mut(depot).command;
+    let at = command.iter().position(|word| word.ends_with(&address)).unwrap();
+    command.drain(at - 1..=at);
+    network.restart(depot);
+    address
+}
+
 #[test]
 fn a_running_depot_finds_its_new_home_at_the_address_in_hubs_csv() {
     let mut network = Network::start();
-    let address = network.node("h2").listen.clone().unwrap();
-    let command = &mut network.node_mut("d1").command;
-    let at = command.iter().position(|word| word.ends_with(&address)).unwrap();
-    command.drain(at - 1..=at);
-    network.restart("d1");
+    let address = forget_hub(&mut network, "d1", "h2");
 
     fs::write(network.path("fleet/depots.csv"), DEPOTS.replace("d1,h1", "d1,h2")).unwrap();
     fs::write(network.path("fleet/hubs.csv"), format!("hub,address\nh2,{address}\n")).unwrap();
@@ -83,6 +89,47 @@ fn a_depot_follows_the_only_hub_that_it_has_learned_of_to_a_new_address() {
         network.restart("d1");
         await_reports(&network);
     }
+}
+
+/// Neither `hubs.csv` nor the depot's command has the address of its new home.
+#[test]
+fn a_retired_hub_sends_a_depot_that_knows_no_other_to_its_new_home() {
+    let mut network = Network::start();
+    forget_hub(&mut network, "d1", "h2");
+    let time = now();
+    network.await_source("d1", "reports", |it| it["covered_to"].as_i64() > Some(time));
+    fs::write(network.path("fleet/depots.csv"), DEPOTS.replace(",h1", ",h2")).unwrap();
+    assert!(succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"])).contains("retire hubs"));
+    network.await_source("d1", "is at its new home", |source| source["hub"] == "h2");
+}
+
+#[test]
+fn a_hub_that_was_cut_off_when_its_new_address_was_applied_passes_it_on() {
+    let mut network = Network::start();
+    let ([to_root], address) = (network.relay("h2", ["r1"]), forget_hub(&mut network, "d1", "h2"));
+    let runtime = RUNTIME.enter();
+    let [old, new] = [(); 2].map(|()| Relay::open(address.clone()).unwrap());
+    drop(runtime);
+    let give = |network: &Network, relay: &Relay| {
+        fs::write(network.path("fleet/hubs.csv"), format!("hub,address\nh2,{}\n", relay.address())).unwrap();
+        succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
+    };
+    let await_reports = |network: &Network| {
+        let time = now() + 3000;
+        network.await_source("d1", "reports to h2", |it| it["hub"] == "h2" && it["covered_to"].as_i64() > Some(time));
+    };
+    fs::write(network.path("fleet/depots.csv"), DEPOTS.replace("d1,h1", "d1,h2")).unwrap();
+    give(&network, &old);
+    await_reports(&network);
+    network.kill("h1");
+
+    to_root.set(Flow::Cut);
+    network.await_source("d1", "is stale", |source| source["stale"] == true);
+    give(&network, &new);
+    to_root.set(Flow::Open);
+    await_reports(&network);
+    old.set(Flow::Cut);
+    await_reports(&network);
 }
 
 #[test]
