@@ -51,9 +51,10 @@ impl Selection {
         // Its present depot has a stay that is yet to show here, unless that has its last readings.
         let last_of = |depot: &str| stays.get(depot).map(|stay| stay.1);
         let newest = stays.values().map(|stay| stay.1).max();
-        let is_awaited = |depot: &str| {
-            self.homes.get(sensor).is_some_and(|home| home == depot) && (newest.is_none() || last_of(depot) < newest)
-        };
+        let arrivals = self.arrivals.get(&segment(sensor)).map_or(&[][..], Vec::as_slice);
+        let home = self.homes.get(sensor).map(|home| segment(home));
+        let home = home.as_ref().or(arrivals.last().filter(|last| last.0 <= end).map(|last| &last.1));
+        let is_awaited = |depot: &str| home == Some(&segment(depot)) && (newest.is_none() || last_of(depot) < newest);
         let earlier = self.coverage_of(sensor).filter(|it| stays.contains_key(it.0) || !is_awaited(it.0));
         let awaited = self.coverage_of(sensor).filter(|it| is_awaited(it.0));
         for ((depot, coverage), has_moved_here) in earlier.map(|it| (it, false)).chain(awaited.map(|it| (it, true))) {
@@ -75,6 +76,18 @@ impl Selection {
                     self.elsewhere_until(sensor, depot).filter(|_| has_moved_here).unwrap_or(-1).max(known_to);
                 reach = Some(reach.map_or(known_to, |other| other.min(known_to)));
             }
+        }
+        for (place, (came, at)) in arrivals.iter().enumerate() {
+            let Some((depot, coverage)) = self.coverage_of(sensor).find(|it| segment(it.0) == *at) else { continue };
+            let left = match arrivals[place..].iter().find(|next| next.1 != *at) {
+                None => coverage.known_to(),
+                Some(&(left, _)) if left <= start => continue,
+                Some(&(left, _)) if Ranges::of(left, left.saturating_add(1)).without(&coverage.kept).is_empty() => left,
+                // It may not have heard of the move, and have gone on taking readings until they turn up elsewhere.
+                Some(&(left, _)) => self.elsewhere_from(sensor, depot, left).unwrap_or(end),
+            };
+            let stay = Ranges::of(start.max(*came), end.min(left));
+            (lost, missing) = (lost.union(&coverage.lost.within(&stay)), missing.union(&stay.without(&coverage.all())));
         }
         Doubts { lost, lost_if_late, missing, reach: reach.unwrap_or(-1) }
     }

@@ -4,6 +4,7 @@ use std::fmt::Write;
 use std::ops::RangeInclusive;
 
 use object_store::path::Path;
+use tiertrack_series::Arrival;
 
 use crate::object::{Digest, digest};
 
@@ -11,6 +12,7 @@ pub(crate) const INCOMING: &str = "incoming";
 pub(crate) const HOURS: &str = "hours";
 pub(crate) const DAYS: &str = "days";
 pub(crate) const SENSORS: &str = "sensors";
+pub(crate) const MOVES: &str = "moves";
 pub(crate) const IDS: &str = "id";
 pub(crate) const ASIDE: &str = "aside";
 
@@ -53,6 +55,17 @@ pub(crate) fn folder(level: &str, name: &str) -> Path {
 /// The object that says that a depot's folders hold readings of a sensor.
 pub(crate) fn marker(sensor: &str, depot: &str) -> Path {
     folder(SENSORS, sensor).join(segment(depot))
+}
+
+/// The object that says when the fleet put a sensor at a depot.
+pub(crate) fn arrival(Arrival { sensor, depot, time }: &Arrival) -> Path {
+    folder(MOVES, sensor).join(segment(depot)).join(format!("{time:013}"))
+}
+
+/// Its time, and the segment of its depot.
+pub(crate) fn parse_arrival(path: &Path) -> Option<(i64, String)> {
+    let [_, _, depot, time] = path.as_ref().split('/').collect::<Vec<_>>()[..] else { return None };
+    Some((time.parse().ok()?, depot.into()))
 }
 
 /// The segment that names the hub, depot or sensor.

@@ -16,7 +16,7 @@ use object_store::path::Path;
 use tiertrack_series::Point;
 
 use crate::merge::Union;
-use crate::names::{DAYS, HOURS, INCOMING, Name, SENSORS, folder, name_of, owner, segment};
+use crate::names::{DAYS, HOURS, INCOMING, MOVES, Name, SENSORS, folder, name_of, owner, parse_arrival, segment};
 use crate::object::{Block, Coverage};
 use crate::store::{REQUESTS, unless_gone};
 use crate::{Archive, Result, compute};
@@ -40,6 +40,8 @@ pub struct Selection {
     depots: BTreeMap<String, BTreeSet<String>>,
     /// By name, the depot that each is at now, where the caller knows.
     pub(crate) homes: BTreeMap<String, String>,
+    /// For each sensor's segment, when it was put at which depot's segment, in order.
+    pub(crate) arrivals: BTreeMap<String, Vec<(i64, String)>>,
     sources: BTreeMap<String, Vec<Arc<Source>>>,
     coverage: BTreeMap<String, Coverage>,
     /// For each sensor's segment, pairs of a log time and a time that its readings had reached by then.
@@ -71,7 +73,7 @@ impl Archive {
         self.select_with_homes(wanted, period, BTreeMap::new()).await
     }
 
-    /// The same, given the depots that sensors are at now. The archive does not know of one that has stored none of their readings.
+    /// The same, given the depots that sensors are at now. The archive learns of a move a little later, and not while it is down.
     pub async fn select_with_homes(
         &self,
         wanted: Wanted,
@@ -79,9 +81,21 @@ impl Archive {
         homes: BTreeMap<String, String>,
     ) -> Result<Selection> {
         self.check_folder()?;
-        let (archive, (depots, sources, coverage, reached, later, later_coverage)) = (self.clone(), Default::default());
-        let mut selection =
-            Selection { archive, wanted, period, depots, homes, sources, coverage, reached, later, later_coverage };
+        let (depots, arrivals, sources, coverage, reached, later, later_coverage) = Default::default();
+        let archive = self.clone();
+        let mut selection = Selection {
+            archive,
+            wanted,
+            period,
+            depots,
+            homes,
+            arrivals,
+            sources,
+            coverage,
+            reached,
+            later,
+            later_coverage,
+        };
         selection.search(vec![INCOMING.into()], true, true).await?;
         let depots: BTreeSet<String> = match &selection.wanted {
             Wanted::Depot(depot) => [segment(depot)].into(),
@@ -95,9 +109,19 @@ impl Archive {
                         .or_default()
                         .extend(location.filename().map(Into::into));
                 }
+                let folders: Vec<_> = sensors.iter().map(|sensor| folder(MOVES, sensor)).collect();
+                let lists = stream::iter(folders).map(|folder| self.list(folder));
+                for ObjectMeta { location, .. } in lists.buffer_unordered(REQUESTS).try_concat().await? {
+                    selection.arrivals.entry(owner(&location).into()).or_default().extend(parse_arrival(&location));
+                }
                 // A new sensor has no marker yet, so only the newest objects can say whose log to account for.
                 if sensors.iter().any(|sensor| !selection.depots.contains_key(&segment(sensor))) {
                     selection.search(vec![INCOMING.into()], true, false).await?;
+                }
+                for (sensor, arrivals) in &mut selection.arrivals {
+                    arrivals.sort_unstable();
+                    let begun = arrivals.iter().filter(|arrival| arrival.0 < selection.period.end);
+                    selection.depots.entry(sensor.clone()).or_default().extend(begun.map(|arrival| arrival.1.clone()));
                 }
                 for (sensor, depot) in &selection.homes {
                     selection.depots.entry(segment(sensor)).or_default().insert(segment(depot));
@@ -196,6 +220,12 @@ impl Selection {
     pub(crate) fn elsewhere_until(&self, sensor: &str, depot: &str) -> Option<i64> {
         let others = self.sources.get(sensor).into_iter().flatten().filter(|source| source.depot != depot);
         others.map(|source| source.block.first).max()
+    }
+
+    /// The earliest time from `time` on at which the sensor can have a reading at another depot than this.
+    pub(crate) fn elsewhere_from(&self, sensor: &str, depot: &str, time: i64) -> Option<i64> {
+        let others = self.sources.get(sensor).into_iter().flatten().filter(|source| source.depot != depot);
+        others.filter(|source| source.block.last >= time).map(|source| source.block.first.max(time)).min()
     }
 
     /// By depot, what the objects that touch the period account for.

@@ -2,10 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use tiertrack_series::{Decoder, MOST_STRETCHES, Point, Ranges, Upload};
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tiertrack_series::{Arrival, Decoder, MOST_STRETCHES, Point, Ranges, Upload};
 
-use crate::names::{INCOMING, folder};
+use crate::names::{INCOMING, arrival, folder};
 use crate::object::{Builder, Coverage};
+use crate::store::REQUESTS;
 use crate::{Archive, Result, compute};
 
 /// Several times what a depot puts in one piece, with the largest batch that it can log.
@@ -40,6 +43,14 @@ impl Archive {
         let stored = Stored { bytes: bytes.len() as u64, refused };
         self.put(&path, bytes).await?;
         Ok(stored)
+    }
+
+    /// Likewise.
+    pub async fn store_moves(&self, arrivals: &[Arrival]) -> Result<()> {
+        self.check_folder()?;
+        let paths = Vec::from_iter(arrivals.iter().map(arrival));
+        let writes = stream::iter(&paths).map(|path| self.put(path, Bytes::new()));
+        writes.buffer_unordered(REQUESTS / 4).try_collect().await
     }
 }
 

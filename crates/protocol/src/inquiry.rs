@@ -181,7 +181,7 @@ pub struct History {
     pub points: Vec<Point>,
     /// The depot, if it could not be reached within the traffic limit. Any points are then from the archive alone.
     pub unreachable: Vec<String>,
-    /// The depot's log no longer has all of the period, and no archive could make up for that.
+    /// The depot's log does not have all of the period, and no archive could make up for that.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub incomplete: bool,
 }

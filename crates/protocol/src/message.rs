@@ -8,6 +8,7 @@ use tiertrack_query::{
     Allowance, Amendment, Cell, Claim, DepotId, ExcursionEvent, Layout, MeasureNo, QueryId, SensorNo, Spans, Starts,
     Time, Version,
 };
+pub use tiertrack_series::Arrival;
 
 use crate::enrolment::{self, NodeFacts, RequestId};
 use crate::inquiry::{Question, Responses, Sample};
@@ -374,6 +375,8 @@ pub enum HubToRoot {
     Elapsed(Mono, Duration),
     /// The hub cannot carry on with the cohort that it was synced, and has dropped its members. Answered with the sync of a new one.
     Afresh,
+    /// The archive has the moves up to this version of the fleet.
+    MovesStored(Version),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -586,6 +589,8 @@ pub enum RootToHub {
     /// Comes before [`RootToHub::Refused`], if the hub is retired: where the depots that it last spoke for should go. Any other should
     /// go to the first.
     Signposts(Vec<(Home, Vec<String>)>),
+    /// What the archive may lack of sensors' moves, up to this version of the fleet. Answered with [`HubToRoot::MovesStored`].
+    Moves(Version, Vec<Arrival>),
 }
 
 /// What a hub needs to take a retired depot's last pieces for the archive.

@@ -211,6 +211,8 @@ pub(crate) const ARCHIVE_EVERY: Duration = secs(60);
 /// How long the first archive that a hub offers waits for a second hub's. Their first pieces end at one time, and come within a root's
 /// heartbeat and a hub's. That piece is still stored well within the promised two minutes.
 pub const SECOND_ARCHIVE_OFFER: Duration = secs(20);
+/// Another hub is asked to store sensors' moves if the last has not done so in this time.
+pub const MOVES_RETRY: Duration = Duration::from_secs(10);
 /// The least time between a piece's chunks, which keeps them well under a hub's limit on messages.
 pub(crate) const CHUNK_EVERY: Duration = millis(20);
 /// How soon a depot tries again to read a piece from its log.

@@ -60,6 +60,14 @@ pub struct Upload {
     pub piece: Piece,
 }
 
+/// The fleet put a sensor at a depot, at this time by the roots' clock. It is kept only of sensors that have been at several.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Arrival {
+    pub sensor: String,
+    pub depot: String,
+    pub time: i64,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a block of readings cannot be decoded")]
 pub struct Malformed;

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tiertrack_archive::{Archive, Doubts, Ranges, Wanted};
+use tiertrack_archive::{Archive, Arrival, Doubts, Ranges, Wanted};
 
 use crate::{HOUR, START, in_folder, readings, upload};
 
@@ -70,10 +70,43 @@ async fn so_it_does_if_the_sensor_had_been_there_before() {
     assert_eq!(selection.doubts("a").reach, START + 3 * HOUR);
 }
 
+/// The fleet put the sensor at each depot at that hour.
+async fn store_moves(archive: &Archive, stays: &[(&str, i64)]) {
+    let arrival =
+        |&(depot, hour): &(&str, i64)| Arrival { sensor: "a".into(), depot: depot.into(), time: START + hour * HOUR };
+    archive.store_moves(&Vec::from_iter(stays.iter().map(arrival))).await.unwrap();
+}
+
 #[tokio::test]
-#[should_panic(expected = "it goes by the old depot")]
-async fn known_issue_with_no_fleet_a_record_goes_by_the_old_depot_until_the_new_one_stores_a_reading() {
-    assert!(reach_after_a_move(&[]).await == START + 3 * HOUR, "it goes by the old depot");
+async fn so_it_does_with_no_fleet_once_the_move_is_stored() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = in_folder(folder.path());
+    let uploads = vec![upload("d1", &["a"], 0..2), upload("d1", &["b"], 2..6), upload("d2", &["c"], 0..3)];
+    archive.store("h1", uploads).await.unwrap();
+    store_moves(&archive, &[("d1", 0), ("d2", 2)]).await;
+    assert_eq!(doubts(&archive, 0..6).await.reach, START + 3 * HOUR);
+    assert_eq!(doubts(&archive, 0..1).await.reach, START + 6 * HOUR);
+}
+
+#[tokio::test]
+async fn a_stay_between_two_at_another_depot_is_a_doubt_until_it_is_archived() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = in_folder(folder.path());
+    for upload in
+        [upload("d1", &["a"], 0..2), upload("d1", &["b"], 2..5), upload("d1", &["a"], 5..8), upload("d2", &["c"], 0..3)]
+    {
+        archive.store("h1", vec![upload]).await.unwrap();
+    }
+    store_moves(&archive, &[("d1", 0), ("d2", 2), ("d1", 4)]).await;
+    // Until its next reading at `d1`, it may have been reading at `d2`.
+    assert_eq!(doubts(&archive, 0..8).await.missing, Ranges::of(START + 3 * HOUR, readings("a", 5)[0].time));
+    assert!(doubts(&archive, 0..2).await.missing.is_empty() && doubts(&archive, 6..8).await.missing.is_empty());
+
+    let mut rest = upload("d2", &["c"], 3..6);
+    rest.piece.lost = Ranges::of(START + 3 * HOUR, START + 3 * HOUR + 1000);
+    archive.store("h1", vec![rest.clone()]).await.unwrap();
+    let Doubts { lost, missing, .. } = doubts(&archive, 0..8).await;
+    assert_eq!((lost, missing), (rest.piece.lost, Ranges::default()));
 }
 
 /// An object says when a loss was logged, and not which times its readings had.

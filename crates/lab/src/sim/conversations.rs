@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::enrolment::{Issued, Join, NodeFacts, Reply, Request};
 use tiertrack_protocol::inquiry::{Question, Responses, Sample};
-use tiertrack_protocol::message::{DepotToHub, Home, HubToDepot, HubToRoot, RootToHub, Sync};
+use tiertrack_protocol::message::{Arrival, DepotToHub, Home, HubToDepot, HubToRoot, RootToHub, Sync};
 use tiertrack_protocol::wire::{Decoder, Encoder, Message, OLDER_VERSION, VERSION};
 use tiertrack_protocol::{Conn, Route};
 
@@ -123,6 +123,7 @@ fn unsimulated() -> [Sent; 4] {
             HubToRoot::Enrol(requests),
             HubToRoot::Facts(vec![("h1".into(), facts)]),
             HubToRoot::Tell { id, responses },
+            HubToRoot::MovesStored(24),
         ]),
         Sent::Root(vec![
             RootToHub::Enrolled((0..).zip(replies).collect()),
@@ -130,6 +131,7 @@ fn unsimulated() -> [Sent; 4] {
             RootToHub::Ask { id, question, depots: vec![22], sensor: Some("s1".into()) },
             RootToHub::Readdressed(vec![23], home.clone()),
             RootToHub::Signposts(vec![(home, vec!["d1".into()])]),
+            RootToHub::Moves(24, vec![Arrival { sensor: "s1".into(), depot: "d1".into(), time: 25 }]),
             RootToHub::Refused,
         ]),
         Sent::HubDown(vec![HubToDepot::Ask { id, question }, HubToDepot::Retired]),

@@ -8,8 +8,8 @@
 
 use std::collections::BTreeMap;
 
-use tiertrack_query::{DepotId, Time};
-use tiertrack_series::{Piece, Upload};
+use tiertrack_query::{DepotId, Time, Version};
+use tiertrack_series::{Arrival, Piece, Upload};
 
 use super::Hub;
 use crate::inquiry::{Sample, Stretches};
@@ -29,16 +29,26 @@ pub enum ArchiveRequest {
     Store(Vec<Upload>),
     /// Fill these with a sensor's readings.
     History { id: u64, sensor: String, stretches: Stretches },
+    /// Try once.
+    Moves(Vec<Arrival>),
 }
 
 #[derive(Debug)]
 pub enum ArchiveReply {
     /// All but those at these places, which were malformed.
-    Stored { refused: Vec<usize> },
+    Stored {
+        refused: Vec<usize>,
+    },
     /// `None` if the archive could not be read.
-    History { id: u64, recorded: Option<Recorded> },
+    History {
+        id: u64,
+        recorded: Option<Recorded>,
+    },
     /// Not the end of a request: the roots know of no archive, and the driver's has this id.
     Offer(u64),
+    Moves {
+        are_stored: bool,
+    },
 }
 
 /// What the archive has of a history.
@@ -60,6 +70,9 @@ pub(super) struct Archiving {
     storing: Option<Vec<(Conn, Progress)>>,
     /// What the root has yet to hear of retired depots.
     drained: BTreeMap<DepotId, Progress>,
+    /// The restore id and fleet of the moves that are being stored, and of those that the root has yet to hear are.
+    storing_moves: Option<(u64, Version)>,
+    stored_moves: Option<(u64, Version)>,
 }
 
 #[derive(Clone, Copy)]
@@ -170,6 +183,18 @@ impl Hub {
         if let Some((depot, Progress { to, lost })) = archive.and_then(|archive| archive.drained.pop_first()) {
             self.uplink.send(&HubToRoot::Drained { depot, to, lost }, &mut self.out);
         }
+        let archive = self.archive.as_mut().filter(|_| self.stream.is_some() && self.uplink.is_free());
+        if let Some((_, fleet)) = archive.and_then(|it| it.stored_moves.take()).filter(|it| it.0 == self.restore_id) {
+            self.uplink.send(&HubToRoot::MovesStored(fleet), &mut self.out);
+        }
+    }
+
+    /// The root asks again if it hears nothing.
+    pub(super) fn store_moves(&mut self, fleet: Version, arrivals: Vec<Arrival>) {
+        if let Some(archive) = self.archive.as_mut().filter(|archive| archive.storing_moves.is_none()) {
+            archive.storing_moves = Some((self.restore_id, fleet));
+            archive.requests.push(ArchiveRequest::Moves(arrivals));
+        }
     }
 
     /// A retired depot has no session, and is asked for its last pieces without one.
@@ -200,6 +225,9 @@ impl Hub {
         match reply {
             ArchiveReply::History { id, recorded } => self.hear_archive(id, recorded),
             ArchiveReply::Offer(id) => self.archive_id.to_offer = self.archive_id.known.or(Some(id)),
+            ArchiveReply::Moves { are_stored } => {
+                self.archive.iter_mut().for_each(|it| it.stored_moves = it.storing_moves.take().filter(|_| are_stored))
+            }
             ArchiveReply::Stored { refused } => {
                 let stored = self.archive.as_mut().and_then(|archive| archive.storing.take()).unwrap_or_default();
                 for (place, (conn, progress)) in stored.into_iter().enumerate() {

@@ -118,6 +118,7 @@ impl Format for RootToHub {
     fn is_new(&self) -> bool {
         matches!(self, RootToHub::Archive(_) | RootToHub::Drain(_) | RootToHub::Answered(_))
             || matches!(self, RootToHub::Stranded(_) | RootToHub::Readdressed(..) | RootToHub::Signposts(_))
+            || matches!(self, RootToHub::Moves(..))
     }
 
     fn code(&mut self, coder: &mut Coder, model: &mut ToHub) {

@@ -232,7 +232,7 @@ impl Format for HubToRoot {
 
     fn is_new(&self) -> bool {
         matches!(self, HubToRoot::OfferArchive(_) | HubToRoot::Drained { .. })
-            || matches!(self, HubToRoot::Elapsed(..) | HubToRoot::Afresh)
+            || matches!(self, HubToRoot::Elapsed(..) | HubToRoot::Afresh | HubToRoot::MovesStored(_))
             || matches!(self, HubToRoot::Hears(_) | HubToRoot::BothRunning(_) | HubToRoot::Offers(_))
     }
 

@@ -108,10 +108,9 @@ fn an_object_that_is_missing_at_the_start_of_a_period_is_named() {
     assert!(report(&network, "t3", first, last).contains("or is missing"));
 }
 
-/// Neither the archive nor the sensor's present depot knows that it was at `d1`.
+/// No reading in the archive shows that the sensor was at `d1`, and `record` and `report` are given no root.
 #[test]
-#[should_panic(expected = "the stay is left out without a word")]
-fn known_issue_a_stay_at_a_depot_that_is_away_is_left_out_once_the_sensor_has_moved_on() {
+fn a_stay_at_a_depot_that_is_away_is_named_once_the_sensor_has_moved_on() {
     let mut network = Network::start_with(write_fleet, &QUICK);
     let relays = network.relay("d1", ["h1", "h2"]);
     let (first, _) = archived(&network, "d3", "t3");
@@ -124,4 +123,22 @@ fn known_issue_a_stay_at_a_depot_that_is_away_is_left_out_once_the_sensor_has_mo
     let is_named = remarks(&network, "t3", first, last).contains("What d1 logged");
     let is_incomplete = history(&network, "t3", first, last)["incomplete"] == true;
     assert!(is_named && is_incomplete, "the stay is left out without a word");
+    let text = report(&network, "t3", first, last);
+    assert!(text.contains("or is missing") && !text.contains("100.00%"), "{text}");
+
+    relays.iter().for_each(|relay| relay.set(Flow::Open));
+    await_past(&network, "d1", "archived_to", last);
+    assert_eq!(remarks(&network, "t3", first, last), "");
+    assert_eq!(history(&network, "t3", first, last)["incomplete"], Value::Null);
+    assert!(report(&network, "t3", first, last).contains("Greatest 25"));
+}
+
+#[test]
+fn with_no_archive_a_history_is_incomplete_from_before_its_sensor_moved() {
+    let network = Network::start_with(write_fleet, &["--no-archive"]);
+    let first = network.log("d3", "t3", 25.0);
+    await_fleet(&network, "d1", applied(&network, DEPOTS, &SENSORS.replace("t3,d3", "t3,d1")));
+    let last = network.log("d1", "t3", 4.0);
+    assert_eq!(history(&network, "t3", first - MINUTE, last + 1)["incomplete"], true);
+    assert_eq!(history(&network, "t3", last - 1, last + 1)["incomplete"], Value::Null);
 }

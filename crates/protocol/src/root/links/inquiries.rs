@@ -86,11 +86,14 @@ impl PendingInquiry {
                 InquiryResult::Units(Units { units: known.collect(), unreachable, truncated })
             }
             Question::Rejections => InquiryResult::Rejections(rejections),
-            Question::History { .. } => {
+            Question::History { from, to, .. } => {
+                let sensor = state.sensor_named_in(self.question, self.subject.as_slice()).zip(self.subject);
+                let incomplete =
+                    truncated || sensor.is_some_and(|(name, depot)| state.has_unarchived_stay(&name, depot, from, to));
                 let points =
                     samples.iter().map(|(_, s)| Point { time: s.time, min: units(s.least), max: units(s.greatest) });
                 let depot = self.subject.map(name).unwrap_or_default();
-                InquiryResult::History(History { depot, points: points.collect(), unreachable, incomplete: truncated })
+                InquiryResult::History(History { depot, points: points.collect(), unreachable, incomplete })
             }
         }
     }

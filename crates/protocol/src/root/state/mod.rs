@@ -36,6 +36,7 @@ pub(super) mod ledger;
 mod liveness;
 mod loss_history;
 mod meter;
+mod moves;
 mod offers;
 mod overlaps;
 mod ownership;
@@ -329,6 +330,7 @@ impl State {
         self.meter.tick(self.ticks, self.catalog.version);
         self.tend_hubs(elapsed);
         self.choose_archive();
+        self.send_moves();
         self.release_departing();
         self.review_allowances();
         self.review_rule_starts();

@@ -31,6 +31,8 @@ pub(super) struct Registry {
     /// The joins that a restore took out of `joined`. They go by name, since it may have taken their depots too.
     #[serde(with = "tiertrack_query::format::added")]
     recalled_joins: BTreeSet<(String, u64)>,
+    #[serde(with = "tiertrack_query::format::added")]
+    pub moves: super::moves::Moves,
 }
 
 impl Registry {

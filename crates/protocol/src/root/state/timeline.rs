@@ -30,6 +30,11 @@ impl Timeline {
         self.first_covered.get(&depot).copied()
     }
 
+    /// When a version was applied as a fleet. Not one that only took back sensors after a restore.
+    pub fn applied_at(&self, version: Version) -> Option<Time> {
+        if version == 0 { Some(0) } else { self.fleets.get(&version).copied() }
+    }
+
     /// When the fleet of this catalog version came into force.
     pub fn time_of(&self, version: Version) -> Time {
         self.fleets.range(..=version).next_back().map_or(0, |(_, &time)| time)

@@ -78,6 +78,14 @@ impl Worker {
     async fn serve(&self, request: ArchiveRequest) -> ArchiveReply {
         match request {
             ArchiveRequest::Store(uploads) => ArchiveReply::Stored { refused: self.store(uploads).await },
+            ArchiveRequest::Moves(arrivals) => {
+                let stored = async {
+                    self.checked().await?.store_moves(&arrivals).await?;
+                    self.checked().await
+                };
+                let stored = stored.await.inspect_err(|error| self.note_failure(error, "store sensors' moves"));
+                ArchiveReply::Moves { are_stored: stored.is_ok() }
+            }
             ArchiveRequest::History { id, sensor, stretches } => {
                 let found = tokio::time::timeout(HISTORY_WITHIN, self.history(&sensor, stretches)).await.ok();
                 let recorded =

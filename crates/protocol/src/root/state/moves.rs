@@ -1,0 +1,94 @@
+//! Which depots a sensor has been at, for those who read its record.
+//!
+//! The archive learns that a sensor was at a depot from its readings. So it would know nothing of a stay at one that is away, and
+//! the record would look whole. The roots therefore have a hub store each move, and ask one after another until that is done.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tiertrack_query::{DepotId, HubId, Time, Version};
+
+use super::State;
+use crate::message::{Arrival, RootToHub};
+use crate::time::Mono;
+use crate::timing::MOVES_RETRY;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Moves {
+    /// The archive has those up to this version of the fleet.
+    stored: Version,
+    /// The hub that was last asked to store more, and when.
+    asked: Option<(HubId, Mono)>,
+}
+
+/// The version that put a sensor at a depot, its time, and the depot.
+type Stay = (Version, Time, DepotId);
+
+impl State {
+    /// Call at each tick.
+    pub(super) fn send_moves(&mut self) {
+        let (Moves { stored, asked }, fleet) = (self.registry.moves.clone(), self.catalog.fleet_version);
+        let is_due = stored < fleet && asked.is_none_or(|(_, at)| self.now - at >= MOVES_RETRY);
+        if !is_due || self.registry.archive.is_none() || self.is_replaying_older {
+            return;
+        }
+        let count = self.hubs.len() as HubId;
+        let turn = asked.map_or(0, |(last, _)| last + 1);
+        let Some(hub) = (turn..count).chain(0..turn).find(|&hub| self.hubs[hub as usize].is_connected()) else {
+            return;
+        };
+        // The first try is worth its acknowledgements. More may be for an archive that is down.
+        if asked.is_some() && !self.has_spare_budget() {
+            return;
+        }
+        let sensors = self.catalog.depots.iter().flat_map(|depot| &depot.sensors);
+        let added = BTreeSet::from_iter(sensors.filter(|it| it.added > stored).map(|it| it.name.as_str()));
+        let mut arrivals = Vec::new();
+        for (sensor, stays) in self.stays(|name| added.contains(name)) {
+            let news = stays[1..].iter().filter(|stay| stay.0 > stored);
+            // Its first depot is news only once it has had another.
+            let first = stays.first().filter(|_| stays.get(1).is_some_and(|second| second.0 > stored));
+            arrivals.extend(first.into_iter().chain(news).map(|&(_, time, depot)| Arrival {
+                sensor: sensor.to_owned(),
+                depot: self.catalog.depots[depot as usize].name.clone(),
+                time,
+            }));
+        }
+        if arrivals.is_empty() {
+            return self.hear_moves_stored(fleet);
+        }
+        self.registry.moves.asked = Some((hub, self.now));
+        self.tell(hub, RootToHub::Moves(fleet, arrivals));
+    }
+
+    pub(super) fn hear_moves_stored(&mut self, fleet: Version) {
+        if fleet > self.registry.moves.stored && fleet <= self.catalog.fleet_version {
+            self.registry.moves = Moves { stored: fleet, asked: None };
+        }
+    }
+
+    /// Whether the sensor was at another depot than its `present` one in this period, and that has not archived its part.
+    pub(crate) fn has_unarchived_stay(&self, sensor: &str, present: DepotId, from: Time, to: Time) -> bool {
+        self.stays(|name| name == sensor).values().flat_map(|stays| stays.windows(2)).any(|pair| {
+            let ((_, came, depot), left) = (pair[0], pair[1].1);
+            depot != present && came < to && left >= from && self.cursor(depot).archival.to < left.min(to - 1)
+        })
+    }
+
+    /// Each one's stays, in order. A relabel does not begin another.
+    fn stays(&self, is_wanted: impl Fn(&str) -> bool) -> BTreeMap<&str, Vec<Stay>> {
+        let mut stays: BTreeMap<&str, Vec<Stay>> = BTreeMap::new();
+        for (id, depot) in (0..).zip(self.catalog.depots.iter()) {
+            for sensor in depot.sensors.iter().filter(|sensor| is_wanted(&sensor.name)) {
+                if let Some(time) = self.timeline.applied_at(sensor.added) {
+                    stays.entry(&sensor.name).or_default().push((sensor.added, time, id));
+                }
+            }
+        }
+        for stays in stays.values_mut() {
+            stays.sort_unstable();
+            stays.dedup_by_key(|stay| stay.2);
+        }
+        stays
+    }
+}
