@@ -11,9 +11,9 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Floor, Mark, Time};
 
-use crate::Cursor;
 use crate::message::ProcessId;
 use crate::past::MOST_MARKS;
+use crate::{Cursor, Trail};
 
 /// Of one other hub's depots. That hub may be making them up.
 const MOST_HEARD: usize = 4096;
@@ -45,6 +45,8 @@ pub struct Memory {
     pub(crate) own: ByDepot,
     /// By the name of the watched hub that it was reported to. It is not passed on.
     heard: BTreeMap<String, ByDepot>,
+    /// By the depots' names.
+    pub(crate) trails: BTreeMap<String, Trail>,
 }
 
 impl Reported {

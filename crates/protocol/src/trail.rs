@@ -3,6 +3,9 @@
 //!
 //! Each report gives every sensor's last time, and a sum of hashes of the readings that it counts. A sensor's times rise, so the
 //! last times of two reports pick out those readings from any log. If their hashes have that sum, they are the very same.
+//!
+//! The hub may restart or fail too. So its driver saves its trails, and it passes each step to the hubs that watch it. A step that is
+//! missing leaves two reports unproven, since the next no longer has its sum.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -33,6 +36,24 @@ pub(crate) struct Footprint {
     pub sum: Option<u32>,
     /// Each sensor whose last time is not `newest`, and how much older it is.
     packed: Vec<u8>,
+}
+
+/// A trail's last step, for a watcher.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LastStep {
+    restore_id: u64,
+    floor: Floor,
+    /// The time of the first that is still needed.
+    from: Time,
+    step: Footprint,
+}
+
+/// Drops the trail that ended first, if there are more than this.
+pub(crate) fn keep_at_most(trails: &mut BTreeMap<String, Trail>, most: usize) {
+    if trails.len() > most {
+        let oldest = trails.iter().min_by_key(|(_, trail)| trail.end()).map(|(name, _)| name.clone());
+        oldest.into_iter().for_each(|name| _ = trails.remove(&name));
+    }
 }
 
 pub(crate) fn hash(sensor: &str, Reading { time, value, .. }: Reading) -> u32 {
@@ -71,6 +92,41 @@ impl Trail {
         while !self.fits() || self.steps.get(1).is_some_and(|second| second.time <= cursor.archival.to) {
             self.steps.pop_front();
         }
+    }
+
+    pub(crate) fn last_step(&self) -> Option<LastStep> {
+        let (from, step) = (self.steps.front()?.time, self.steps.back()?.clone());
+        Some(LastStep { restore_id: self.restore_id, floor: self.floor, from, step })
+    }
+
+    /// Adds what another hub has noted.
+    pub(crate) fn follow(&mut self, LastStep { restore_id, floor, from, step }: LastStep) {
+        if (self.restore_id, self.floor) != (restore_id, floor) {
+            *self = Trail { restore_id, floor, steps: VecDeque::new() };
+        }
+        self.steps.retain(|known| (from..step.time).contains(&known.time));
+        self.steps.push_back(step);
+        while !self.fits() {
+            self.steps.pop_front();
+        }
+    }
+
+    /// Of two hubs' trails of one depot, the one that ends later, led by what the other has from before it.
+    pub(crate) fn joined(self, other: Trail) -> Trail {
+        let (earlier, mut later) = if self.end() < other.end() { (self, other) } else { (other, self) };
+        if (earlier.restore_id, earlier.floor) == (later.restore_id, later.floor) {
+            let start = later.steps.front().map(|first| first.time);
+            earlier
+                .steps
+                .into_iter()
+                .rev()
+                .filter(|it| Some(it.time) < start)
+                .for_each(|it| later.steps.push_front(it));
+        }
+        while !later.fits() {
+            later.steps.pop_front();
+        }
+        later
     }
 
     pub(crate) fn end(&self) -> Option<Time> {

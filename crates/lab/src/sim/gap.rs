@@ -14,7 +14,7 @@ pub enum Gap {
     /// `known_issue_a_reading_just_newer_than_the_last_covered_one_is_in_doubt_if_the_hub_restarts_too`
     RejectedInDoubt,
     /// A reading that counted from one disk is never archived, though the depot's present disk has it too:
-    /// `known_issue_an_old_copy_does_not_archive_what_it_is_sent_again_if_the_hub_restarts_too`
+    /// `known_issue_an_old_copy_that_is_sent_only_part_of_a_report_again_does_not_archive_it`
     UnarchivedThoughOnDisk,
     /// A sensor started afresh, since its depot could not tell that no other disk had counted a reading in between:
     /// `known_issue_a_depot_doubts_its_readings_among_those_that_a_copy_counted_after_its_tally`

@@ -107,8 +107,6 @@ pub struct Hub {
     links: BTreeMap<Conn, DepotLink>,
     members: BTreeMap<DepotId, Member>,
     reported: Memory,
-    /// By the depots' names.
-    trails: BTreeMap<String, crate::Trail>,
     remains: Remains,
     arriving: BTreeMap<DepotId, Arriving>,
     accounts: BTreeMap<DepotId, Account>,
@@ -159,7 +157,6 @@ impl Hub {
             links: BTreeMap::new(),
             members: BTreeMap::new(),
             reported: Memory::default(),
-            trails: BTreeMap::new(),
             remains: Remains::new(),
             arriving: BTreeMap::new(),
             accounts: BTreeMap::new(),
@@ -196,7 +193,7 @@ impl Hub {
     }
 
     /// What depots have reported here, and to watched hubs. The driver should save it now and then, and give it to the next run.
-    /// Only a lost disk and a restore together need it, and it does no harm to lose it or to give an old one.
+    /// Only a lost disk needs it, and it does no harm to lose it or to give an old one.
     pub fn reported(&self) -> &Memory {
         &self.reported
     }

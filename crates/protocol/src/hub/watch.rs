@@ -5,6 +5,7 @@
 //! the root then probes the hub itself, and decides.
 //!
 //! An echo also carries what depots have [reported](crate::Memory) since the last, so that one hub is not all that knows.
+//! As far as there is room, so it does the last steps of their [trails](crate::Trail).
 //! Each piece of news is a frame that has no zero in it but its last byte. So to release 0.2.0 it is just an echo.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,16 +16,20 @@ use crate::io::Outbox;
 use crate::message::ProcessId;
 use crate::time::Mono;
 use crate::timing::{GIVE_UP, REDIAL_EVERY, WATCH_EVERY, WATCH_SILENCE, WIRED_LOSS};
-use crate::{Conn, Event, Memory, ReportedMark, Route, validate};
+use crate::trail::{LastStep, keep_at_most};
+use crate::{Conn, Event, Memory, ReportedMark, Route, Trail, validate};
 
 /// Links from watchers. A hub has two, and they may be redialling.
 const MOST_WATCHERS: usize = 16;
 /// An echo takes no more news once it is this long, so that it is not late. Nor is any one frame longer.
 const LONGEST_ECHO: usize = 8192;
+/// Of the watched hubs' depots. They take 8 MB at most.
+const MOST_TRAILS: usize = 256;
 
 #[derive(Serialize, Deserialize)]
 enum News {
     Reported { depot: String, process: ProcessId, marks: Vec<ReportedMark> },
+    Step { depot: String, step: LastStep },
 }
 
 /// The hubs that this one of `count` should watch: the one before it, to whose depots it is the first fallback, and one far
@@ -41,8 +46,20 @@ struct Target {
     partial: Vec<u8>,
 }
 
-/// The depots that a watcher has yet to be told of, each with whether it knows of their earlier boots.
-type Untold = BTreeMap<String, bool>;
+/// The depots that a watcher has yet to be told of.
+#[derive(Default)]
+struct Untold {
+    /// Each with whether it knows of their earlier boots.
+    marks: BTreeMap<String, bool>,
+    steps: BTreeSet<String>,
+}
+
+impl Untold {
+    fn all_of(memory: &Memory) -> Untold {
+        let marks = memory.own.keys().map(|depot| (depot.clone(), false)).collect();
+        Untold { marks, steps: BTreeSet::new() }
+    }
+}
 
 #[derive(Clone, Copy)]
 enum State {
@@ -61,13 +78,20 @@ enum State {
 pub(super) struct Watch {
     targets: Vec<Target>,
     watchers: BTreeMap<Conn, Untold>,
+    /// What the watched hubs have passed on, by the depots' names.
+    trails: BTreeMap<String, Trail>,
     due_at: Mono,
 }
 
 impl Watch {
     pub fn new(routes: Vec<Route>, clock: Mono) -> Watch {
         let target = |route| Target { route, conn: None, state: State::Unheard { until: clock }, partial: Vec::new() };
-        Watch { targets: routes.into_iter().map(target).collect(), watchers: BTreeMap::new(), due_at: clock }
+        let (watchers, trails) = Default::default();
+        Watch { targets: routes.into_iter().map(target).collect(), watchers, trails, due_at: clock }
+    }
+
+    pub fn trail_of(&self, depot: &str) -> Option<&Trail> {
+        self.trails.get(depot)
     }
 
     pub fn targets(&self) -> usize {
@@ -80,14 +104,17 @@ impl Watch {
 
     /// Call when a depot has reported.
     pub fn pass_on(&mut self, depot: &str) {
-        self.watchers.values_mut().for_each(|untold| _ = untold.entry(depot.to_owned()).or_insert(true));
+        for untold in self.watchers.values_mut() {
+            untold.marks.entry(depot.to_owned()).or_insert(true);
+            untold.steps.insert(depot.to_owned());
+        }
     }
 
     /// Returns whether the event was on a link between hubs.
     pub fn hear(&mut self, clock: Mono, event: &Event, memory: &mut Memory, out: &mut Outbox) -> bool {
         let conn = match *event {
             Event::Accepted(conn, ref peer) if peer.is_hub => {
-                self.watchers.insert(conn, memory.own.keys().map(|depot| (depot.clone(), false)).collect());
+                self.watchers.insert(conn, Untold::all_of(memory));
                 if self.watchers.len() > MOST_WATCHERS {
                     self.watchers.pop_first().into_iter().for_each(|(oldest, _)| out.close(oldest));
                 }
@@ -105,7 +132,7 @@ impl Watch {
             }
             (Some(target), Event::Received(_, bytes)) => {
                 target.state = State::Well { ask_at: clock + WATCH_EVERY };
-                target.read(bytes, memory);
+                target.read(bytes, memory, &mut self.trails);
             }
             // If the hub has died, the root has seen its own links close.
             (Some(target), Event::Closed(_)) => {
@@ -150,7 +177,7 @@ impl Watch {
 fn echo(untold: &mut Untold, memory: &Memory) -> Vec<u8> {
     let mut bytes = vec![0];
     while bytes.len() < LONGEST_ECHO
-        && let Some((depot, knows_earlier)) = untold.pop_first()
+        && let Some((depot, knows_earlier)) = untold.marks.pop_first()
     {
         let (process, reported) = &memory.own[&depot];
         // A cursor has two marks at most.
@@ -158,20 +185,33 @@ fn echo(untold: &mut Untold, memory: &Memory) -> Vec<u8> {
         let news = News::Reported { depot, process: *process, marks };
         bytes.extend(postcard::to_stdvec_cobs(&news).expect("marks can be serialised"));
     }
+    while bytes.len() < LONGEST_ECHO
+        && let Some(depot) = untold.steps.pop_first()
+    {
+        let news = memory.trails.get(&depot).and_then(Trail::last_step).map(|step| News::Step { depot, step });
+        let frame = news.map(|news| postcard::to_stdvec_cobs(&news).expect("a step can be serialised"));
+        bytes.extend(frame.filter(|frame| frame.len() <= LONGEST_ECHO).unwrap_or_default());
+    }
     bytes
 }
 
 impl Target {
     /// A frame that makes no sense may be a later release's, and is passed over.
-    fn read(&mut self, bytes: &[u8], memory: &mut Memory) {
+    fn read(&mut self, bytes: &[u8], memory: &mut Memory, trails: &mut BTreeMap<String, Trail>) {
         for part in bytes.split_inclusive(|&byte| byte == 0) {
             self.partial.extend(part.iter().take(LONGEST_ECHO - self.partial.len()));
-            if part.ends_with(&[0])
-                && let mut frame = std::mem::take(&mut self.partial)
-                && let Ok(News::Reported { depot, process, marks }) = postcard::from_bytes_cobs(&mut frame)
-                && validate::is_fit_to_pass_on(&depot, &marks)
-            {
-                memory.hear(&self.route.name, depot, process, marks);
+            if !part.ends_with(&[0]) {
+                continue;
+            }
+            match postcard::from_bytes_cobs(&mut std::mem::take(&mut self.partial)) {
+                Ok(News::Reported { depot, process, marks }) if validate::is_fit_to_pass_on(&depot, &marks) => {
+                    memory.hear(&self.route.name, depot, process, marks);
+                }
+                Ok(News::Step { depot, step }) if validate::is_fit_to_pass_on(&depot, &[]) => {
+                    trails.entry(depot).or_default().follow(step);
+                    keep_at_most(trails, MOST_TRAILS);
+                }
+                _ => {}
             }
         }
     }
@@ -197,10 +237,11 @@ mod tests {
             own.note(name, 1, Cursor { time, mark: Some(Mark { count: 9, boot }), ..Cursor::START }, 0);
         }
         let mut watch = Watch::new(vec![Route { name: "h".into(), address: String::new() }], Mono::ZERO);
-        let mut untold = Untold::from_iter(names.iter().map(|name| (name.clone(), false)));
-        watch.targets[0].read(rubbish, &mut watchers);
-        while !untold.is_empty() {
-            echo(&mut untold, &own).chunks(piece).for_each(|bytes| watch.targets[0].read(bytes, &mut watchers));
+        let mut untold = Untold::all_of(&own);
+        let mut read = |bytes: &[u8]| watch.targets[0].read(bytes, &mut watchers, &mut watch.trails);
+        read(rubbish);
+        while !untold.marks.is_empty() {
+            echo(&mut untold, &own).chunks(piece).for_each(&mut read);
         }
         names.iter().map(|name| watchers.for_process(name, 2).map_or(0, |it| it.0.len())).collect()
     }

@@ -82,22 +82,29 @@ fn known_issue_a_depot_doubts_its_readings_among_those_that_a_copy_counted_after
 
 /// The depot, which has no tally, counts three batches while the archive is away. An old copy is then sent those with these numbers.
 fn sent_again(numbers: &[i64], value: i64, meanwhile: &[(Action, Millis)]) -> World {
+    sent_again_in_part(numbers, (value, 3), meanwhile)
+}
+
+/// The copy is sent only so many of each batch's three readings.
+fn sent_again_in_part(numbers: &[i64], (value, count): (i64, usize), meanwhile: &[(Action, Millis)]) -> World {
     let mut world = network(false);
     let start = EPOCH + world.now;
-    let batch = |world: &mut World, number: i64, value| {
+    let batch = |world: &mut World, number: i64, value, count: usize| {
         let reading = |(sensor, late)| Reading { sensor, time: start + 10 * number + late, value };
         let (batch, oracle) = ([(0, 0), (1, 1), (1, 2)].map(reading), &mut world.oracle);
-        world.sites[1].send(world.now, &batch, &oracle.roster.depots[1], &mut oracle.truths[1], false).unwrap();
+        world.sites[1]
+            .send(world.now, &batch[..count], &oracle.roster.depots[1], &mut oracle.truths[1], false)
+            .unwrap();
     };
     after(&mut world, Action::ArchiveDown { millis: 60_000 }, 0);
     for number in 0..3 {
-        batch(&mut world, number, 9000);
+        batch(&mut world, number, 9000, 3);
         world.run_for(4000).unwrap();
     }
     after(&mut world, CUT, 0);
     play(&mut world, meanwhile);
     play(&mut world, &[(RESTORE, 0), (START, 15_000)]);
-    numbers.iter().for_each(|&number| batch(&mut world, number, value));
+    numbers.iter().for_each(|&number| batch(&mut world, number, value, count));
     after(&mut world, MEND, 60_000);
     world
 }
@@ -132,13 +139,24 @@ fn an_old_copy_does_not_archive_other_values_for_the_times_that_counted() {
     assert_eq!((source.readings, source.lost.len(), world.unstored(1)), (9, 1, 9), "{source:?}");
 }
 
+/// Where the hub stays down, the copy goes to one that was watching it.
+#[test]
+fn an_old_copy_archives_what_it_is_sent_again_though_its_hub_restarts_or_fails() {
+    let restart = [(Action::Kill { node: HOME }, 0), (Action::Start { node: HOME }, 0)];
+    for meanwhile in [&restart[..], &restart[..1]] {
+        let mut world = sent_again(&[0, 1, 2], 9000, meanwhile);
+        at_rest(&mut world);
+        assert!(world.unstored(1) == 0, "a reading on the disk is not archived after {meanwhile:?}");
+    }
+}
+
+/// Only the whole of a report has a sum.
 #[test]
 #[should_panic(expected = "a reading on the disk is not archived")]
-fn known_issue_an_old_copy_does_not_archive_what_it_is_sent_again_if_the_hub_restarts_too() {
-    let restart = [(Action::Kill { node: HOME }, 0), (Action::Start { node: HOME }, 0)];
-    let mut world = sent_again(&[0, 1, 2], 9000, &restart);
+fn known_issue_an_old_copy_that_is_sent_only_part_of_a_report_again_does_not_archive_it() {
+    let mut world = sent_again_in_part(&[0, 1, 2], (9000, 2), &[]);
     at_rest(&mut world);
-    assert!(world.unstored(1) == 0, "a reading on the disk is not archived");
+    assert!(world.unstored(1) == 3, "a reading on the disk is not archived");
 }
 
 /// The depot's own readings are too close together for any rule. The one that damage destroys is the first after the copy's.

@@ -465,12 +465,9 @@ impl Hub {
         member.take_report(depot, (pieces, report), self.tuning, (horizon, today), clock)?;
         self.reported.note(link.name(), link.process, member.latest().cursor(), self.restore_id);
         self.watch.pass_on(link.name());
-        let trail = self.trails.entry(link.peer.name.clone()).or_default();
+        let trail = self.reported.trails.entry(link.peer.name.clone()).or_default();
         trail.note(self.restore_id, member.latest().cursor(), &member.latest().exact_lasts(), sum);
-        if self.trails.len() > self.members.len() + SPARE_TRAILS {
-            let oldest = self.trails.iter().min_by_key(|(_, trail)| trail.end()).map(|(name, _)| name.clone());
-            oldest.into_iter().for_each(|name| _ = self.trails.remove(&name));
-        }
+        crate::trail::keep_at_most(&mut self.reported.trails, self.members.len() + SPARE_TRAILS);
         // One that has missed the gathering would be two beats old before the next report, with no time left to move.
         let missed_beat = |at: Mono| clock - at >= self.tuning.beat + GATHER / 2;
         let is_straggler = self.schedule.has_reported(beat) && told_confirmed.is_some_and(missed_beat);
@@ -530,7 +527,8 @@ impl Hub {
         let past = member.map(|it| &it.past).or(link.place.as_ref().map(|it| &it.past));
         let past = past.filter(|_| frozen || cursor.is_at_floor()).cloned().flatten();
         let past = past.map(|past| if link.was_empty { past.without_long_tallies().into() } else { past });
-        let trail = self.trails.get(link.name()).filter(|_| past.is_some() && !link.was_empty).cloned();
+        let trails = self.reported.trails.get(link.name()).into_iter().chain(self.watch.trail_of(link.name()));
+        let trail = trails.filter(|_| past.is_some() && !link.was_empty).cloned().reduce(crate::Trail::joined);
         let staged_through = member.map(|it| it.staged_through).or(link.place.as_ref().map(|it| it.staged_through));
         let staged_through = staged_through.flatten().filter(|&time| time > cursor.time);
         let config = link.config.clone().expect("a member and a place each come with a config");

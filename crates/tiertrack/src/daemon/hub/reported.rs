@@ -1,4 +1,5 @@
-//! Keeps how far depots have reported across a hub's restarts, so that restored roots can still be told of a lost disk.
+//! Keeps how far depots have reported across a hub's restarts, so that restored roots can still be told of a lost disk,
+//! and an old copy which of its readings have counted.
 //!
 //! The file is a format byte, a CRC-32 and postcard. It is written beside the hub's own thread, and not synced. A hub that cannot
 //! read or write it runs all the same.
@@ -75,7 +76,7 @@ mod tests {
     fn the_next_run_reads_what_was_saved_unless_it_is_damaged() {
         let folder = tempfile::tempdir().unwrap();
         let (path, reported) =
-            (folder.path().join("reported"), postcard::from_bytes::<Memory>(&[1, 1, b'd', 7, 0, 0]).unwrap());
+            (folder.path().join("reported"), postcard::from_bytes::<Memory>(&[1, 1, b'd', 7, 0, 0, 0]).unwrap());
         let mut bytes = encode(&reported);
         write(&path, &bytes).unwrap();
         assert_eq!(ReportedFile::open(folder.path()).1, reported);
