@@ -43,6 +43,8 @@ pub struct Selection {
     /// For each sensor's segment, when it was put at which depot's segment, in order.
     pub(crate) arrivals: BTreeMap<String, Vec<(i64, String)>>,
     sources: BTreeMap<String, Vec<Arc<Source>>>,
+    /// For each sensor that has been at several depots.
+    own_times: BTreeMap<String, OwnTimes>,
     coverage: BTreeMap<String, Coverage>,
     /// For each sensor's segment, pairs of a log time and a time that its readings had reached by then.
     pub(crate) reached: BTreeMap<String, Vec<(i64, i64)>>,
@@ -50,6 +52,9 @@ pub struct Selection {
     later: Vec<(ObjectMeta, Name)>,
     pub(crate) later_coverage: BTreeMap<String, Coverage>,
 }
+
+/// By the place of a source, the first and last time of a sensor's own readings in it, between each two of its moves.
+type OwnTimes = BTreeMap<usize, Vec<(i64, i64)>>;
 
 struct Source {
     path: Path,
@@ -81,7 +86,7 @@ impl Archive {
         homes: BTreeMap<String, String>,
     ) -> Result<Selection> {
         self.check_folder()?;
-        let (depots, arrivals, sources, coverage, reached, later, later_coverage) = Default::default();
+        let (depots, arrivals, sources, own_times, coverage, reached, later, later_coverage) = Default::default();
         let archive = self.clone();
         let mut selection = Selection {
             archive,
@@ -91,6 +96,7 @@ impl Archive {
             homes,
             arrivals,
             sources,
+            own_times,
             coverage,
             reached,
             later,
@@ -137,6 +143,12 @@ impl Archive {
         let found: BTreeSet<_> = selection.coverage.keys().map(|depot| segment(depot)).collect();
         selection.coverage.extend(depots.difference(&found).filter_map(|it| Some((name_of(it)?, Coverage::default()))));
         selection.sources.values_mut().for_each(|sources| sources.sort_by_key(|source| source.block.first));
+        let has_moved =
+            |sensor: &&String| selection.depots.get(&segment(sensor)).is_some_and(|depots| depots.len() > 1);
+        let moved = Vec::from_iter(selection.sources.keys().filter(has_moved).cloned());
+        let searches = stream::iter(&moved).map(|sensor| selection.find_own_times(sensor));
+        let found: Vec<_> = searches.buffered(BLOCKS_AHEAD).try_collect().await?;
+        selection.own_times = moved.into_iter().zip(found).collect();
         Ok(selection)
     }
 
@@ -206,26 +218,63 @@ impl Selection {
         self.sources.get(sensor).into_iter().flatten().map(|source| source.depot.as_str()).collect()
     }
 
-    /// By depot, the first and last time in the blocks that hold a sensor.
+    /// The first and last time of each stretch of a sensor's readings, with its depot. Only those of [`Selection::own_times`] are exact.
+    fn spans<'a>(&'a self, sensor: &str) -> Vec<(&'a str, i64, i64)> {
+        let own = self.own_times.get(sensor);
+        let spans = |(place, source): (usize, &'a Arc<Source>)| {
+            let times = own.and_then(|own| own.get(&place)).cloned();
+            let times = times.unwrap_or_else(|| vec![(source.block.first, source.block.last)]);
+            times.into_iter().map(|(first, last)| (source.depot.as_str(), first, last))
+        };
+        self.sources.get(sensor).into_iter().flatten().enumerate().flat_map(spans).collect()
+    }
+
+    /// By depot, the first and last time in the blocks that hold a sensor. They are its own if it has been at several.
     pub(crate) fn stays(&self, sensor: &str) -> BTreeMap<&str, (i64, i64)> {
         let mut stays = BTreeMap::new();
-        for source in self.sources.get(sensor).into_iter().flatten() {
-            let stay = stays.entry(source.depot.as_str()).or_insert((source.block.first, source.block.last));
-            stay.1 = stay.1.max(source.block.last);
+        for (depot, first, last) in self.spans(sensor) {
+            let stay = stays.entry(depot).or_insert((first, last));
+            *stay = (stay.0.min(first), stay.1.max(last));
         }
         stays
     }
 
-    /// A time at or after which the sensor has a reading at another depot than this.
+    /// The time of the sensor's last reading at another depot than this.
     pub(crate) fn elsewhere_until(&self, sensor: &str, depot: &str) -> Option<i64> {
-        let others = self.sources.get(sensor).into_iter().flatten().filter(|source| source.depot != depot);
-        others.map(|source| source.block.first).max()
+        self.spans(sensor).into_iter().filter(|span| span.0 != depot).map(|span| span.2).max()
     }
 
-    /// The earliest time from `time` on at which the sensor can have a reading at another depot than this.
+    /// The earliest time from `time` on at which it can have one.
     pub(crate) fn elsewhere_from(&self, sensor: &str, depot: &str, time: i64) -> Option<i64> {
-        let others = self.sources.get(sensor).into_iter().flatten().filter(|source| source.depot != depot);
-        others.filter(|source| source.block.last >= time).map(|source| source.block.first.max(time)).min()
+        self.spans(sensor)
+            .into_iter()
+            .filter(|span| span.0 != depot && span.2 >= time)
+            .map(|span| span.1.max(time))
+            .min()
+    }
+
+    /// A block's times are those of all its sensors, and after a merge they span an hour or a day. That would hide the time between
+    /// two stays. So this reads the blocks at the ends of a sensor's time at each depot, and those in which it was moved.
+    async fn find_own_times(&self, sensor: &str) -> Result<OwnTimes> {
+        let moves = Vec::from_iter(self.arrivals.get(&segment(sensor)).into_iter().flatten().map(|it| it.0));
+        let has_move = |block: &Block| moves.iter().any(|time| (block.first..=block.last).contains(time));
+        let mut sources = Vec::from_iter(self.sources[sensor].iter().enumerate());
+        let (mut own, mut stays) = (OwnTimes::new(), BTreeMap::<&str, (i64, i64)>::new());
+        for is_backward in [false, true] {
+            sources.sort_by_key(|(_, source)| if is_backward { -source.block.last } else { source.block.first });
+            for &(place, source) in &sources {
+                let (stay, block) = (stays.entry(&source.depot).or_insert((i64::MAX, i64::MIN)), &source.block);
+                let is_at_end = if is_backward { block.last > stay.1 } else { block.first < stay.0 };
+                if (is_at_end || has_move(block)) && !own.contains_key(&place) {
+                    let points = self.decode(source.clone(), sensor.into(), i64::MIN..i64::MAX).await?;
+                    let runs = points.chunk_by(|a, b| !moves.iter().any(|&time| a.time < time && time <= b.time));
+                    let runs = Vec::from_iter(runs.map(|run| (run[0].time, run[run.len() - 1].time)));
+                    *stay = runs.iter().fold(*stay, |stay, run| (stay.0.min(run.0), stay.1.max(run.1)));
+                    own.insert(place, runs);
+                }
+            }
+        }
+        Ok(own)
     }
 
     /// By depot, what the objects that touch the period account for.
@@ -246,7 +295,8 @@ impl Selection {
     /// A sensor's readings in the period, in order and each once.
     pub fn readings<'a>(&'a self, sensor: &'a str) -> impl Stream<Item = Result<Vec<Point>>> + 'a {
         let (sources, mut union) = (self.sources.get(sensor).map_or(&[][..], Vec::as_slice), Union::default());
-        let decoded = stream::iter(sources).map(move |source| self.decode(source.clone(), sensor.into()));
+        let decoded =
+            stream::iter(sources).map(move |source| self.decode(source.clone(), sensor.into(), self.period.clone()));
         decoded.buffered(BLOCKS_AHEAD).enumerate().map(move |(place, points)| {
             union.add(points?);
             Ok(union.take_before(sources.get(place + 1).map_or(i64::MAX, |next| next.block.first)))
@@ -256,15 +306,16 @@ impl Selection {
     /// The same readings in any order and perhaps repeated, which takes little memory whatever the objects hold.
     pub fn unsorted<'a>(&'a self, sensor: &'a str) -> impl Stream<Item = Result<Vec<Point>>> + 'a {
         let sources = stream::iter(self.sources.get(sensor).map_or(&[][..], Vec::as_slice));
-        sources.map(move |source| self.decode(source.clone(), sensor.into())).buffer_unordered(BLOCKS_AHEAD)
+        sources
+            .map(move |source| self.decode(source.clone(), sensor.into(), self.period.clone()))
+            .buffer_unordered(BLOCKS_AHEAD)
     }
 
-    async fn decode(&self, source: Arc<Source>, sensor: String) -> Result<Vec<Point>> {
+    async fn decode(&self, source: Arc<Source>, sensor: String, period: Range<i64>) -> Result<Vec<Point>> {
         let bytes = match &source.bytes {
             Some(bytes) => bytes.clone(),
             None => self.archive.get_range(&source.path, source.block.range()).await?,
         };
-        let period = self.period.clone();
         compute(move || {
             let mut found = Vec::new();
             for run in source.block.clone().decode(source.path.clone(), &bytes)? {

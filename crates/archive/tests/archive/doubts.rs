@@ -1,8 +1,9 @@
 //! A reader is told of every stretch of its period for which the archive cannot vouch.
 
 use std::ops::Range;
+use std::time::SystemTime;
 
-use tiertrack_archive::{Archive, Arrival, Doubts, Ranges, Wanted};
+use tiertrack_archive::{Archive, Arrival, Compactor, Doubts, Ranges, Wanted};
 
 use crate::{HOUR, START, in_folder, readings, upload};
 
@@ -68,6 +69,20 @@ async fn so_it_does_if_the_sensor_had_been_there_before() {
     let (wanted, homes) = (Wanted::Sensors(["a".into()].into()), [("a".into(), "d2".into())].into());
     let selection = archive.select_with_homes(wanted, START..START + 6 * HOUR, homes).await.unwrap();
     assert_eq!(selection.doubts("a").reach, START + 3 * HOUR);
+}
+
+/// After a merge, the block that has its readings at `d2` begins with another sensor's, from before the move.
+#[tokio::test]
+async fn a_merge_does_not_hide_what_a_depot_had_not_archived_when_its_sensor_left() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = in_folder(folder.path());
+    for upload in [upload("d1", &["a"], 0..2), upload("d2", &["c"], 0..3), upload("d2", &["a", "c"], 3..6)] {
+        archive.store("h1", vec![upload]).await.unwrap();
+    }
+    let missing = Ranges::of(START + 2 * HOUR, readings("a", 3)[0].time);
+    assert_eq!(doubts(&archive, 0..6).await.missing, missing);
+    Compactor::new(archive.clone(), "h1").run(SystemTime::now()).await.unwrap();
+    assert_eq!(doubts(&archive, 0..6).await.missing, missing);
 }
 
 /// The fleet put the sensor at each depot at that hour.

@@ -145,6 +145,7 @@ fn an_old_copy_archives_what_it_is_sent_again_though_its_hub_restarts_or_fails()
     let restart = [(Action::Kill { node: HOME }, 0), (Action::Start { node: HOME }, 0)];
     for meanwhile in [&restart[..], &restart[..1]] {
         let mut world = sent_again(&[0, 1, 2], 9000, meanwhile);
+        after(&mut world, Action::Start { node: HOME }, 0);
         at_rest(&mut world);
         assert!(world.unstored(1) == 0, "a reading on the disk is not archived after {meanwhile:?}");
     }
