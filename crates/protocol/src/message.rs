@@ -563,6 +563,9 @@ pub enum RootToHub {
         depots: Vec<DepotId>,
         /// The name of a history's sensor, by which the archive knows it.
         sensor: Option<String>,
+        /// It may have been at another depot, though this one's layout does not show that.
+        #[serde(with = "tiertrack_query::format::added")]
+        may_have_moved: bool,
     },
     /// Pass [`HubToDepot::Call`] to these depots.
     Call(Vec<String>),

@@ -128,7 +128,7 @@ fn unsimulated() -> [Sent; 4] {
         Sent::Root(vec![
             RootToHub::Enrolled((0..).zip(replies).collect()),
             RootToHub::FactsTaken,
-            RootToHub::Ask { id, question, depots: vec![22], sensor: Some("s1".into()) },
+            RootToHub::Ask { id, question, depots: vec![22], sensor: Some("s1".into()), may_have_moved: true },
             RootToHub::Readdressed(vec![23], home.clone()),
             RootToHub::Signposts(vec![(home, vec!["d1".into()])]),
             RootToHub::Moves(24, vec![Arrival { sensor: "s1".into(), depot: "d1".into(), time: 25 }]),

@@ -31,7 +31,7 @@ struct History {
     stretches: Stretches,
     /// The sensor's name, until the archive has been asked.
     sensor: Option<String>,
-    /// The sensor was added after the fleet began, so it may have been at another depot.
+    /// The sensor was added after the fleet began, or the roots were restored, so it may have been at another depot.
     may_have_moved: bool,
     /// The depot's, if it is a member.
     name: Option<String>,
@@ -63,10 +63,16 @@ impl History {
 }
 
 impl Hub {
-    pub(super) fn open_inquiry(&mut self, id: u64, question: Question, depots: Vec<DepotId>, sensor: Option<String>) {
+    pub(super) fn open_inquiry(
+        &mut self,
+        id: u64,
+        question: Question,
+        depots: Vec<DepotId>,
+        (sensor, may_have_moved): (Option<String>, bool),
+    ) {
         let history = Stretches::of(question).zip(depots.first()).map(|(stretches, &depot)| {
             let mut sensors = self.members.get(&depot).into_iter().flat_map(|member| &member.config().layout.sensors);
-            let may_have_moved = sensors.any(|it| Some(&it.name) == sensor.as_ref() && it.added > 0);
+            let may_have_moved = may_have_moved || sensors.any(|it| Some(&it.name) == sensor.as_ref() && it.added > 0);
             let archival = self.members.get(&depot).map(|member| member.cursor().archival);
             let left_to_archive = archival.map_or(-1, |it| it.missed.map_or(it.to, |lost| it.to.max(lost.to + 1)));
             History {

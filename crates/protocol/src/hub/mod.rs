@@ -355,7 +355,9 @@ impl Hub {
             RootToHub::Signposts(signposts) => self.signposts = signposts,
             RootToHub::Probe => self.uplink.answer_probe(self.clock, &mut self.out),
             RootToHub::CheckStandby => self.uplink.check_standby(self.clock, &mut self.out),
-            RootToHub::Ask { id, question, depots, sensor } => self.open_inquiry(id, question, depots, sensor),
+            RootToHub::Ask { id, question, depots, sensor, may_have_moved } => {
+                self.open_inquiry(id, question, depots, (sensor, may_have_moved))
+            }
             RootToHub::Grants { number, grants, urgent } => {
                 self.allowances.amend(number, grants);
                 if urgent && self.has_spare_budget() {

@@ -133,6 +133,25 @@ fn a_stay_at_a_depot_that_is_away_is_named_once_the_sensor_has_moved_on() {
     assert!(report(&network, "t3", first, last).contains("Greatest 25"));
 }
 
+/// The other depot is off, so only the archive knows of the stay.
+#[test]
+fn a_history_has_a_stay_that_a_restore_has_undone() {
+    let mut network = Network::start_with(write_fleet, &QUICK);
+    let (first, _) = archived(&network, "d3", "t3");
+    succeeded(network.cli("r1", &["backup", "saved"]));
+    await_fleet(&network, "d1", applied(&network, DEPOTS, &SENSORS.replace("t3,d3", "t3,d1")));
+    let warm = now();
+    await_past(&network, "d1", "archived_to", send(&network, "d1", "t3", warm, 25.0)["logged_at"].as_i64().unwrap());
+    network.kill("d1");
+    network.wipe("r1");
+    let (data, tls) = (network.node("r1").data.to_str().unwrap(), network.node("r1").tls.to_str().unwrap());
+    succeeded(network.cli("r1", &["restore", "saved", "--name", "r1", "--data", data, "--tls", tls]));
+    network.restart("r1");
+    await_past(&network, "d3", "covered_to", now());
+    let points = history(&network, "t3", first, warm + 1)["points"].take();
+    assert!(points.as_array().unwrap().iter().any(|point| point["max"] == 25.0), "{points}");
+}
+
 #[test]
 fn with_no_archive_a_history_is_incomplete_from_before_its_sensor_moved() {
     let network = Network::start_with(write_fleet, &["--no-archive"]);

@@ -12,6 +12,7 @@ use tiertrack_query::HubId;
 use super::budget::Limit;
 use super::configs::Draft;
 use super::ownership::Witness;
+use crate::inquiry::Question;
 use crate::message::{CohortId, HubToRoot, RootToHub};
 use crate::root::command::{Forwarded, LinkEvent, Mail, RootId};
 use crate::root::{LeaderClock, LinkId, State};
@@ -168,7 +169,11 @@ impl State {
             }
             LinkEvent::Ask { id, question, depots } => {
                 let sensor = self.sensor_named_in(question, &depots);
-                self.tell(hub, RootToHub::Ask { id, question, depots, sensor });
+                let may_have_moved = match (question, &sensor) {
+                    (Question::History { from, .. }, Some(name)) => self.may_have_undone_stay(name, depots[0], from),
+                    _ => false,
+                };
+                self.tell(hub, RootToHub::Ask { id, question, depots, sensor, may_have_moved });
             }
             LinkEvent::Silent if is_active => {
                 self.hubs[hub as usize].slow_at = Some(self.now);

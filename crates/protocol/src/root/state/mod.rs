@@ -279,6 +279,7 @@ impl State {
         self.restore_id = restore_id;
         self.catalog.is_restored = true;
         self.budget.forget();
+        self.registry.moves.note_restore();
         self.depots.iter_mut().for_each(|depot| (depot.turns_since_restore, depot.may_claim_sensors) = (0, true));
     }
 

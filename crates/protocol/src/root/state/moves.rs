@@ -19,6 +19,14 @@ pub(super) struct Moves {
     stored: Version,
     /// The hub that was last asked to store more, and when.
     asked: Option<(HubId, Mono)>,
+    /// The time of the first tick after the last restore, which may have undone any move before that.
+    restored_at: Option<Time>,
+}
+
+impl Moves {
+    pub fn note_restore(&mut self) {
+        self.restored_at = Some(Time::MAX);
+    }
 }
 
 /// The version that put a sensor at a depot, its time, and the depot.
@@ -27,7 +35,10 @@ type Stay = (Version, Time, DepotId);
 impl State {
     /// Call at each tick.
     pub(super) fn send_moves(&mut self) {
-        let (Moves { stored, asked }, fleet) = (self.registry.moves.clone(), self.catalog.fleet_version);
+        if self.registry.moves.restored_at == Some(Time::MAX) && self.recorded_time().is_some() {
+            self.registry.moves.restored_at = self.ticked_at;
+        }
+        let (Moves { stored, asked, .. }, fleet) = (self.registry.moves.clone(), self.catalog.fleet_version);
         let is_due = stored < fleet && asked.is_none_or(|(_, at)| self.now - at >= MOVES_RETRY);
         if !is_due || self.registry.archive.is_none() || self.is_replaying_older {
             return;
@@ -63,15 +74,32 @@ impl State {
 
     pub(super) fn hear_moves_stored(&mut self, fleet: Version) {
         if fleet > self.registry.moves.stored && fleet <= self.catalog.fleet_version {
-            self.registry.moves = Moves { stored: fleet, asked: None };
+            (self.registry.moves.stored, self.registry.moves.asked) = (fleet, None);
         }
     }
 
     /// Whether the sensor was at another depot than its `present` one in this period, and that has not archived its part.
     pub(crate) fn has_unarchived_stay(&self, sensor: &str, present: DepotId, from: Time, to: Time) -> bool {
-        self.stays(|name| name == sensor).values().flat_map(|stays| stays.windows(2)).any(|pair| {
-            let ((_, came, depot), left) = (pair[0], pair[1].1);
+        let stays = self.stays(|name| name == sensor);
+        let ended = stays.values().flat_map(|stays| stays.windows(2)).map(|pair| (pair[0].2, pair[0].1, pair[1].1));
+        ended.chain(self.undone_stays(sensor)).any(|(depot, came, left)| {
             depot != present && came < to && left >= from && self.cursor(depot).archival.to < left.min(to - 1)
+        })
+    }
+
+    /// Whether a restore may have undone a stay at another depot that lasted to this time. The `present` one cannot tell.
+    pub(super) fn may_have_undone_stay(&self, sensor: &str, present: DepotId, from: Time) -> bool {
+        self.registry.moves.restored_at.is_some_and(|restored_at| from <= restored_at)
+            || self.undone_stays(sensor).any(|(depot, _, left)| depot != present && left >= from)
+    }
+
+    /// The depots that have given such a sensor back after a restore, each with a time before it came and the time when it left.
+    fn undone_stays(&self, name: &str) -> impl Iterator<Item = (DepotId, Time, Time)> {
+        (0..).zip(self.catalog.depots.iter()).flat_map(move |(id, depot)| {
+            depot.ended.iter().filter_map(move |(&no, &left)| {
+                let sensor = depot.sensors.get(usize::from(no)).filter(|sensor| sensor.name == name)?;
+                Some((id, self.timeline.time_of(sensor.added), left))
+            })
         })
     }
 
