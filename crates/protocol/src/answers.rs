@@ -51,6 +51,9 @@ pub struct Source {
     /// That reset was only its return to the fleet. Likewise.
     #[serde(skip)]
     pub was_brought_back: bool,
+    /// When a retired depot was found to have readings after `covered_to`, which are the last stretch in `lost`. Likewise.
+    #[serde(skip)]
+    pub found_uncounted_at: Option<i64>,
     /// The first and last log time of each stretch of readings that was damaged or trimmed before it could be covered. No
     /// answer includes them.
     #[serde(default)]

@@ -89,6 +89,8 @@ pub enum DepotToHub {
     },
     /// Answers [`HubToDepot::Challenge`], with its time.
     Echo(Mono),
+    /// Answers [`HubToDepot::Retired`], with the log time of its last reading.
+    LoggedTo(Time),
 }
 
 /// What a depot's log shows of its sensors, and restored roots have forgotten.
@@ -377,6 +379,8 @@ pub enum HubToRoot {
     Afresh,
     /// The archive has the moves up to this version of the fleet.
     MovesStored(Version),
+    /// As in [`DepotToHub::LoggedTo`].
+    LoggedTo(DepotId, Time),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -124,6 +124,7 @@ fn unsimulated() -> [Sent; 4] {
             HubToRoot::Facts(vec![("h1".into(), facts)]),
             HubToRoot::Tell { id, responses },
             HubToRoot::MovesStored(24),
+            HubToRoot::LoggedTo(26, 27),
         ]),
         Sent::Root(vec![
             RootToHub::Enrolled((0..).zip(replies).collect()),
@@ -135,7 +136,7 @@ fn unsimulated() -> [Sent; 4] {
             RootToHub::Refused,
         ]),
         Sent::HubDown(vec![HubToDepot::Ask { id, question }, HubToDepot::Retired]),
-        Sent::Depot(vec![DepotToHub::Tell { id, samples: vec![sample], truncated: true }]),
+        Sent::Depot(vec![DepotToHub::Tell { id, samples: vec![sample], truncated: true }, DepotToHub::LoggedTo(27)]),
     ]
 }
 

@@ -162,7 +162,12 @@ impl Oracle {
         );
         for &(depot, source) in &listed {
             let is_retired = self.roster.depots[depot].retired;
-            self.truths[depot].follow(source, state.cursor(depot as DepotId))?;
+            // What a retired depot has logged after its last cursor is no part of what is covered.
+            let is_beyond =
+                |range: &(Time, Time)| released >> depot & 1 == 1 && range.0 > source.covered_to.unwrap_or(-1);
+            let covered = source.lost.split_last().filter(|(last, _)| is_beyond(last));
+            let covered = covered.map(|(_, rest)| Source { lost: rest.to_vec(), ..source.clone() });
+            self.truths[depot].follow(covered.as_ref().unwrap_or(source), state.cursor(depot as DepotId))?;
             self.gaps.extend(&self.truths[depot].gaps);
             if released >> depot & 1 == 1 {
                 ensure!(is_retired, "a working depot is listed as retired: {source:?}");

@@ -187,6 +187,7 @@ impl Parents {
             | DepotToHub::Opening { .. }
             | DepotToHub::Lost { .. }
             | DepotToHub::Offer { .. } => true,
+            DepotToHub::LoggedTo(_) => false,
             DepotToHub::Tell { .. } | DepotToHub::Rejections { .. } | DepotToHub::Archive(_) | DepotToHub::Echo(_) => {
                 false
             }

@@ -1,5 +1,6 @@
 //! A depot that has been retired gets no more configs, so it would never hear that a token was revoked. It therefore
 //! gives up all of them, and takes no more readings. Its log stays as it is, and what counts of it is still archived.
+//! It says how far its readings go, since it may have taken some after its last report. The root lists those as lost.
 //!
 //! Only the root's word that it was *retired* does this. Roots that were restored from an old backup may not know a depot
 //! at all, and that one must go on logging. Any later welcome brings a config, and so undoes it.
@@ -12,7 +13,7 @@ use tiertrack_query::{Floor, Log, Sensor, SensorNo};
 
 use super::counting_history::CountingHistory;
 use super::{Depot, Settlement};
-use crate::message::Need;
+use crate::message::{DepotToHub, Need};
 use crate::time::Mono;
 use crate::{Conn, Cursor, DepotConfig, Era, Past};
 
@@ -26,6 +27,9 @@ impl<L: Log> Depot<L> {
                 return Ok(());
             }
             self.seek_again(mono, own);
+        }
+        if let Some(time) = self.log.tip().last.iter().flatten().map(|last| last.logged_at).max() {
+            self.parents.send(mono, conn, DepotToHub::LoggedTo(time), &mut self.out);
         }
         let Some(note) = self.note.as_mut().filter(|note| !note.config.is_retired()) else { return Ok(()) };
         tracing::warn!("this depot has been retired, so it now refuses every token and takes no readings");

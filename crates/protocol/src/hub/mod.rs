@@ -307,6 +307,7 @@ impl Hub {
         self.resume_members();
         self.send_enrolment();
         self.send_archive_news();
+        self.send_last_words();
         let (suspects, watch_at) = self.watch.tend(self.clock, &mut self.out);
         for name in suspects {
             if self.uplink.is_free() && !self.uplink.is_blocked() {

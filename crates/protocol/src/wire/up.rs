@@ -73,6 +73,7 @@ impl Format for DepotToHub {
 
     fn is_new(&self) -> bool {
         matches!(self, DepotToHub::Piece { .. } | DepotToHub::Offer { .. } | DepotToHub::Echo(_))
+            || matches!(self, DepotToHub::LoggedTo(_))
     }
 
     fn code(&mut self, coder: &mut Coder, model: &mut FromDepot) {
@@ -231,7 +232,7 @@ impl Format for HubToRoot {
     }
 
     fn is_new(&self) -> bool {
-        matches!(self, HubToRoot::OfferArchive(_) | HubToRoot::Drained { .. })
+        matches!(self, HubToRoot::OfferArchive(_) | HubToRoot::Drained { .. } | HubToRoot::LoggedTo(..))
             || matches!(self, HubToRoot::Elapsed(..) | HubToRoot::Afresh | HubToRoot::MovesStored(_))
             || matches!(self, HubToRoot::Hears(_) | HubToRoot::BothRunning(_) | HubToRoot::Offers(_))
     }

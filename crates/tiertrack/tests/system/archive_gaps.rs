@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 use crate::archive::{QUICK, await_past, with_archive};
 use crate::common::{DEPOTS, Flow, Network, SENSORS, eventually, now, succeeded, write_fleet};
 use crate::corrections::{applied, await_fleet, send};
+use crate::fleet_changes::without;
 
 const MINUTE: i64 = 60_000;
 
@@ -131,6 +132,27 @@ fn a_stay_at_a_depot_that_is_away_is_named_once_the_sensor_has_moved_on() {
     assert_eq!(remarks(&network, "t3", first, last), "");
     assert_eq!(history(&network, "t3", first, last)["incomplete"], Value::Null);
     assert!(report(&network, "t3", first, last).contains("Greatest 25"));
+}
+
+#[test]
+fn what_a_depot_logs_while_it_is_away_and_retired_is_listed_as_lost_until_it_is_brought_back() {
+    let mut network = Network::start_with(write_fleet, &QUICK);
+    let relays = network.relay("d3", ["h1", "h2"]);
+    archived(&network, "d3", "t3");
+    relays.iter().for_each(|relay| relay.set(Flow::Cut));
+    applied(&network, &without(DEPOTS, "d3"), &without(SENSORS, "d3"));
+    let logged_at = network.log("d3", "t3", 25.0);
+    relays.iter().for_each(|relay| relay.set(Flow::Open));
+    let retired = eventually("the stretch is listed", || {
+        Some(network.snapshot()?["retired"][0].take()).filter(|source| source["lost"][0].is_array())
+    });
+    assert_eq!(retired["lost"], json!([[retired["covered_to"].as_i64().unwrap() + 1, logged_at]]));
+    eventually("the alarm is raised", || {
+        network.api("r1").get("/api/v1/alarms").ok().filter(|it| it.to_string().contains("brought back until"))
+    });
+
+    applied(&network, DEPOTS, SENSORS);
+    assert_eq!(network.await_source("d3", "has counted it", |source| source["readings"] == 2)["lost"], json!([]));
 }
 
 /// The other depot is off, so only the archive knows of the stay.

@@ -66,6 +66,8 @@ pub(crate) struct DepotLink {
     stranded_until: Mono,
     /// The hub that it was last told to go to, since this one is retired.
     sent_to: Option<Home>,
+    /// It has been told that it is retired, and has this number. Then comes its answer, until that has been passed up.
+    retired: Option<(DepotId, Option<Time>)>,
     need: Need,
     /// When it last took back a request, until a place has been passed over for that.
     withdrew_at: Option<Mono>,
@@ -198,6 +200,7 @@ impl Hub {
             was_empty: false,
             stranded_until: Mono::ZERO,
             sent_to: None,
+            retired: None,
             need: Need::Standby,
             withdrew_at: None,
             called_at: None,
@@ -341,6 +344,7 @@ impl Hub {
             (DepotToHub::Echo(at), _) => {
                 link.echoed_at = link.challenged_at.take_if(|sent| *sent == at).or(link.echoed_at)
             }
+            (DepotToHub::LoggedTo(time), _) => link.retired.iter_mut().for_each(|retired| retired.1 = Some(time)),
             (DepotToHub::Alive, _) => member.into_iter().for_each(|member| member.hear(clock)),
             (DepotToHub::Opening { session, values, silent }, Stage::Welcomed) if session == link.session => {
                 if let Some(member) = member {

@@ -148,15 +148,26 @@ impl Hub {
         self.hang_up_on(|_, link| link.speaks_for(depot) && link.process != process);
     }
 
+    /// Passes up how far retired depots have logged. They are asked again after a sync, in case that is lost.
+    pub(crate) fn send_last_words(&mut self) {
+        for link in self.links.values_mut() {
+            let is_free = || self.stream.is_some() && self.uplink.is_free();
+            if let Some((depot, Some(time))) = link.retired.take_if(|it| it.1.is_some() && is_free()) {
+                self.uplink.send(&HubToRoot::LoggedTo(depot, time), &mut self.out);
+            }
+        }
+    }
+
     /// Takes the root's word on a depot.
     pub(crate) fn place(&mut self, name: &str, place: Option<Place>) {
-        let is_retired = place.as_ref().is_some_and(|place| place.retired);
+        let retired = place.as_ref().filter(|place| place.retired).map(|place| (place.depot, None));
+        let is_retired = retired.is_some();
         let Some(mut place) = place.filter(|_| !is_retired) else {
             tracing::warn!(depot = name, "this depot is not in the fleet");
             // The root has kept nothing, so the depot's next link is news even if it looks like this one.
             self.announcer.repeat(name);
             for conn in self.conns(|link| link.name() == name && link.stage == Stage::Idle) {
-                self.links.entry(conn).and_modify(|link| link.stage = Stage::Unknown);
+                self.links.entry(conn).and_modify(|link| (link.stage, link.retired) = (Stage::Unknown, retired));
                 if is_retired {
                     self.send(conn, &HubToDepot::Retired);
                 }

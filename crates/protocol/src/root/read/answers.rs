@@ -198,7 +198,8 @@ impl ReadSnapshot {
             reset_at: depot.reset_at,
             resumed_at: depot.resumed_at,
             was_brought_back: depot.was_brought_back,
-            lost: depot.lost.clone(),
+            found_uncounted_at: depot.uncounted.map(|it| it.1),
+            lost: depot.lost.iter().copied().chain(depot.uncounted.map(|it| (depot.cursor.time + 1, it.0))).collect(),
             damaged_files: depot.cursor.losses.damaged_files,
             rejecting: depot.cursor.rejecting.iter().collect(),
             archived_to: Some(depot.cursor.archival.to).filter(|&to| to >= 0),
@@ -335,7 +336,9 @@ impl<'a> View<'a> {
                         || silent.binary_search(&id).is_ok()
                         || Duration::between(time, snapshot.time) > STALE_AFTER;
                     (summary.time, summary.stale) = (summary.time.min(time), summary.stale + u32::from(stale));
-                } else if window_end.is_some_and(|end| time < end) && key.window < entry.retired_at {
+                } else if window_end.is_some_and(|end| time < end)
+                    && key.window < entry.retired_at.max(depot.uncounted.map(|it| it.0 + 1))
+                {
                     lacks.push(entry.name.clone());
                 }
             }

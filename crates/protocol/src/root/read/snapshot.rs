@@ -65,6 +65,8 @@ pub(super) struct DepotView {
     pub via: Option<HubId>,
     pub reset_at: Option<Time>,
     pub resumed_at: Option<Time>,
+    /// Of a depot that has been released, and only if it is past the cursor.
+    pub uncounted: Option<(Time, Time)>,
     pub was_brought_back: bool,
     pub may_claim_sensors: bool,
     pub last_words: Vec<(Time, Time)>,
@@ -149,6 +151,7 @@ impl State {
             via: depot.via,
             reset_at: depot.losses.reset_at(),
             resumed_at: depot.losses.resumed_at,
+            uncounted: depot.uncounted.filter(|it| depot.released && it.0 > depot.reported.cursor.time),
             was_brought_back: depot.losses.was_brought_back,
             may_claim_sensors: depot.may_claim_sensors && !depot.released,
             last_words: depot.losses.last_words(),

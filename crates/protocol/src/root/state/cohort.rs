@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Cell, DepotId, HubId};
+use tiertrack_query::{Cell, DepotId, HubId, Time};
 
 use super::allowance::Grants;
 use super::liveness::Liveness;
@@ -46,6 +46,9 @@ pub(crate) struct Depot {
     /// The roots have been restored since its last report, so it may know of sensors that they have forgotten.
     #[serde(with = "tiertrack_query::format::added")]
     pub may_claim_sensors: bool,
+    /// It is retired, and has a reading of this log time that was not covered when it said so, at that time.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub uncounted: Option<(Time, Time)>,
 }
 
 impl Default for Depot {
@@ -65,6 +68,7 @@ impl Default for Depot {
             chronicle: Chronicle::default(),
             staged: None,
             may_claim_sensors: false,
+            uncounted: None,
         }
     }
 }

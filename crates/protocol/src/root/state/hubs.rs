@@ -252,6 +252,7 @@ impl State {
             HubToRoot::OfferArchive(id) => self.hear_archive_offer(hub, id),
             HubToRoot::Drained { depot, to, lost } => self.hear_drained(depot, to, lost),
             HubToRoot::MovesStored(fleet) => self.hear_moves_stored(fleet),
+            HubToRoot::LoggedTo(depot, time) => self.hear_logged_to(depot, time),
             HubToRoot::Enrol(_) => {}
             HubToRoot::Hello { .. } | HubToRoot::Ping { .. } | HubToRoot::Want(_) | HubToRoot::Idle(_) => {}
         }

@@ -233,6 +233,16 @@ fn loss(source: &Source) -> Sign {
 
 /// A depot that has left the fleet, and has not handed over the last of its readings.
 fn stranding(source: &Source, now: Time) -> Option<Sign> {
+    let is_recent = source.found_uncounted_at.is_some_and(|at| now - at < LOSS_STANDS_FOR);
+    if let Some(&(from, to)) = source.lost.last().filter(|_| is_recent) {
+        let reason = format!(
+            "it was retired before it had reported what it logged from {} to {}. That counts, and is archived, only if it is \
+             brought back until it has caught up",
+            rfc3339(from),
+            rfc3339(to)
+        );
+        return Some(Sign::Several { reason, causes: [(cause(to), 0)].into() });
+    }
     let is_due = |to: &Time| (ARCHIVE_LAG + ARCHIVE_BEHIND_FOR..LOSS_STANDS_FOR).contains(&(now - to));
     let to = source.covered_to.filter(|to| source.archiving && source.archived_to < Some(*to) && is_due(to))?;
     let from = source.archived_to.map_or(String::new(), |from| format!("from {} ", rfc3339(from)));
