@@ -63,6 +63,14 @@ fn planning_again_moves_no_node_and_replaces_no_key() {
 }
 
 #[test]
+fn a_root_whose_machine_is_replaced_moves_no_other() {
+    let scratch = tempfile::tempdir().unwrap();
+    succeeded(deploy(scratch.path(), "a root\nb root\nc root\nmid hub\nsite depot\n"));
+    succeeded(deploy(scratch.path(), "b root\nc root\nd root\nmid hub\nsite depot\n"));
+    assert_eq!(Vec::from_iter(nodes(scratch.path()).iter().take(3).map(|node| node.host.as_str())), ["d", "b", "c"]);
+}
+
+#[test]
 fn a_bad_hosts_file_is_refused_with_the_mend() {
     for (hosts, complaint) in [
         ("control root\nmid hubs\n", "hosts:2: write `HOST root`"),

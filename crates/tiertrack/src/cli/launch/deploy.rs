@@ -150,6 +150,16 @@ fn place(args: &Args, lines: &[Line], earlier: Vec<Site>) -> anyhow::Result<Plan
     }
 
     let earlier: HashMap<_, _> = earlier.iter().map(|site| ((site.role, site.name.clone()), site)).collect();
+    // A root whose machine is gone must not take the line of one that has yet to be placed.
+    let mut owners = vec![None; lines.len()];
+    for (role, name, _) in members.iter().filter(|member| member.0 == Role::Root) {
+        let host = earlier.get(&(*role, name.clone())).map(|site| &site.host);
+        let is_its =
+            |&index: &usize| lines[index].role == *role && Some(&lines[index].host) == host && owners[index].is_none();
+        if let Some(index) = (0..lines.len()).find(is_its) {
+            owners[index] = Some(name.clone());
+        }
+    }
     let mut load = vec![0; lines.len()];
     let mut sites = Vec::new();
     for (role, name, home) in members {
@@ -162,6 +172,7 @@ fn place(args: &Args, lines: &[Line], earlier: Vec<Site>) -> anyhow::Result<Plan
         // A line that names the node wins, then the machine that it is already on, then the emptiest.
         let (index, line) = (lines.iter().enumerate())
             .filter(|&(index, line)| fits(line) && (role != Role::Root || load[index] == 0))
+            .filter(|&(index, _)| owners[index].as_ref().is_none_or(|owner| *owner == name))
             .min_by_key(|&(index, line)| (line.node.is_none(), !stays(line), load[index]))
             .with_context(|| format!("{} has no place for {name}: add a line `HOST {role}`", args.hosts.display()))?;
         load[index] += 1;

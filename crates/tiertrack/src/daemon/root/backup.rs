@@ -4,8 +4,9 @@
 //! | "tiertrack backup 1\n" | SHA-256 of the state: 32 bytes | the state, which has a version of its own |
 //! ```
 
-use std::fs;
-use std::path::PathBuf;
+use std::os::unix::fs::{MetadataExt, lchown};
+use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use anyhow::{Context, ensure};
 use ring::digest::{SHA256, digest};
@@ -66,6 +67,7 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     let (revoked, names) = (state.revocations(), revocations::names_in(&state));
     let (version, state) = (state.version(), state.snapshot());
     let rollback_marker = super::rollback_marker(&args.tls);
+    let existing = Existing::in_folder(&args.data);
     node::block_on(async { Ok(tiertrack_group::restore(&args.name, &args.data, &rollback_marker, &state).await?) })?;
     if let Some((path, token)) = args.new_admin_token.zip(admin) {
         files::replace(&path, token + "\n", Readers::Owner)
@@ -74,8 +76,43 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     if !has_record {
         revocations::write(&args.tls, &revoked, names).context("cannot write the record of revocations")?;
     }
+    let beside_keys = [rollback_marker, revocations::path_in(&args.tls)];
+    give_to_owner_of(&args.tls, existing.added().chain(beside_keys))
+        .context("cannot give the files to the root's user")?;
     notes.iter().for_each(|note| eprintln!("{note}"));
     println!("restored version {version}; start {} as usual, then the other roots on empty disks", args.name);
+    Ok(())
+}
+
+/// The nearest folder that exists on the way to a path, and what is in it.
+struct Existing(PathBuf, Vec<PathBuf>);
+
+impl Existing {
+    fn in_folder(path: &Path) -> Existing {
+        let folder = path.ancestors().find(|folder| folder.is_dir()).unwrap_or(Path::new("."));
+        Existing(folder.into(), entries(folder))
+    }
+
+    fn added(self) -> impl Iterator<Item = PathBuf> {
+        entries(&self.0).into_iter().filter(move |entry| !self.1.contains(entry))
+    }
+}
+
+fn entries(folder: &Path) -> Vec<PathBuf> {
+    fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path()).collect()
+}
+
+/// The superuser may restore for a root that runs as another user, who owns its keys. No link is followed.
+fn give_to_owner_of(keys: &Path, paths: impl Iterator<Item = PathBuf>) -> io::Result<()> {
+    let (owner, mut paths) = (keys.metadata()?, Vec::from_iter(paths));
+    if !rustix::process::geteuid().is_root() || owner.uid() == 0 {
+        return Ok(());
+    }
+    while let Some(path) = paths.pop() {
+        let Ok(found) = path.symlink_metadata() else { continue };
+        paths.extend(if found.is_dir() { entries(&path) } else { Vec::new() });
+        lchown(&path, Some(owner.uid()), Some(owner.gid()))?;
+    }
     Ok(())
 }
 

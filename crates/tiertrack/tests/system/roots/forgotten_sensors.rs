@@ -2,6 +2,8 @@
 
 use std::fs;
 use std::io::read_to_string;
+use std::os::unix::fs::{MetadataExt, chown};
+use std::path::Path;
 
 use serde_json::{Value, json};
 
@@ -34,6 +36,18 @@ fn restore(network: &mut Network) {
     succeeded(network.cli("r1", &["restore", "saved", "--name", "r1", "--data", data, "--tls", tls]));
     network.restart("r1");
     network.await_ready("r1");
+}
+
+/// Only the superuser can give files away, so for any other it shows nothing.
+#[test]
+fn what_the_superuser_restores_belongs_to_the_owner_of_the_roots_keys() {
+    let mut network = Network::start();
+    succeeded(network.cli("r1", &["backup", "saved"]));
+    let (data, tls) = (network.node("r1").data.clone(), network.node("r1").tls.clone());
+    chown(&tls, Some(65_534), Some(65_534)).ok();
+    restore(&mut network);
+    let owner = |path: &Path| path.metadata().unwrap().uid();
+    assert_eq!([data.join("group"), data.join("group/log.redb")].map(|path| owner(&path)), [owner(&tls); 2]);
 }
 
 fn readings_in_windows(network: &Network) -> f64 {
