@@ -16,3 +16,6 @@ and the hub keeps it for later welcomes. The test is `a_depot_follows_the_only_h
 
 At first the new address took the old one's place, and a tester showed that a mistyped one then stranded the depot. Both are now dialled in turn, and kept in the note, until the new one has answered.
 The test is `a_learned_homes_old_address_is_dialled_too_until_a_new_one_has_answered`.
+
+**Found by reading.** The root sent a new address only once, so a hub that was cut off then never passed it on. Nor did one that was just adopting the depot. The root now repeats, after each sync, the address of every home that has ever
+changed it, and the hub tells the members that have not heard it. That costs a message and a field in the roots' state. The test is `a_hub_that_was_cut_off_when_its_new_address_was_applied_passes_it_on`.

@@ -14,6 +14,4 @@ at its present depot. Until then, a history that goes past the old depot's archi
 
 **`answers?to=T` without `from` had no windows before the last three,** since the range still began where it does by default. It now begins with the first. Test: `a_range_of_windows_may_have_only_an_end`.
 
-**Still open: a stay at a depot that is away.** A review of the fixes moved a sensor to a depot, cut that off, and moved the sensor on. `record` had 10 of its 30 readings and said nothing, and the history was not `incomplete`.
-Both consult only the present depot and those that have archived a reading of the sensor. The roots' catalog has the others, but a history's question does not carry them to the hub, nor its answer to `record`. No fix has been tried.
-Test: `known_issue_a_stay_at_a_depot_that_is_away_is_left_out_once_the_sensor_has_moved_on`.
+A review of these fixes found that [a stay at a depot that is away](stay-at-a-depot-that-is-away.md) was still left out.

@@ -10,5 +10,4 @@ Without a fleet it asks a root, and so does `record`. A review of the fix found 
 
 **Tests.** `a_record_reaches_no_further_than_the_depot_that_its_sensor_has_moved_to`, `so_it_does_if_the_sensor_had_been_there_before` and `a_record_says_that_the_depot_which_its_sensor_has_moved_to_is_not_archived`.
 
-**What is left.** With neither a fleet nor a root, the archive of a sensor that has moved is the same as that of one that has stopped. Telling them apart needs a new kind of object, by which the old depot says where
-a sensor has gone. A depot is not told that.
+With neither a fleet nor a root, they now go by [the moves that the archive keeps](stay-at-a-depot-that-is-away.md).

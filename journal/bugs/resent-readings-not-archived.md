@@ -14,5 +14,9 @@ still listed in `lost`, since they do not count there.
 
 **Cost.** Two bytes a second of uplink, and a second reading of each report's readings, from memory. A hub keeps up to 32 kB for each of its depots, and for 128 that have left it. Welcomes and notes gain a field.
 
-**What is left.** Nothing is proved of a report if only some of its readings are sent again: that would take a check of every reading, about a quarter more uplink. And only the hub that took the reports has the
-trail, in memory. If that is lost too, nothing anywhere says which readings counted.
+**If the hub fails too.** At first only the hub that took the reports had the trail, in memory. It now saves its trails every 2 s, in the file `reported`, and passes each step to the hubs that watch it. One of those is
+its depots' first fallback. The test is `an_old_copy_archives_what_it_is_sent_again_though_its_hub_restarts_or_fails`. That costs a write of 50 to 300 kB for a Coldway hub, and up to 8 MB of a watcher's memory.
+
+**What is left.** Nothing is proved of a report if only some of its readings are sent again, since a part says nothing about a sum. Nor can it be: the readings that counted are on the lost disk alone, and the archive must have no other.
+To know them one by one would take a check of every reading, about a quarter more uplink for good. A report is also unproven if the hub died before it had saved the step, and the copy returns there.
+`known_issue_an_old_copy_that_is_sent_only_part_of_a_report_again_does_not_archive_it` shows the first.
