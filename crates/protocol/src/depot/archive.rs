@@ -61,6 +61,8 @@ pub(super) struct Archiver {
     owed_at: Floor,
     /// Stretches that were archived after the roots' backup was made.
     stored_before: Ranges,
+    /// A time by which, as hubs remember, the depot had logged a reading.
+    had_read_by: Option<Time>,
     transfer: Option<Transfer>,
     next_at: Mono,
 }
@@ -80,6 +82,7 @@ impl Archiver {
             owed,
             owed_at,
             stored_before: Ranges::default(),
+            had_read_by: None,
             transfer,
             next_at: mono,
         }
@@ -118,7 +121,8 @@ impl Archiver {
         self.transfer.take_if(|transfer| transfer.is_owed || !self.owed.is_empty());
     }
 
-    pub fn learn_of(&mut self, stored: &Ranges) {
+    pub fn learn_of(&mut self, stored: &Ranges, had_read_by: Option<Time>) {
+        self.had_read_by = had_read_by.or(self.had_read_by);
         self.stored_before = self.stored_before.union(stored);
     }
 
@@ -200,6 +204,14 @@ impl Archiver {
         (self.every.is_some() && after < to && to <= self.confirmed).then_some((after, to))
     }
 
+    /// Roots that have never covered the depot take any disk for its first. One that knows of an earlier disk cannot vouch for the
+    /// time before its own first reading, and to do so would overrule what the archive lists as lost.
+    fn before_this_disk(&self, log: &dyn Log, history: &CountingHistory, after: Time, to: Time) -> io::Result<Ranges> {
+        let is_unused_at = |time: Time| time < 0 || log.tip_at(time).is_ok_and(|tip| tip.mark.count == 0);
+        let is_successor = history.has_replaced_first_disk() || self.had_read_by.is_some_and(is_unused_at);
+        if is_successor && is_unused_at(after) { until_first_reading(log, after, to) } else { Ok(Ranges::default()) }
+    }
+
     fn start_transfer(
         &mut self,
         conn: Conn,
@@ -211,6 +223,7 @@ impl Archiver {
         let ((after, mut to), gone) = (self.next_stretch(cursor).expect("a piece is due"), gone(log, history, cursor));
         let (mut series, mut count, mut last) = (BTreeMap::<u32, Vec<Point>>::new(), 0, after);
         let gone = gone.union(&blind_stretch(log, history.last_lost_disk(cursor.floor), after, to)?);
+        let gone = gone.union(&self.before_this_disk(log, history, after, to)?);
         to = gone.within(&Ranges::of(after, to)).iter().nth(MOST_STRETCHES).map_or(to, |excess| excess.0);
         let key_of = |sensor: SensorNo| match self.draining {
             Some(_) => *self.drain_keys.get(usize::from(sensor))?,
@@ -324,7 +337,11 @@ fn blind_stretch(log: &dyn Log, reset_at: Time, after: Time, to: Time) -> io::Re
     if reset_at >= to || !is_blind_at(log, reset_at, after) {
         return Ok(Ranges::default());
     }
-    let (after, mut until) = (after.max(reset_at), to);
+    until_first_reading(log, after.max(reset_at), to)
+}
+
+fn until_first_reading(log: &dyn Log, after: Time, to: Time) -> io::Result<Ranges> {
+    let mut until = to;
     log.replay(after, to, &mut |logged_at, _| {
         until = logged_at - 1;
         ControlFlow::Break(())

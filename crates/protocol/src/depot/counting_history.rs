@@ -108,6 +108,11 @@ impl CountingHistory {
         self.lacking(floor).last().map_or(-1, |&(_, to)| to)
     }
 
+    /// Whether any roots have told it of an earlier disk, of which it has nothing.
+    pub fn has_replaced_first_disk(&self) -> bool {
+        self.settlements.iter().filter_map(|it| it.eras.first()).any(|era| era.to < 0 && era.to < era.end)
+    }
+
     /// The log times, each after one and to another, that were on other disks.
     pub fn lacking(&self, floor: Floor) -> Vec<(Time, Time)> {
         let Some(Settlement { eras, .. }) = self.settlement(floor).filter(|it| !it.eras.is_empty()) else {

@@ -513,7 +513,7 @@ impl<L: Log> Depot<L> {
         self.history.welcomed(cursor, welcome.restore_id);
         self.ask_other_hubs(now.mono, &welcome);
         self.find_partings(cursor)?;
-        self.archiver.learn_of(&self.recall.archived(cursor));
+        self.archiver.learn_of(&self.recall.archived(cursor), self.recall.had_read_by());
         self.is_copy = false;
         self.refused_by.clear();
         // Restored roots cover less than they had confirmed.

@@ -33,6 +33,11 @@ impl Recall {
         self.by_hub.values().flat_map(|reported| &reported.0)
     }
 
+    /// The time of the first cursor that is remembered to have had a reading.
+    pub fn had_read_by(&self) -> Option<Time> {
+        self.marks().filter(|known| known.mark.count > 0).map(|known| known.seen_at).min()
+    }
+
     /// What the archive has of the log that `cursor` is a place in, though restored roots may not know it.
     pub fn archived(&self, cursor: Cursor) -> Ranges {
         let is_its_own = |known: &&ReportedMark| {

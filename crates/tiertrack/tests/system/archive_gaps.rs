@@ -75,6 +75,32 @@ fn what_a_lost_disk_logged_during_an_outage_is_shown_as_lost() {
     assert_eq!(history(&network, "t1", first - MINUTE, first)["incomplete"], Value::Null);
 }
 
+/// The second time, it is an empty disk that meets those roots, and only its hubs know that there was another.
+#[test]
+fn roots_that_never_covered_a_depot_do_not_erase_its_loss_from_the_archive() {
+    let mut network = Network::start_with(write_fleet, &QUICK);
+    let relays = network.relay("d1", ["h1", "h2"]);
+    let (first, _) = archived(&network, "d1", "t1");
+    relays.iter().for_each(|relay| relay.set(Flow::Cut));
+    network.await_source("d1", "is stale", |source| source["stale"] == true);
+    let warm = network.log("d1", "t1", 25.0);
+    network.wipe("d1");
+    relays.iter().for_each(|relay| relay.set(Flow::Open));
+    network.restart("d1");
+    await_past(&network, "d1", "covered_to", warm + 1000);
+    archived(&network, "d1", "t1");
+    let listed = remarks(&network, "t1", first, warm);
+    assert!(listed.contains("was lost"));
+
+    network.node_mut("r1").command.push("--trust-disk".into());
+    for lost_disks in [&["r1"][..], &["r1", "d1"]] {
+        lost_disks.iter().for_each(|node| network.wipe(node));
+        lost_disks.iter().for_each(|node| network.restart(node));
+        await_past(&network, "d1", "archived_to", now());
+        assert_eq!(remarks(&network, "t1", first, warm), listed, "after {lost_disks:?}");
+    }
+}
+
 #[test]
 fn a_late_upload_that_was_lost_is_shown_at_its_own_time() {
     let mut network = Network::start_with(write_fleet, &QUICK);

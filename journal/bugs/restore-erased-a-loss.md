@@ -1,0 +1,12 @@
+# Roots that had never covered a depot erased its loss from the archive
+
+**How it showed.** A tester lost a depot's disk with a warm reading that was not yet archived, and the report rightly had a gap. After a restore from before that depot was added, or with roots that started anew, the same report
+was 100% on record.
+
+**Cause.** To such roots any disk is the depot's first, so it archives from time zero. It called all the time before its own first reading `kept`, and `kept` overrules `lost`.
+
+**Fix.** A disk that knows of an earlier one calls that time lost. It knows from its own reset, or from the marks that hubs remember. What the earlier disk archived is still `kept`.
+
+**Test.** `roots_that_never_covered_a_depot_do_not_erase_its_loss_from_the_archive`.
+
+If the disk is new, the roots are, and its hubs have lost their disks too, [nothing knows of the earlier disk](restore-hides-a-lost-disk.md).
