@@ -12,3 +12,5 @@
 
 **What cannot be fixed.** With two hubs, or with only one running, each URL is as good as the other, since the roots are given none. No reading is lost, the other hub raises
 `archive_behind`, and docs/archive.md says how to put it right. `known_issue_of_two_hubs_the_one_with_a_mistyped_archive_may_store_first` shows it.
+
+The roots could have neither hub store until the two agree. But then the hub with the right URL would always archive nothing, where it now does half the time, and either hub's key could keep the network from ever having an archive.

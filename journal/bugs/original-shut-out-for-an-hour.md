@@ -17,3 +17,8 @@ weighed as one that confirms in is. The review also found that a spare which sta
 
 **What is left.** A depot that starts with a good link, beside a copy that caused no recent reset, looks just like a copy that starts beside a depot which once had a power cut. To let it in would let
 nearly every copy in at the depot's next outage.
+
+No rule can serve both. Stop a depot, take an image, and start one of the two disks. It logs readings. Then start the other, and stop the first. If the first was the spare, the second should now be let in. If it was the depot,
+the second should not: it would take the place while the depot reboots, and then keep the depot out for as long as it ran. Every byte that any node sees is the same in the two cases. Only an operator knows which it is, and says so
+by restarting the one that should have the place. The choice made costs only time, since a process that is refused acknowledges nothing.
+`known_issue_a_depot_that_starts_beside_a_copy_which_caused_no_reset_is_taken_for_the_copy` shows it.

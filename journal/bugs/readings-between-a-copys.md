@@ -22,6 +22,8 @@ part of the limit on that. The root keeps about 70 kB for each tally until 200,0
 A depot that starts just as the roots are restored is current up to 12 s later.
 
 **What is left.** Naming every reading for good would take 10% of raw volume, and the root cannot know that there is a disk to come back. So what a copy counts after its tally still puts the depot's readings of
-that time in doubt. The archive could settle all but the last minute of that, if a hub read it for the depot. That has not been built.
+that time in doubt. The archive could settle all but the last minute of that, if a hub read it for the depot. That has not been built. The hub would have to send the depot hours of another disk's readings over
+its uplink, the depot would be stale until it had them, and its reset would wait for a store that may be down. It could instead be settled first and log those readings again later, but a settlement cannot be amended once a report rests on it.
+`known_issue_a_depot_doubts_its_readings_among_those_that_a_copy_counted_after_its_tally` shows it.
 
 A disk that has run for long has no tally either. Its hub makes up for most of that, with [exact last times](doubt-after-a-lost-disk.md) and [sums of its reports](resent-readings-not-archived.md).
