@@ -170,7 +170,7 @@ fn what_a_depot_logs_while_it_is_away_and_retired_is_listed_as_lost_until_it_is_
     let logged_at = network.log("d3", "t3", 25.0);
     relays.iter().for_each(|relay| relay.set(Flow::Open));
     let retired = eventually("the stretch is listed", || {
-        Some(network.snapshot()?["retired"][0].take()).filter(|source| source["lost"][0].is_array())
+        Some(network.snapshot()?["retired"][0].clone()).filter(|source| source["lost"][0].is_array())
     });
     assert_eq!(retired["lost"], json!([[retired["covered_to"].as_i64().unwrap() + 1, logged_at]]));
     eventually("the alarm is raised", || {
