@@ -7,6 +7,7 @@ When the depot returned, the window that had been open showed 0 for readings tha
 had never had, and offered its own as forgotten.
 
 It took no dropped column, as reading showed. A column was added after the backup, a sensor was relabelled in it, and the restored roots were given the newest fleet before the hubs were back, as the guide advises.
+A tester met that too. The sensor's covered readings counted twice for as long as another depot of its hub was away, and an open excursion was listed twice. So it was if the column came in the same change as a relabel.
 
 **Tried.** Passing over blank labels does not help, since the column is filled. To match any retired sensor by position would list readings as lost that now count rightly.
 
@@ -16,4 +17,4 @@ It took no dropped column, as reading showed. A column was added after the backu
 **Tests.** `an_open_window_keeps_a_relabelled_sensors_readings_if_a_column_came_back_while_its_depot_was_off`, `restored_roots_may_be_given_a_column_with_its_later_texts_before_the_hubs_are_back`.
 
 **Cost.** About 12 bytes for each of a depot's last 256 such changes, in the catalog, its config and its note. The note keeps the numbers of up to 32 earlier sets of roots. A backup of release 0.2.0
-has no hashes, so it is matched by labels unless that depot's sensors were still the same at the upgrade.
+has no hashes, so its sensors are matched by position with those that the depot had under that release, as they were then. `the_sensors_in_a_backup_of_the_last_release_are_known_again_however_a_column_is_filled` shows that.

@@ -33,4 +33,7 @@ waits for the first report of a depot that it has brought back, and holds those 
 
 **Test.** `a_depot_that_is_brought_back_makes_up_a_new_querys_window_that_it_had_read_into`.
 
-**Cost.** A field in a cursor, and one in the root's record of a depot. The rows are still held if that era had a loss of its own, or if the reading is from an era before it.
+**Cost.** A field in a cursor, and one in the root's record of a depot.
+
+**Still open.** The rows are held if that era had a loss of its own, or if the reading is from an era before it. To recount those, a depot would need each era's lost ranges, and the version that each ended under.
+That has not been tried. `known_issue_a_depot_that_is_brought_back_twice_holds_a_new_querys_window_that_it_had_read_into` shows it.

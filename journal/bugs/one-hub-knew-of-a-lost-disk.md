@@ -17,5 +17,23 @@ A new link is told all that the hub remembers. A watcher keeps each hub's word a
 **Cost.** About 50 bytes a second for each depot on each link between hubs, which is neither ingress nor uplink. The file `reported` is three times as long. A depot that starts is
 told its marks by its standby hubs too. A stolen hub's key can leave false marks with its watchers, where they outlast its revocation: [SECURITY.md](../../SECURITY.md) says what to do.
 
-**What is left.** If the hub and all its watchers lose their disks, or it has no watcher, no node has any trace of the lost readings, but for the archive. If they are all away, or none
-is among the depot's first eight hubs, the reset comes when the depot next reaches one.
+## A loss that is learned of late
+
+If the hub and its watchers are all away, or none is among the depot's first eight hubs, the reset comes when the depot next reaches one. `reset_at` cannot then be put where the loss was, since `latest`, `previous`
+and runs have been covered past there without starting afresh. So nothing said which windows were short.
+
+**Fix.** The first report after that reset names the time from the parting to the lost disk's last mark, or to this disk's next reading if that is sooner, and the roots add it to `lost`. It is the only range that is listed in
+covered time. No reading had counted in it, so no answer changes. The test is `a_lost_disk_that_restored_roots_hear_of_late_is_listed_where_it_was`, and the cost a field in a cursor and one in the note.
+
+## What is left
+
+Take two networks with the same backup. In one, the depot ran on after its image was made, and then went back to it. In the other it was switched off when the image was made, for as long. The depot's disk and the
+restored roots are the same in both, and so is every hub but its own and that one's watchers.
+
+- **While those are away,** every node that can be asked behaves alike in both. In the second the depot must be current within 30 s of having a path, its windows must settle, and it must have no `reset_at`. So in the
+  first the loss cannot be shown until one of them is back. That is `known_issue_a_lost_disk_is_shown_late_if_its_hub_is_away_after_a_restore`.
+- **If they have all lost their disks,** the two stay the same for ever, unless the lost readings had been archived. So no fix is possible for those of the last minute or two, nor for any in a network with no archive.
+  That is `known_issue_a_lost_disk_is_not_shown_if_its_hub_and_the_roots_forget_it_too`.
+
+The archive does tell the two apart if the image is older than that. Its readings are then not lost, and `record` has them, but the restored roots' windows lack them unmarked. A hub could search the store after
+each restore for readings in time that a depot has reported as empty, and have that listed as above. That has not been tried.

@@ -35,6 +35,9 @@ pub struct Losses {
     /// The queries that were born after this version have been given their part of the era before the floor.
     #[serde(with = "tiertrack_query::format::added")]
     pub recounts_after: Option<tiertrack_query::Version>,
+    /// If restored roots had covered a lost disk's time before a hub could tell of it, that time. Nothing was counted in it.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub missed: Option<LostRange>,
 }
 
 impl Losses {
@@ -47,6 +50,7 @@ impl Losses {
         revived_after: None,
         short_at: None,
         recounts_after: None,
+        missed: None,
     };
 
     pub fn ranges(self) -> impl DoubleEndedIterator<Item = LostRange> {

@@ -3,6 +3,8 @@
 //! Labels alone cannot do that. A column that is added is filled in for the sensors that are there already, and other roots
 //! may fill it otherwise. So each change that adds sensors is named by a hash of those, with the labels that they came with, and
 //! of all that went before. Two lists that share a hash are the same up to there.
+//!
+//! Release 0.2.0 kept no hashes. It matched sensors by name and position, so that is what its backups' counts mean.
 
 use serde::{Deserialize, Serialize};
 
@@ -11,29 +13,50 @@ use crate::{Catalog, DepotId, SensorNo};
 /// From further back than so many changes at one depot, sensors are known only by their labels.
 const MOST_CHANGES: usize = 256;
 
-/// How many sensors a depot had after each change that added some, with the hash of them. Oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Lineage(Vec<(usize, u64)>);
+pub struct Lineage {
+    /// How many sensors a depot had after each change that added some, with the hash of them. Oldest first.
+    changes: Vec<(usize, u64)>,
+    /// How many it had under release 0.2.0.
+    older: usize,
+}
 
 impl Lineage {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.changes.is_empty()
     }
 
     pub(crate) fn fits(&self) -> bool {
-        self.0.len() <= MOST_CHANGES
+        self.changes.len() <= MOST_CHANGES
     }
 
-    /// How many sensors the two lists are known to begin with alike.
+    /// How many sensors the two lists begin with alike, as far as they have the same names.
     pub fn shared_with(&self, other: &Lineage) -> usize {
-        self.0.iter().rfind(|change| other.0.contains(change)).map_or(0, |change| change.0)
+        let last = self.changes.iter().rfind(|change| other.changes.contains(change));
+        last.map_or(0, |change| change.0).max(self.older.min(other.older))
     }
 }
 
 impl Catalog {
     pub(crate) fn lineage(&self, depot: DepotId) -> Lineage {
         let entry = &self.depots[depot as usize];
-        let (mut changes, count) = (entry.lineage.0.clone(), entry.sensors.len());
+        let older = if entry.lineage.is_empty() { entry.sensors.len() } else { entry.lineage.older };
+        Lineage { older, ..self.extended_lineage(depot) }
+    }
+
+    /// Call before a depot's sensors or their labels change, since those of release 0.2.0 have not been named yet.
+    pub(crate) fn keep_lineage(&mut self, depot: DepotId) {
+        self.depots[depot as usize].lineage = self.lineage(depot);
+    }
+
+    /// Call after sensors may have been added.
+    pub(crate) fn extend_lineage(&mut self, depot: DepotId) {
+        self.depots[depot as usize].lineage = self.extended_lineage(depot);
+    }
+
+    fn extended_lineage(&self, depot: DepotId) -> Lineage {
+        let entry = &self.depots[depot as usize];
+        let (Lineage { mut changes, older }, count) = (entry.lineage.clone(), entry.sensors.len());
         let (known, before) = changes.last().copied().unwrap_or_default();
         if known < count {
             let sensor = |no: usize| (&entry.sensors[no].name, Vec::from_iter(self.labels(depot, no as SensorNo)));
@@ -41,11 +64,6 @@ impl Catalog {
             changes.drain(..(changes.len() + 1).saturating_sub(MOST_CHANGES));
             changes.push((count, xxhash_rust::xxh3::xxh3_64(&bytes.expect("labels can be serialised"))));
         }
-        Lineage(changes)
-    }
-
-    /// Call before a depot's sensors or their labels change. The last change is not kept until then, since release 0.2.0 kept none.
-    pub(crate) fn keep_lineage(&mut self, depot: DepotId) {
-        self.depots[depot as usize].lineage = self.lineage(depot);
+        Lineage { changes, older }
     }
 }

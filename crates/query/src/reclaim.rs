@@ -137,6 +137,7 @@ impl Catalog {
         changed.label_sets.extend(sets);
         let is_granted = is_sound && changed.find_groups(self).is_empty();
         if is_granted {
+            all.iter().for_each(|it| changed.extend_lineage(it.depot));
             *self = changed;
             // Roots that were founded anew learn only now that there were others before them.
             let is_undone = |claim: &Claim| !matches!(claim, Claim::Revived { .. });

@@ -100,7 +100,7 @@ impl Catalog {
         if !is_older {
             (0..self.depots.len() as DepotId).for_each(|depot| changed.keep_lineage(depot));
         }
-        let mut diff = changed.merge(fleet, now, !is_older)?;
+        let mut diff = changed.merge(fleet, now, is_older)?;
         diff.confirms_backup = std::mem::take(&mut changed.is_restored) && diff.is_empty();
         diff.version = if diff.is_empty() { self.fleet_version } else { changed.version };
         changed.fleet_version = diff.version;
@@ -110,9 +110,9 @@ impl Catalog {
     }
 
     /// Brings in a sound fleet under the present version. After an error the catalog must be dropped.
-    pub(crate) fn merge(&mut self, fleet: &Fleet, now: Time, keeps_texts: bool) -> Result<FleetDiff, Problems> {
+    pub(crate) fn merge(&mut self, fleet: &Fleet, now: Time, is_older: bool) -> Result<FleetDiff, Problems> {
         let mut diff = FleetDiff::default();
-        let [of_depots, of_sensors] = self.merge_columns(fleet, &mut diff, keeps_texts)?;
+        let [of_depots, of_sensors] = self.merge_columns(fleet, &mut diff, !is_older)?;
         let mut merge = Merge { catalog: self, fleet, diff, refusals: Vec::new() };
         let hubs = merge.hubs();
         let depots = merge.depots(&hubs, &of_depots, now);
@@ -120,7 +120,11 @@ impl Catalog {
         merge.mappings()?;
         merge.names_keep_their_roles();
         Problems::check(merge.refusals)?;
-        Ok(merge.diff)
+        let diff = merge.diff;
+        if !is_older {
+            (0..self.depots.len() as DepotId).for_each(|depot| self.extend_lineage(depot));
+        }
+        Ok(diff)
     }
 }
 

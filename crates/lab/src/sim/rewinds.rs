@@ -117,10 +117,14 @@ pub fn run_seed(seed: u64, trace: bool) -> Option<Result<u64>> {
 #[cfg(test)]
 pub fn run_seed_with_columns(seed: u64) -> Result<()> {
     let (rng, mut rewinds) = (&mut Rng::with_seed(seed), Rewinds::new(seed, false)?);
-    for _ in 0..rng.u32(4..24) {
-        let step = match (rng.u32(0..10), draw(rng)) {
-            (0..3, _) | (_, Step::ToggleColumn) => Step::Column(pick(rng, &[None, None, Some("x"), Some("y")])),
-            (3, _) => Step::Hush(pick(rng, &[None, Some(0), Some(1)])),
+    for _ in 0..rng.u32(10..30) {
+        let step = match (rng.u32(0..18), draw(rng)) {
+            (0..6, _) | (_, Step::ToggleColumn) => Step::Column(pick(rng, &[None, Some("x"), Some("y")])),
+            (6, _) => Step::Hush(pick(rng, &[None, Some(0), Some(1)])),
+            (7, _) => Step::Backup,
+            (8 | 9, _) => Step::Restore(rng.usize(0..3)),
+            (10, _) => Step::Fault(Action::cut(Node::Depot(rng.usize(0..2)), None)),
+            (11, _) => Step::Fault(Action::Heal),
             // The roots may have a query that needs the column, and then refuse a fleet without it.
             (_, Step::ApplyAgain) if !rewinds.applied.sensor_labels.contains(&"spare".to_owned()) => Step::Column(None),
             (_, step) => step,

@@ -112,6 +112,8 @@ pub struct DepotTruth {
     /// When each of its processes started, and at which log time.
     pub starts: Vec<(Instant, Time)>,
     lost: Vec<LostRange>,
+    /// Those that were listed only after their time was covered.
+    missed: Vec<(Time, Time)>,
     /// The roots have been restored, so they may ask for what it had every right to forget.
     pub has_gone_back: bool,
     /// And they have counted nothing since.
@@ -160,6 +162,7 @@ impl DepotTruth {
             reached_at: None,
             starts: Vec::new(),
             lost: Vec::new(),
+            missed: Vec::new(),
             has_gone_back: false,
             is_at_backup: false,
             resets_for_gaps: 0,
@@ -315,10 +318,22 @@ impl DepotTruth {
         self.lost.iter().any(|range| (range.0..=range.1).contains(&logged_at))
     }
 
-    /// A range may be listed only in time that was not yet covered, and only as far as a log really has nothing.
+    /// A range may be listed only in time that was not yet covered, and only as far as a log really has nothing. But one in which
+    /// nothing counted may come with a reset that restored roots heard of late.
     fn follow_losses(&mut self, source: &Source) -> Result<()> {
-        let new =
-            source.lost.strip_prefix(&self.lost[..]).with_context(|| format!("a loss was forgotten: {source:?}"))?;
+        for &(from, to) in &source.lost {
+            let is_late = self.has_gone_back && to <= self.covered_to && Some(to) <= source.reset_at;
+            if is_late && !self.lost.contains(&(from, to)) && !self.missed.contains(&(from, to)) {
+                let counted = self.facts.iter().find(|fact| (from..=to).contains(&fact.logged.logged_at));
+                ensure!(
+                    counted.is_none() && self.has_forgotten_loss_after(from - 1),
+                    "covered time was lost: {source:?}"
+                );
+                self.missed.push((from, to));
+            }
+        }
+        let lost = Vec::from_iter(source.lost.iter().copied().filter(|range| !self.missed.contains(range)));
+        let new = lost.strip_prefix(&self.lost[..]).with_context(|| format!("a loss was forgotten: {source:?}"))?;
         for &(from, to) in new {
             ensure!(from > self.covered_to && Some(to) <= source.covered_to, "covered time was lost: {source:?}");
             let is_gone = |(_, _, disk, claim): &(Time, Moment, usize, Option<Claim>)| {
@@ -335,7 +350,7 @@ impl DepotTruth {
             };
             ensure!(self.reports.iter().any(is_gone), "a loss is wider than its damage: {source:?}");
         }
-        self.lost.clone_from(&source.lost);
+        self.lost = lost;
         Ok(())
     }
 
@@ -478,10 +493,13 @@ impl DepotTruth {
 
     /// Whether restored roots have yet to show that an earlier disk had readings, since their last reset, which are now gone.
     fn has_forgotten_loss(&self) -> bool {
+        self.has_forgotten_loss_after(self.resets.last().map_or(-1, |reset| reset.0))
+    }
+
+    fn has_forgotten_loss_after(&self, time: Time) -> bool {
         let own: HashSet<_> = self.disk().logged.iter().map(|it| (it.key(), it.boot)).collect();
-        let last_reset = self.resets.last().map_or(-1, |reset| reset.0);
         let mut earlier = self.disks[..self.current].iter().flat_map(|disk| &disk.logged);
-        self.has_gone_back && earlier.any(|it| it.logged_at > last_reset && !own.contains(&(it.key(), it.boot)))
+        self.has_gone_back && earlier.any(|it| it.logged_at > time && !own.contains(&(it.key(), it.boot)))
     }
 
     /// A source's `fleet` never falls, and is the version that the batches on either side of `covered_to` allow.

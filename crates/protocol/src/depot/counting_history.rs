@@ -36,6 +36,9 @@ pub(super) struct CountingHistory {
     /// For each boot of which a hub remembers more than this disk has, where this disk parted from it. They outlast a restore too.
     #[serde(with = "tiertrack_query::format::added")]
     partings: Vec<(u64, Time)>,
+    /// The floor at the first of those that these roots had been told past already, and the empty log time that follows it.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub late_parting: Option<(Floor, LostRange)>,
 }
 
 impl CountingHistory {
@@ -150,6 +153,12 @@ impl CountingHistory {
     pub fn accounts_for(&self, known: &ReportedMark) -> bool {
         self.partings.iter().any(|it| it.0 == known.mark.boot)
             || self.settlements.iter().any(|it| it.floor.logged_at > known.seen_at)
+    }
+
+    /// What there is to list of that, once the reset that it caused has led to `floor`.
+    pub fn missed(&self, floor: Floor) -> Option<LostRange> {
+        let ((before, (from, to)), era) = (self.late_parting?, self.settlement(floor)?.eras.last()?);
+        (era.floor == before && era.to >= era.end && from <= era.end).then_some((from, to.min(era.end)))
     }
 
     pub fn add_parting(&mut self, boot: u64, time: Time) {

@@ -16,7 +16,7 @@
 use std::collections::{HashMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Claim, Layout, Lineage, Profile, SensorNo, Time, Tip, Version};
+use tiertrack_query::{Claim, Layout, Lineage, Profile, Sensor, SensorNo, Time, Tip, Version};
 
 use crate::Cursor;
 use crate::message::Offer;
@@ -221,7 +221,7 @@ impl Incarnations {
         // Between restores the root's list only grows too.
         let is_restored = restore_id != self.restore_id && !self.all.is_empty();
         if is_restored {
-            self.go_back_to(&layout.labels.lineage);
+            self.go_back_to(layout);
         }
         if !layout.labels.lineage.is_empty() {
             self.lineage.clone_from(&layout.labels.lineage);
@@ -288,11 +288,16 @@ impl Incarnations {
     }
 
     /// Sets the present roots' numbers aside, and begins those of restored ones with all that it has been told of before.
-    fn go_back_to(&mut self, lineage: &Lineage) {
+    fn go_back_to(&mut self, layout: &Layout) {
         let (present, lists) = (std::mem::take(&mut self.lineage), &mut self.former_lists);
         lists.retain(|(former, in_log)| former.shared_with(&present) < in_log.len());
         lists.push((present, std::mem::take(&mut self.in_log)));
-        let shared = lists.iter().map(|(former, in_log)| &in_log[..former.shared_with(lineage).min(in_log.len())]);
+        let is_same =
+            |no: SensorNo, sensor: &Sensor| self.all.get(usize::from(no)).is_some_and(|it| it.name == sensor.name);
+        let shared = lists.iter().map(|(former, in_log)| {
+            let pairs = in_log.iter().zip(&layout.sensors).take(former.shared_with(&layout.labels.lineage));
+            &in_log[..pairs.take_while(|(no, sensor)| is_same(**no, sensor)).count()]
+        });
         self.in_log = shared.max_by_key(|in_log| in_log.len()).unwrap_or_default().to_vec();
         while lists.len() > MOST_FORMER_LISTS || lists.iter().map(|it| it.1.len()).sum::<usize>() > MOST_FORMER_NUMBERS
         {
@@ -371,7 +376,7 @@ impl Incarnations {
 
 #[cfg(test)]
 mod tests {
-    use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, Logged, Sensor};
+    use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, Logged};
 
     use super::*;
 
@@ -455,6 +460,34 @@ mod tests {
         assert!(!counts(&mut noted, &anew, Cursor::START, 90), "a door's readings count as temperatures");
         assert!(!counts(&mut noted, &anew, Cursor::START, 100), "they do at the next start");
         assert!(counts(&mut noted, &anew, Cursor { time: 95, ..Cursor::START }, 110));
+    }
+
+    /// A sensor was added between the backup and the upgrade. Afterwards a column was added, and then corrected.
+    #[test]
+    fn the_sensors_in_a_backup_of_the_last_release_are_known_again_however_a_column_is_filled() {
+        let fleet = |names: &[&str], aisle: &[&str]| {
+            let labels = Vec::from_iter(aisle.iter().map(|&it| it.to_owned()));
+            let sensor = |&name: &&str| FleetSensor { name: name.into(), depot: "d".into(), labels: labels.clone() };
+            Fleet {
+                hubs: vec![FleetHub { name: "h".into(), address: None }],
+                depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: Vec::new() }],
+                sensor_labels: aisle.iter().map(|_| "aisle".into()).collect(),
+                sensors: names.iter().map(sensor).collect(),
+                ..Fleet::default()
+            }
+        };
+        let layout = |it: &Catalog| Layout { labels: it.labels_at(0).into(), ..it.compiler().layout(0) };
+        let founded = Catalog::found(&fleet(&["a"], &[]), &Default::default()).unwrap();
+        let mut backup: Catalog =
+            tiertrack_query::format::older(|| postcard::from_bytes(&postcard::to_stdvec(&founded).unwrap())).unwrap();
+        let (mut catalog, mut noted) = (backup.clone(), Incarnations::default());
+        catalog.apply_as(&fleet(&["a", "b"], &[]), 0, true).unwrap();
+        for aisle in ["1", "2"] {
+            catalog.apply(&fleet(&["a", "b"], &[aisle]), 0).unwrap();
+            noted = noted.follow(&layout(&catalog), 1, 50).unwrap();
+        }
+        backup.apply(&fleet(&["a", "b"], &["2"]), 0).unwrap();
+        assert_eq!(noted.follow(&layout(&backup), 2, 90).unwrap().in_log, [0, 3]);
     }
 
     #[test]

@@ -3,22 +3,24 @@
 //! If a mark was reported after the roots' backup and is not in this log, then this disk is an image, and it **parted** from
 //! the true one where some boot ended. The roots are told of the log up to there, and then that the rest is lost, just as for
 //! a reset that they have forgotten. Nothing counts differently for it, since this disk has all that these roots have covered.
+//! If the hub that knows comes only after they have been told of more, the reset is late, and the lost disk's time is listed as lost.
 //!
 //! A memory cannot grow stale. It is passed over if the roots' backup is the newer, or the disk has been settled since, or the
 //! roots have had a reset after the parting. And a disk that was never lost has every mark that was reported from it.
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::ControlFlow;
 
 use tiertrack_query::{Log, Mark, Time, is_gone};
 use tiertrack_series::Ranges;
 
 use super::Depot;
-use super::settlement::{MOST_BOOTS, Search};
+use super::settlement::{MOST_BOOTS, Search, Settlement};
 use crate::message::Welcome;
 use crate::time::Mono;
 use crate::timing::RECALL_WAIT;
-use crate::{Conn, Cursor, Reported, ReportedMark};
+use crate::{Conn, Cursor, LostRange, Reported, ReportedMark};
 
 #[derive(Default)]
 pub(super) struct Recall {
@@ -82,6 +84,10 @@ impl<L: Log> Depot<L> {
             };
             // A new disk under new roots is a new depot.
             if let Some(time) = parting.filter(|&time| time.max(from) >= 0) {
+                if self.history.late_parting.is_none() {
+                    let range = self.covered_in_vain(cursor, (time.max(from), known.seen_at));
+                    self.history.late_parting = range.map(|range| (cursor.floor, range));
+                }
                 let time = self.history.settlement(cursor.floor).map_or(time, |it| it.counted_at(time)).max(from);
                 tracing::warn!(
                     after = time,
@@ -93,6 +99,17 @@ impl<L: Log> Depot<L> {
         }
         self.recall.judged_for = Some(restore_id);
         Ok(has_found)
+    }
+
+    /// The log time after a parting that `cursor` has passed, as far as the lost disk is known to have had it and this one has nothing.
+    fn covered_in_vain(&self, cursor: Cursor, (parting, mut to): (Time, Time)) -> Option<LostRange> {
+        let settled_to = self.history.settlement(cursor.floor).map_or(cursor.floor.logged_at, Settlement::end);
+        (settled_to <= parting && parting < cursor.time.min(to)).then_some(())?;
+        let searched = self.log.replay(parting, to, &mut |logged_at, _| {
+            to = logged_at - 1;
+            ControlFlow::Break(())
+        });
+        (searched.is_ok() && parting < to).then_some((parting + 1, to))
     }
 
     /// If this log lacks a mark, the last log time of what it shares with the one that had it. The roots have it up to `from`.

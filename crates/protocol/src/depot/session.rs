@@ -298,6 +298,7 @@ impl Session {
             losses: Losses {
                 start: if tip.mark.boot == boot { first_mark } else { None },
                 recounts_after: self.recount.after,
+                missed: history.missed(old.floor),
                 ..log.losses_at(time)?
             },
             freshness: freshness(&self.numbering, &self.evaluator, fleet),

@@ -46,7 +46,7 @@ pub(crate) fn is_time(time: Time) -> bool {
 }
 
 fn has_sane_losses(cursor: Cursor) -> bool {
-    cursor.losses.ranges().all(|(from, to)| is_time(from) && is_time(to))
+    cursor.losses.ranges().chain(cursor.losses.missed).all(|(from, to)| is_time(from) && is_time(to))
 }
 
 /// Whether a depot with this many `sensors` could have had these events by `cursor`.

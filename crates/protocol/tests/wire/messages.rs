@@ -89,6 +89,7 @@ fn cursor() -> BoxedStrategy<Cursor> {
             damaged_files: version as u16,
             is_settled: time > 0,
             recounts_after: (time % 5 == 0).then_some(3),
+            missed: (time % 7 == 0).then_some((1, time)),
             revived_after: (time % 3 == 0).then_some(time),
             short_at: (time % 5 == 0).then_some(newest),
             start: mark,

@@ -843,6 +843,21 @@ fn a_revived_sensor_moves_no_rows_coverage_back() {
     assert!(!world.control.state.catalog().depots[1].revived.is_empty());
 }
 
+/// Only the era before the last reset is recounted.
+#[test]
+#[should_panic(expected = "a row is held for good")]
+fn known_issue_a_depot_that_is_brought_back_twice_holds_a_new_querys_window_that_it_had_read_into() {
+    let mut world = hushed(plan());
+    read(&mut world, 59_000, 1, 3000);
+    let (retire, back) = (Action::Retire { node: DEPOT }, Action::BringBack { node: DEPOT });
+    play(&mut world, &[(retire, 15_000), (back, 8000), (retire, 15_000)]);
+    let time = world.control.time(world.now);
+    put_query(&mut world, time, count(10_000));
+    world.run_for(2000).unwrap();
+    after(&mut world, back, 120_000);
+    assert!(all_rows(&mut world, 1).iter().all(|row| !row.held), "a row is held for good");
+}
+
 /// It is reset as it is brought back. The query comes before that or after, and the reading's window is open then or has ended.
 #[test]
 fn a_depot_that_is_brought_back_makes_up_a_new_querys_window_that_it_had_read_into() {

@@ -175,15 +175,33 @@ fn known_issue_a_lost_disk_is_not_shown_if_its_hub_and_the_roots_forget_it_too()
 }
 
 /// No other hub could watch it. The depot must be current within 30 s of having a path, so it cannot wait for that hub.
-#[test]
-#[should_panic(expected = "is not shown")]
-fn known_issue_a_lost_disk_is_shown_late_if_its_hub_is_away_after_a_restore() {
+fn with_the_hub_that_knows_away() -> (World, Time) {
     let mut world = network(2);
     after(&mut world, Action::cut(HOME, Some(Node::Hub(1))), 0);
     let copied_at = take_image(&mut world);
     world.run_for(20_000).unwrap();
     play(&mut world, &[(RESTORE, 0), (Action::Kill { node: HOME }, 0), (Action::RestoreRoots, 0), (START, 40_000)]);
-    after(&mut world, Action::Start { node: HOME }, 45_000);
-    assert!(world.shown.0.sources[0].reset_at.is_some(), "it is not even reset late");
+    (world, copied_at)
+}
+
+#[test]
+#[should_panic(expected = "is not shown")]
+fn known_issue_a_lost_disk_is_shown_late_if_its_hub_is_away_after_a_restore() {
+    let (mut world, copied_at) = with_the_hub_that_knows_away();
     assert_reset_at(&mut world, copied_at);
+}
+
+#[test]
+fn a_lost_disk_that_restored_roots_hear_of_late_is_listed_where_it_was() {
+    let (mut world, copied_at) = with_the_hub_that_knows_away();
+    after(&mut world, Action::Start { node: HOME }, 45_000);
+    let source = &world.shown.0.sources[0];
+    let is_the_hole =
+        |&(from, to): &(Time, Time)| (from - copied_at).abs() < 2000 && (to - copied_at - 20_000).abs() < 5000;
+    assert!(
+        source.reset_at.is_some() && matches!(&source.lost[..], [it] if is_the_hole(it)),
+        "{copied_at}: {source:?}"
+    );
+    after(&mut world, Action::Heal, 0);
+    come_to_rest(&mut world).unwrap();
 }

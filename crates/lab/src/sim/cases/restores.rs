@@ -96,11 +96,16 @@ fn a_depot_that_is_cut_off_counts_its_readings_under_the_text_that_a_column_had_
     play(&[DAIRY, cut, Column(None), VACCINES]).come_to_rest().unwrap();
 }
 
-/// The backup has the sensors without the column, and the depots have had them with each text.
+/// The backup has the sensors without the column, and the depots have had them with each text. A depot that is away keeps its
+/// old hub's part of each row standing, so whatever its neighbour fails to take out of that counts twice.
 #[test]
 fn restored_roots_may_be_given_a_column_with_its_later_texts_before_the_hubs_are_back() {
     let [first, second] = HUBS.map(|node| Fault(Action::Kill { node }));
-    play(&[Backup, DAIRY, VACCINES, first, second, Restore(0), VACCINES]).come_to_rest().unwrap();
+    let away = Fault(Action::Kill { node: Node::Depot(1) });
+    let back = HUBS.map(|node| Fault(Action::Start { node }));
+    play(&[Backup, DAIRY, VACCINES, away, first, second, Restore(0), VACCINES, back[0], back[1]])
+        .come_to_rest()
+        .unwrap();
 }
 
 #[test]
@@ -147,7 +152,7 @@ fn a_quiet_sensor_starts_afresh_in_both_latest_and_silent_if_a_restore_undoes_it
 
 #[test]
 fn random_restores_and_changes_of_columns_count_every_reading_under_its_own_texts() {
-    (0..80).for_each(|seed| run_seed_with_columns(seed).unwrap_or_else(|e| panic!("{seed}: {e:#}")));
+    (0..60).for_each(|seed| run_seed_with_columns(seed).unwrap_or_else(|e| panic!("{seed}: {e:#}")));
 }
 
 /// One query has a group for each sensor.

@@ -62,6 +62,12 @@ impl LossHistory {
     pub(super) fn cursor_moved(&mut self, old: Cursor, new: Cursor) {
         if old.is_at_floor() && !new.is_at_floor() {
             self.resumed_at = Some(new.time);
+            if let Some((from, to)) = new.losses.missed.filter(|&(from, to)| 0 <= from && from <= to && to < old.time) {
+                let place = self.ranges.partition_point(|range| range.1 < from);
+                if self.ranges.get(place).is_none_or(|next| to < next.0) {
+                    self.ranges.insert(place, (from, to));
+                }
+            }
         }
         self.ranges.extend(new.losses.ranges().filter(|range| range.0 > old.time));
         self.ranges.drain(..self.ranges.len().saturating_sub(MOST_RANGES));
