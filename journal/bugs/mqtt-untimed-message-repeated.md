@@ -24,5 +24,8 @@ The depot receives the same bytes whether its acknowledgement was lost or the ne
 **Behind a large message,** a tester found, five repeats counted again. A message of over 128 KiB lost its mark as a repeat when it was cut short, and so passed for the first new one, which ends the records. It keeps the
 mark now, and is no dead letter if its topic is ignored. The test is `a_repeat_is_known_behind_one_that_is_too_large`.
 
+**After a connection that ended in its trial,** a tester found, a repeat counted again. The depot had taken another sensor's later messages, for the sake of one at QoS 0, and had left the repeat out. A new message among those ended
+the records. Only messages that are taken in full order do that now. The test is `a_repeat_is_still_known_after_later_messages_have_been_taken_without_it`.
+
 **No fix is possible for a sender's own repeats.** `t1 value=4`, posted twice, is byte for byte what a sensor sends when it reads 4 twice, and a counter of pulses sends nothing else. Any rule that drops
 the repeat drops that reading too.

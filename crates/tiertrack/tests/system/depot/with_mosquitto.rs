@@ -263,6 +263,28 @@ fn readings_that_a_slow_clock_took_for_early_are_logged_before_later_ones() {
     until("all are logged", || logged(&network).into_iter().eq((0..4).map(|n| format!("t1,{},{n}", time + n))));
 }
 
+/// The gateway's clock was fast for a while, and the depot stays cut off until the first of those times has come.
+#[test]
+fn no_reading_leaves_the_spool_before_its_time_and_shuts_out_a_true_one() {
+    let mut network = Network::start();
+    let mut broker = Mosquitto::start(&mut network, false);
+    ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
+    network.restart("d1");
+    await_subscription(&network);
+    let time = now() + 600_000;
+    for (time, value) in [(time, 1), (time + 60_000, 3)] {
+        broker.publish("readings/t1", json!({ "time": time, "value": value }));
+    }
+    until("they are spooled", || network.metrics("d1").contains("mqtt_messages_total 2"));
+    network.restart_with_clock("d1", 600_000);
+    await_subscription(&network);
+    until("the first is logged", || !logged(&network).is_empty());
+    broker.publish("readings/t1", json!({ "time": time + 1, "value": 2 }));
+    let letters = || network.api("d1").get("/api/v1/mqtt/unusable").unwrap();
+    until("it is dealt with", || logged_values(&network).contains(&2) || letters() != json!([]));
+    assert_eq!(letters(), json!([]));
+}
+
 #[test]
 fn mappings_that_are_applied_while_it_runs_bring_their_topics_and_take_them_away() {
     let mut network = Network::start();
@@ -943,6 +965,36 @@ fn a_message_without_a_time_counts_once_though_the_broker_sends_it_again() {
         }
     }
     assert_eq!(network.api("d1").get("/api/v1/mqtt/unusable").unwrap(), json!([]));
+}
+
+/// The second connection ends before the depot may take messages, so it takes only the freezer's, one of which is at QoS 0.
+#[test]
+fn a_repeat_is_still_known_after_later_messages_have_been_taken_without_it() {
+    let mut network = Network::start_with(write_mapped_fleet, &["--no-sensors"]);
+    ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
+    let listener = stand_in_for_broker(&mut network);
+    let send = |stream: &mut TcpStream, device: &str, pkid: u16, qos, dup| {
+        let message = Publish::new(format!("zigbee2mqtt/{device}"), qos, json!({ "temperature": pkid }).to_string());
+        send_packet(stream, Packet::Publish(Publish { pkid, dup, ..message }));
+    };
+    let mut stream = accept_session(&listener, &mut Vec::new());
+    send(&mut stream, "fridge", 1, QoS::AtLeastOnce, false);
+    await_acknowledgement(&mut stream);
+    drop(stream);
+    let mut stream = accept_session(&listener, &mut Vec::new());
+    send(&mut stream, "fridge", 1, QoS::AtLeastOnce, true);
+    send(&mut stream, "freezer7", 2, QoS::AtLeastOnce, false);
+    send(&mut stream, "freezer7", 3, QoS::AtMostOnce, false);
+    stream.shutdown(Shutdown::Write).unwrap();
+    while next_packet(&mut stream).is_some() {}
+    let mut stream = accept_session(&listener, &mut Vec::new());
+    send(&mut stream, "fridge", 1, QoS::AtLeastOnce, true);
+    send(&mut stream, "freezer7", 2, QoS::AtLeastOnce, true);
+    send(&mut stream, "fridge", 4, QoS::AtLeastOnce, false);
+    until("the last is logged", || logged_values(&network).contains(&4));
+    let mut values = logged_values(&network);
+    values.sort();
+    assert_eq!(values, [1, 2, 3, 4]);
 }
 
 /// Zigbee2MQTT's list of devices is often that large, and its topic is ignored.

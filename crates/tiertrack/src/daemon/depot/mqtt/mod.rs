@@ -197,6 +197,7 @@ async fn session(
             store.look_for_queue(held);
             while let Some(messages) = held.front() {
                 store.take(messages.clone()).await?;
+                store.redeliveries.taken(messages);
                 held.pop_front();
             }
             if has_retained || !subscriptions.is_granted() {

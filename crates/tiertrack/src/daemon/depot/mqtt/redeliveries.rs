@@ -76,7 +76,7 @@ impl Redeliveries {
         move || files::replace(&path, [&crc32fast::hash(&bytes).to_le_bytes(), &bytes[..]].concat(), Readers::Everyone)
     }
 
-    /// A broker sends all its repeats before any new message.
+    /// A broker sends all its repeats before any new message. So none of the messages that came before these may have been left out.
     pub fn taken(&mut self, messages: &[super::Message]) {
         let new = messages.iter().filter(|(message, _)| message.qos != QoS::AtMostOnce && !message.dup);
         for id in new.clone().map(|(message, _)| message.pkid) {

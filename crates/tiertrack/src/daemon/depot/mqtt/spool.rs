@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use tiertrack_log::{Directory, Disk};
 use tiertrack_protocol::depot::Incoming;
-use tiertrack_query::Time;
+use tiertrack_query::{Millis, Time};
 
 use crate::files::{self, Readers};
 
@@ -147,6 +147,11 @@ impl Spool {
 
     pub fn is_full(&self) -> bool {
         self.bytes >= MOST_BYTES
+    }
+
+    /// Each pass rewrites it. So while readings fall due one by one, a full part waits for a minute's worth of them.
+    pub fn time_between_passes(&self) -> Millis {
+        (self.bytes / (MOST_BYTES / 60_000)) as Millis
     }
 
     /// Whether it may be handed readings of the part before it, though it is full.

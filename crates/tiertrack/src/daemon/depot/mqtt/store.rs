@@ -128,7 +128,6 @@ impl Store {
             }
         }
         let mut batch = self.date_for_good(batch, &sources, &messages, is_spooled).await?;
-        self.redeliveries.taken(&messages);
         let waiting = self.waiting_readings(&batch, &vocabulary, &held).await;
         early.extend(take_out(&mut batch, &mut sources, &waiting));
         if !sources.is_empty() || !batch.extras.is_empty() {
@@ -323,13 +322,12 @@ impl Store {
         if limit == Time::MAX {
             self.reject_spooled_after(date + READING_AHEAD).await?;
         }
-        // One that is logged before its time shuts out any true ones that come meanwhile. But each pass rewrites a part, so while
-        // the doubt lasts, readings leave it a minute's worth at a time.
-        let limit = if limit == Time::MAX { date } else { limit };
+        // One that was logged before its time would shut out any true ones that came meanwhile.
+        let due = date.min(limit);
         let has_some = |spool: &Spool, time| spool.earliest_but(waiting).is_some_and(|earliest| earliest <= time);
-        if !self.queue.is_presumed() && self.spools.iter().any(|spool| has_some(spool, date.min(limit))) {
-            let is_due = |it: Incoming| it.time <= limit && !waiting.contains(it.sensor);
-            self.log_spooled(|spool| has_some(spool, limit), is_due).await?;
+        let lateness = |spool: &Spool| if limit == Time::MAX { 0 } else { spool.time_between_passes() };
+        if !self.queue.is_presumed() && self.spools.iter().any(|spool| has_some(spool, due - lateness(spool))) {
+            self.log_spooled(|spool| has_some(spool, due), |it| it.time <= due && !waiting.contains(it.sensor)).await?;
         }
         Ok(())
     }
