@@ -17,6 +17,8 @@
   than that after them. It now adds its own readings in the listed range to the mark: see `a_backup_brings_back_forgotten_readings_though_it_has_fewer_after_them`.
 - A log that forgets readings may take them again from a gateway, so a backup revived one only if it had a later reading of that sensor. Its last ones stayed in doubt. A depot now names the first readings that it
   counts after such damage, as in a tally, and the root keeps each sensor's first (`protocol/src/firsts.rs`). A lost reading that is older than that was not taken again, and counts.
+- Only the last era's losses were made good, so a backup brought back nothing once an empty disk had stood in for a while. It now goes by the last era that it has a part in, and asks the later ones
+  as it would of any reading: see `a_backup_brings_back_readings_that_were_lost_before_an_earlier_reset`.
 
 **Tests.** Those in `sim/cases/short_marks.rs`, `a_backup_brings_back_readings_that_were_listed_as_lost`, `a_backup_fills_a_hole_that_damage_left_in_the_archive`,
 `nothing_that_follows_the_return_of_a_backup_counts_a_revived_reading_twice` and `a_backup_does_not_take_a_damaged_logs_short_mark_for_all_that_counted`.
@@ -28,9 +30,9 @@ each era that had damage, and the depot sends a tally after it even if it restar
 
 - A damaged log may have forgotten a reading and taken it again from a gateway. Only damage in the newest segment does that, and cursors say when it has. Otherwise every lost reading is revived, which a review of the fix added:
   see `a_backup_that_ends_with_a_lost_reading_brings_it_back`. After such damage the firsts must reach back to it, and have the sensor. They do not if the lists were cut short, or if
-  the depot logged over 10,000 readings and started again in the same outage. The reading then needs a later one of its sensor in the backup.
-- A loss from before the depot's last reset is left alone, since that reset may have revived it. So are all losses once there have been 32, and those before a gap in the backup's own log.
-  The test is `known_issue_a_backup_does_not_bring_back_what_damage_took_before_an_earlier_reset`.
+  the depot logged over 10,000 readings and started again in the same outage. The reading then needs a later one of its sensor in the backup. The test is
+  `known_issue_a_backup_does_not_bring_back_its_last_readings_after_a_long_outage_with_another_start`.
+- A loss from before the last reset of the backup's own line is left alone, since that reset may have revived it. So are all losses once there have been 32, and those before a gap in the backup's own log.
 - After damage that left a mark short, and began in covered time, as many of the backup's last readings as were lost are in doubt. They have counted, so `lost` lists a millisecond for nothing.
 - A backup that has all that was covered causes no reset, and so is not told.
 - A revived reading is older than some that have counted, so it is its sensor's `latest` until the next, as any early reading is.

@@ -20,7 +20,7 @@ pub enum Gap {
     /// `known_issue_a_depot_doubts_its_readings_among_those_that_a_copy_counted_after_its_tally`
     AfreshInDoubt,
     /// A backup has readings that damage destroyed, but they do not come to count, or to be archived:
-    /// `known_issue_a_backup_does_not_bring_back_what_damage_took_before_an_earlier_reset`
+    /// `known_issue_a_backup_does_not_bring_back_its_last_readings_after_a_long_outage_with_another_start`
     DamageOutlastsBackup,
     /// A true reading was rejected by a clock that is behind, and that the root had confirmed:
     /// `known_issue_a_wrong_clock_that_the_root_shares_rejects_true_readings`

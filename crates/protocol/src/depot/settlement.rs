@@ -25,7 +25,8 @@ use tiertrack_series::Ranges;
 use super::counting_history::CountingHistory;
 use super::elsewhere::{Evidence, Stretches};
 use super::numbering::Numbering;
-use super::{resent, revival};
+use super::resent;
+use super::revival::{self, Harmed};
 use crate::past::UNSAID;
 use crate::tally::check;
 use crate::{Era, Firsts, LostRange, Tally, Trail};
@@ -117,7 +118,9 @@ impl Settlement {
             let has_remembered =
                 matches!(era.short_at, None | Some(UNSAID)) && shared.as_ref().is_some_and(|it| it.tip.is_some());
             let shared = shared.map(|it| it.time);
-            last_shared = shared.filter(|&time| time >= shared_to).map(|time| (time, whole, has_remembered));
+            if let Some(time) = shared {
+                last_shared = (time >= shared_to).then_some((place, (time, whole, has_remembered)));
+            }
             // This disk is an image of the one that settled that era, from before it did. It comes to the same floors.
             if era.is_settled
                 && history.settlement(era.floor).is_none()
@@ -158,11 +161,14 @@ impl Settlement {
             shared_to = shared.unwrap_or(-1).max(shared_to);
         }
         let limit = like.map_or(Time::MAX, |like| like.1);
-        let last_era = eras.last().map(|era| (era, history.settlement(era.floor)));
-        let revivable =
-            last_era.filter(|era| like.is_some() || era.1.is_none_or(|it| !it.is_inferred)).zip(last_shared);
-        let uncounted =
-            revivable.map(|(era, _)| search.uncounted(era, numbering, limit)).transpose()?.unwrap_or_default();
+        let revivable = last_shared
+            .map(|(place, shared)| {
+                let (era, settlement) = (&eras[place], history.settlement(eras[place].floor));
+                (Harmed { era, settlement, later: evidence.iter().map(|all| &all[place + 1..]).collect() }, shared)
+            })
+            .filter(|(harmed, _)| like.is_some() || harmed.settlement.is_none_or(|it| !it.is_inferred));
+        let uncounted = revivable.as_ref().map(|(harmed, _)| search.uncounted(harmed, numbering, limit));
+        let uncounted = uncounted.transpose()?.unwrap_or_default();
         may_know_more |= uncounted.end() > Some(shared_to);
         let [early, elsewhere] = if may_know_more {
             Stretches::sort_out(log, shared_to, &evidence, &uncounted)?
@@ -189,9 +195,9 @@ impl Settlement {
             holes: eras.last().map(|era| era.harm.holes()).unwrap_or_default(),
         };
         settlement.find_doubt(&search)?;
-        if let Some((era, (time, whole, has_remembered))) = revivable
+        if let Some((harmed, (time, whole, has_remembered))) = revivable
             && let shared = (time.min(limit), has_remembered || whole && time <= limit)
-            && let Some((after, revived)) = revival::find(log, era, shared, &uncounted)?
+            && let Some((after, revived)) = revival::find(log, &harmed, shared, &uncounted)?
             && like.is_none_or(|like| like.0 == Some(after))
         {
             (settlement.after, settlement.early) = (after, revived.followed_by(settlement.early));
@@ -496,13 +502,8 @@ impl Search<'_> {
     ///
     /// A boot forgets nothing while it runs. So what the last common boot logged or inherited can have been taken again only by a
     /// later one, after that boot's mark. So can this log's later readings, if it has just the era's up to that mark.
-    fn uncounted(
-        &self,
-        counted: (&Era, Option<&Settlement>),
-        numbering: &Numbering,
-        limit: Time,
-    ) -> io::Result<Stretches> {
-        let era = counted.0;
+    fn uncounted(&self, harmed: &Harmed, numbering: &Numbering, limit: Time) -> io::Result<Stretches> {
+        let era = harmed.era;
         let is_harmed = era.harm.damaged().any(|range| range.1 > era.floor.logged_at);
         let Some((mark, seen_by)) = (if is_harmed { self.common_boot(era, limit)? } else { None }) else {
             return Ok(Stretches::default());
@@ -513,7 +514,7 @@ impl Search<'_> {
             && (era.floor == Floor::NONE || era.has_begun_by(mark.boot))
             && self.gaps.iter().all(|gap| gap.after < 0);
         let to = if has_all { self.log.last_time().unwrap_or(-1) } else { self.end_of_boot(seen_by)? };
-        revival::uncounted(self.log, counted, to.min(limit), &weigh_after(era, mark.count, numbering))
+        revival::uncounted(self.log, harmed, to.min(limit), &weigh_after(era, mark.count, numbering))
     }
 
     /// How many of this log's readings an era's short mark is known to have passed without counting them.

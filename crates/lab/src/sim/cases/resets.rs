@@ -451,6 +451,23 @@ fn a_backup_brings_back_readings_that_were_listed_as_lost() {
     assert_eq!(world.shown.0.sources[1].readings, 6, "it counts twice");
 }
 
+#[test]
+fn a_backup_brings_back_readings_that_were_lost_before_an_earlier_reset() {
+    for percent in [50, 100] {
+        let mut world = network(false);
+        after(&mut world, CUT, 5000);
+        (0..3).for_each(|_| send(&mut world, 0, [0]));
+        play(&mut world, &[(BACKUP, 0), (Action::Damage { depot: 1, percent, batches: 1 }, 0), (MEND, 30_000)]);
+        for _ in 0..2 {
+            send(&mut world, 0, [0]);
+            play(&mut world, &[(MEND, 10_000), (Action::Wipe { depot: 1 }, 0), (START, 40_000)]);
+            send(&mut world, 0, [0]);
+            play(&mut world, &[(MEND, 10_000), (RESTORE, 0), (START, 40_000)]);
+        }
+        assert_eq!(outcome(world).0.readings, 7);
+    }
+}
+
 /// The damaged log knew its time, and so cannot have taken it again from a gateway.
 #[test]
 fn a_backup_that_ends_with_a_lost_reading_brings_it_back() {

@@ -164,7 +164,7 @@ fn no_mixture_of_forgetting_sending_again_and_backups_counts_a_reading_twice() {
         play(&mut world, &[(MEND, 20_000), (BACKUP, 0), (CUT, 0)]);
         let (start, mut story) = (EPOCH + world.now, Vec::new());
         for _ in 0..30 {
-            let turn = rng.u8(..14);
+            let turn = rng.u8(..15);
             story.push(turn);
             match turn {
                 0..=6 => {
@@ -183,6 +183,7 @@ fn no_mixture_of_forgetting_sending_again_and_backups_counts_a_reading_twice() {
                 9 => play(&mut world, &[(MEND, 40_000), (CUT, 0)]),
                 10 => play(&mut world, &[(MEND, 40_000), (CUT, 0), (RESTORE, 0), (START, 3000)]),
                 11 => play(&mut world, &[(MEND, 40_000)]),
+                14 => play(&mut world, &[(MEND, 40_000), (Action::Wipe { depot: 1 }, 0), (START, 40_000)]),
                 _ => {
                     play(&mut world, &[(BACKUP, 0)][..rng.usize(..2)]);
                     world.stop(DEPOT, Host::Off);
@@ -211,14 +212,27 @@ fn no_mixture_of_forgetting_sending_again_and_backups_counts_a_reading_twice() {
 }
 
 #[test]
-#[should_panic(expected = "a reading on the disk does not count")]
-fn known_issue_a_backup_does_not_bring_back_what_damage_took_before_an_earlier_reset() {
+fn a_backup_brings_back_its_last_readings_though_another_disk_has_had_its_place_since() {
     let (mut world, start) = forget_a_backups_last_readings(&[]);
     send(&mut world, start + 4);
     play(&mut world, &[(MEND, 30_000), (Action::Wipe { depot: 1 }, 0), (START, 40_000)]);
     let time = EPOCH + world.now;
     send(&mut world, time).unwrap();
-    assert!(put_back(&mut world, start) == 5, "a reading on the disk does not count");
+    assert_eq!([(); 2].map(|()| put_back(&mut world, start)), [5, 5]);
+}
+
+/// There is no room to name what the first start after the damage logged, so for all that the backup knows it took them again.
+#[test]
+#[should_panic(expected = "a reading on the disk does not count")]
+fn known_issue_a_backup_does_not_bring_back_its_last_readings_after_a_long_outage_with_another_start() {
+    let (mut world, start) = forget_a_backups_last_readings(&[]);
+    let site = &mut world.sites[1];
+    let depot = site.process.as_mut().unwrap();
+    let sensor = depot.layout().unwrap().sensors[0].name.clone();
+    let batch = (4..=12_000).map(|number| Ok(Incoming { sensor: &sensor, time: start + number, value: 9000 }));
+    assert_eq!(depot.ingest(site.clock.now(world.now), batch).unwrap().accepted, 11_997);
+    play(&mut world, &[(REBOOT, 5000)]);
+    assert!(put_back(&mut world, start) == 12_000, "a reading on the disk does not count");
 }
 
 /// Release 0.2.0 could leave batches in two segments, and read them from both.
