@@ -298,6 +298,11 @@ impl State {
         let mut strays: BTreeMap<HubId, Vec<DepotId>> = BTreeMap::new();
         let may_call_home = self.placement.calls_home > 0;
         let members = self.hubs[hub as usize].cohort().into_iter().flat_map(|cohort| &self.cohorts[&cohort].members);
+        // Depots that go from one hub to another are adopted together or not at all. A report that is on its way fails one that
+        // has just been called, which must not fail those again that are overdue already.
+        let overdue = members.clone().filter(|&&id| self.depots[id as usize].liveness.is_overdue());
+        let moving = overdue.filter_map(|id| self.placement.moves.get(id)).filter(|_| !self.is_replaying_older);
+        let awaited = BTreeSet::from_iter(moving.map(|it| it.to));
         for &id in members {
             let (depot, entry) = (&mut self.depots[id as usize], &self.catalog.depots[id as usize]);
             depot.liveness.judge(now, self.tuning.depot_overdue());
@@ -309,6 +314,7 @@ impl State {
             // Nothing is reported during a move, so one that can wait starts only just after a report.
             let is_home_well = may_call_home
                 && reported.contains(&id)
+                && !awaited.contains(&entry.home)
                 && matches!(self.hubs[entry.home as usize].health(), Health::Up { since } if now - since >= wait);
             let is_wanted = |&(other, link): &(HubId, &StandbyLink)| {
                 let record = &self.hubs[other as usize];
