@@ -1,6 +1,7 @@
 //! Nodes keep their own certificates current. Here those last a minute or less.
 
 use std::fs;
+use std::path::Path;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -90,6 +91,28 @@ fn a_node_that_was_off_past_its_end_renews_unless_it_was_revoked() {
     });
     assert_eq!(certificate(&network, "d2"), revoked);
     assert!(is_alarm_raised(&network, "d2"));
+}
+
+#[test]
+fn a_depot_that_has_renewed_moves_to_a_new_authority_by_the_guides_steps() {
+    let network = start("20s", "1");
+    let (new, issued) = (network.path("new-ca"), network.path("new-r1"));
+    let text = |path: &Path| fs::read_to_string(path).unwrap_or_default();
+    let (root, chain) = (&network.node("r1").tls, network.node("d1").tls.join("cert.pem"));
+    let old_issuer = text(&root.join("issuer.pem"));
+    until("d1 has renewed", || text(&chain).ends_with(&old_issuer));
+
+    succeeded(network.cli("r1", &["cert", "init", "--ca", "new-ca"]));
+    succeeded(
+        network.cli("r1", &["cert", "issue", "--ca", "new-ca", "--tls", "new-r1", "--role", "root", "--name", "r1"]),
+    );
+    for file in network.nodes.iter().map(|node| node.tls.join("ca.pem")) {
+        fs::write(&file, text(&file) + &text(&new.join("ca.pem"))).unwrap();
+    }
+    let new_issuer = text(&issued.join("issuer.pem"));
+    fs::write(root.join("issuer.pem"), new_issuer.clone() + &old_issuer).unwrap();
+    fs::copy(issued.join("issuer-key.pem"), root.join("issuer-key.pem")).unwrap();
+    until("d1 has renewed under the new authority", || text(&chain).ends_with(&new_issuer));
 }
 
 #[test]
