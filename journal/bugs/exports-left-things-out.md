@@ -15,3 +15,6 @@ at its present depot. Until then, a history that goes past the old depot's archi
 **`answers?to=T` without `from` had no windows before the last three,** since the range still began where it does by default. It now begins with the first. Test: `a_range_of_windows_may_have_only_an_end`.
 
 A review of these fixes found that [a stay at a depot that is away](stay-at-a-depot-that-is-away.md) was still left out.
+
+A tester also found that `export readings` said nothing of a lost disk. It now names the depots whose logs may lack readings after a reset or damage, and points to `record`.
+`an_export_of_windows_tells_of_readings_that_may_be_lost` checks that too.

@@ -47,6 +47,10 @@ impl Archive {
     pub async fn verify(&self, expected: &BTreeMap<String, i64>) -> Result<InquiryResult> {
         self.check_folder()?;
         let (mut findings, mut needed) = (InquiryResult::default(), BTreeSet::new());
+        // A marker that is written from now on may be of a depot whose folders come too late to be read.
+        let marked = self.list(SENSORS).await?;
+        let marked: BTreeSet<String> =
+            marked.iter().filter_map(|it| Some(it.location.filename()?.to_owned())).collect();
         // Hubs go on writing, so a later level may have readings that are newer than this look at an earlier one. Each
         // hole is therefore looked for again, and is real only if it is still there.
         self.check_levels(None, &mut findings, &mut needed).await?;
@@ -72,7 +76,6 @@ impl Archive {
         findings.objects += markers.len() as u64;
         findings.problems.extend(needed.difference(&markers).map(|marker| Problem::Unmarked(marker.to_string())));
         let known: BTreeSet<String> = findings.depots.keys().chain(expected.keys()).map(|it| segment(it)).collect();
-        let marked: BTreeSet<String> = markers.iter().filter_map(|it| Some(it.filename()?.to_owned())).collect();
         findings.problems.extend(marked.difference(&known).map(|depot| Problem::Empty(format!("{DAYS}/{depot}"))));
         Ok(findings)
     }

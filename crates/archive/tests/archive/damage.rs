@@ -2,8 +2,12 @@
 
 use std::fs;
 use std::path::Path;
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::SystemTime;
 
+use futures_util::FutureExt;
+use object_store::memory::InMemory;
 use tiertrack_archive::{Archive, Compactor};
 
 use crate::{HOUR, START, expected, files, in_folder, problems, record, upload};
@@ -76,4 +80,19 @@ async fn a_folder_that_has_gone_is_neither_empty_nor_made_again() {
     record(&archive, "a").await.unwrap_err();
     // Nor by a hub that has just started.
     in_folder(folder.path()).store("h1", vec![upload("d1", &["a"], 1..2)]).await.unwrap_err();
+}
+
+/// This store answers at once, so the check first has to wait when it decodes an object, and by then has listed `hours`.
+#[tokio::test]
+async fn a_depot_that_starts_during_a_check_is_not_missing() {
+    let archive = Archive::in_store(Arc::new(InMemory::new()));
+    let store_and_merge = async |depot| {
+        archive.store("h1", vec![upload(depot, &["a", "b", "c"], 0..20)]).await.unwrap();
+        Compactor::new(archive.clone(), "h1").run(SystemTime::now()).await.unwrap();
+    };
+    store_and_merge("d1").await;
+    let mut check = pin!(problems(&archive, &[]));
+    let found_at_once = check.as_mut().now_or_never();
+    store_and_merge("d2").await;
+    assert_eq!(if let Some(found) = found_at_once { found } else { check.await }, [""; 0]);
 }

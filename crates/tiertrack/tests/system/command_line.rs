@@ -178,6 +178,9 @@ fn an_export_of_windows_tells_of_readings_that_may_be_lost() {
     let from = (now() + 120_000).to_string();
     let output = bare(&network, &["export", "windows", "readings", "--from", &from]).output().unwrap();
     assert!(String::from_utf8_lossy(&output.stderr).contains("d3 was reset, so windows may lack"));
+    network.await_ready("d3");
+    let output = bare(&network, &["export", "readings", "t3"]).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("logs may lack readings: d3."));
 }
 
 #[test]

@@ -175,6 +175,23 @@ fn readings(sensor: &str, period: &Period, args: &ClientArgs) -> anyhow::Result<
         let others = if rest.is_empty() { String::new() } else { format!(" or {} other depots", rest.len()) };
         eprintln!("Could not ask {first}{others}. If {sensor} was ever there, those readings are left out.");
     }
+    if args.network()?.is_some() {
+        tell_of_gaps_in_logs(&args.connect()?, period.from.unwrap_or(0))?;
+    }
+    Ok(())
+}
+
+/// A disk that was lost may have had readings of any sensor, since that may have been there.
+fn tell_of_gaps_in_logs(root: &Client, from: Time) -> anyhow::Result<()> {
+    let Answers { sources, retired, .. } = from_value(root.get("/api/v1/answers?to=0")?)?;
+    let has_gap = |it: &Source| it.reset_at.is_some() || it.damaged_files > 0 || it.lost.iter().any(|it| it.1 >= from);
+    let depots = Vec::from_iter(sources.into_iter().chain(retired).filter(has_gap).map(|source| source.depot));
+    if !depots.is_empty() {
+        eprintln!(
+            "After a reset or damage, these depots' logs may lack readings: {}. `tiertrack record` has those that were archived.",
+            depots.join(", ")
+        );
+    }
     Ok(())
 }
 
