@@ -13,8 +13,15 @@ A review of the fix found that it missed a first sensor which had been retired a
 
 **Cost.** Ids have two forms. The snapshot has one more number. A request that has ids of the new form costs a digest of each later sensor's name.
 
+**Rules.** A rule was still named by its number, so an excursion under one that was put since the backup came back under another id, or under another rule's, and paged again.
+An id now has the number that the rule's name had at the founding, or at the upgrade, and otherwise a digest of that name. A run that outlasts a change is listed again under the same name, so that
+listing has an ordinal too, which is kept with it. The tests are `an_excursion_under_a_rule_that_is_put_again_after_a_restore_keeps_its_id` and
+`a_run_has_another_id_under_each_change_of_its_rule_and_those_of_the_last_release_stay`.
+
+That costs a byte in the snapshot for each excursion, and a name for each first rule. A root that has yet to hear of an excursion can no longer work out what its id stands for, so it catches up before it
+acknowledges one.
+
 **What is left.**
 
-- A rule is still named by its number. Its name would not do, since a run that outlasts a change of rule is listed under both, and restored roots cannot know how many changes there were.
-  `known_issue_an_excursion_under_a_rule_that_is_put_again_after_a_restore_can_have_another_id` shows it.
+- Restored roots cannot know of changes that they are not told of again. A run that was listed under two forms of a rule may then be listed once, under the first of its ids.
 - An id that 0.2.0 gave changes if a backup from before its sensor is restored, and roots that start anew give new ones.

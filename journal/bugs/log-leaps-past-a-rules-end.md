@@ -58,6 +58,9 @@ It counts a gap if the rule then takes in a reading that came after its deletion
 
 **Cost.** Two times in the offer for each start of the outage, up to 33.
 
+Seeds 77105013 and 77105955 were the simulator's mistake. A depot booted fast within the 1.5 s of a change's notice, and the root rightly ended the old rule after the leap.
+`a_log_that_leaps_ahead_within_the_notice_of_a_change_keeps_the_old_rule_until_that_is_over` shows that.
+
 ## What cannot be had
 
 A depot cannot tell time that it was off from a leap. In each of these pairs the two depots have the same log and the same lead, and the deletion falls at

@@ -60,6 +60,9 @@ pub struct ExcursionRule {
     /// The depots at whose word its end has been moved. That changes the catalog, so each is heard once.
     #[serde(with = "crate::format::added")]
     moved_by: BTreeSet<DepotId>,
+    /// Sensors that were retired before it was made, but after its `since` in a log that was ahead.
+    #[serde(with = "crate::format::added")]
+    late_retired: BTreeSet<(DepotId, SensorNo)>,
 }
 
 /// All that a depot needs to know of a rule, apart from its condition.
@@ -141,8 +144,19 @@ impl ExcursionRule {
         }
         let terms = RuleTerms { held_for, ..RuleTerms::default() };
         let (name, text) = (name.into(), text.clone());
-        let (pinned, later_since, later_until, kept_for, moved_by) = Default::default();
-        Ok(ExcursionRule { name, text, terms, condition, pinned, later_since, later_until, kept_for, moved_by })
+        let (pinned, later_since, later_until, kept_for, moved_by, late_retired) = Default::default();
+        Ok(ExcursionRule {
+            name,
+            text,
+            terms,
+            condition,
+            pinned,
+            later_since,
+            later_until,
+            kept_for,
+            moved_by,
+            late_retired,
+        })
     }
 
     /// Its terms in one depot's log time.
@@ -153,6 +167,16 @@ impl ExcursionRule {
 
     pub fn is_in_force(&self) -> bool {
         self.terms.until.is_none()
+    }
+
+    /// Whether a sensor that was retired before this rule may have readings that are logged after its `since`.
+    pub fn is_for_retired(&self, depot: DepotId, sensor: SensorNo) -> bool {
+        self.late_retired.contains(&(depot, sensor))
+    }
+
+    fn leaves_out(&self, (id, depot): (DepotId, &DepotEntry), sensor: SensorNo) -> bool {
+        depot.retirements.leave_out(&depot.sensors[usize::from(sensor)], self.terms.born, None)
+            && !self.is_for_retired(id, sensor)
     }
 
     fn is_for(&self, depot: DepotId) -> bool {
@@ -208,6 +232,13 @@ impl RuleSet {
             }
             self.by_id.entry(begun).and_modify(|rule| rule.later_since = later_since);
         }
+    }
+
+    /// Call for a rule that has just been placed, with the log time at which each retired sensor's depot showed that.
+    pub fn take_in_retired(&mut self, id: RuleId, retired_at: &BTreeMap<(DepotId, SensorNo), Time>) {
+        let Some(rule) = self.by_id.get_mut(&id) else { return };
+        let late = retired_at.iter().filter(|&(&(depot, _), &time)| rule.terms_at(depot).since < Some(time));
+        rule.late_retired = late.map(|(&sensor, _)| sensor).collect();
     }
 
     /// The rules that end in the wrong place in a depot's log, past what is `covered`, each with the right one. The log has had
@@ -324,7 +355,7 @@ impl Catalog {
                 let (depot, born) = (&depots[id as usize], rule.terms.born);
                 let is_owed = rule.is_for(id)
                     && (rule.terms_at(id).until > Some(time) || version < born)
-                    && depot.sensors.iter().any(|sensor| !depot.retirements.leave_out(sensor, born, None));
+                    && (0..depot.sensors.len()).any(|no| !rule.leaves_out((id, depot), no as SensorNo));
                 is_owed.then_some(id)
             };
             rule.kept_for = left.iter().filter_map(owes).collect();
@@ -360,10 +391,8 @@ impl Catalog {
     /// Whether a rule could find an excursion at a depot.
     pub fn applies_at(&self, rule: &ExcursionRule, id: DepotId) -> bool {
         let depot = &self.depots[id as usize];
-        depot.sensors.iter().enumerate().any(|(no, sensor)| {
-            !depot.retirements.leave_out(sensor, rule.terms.born, None)
-                && self.predicate_of(rule, id, no as SensorNo).can_hold()
-        })
+        let mut sensors = (0..depot.sensors.len()).map(|no| no as SensorNo);
+        sensors.any(|no| !rule.leaves_out((id, depot), no) && self.predicate_of(rule, id, no).can_hold())
     }
 
     /// What a rule's condition comes to for one sensor.
@@ -394,7 +423,7 @@ impl<'a> MonitorCompiler<'a> {
             let by_labels = pinned.is_none().then(|| residues.at(depot)).into_iter().flatten();
             for (sensor, predicate) in by_labels.chain(pinned.into_iter().flat_map(|pinned| pinned.at(id))) {
                 let entry = &depot.sensors[usize::from(sensor)];
-                if depot.retirements.leave_out(entry, terms.born, None) {
+                if whole.leaves_out((id, depot), sensor) {
                     continue;
                 }
                 let is_periodic = entry.profile().period.is_some();

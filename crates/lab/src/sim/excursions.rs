@@ -99,6 +99,8 @@ struct Trail {
     /// The excursions that have ended.
     ended: Vec<Run>,
     retired: BTreeMap<usize, Time>,
+    /// The sensors that were retired before the rule was made, but after its `since` in this log, with when that was shown.
+    late_retired: BTreeMap<usize, Time>,
     /// The rule was made and ended while the depot was out of the fleet, so it never was for its sensors.
     was_left_out: bool,
     /// Where the rule begins and ends in this depot's log, which is later if that was ahead at a change of the rule.
@@ -142,6 +144,8 @@ pub struct Excursions {
     rulings: Vec<Ruling>,
     /// By depot, what it was last checked at.
     checked_at: Vec<Option<(Time, Version, bool)>>,
+    /// By depot and sensor, the first covered time at which it was retired.
+    retired_at: BTreeMap<(usize, usize), Time>,
     changes: u64,
     catalog_version: Version,
     /// By depot: how many were checked in full, how many of those were cut, and how many readings that are gone excuse.
@@ -236,7 +240,10 @@ impl Excursions {
             let Some(rule) = state.catalog().rules.get(id) else { continue };
             for (depot, (trail, truth)) in (0..).zip(ruling.trails.iter_mut().zip(truths)) {
                 let (terms, covered_to) = (rule.terms_at(depot), Some(truth.covered_to));
-                let latest = trail.until.max(trail.log_time_at_end.map(|time| time + PLACING_ERROR));
+                // A change has notice, and a depot may start before that is over.
+                let in_notice = truth.starts.iter().filter(|it| (0..=PLACING_ERROR).contains(&(it.0 - trail.ended_at)));
+                let at_end = trail.log_time_at_end.max(in_notice.map(|it| it.1).max());
+                let latest = trail.until.max(at_end.map(|time| time + PLACING_ERROR));
                 let furthest = latest.max(truth.second_start_after(trail.ended_at));
                 let unruled = truth.first_logged_after(trail.ended_at + PLACING_ERROR);
                 let is_late =
@@ -294,6 +301,11 @@ impl Excursions {
                 continue;
             }
             self.tallies[depot] = [0; 3];
+            for (no, sensor) in scene.roster.depots[depot].sensors.iter().enumerate() {
+                if sensor.retired_in.is_some_and(|version| version <= cursor.fleet) {
+                    self.retired_at.entry((depot, no)).or_insert(cursor.time);
+                }
+            }
             let mut listed = vec![Listed::new(); self.rulings.len()];
             for (id, excursion) in record.newest_first(None, false).filter(|(id, _)| id.depot as usize == depot) {
                 let of_rule = listed.get_mut(id.rule as usize).context("an excursion is of no rule")?;
@@ -308,6 +320,10 @@ impl Excursions {
                 }
                 let (everywhere, trail) = ((ruling.since, ruling.until), &ruling.trails[depot]);
                 (ruling.since, ruling.until) = (trail.since.or(ruling.since), trail.until.or(ruling.until));
+                if ruling.trails[depot].made_at.is_none() && ruling.since.is_some() {
+                    let own = self.retired_at.range((depot, 0)..(depot + 1, 0)).map(|(key, &time)| (key.1, time));
+                    ruling.trails[depot].late_retired = own.filter(|it| Some(it.1) > ruling.since).collect();
+                }
                 let outcome = ruling.follow(depot, cursor, scene).and_then(|()| {
                     ruling.judge(depot, (listed, twins), scene, &mut self.tallies[depot], &mut self.gaps)
                 });
@@ -362,7 +378,8 @@ impl Ruling {
         let cut_all = |trail: &mut Trail, time| {
             Vec::from_iter(trail.running.keys().copied()).into_iter().for_each(|sensor| end(trail, sensor, time, true));
         };
-        // A reset is a step by itself. What a rule had yet to look at has gone with the disk.
+        // A reset is a step by itself. What a rule had yet to look at has gone with the disk. That may be only what was
+        // covered before the rule was made.
         if std::mem::replace(&mut trail.resets, truth.resets.len()) < truth.resets.len() {
             let (reset_at, _) = truth.resets[truth.resets.len() - 1];
             cut_all(&mut trail, reset_at);
@@ -371,6 +388,7 @@ impl Ruling {
             let is_promised = |Fact { logged, previous, .. }: &Fact| {
                 let (sensor, previous) = (&sensors[usize::from(logged.reading.sensor)], previous.map(|it| it.value));
                 Some(logged.logged_at) > self.shown_since
+                    && trail.made_at.is_some_and(|made_at| logged.logged_at > made_at)
                     && self.until.is_none_or(|until| logged.logged_at <= until)
                     && sensor.retired_in.is_none_or(|version| version > self.born)
                     && self.rule.condition.holds(&sensor.labels, logged.reading.value, previous) == Some(true)
@@ -393,10 +411,13 @@ impl Ruling {
                 let (logged, sensor) = (fact.logged, usize::from(fact.logged.reading.sensor));
                 // Another disk may have heard of a retirement before this one did.
                 // A rule is still for a sensor that was retired before it, unless the depot had been covered past that.
-                let is_over =
-                    |&shown_at: &Time| logged.logged_at <= shown_at || sensors[sensor].retired_in <= Some(made_under);
+                let is_left_out =
+                    sensors[sensor].retired_in <= Some(made_under) && !trail.late_retired.contains_key(&sensor);
+                let is_over = |&shown_at: &Time| logged.logged_at <= shown_at || is_left_out;
+                // Or that was after its `since`, in a log that was ahead.
+                let is_promised = trail.late_retired.get(&sensor).is_some_and(|&time| logged.logged_at <= time);
                 if self.until.is_some_and(|until| logged.logged_at > until)
-                    || trail.retired.get(&sensor).is_some_and(is_over)
+                    || trail.retired.get(&sensor).is_some_and(is_over) && !is_promised
                 {
                     continue;
                 }
@@ -423,6 +444,12 @@ impl Ruling {
                 if fact.is_overtaken {
                     end(&mut trail, sensor, logged.reading.time, true);
                 }
+            }
+        }
+        for (sensor, time) in trail.late_retired.clone() {
+            if let Some(run) = trail.running.get_mut(&sensor).filter(|run| run.readings[0].logged_at <= time) {
+                self.wait_until([run], time, false);
+                end(&mut trail, sensor, self.until.map_or(time, |until| until.min(time)), true);
             }
         }
         trail.was_left_out |= made_at == Time::MAX && scene.released >> depot & 1 == 1 && self.until.is_some();

@@ -216,12 +216,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "an excursion is missing")]
-    fn known_issue_a_new_rule_misses_a_sensor_whose_retirement_a_fast_log_dates_after_its_since() {
-        assert_passes(5_516_879);
-    }
-
-    #[test]
     #[should_panic(expected = "a depot with a path is stale")]
     fn known_issue_under_a_tight_limit_a_hub_that_keeps_restarting_has_nothing_left_to_dial_with() {
         assert_passes(88_219_563);

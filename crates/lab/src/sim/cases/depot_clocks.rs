@@ -155,7 +155,7 @@ fn a_new_rule_is_awaited_until_a_log_that_is_ahead_has_its_excursions_listed() {
 #[test]
 fn a_new_rules_since_is_past_what_a_log_that_is_ahead_cannot_be_asked_about() {
     let (cut, wipe) = (Action::cut(DEPOT, None), Action::Wipe { depot: 0 });
-    for faults in [&[cut][..], &[cut, wipe], &[wipe, Action::Start { node: DEPOT }]] {
+    for faults in [&[cut][..], &[cut, wipe]] {
         let mut world = network();
         after(&mut world, Action::Reboot { depot: 0, error: 600_000 }, 10_000);
         have_excursion(&mut world);
@@ -171,6 +171,49 @@ fn a_new_rules_since_is_past_what_a_log_that_is_ahead_cannot_be_asked_about() {
         assert!(is_listed_elsewhere, "one wrong clock keeps the rule from another depot");
         after(&mut world, Action::Heal, 60_000);
         assert_eq!(world.control.state.excursions().later_since(0), since);
+    }
+}
+
+#[test]
+fn a_disk_that_was_lost_before_a_rule_was_made_does_not_move_its_since() {
+    for is_cut_off in [false, true] {
+        let mut world = network();
+        after(&mut world, Action::Reboot { depot: 0, error: 600_000 }, 10_000);
+        have_excursion(&mut world);
+        after(&mut world, Action::Wipe { depot: 0 }, 1000);
+        after(&mut world, Action::Start { node: DEPOT }, 0);
+        while world.shown.0.sources[0].reset_at.is_none() {
+            world.run_for(10).unwrap();
+        }
+        after(&mut world, if is_cut_off { Action::cut(DEPOT, None) } else { Action::Heal }, 30_000);
+        change_rule(&mut world, Some(5000));
+        world.run_for(8000).unwrap();
+        assert_eq!(world.control.state.excursions().later_since(0), None, "{is_cut_off}");
+        after(&mut world, Action::Heal, 60_000);
+    }
+}
+
+#[test]
+fn a_new_rule_lists_the_runs_of_a_sensor_whose_retirement_a_fast_log_dates_after_its_since() {
+    for is_cut_off in [false, true] {
+        let mut world = network();
+        after(&mut world, Action::Reboot { depot: 0, error: 600_000 }, 10_000);
+        let began = EPOCH + world.now;
+        have_excursion(&mut world);
+        for _ in 0..2 {
+            let (batch, oracle) = ([Reading { sensor: 0, time: EPOCH + world.now, value: 0 }], &mut world.oracle);
+            world.sites[0].send(world.now, &batch, &oracle.roster.depots[0], &mut oracle.truths[0], false).unwrap();
+            world.run_for(10_000).unwrap();
+        }
+        after(&mut world, Action::RetireSensor { depot: 0, sensor: 0 }, 30_000);
+        is_cut_off.then(|| after(&mut world, Action::cut(DEPOT, None), 1000));
+        change_rule(&mut world, Some(5000));
+        world.run_for(20_000).unwrap();
+        after(&mut world, Action::Mend { node: DEPOT }, 40_000);
+        let record = world.control.state.excursions();
+        let own =
+            record.newest_first(None, false).filter(|(id, _)| (id.depot, id.sensor) == (0, 0) && id.start > began);
+        assert_eq!(Vec::from_iter(own.map(|(_, it)| it.is_cut)), [true, false], "{is_cut_off}");
     }
 }
 
@@ -230,6 +273,24 @@ fn known_issue_a_depot_that_stops_amid_new_rules_makes_others_stale() {
         after(&mut world, Action::Pause { node: DEPOT }, gap - 300);
         after(&mut world, Action::PutRule { number: 1, seed: 15_467_446_356_344_336_166 }, 4400);
         after(&mut world, Action::PutRule { number: 2, seed: 9_346_642_886_473_867_182 }, 10_000);
+    }
+}
+
+#[test]
+fn rules_may_change_as_a_log_that_is_ahead_loses_sensors_and_disks() {
+    for seed in 0..200 {
+        let (rng, mut world) = (&mut fastrand::Rng::with_seed(seed), network());
+        after(&mut world, Action::Reboot { depot: 0, error: 600_000 }, 10_000);
+        for _ in 0..12 {
+            let (number, sensor, error) = (rng.usize(0..2), rng.usize(0..3), pick(rng, &[0, 600_000, 1_200_000]));
+            let (put, cut) = (Action::PutRule { number, seed: rng.u64(..) }, Action::cut(DEPOT, None));
+            let (boot, mend) = (Action::Reboot { depot: 0, error }, Action::Mend { node: DEPOT });
+            let (retire, wipe) = (Action::RetireSensor { depot: 0, sensor }, Action::Wipe { depot: 0 });
+            let action =
+                pick(rng, &[put, put, put, Action::DeleteRule { number }, cut, boot, mend, retire, retire, wipe]);
+            after(&mut world, action, pick(rng, &[100, 3000, 15_000, 40_000]));
+        }
+        after(&mut world, Action::Heal, 60_000);
     }
 }
 

@@ -288,6 +288,16 @@ fn a_run_in_a_log_that_leapt_ahead_is_listed_anew_only_if_it_outlasts_the_change
 }
 
 #[test]
+fn a_log_that_leaps_ahead_within_the_notice_of_a_change_keeps_the_old_rule_until_that_is_over() {
+    let mut world = cut_off_under_a_rule();
+    put_rule(&mut world, 6000);
+    let end = now(&world) + 600_000;
+    play(&mut world, &[(Action::Reboot { depot: 1, error: 600_000 }, 15_000), (MEND, 30_000)]);
+    let until = world.control.state.catalog().rules.get(0).unwrap().terms_at(1).until.unwrap();
+    assert!((end..=end + 1500).contains(&until), "{}", until - end);
+}
+
+#[test]
 fn a_log_that_is_ahead_and_switched_off_does_not_keep_a_rule_that_has_ended() {
     for is_replaced in [false, true] {
         let mut world = hushed(plan());

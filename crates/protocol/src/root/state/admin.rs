@@ -19,6 +19,7 @@ impl State {
             if !self.is_replaying_older {
                 self.catalog.note_applied(self.restore_id, time);
             }
+            self.keep_rule_numbers();
             self.horizon.advance(Duration::ZERO, time);
             let token = Token { hash: admin, role: Role::Admin };
             self.access.add_token("admin".to_owned(), token, time);

@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{
-    DepotId, ExcursionEvent, Extremes, Limit, MAX_ENDED_RULES, Millis, Problems, RuleId, RuleTerms, SensorNo, Shared,
-    Stage, Time, Version,
+    DepotId, ExcursionEvent, Extremes, Limit, MAX_ENDED_RULES, Millis, Problems, RuleId, RuleTerms, Sensor, SensorNo,
+    Shared, Stage, Time, Version,
 };
 
 use super::fair_shares::Excess;
@@ -49,6 +49,9 @@ pub struct Excursion {
     /// When the roots learned of it.
     pub listed_at: Time,
     pub acknowledged: Option<Arc<Acknowledgement>>,
+    /// How often its run had been listed before, under rules of the same name.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub(super) ordinal: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -64,6 +67,9 @@ pub struct Acknowledgement {
 pub struct RuleCaption {
     pub name: String,
     pub unit: Option<String>,
+    /// What stands for it in [ids](super::excursion_ids), if not its own number.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub(super) stem: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -77,7 +83,7 @@ pub struct ExcursionRecord {
     pages: BTreeMap<i64, Shared<Page>>,
     /// The start of each that is open.
     open: Shared<BTreeMap<(DepotId, SensorNo, RuleId), Time>>,
-    rules: Shared<BTreeMap<RuleId, RuleCaption>>,
+    pub(super) rules: Shared<BTreeMap<RuleId, RuleCaption>>,
     pub(super) outbox: Shared<Outbox>,
     count: usize,
     /// Counts every change, so that a reader can tell that there has been none.
@@ -90,9 +96,15 @@ pub struct ExcursionRecord {
     /// The last version of the catalog that release 0.2.0 made. Ids have numbers for the sensors that it had.
     #[serde(with = "tiertrack_query::format::added")]
     pub(super) numbered_to: Version,
+    /// The rules that were in force in that version, or else at the founding.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub(super) rule_numbers: Shared<BTreeMap<String, RuleId>>,
     /// Runs that are not listed under one rule for now, since they are under another of its name.
     #[serde(with = "tiertrack_query::format::added")]
     pub(super) repeats: Shared<BTreeMap<(DepotId, SensorNo, RuleId), Repeat>>,
+    /// The first covered time at which each retired sensor's depot had the change.
+    #[serde(with = "tiertrack_query::format::added")]
+    retired_at: Shared<BTreeMap<(DepotId, SensorNo), Time>>,
 }
 
 impl ExcursionRecord {
@@ -205,7 +217,26 @@ impl State {
     pub(super) fn take_excursions(&mut self, depot: DepotId, before: Cursor, events: &[ExcursionEvent]) {
         events.iter().for_each(|&event| self.take_event(depot, before, event));
         self.review_repeats(depot);
+        let cut_at = |id: ExcursionId| Some((id, self.retirement_under_new_rule(id, before)?));
+        for (id, end) in Vec::from_iter(self.excursions.open_at(depot).filter_map(cut_at)) {
+            self.excursions.end(id, end, true, self.ticked_at.unwrap_or(end));
+        }
         self.cut_overtaken(depot);
+        let (cursor, sensors) = (self.cursor(depot), &self.catalog.depots[depot as usize].sensors);
+        if cursor.fleet > before.fleet && !self.is_replaying_older {
+            let is_news = |it: &Sensor| it.is_retired_by(cursor.fleet) && !it.is_retired_by(before.fleet);
+            for (_, no) in sensors.iter().zip(0..=SensorNo::MAX).filter(|(it, _)| is_news(it)) {
+                self.excursions.retired_at.insert((depot, no), cursor.time);
+            }
+        }
+    }
+
+    /// Where a run ends, if its rule is new to a depot at `before` and looks back to its sensor's retirement on this disk.
+    fn retirement_under_new_rule(&self, id: ExcursionId, before: Cursor) -> Option<Time> {
+        let rule = self.catalog.rules.get(id.rule).filter(|it| it.terms.born > before.version)?;
+        let retired_at = *self.excursions.retired_at.get(&(id.depot, id.sensor))?;
+        let end = rule.terms_at(id.depot).until.map_or(retired_at, |until| until.min(retired_at));
+        (rule.is_for_retired(id.depot, id.sensor) && retired_at > before.floor.logged_at).then_some(end)
     }
 
     /// Ends the excursions at a depot that is covered past the end of their rule or of their sensor.
@@ -237,14 +268,16 @@ impl State {
         let has_ended = entry.ended.get(&sensor).is_some_and(|&ended| ended < at);
         // Another disk may have heard of a retirement before this one did, and what this one then logged is no repeat.
         let is_news = at > before.time && !self.is_replaying_older;
-        if was_over || has_ended || entry.sensors[usize::from(sensor)].is_retired_by(before.fleet) && !is_news {
+        let id = |start| ExcursionId { start, depot, sensor, rule: rule_id };
+        let is_looked_back_to = self.retirement_under_new_rule(id(at), before) >= Some(at);
+        let is_retired = entry.sensors[usize::from(sensor)].is_retired_by(before.fleet);
+        if was_over || has_ended || is_retired && !is_news && !is_looked_back_to {
             return;
         }
         if self.follow_repeat(depot, event) {
             return;
         }
         let (now, record) = (self.ticked_at.unwrap_or(at), &mut *self.excursions);
-        let id = |start| ExcursionId { start, depot, sensor, rule: rule_id };
         match (record.open.get(&(depot, sensor, rule_id)).copied().map(id), stage, extremes) {
             (Some(id), _, _) => {
                 let excursion = record.amend(id);
@@ -267,9 +300,11 @@ impl State {
         let (listed_at, record) = (self.ticked_at.unwrap_or(at), &mut *self.excursions);
         let predicate = self.catalog.predicate_of(rule, id.depot, id.sensor);
         let limit = predicate.limit_passed_by(extremes.max).or(predicate.limit_passed_by(extremes.min));
-        let caption = || RuleCaption { name: rule.name.clone(), unit: rule.text.unit.clone() };
+        let stem = record.stem_for(rule).filter(|_| !self.is_replaying_older);
+        let caption = || RuleCaption { name: rule.name.clone(), unit: rule.text.unit.clone(), stem };
         record.rules.entry(id.rule).or_insert_with(caption);
-        record.begin(id, Excursion { end: None, is_cut: false, extremes, limit, listed_at, acknowledged: None });
+        let (end, acknowledged, ordinal) = (None, None, record.next_ordinal(id));
+        record.begin(id, Excursion { end, is_cut: false, extremes, limit, listed_at, acknowledged, ordinal });
         record.outbox.listed(id, self.catalog.labels(id.depot, id.sensor));
     }
 
@@ -299,6 +334,9 @@ impl State {
         });
         let ahead = ahead.collect();
         self.catalog.rules.place_change(ended, begun, ahead);
+        if let Some(begun) = begun {
+            self.catalog.rules.take_in_retired(begun, &self.excursions.retired_at);
+        }
         if let Some(ended) = ended {
             self.note_clocks_at_end(ended, time);
         }
@@ -403,7 +441,15 @@ mod tests {
             let (id, extremes) = (ExcursionId { start, depot, sensor: 0, rule: 0 }, Extremes::of(9));
             record.begin(
                 id,
-                Excursion { end: None, is_cut: false, extremes, limit: None, listed_at: 0, acknowledged: None },
+                Excursion {
+                    end: None,
+                    is_cut: false,
+                    extremes,
+                    limit: None,
+                    listed_at: 0,
+                    acknowledged: None,
+                    ordinal: 0,
+                },
             );
             record.end(id, start, false, 0);
         }
@@ -423,7 +469,7 @@ mod tests {
             let (extremes, acknowledged) = (Extremes::of(9), None);
             record.begin(
                 id(no),
-                Excursion { end: None, is_cut: false, extremes, limit: None, listed_at: 0, acknowledged },
+                Excursion { end: None, is_cut: false, extremes, limit: None, listed_at: 0, acknowledged, ordinal: 0 },
             );
         }
         (1..6).for_each(|no| record.end(id(no), no * PAGE, false, 0));

@@ -1,8 +1,11 @@
 //! The `since` that is shown for a rule: the log time after which every run is promised to be listed, at every depot.
 //!
 //! A depot whose log is ahead is covered past the moment at which a rule is made. The roots hold no readings, so only the
-//! depot can say what excursions that stretch has, and it may be cut off or have lost that disk. It is given a few seconds.
-//! After that, `since` is fixed at the end of what it left unsaid.
+//! depot can say what excursions that stretch has, and it may be cut off. It is given a few seconds. After that, `since` is
+//! fixed at the end of what it left unsaid.
+//!
+//! A stretch on a disk that is gone does not move `since`. Whatever its log times say, it was logged before the rule was made,
+//! and the loss has cut all its runs. No later answer could say more of it, and `reset_at` shows where it ends.
 //!
 //! The rule is in force at each depot from the moment that it was made all the same, so a wrong clock keeps it from no other.
 
@@ -62,10 +65,9 @@ impl State {
             if depot.released || self.index.outline(no).version < terms.born {
                 continue;
             }
-            let is_unsaid = cursor.version < terms.born && terms.since < Some(cursor.time);
-            // What is below the floor was on a disk that is gone.
-            let unsaid_to = if is_unsaid { cursor.time } else { cursor.floor.logged_at };
-            let own = terms.since.max(Some(unsaid_to));
+            let is_unsaid =
+                cursor.version < terms.born && terms.since.max(Some(cursor.floor.logged_at)) < Some(cursor.time);
+            let own = if is_unsaid { Some(cursor.time) } else { terms.since };
             let may_answer = is_unsaid && !depot.liveness.is_older(self.now, STALE_AFTER);
             // Its layout may be new only for a later change.
             if (own > since || may_answer && !is_awaited) && self.catalog.applies_at(rule, no) {

@@ -233,9 +233,18 @@ pub(super) async fn acknowledge_many(
 }
 
 async fn commit(root: &Root, who: &Author, ids: &[String], note: String) -> Result<Acknowledgement, ApiError> {
-    let (catalog, record) = root.glance(|state| (state.shared_catalog(), state.excursions())).await;
-    let ids = record.ids_of(&catalog, ids).map_err(ApiError::not_found)?;
-    drop((catalog, record));
+    let look_up = async || {
+        let (catalog, record) = root.glance(|state| (state.shared_catalog(), state.excursions())).await;
+        let ids = record.ids_of(&catalog, ids);
+        (ids.as_ref().is_ok_and(|ids| ids.iter().all(|&id| record.get(id).is_some())), ids)
+    };
+    let (are_listed, mut ids) = look_up().await;
+    // This root may be behind the one that gave them.
+    if !are_listed {
+        root.be_sure().await?;
+        ids = look_up().await.1;
+    }
+    let ids = ids.map_err(ApiError::not_found)?;
     if note.trim().is_empty() || note.chars().count() > LONGEST_NOTE {
         return Err(ApiError::bad_request(format!("say in `note` what was done, in up to {LONGEST_NOTE} characters")));
     }
