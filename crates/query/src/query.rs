@@ -205,9 +205,14 @@ impl Query {
         parts.reduce(|a, b| self.rule.fold.merge(a, b))
     }
 
-    /// How a row's value responds to more readings. A percentile can move either way, as a mean can.
+    /// How a row's value responds to more readings. A percentile can move either way, as a mean can. Elapsed time only grows,
+    /// as a count does.
     pub fn row_fold(&self) -> Fold {
-        if self.histogram.is_some() { Fold::Mean } else { self.aggregate.fold() }
+        match self.aggregate {
+            _ if self.histogram.is_some() => Fold::Mean,
+            Aggregate::Elapsed => Fold::Count,
+            _ => self.aggregate.fold(),
+        }
     }
 
     /// Whether its `WHERE` can hold for some of a sensor's readings, and not for others.

@@ -192,6 +192,65 @@ fn what_was_over_still_fires_when_alertmanager_is_back_whatever_the_clocks_say()
     });
 }
 
+/// Stands in for an Alertmanager that says that it has these alerts. It passes on those that it is sent.
+fn listen_as_alertmanager(address: &str, has: Value) -> (tokio::runtime::Runtime, mpsc::Receiver<Value>) {
+    let (heard, alerts) = mpsc::channel();
+    let take = async move |body: Bytes| {
+        serde_json::from_slice::<Vec<Value>>(&body).into_iter().flatten().for_each(|alert| _ = heard.send(alert));
+        has.to_string()
+    };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let listener = runtime.block_on(tokio::net::TcpListener::bind(address)).unwrap();
+    runtime.spawn(axum::serve(listener, axum::Router::new().fallback(take)).into_future());
+    (runtime, alerts)
+}
+
+#[test]
+fn an_alertmanager_that_comes_back_with_an_alert_that_the_roots_have_forgotten_is_told_of_its_end() {
+    let mut ports = tiertrack::cli::launch::Ports::default();
+    let address = format!("127.0.0.1:{}", ports.take(1).unwrap());
+    let fleet = fleet_watching("SELECT max(value) FROM readings", "above = 8");
+    let network = Network::start_with(fleet, &["--no-sensors", "--alertmanager", &format!("http://{address}")]);
+    log_at(&network, "d1", "t1", &[(now() / WINDOW * WINDOW - 600_000, 25.0)]);
+    await_alarm(&network.api("r1"), json!({"kind": "breached"}));
+    let labels =
+        json!({"alertname": "TiertrackBreached", "severity": "critical", "query": "watched", "noticed_at": "x"});
+    let (_runtime, alerts) = listen_as_alertmanager(&address, json!([{"labels": labels}]));
+    let end = eventually("it is sent", || alerts.try_iter().find(|alert| alert["labels"] == labels));
+    assert!(tiertrack::utc::parse(end["endsAt"].as_str().unwrap()).unwrap() <= now());
+}
+
+/// A root can lead before it has replayed its log, in most of which the excursion is open.
+#[test]
+fn roots_that_restart_do_not_tell_alertmanager_that_an_excursion_is_open_again() {
+    let mut ports = tiertrack::cli::launch::Ports::default();
+    let address = format!("127.0.0.1:{}", ports.take(1).unwrap());
+    let flags = ["--no-sensors", "--alertmanager", &format!("http://{address}")];
+    let mut network = Network::start_with(crate::excursions::fleet_with_rule, &flags);
+    let ((_runtime, alerts), start) = (listen_as_alertmanager(&address, json!([])), now() - 60_000);
+    let is_over = || {
+        let excursion = |alert: &Value| alert["labels"]["alertname"] == "TiertrackExcursion";
+        let alert = eventually("it is sent", || alerts.try_iter().find(excursion));
+        alert["annotations"]["summary"].as_str().unwrap().ends_with("(over)")
+    };
+    log_at(&network, "d1", "t1", &[(start, 25.0), (start + 5000, 25.0)]);
+    assert!(!is_over());
+    // These are slow to replay.
+    let sql = "SELECT depot, percentile_disc(value, 0.5) FROM readings WHERE value BETWEEN 0 AND 1000 GROUP BY depot";
+    for no in 0..60 {
+        let query = json!({"sql": sql, "within": 1, "every": "1h"});
+        network.api("r1").put(&format!("/api/v1/queries/q{no}"), &query).unwrap();
+    }
+    log_at(&network, "d1", "t1", &[(start + 6000, 4.0)]);
+    until("it is over", is_over);
+    for _ in 0..5 {
+        network.kill("r1");
+        alerts.try_iter().for_each(drop);
+        network.restart("r1");
+        assert!(is_over());
+    }
+}
+
 #[test]
 fn a_hub_with_no_root_is_not_ready() {
     let mut network = Network::start();

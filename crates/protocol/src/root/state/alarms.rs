@@ -160,6 +160,9 @@ pub struct AlarmRecord {
     /// How long each trouble has been seen that is not yet worth an alarm. A new leader carries on from there.
     #[serde(with = "tiertrack_query::format::added")]
     pub waits: BTreeMap<Trouble, Millis>,
+    /// It is from a backup, so an Alertmanager may have alerts that it knows nothing of.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub(super) is_restored: bool,
 }
 
 /// Changes to the alarms. Applying them twice is the same as once.

@@ -71,7 +71,9 @@ impl AlarmRecord {
     pub(super) fn renew_alert(&mut self, trouble: &Trouble, before: Option<Episode>, time: Time) {
         let Some(episode) = self.latest.get_mut(trouble) else { return };
         let (is_owed, mut noticed_at) = (episode.must_page(trouble), None);
-        if let Some(mut before) = before {
+        // A first alert may be left over from after the backup, and would hide this one. It is ended as any earlier one is.
+        let leftover = || Episode { alert: Alert::default(), ..episode.clone() };
+        if let Some(mut before) = before.or_else(|| self.is_restored.then(leftover)) {
             noticed_at = before.alert.noticed_at;
             // A depot that keeps going stale is one trouble, and keeps its labels.
             if (is_owed || !episode.causes.is_empty()) && self.replaced.len() < MOST_REPLACED {
@@ -155,6 +157,15 @@ mod tests {
         assert_eq!(record.replaced.len(), 2, "their ends have yet to be delivered");
         record.apply(Verdicts { ended: vec![(row(), None), (row(), Some(300))], ..at(1_000_000) });
         assert!(record.replaced.is_empty());
+    }
+
+    #[test]
+    fn a_breach_after_a_restore_is_not_hidden_by_an_alert_from_after_the_backup() {
+        let mut state = crate::root::State::default();
+        state.branch(1);
+        assert_eq!(firing(&mut state.alarms, breach(100, 0)), [Some(100)]);
+        let resolved = state.alarms.alerts().filter(|(_, it)| !it.is_firing()).map(|(_, it)| it.alert.noticed_at);
+        assert_eq!(Vec::from_iter(resolved), [None]);
     }
 
     #[test]

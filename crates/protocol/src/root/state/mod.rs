@@ -280,6 +280,7 @@ impl State {
         self.catalog.is_restored = true;
         self.budget.forget();
         self.registry.moves.note_restore();
+        self.alarms.is_restored = true;
         self.depots.iter_mut().for_each(|depot| (depot.turns_since_restore, depot.may_claim_sensors) = (0, true));
     }
 

@@ -132,6 +132,11 @@ impl Root {
         self.group.leader().borrow().as_ref().is_some_and(|leader| leader.is_self)
     }
 
+    /// Whether the local state has caught up with all that was committed before this call. That is part of being sure.
+    pub async fn catches_up(&self) -> bool {
+        self.group.barrier(PATIENCE).await.is_ok()
+    }
+
     /// Passes a read barrier, or fails with 503.
     pub async fn be_sure(&self) -> Result<Sure, ApiError> {
         let barrier = self.group.barrier(PATIENCE).await.map_err(unavailable)?;

@@ -13,14 +13,17 @@ use reqwest::header::DATE;
 use reqwest::redirect::{Attempt, Policy};
 use reqwest::{Response, StatusCode, Url};
 use serde_json::{Value, json};
-use tiertrack_protocol::root::{AlarmRecord, AlertId, Command, Description, Episode, Subject, Trouble, Verdicts};
+use tiertrack_protocol::root::{
+    AlarmRecord, AlertId, Command, Description, Episode, State, Subject, Trouble, Verdicts,
+};
 use tiertrack_query::{Millis, Time};
 use tokio::time::sleep;
 
-use super::ROUND;
 use super::contact::{Contact, Notifications, period};
 use super::health::FAILING_FOR;
+use super::{ROUND, leftovers};
 use crate::daemon::root::Root;
+use crate::daemon::root::handle::blocking;
 use crate::daemon::root::metrics::label_name;
 use crate::utc::rfc3339;
 
@@ -78,6 +81,7 @@ impl Alertmanager {
     pub async fn deliver(self, root: Root) {
         let host = self.host();
         let (mut sent, mut sure_at, mut repeated_at) = (Ledger::new(), Instant::now(), None::<Instant>);
+        let mut swept_at = None;
         loop {
             sleep(ROUND).await;
             let sure = root.be_sure().await;
@@ -86,7 +90,7 @@ impl Alertmanager {
             }
             let leads = sure.is_ok() && root.leads();
             if !root.leads() {
-                (sent, repeated_at) = (Ledger::new(), None);
+                (sent, repeated_at, swept_at) = (Ledger::new(), None, None);
                 root.alarm_health.untried(&host);
             }
             let doubt = sure.err().filter(|_| sure_at.elapsed() >= FAILING_FOR).map(|error| error.message);
@@ -105,6 +109,9 @@ impl Alertmanager {
                 if !alerts.is_empty() || repeat {
                     self.post(&alerts).await?;
                     root.alarm_health.delivered(&host, Ok(()));
+                }
+                if repeat && swept_at.is_none_or(|at| !contact.is_unbroken_since(at)) {
+                    swept_at = self.end_leftovers(&root, &contact).await.ok().map(|()| Instant::now());
                 }
                 anyhow::Ok(note_sent(&mut sent, due, &contact))
             };
@@ -125,6 +132,24 @@ impl Alertmanager {
                 // If this fails, the next repeat finds the same again.
                 root.commit(Command::Alarms(Verdicts { time: root.time(), ..verdicts })).await.ok();
             }
+        }
+    }
+
+    /// Resolves the alerts that it still has, whose ends it missed under another leader.
+    async fn end_leftovers(&self, root: &Root, contact: &Contact) -> anyhow::Result<()> {
+        let mut url = self.url.clone();
+        url.query_pairs_mut().append_pair("filter", r#"alertname=~"Tiertrack.+""#);
+        let firing = self.client.get(url).send().await?.error_for_status()?.bytes().await?;
+        let look = |state: &State| (state.alarm_record(), state.shared_catalog(), state.excursions());
+        let ((alarms, catalog, excursions), now) = (root.glance(look).await, contact.now());
+        let ends = blocking(move || {
+            let ours = alarms.alerts().map(|(trouble, episode)| alert(trouble, episode, now)["labels"].take());
+            let firing = serde_json::from_slice(&firing).unwrap_or_default();
+            leftovers::ends(firing, ours.collect(), |ids| leftovers::forgotten(&catalog, &excursions, ids), now)
+        });
+        match &ends.await[..] {
+            [] => Ok(()),
+            ends => self.post(ends).await,
         }
     }
 

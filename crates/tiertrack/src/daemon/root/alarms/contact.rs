@@ -15,6 +15,8 @@ use crate::utc::rfc3339;
 /// Alertmanager's own defaults.
 const TIMERS: [(&str, Duration); 2] =
     [("group_wait:", Duration::from_secs(30)), ("group_interval:", Duration::from_secs(300))];
+/// A member of a cluster waits this long for each one before it, unless its `--cluster.peer-timeout` says otherwise.
+const PEER_WAIT: Duration = Duration::from_secs(15);
 /// However short its timers are, a receiver needs time to take the page.
 const FIRES_AT_LEAST: Duration = Duration::from_secs(10);
 /// Its counters do not say whose notification failed. While others succeed, it may be someone else's receiver that is broken,
@@ -65,7 +67,8 @@ impl Contact {
         let (asked_at, started) = (Instant::now(), status["uptime"].clone());
         let last = last.filter(|last| last.started == started);
         let since = last.as_ref().map_or(asked_at, |last| last.since);
-        let fires_for = fires_for(status["config"]["original"].as_str().unwrap_or(""));
+        let peers = status["cluster"]["peers"].as_array().map_or(0, |it| it.len().saturating_sub(1));
+        let fires_for = fires_for(status["config"]["original"].as_str().unwrap_or(""), peers as u32);
         let (before, mut failed_at, mut succeeded_at) =
             last.map_or((None, None, None), |last| (last.notifications, last.failed_at, last.succeeded_at));
         if let (Some(before), Some(now)) = (before, notifications) {
@@ -83,6 +86,11 @@ impl Contact {
     /// The time by its clock, or a moment before.
     pub fn now(&self) -> Time {
         self.time + self.age().as_millis() as Millis
+    }
+
+    /// Whether it has neither failed nor restarted since a moment.
+    pub fn is_unbroken_since(&self, moment: Instant) -> bool {
+        self.since <= moment
     }
 
     /// Since when an alert that is being sent has fired without a break. `before` is what this gave when it was last sent.
@@ -111,15 +119,17 @@ impl Contact {
     }
 }
 
-/// Alertmanager prints its configuration in one way, with the top route's settings indented by two spaces.
-fn fires_for(config: &str) -> Duration {
+/// Alertmanager prints its configuration in one way, with the top route's settings indented by two spaces. It may wait for all its
+/// `peers` before each attempt, and counts no failure meanwhile.
+fn fires_for(config: &str, peers: u32) -> Duration {
     let longest = TIMERS.map(|(key, default)| {
         let is_set = config.lines().any(|line| line.strip_prefix("  ").is_some_and(|rest| rest.starts_with(key)));
         let texts = config.lines().filter_map(|line| line.trim_start_matches([' ', '-']).strip_prefix(key));
         let lengths = texts.map(|text| humantime::parse_duration(text.trim()).unwrap_or(default));
         lengths.chain((!is_set).then_some(default)).max().unwrap_or(default)
     });
-    longest[0].max(longest[1]).saturating_mul(2).max(FIRES_AT_LEAST)
+    let alone = longest[0].max(longest[1]).saturating_mul(2).max(FIRES_AT_LEAST);
+    alone.saturating_add(PEER_WAIT.saturating_mul(peers).saturating_mul(2))
 }
 
 /// An alert's `startsAt` and `endsAt`. Whatever the clocks that dated it say, it is firing at the Alertmanager's `now`
@@ -144,8 +154,16 @@ mod tests {
             ("route:\n  group_wait: 2m\n  group_interval: 5s\n", 240),
             ("route:\n  routes:\n  - receiver: a\n    group_interval: 1h30m\n  group_interval: 5s\n", 10_800),
         ] {
-            assert_eq!(fires_for(config).as_secs(), seconds, "{config}");
+            assert_eq!(fires_for(config, 0).as_secs(), seconds, "{config}");
         }
+    }
+
+    #[test]
+    fn a_member_of_a_cluster_has_not_paged_while_it_may_be_waiting_for_its_peers() {
+        let config = json!({"original": "route:\n  group_wait: 10s\n  group_interval: 10s\n"});
+        let contact = Contact::new(0, &json!({"config": config, "cluster": {"peers": [{}, {}, {}]}}), None, None);
+        let has_paged = |seconds| contact.has_paged_by(contact.since, contact.since + Duration::from_secs(seconds));
+        assert_eq!([40, 79, 80].map(has_paged), [false, false, true]);
     }
 
     #[test]

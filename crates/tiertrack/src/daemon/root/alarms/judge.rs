@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tiertrack_protocol::root::{Account, AlarmRecord, Subject, Trouble, Verdicts};
+use tiertrack_protocol::root::{Account, AlarmRecord, Cause, Subject, Trouble, Verdicts};
 use tiertrack_query::{Millis, Time};
 
 use super::signs::{Sign, Signs};
@@ -22,6 +22,9 @@ const LONGEST_ROUND: Millis = 10_000;
 /// In one round's verdicts, which are one entry of the group's log. The rest are found again in the next round.
 const MOST_WAITS: usize = 2000;
 const MOST_CAUSES: usize = 50_000;
+/// What a row's alarm stands for once the row has been inside its limit but could not clear, and once it is past it again.
+const EASED: Cause = 0;
+const RETURNED: Cause = 1;
 
 /// Remembers only the troubles whose sign disagreed with their alarm in the last round.
 #[derive(Default)]
@@ -44,7 +47,7 @@ impl Judge {
         let mut verdicts = Verdicts { time, has_alerts: true, ..Verdicts::default() };
         for (trouble, episode) in record.latest.iter().filter(|(_, episode)| episode.stands()) {
             match (of.get(trouble), trouble) {
-                (Some(Sign::Present { .. } | Sign::Several { .. } | Sign::Unknown), _) => {}
+                (Some(Sign::Present { .. } | Sign::Several { .. } | Sign::Eased | Sign::Unknown), _) => {}
                 (Some(&Sign::Absent(covered_to)), _) => {
                     // A clock that has stepped back must not keep it standing.
                     let since = time.max(covered_to).min(*before.absent_since.get(trouble).unwrap_or(&Time::MAX));
@@ -62,7 +65,13 @@ impl Judge {
         for (trouble, sign) in of {
             let (standing, last) = (record.latest.get(&trouble).filter(|it| it.stands()), before.waits.get(&trouble));
             // The least patience of what is not yet in an alarm.
+            let has_eased = standing.is_some_and(|it| it.causes.iter().eq([&EASED]));
+            let is_easing = sign == Sign::Eased;
             let (reason, causes, patience) = match sign {
+                Sign::Present { reason, patience } if has_eased => (reason, [RETURNED].into(), Some(patience)),
+                Sign::Eased if !has_eased && let Some(episode) = standing => {
+                    (episode.reason.clone(), [EASED].into(), Some(PROOF))
+                }
                 Sign::Present { reason, patience } => (reason, BTreeSet::new(), standing.is_none().then_some(patience)),
                 Sign::Several { reason, causes } => {
                     // An alarm that release 0.2.0 raised has only its text.
@@ -94,7 +103,7 @@ impl Judge {
                 // Its text takes about as much room as a hundred.
                 accounted += causes.len() + 100;
                 self.waits.remove(&trouble);
-                verdicts.accounts.push(Account { trouble, reason, causes, is_news: patience.is_some() });
+                verdicts.accounts.push(Account { trouble, reason, causes, is_news: patience.is_some() && !is_easing });
             }
         }
         let stepped = self.waits.iter().filter(|(_, (waited, _))| *waited >= WAIT_STEP).take(MOST_WAITS);
@@ -107,7 +116,7 @@ impl Judge {
 #[cfg(test)]
 mod tests {
     use tiertrack_protocol::answers::Answers;
-    use tiertrack_protocol::root::Episode;
+    use tiertrack_protocol::root::{Episode, RowName};
 
     use super::*;
 
@@ -165,6 +174,22 @@ mod tests {
         });
         let [first, both, second] = ["a 5000 None", "ab 5000 Some(11000)", "b 5000 Some(11000)"];
         assert_eq!(rounds, ["", first, first, both, second, second]);
+    }
+
+    #[test]
+    fn a_breach_that_returns_under_an_alarm_that_could_not_clear_is_a_new_alert() {
+        let (mut judge, mut record) = (Judge::default(), AlarmRecord::default());
+        let trouble = Trouble::Breached(RowName { query: "q".into(), group: BTreeMap::new() });
+        let rounds = [(0, "9"), (1, ""), (2, "10"), (3, ""), (8, ""), (9, ""), (10, "25"), (11, "26")];
+        let alerts = rounds.map(|(second, value)| {
+            let sign = if value.is_empty() { Sign::Eased } else { Sign::Present { reason: value.into(), patience: 0 } };
+            let of = [(trouble.clone(), sign)].into();
+            record.apply(judge.weigh(&record, Signs { time: second * 1000, of, waiting: Vec::new() }));
+            let episode = &record.latest[&trouble];
+            format!("{} {:?} {}", episode.reason, episode.alert.noticed_at, episode.stands())
+        });
+        assert_eq!(alerts[..6], ["9 None true"; 6]);
+        assert_eq!(alerts[6..], ["25 Some(10000) true"; 2]);
     }
 
     #[test]

@@ -11,6 +11,7 @@ mod alertmanager;
 mod contact;
 mod health;
 mod judge;
+mod leftovers;
 mod pager;
 mod round;
 mod rows;

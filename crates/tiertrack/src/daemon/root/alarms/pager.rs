@@ -69,16 +69,18 @@ impl Pager {
 
     /// Keeps the Alertmanager up to date while this root leads.
     pub async fn run(mut self, root: Root) {
-        let (mut seen, mut round_at) = (None, Instant::now());
+        let (mut seen, mut round_at, mut is_caught_up) = (None, Instant::now(), false);
         let health = format!("{} (excursions)", self.alertmanager.host());
         loop {
             sleep(LOOK_EVERY).await;
-            if !root.leads() {
+            // A root may lead while it is still replaying its log, where excursions that were resolved long ago are open.
+            is_caught_up = root.leads() && (is_caught_up || root.catches_up().await);
+            if !is_caught_up {
                 self.sent.clear();
                 root.alarm_health.delivered(&health, Ok(()));
                 continue;
             }
-            // New excursions are committed facts, and need no barrier. Only a repeat could undo a newer leader's word.
+            // New excursions are then committed facts, and need no barrier. Only a repeat could undo a newer leader's word.
             let is_round = round_at.elapsed() >= ROUND && root.be_sure().await.is_ok();
             let (catalog, record) = root.glance(|state| (state.shared_catalog(), state.excursions())).await;
             if seen.replace(record.changes()) == Some(record.changes()) && !is_round {

@@ -158,7 +158,8 @@ impl Page {
             if let Some(alarm) = query.alarm {
                 let rule = Rule { fold: query.row_fold(), every: query.tumbles_every(), ..query.rule };
                 let (lifetimes, may_match_none) = (self.snapshot.lifetimes(answer.id), query.tests_readings());
-                read(Table { answer, alarm, rule, may_match_none, lifetimes });
+                let first_end = query.over.and(query.since).zip(query.rule.every).map(|(since, every)| since + every);
+                read(Table { answer, alarm, rule, may_match_none, lifetimes, first_end });
             }
         }
     }

@@ -30,6 +30,8 @@ pub struct Table<'a> {
     pub may_match_none: bool,
     /// By group.
     pub lifetimes: Vec<Lifetime>,
+    /// The end of the first window of a sliding query that was added or edited. Before that its rows are too empty to look well.
+    pub first_end: Option<Time>,
 }
 
 impl Table<'_> {
@@ -41,7 +43,11 @@ impl Table<'_> {
         let (mut breaches, mut signed) = (Vec::new(), Vec::new());
         for (life, rows) in self.groups().filter(|(life, _)| life.times.end == Time::MAX) {
             for test in self.tests(life) {
-                let sign = test.sign(&rows);
+                let sign = match test.sign(&rows) {
+                    Sign::Absent(time) if Some(time.min(life.latest_end)) < self.first_end => Sign::Unknown,
+                    Sign::Eased if Some(life.latest_end) < self.first_end => Sign::Unknown,
+                    sign => sign,
+                };
                 if matches!(sign, Sign::Present { .. }) {
                     let breach = |row: &Row| Some(test.breach(row)?.0);
                     breaches.extend(self.unreported(&test, test.judged(&rows), record, breach));
@@ -177,10 +183,11 @@ impl Test<'_> {
         }
         let proof = |row: &&Row| row.covered_to.filter(|_| !row.held && row.stale_sources == 0);
         match rows.iter().map(proof).min().flatten() {
-            Some(time) if self.is_complete(rows[0]) && (rows[0].value.is_some() || self.may_match_none) => {
-                Sign::Absent(time)
-            }
-            _ => Sign::Unknown,
+            _ if !self.is_complete(rows[0]) || (rows[0].value.is_none() && !self.may_match_none) => Sign::Unknown,
+            Some(time) => Sign::Absent(time),
+            // A breach in a later window is news by itself.
+            None if self.rule.every.is_none() => Sign::Eased,
+            None => Sign::Unknown,
         }
     }
 
@@ -248,7 +255,7 @@ fn plain(number: f64) -> String {
 #[cfg(test)]
 mod tests {
     use serde_json::{Value, json};
-    use tiertrack_query::Scale;
+    use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, Scale};
 
     use super::*;
 
@@ -274,7 +281,7 @@ mod tests {
                 Sign::Present { patience: 0, .. } => "yes",
                 Sign::Present { .. } | Sign::Several { .. } => "in time",
                 Sign::Absent(_) => "no",
-                Sign::Unknown => "unknown",
+                Sign::Eased | Sign::Unknown => "unknown",
             }
         })
     }
@@ -339,7 +346,8 @@ mod tests {
             let (answer, rule) =
                 (&serde_json::from_value(answer).unwrap(), Rule { fold: Fold::Max, scale: Scale::Flat, every: None });
             let mut signs = Signs { time: 25_000, of: Default::default(), waiting: Vec::new() };
-            let table = Table { answer, alarm: ABOVE, rule, may_match_none: false, lifetimes: vec![ALWAYS, ALWAYS] };
+            let lifetimes = vec![ALWAYS, ALWAYS];
+            let table = Table { answer, alarm: ABOVE, rule, may_match_none: false, lifetimes, first_end: None };
             table.read_current(&record, true, &mut signs);
             signs.of.remove(&old)
         };
@@ -347,11 +355,42 @@ mod tests {
     }
 
     #[test]
+    fn an_edited_sliding_query_clears_no_alarm_before_its_first_window_has_ended() {
+        let signs = [(20_000, 25_000), (30_000, 25_000), (30_000, 3_600_000)].map(|(first_end, covered_to)| {
+            let rows = [row(0, 0, json!({"window": 0, "covered_to": covered_to}))];
+            let answer = &serde_json::from_value(json!({"query": "q", "id": 1, "since": 0, "rows": rows})).unwrap();
+            let (rule, first_end) = (Rule { fold: Fold::Count, scale: Scale::Flat, every: None }, Some(first_end));
+            let table = Table { answer, alarm: ABOVE, rule, may_match_none: true, lifetimes: vec![ALWAYS], first_end };
+            let mut signs = Signs { time: 25_000, of: Default::default(), waiting: Vec::new() };
+            table.read_current(&AlarmRecord::default(), true, &mut signs);
+            signs.of.into_values().next().unwrap()
+        });
+        assert_eq!(signs, [Sign::Absent(25_000), Sign::Unknown, Sign::Unknown]);
+    }
+
+    #[test]
+    fn an_open_window_of_elapsed_time_is_past_an_upper_limit_for_good() {
+        let text = json!({"sql": "SELECT sum(elapsed) FROM readings WHERE value > 8", "every": "1d", "within": 0});
+        let queries = [("q".into(), serde_json::from_value(text).unwrap())].into();
+        let fleet = Fleet {
+            hubs: vec![FleetHub { name: "h".into(), address: None }],
+            depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: vec![] }],
+            sensors: vec![FleetSensor { name: "s".into(), depot: "d".into(), labels: vec![] }],
+            ..Fleet::default()
+        };
+        let catalog = Catalog::found(&fleet, &queries).unwrap();
+        let query = catalog.query("q").unwrap().1;
+        let rule = Rule { fold: query.row_fold(), ..query.rule };
+        let test = Test { alarm: ABOVE, rule, may_match_none: true, certainly: true, life: &ALWAYS };
+        assert!(matches!(test.sign(&[&row(87, 87, json!({"window": 0}))]), Sign::Present { patience: 0, .. }));
+    }
+
+    #[test]
     fn a_current_row_that_no_reading_matches_is_well() {
         let rule = Rule { fold: Fold::Max, scale: Scale::Flat, every: None };
         let test = Test { alarm: ABOVE, rule, may_match_none: true, certainly: true, life: &ALWAYS };
         let null = |stale: u32| row(0, 0, json!({"value": null, "low": null, "high": null, "stale_sources": stale}));
-        assert_eq!([0, 1].map(|stale| test.sign(&[&null(stale)])), [Sign::Absent(25_000), Sign::Unknown]);
+        assert_eq!([0, 1].map(|stale| test.sign(&[&null(stale)])), [Sign::Absent(25_000), Sign::Eased]);
     }
 
     #[test]

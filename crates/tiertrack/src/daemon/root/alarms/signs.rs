@@ -52,6 +52,8 @@ pub enum Sign {
     },
     /// It is not there in current data, which is covered to this time.
     Absent(Time),
+    /// It is not there in data that is not all current. That clears nothing, but makes its return news.
+    Eased,
     Unknown,
 }
 

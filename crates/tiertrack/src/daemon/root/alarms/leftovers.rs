@@ -1,0 +1,63 @@
+//! Finds the alerts that are over, and that an Alertmanager still has.
+//!
+//! The replicated state forgets an alert some minutes after any one Alertmanager has had its end. Only that leader knows of another
+//! that missed it. So a new leader asks each what it has. Other networks may send there too, so an alert is ended only if its
+//! excursion or its trouble is one of ours.
+
+use std::collections::HashSet;
+
+use serde_json::{Value, json};
+use tiertrack_protocol::root::ExcursionRecord;
+use tiertrack_query::{Catalog, Time};
+
+use super::contact::period;
+
+/// What to send for those of the `firing` alerts that are over. `ours` has the labels of each alarm's alert that the state knows.
+/// `forgotten` chooses among the ids of excursions.
+pub fn ends(
+    firing: Vec<Value>,
+    ours: HashSet<Value>,
+    forgotten: impl FnOnce(Vec<&str>) -> HashSet<&str>,
+    now: Time,
+) -> Vec<Value> {
+    let trouble = |labels: &Value| {
+        let mut labels = labels.clone();
+        labels.as_object_mut().map(|it| it.remove("noticed_at"));
+        labels
+    };
+    let troubles: HashSet<_> = ours.iter().map(trouble).collect();
+    let forgotten = forgotten(firing.iter().filter_map(|it| it["labels"]["excursion"].as_str()).collect());
+    let is_over = |labels: &Value| match labels["alertname"] == "TiertrackExcursion" {
+        true => labels["excursion"].as_str().is_some_and(|id| forgotten.contains(id)),
+        false => !ours.contains(labels) && troubles.contains(&trouble(labels)),
+    };
+    let end = |alert: &Value| {
+        let start = alert["startsAt"].as_str().and_then(|it| crate::utc::parse(it).ok());
+        let (starts, ends) = period(start.unwrap_or(now), Some(now), now);
+        json!({"labels": alert["labels"], "annotations": alert["annotations"], "startsAt": starts, "endsAt": ends})
+    };
+    firing.iter().filter(|it| is_over(&it["labels"])).map(end).collect()
+}
+
+/// Those of these excursions that are listed, and of which nothing more is to be sent.
+pub fn forgotten<'a>(catalog: &Catalog, record: &ExcursionRecord, texts: Vec<&'a str>) -> HashSet<&'a str> {
+    let awaited: HashSet<_> = record.notices().map(|(id, _)| record.text_of(catalog, id)).collect();
+    let is_listed = |text: &str| record.ids_of(catalog, &[text.into()]).is_ok_and(|ids| record.get(ids[0]).is_some());
+    texts.into_iter().filter(|&text| !awaited.contains(text) && is_listed(text)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_our_own_alerts_that_are_over_are_ended() {
+        let breach =
+            |query: &str, at: &str| json!({"alertname": "TiertrackBreached", "query": query, "noticed_at": at});
+        let excursion = |id: &str| json!({"alertname": "TiertrackExcursion", "excursion": id});
+        let all = [breach("q", "1"), excursion("over"), breach("q", "2"), breach("another's", "1"), excursion("open")];
+        let firing = all.iter().map(|labels| json!({"labels": labels})).collect();
+        let ends = ends(firing, [breach("q", "2")].into(), |_| ["over"].into(), 1_800_000_000_000);
+        assert_eq!(Vec::from_iter(ends.iter().map(|it| it["labels"].clone())), all[..2]);
+    }
+}
