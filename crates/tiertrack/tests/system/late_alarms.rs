@@ -60,6 +60,27 @@ fn a_window_that_is_filled_in_an_hour_late_raises_an_alarm_even_while_the_root_r
     assert_eq!(listed(&root, "active", &json!({"kind": "breached", "group": {"depot": "d1"}})), [alarm]);
 }
 
+/// Only 10,000 windows are kept, which here is under 28 hours.
+#[test]
+#[should_panic(expected = "the older window is not judged")]
+fn known_issue_a_window_that_is_too_old_to_be_kept_raises_no_alarm() {
+    let fleet = fleet_watching("SELECT max(value) FROM readings", "above = 8");
+    let network = Network::start_with(fleet, &["--no-sensors"]);
+    let [older, newer] = [30, 20].map(|hours| now() / WINDOW * WINDOW - hours * 3_600_000);
+    log_at(&network, "d1", "t1", &[(older, 25.0), (newer, 25.0)]);
+    let alarm = || await_alarm(&network.api("r1"), json!({"kind": "breached"}));
+    alarm();
+    std::thread::sleep(Duration::from_secs(5));
+    assert_eq!(alarm()["windows"][0], older, "the older window is not judged");
+}
+
+#[test]
+fn a_root_refuses_a_page_url_that_alertmanager_would_refuse() {
+    let mut root = std::process::Command::new(env!("CARGO_BIN_EXE_tiertrack"));
+    let refusal = root.args(["root", "--page-url", "control.example.net"]).output().unwrap().stderr;
+    assert!(String::from_utf8_lossy(&refusal).contains("give a URL such as"));
+}
+
 #[test]
 fn one_absent_depot_does_not_mute_the_mean_of_the_others() {
     let sql = "SELECT region, avg(value) FROM readings WHERE kind = 'temperature' GROUP BY region";

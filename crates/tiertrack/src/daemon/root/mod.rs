@@ -98,7 +98,7 @@ pub struct Args {
     #[arg(long, value_name = "DURATION", default_value = pki::DEFAULT_LIFE, value_parser = pki::parse_life)]
     certificate_life: Duration,
     /// Where operators reach the page, for the links in alerts. [default: this root's --http address]
-    #[arg(long, value_name = "URL")]
+    #[arg(long, value_name = "URL", value_parser = alarms::parse_page_url)]
     page_url: Option<String>,
     // Gets a group going again when too few roots can prove that their disks are current. The time saved was not
     // measured. Off because an old disk that votes can undo committed changes. Turn it on for one start, when you know

@@ -25,7 +25,7 @@ use tokio::time::sleep;
 pub(super) use self::alertmanager::Alertmanager;
 pub(super) use self::health::Health;
 use self::judge::Judge;
-pub(super) use self::pager::Pager;
+pub(super) use self::pager::{Pager, parse_page_url};
 use super::Root;
 use crate::http::ApiError;
 

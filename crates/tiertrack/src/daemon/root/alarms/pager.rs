@@ -175,6 +175,12 @@ impl Pager {
     }
 }
 
+/// Alertmanager refuses every alert whose link is not a whole URL.
+pub fn parse_page_url(text: &str) -> Result<String, &'static str> {
+    let url = text.parse::<reqwest::Url>().ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+    url.map(String::from).ok_or("give a URL such as https://control.example.net")
+}
+
 fn has_paged(contact: &Contact, since: Instant) -> bool {
     contact.has_paged(since) && since.elapsed() >= FIRES_AT_LEAST
 }
