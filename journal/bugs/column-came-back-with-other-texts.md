@@ -20,5 +20,8 @@ for all of a depot's sensors, and whether or not any query uses the column. In s
 `readings_keep_the_text_of_a_column_that_two_sets_of_roots_filled_differently` and `random_restores_and_changes_of_columns_count_every_reading_under_its_own_texts`. They replace the known issue's
 test, which gave a depot a change of text that no root makes any more.
 
+**A case that the fix missed.** The simulator found it, with seed 1224 of that last test. Restored roots took back two numbers of one name without the column, and filled it alike for both before the depot had heard. The depot took one
+for the other, and excursions went unlisted. The roots now keep a claim's texts for columns that they lack. The test is `sensors_that_are_taken_back_keep_their_texts_in_a_column_that_the_roots_are_yet_to_be_given`.
+
 **Cost.** Such a sensor starts afresh in `latest`, as at any relabel. The texts of up to 16 dropped columns stay in the roots' state and backups. Three fields in the catalog, one in a config, and one kind of claim.
 After a column is added, a stolen key can do [a little more](../../SECURITY.md). Of a column that release 0.2.0 dropped, only the depots have the texts.

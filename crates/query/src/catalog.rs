@@ -124,6 +124,15 @@ impl DepotEntry {
         self.former_labels.iter().find(|(until, _)| sensor < *until).map_or(&self.labels, |(_, labels)| labels)
     }
 
+    /// Notes the texts that a new sensor had in columns that the fleet lacks.
+    pub(crate) fn keep_dropped(&mut self, sensor: SensorNo, texts: Texts) {
+        match self.dropped_labels.iter_mut().find(|it| it.0 == texts) {
+            Some((_, sensors)) => sensors.push(sensor),
+            None if texts.is_empty() => {}
+            None => self.dropped_labels.push((texts, vec![sensor])),
+        }
+    }
+
     pub(crate) fn set_labels_of(&mut self, sensor: usize, labels: Vec<String>) {
         let old = self.labels_of(sensor).to_vec();
         if old != labels {

@@ -170,6 +170,14 @@ impl Catalog {
                 if of_depot != entry.labels {
                     entry.former_labels.extend([(count, entry.labels.clone()), (count + 1, of_depot)]);
                 }
+                // The fleet may be given one of its other columns before its depot has heard that it was taken back.
+                let is_known =
+                    |column| self.schema.sensor_labels.iter().chain(&self.schema.depot_labels).any(|it| it == column);
+                let others = claimed.iter().filter(|(column, _)| !column.is_empty() && !is_known(**column));
+                entry.keep_dropped(
+                    count as SensorNo,
+                    others.map(|(&column, &text)| (column.clone(), text.clone())).collect(),
+                );
                 let profile = (*profile != Profile::default()).then(|| Box::new(*profile));
                 entry.sensors.push(Sensor { name: name.clone(), added: version, retired: Some(version), profile });
                 entry.label_sets.push(sets.insert_full(own).0);

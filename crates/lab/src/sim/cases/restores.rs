@@ -124,6 +124,12 @@ fn readings_keep_the_text_of_a_column_that_two_sets_of_roots_filled_differently(
     rewinds.come_to_rest().unwrap();
 }
 
+/// The column is added between the roots' taking back two numbers of one name, and the depot's hearing of that.
+#[test]
+fn sensors_that_are_taken_back_keep_their_texts_in_a_column_that_the_roots_are_yet_to_be_given() {
+    run_seed_with_columns(1224).unwrap();
+}
+
 /// Whether the first sensor is in `latest`, and what `silent` says of it.
 fn first_sensor(rewinds: &mut Rewinds) -> (bool, Option<i64>) {
     let answers = rewinds.answers().unwrap();
