@@ -299,9 +299,8 @@ impl State {
         let may_call_home = self.placement.calls_home > 0;
         let members = self.hubs[hub as usize].cohort().into_iter().flat_map(|cohort| &self.cohorts[&cohort].members);
         // Depots that go from one hub to another are adopted together or not at all. A report that is on its way fails one that
-        // has just been called, which must not fail those again that are overdue already.
-        let overdue = members.clone().filter(|&&id| self.depots[id as usize].liveness.is_overdue());
-        let moving = overdue.filter_map(|id| self.placement.moves.get(id)).filter(|_| !self.is_replaying_older);
+        // has just been called, and that must not fail those whose own first try may be failing now.
+        let moving = members.clone().filter_map(|id| self.placement.moves.get(id)).filter(|_| !self.is_replaying_older);
         let awaited = BTreeSet::from_iter(moving.map(|it| it.to));
         for &id in members {
             let (depot, entry) = (&mut self.depots[id as usize], &self.catalog.depots[id as usize]);
