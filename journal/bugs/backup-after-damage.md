@@ -32,6 +32,7 @@ each era that had damage, and the depot sends a tally after it even if it restar
   see `a_backup_that_ends_with_a_lost_reading_brings_it_back`. After such damage the firsts must reach back to it, and have the sensor. They do not if the lists were cut short, or if
   the depot logged over 10,000 readings and started again in the same outage. The reading then needs a later one of its sensor in the backup. The test is
   `known_issue_a_backup_does_not_bring_back_its_last_readings_after_a_long_outage_with_another_start`.
+  A tester found that a quick restart after the damage has been reported also ends the lists, since the next process does not know that they are wanted. No fix for that has been tried.
 - A loss from before the last reset of the backup's own line is left alone, since that reset may have revived it. So are all losses once there have been 32, and those before a gap in the backup's own log.
 - After damage that left a mark short, and began in covered time, as many of the backup's last readings as were lost are in doubt. They have counted, so `lost` lists a millisecond for nothing.
 - A backup that has all that was covered causes no reset, and so is not told.

@@ -10,4 +10,7 @@ By reading, a first report that needed no seal could also pass into the cut, so 
 
 **Test.** `damage_to_both_copies_of_a_logs_end_from_a_covered_seal_on_lists_the_loss`.
 
+**A hole in that,** which a tester found. If the depot and the root both boot with unset clocks, the welcome has no time, and the cut ended a second after it began. Such a depot now hangs up, and comes again
+until the root knows the time. The test is `a_cut_runs_to_the_present_though_the_depot_and_the_root_both_boot_without_the_time`. A clock that is set but slow still ends the range early, by its error.
+
 **Cost.** Damage that took only seals off the end now lists a range too, since nothing shows that it took no more.

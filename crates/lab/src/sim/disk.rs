@@ -25,6 +25,9 @@ pub struct Disk {
     pub trimmed: bool,
     /// It gives each batch twice, as release 0.2.0 could after damage.
     pub replays_twice: bool,
+    /// Damage has taken the end of its log. The stretch for that ends with the next write, whose log time is then noted.
+    pub has_open_cut: bool,
+    pub cut_ended_at: Option<Time>,
 }
 
 impl Disk {
@@ -65,6 +68,7 @@ impl Log for Disk {
     fn append(&mut self, logged_at: Time, boot: u64, readings: &[Reading]) -> io::Result<()> {
         self.write(|disk| {
             disk.unacknowledged = (disk.failed && !readings.is_empty()).then(|| (logged_at, readings.to_vec()));
+            disk.cut_ended_at = std::mem::take(&mut disk.has_open_cut).then_some(logged_at).or(disk.cut_ended_at);
             disk.log.append(logged_at, boot, readings)
         })
     }
@@ -144,6 +148,10 @@ impl Log for Disk {
 
     fn gaps(&self) -> Vec<Gap> {
         self.log.gaps()
+    }
+
+    fn has_open_cut(&self) -> bool {
+        self.has_open_cut
     }
 
     fn damaged_files(&self) -> u16 {

@@ -493,7 +493,9 @@ impl<L: Log> Depot<L> {
             return Ok(());
         };
         self.lacks_labels = false;
-        if self.suspects(now, conn, &welcome, &config) {
+        // An open cut must end at the present, so a depot that cannot tell that comes again until the root can.
+        let lacks_time = !self.clock.is_set() && welcome.heartbeat.wall_offset.is_none();
+        if lacks_time && self.log.has_open_cut() || self.suspects(now, conn, &welcome, &config) {
             self.parents.hang_up(now.mono, conn, &mut self.out);
             return Ok(());
         }

@@ -10,10 +10,11 @@ use super::calm;
 use super::known_issues::count;
 use super::resets::{BACKUP, CUT, DEPOT, MEND, RESTORE, START, network, play};
 use crate::sim::action::Action;
-use crate::sim::clock::{DAY, EPOCH};
+use crate::sim::clock::{DAY, EPOCH, YEAR};
 use crate::sim::net::Host;
 use crate::sim::plan::Plan;
 use crate::sim::question::{Aggregate, Question};
+use crate::sim::roster::Node;
 use crate::sim::world::World;
 
 /// The oracle has no model of such damage, so these go by the count of readings.
@@ -233,6 +234,32 @@ fn known_issue_a_backup_does_not_bring_back_its_last_readings_after_a_long_outag
     assert_eq!(depot.ingest(site.clock.now(world.now), batch).unwrap().accepted, 11_997);
     play(&mut world, &[(REBOOT, 5000)]);
     assert!(put_back(&mut world, start) == 12_000, "a reading on the disk does not count");
+}
+
+/// Only the start that reports the damage names what it counts.
+#[test]
+#[should_panic(expected = "a reading on the disk does not count")]
+fn known_issue_a_backup_does_not_bring_back_its_last_readings_if_the_depot_restarted_before_their_sensor_read_again() {
+    let (mut world, start) = forget_a_backups_last_readings(&[]);
+    play(&mut world, &[(MEND, 30_000), (REBOOT, 10_000)]);
+    send(&mut world, start + 4);
+    assert!(put_back(&mut world, start) == 4, "a reading on the disk does not count");
+}
+
+/// A root that is still asking its hubs for the time welcomes depots without it.
+#[test]
+fn a_cut_runs_to_the_present_though_the_depot_and_the_root_both_boot_without_the_time() {
+    for hubs in [1, 2] {
+        let mut world = World::new(Plan { true_clocks: false, ..calm(hubs, 2) }, false).unwrap();
+        (world.feeding, world.has_own_checker) = (false, true);
+        play(&mut world, &[(MEND, 20_000), (Action::Kill { node: DEPOT }, 60_000)]);
+        world.sites[1].disk().has_open_cut = true;
+        let booted_at = EPOCH + world.now;
+        play(&mut world, &[Node::Root(0), DEPOT].map(|node| (Action::BootYearsOut { node, error: -3 * YEAR }, 0)));
+        world.run_for(60_000).unwrap();
+        assert!(world.sites[1].disk().cut_ended_at >= Some(booted_at), "the range ends before the loss does");
+        assert!(world.control.state.cursor(1).time > booted_at + 50_000);
+    }
 }
 
 /// Release 0.2.0 could leave batches in two segments, and read them from both.
