@@ -9,4 +9,6 @@ was 100% on record.
 
 **Test.** `roots_that_never_covered_a_depot_do_not_erase_its_loss_from_the_archive`.
 
+A tester of the fix found the same with an old copy. Whatever a disk lacks by any of its resets is now lost in its pieces, though the present roots know of none (`nor_do_they_if_it_came_back_from_an_old_copy`).
+
 If the disk is new, the roots are, and its hubs have lost their disks too, [nothing knows of the earlier disk](restore-hides-a-lost-disk.md).

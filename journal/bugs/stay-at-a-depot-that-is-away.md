@@ -14,3 +14,7 @@ as `incomplete` by themselves, if it overlaps a stay that is not archived.
 
 **Cost.** Two messages, a field in the roots' state, an object for each move, and one more listing for each sensor that is read. A move that is made while the archive is down is stored when it is back, so until
 then only a root or a fleet can tell of it.
+
+**Found by a tester of the fix.** `record` named such a stay only if it was given `--to`. And no arrival is stored when a restore takes a sensor back, so an undone stay was either hidden or, for a depot's later losses, never ended.
+A last stay now ends at the sensor's next reading elsewhere, and two arrivals in a row at one depot put the one before in doubt in between. The tests are
+`a_stay_that_a_restore_has_undone_ends_with_the_sensors_next_reading_elsewhere` and `a_sensor_that_arrives_at_a_depot_twice_in_a_row_was_back_at_the_one_before_in_between`.

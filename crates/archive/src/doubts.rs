@@ -77,18 +77,34 @@ impl Selection {
                 reach = Some(reach.map_or(known_to, |other| other.min(known_to)));
             }
         }
-        for (place, (came, at)) in arrivals.iter().enumerate() {
+        for (came, at, left) in recorded_stays(arrivals) {
             let Some((depot, coverage)) = self.coverage_of(sensor).find(|it| segment(it.0) == *at) else { continue };
-            let left = match arrivals[place..].iter().find(|next| next.1 != *at) {
-                None => coverage.known_to(),
-                Some(&(left, _)) if left <= start => continue,
-                Some(&(left, _)) if Ranges::of(left, left.saturating_add(1)).without(&coverage.kept).is_empty() => left,
+            let left = match left {
+                // A restore may have undone the move, and then only later readings elsewhere show that it has left.
+                None => self
+                    .elsewhere_from(sensor, depot, came.max(last_of(depot).unwrap_or(came)))
+                    .unwrap_or(coverage.known_to()),
+                Some(left) if left <= start => continue,
+                Some(left) if Ranges::of(left, left.saturating_add(1)).without(&coverage.kept).is_empty() => left,
                 // It may not have heard of the move, and have gone on taking readings until they turn up elsewhere.
-                Some(&(left, _)) => self.elsewhere_from(sensor, depot, left).unwrap_or(end),
+                Some(left) => self.elsewhere_from(sensor, depot, left).unwrap_or(end),
             };
-            let stay = Ranges::of(start.max(*came), end.min(left));
+            let stay = Ranges::of(start.max(came), end.min(left));
             (lost, missing) = (lost.union(&coverage.lost.within(&stay)), missing.union(&stay.without(&coverage.all())));
         }
         Doubts { lost, lost_if_late, missing, reach: reach.unwrap_or(-1) }
     }
+}
+
+/// When a sensor came to each depot, and when it was put at another. It arrives at one twice in a row only if a restore has taken it
+/// back in between, and nothing says when that was.
+fn recorded_stays(arrivals: &[(i64, String)]) -> Vec<(i64, &str, Option<i64>)> {
+    let mut stays = Vec::new();
+    for (place, (came, at)) in arrivals.iter().enumerate() {
+        stays.push((*came, at.as_str(), arrivals[place..].iter().find(|next| next.1 != *at).map(|next| next.0)));
+        let again = arrivals.get(place + 1).filter(|next| next.1 == *at);
+        let before = arrivals[..place].iter().rfind(|earlier| earlier.1 != *at);
+        stays.extend(again.zip(before).map(|(again, before)| (*came, before.1.as_str(), Some(again.0))));
+    }
+    stays
 }

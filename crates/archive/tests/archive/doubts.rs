@@ -124,6 +124,44 @@ async fn a_stay_between_two_at_another_depot_is_a_doubt_until_it_is_archived() {
     assert_eq!((lost, missing), (rest.piece.lost, Ranges::default()));
 }
 
+/// No arrival is stored for the way back to `d1`.
+#[tokio::test]
+async fn a_stay_that_a_restore_has_undone_ends_with_the_sensors_next_reading_elsewhere() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = in_folder(folder.path());
+    for upload in
+        [upload("d1", &["a"], 0..2), upload("d1", &["b"], 2..5), upload("d1", &["a"], 5..8), upload("d2", &["c"], 0..3)]
+    {
+        archive.store("h1", vec![upload]).await.unwrap();
+    }
+    store_moves(&archive, &[("d1", 0), ("d2", 3)]).await;
+    assert_eq!(doubts(&archive, 0..8).await.missing, Ranges::of(START + 3 * HOUR, readings("a", 5)[0].time));
+
+    let mut rest = upload("d2", &["c"], 3..8);
+    rest.piece.lost = hours(6, 7);
+    archive.store("h1", vec![rest]).await.unwrap();
+    let Doubts { lost, missing, .. } = doubts(&archive, 0..8).await;
+    assert!(lost.is_empty() && missing.is_empty());
+}
+
+#[tokio::test]
+async fn a_sensor_that_arrives_at_a_depot_twice_in_a_row_was_back_at_the_one_before_in_between() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = in_folder(folder.path());
+    let at_d1 = [upload("d1", &["a"], 0..1), upload("d1", &["b"], 1..4)];
+    let at_d2 = [
+        upload("d2", &["c"], 0..2),
+        upload("d2", &["a"], 2..3),
+        upload("d2", &["c"], 3..6),
+        upload("d2", &["a"], 6..8),
+    ];
+    for upload in at_d1.into_iter().chain(at_d2) {
+        archive.store("h1", vec![upload]).await.unwrap();
+    }
+    store_moves(&archive, &[("d1", 0), ("d2", 2), ("d2", 5)]).await;
+    assert_eq!(doubts(&archive, 0..8).await.missing, Ranges::of(START + 4 * HOUR, readings("a", 6)[0].time));
+}
+
 /// An object says when a loss was logged, and not which times its readings had.
 #[tokio::test]
 async fn a_late_upload_that_was_lost_is_a_doubt_at_its_own_time() {

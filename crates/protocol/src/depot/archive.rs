@@ -223,7 +223,11 @@ impl Archiver {
         let ((after, mut to), gone) = (self.next_stretch(cursor).expect("a piece is due"), gone(log, history, cursor));
         let (mut series, mut count, mut last) = (BTreeMap::<u32, Vec<Point>>::new(), 0, after);
         let gone = gone.union(&blind_stretch(log, history.last_lost_disk(cursor.floor), after, to)?);
-        let gone = gone.union(&self.before_this_disk(log, history, after, to)?);
+        let mut gone = gone.union(&self.before_this_disk(log, history, after, to)?);
+        // These roots may know nothing of another disk that earlier ones have told it of.
+        for (from, reset_at) in history.lacking_under_other_floors(cursor.floor).iter() {
+            gone = gone.union(&Ranges::of(from, reset_at)).union(&blind_stretch(log, reset_at, after, to)?);
+        }
         to = gone.within(&Ranges::of(after, to)).iter().nth(MOST_STRETCHES).map_or(to, |excess| excess.0);
         let key_of = |sensor: SensorNo| match self.draining {
             Some(_) => *self.drain_keys.get(usize::from(sensor))?,

@@ -116,6 +116,14 @@ impl CountingHistory {
         self.settlements.iter().filter_map(|it| it.eras.first()).any(|era| era.to < 0 && era.to < era.end)
     }
 
+    /// What it lacks by its settlements that are no part of the past of `floor`.
+    pub fn lacking_under_other_floors(&self, floor: Floor) -> tiertrack_series::Ranges {
+        let known = self.held(floor);
+        let others =
+            self.settlements.iter().filter(|it| !it.eras.is_empty() && known.iter().all(|era| era.0 != it.floor));
+        others.flat_map(|it| self.lacking(it.floor)).collect()
+    }
+
     /// The log times, each after one and to another, that were on other disks.
     pub fn lacking(&self, floor: Floor) -> Vec<(Time, Time)> {
         let Some(Settlement { eras, .. }) = self.settlement(floor).filter(|it| !it.eras.is_empty()) else {

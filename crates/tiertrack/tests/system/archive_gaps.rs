@@ -1,6 +1,7 @@
 //! `report`, `record` and a history claim no more than a real network's archive has.
 
 use std::fs;
+use std::process::Command;
 
 use serde_json::{Value, json};
 
@@ -102,6 +103,37 @@ fn roots_that_never_covered_a_depot_do_not_erase_its_loss_from_the_archive() {
 }
 
 #[test]
+fn nor_do_they_if_it_came_back_from_an_old_copy() {
+    let mut network = Network::start_with(write_fleet, &QUICK);
+    let relays = network.relay("d1", ["h1", "h2"]);
+    let (data, image) = (network.node("d1").data.clone(), network.path("image"));
+    archived(&network, "d1", "t1");
+    network.kill("d1");
+    succeeded(Command::new("cp").arg("-a").args([&data, &image]).output().unwrap());
+    network.restart("d1");
+    await_past(&network, "d1", "covered_to", now());
+    archived(&network, "d1", "t1");
+    relays.iter().for_each(|relay| relay.set(Flow::Cut));
+    network.await_source("d1", "is stale", |source| source["stale"] == true);
+    let warm = network.log("d1", "t1", 25.0);
+    network.kill("d1");
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(&image, &data).unwrap();
+    relays.iter().for_each(|relay| relay.set(Flow::Open));
+    network.restart("d1");
+    await_past(&network, "d1", "covered_to", warm + 1000);
+    let (last, _) = archived(&network, "d1", "t1");
+    let listed = remarks(&network, "t1", warm - MINUTE, last);
+    assert!(listed.contains("was lost"));
+
+    network.node_mut("r1").command.push("--trust-disk".into());
+    network.wipe("r1");
+    network.restart("r1");
+    await_past(&network, "d1", "archived_to", now());
+    assert_eq!(remarks(&network, "t1", warm - MINUTE, last), listed);
+}
+
+#[test]
 fn a_late_upload_that_was_lost_is_shown_at_its_own_time() {
     let mut network = Network::start_with(write_fleet, &QUICK);
     let (relays, start) = (network.relay("d1", ["h1", "h2"]), now() - 300 * MINUTE);
@@ -140,6 +172,7 @@ fn an_object_that_is_missing_at_the_start_of_a_period_is_named() {
 fn a_stay_at_a_depot_that_is_away_is_named_once_the_sensor_has_moved_on() {
     let mut network = Network::start_with(write_fleet, &QUICK);
     let relays = network.relay("d1", ["h1", "h2"]);
+    archived(&network, "d1", "t1");
     let (first, _) = archived(&network, "d3", "t3");
     await_fleet(&network, "d1", applied(&network, DEPOTS, &SENSORS.replace("t3,d3", "t3,d1")));
     relays.iter().for_each(|relay| relay.set(Flow::Cut));
@@ -150,6 +183,7 @@ fn a_stay_at_a_depot_that_is_away_is_named_once_the_sensor_has_moved_on() {
     let is_named = remarks(&network, "t3", first, last).contains("What d1 logged");
     let is_incomplete = history(&network, "t3", first, last)["incomplete"] == true;
     assert!(is_named && is_incomplete, "the stay is left out without a word");
+    assert!(String::from_utf8_lossy(&with_archive(&network, &["record", "t3"]).stderr).contains("What d1 logged"));
     let text = report(&network, "t3", first, last);
     assert!(text.contains("or is missing") && !text.contains("100.00%"), "{text}");
 

@@ -62,13 +62,16 @@ pub fn run(Args { sensor, archive, period, client }: Args) -> anyhow::Result<()>
             for hole in Ranges::of(-1, known_to).without(&all).within(&period).iter() {
                 eprintln!("What {depot} logged {} was not found. Run `tiertrack archive verify`.", stretch(hole));
             }
-            // A record with no end ends where the archive does.
+            // A record with no end ends where the archive does, but a depot that the sensor has left may owe part of it.
             match period.without(&Ranges::of(-1, known_to)).span() {
                 Some(rest) if has_end => {
                     eprintln!("What {depot} logged {} is not archived yet, or is missing.", stretch(rest))
                 }
                 Some(_) if all.is_empty() => eprintln!("What {depot} logged then is not archived yet, or is missing."),
-                _ => {}
+                Some((after, to)) => doubts.missing.within(&Ranges::of(after, to)).iter().for_each(|stay| {
+                    eprintln!("What {depot} logged {} is not archived yet, or is missing.", stretch(stay))
+                }),
+                None => {}
             }
         }
         Ok(())
