@@ -18,3 +18,6 @@ then only a root or a fleet can tell of it.
 **Found by a tester of the fix.** `record` named such a stay only if it was given `--to`. And no arrival is stored when a restore takes a sensor back, so an undone stay was either hidden or, for a depot's later losses, never ended.
 A last stay now ends at the sensor's next reading elsewhere, and two arrivals in a row at one depot put the one before in doubt in between. The tests are
 `a_stay_that_a_restore_has_undone_ends_with_the_sensors_next_reading_elsewhere` and `a_sensor_that_arrives_at_a_depot_twice_in_a_row_was_back_at_the_one_before_in_between`.
+
+**Still open, by reading.** If the next move after a restore is to a third depot, nothing in the archive shows the stay in between. The roots could store an arrival for it, at the time of the restore, along with that move.
+That has not been tried. The test is `known_issue_a_stay_between_a_restore_and_a_move_to_a_third_depot_is_left_out_while_it_is_not_archived`.

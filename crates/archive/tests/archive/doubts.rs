@@ -162,6 +162,21 @@ async fn a_sensor_that_arrives_at_a_depot_twice_in_a_row_was_back_at_the_one_bef
     assert_eq!(doubts(&archive, 0..8).await.missing, Ranges::of(START + 4 * HOUR, readings("a", 6)[0].time));
 }
 
+/// A restore took the sensor back to `d1` after three hours, and no arrival says so.
+#[tokio::test]
+#[should_panic(expected = "the stay is left out")]
+async fn known_issue_a_stay_between_a_restore_and_a_move_to_a_third_depot_is_left_out_while_it_is_not_archived() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = in_folder(folder.path());
+    let at_d1 = [upload("d1", &["a"], 0..1), upload("d1", &["b"], 1..4)];
+    let at_d2 = [upload("d2", &["c"], 0..2), upload("d2", &["a"], 2..3), upload("d2", &["c"], 3..8)];
+    for upload in at_d1.into_iter().chain(at_d2).chain([upload("d3", &["d"], 0..6), upload("d3", &["a"], 6..8)]) {
+        archive.store("h1", vec![upload]).await.unwrap();
+    }
+    store_moves(&archive, &[("d1", 0), ("d2", 2), ("d3", 5)]).await;
+    assert!(!doubts(&archive, 0..8).await.missing.is_empty(), "the stay is left out");
+}
+
 /// An object says when a loss was logged, and not which times its readings had.
 #[tokio::test]
 async fn a_late_upload_that_was_lost_is_a_doubt_at_its_own_time() {
