@@ -18,3 +18,5 @@ A tester met that too. The sensor's covered readings counted twice for as long a
 
 **Cost.** About 12 bytes for each of a depot's last 256 such changes, in the catalog, its config and its note. The note keeps the numbers of up to 32 earlier sets of roots. A backup of release 0.2.0
 has no hashes, so its sensors are matched by position with those that the depot had under that release, as they were then. `the_sensors_in_a_backup_of_the_last_release_are_known_again_however_a_column_is_filled` shows that.
+A tester showed that two such backups can have other labels in one position, so they must also agree in the columns that there were then.
+That test is `a_backup_of_the_last_release_is_not_matched_by_position_against_its_own_labels`.

@@ -5,9 +5,11 @@ its last time. But its rows lacked it until it next read.
 
 **Cause.** A number that had ended was never taken up again, lest `previous` or a run leap the readings between. So the sensor got a successor, with no reading. `silent` alone looked back past that.
 
-**Fix.** If the name has stayed at its depot and has not read since, there is nothing to leap, and the old number carries on. Otherwise the restore is a relabel like any other, and `silent` now says null, as it
-does after those. That is so if the sensor was moved or retired meanwhile, or if the log may have been trimmed of what a query with `for` needs of it.
+**Fixed in part.** `silent` now says null, as after any relabel, so the answer agrees with itself and with the guide. The test is `a_quiet_sensor_starts_afresh_in_both_latest_and_silent_if_a_restore_undoes_its_move`.
 
-**Tests.** `a_quiet_sensor_stays_in_latest_if_a_restore_undoes_its_relabel`, `a_quiet_sensor_starts_afresh_in_both_latest_and_silent_if_a_restore_undoes_its_move`.
+**Tried, and undone.** The old number carried on if its name had stayed at the depot and had not read since. A tester broke that twice, and each was worse than the bug. A depot that was cut off took a move away and back
+for a relabel, and listed an excursion across the other depot's readings. And when a newer backup was then restored, which had that number as retired, its excursions were
+[missed as an old copy's are](old-copys-excursions-under-old-labels.md).
 
-**Cost.** A byte for each sensor in a depot's note.
+**Still open.** The same fix may be tried again once those are listed. It should also require that the successor was added in the version that retired the old number.
+`known_issue_a_quiet_sensor_leaves_latest_if_a_restore_undoes_its_relabel` shows it.

@@ -12,6 +12,11 @@ use crate::{Catalog, DepotId, SensorNo};
 
 /// From further back than so many changes at one depot, sensors are known only by their labels.
 const MOST_CHANGES: usize = 256;
+const MOST_COLUMNS: usize = 1024;
+
+fn hash_of(column: &str) -> u32 {
+    xxhash_rust::xxh3::xxh3_64(column.as_bytes()) as u32
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage {
@@ -19,6 +24,8 @@ pub struct Lineage {
     changes: Vec<(usize, u64)>,
     /// How many it had under release 0.2.0.
     older: usize,
+    /// A hash of each column's name that there was then.
+    older_columns: Vec<u32>,
 }
 
 impl Lineage {
@@ -27,21 +34,33 @@ impl Lineage {
     }
 
     pub(crate) fn fits(&self) -> bool {
-        self.changes.len() <= MOST_CHANGES
+        self.changes.len() <= MOST_CHANGES && self.older_columns.len() <= MOST_COLUMNS
     }
 
-    /// How many sensors the two lists begin with alike, as far as they have the same names.
+    /// How many sensors the two lists are known to begin with alike.
     pub fn shared_with(&self, other: &Lineage) -> usize {
         let last = self.changes.iter().rfind(|change| other.changes.contains(change));
-        last.map_or(0, |change| change.0).max(self.older.min(other.older))
+        last.map_or(0, |change| change.0)
+    }
+
+    /// How many both had under release 0.2.0. Those are alike as far as they agree in their names, and in the columns of the time.
+    pub fn older_with(&self, other: &Lineage) -> usize {
+        self.older.min(other.older)
+    }
+
+    pub fn is_older_column(&self, name: &str) -> bool {
+        self.older_columns.contains(&hash_of(name))
     }
 }
 
 impl Catalog {
     pub(crate) fn lineage(&self, depot: DepotId) -> Lineage {
         let entry = &self.depots[depot as usize];
-        let older = if entry.lineage.is_empty() { entry.sensors.len() } else { entry.lineage.older };
-        Lineage { older, ..self.extended_lineage(depot) }
+        if !entry.lineage.is_empty() || entry.sensors.is_empty() {
+            return self.extended_lineage(depot);
+        }
+        let older_columns = self.labels(depot, 0).take(MOST_COLUMNS).map(|it| hash_of(it.0)).collect();
+        Lineage { older: entry.sensors.len(), older_columns, ..self.extended_lineage(depot) }
     }
 
     /// Call before a depot's sensors or their labels change, since those of release 0.2.0 have not been named yet.
@@ -56,7 +75,7 @@ impl Catalog {
 
     fn extended_lineage(&self, depot: DepotId) -> Lineage {
         let entry = &self.depots[depot as usize];
-        let (Lineage { mut changes, older }, count) = (entry.lineage.clone(), entry.sensors.len());
+        let (Lineage { mut changes, older, older_columns }, count) = (entry.lineage.clone(), entry.sensors.len());
         let (known, before) = changes.last().copied().unwrap_or_default();
         if known < count {
             let sensor = |no: usize| (&entry.sensors[no].name, Vec::from_iter(self.labels(depot, no as SensorNo)));
@@ -64,6 +83,6 @@ impl Catalog {
             changes.drain(..(changes.len() + 1).saturating_sub(MOST_CHANGES));
             changes.push((count, xxhash_rust::xxh3::xxh3_64(&bytes.expect("labels can be serialised"))));
         }
-        Lineage { changes, older }
+        Lineage { changes, older, older_columns }
     }
 }

@@ -277,6 +277,15 @@ mod tests {
         (is_granted.then_some(catalog), new)
     }
 
+    #[test]
+    #[should_panic(expected = "no rule follows it")]
+    fn known_issue_a_rule_that_came_after_a_relabel_misses_what_an_old_copy_logs() {
+        let mut catalog = revived(1, 1, "count(*)").0.unwrap();
+        let text = crate::RuleText { when: "value > 8".into(), held_for: "5s".into(), unit: None };
+        catalog.put_rule("r", &text, 1000).unwrap();
+        assert!(catalog.compiler().layout(0).monitors.iter().any(|it| it.sensors.contains(&0)), "no rule follows it");
+    }
+
     const MEDIAN: &str = "percentile_disc(value, 0.5)";
 
     #[test]

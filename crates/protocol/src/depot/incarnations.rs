@@ -7,8 +7,8 @@
 //!
 //! One that the root gives another text in some column ends there, so that no number has readings under two.
 //!
-//! After a restore, an incarnation that has ended is not taken up again, since its `previous` and its runs would leap
-//! the time between, unless its name has been here throughout and has not read since. The root is offered those that it lacks, and a successor for each that it thinks is still working.
+//! After a restore, an incarnation that has ended is never taken up again, since its `previous` and its runs would leap
+//! the time between. The root is offered those that it lacks, and a successor for each that it thinks is still working.
 //!
 //! A note without labels has to match by position. Unless a digest or the roots' own cursor bears that out, the readings that they
 //! have yet to cover are listed as lost.
@@ -16,7 +16,7 @@
 use std::collections::{HashMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Claim, Layout, Lineage, Profile, Sensor, SensorNo, Time, Tip, Version};
+use tiertrack_query::{Claim, Layout, Lineage, Profile, SensorNo, Time, Tip, Version};
 
 use crate::Cursor;
 use crate::message::Offer;
@@ -31,8 +31,6 @@ pub(super) struct Incarnation {
     pub profile: Profile,
     /// The last log time at which it was working.
     pub ended: Option<Time>,
-    /// Its name has been out of this depot since, and so may have read elsewhere.
-    has_left: bool,
 }
 
 /// What is known of one that has to be matched by position, for want of labels.
@@ -54,7 +52,6 @@ impl Incarnation {
             guess: Guess::default(),
             profile: Profile::default(),
             ended: None,
-            has_left: false,
         }
     }
 
@@ -123,8 +120,8 @@ pub(super) struct Incarnations {
 pub(super) struct SavedIncarnations {
     /// The different lists of labels.
     labels: Vec<Vec<(String, String)>>,
-    /// By the log's numbers, an index into those, when it ended, and whether its name has left since.
-    all: Vec<(Option<usize>, Option<Time>, bool)>,
+    /// By the log's numbers, an index into those, and when it ended.
+    all: Vec<(Option<usize>, Option<Time>)>,
     /// By the log's numbers, or none if there is nothing to say of any.
     guesses: Vec<Guess>,
     /// The names and profiles of those that the layout lacks, in order.
@@ -154,11 +151,11 @@ impl SavedIncarnations {
         }
         let mut unknown = self.unknown_at_root.iter().cloned();
         let mut guesses = self.guesses.iter().copied();
-        let all = self.all.iter().zip(known).map(|(&(labels, ended, has_left), known)| {
+        let all = self.all.iter().zip(known).map(|(&(labels, ended), known)| {
             let (name, profile) = known.or_else(|| unknown.next())?;
             let (labels, guess) =
                 (labels.and_then(|at| self.labels.get(at).cloned()), guesses.next().unwrap_or_default());
-            Some(Incarnation { name, labels, guess, profile, ended, has_left })
+            Some(Incarnation { name, labels, guess, profile, ended })
         });
         let (all, in_log) = (all.collect::<Option<_>>()?, self.in_log.clone());
         let SavedIncarnations { restore_id, is_unsettled, .. } = *self;
@@ -177,7 +174,7 @@ impl Incarnations {
                 labels.len() - 1
             })
         };
-        let all = self.all.iter().map(|it| (it.labels.as_ref().map(&mut place_of), it.ended, it.has_left)).collect();
+        let all = self.all.iter().map(|it| (it.labels.as_ref().map(&mut place_of), it.ended)).collect();
         let unknown_at_root =
             self.unknown_at_root().map(|no| (self.all[no].name.clone(), self.all[no].profile)).collect();
         let Incarnations { restore_id, is_unsettled, .. } = *self;
@@ -206,18 +203,7 @@ impl Incarnations {
     }
 
     /// Takes in a layout that is in force after `time`. `None` if the log's numbers have run out.
-    pub fn follow(self, layout: &Layout, restore_id: u64, time: Time) -> Option<Incarnations> {
-        self.follow_or_resume(layout, restore_id, time, &|_| false)
-    }
-
-    /// The same, but one that has ended is taken up again if restored roots have it as working, and `can_resume` says so.
-    pub fn follow_or_resume(
-        mut self,
-        layout: &Layout,
-        restore_id: u64,
-        time: Time,
-        can_resume: &dyn Fn(SensorNo) -> bool,
-    ) -> Option<Incarnations> {
+    pub fn follow(mut self, layout: &Layout, restore_id: u64, time: Time) -> Option<Incarnations> {
         // Between restores the root's list only grows too.
         let is_restored = restore_id != self.restore_id && !self.all.is_empty();
         if is_restored {
@@ -257,8 +243,6 @@ impl Incarnations {
             let own = &mut self.all[no];
             if self.is_unsettled && own.texts_unlike(layout, theirs).next().is_some() {
                 own.ended.get_or_insert(time);
-            } else if is_restored && sensor.retired.is_none() && own.ended.is_some() && !own.has_left {
-                own.ended.take_if(|_| can_resume(no as SensorNo));
             }
             own.learn(layout, theirs);
             working.extend(sensor.retired.is_none().then_some((no, theirs)));
@@ -279,11 +263,6 @@ impl Incarnations {
         for (it, is_working) in self.all.iter_mut().zip(is_working) {
             it.ended = (!is_working).then(|| it.ended.map_or(time, |ended| ended.min(time)));
         }
-        let here = layout.sensors.iter().filter(|it| it.retired.is_none()).map(|it| &it.name);
-        let here: foldhash::HashSet<_> = here.collect();
-        self.all
-            .iter_mut()
-            .for_each(|it| it.has_left = it.ended.is_some() && (it.has_left || !here.contains(&it.name)));
         Some(self)
     }
 
@@ -292,11 +271,17 @@ impl Incarnations {
         let (present, lists) = (std::mem::take(&mut self.lineage), &mut self.former_lists);
         lists.retain(|(former, in_log)| former.shared_with(&present) < in_log.len());
         lists.push((present, std::mem::take(&mut self.in_log)));
-        let is_same =
-            |no: SensorNo, sensor: &Sensor| self.all.get(usize::from(no)).is_some_and(|it| it.name == sensor.name);
         let shared = lists.iter().map(|(former, in_log)| {
-            let pairs = in_log.iter().zip(&layout.sensors).take(former.shared_with(&layout.labels.lineage));
-            &in_log[..pairs.take_while(|(no, sensor)| is_same(**no, sensor)).count()]
+            let (lineage, mut pairs) = (&layout.labels.lineage, in_log.iter().zip(&layout.sensors).enumerate());
+            let (by_hash, by_position) = (former.shared_with(lineage), former.older_with(lineage));
+            let is_same = |theirs: usize, own: &Incarnation| {
+                let mut unlike = own.texts_unlike(layout, theirs);
+                theirs < by_hash || theirs < by_position && !unlike.any(|it| lineage.is_older_column(&it.0))
+            };
+            let other = pairs.position(|(theirs, (&no, sensor))| {
+                !self.all.get(usize::from(no)).is_some_and(|own| own.name == sensor.name && is_same(theirs, own))
+            });
+            &in_log[..other.unwrap_or(in_log.len().min(layout.sensors.len()))]
         });
         self.in_log = shared.max_by_key(|in_log| in_log.len()).unwrap_or_default().to_vec();
         while lists.len() > MOST_FORMER_LISTS || lists.iter().map(|it| it.1.len()).sum::<usize>() > MOST_FORMER_NUMBERS
@@ -376,7 +361,7 @@ impl Incarnations {
 
 #[cfg(test)]
 mod tests {
-    use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, Logged};
+    use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, Logged, Sensor};
 
     use super::*;
 
@@ -488,6 +473,25 @@ mod tests {
         }
         backup.apply(&fleet(&["a", "b"], &["2"]), 0).unwrap();
         assert_eq!(noted.follow(&layout(&backup), 2, 90).unwrap().in_log, [0, 3]);
+    }
+
+    #[test]
+    fn a_backup_of_the_last_release_is_not_matched_by_position_against_its_own_labels() {
+        let older = |kind: &str| {
+            let fleet = Fleet {
+                hubs: vec![FleetHub { name: "h".into(), address: None }],
+                depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: Vec::new() }],
+                sensor_labels: vec!["kind".into()],
+                sensors: vec![FleetSensor { name: "a".into(), depot: "d".into(), labels: vec![kind.into()] }],
+                ..Fleet::default()
+            };
+            let new = Catalog::found(&fleet, &Default::default()).unwrap();
+            let old: Catalog =
+                tiertrack_query::format::older(|| postcard::from_bytes(&postcard::to_stdvec(&new).unwrap())).unwrap();
+            Layout { labels: old.labels_at(0).into(), ..old.compiler().layout(0) }
+        };
+        let noted = Incarnations::default().follow(&older("vaccines"), 1, 0).unwrap();
+        assert_eq!(noted.follow(&older("dairy"), 2, 90).unwrap().in_log, [1]);
     }
 
     #[test]

@@ -786,7 +786,7 @@ impl<L: Log> Depot<L> {
         let follow = |count| {
             let mut known = self.numbering.incarnations.first(count);
             known.is_unsettled |= will_offer;
-            known.follow_or_resume(layout, restore_id, ended, &|no| self.can_resume(no))
+            known.follow(layout, restore_id, ended)
         };
         let numbering = Numbering::new(layout, follow(usize::MAX).or_else(|| follow(in_use)))?;
         // A period goes on applying while nothing is logged, so its end is dated by the clock if that can be trusted.

@@ -84,9 +84,12 @@ impl<L: Log> Depot<L> {
             };
             // A new disk under new roots is a new depot.
             if let Some(time) = parting.filter(|&time| time.max(from) >= 0) {
-                if self.history.late_parting.is_none() {
-                    let range = self.covered_in_vain(cursor, (time.max(from), known.seen_at));
-                    self.history.late_parting = range.map(|range| (cursor.floor, range));
+                if let Some((first, last)) = self.covered_in_vain(cursor, (time.max(from), known.seen_at)) {
+                    // The lost disk has a mark for each of its boots.
+                    let (floor, range) = self.history.late_parting.get_or_insert((cursor.floor, (first, last)));
+                    if (*floor, range.0) == (cursor.floor, first) {
+                        range.1 = range.1.max(last);
+                    }
                 }
                 let time = self.history.settlement(cursor.floor).map_or(time, |it| it.counted_at(time)).max(from);
                 tracing::warn!(

@@ -7,7 +7,7 @@ use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use tiertrack_query::{Claim, Log, Logged, SensorNo, Time, Tip};
+use tiertrack_query::{Claim, Log, SensorNo, Time};
 
 use super::Depot;
 use super::fleet_history::FleetHistory;
@@ -95,24 +95,6 @@ impl<L: Log> Depot<L> {
         let offer = Offer { restore_id: welcome.restore_id, basis: Offer::basis_of(&layout), claims, log_times: None };
         self.parents.send(now.mono, conn, DepotToHub::Offer { session: welcome.session, offer }, &mut self.out);
         true
-    }
-
-    /// Whether a sensor has its name's last reading, and the log still has all that a query over `latest` could need of it.
-    /// Trimming keeps nothing for one that has ended.
-    pub(super) fn can_resume(&self, no: SensorNo) -> bool {
-        let last_in = |tip: &Tip, no: SensorNo| tip.last.get(usize::from(no)).copied().flatten();
-        let (tip, name) = (self.log.tip(), &self.numbering.incarnations.all[usize::from(no)].name);
-        let Some(last) = last_in(tip, no) else { return false };
-        let mut others = self.numbering.all_of_name(name).iter().filter_map(|&other| last_in(tip, other));
-        if others.any(|other| other.logged_at > last.logged_at) {
-            return false;
-        }
-        let Some(gone_to) = self.log.gaps().iter().map(|gap| gap.to).max() else { return true };
-        let last_by = |time| self.log.tip_at(time).ok().map(|tip| last_in(&tip, no));
-        let is_old_enough = |it: Logged| it.logged_at > gone_to && last.time - it.time >= self.longest_for;
-        last_by(gone_to) == Some(None)
-            || last_by(gone_to + (last.logged_at - gone_to).max(0) / 4).flatten().is_some_and(is_old_enough)
-            || self.log.remnant(no).is_ok_and(|it| it.is_some_and(|it| it.readings.first() == Some(&last)))
     }
 
     /// The log times of the first and the last reading of these sensors after `time`.

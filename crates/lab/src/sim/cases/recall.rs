@@ -179,7 +179,8 @@ fn with_the_hub_that_knows_away() -> (World, Time) {
     let mut world = network(2);
     after(&mut world, Action::cut(HOME, Some(Node::Hub(1))), 0);
     let copied_at = take_image(&mut world);
-    world.run_for(20_000).unwrap();
+    world.run_for(8000).unwrap();
+    after(&mut world, REBOOT, 12_000);
     play(&mut world, &[(RESTORE, 0), (Action::Kill { node: HOME }, 0), (Action::RestoreRoots, 0), (START, 40_000)]);
     (world, copied_at)
 }

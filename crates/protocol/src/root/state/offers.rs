@@ -209,6 +209,23 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it is not listed")]
+    fn known_issue_an_old_copys_excursion_is_missed_at_a_sensor_that_a_restore_has_ended() {
+        use tiertrack_query::{ExcursionEvent, Extremes, Stage};
+        let listed = |claims: &[Claim]| {
+            let mut state = with_a_deleted_rule(0, 0);
+            assert!(state.catalog.reclaim(&[Claims { depot: 0, covered_to: T, version: 0, claims }]));
+            let (stage, extremes) = (Stage::Confirmed(T + 10_000), Some(Extremes { min: 9000, max: 9000 }));
+            let event = ExcursionEvent { rule: 0, sensor: 0, at: T + 15_000, stage, extremes };
+            state.take_excursions(0, state.cursor(0), &[event]);
+            state.excursions().newest_first(None, false).count()
+        };
+        assert_eq!(listed(&[]), 1);
+        let claims = [Claim::Ended { sensor: 0, ended: T }, Claim::Revived { sensor: 0, newest: T + 15_000 }];
+        assert_eq!(listed(&claims), 1, "it is not listed");
+    }
+
+    #[test]
     fn a_hub_cannot_keep_a_deleted_rule_at_a_depot_that_is_not_placed_there() {
         let mut state = with_a_deleted_rule(0, 0);
         state.hear_offers(0, vec![("d".into(), Offer { log_times: Some(log_times(600_000)), ..Offer::default() })]);
