@@ -27,6 +27,8 @@ Longer timeouts would only move the point of failure, and every failover would p
 **A wrong guess.** We had moved the log's writes to their own thread, and thought that this made elections safe from the
 disk. It keeps a leader's heartbeats going, but openraft waits for each vote to be saved.
 
+The wait first went by the slowest recent sync, so [one stall held up an election](bugs/one-stall-holds-up-an-election.md).
+
 Only the rule has a test. The slow disk itself was tried only in this experiment.
 
 ## Large snapshots

@@ -11,10 +11,12 @@
 
 **Fix.** For the first, a process remembers how far it has taken the cursor. It is a newcomer only at its first welcome, or if the cursor has gone further. A reset begins a tally as before.
 
-**Test.** `a_process_that_only_changes_hubs_before_its_first_reading_begins_no_tally`.
+For the second, the hub sends `TallyCut`, and the depot names no more. The tally goes on only if the depot is next welcomed at a cursor before the cut, since the root then never had the gap.
+
+**Tests.** `a_process_that_only_changes_hubs_before_its_first_reading_begins_no_tally`, `a_tally_that_was_cut_short_is_not_passed_on_after_the_depots_next_opening` and
+`a_tally_that_was_cut_short_goes_on_only_from_a_cursor_before_the_cut`.
 
 **Cost.** A process that has its place back from another, with no reset and with a cursor that is no later than its own last report, now has no tally, like one that has run for long.
+There is one more message on the wire. If it is lost with its link, the next hub passes lists on until it cuts one too, within the same ration.
 
-**What is left.** The second cause, which needs the depot or its next hub to be told that the tally is over:
-`known_issue_a_tally_that_was_cut_short_is_passed_on_again_after_the_depots_next_opening`. The ration still bounds the waste at a sixth of the limit.
-The fix did not lower the harsh run's ingress. That run restarts 47 depots at once, and their tallies alone want more than the ration.
+The first fix did not lower the harsh run's ingress. That run restarts 47 depots at once, and their tallies alone want more than the ration.

@@ -119,7 +119,7 @@ tallies could be switched off. These are single runs of a development build, wit
 So tallies account for as much as the whole rise, and no hub was named against the contract. Borrowing and the other fixes of the budget were on in both. The run restarts 47 depots before its load begins, and more
 later. Each names its next 20,000 readings, so the hubs spent about all of their ration, which is a sixth of the limit, from start to end. A network in which few depots restart does not pay that.
 
-Not all of it was of use. The roots kept 91,319 of the readings that were named, and dropped 196,587. [One cause of that waste is fixed, and one is open](../bugs/tallies-for-nothing.md). With that fix, a release build
+Not all of it was of use. The roots kept 91,319 of the readings that were named, and dropped 196,587. [That waste had two causes](../bugs/tallies-for-nothing.md). With the first fixed, a release build
 with rules had a share of 1.66% and named a hub in 59% of answers, against 1.63% and 58% for a16fda4. Neither had a violation. The first missed the target for the age of coverage, with 133 s against 120: one depot's link
 was down for 91 s, until just before the restore.
 

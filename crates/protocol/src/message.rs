@@ -246,6 +246,8 @@ pub enum HubToDepot {
     Reported(Reported),
     /// Comes just before [`HubToDepot::Copy`], with the restore id of the roots that refuse it, and [`Place::may_be_original`].
     RefusedUnder(u64, bool),
+    /// The readings that were named in the report that ends at this log time are not passed on, so those after it would be of no use.
+    TallyCut(Time),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

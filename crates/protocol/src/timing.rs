@@ -179,6 +179,8 @@ pub const GRACE: Duration = STALE_AFTER.plus(secs(5));
 /// A rule that is put takes effect this much later, so that a hub that is well has no report past then without it. That is a commit
 /// and a message with a lost packet, the quarter of a beat in which a hub starts no revision, and 250 ms of a depot's clock.
 pub const RULE_NOTICE: Duration = millis(1500);
+/// How long a hub's report waits for a depot that is past that time to report under the rule: two round trips, each with a lost packet.
+pub(crate) const RULE_REPORT_WAIT: Duration = GATHER.times(2);
 /// How long a new rule's `since` waits for logs that are ahead. A depot has the rule within a beat or two, and reports under it
 /// in the next. The request waits too, and clients commonly give up after 10 s.
 pub const RULE_START_WAIT: Duration = secs(7);

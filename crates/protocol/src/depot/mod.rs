@@ -416,6 +416,8 @@ impl<L: Log> Depot<L> {
             HubToDepot::Taken(to) => {
                 self.session.iter_mut().filter(|s| s.conn == conn).for_each(|s| s.report_taken(to))
             }
+            HubToDepot::TallyCut(to) if self.session.as_ref().is_some_and(|s| s.conn == conn) => self.tallying.cut(to),
+            HubToDepot::TallyCut(_) => {}
             HubToDepot::Declined(id) if id == self.boot => self.untold_start = None,
             HubToDepot::Declined(restore_id) => self.declined_by = Some(restore_id),
             HubToDepot::Reported(reported) => self.hear_reported(conn, reported)?,

@@ -28,6 +28,8 @@ pub(super) struct Tallying {
     since: Time,
     /// The time of the latest cursor that this process has been welcomed with, or has reported.
     reached: Option<Time>,
+    /// The time of a report whose list a hub has left out. The tally is over, unless the root never gets that report.
+    cut_at: Option<Time>,
 }
 
 impl Tallying {
@@ -38,10 +40,11 @@ impl Tallying {
         // The mark is another boot's until one of this process's readings is covered, so it cannot show who had the place last.
         let has_kept_place = self.reached >= Some(cursor.time);
         let is_newcomer = cursor.mark.is_some_and(|mark| mark.boot != boot) && !has_kept_place;
+        self.cut_at.take_if(|at| cursor.time < *at);
         if cursor.is_at_floor() {
-            (self.left, self.after, self.since) = (MOST_TALLIED, 0, cursor.time.max(wall));
-        } else if is_newcomer && !is_restart && self.left == 0 {
-            (self.left, self.after, self.since) = (MOST_TALLIED, inherited, cursor.time.max(wall));
+            (self.left, self.after, self.since, self.cut_at) = (MOST_TALLIED, 0, cursor.time.max(wall), None);
+        } else if is_newcomer && !is_restart && (self.left == 0 || self.cut_at.is_some()) {
+            (self.left, self.after, self.since, self.cut_at) = (MOST_TALLIED, inherited, cursor.time.max(wall), None);
         }
         self.reached = self.reached.max(Some(cursor.time));
     }
@@ -66,9 +69,16 @@ impl Tallying {
         Ok(())
     }
 
+    pub fn cut(&mut self, at: Time) {
+        self.cut_at = self.cut_at.or(Some(at));
+    }
+
     /// What to name in the report that moves from `old` to `new`.
     pub fn times(&mut self, log: &Counted, numbering: &Numbering, old: Cursor, new: Cursor) -> io::Result<Times> {
         self.reached = self.reached.max(Some(new.time));
+        if self.cut_at.is_some() {
+            return Ok(Times::new());
+        }
         let counted = new.readings.wrapping_sub(old.readings);
         let wanted = counted.min(new.mark.map_or(0, |mark| mark.count.saturating_sub(self.after))) as usize;
         let has_room = wanted <= self.left && old.time < self.since.saturating_add(LONGEST);
@@ -109,6 +119,19 @@ mod tests {
             // Another process has moved the cursor meanwhile.
             tallying.welcomed(at(50_000), log, 70_000);
             assert_eq!(tallying.left, MOST_TALLIED);
+        }
+    }
+
+    #[test]
+    fn a_tally_that_was_cut_short_goes_on_only_from_a_cursor_before_the_cut() {
+        for (time, goes_on) in [(19_999, true), (20_000, false)] {
+            let (mut tallying, log) = (Tallying::default(), (2, 100));
+            let at = |time| Cursor { time, mark: Some(Mark { count: 100, boot: 1 }), ..Cursor::START };
+            tallying.welcomed(at(10_000), log, 18_000);
+            tallying.reached = Some(20_000);
+            tallying.cut(20_000);
+            tallying.welcomed(at(time), log, 30_000);
+            assert_eq!(tallying.cut_at.is_none(), goes_on);
         }
     }
 }

@@ -14,7 +14,7 @@
 //! - After that, a step is believed once it has lasted, and only if the others have made it too. One of over a day is put
 //!   to a vote. Depots hear of a step forward before answers show it, or all would be stale until they had followed.
 //! - NTP usually steps a clock soon after boot. So an early step need not last if it is small or backward, and the others
-//!   agree with it.
+//!   agree with it. Answers show a small one as soon as no depot is behind it.
 
 use std::collections::BTreeMap;
 
@@ -25,8 +25,8 @@ use crate::Now;
 use crate::clock::YEAR_2000;
 use crate::time::{ClockOffset, Duration, Mono, Wall};
 use crate::timing::{
-    CLOCK_GRAIN, CLOCK_STEP_NOTICE, CLOCKS_SECOND, FIRST_OPINION, GATHER_VOTES, LONGEST_DOWNTIME, LONGEST_LEAP,
-    POLL_EVERY, ROOT_CLOCK_WAIT, SMALL_CLOCK_STEP, VOTES_AGREE, WAIT_FOR_SECOND, WAIT_FOR_VOTERS,
+    CLOCK_GRAIN, CLOCK_STEP_NOTICE, CLOCKS_AGREE, CLOCKS_SECOND, FIRST_OPINION, GATHER_VOTES, LONGEST_DOWNTIME,
+    LONGEST_LEAP, POLL_EVERY, ROOT_CLOCK_WAIT, SMALL_CLOCK_STEP, VOTES_AGREE, WAIT_FOR_SECOND, WAIT_FOR_VOTERS,
 };
 
 /// Another machine whose clock has been read.
@@ -43,6 +43,7 @@ pub struct SteadyClock {
     doubt_since: Option<Mono>,
     /// The last step forward, and when answers start to show it.
     leap: (Duration, Mono),
+    slowest_log: Option<ClockOffset>,
     /// When the clock at boot was compared with the recorded time, and what that was.
     checked: Option<(Mono, Option<Time>)>,
     vote: Option<Vote>,
@@ -74,6 +75,7 @@ impl SteadyClock {
             offset: now.wall_offset(),
             doubt_since: None,
             leap: (Duration::ZERO, now.mono),
+            slowest_log: None,
             checked: None,
             vote: None,
             poll: None,
@@ -157,6 +159,19 @@ impl SteadyClock {
         self.read(now);
     }
 
+    /// Takes the slowest log clock of the depots that are reporting. A correction of under a minute needs notice only until that has
+    /// followed it.
+    pub(super) fn note_slowest_log(&mut self, now: Now, slowest: Option<ClockOffset>) {
+        self.slowest_log = slowest;
+        if self.leap.0 <= VOTES_AGREE && !self.is_a_log_behind(self.offset) {
+            self.leap.1 = self.leap.1.min(now.mono);
+        }
+    }
+
+    fn is_a_log_behind(&self, offset: ClockOffset) -> bool {
+        self.slowest_log.is_some_and(|log| offset - log > CLOCKS_AGREE)
+    }
+
     /// `now`, with its wall time steadied.
     pub fn read(&mut self, now: Now) -> Now {
         if self.led.is_none() {
@@ -183,7 +198,7 @@ impl SteadyClock {
         let Some(poll) = self.poll.take_if(|poll| poll.is_over(now, current)) else { return };
         let agreed = poll.agreed(own, current).or_else(|| self.break_tie(&poll));
         if let Some(chosen) = agreed.filter(|&chosen| chosen != current && self.may_be_corrected(now)) {
-            let is_leap = !poll.at_boot && chosen - current > VOTES_AGREE;
+            let is_leap = !poll.at_boot && (chosen - current > VOTES_AGREE || self.is_a_log_behind(chosen));
             self.move_to(now, chosen, if is_leap { CLOCK_STEP_NOTICE } else { Duration::ZERO });
             self.is_confirmed = chosen == own;
         }

@@ -217,6 +217,8 @@ pub struct Applied {
     pub(crate) version: u64,
     pub(crate) mail: Vec<(LinkId, Mail)>,
     pub(crate) ticked: Option<LeaderClock>,
+    /// The earliest log time at that tick of a depot that is reporting.
+    pub(crate) slowest_log: Option<Time>,
     /// The number of a root's event that has been applied, or a root whose links the state no longer knows.
     pub(crate) heard: Option<(RootId, u64)>,
     pub(crate) disowned: Option<RootId>,

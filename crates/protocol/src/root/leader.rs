@@ -9,7 +9,7 @@ use tiertrack_query::Time;
 
 use super::command::{Forwarded, RootId};
 use super::{Applied, Command, State};
-use crate::time::{Mono, Wall};
+use crate::time::{ClockOffset, Mono, Wall};
 use crate::timing::{ANSWER, ROOT_SILENCE, ROOT_TO_LEADER_HEARTBEAT, TICK};
 use crate::{Now, SteadyClock, Voter};
 
@@ -66,6 +66,8 @@ pub struct Sequencer {
     /// Other machines' clocks that the leader's has yet to be given, and whether that wants the hubs asked.
     wall_clocks: BTreeMap<Voter, Wall>,
     is_asking: bool,
+    /// The slowest depot's log clock, at the last tick.
+    slowest_log: Option<ClockOffset>,
 }
 
 impl Sequencer {
@@ -82,6 +84,7 @@ impl Sequencer {
             applied: now.mono,
             wall_clocks: BTreeMap::new(),
             is_asking: false,
+            slowest_log: None,
         }
     }
 
@@ -106,6 +109,7 @@ impl Sequencer {
 
     /// Asks the hubs for the time for as long as `clock` wants it. Call before anything else, and after each command.
     pub fn consult(&mut self, now: Now, clock: &mut SteadyClock) {
+        clock.note_slowest_log(now, self.slowest_log);
         clock.lead(now);
         for (voter, wall) in std::mem::take(&mut self.wall_clocks) {
             clock.hear(now, voter, wall);
@@ -142,6 +146,9 @@ impl Sequencer {
     /// Call with the result of each of its commands.
     pub fn applied(&mut self, applied: &Applied) {
         self.applied = applied.ticked.map_or(self.applied, |clock| clock.mono);
+        if let Some(clock) = applied.ticked {
+            self.slowest_log = applied.slowest_log.map(|time| ClockOffset::new(time, clock.mono));
+        }
         self.wall_clocks.extend(applied.wall_clock.map(|(hub, wall)| (Voter::Hub(hub), wall)));
     }
 }

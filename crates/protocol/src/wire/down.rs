@@ -43,6 +43,7 @@ impl Format for HubToDepot {
             self,
             HubToDepot::Drain { .. } | HubToDepot::NextPiece | HubToDepot::Taken(_) | HubToDepot::Declined(_)
         ) || matches!(self, HubToDepot::Challenge(_) | HubToDepot::Reported(_) | HubToDepot::RefusedUnder(..))
+            || matches!(self, HubToDepot::TallyCut(_))
     }
 
     fn code(&mut self, coder: &mut Coder, model: &mut ToDepot) {

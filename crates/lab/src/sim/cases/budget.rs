@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use tiertrack_protocol::Tuning;
 use tiertrack_protocol::inquiry::Inquiry;
+use tiertrack_protocol::time::Duration;
 
 use super::{HOME, after, assert_all_fresh_through, calm};
 use crate::sim::action::Action;
@@ -287,4 +288,39 @@ fn a_depot_whose_reset_began_late_for_want_of_budget_is_not_stale_with_no_hub_na
         after(&mut world, Action::Start { node }, 3000 + wait);
         after(&mut world, Action::Reboot { depot: 1, error: 0 }, 80_000);
     }
+}
+
+/// Its debt for dials outlasts each run.
+#[test]
+fn a_lone_throttled_hub_is_named_while_it_saves_up_after_a_restart() {
+    let mut world = network_of(1, 60, 5000, Temper::Walk, costly());
+    for _ in 0..6 {
+        after(&mut world, Action::Kill { node: HOME }, 0);
+        after(&mut world, Action::Start { node: HOME }, 500);
+        while world.relays[0].process.as_ref().unwrap().status().root.is_none() {
+            world.run_for(500).unwrap();
+            assert!(!world.shown.0.throttled.is_empty() || !world.shown.0.sources[0].stale, "at {}", world.now);
+        }
+        world.run_for(3000).unwrap();
+    }
+}
+
+/// What the old roots last said of their minute has waited in the hub's socket, and is long out of date when it is read.
+#[test]
+fn a_hub_that_wakes_after_a_restore_does_not_pass_off_an_old_minute_as_the_last() {
+    let (mut world, node) = (World::new(Plan { roots: 3, ..calm(2, 8) }, false).unwrap(), Node::Hub(1));
+    world.run_for(20_000).unwrap();
+    (0..40).for_each(|_| after(&mut world, Action::Reset { node: HOME }, 1500));
+    assert!(world.ingress.is_in_use(world.now));
+    after(&mut world, Action::Pause { node }, 5000);
+    after(&mut world, Action::BackupRoots, 0);
+    (0..3).map(Node::Root).for_each(|node| after(&mut world, Action::Pause { node }, 0));
+    world.run_for(70_000).unwrap();
+    after(&mut world, Action::Start { node }, 1);
+    after(&mut world, Action::RestoreRoots, 1);
+    let (_, age) = world.relays[1].process.as_ref().unwrap().minute();
+    assert!(age >= Duration::from_secs(60), "it was said {age:?} ago");
+    world.run_for(15_000).unwrap();
+    assert_all_fresh_through(&world, HOME);
+    assert!(world.shown.0.throttled.is_empty());
 }

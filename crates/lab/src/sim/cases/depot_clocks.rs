@@ -259,10 +259,9 @@ fn a_log_that_is_ahead_is_covered_no_further_without_a_new_rule() {
     }
 }
 
-/// Its hub holds a report of its that the root cannot take without the first rule, so all of the hub's depots are recalled.
+/// Its hub holds a report of its that the root cannot take without the first rule. The oracle checks the rows meanwhile.
 #[test]
-#[should_panic(expected = "a depot with a path is stale")]
-fn known_issue_a_depot_that_stops_amid_new_rules_makes_others_stale() {
+fn a_depot_that_stops_amid_new_rules_makes_no_other_stale() {
     for (seed, gap) in (0..40).zip([1300, 1700, 2100, 2500].into_iter().cycle()) {
         let mut plan = Plan { seed, true_clocks: false, commit_delay: 60, ..calm(1, 4) };
         (plan.weather.latency, plan.weather.loss_percent) = (200, 4);
@@ -273,6 +272,7 @@ fn known_issue_a_depot_that_stops_amid_new_rules_makes_others_stale() {
         after(&mut world, Action::Pause { node: DEPOT }, gap - 300);
         after(&mut world, Action::PutRule { number: 1, seed: 15_467_446_356_344_336_166 }, 4400);
         after(&mut world, Action::PutRule { number: 2, seed: 9_346_642_886_473_867_182 }, 10_000);
+        after(&mut world, Action::Start { node: DEPOT }, 40_000);
     }
 }
 

@@ -328,17 +328,6 @@ fn a_lead_that_a_new_disk_took_on_later_does_not_move_the_end_of_a_rule() {
     assert_eq!(end(&world), before);
 }
 
-/// A correction of under a minute is shown at once, before depots have heard of it.
-#[test]
-#[should_panic(expected = "a depot with a path is stale")]
-fn known_issue_a_depot_that_took_a_roots_slow_time_is_stale_when_that_is_corrected() {
-    let mut world = running(Plan { true_clocks: false, ..calm(2, 2) });
-    play(&mut world, &[(Action::Kill { node: ROOT }, 43_000), (WIPE, 0), (Action::cut(HOME, None), 800)]);
-    play(&mut world, &[(Action::SetClock { node: ROOT, error: -40_000 }, 500), (Action::Start { node: ROOT }, 500)]);
-    play(&mut world, &[(START, 26_000), (Action::Mend { node: HOME }, 0)]);
-    demand_promises(&mut world, 90_000);
-}
-
 /// How many excursions are listed of one before a rule's deletion and one after. The depot is cut off, and starts before them and after
 /// them. Each time it has been off for so long, and its clock has such an error.
 fn listed_between_starts(first: &[(Millis, Millis)], second: &[(Millis, Millis)]) -> usize {

@@ -306,3 +306,17 @@ fn known_issue_depots_are_moved_between_hubs_that_are_all_starved() {
     }
     assert!(world.progress.moved_at.is_none(), "depots are moved between starved hubs");
 }
+
+/// The root calls both of the other hubs slow. But one was only silent for a moment, and has been prompt since.
+#[test]
+fn depots_go_to_a_hub_that_has_mended_before_one_that_is_still_slow() {
+    for phase in (0..4000).step_by(500) {
+        let mut world = super::network(3, 4);
+        let (node, other) = (Node::Hub(1), Some(Node::Root(0)));
+        after(&mut world, Action::Cut { node, other, delay: Some(1500), deaf: false, mute: true }, 10_000);
+        after(&mut world, Action::Pause { node: Node::Hub(2) }, 4000);
+        after(&mut world, Action::Start { node: Node::Hub(2) }, 8000 + phase);
+        after(&mut world, Action::Kill { node: HOME }, 3000);
+        super::assert_all_fresh_through(&world, Node::Hub(2));
+    }
+}

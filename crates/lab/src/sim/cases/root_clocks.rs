@@ -3,7 +3,8 @@
 use tiertrack_protocol::root::{Selection, SelectionError};
 use tiertrack_query::Millis;
 
-use super::{after, calm};
+use super::resets::play;
+use super::{HOME, after, calm};
 use crate::sim::action::Action;
 use crate::sim::clock::{DAY, EPOCH, HOUR, YEAR};
 use crate::sim::plan::Plan;
@@ -141,4 +142,17 @@ fn a_root_that_has_not_heard_the_new_leaders_clock_does_not_show_its_depots_as_s
         snapshot.map(|snapshot| snapshot.sources().sources.iter().any(|source| source.stale))
     };
     assert_eq!([stale(heard), stale(present)], [Err(SelectionError::UnknownLeader), Ok(false)]);
+}
+
+/// The depot starts with an empty log while the root is 40 s slow, and the hub that could outvote the root is away.
+#[test]
+fn a_depot_that_took_a_roots_slow_time_hears_of_its_correction_before_answers_show_it() {
+    let (mut world, root, depot) = (network(1, 2), Node::Root(0), 0);
+    play(
+        &mut world,
+        &[(Action::Kill { node: root }, 43_000), (Action::Wipe { depot }, 0), (Action::cut(HOME, None), 800)],
+    );
+    play(&mut world, &[(Action::SetClock { node: root, error: -40_000 }, 500), (Action::Start { node: root }, 500)]);
+    play(&mut world, &[(Action::Start { node: Node::Depot(depot) }, 26_000), (Action::Mend { node: HOME }, 90_000)]);
+    assert_true_time(&mut world);
 }

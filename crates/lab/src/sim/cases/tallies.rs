@@ -274,3 +274,23 @@ fn a_depot_that_restarts_twice_behind_a_slow_link_is_not_named_as_copied() {
     let slow = Action::Cut { node, other, delay: Some(6000), deaf: false, mute: false };
     play(&mut world, &[(slow, 3000), (reboot, 500), (reboot, 30_000)]);
 }
+
+/// The first batch costs more to name than a hub can save up. The second would fit.
+#[test]
+fn a_tally_that_was_cut_short_is_not_passed_on_after_the_depots_next_opening() {
+    let mut world = network(false);
+    send(&mut world, 0, [0]);
+    play(&mut world, &[(MEND, 10_000), (Action::Wipe { depot: 1 }, 0), (START, 60_000)]);
+    let send_erratic = |world: &mut World, count: i64| {
+        let start = EPOCH + world.now - 50_000;
+        send_at(world, (0..count).map(|no| start + no * 50_000 / count + no * no % 7), 9000);
+    };
+    send_erratic(&mut world, 5000);
+    play(&mut world, &[(MEND, 10_000), (Action::Reset { node: DEPOT }, 90_000)]);
+    let before = world.ingress.percent(world.now);
+    send_erratic(&mut world, 1900);
+    world.run_for(10_000).unwrap();
+    assert_eq!(world.shown.0.sources[1].readings, 6901);
+    let rise = world.ingress.percent(world.now) - before;
+    assert!(rise < 3.0, "a list is passed on for nothing: {rise}% of the limit");
+}

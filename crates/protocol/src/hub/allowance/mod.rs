@@ -127,6 +127,11 @@ impl Allowances {
         self.honoured = 0;
     }
 
+    /// A member has gone back to a time when it may have had more.
+    pub fn reconsider(&mut self) {
+        self.honoured = 0;
+    }
+
     pub fn forget(&mut self, deleted: &[QueryId]) {
         self.grants.retain(|cell, _| !deleted.contains(&cell.query));
     }

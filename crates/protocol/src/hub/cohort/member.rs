@@ -32,6 +32,8 @@ use crate::{ExactLasts, Lasts, Past};
 const DEPOT_LIMIT: i128 = 1 << 76;
 /// With more unacknowledged entries than this, a depot is told to hold. They wait in its log instead.
 const MOST_UNACKNOWLEDGED: usize = 5000;
+/// The root holds the cursor of a hub's last report, or of the one before if that is on its way or was void.
+const MOST_EARLIER: usize = 3;
 
 /// A depot that the root has yet to move into this hub's cohort.
 struct PendingAdoption {
@@ -40,6 +42,15 @@ struct PendingAdoption {
     /// Its exact values at that cursor.
     values: Spans<MeasureNo>,
     sent: bool,
+}
+
+/// What a member said at a cursor that the root was told of, and that the root does not keep.
+struct Earlier {
+    time: Time,
+    confirmed: Option<Mono>,
+    intervals: Intervals<MeasureNo>,
+    exact: ExactLasts,
+    loan: Loan,
 }
 
 pub(crate) struct Member {
@@ -84,6 +95,10 @@ pub(crate) struct Member {
     told: ReportedState,
     told_confirmed: Option<Mono>,
     acknowledged: Time,
+    /// Oldest first.
+    earlier: VecDeque<Earlier>,
+    /// Since when its hub's report has waited for it to report under a new rule.
+    awaited_since: Option<Mono>,
 
     /// When it last showed life, on the hub's clock.
     heard: Mono,
@@ -129,6 +144,8 @@ impl Member {
             told: ReportedState::at(place.cursor),
             told_confirmed: None,
             acknowledged: place.cursor.time,
+            earlier: VecDeque::new(),
+            awaited_since: None,
             heard: clock,
             reported_at: clock,
             behind: false,
@@ -325,6 +342,7 @@ impl Member {
     }
 
     fn catch_up_with(&mut self, mut ahead: Member) {
+        self.set_aside();
         self.batches.append(&mut ahead.batches);
         self.lists.append(ahead.lists);
         self.note_boot_ends(ahead.boot_ends);
@@ -333,6 +351,32 @@ impl Member {
         (self.cursor, self.confirmed, self.reported_at) = (ahead.cursor, ahead.confirmed, ahead.reported_at);
         (self.intervals, self.silent, self.loan, self.behind) =
             (ahead.intervals, ahead.silent, ahead.loan, ahead.behind);
+    }
+
+    /// Call before the cursor moves on, and its intervals and exact last times are replaced.
+    fn set_aside(&mut self) {
+        self.awaited_since = None;
+        if self.told.cursor == self.cursor {
+            let (intervals, exact) = (std::mem::take(&mut self.intervals), std::mem::take(&mut self.exact));
+            self.earlier.drain(..self.earlier.len().saturating_sub(MOST_EARLIER - 1));
+            let (time, confirmed, loan) = (self.cursor.time, self.confirmed, self.loan.clone());
+            self.earlier.push_back(Earlier { time, confirmed, intervals, exact, loan });
+        }
+    }
+
+    /// Forgets all that it has said since the cursor that the root was last told, if it can. It must then be welcomed again.
+    pub fn go_back(&mut self) -> bool {
+        let (time, is_adopted) = (self.told.cursor.time, self.is_adopted());
+        let Some(earlier) = self.earlier.pop_back_if(|it| it.time == time && is_adopted) else { return false };
+        (self.cursor, self.confirmed) = (self.told.cursor, earlier.confirmed);
+        (self.intervals, self.exact, self.loan) = (earlier.intervals, earlier.exact, earlier.loan);
+        (self.silent, self.lasts) = (self.told.silent.clone(), self.told.lasts.clone());
+        self.batches.retain(|batch| batch.0 <= time);
+        self.boot_ends.retain(|end| end.0 <= time);
+        self.lists.go_back(time);
+        self.published.take_if(|id| id.through > time);
+        (self.backlog, self.behind, self.awaited_since) = (None, false, None);
+        true
     }
 
     fn note_boot_ends(&mut self, ends: impl IntoIterator<Item = (Time, Mark)>) {
@@ -394,6 +438,7 @@ impl Member {
         if !entries.is_empty() || !report.excursions.is_empty() {
             self.batches.push_back((report.cursor.time, entries, report.excursions));
         }
+        self.set_aside();
         self.silent.apply(&report.silent);
         if std::mem::take(&mut self.is_opening) {
             self.lasts = Lasts::default();
@@ -414,8 +459,10 @@ impl Member {
         let ancestors = ancestors(&self.config.layout, &config.layout);
         if let Some(renumbering) = Renumbering::of(ancestors.iter().copied(), self.config.layout.measures.len()) {
             self.intervals.renumber(&renumbering);
+            self.earlier.iter_mut().for_each(|it| it.intervals.renumber(&renumbering));
         }
         self.loan = self.loan.renumbered(&ancestors);
+        self.earlier.iter_mut().for_each(|it| it.loan = it.loan.renumbered(&ancestors));
         self.backlog.take_if(|_| config.layout != self.config.layout);
         (self.wanted, self.is_fetching, self.config) = (config.digest, false, config);
     }
@@ -437,6 +484,11 @@ impl Member {
             && layout.monitors.iter().any(|monitor| self.cursor.outruns(monitor.terms, self.told.cursor))
     }
 
+    /// Since when it has held up its hub's report in that way, which it does from `clock` at the latest.
+    pub fn awaited_since(&mut self, clock: Mono) -> Mono {
+        *self.awaited_since.get_or_insert(clock)
+    }
+
     /// Whether the root has a newer config for it, and has to be asked. If so, the caller must ask.
     pub fn take_config_request(&mut self) -> bool {
         let is_needed = !self.has_latest_config() && !self.is_fetching;
@@ -456,6 +508,7 @@ impl Member {
     pub fn acknowledge(&mut self, time: Time) {
         self.acknowledged = self.acknowledged.max(time);
         self.batches.retain(|batch| batch.0 > time);
+        self.earlier.retain(|it| it.time >= time);
         self.lists.acknowledge(time);
         self.boot_ends.retain(|end| end.0 > time);
         self.published.take_if(|id| id.through <= time);
@@ -595,6 +648,7 @@ impl Member {
         assert!(self.can_carry_on_from(reported.cursor.time), "a sync is checked before any of it is taken");
         self.acknowledge(reported.cursor.time);
         let is_as_told = self.told.cursor == reported.cursor && !is_new_link;
+        self.earlier.retain(|it| it.time == reported.cursor.time);
         self.told = reported;
         self.told_confirmed = self.told_confirmed.filter(|_| is_as_told);
         self.pending_adoption = None;

@@ -38,10 +38,16 @@ impl Default for Ration {
 }
 
 impl Ration {
-    /// Empties a list that cannot be paid for, or that follows such a one and so is of no use.
-    pub fn charge(&mut self, lists: &mut Lists, (times, cursor): (&mut Times, Cursor), tuning: Tuning, clock: Mono) {
+    /// Empties a list that cannot be paid for, or that follows such a one and so is of no use. Returns whether it did.
+    pub fn charge(
+        &mut self,
+        lists: &mut Lists,
+        (times, cursor): (&mut Times, Cursor),
+        tuning: Tuning,
+        clock: Mono,
+    ) -> bool {
         if times.is_empty() {
-            return;
+            return false;
         }
         let limit = (tuning.limit_ppm.clamp(1, 1_000_000) as i64, Tuning::default().limit_ppm as i64);
         let price = Duration::from_millis(cost(times, cursor) * 1000 * limit.1 / (RATE * limit.0));
@@ -49,7 +55,12 @@ impl Ration {
         lists.passed += times.len();
         lists.is_cut |=
             lists.passed > MOST_TALLIED || spent_to > if lists.passed > YOUNG { clock - SAVED / 2 } else { clock };
-        if lists.is_cut { *times = Times::new() } else { self.spent_to = spent_to }
+        if lists.is_cut {
+            *times = Times::new()
+        } else {
+            self.spent_to = spent_to
+        }
+        lists.is_cut
     }
 }
 
@@ -70,6 +81,10 @@ impl Lists {
         self.unacknowledged.retain(|list| list.0 > time);
     }
 
+    pub fn go_back(&mut self, time: Time) {
+        self.unacknowledged.retain(|list| list.0 <= time);
+    }
+
     /// The last readings that count after `told` and by `cursor`, as far back as none is missing.
     pub fn between(&self, told: Cursor, cursor: Cursor) -> Times {
         let mut times = Times::new();
@@ -86,10 +101,7 @@ impl Lists {
 
 #[cfg(test)]
 mod tests {
-    use tiertrack_query::Mark;
-
     use super::*;
-    use crate::past::Chronicle;
 
     #[test]
     fn forty_depots_that_take_over_at_once_stay_within_the_ration_and_one_alone_is_passed_on_whole() {
@@ -107,28 +119,6 @@ mod tests {
             }
             assert!(bytes <= RATE * 445, "{bytes}");
             assert!(depots > 1 || !lists[0].is_cut);
-        }
-    }
-
-    /// Neither the depot nor a hub that it opens with afterwards knows that a list was left out.
-    #[test]
-    #[should_panic(expected = "a list is passed on for nothing")]
-    fn known_issue_a_tally_that_was_cut_short_is_passed_on_again_after_the_depots_next_opening() {
-        let (mut ration, mut lists, mut chronicle) = (Ration::default(), Lists::default(), Chronicle::default());
-        let mut old = Cursor::START;
-        for (count, is_opening) in [(10, true), (10_000, false), (10, true)] {
-            let readings = old.readings + count;
-            let new = Cursor { readings, mark: Some(Mark { count: readings, boot: 1 }), ..old };
-            let mut times = Vec::from_iter((old.readings..readings).map(|it| (0, it as Time, 0)));
-            if is_opening {
-                lists.opened();
-            }
-            ration.charge(&mut lists, (&mut times, new), Tuning::default(), Mono::ZERO);
-            let kept = chronicle.tallied_bytes();
-            chronicle.tally(old, new, &times, || true);
-            let is_of_use = times.is_empty() || chronicle.tallied_bytes() > kept;
-            assert!(is_of_use, "{}", if readings > 10_010 { "a list is passed on for nothing" } else { "too soon" });
-            old = new;
         }
     }
 }

@@ -465,7 +465,7 @@ impl Hub {
         let member = link.depot.and_then(|depot| Some((depot, self.members.get_mut(&depot)?)));
         let (depot, member) = member.ok_or("it is not a member")?;
         let (was_behind, told_confirmed) = (member.is_behind(), member.told_confirmed());
-        self.ration.charge(&mut member.lists, (&mut report.times, report.cursor), self.tuning, clock);
+        let is_cut = self.ration.charge(&mut member.lists, (&mut report.times, report.cursor), self.tuning, clock);
         member.take_report(depot, (pieces, report), self.tuning, (horizon, today), clock)?;
         self.reported.note(link.name(), link.process, member.latest().cursor(), self.restore_id);
         self.watch.pass_on(link.name());
@@ -485,6 +485,9 @@ impl Hub {
         if is_holding {
             link.is_owed_heartbeat = true;
             self.post(conn, &HubToDepot::Taken(time), true);
+        }
+        if is_cut {
+            self.send(conn, &HubToDepot::TallyCut(time));
         }
         Ok(())
     }
@@ -567,8 +570,13 @@ impl Hub {
     pub(super) fn reconfigure(&mut self, depot: DepotId, config: Arc<DepotConfig>) {
         if let Some(member) = self.members.get_mut(&depot).filter(|member| member.is_adopted()) {
             member.reconfigure(config);
-            self.links.values_mut().filter(|link| link.depot == Some(depot)).for_each(DepotLink::invite);
+            self.invite(depot);
         }
+    }
+
+    /// Has a member welcomed again, if it is here.
+    pub(super) fn invite(&mut self, depot: DepotId) {
+        self.links.values_mut().filter(|link| link.depot == Some(depot)).for_each(DepotLink::invite);
     }
 
     /// Forgets a depot that the root says is not in this cohort.
@@ -578,7 +586,7 @@ impl Hub {
             self.stop_hearing(depot);
         } else {
             // Its adoption was refused, because its cursor had moved. It is still here, and has left its last hub.
-            self.links.values_mut().filter(|link| link.depot == Some(depot)).for_each(DepotLink::invite);
+            self.invite(depot);
         }
         let member = self.members.remove(&depot).expect("it was there a moment ago");
         let name = member.name().to_owned();

@@ -310,9 +310,6 @@ impl Uplink {
             }
             self.synced = (sync.restore_id, sync.generation);
         }
-        if let (RootToHub::Heartbeat(heartbeat), true) = (&message, self.active == Some(conn)) {
-            self.usage = (self.whole_usage(heartbeat.usage, clock), clock);
-        }
         let link = self.links.iter_mut().find(|link| link.conn == conn).expect("a link outlives its messages");
         match &message {
             RootToHub::Sync(sync) => link.encoder.note(sync),
@@ -326,9 +323,13 @@ impl Uplink {
             _ => {}
         }
         if self.active == Some(conn) {
-            let may_speak = matches!(message, RootToHub::Heartbeat(_)) && !link.is_half_sent;
+            let is_heartbeat = matches!(message, RootToHub::Heartbeat(_));
+            let may_speak = is_heartbeat && !link.is_half_sent;
             if let Some((read, ago)) = may_speak.then(|| link.lost_time(clock, &mut self.budget_clock)).flatten() {
                 link.say(&HubToRoot::Elapsed(read, ago), out);
+            }
+            if is_heartbeat {
+                self.note_usage(clock);
             }
             messages.push(message);
         }
@@ -351,10 +352,16 @@ impl Uplink {
         self.handed_on = if is_news { self.usage } else { self.handed_on };
         // What the hub said on its first link to them may have been overtaken by its next hello.
         let before = Some((self.handed_on.0, clock - self.handed_on.1)).filter(|it| it.0.after(it.1).percent() > 0);
-        let said = link.heartbeat.as_ref().map(|heartbeat| heartbeat.usage).unwrap_or_default();
         let elapsed = link.lost_time(clock, &mut self.budget_clock);
         link.say(&HubToRoot::Resumed { unspent: std::mem::take(&mut self.unspent), before, elapsed }, out);
-        self.usage = (self.whole_usage(said, clock), clock);
+        self.note_usage(clock);
+    }
+
+    /// Takes the word of the active link's last heartbeat. That may have waited out a pause, and the minute has moved on since.
+    fn note_usage(&mut self, clock: Mono) {
+        let said = self.heartbeat().map(|heartbeat| heartbeat.usage).unwrap_or_default();
+        let said_at = clock - self.link().map_or(Duration::ZERO, RootLink::delay);
+        self.usage = (self.whole_usage(said, said_at), said_at);
     }
 
     /// What a root has `said`, with the minute before a restore if that cannot be in it yet.

@@ -9,7 +9,7 @@ use crate::hub::cohort::member::Member;
 use crate::message::HubToRoot;
 use crate::packets::IN_USE_PERCENT;
 use crate::time::{Duration, Mono};
-use crate::timing::{ANSWER, BURST_LULL, BURST_WAIT, GATHER, PROMPT_REPORTS, STEADY};
+use crate::timing::{ANSWER, BURST_LULL, BURST_WAIT, GATHER, PROMPT_REPORTS, RULE_REPORT_WAIT, STEADY};
 
 #[derive(Default)]
 pub(crate) struct Schedule {
@@ -97,6 +97,27 @@ impl Hub {
         }
     }
 
+    /// The root takes no report in which a member is past the start of a rule that it has not heard of. One that does not soon report
+    /// under that rule is taken back to the root's cursor, so that it holds up no other. Returns when the next has had its time.
+    fn give_up_on_outrunners(&mut self) -> Mono {
+        let (clock, mut next, mut taken_back) = (self.clock, Mono::NEVER, Vec::new());
+        let outrunners = self.members.iter_mut().filter(|(_, it)| it.has_latest_config() && it.outruns_a_rule());
+        for (&depot, member) in outrunners.filter(|_| self.stream.is_some()) {
+            let until = member.awaited_since(clock) + RULE_REPORT_WAIT;
+            let is_away = clock - member.reported_at() >= self.tuning.beat + GATHER;
+            if clock < until && !is_away {
+                next = next.min(until);
+            } else if member.go_back() {
+                taken_back.push(depot);
+            }
+        }
+        for depot in taken_back {
+            self.allowances.reconsider();
+            self.invite(depot);
+        }
+        next
+    }
+
     /// Returns when to call again. Credit and syncs come as events, so nothing is polled for.
     pub(crate) fn report_if_due(&mut self) -> Mono {
         let (beat, period) = (self.beat(), self.tuning.beat);
@@ -110,7 +131,8 @@ impl Hub {
         if !self.uplink.is_free() {
             return next;
         }
-        // A member that does not come back under a new rule is not waited for. The root then recalls them all.
+        let next = next.min(self.give_up_on_outrunners());
+        // One that cannot be taken back is not waited for long either. The root then recalls them all.
         let is_awaited = |depot, member: &Member| {
             member.outruns_a_rule()
                 && self.clock - member.reported_at() < period + 2 * ANSWER

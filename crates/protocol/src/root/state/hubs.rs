@@ -39,6 +39,15 @@ pub(crate) enum Health {
     },
 }
 
+/// How well a hub's reports have been arriving, the best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Pace {
+    Prompt,
+    /// It has been slow or silent lately, but its last report came in good time.
+    Mending,
+    Slow,
+}
+
 /// What the root knows of a hub by name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct HubRecord {
@@ -62,6 +71,9 @@ pub(crate) struct HubRecord {
     /// When its link was made active, until it has answered there.
     #[serde(with = "tiertrack_query::format::added")]
     activated_at: Option<Mono>,
+    /// When a report of its last came in good time.
+    #[serde(with = "tiertrack_query::format::added")]
+    prompt_at: Option<Mono>,
 }
 
 impl HubRecord {
@@ -78,6 +90,7 @@ impl HubRecord {
             slow_at: None,
             witness: Witness::default(),
             activated_at: None,
+            prompt_at: None,
         }
     }
 
@@ -118,6 +131,14 @@ impl HubRecord {
     /// Whether depots would be no better off there.
     pub fn is_slow(&self) -> bool {
         self.slow_at.is_some()
+    }
+
+    pub fn pace(&self) -> Pace {
+        match self.slow_at {
+            None => Pace::Prompt,
+            at if self.prompt_at > at => Pace::Mending,
+            _ => Pace::Slow,
+        }
     }
 
     /// Whether it has been down for this long.
@@ -213,6 +234,7 @@ impl State {
             record.slow_at = Some(self.now);
         } else if is_beat && arrival.1 <= ANSWER {
             record.slow_at.take_if(|at| self.now - *at >= STEADY);
+            record.prompt_at = Some(self.now).filter(|_| !self.is_replaying_older);
         }
         let holding_since = matches!(message, HubToRoot::Want(_)).then_some(self.ticks);
         let reported = match &message {

@@ -463,9 +463,11 @@ impl State {
         let is_home_expected =
             matches!(self.hubs[entry.home as usize].health(), Health::Unlinked { was_closed: false, .. });
         let is_slow = |hub: HubId| self.hubs[hub as usize].is_slow();
-        // It has answered at a slow hub, so it is alive, and its idle links are worth a try.
+        let pace = |hub: HubId| self.hubs[hub as usize].pace();
+        // It has answered at a slow hub, so it is alive, and its idle links to better ones are worth a try.
         let is_holder = |link: &StandbyLink| link.is_asked_by_holder(&depot.ownership);
-        let is_stranded = !is_served && self.placement.of(id).any(|(hub, link)| is_slow(hub) && is_holder(link));
+        let stranded_at = self.placement.of(id).filter(|(_, link)| !is_served && is_holder(link));
+        let stranded_at = stranded_at.map(|(hub, _)| pace(hub)).max();
         // One that has lost its disk can start afresh only when its hub has set its old values apart.
         let is_leaving = depot.evicted && own.is_some_and(|record| record.is_up());
         // Once it is overdue, a wait for its own hub and then a move would make it stale.
@@ -475,7 +477,7 @@ impl State {
             let is_early = self.now - link.since < home_first || link.is_too_new(self.now, &depot.liveness);
             let has_waited = hub == entry.home || is_home_down || !(is_home_expected || is_early);
             let is_due = match link.standby.request {
-                None => (is_displaced || (is_stranded && !is_slow(hub))) && !link.is_tried,
+                None => (is_displaced || stranded_at > Some(pace(hub))) && !link.is_tried,
                 Some(Request { lost_at: Some(_), .. }) if is_leaving => false,
                 // A process other than the one that reports is not served by that one's hub.
                 Some(Request { is_invited, applicant, .. }) => {
@@ -497,7 +499,7 @@ impl State {
             let is_invited = link.standby.request.is_some_and(|request| request.is_invited);
             // Only its own hub can tell that a depot has restarted, and has not been copied.
             let is_alone = link.standby.request.is_some_and(|request| request.applicant.is_alone);
-            (has_rival && !is_holder(link), !is_alone, is_slow(hub), !is_invited, hub != entry.home, link.standby.rank)
+            (has_rival && !is_holder(link), !is_alone, pace(hub), !is_invited, hub != entry.home, link.standby.rank)
         };
         let mut open: Vec<_> = self.placement.of(id).filter(|_| entry.retired_at.is_none()).filter(is_open).collect();
         open.sort_by_key(preference);
@@ -525,11 +527,20 @@ impl State {
             let since = since - SAVING_UP;
             self.hubs[hub as usize].has_only_lost_its_root(since) && self.budget.was_refused(hub, since)
         };
+        // So may one that has restarted since, and for a second if the first was with a root that is cut off. It looks just like one
+        // that has died, so it is named only while there is no other to move to.
+        let is_last_hope = |hub: HubId| {
+            let record = &self.hubs[hub as usize];
+            let is_back = matches!(record.health(), Health::Up { since } if self.now - since >= LEADERLESS);
+            let has_others = || (0..).zip(&self.hubs).any(|(other, it)| other != hub && it.has_links());
+            self.budget.was_refused(hub, since - 2 * SAVING_UP) && !is_back && !has_others()
+        };
         // The wait for a reset begins only once the root has heard the request.
         let is_reset_late =
             record.ownership.has_newcomer(self.ticks) && self.budget.was_any_refused(since - RESET_WAIT);
         (may_be_back && self.was_held_up_by_limit(depot, STALE_AFTER))
             || self.hub_of(depot).is_some_and(is_saving_up)
+            || record.via.is_some_and(is_last_hope)
             || is_reset_late
     }
 
