@@ -246,17 +246,18 @@ fn known_issue_a_backup_does_not_bring_back_its_last_readings_if_the_depot_resta
     assert!(put_back(&mut world, start) == 4, "a reading on the disk does not count");
 }
 
-/// A root that is still asking its hubs for the time welcomes depots without it.
+/// A root that is still asking its hubs for the time, since one is off, has none to give them for their depots.
 #[test]
 fn a_cut_runs_to_the_present_though_the_depot_and_the_root_both_boot_without_the_time() {
-    for hubs in [1, 2] {
-        let mut world = World::new(Plan { true_clocks: false, ..calm(hubs, 2) }, false).unwrap();
+    for [hub, late_hub] in [[0, 1], [1, 0]].map(|hubs| hubs.map(Node::Hub)) {
+        let mut world = World::new(Plan { true_clocks: false, ..calm(2, 2) }, false).unwrap();
         (world.feeding, world.has_own_checker) = (false, true);
         play(&mut world, &[(MEND, 20_000), (Action::Kill { node: DEPOT }, 60_000)]);
+        play(&mut world, &[hub, late_hub].map(|node| (Action::Kill { node }, 0)));
         world.sites[1].disk().has_open_cut = true;
         let booted_at = EPOCH + world.now;
         play(&mut world, &[Node::Root(0), DEPOT].map(|node| (Action::BootYearsOut { node, error: -3 * YEAR }, 0)));
-        world.run_for(60_000).unwrap();
+        play(&mut world, &[(Action::Start { node: hub }, 10_000), (Action::Start { node: late_hub }, 50_000)]);
         assert!(world.sites[1].disk().cut_ended_at >= Some(booted_at), "the range ends before the loss does");
         assert!(world.control.state.cursor(1).time > booted_at + 50_000);
     }
