@@ -161,6 +161,19 @@ fn a_watcher_that_was_away_is_told_all_that_a_hub_remembers() {
     assert_reset_at(&mut world, copied_at);
 }
 
+/// No other node ever heard of the lost readings, so this is just like a depot that was off since the image.
+#[test]
+#[should_panic(expected = "is not shown")]
+fn known_issue_a_lost_disk_is_not_shown_if_the_copy_has_all_that_it_had_reported() {
+    let mut world = network(1);
+    after(&mut world, Action::cut(DEPOT, None), 0);
+    let copied_at = take_image(&mut world);
+    world.run_for(20_000).unwrap();
+    play(&mut world, &[(RESTORE, 0), (Action::Mend { node: DEPOT }, 0), (START, 45_000)]);
+    assert!(world.shown.0.sources[0].covered_to > Some(copied_at + 60_000));
+    assert!(world.shown.0.sources[0].reset_at.is_some(), "the lost disk is not shown");
+}
+
 /// There is no other hub, so no node has any trace of the lost readings.
 #[test]
 #[should_panic(expected = "is not shown")]

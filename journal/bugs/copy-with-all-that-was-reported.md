@@ -1,0 +1,13 @@
+# A copy that has all that was reported hides the loss of its disk
+
+**How it showed.** In two of a tester's random runs, a depot was copied and cut off. It logged more, and was then given the copy. Those later readings were gone, as the promises allow, but there was no `reset_at`.
+
+**Cause.** A lost disk is known by a log that does not reach the cursor, or by a hub that has had a later report. Here there is neither.
+
+**No fix is possible** without a record outside what is copied. Take two depots that are cut off and copied at the same moment. One is then switched off. The other goes on logging, and is then given the copy.
+Both start with the same bytes, and every other node has had the same messages from both. So both get a `reset_at` or neither does, and giving one to a depot that was only off would start its `latest` afresh and
+cut its excursions at every power cut.
+
+If only the data folder is put back, a file elsewhere on the machine could tell, as a root's `witness` does. A depot has none, and that has not been tried. It would bring back no reading, and would not help with an image of the whole machine.
+
+**Test.** `known_issue_a_lost_disk_is_not_shown_if_the_copy_has_all_that_it_had_reported`.
