@@ -18,6 +18,7 @@ struct ToHub<F>(F);
 struct ToRoot<F>(F);
 struct Welcomes<F>(F);
 struct Follows<F>(F);
+struct Heartbeats<F>(F);
 
 impl<F: FnMut(&DepotToHub) -> Option<DepotToHub>> Lies for Follows<F> {
     fn after_to_hub(&mut self, message: &DepotToHub) -> Option<DepotToHub> {
@@ -45,10 +46,23 @@ impl<F: FnMut(&mut Welcome)> Lies for Welcomes<F> {
     }
 }
 
+impl<F: FnMut(&mut HubHeartbeat)> Lies for Heartbeats<F> {
+    fn to_depot(&mut self, message: &mut HubToDepot) {
+        if let HubToDepot::Heartbeat(heartbeat) = message {
+            self.0(heartbeat);
+        }
+    }
+}
+
 /// Restarts the thief in a network at rest, and lets it lie for 40 s.
 fn under_attack(thief: Node, lies: impl Lies + 'static) -> World {
+    under_attack_after(20_000, thief, lies)
+}
+
+/// The same, once the roots have run for so long.
+fn under_attack_after(wait: Millis, thief: Node, lies: impl Lies + 'static) -> World {
     let mut world = network(thief, 1, false).unwrap();
-    world.run_for(20_000).unwrap();
+    world.run_for(wait).unwrap();
     world.forger().lies = Some(Box::new(lies));
     world.act(Action::Kill { node: thief }).and_then(|()| world.act(Action::Start { node: thief })).unwrap();
     world.run_for(40_000).unwrap();
@@ -247,12 +261,34 @@ fn made_up_sensors_do_not_keep_a_depot_from_honest_hubs() {
     assert!(world.sites[0].process.as_ref().unwrap().layout().unwrap().sensors.iter().any(|it| it.name == "s0-3"));
 }
 
+fn leaves_no_log_ahead(lies: impl Lies + 'static) {
+    let mut world = under_attack(THIEF_HUB, lies);
+    recover(&mut world).unwrap();
+    assert!(world.sites[0].disk().last_time() < Some(EPOCH + DAY / 4), "a log is still ahead");
+}
+
 #[test]
 #[should_panic(expected = "a log is still ahead")]
 fn known_issue_a_stolen_hub_key_moves_a_log_ahead_for_good() {
-    let mut world = under_attack(THIEF_HUB, Welcomes(|welcome: &mut Welcome| welcome.cursor.time += DAY / 2));
-    recover(&mut world).unwrap();
-    assert!(world.sites[0].disk().last_time() < Some(EPOCH + DAY / 4), "a log is still ahead");
+    leaves_no_log_ahead(Welcomes(|welcome: &mut Welcome| welcome.cursor.time += DAY / 2));
+}
+
+#[test]
+#[should_panic(expected = "a log is still ahead")]
+fn known_issue_a_stolen_hub_key_moves_a_log_ahead_by_its_heartbeats() {
+    leaves_no_log_ahead(Heartbeats(|heartbeat: &mut HubHeartbeat| {
+        heartbeat.wall_offset.iter_mut().for_each(|offset| *offset += Duration::from_millis(DAY / 2));
+    }));
+}
+
+#[test]
+#[should_panic(expected = "a log is still ahead")]
+fn known_issue_a_stolen_hub_key_moves_a_log_ahead_through_the_roots_cursor() {
+    leaves_no_log_ahead(ToRoot(|message: &mut HubToRoot| {
+        if let HubToRoot::Report(report) = message {
+            report.members.iter_mut().for_each(|member| member.cursor.time = EPOCH + DAY / 2);
+        }
+    }));
 }
 
 #[test]
@@ -281,14 +317,24 @@ fn known_issue_a_stolen_hub_key_draws_away_a_depot_that_stands_by_there() {
     }
 }
 
-#[test]
-#[should_panic(expected = "a depot of another hub is stale")]
-fn known_issue_a_stolen_hub_key_can_use_up_the_traffic_limit() {
+/// The thief says that the whole limit was spent just before these roots began, which was so long ago.
+fn a_false_minute_makes_no_other_stale(wait: Millis) {
     let lie = |message: &mut HubToRoot| {
         if let HubToRoot::Resumed { before, .. } = message {
             *before = Some((Usage([200, 0, 0, 0, 0, 0]), Duration::ZERO));
         }
     };
-    let mut world = under_attack(THIEF_HUB, ToRoot(lie));
+    let mut world = under_attack_after(wait, THIEF_HUB, ToRoot(lie));
     assert!(!world.control.answers(world.now, None).unwrap().sources[2].stale, "a depot of another hub is stale");
+}
+
+#[test]
+fn one_message_cannot_use_up_the_traffic_limit_once_the_roots_have_served_for_a_minute() {
+    a_false_minute_makes_no_other_stale(70_000);
+}
+
+#[test]
+#[should_panic(expected = "a depot of another hub is stale")]
+fn known_issue_a_stolen_hub_key_can_use_up_the_traffic_limit() {
+    a_false_minute_makes_no_other_stale(20_000);
 }

@@ -229,6 +229,9 @@ impl State {
             record.health = Health::Up { since: self.now };
         }
         record.activated_at = None;
+        if !self.is_replaying_older {
+            self.budget.note_serving(self.now);
+        }
         let is_beat = matches!(&message, HubToRoot::Idle(_) | HubToRoot::Report(_));
         if is_timely && arrival.1 > ANSWER {
             record.slow_at = Some(self.now);
@@ -246,7 +249,7 @@ impl State {
                 elapsed.into_iter().for_each(|(read, ago)| self.budget.hear_elapsed(read, ago));
                 let is_first = !self.budget.has_written_off(hub) && !self.is_replaying_older;
                 self.budget.settle(hub, unspent);
-                if let Some((usage, age)) = before {
+                if let Some((usage, age)) = before.filter(|_| self.budget.may_have_had_predecessors(self.now)) {
                     self.budget.inherit(self.now, usage, age.max(Duration::ZERO), self.limit());
                     self.budget.refund_inherited(self.now, age, if is_first { unspent } else { 0 });
                 }

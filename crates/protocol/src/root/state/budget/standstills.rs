@@ -24,6 +24,8 @@ pub(super) struct Standstills {
     recent: Vec<(Mono, Mono)>,
     /// What a hub heard the clock read, and what it should read now. That waits for a tick, when the state's is up to date.
     claim: Option<(Mono, Mono)>,
+    /// When this leader first heard a hub.
+    serving_since: Option<Mono>,
 }
 
 impl Budget {
@@ -41,7 +43,19 @@ impl Budget {
             let over = self.standstills.recent.iter().take_while(|it| now - it.1 > WINDOW).count();
             self.standstills.recent.drain(..over.saturating_sub(1));
             self.standstills.recent.push((clock, now - apart));
+            self.standstills.serving_since = None;
         }
+    }
+
+    /// Call with each message from a hub.
+    pub fn note_serving(&mut self, now: Mono) {
+        self.standstills.serving_since.get_or_insert(now);
+    }
+
+    /// Whether other roots can have served the hubs in the last minute. Roots that were restored, or went back in any other
+    /// way, have had a new leader since.
+    pub fn may_have_had_predecessors(&self, now: Mono) -> bool {
+        self.standstills.serving_since.is_none_or(|since| now - since <= WINDOW)
     }
 
     /// A hub heard the clock `read` so long ago.
