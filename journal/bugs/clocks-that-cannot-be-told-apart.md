@@ -28,6 +28,7 @@ longer. It would need a quota of future windows for each depot, which was not bu
 A hub's key can do it too, in three ways: by a cursor that it gives the depot, by a time that it gives the depot, a day at a step, and by a cursor that it gives the root.
 The depot could check the first two with another hub, but that gains nothing while the third is open, since every honest hub then repeats the root's cursor. The root cannot wait
 for a second hub's word, because a depot with one path must be current. So each depot would have to sign its leaps, and the roots their time, which was not built.
+[Bounds on all three ways were tried](what-a-thief-can-still-do.md#tried-and-undone), and the third left honest depots stale.
 A lower bound on the lead would not help: a log gives back one part in twenty, so the seven days that must be allowed take 140 days.
 
 Nor can a revocation lift a floor that a false reading has raised. The roots cannot tell which readings were the thief's, and a fast gateway that sent a true one again
