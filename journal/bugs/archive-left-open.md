@@ -6,7 +6,7 @@ both as 0 would pass off a dead sensor as compliant, so both stay empty. `known_
 
 **A current depot was once archived 156 s behind,** in a long run that was throttled a third of the time. That run kept no trace.
 The simulator excuses a lag while a depot need not be fresh. With that excuse taken out, 2,000 seeds showed no such lag.
-One guess is untested: after an outage of the store, catching up takes up to three writes and then a report. If that report is
-throttled, this can be longer than the 15 s that such a backlog is allowed.
+One guess was that catching up after an outage of the store takes too long if reports are throttled. `the_archive_keeps_up_with_current_depots_whose_hub_is_throttled` tries that
+with 60 depots, and finds no such lag. Nor did outages of 0 to 130 s under two limits. So no bug is known, and it is no longer listed.
 
-[Three harsh runs](../runs/harsh-931208.md), throttled for 23 to 75% of the time, had no lag over 98 s.
+[Three harsh runs](../runs/harsh-931208.md), throttled for 23 to 75% of the time, had no lag over 98 s. Nor had four later ones, which lasted 38 minutes in all, a lag over 99 s.

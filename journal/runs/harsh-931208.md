@@ -26,3 +26,22 @@ the same kinds of fault and a load that fell below 50. That points to starvation
 
 **A fourth run,** of a release build of b309a77, had 1,487 violations of progress, one missing alarm and two faults without effect. Those of progress all fell in the five minutes in which the load was
 between 200 and 570. [Runs of 240 s on an idle machine](cost-of-the-fixes.md#the-later-fixes), with this seed and the next two, had none.
+
+## Two runs that were traced
+
+These were release builds, on a shared machine with a load of 20 to 130. Each was traced from its record and its nodes' logs.
+
+| Build and run | Violations | Cause |
+|---|---|---|
+| 4855a74, seed 931208, as above | 1: a depot was stale for 1 ms | The machine's disk. See below |
+| 4855a74, seed 931207, `--workload hard --hubs 4` | 85 of progress, all at once | [A hub that woke after a restore](../bugs/paused-hub-passes-off-an-old-minute.md). Fixed |
+| 4bab7aa, seed 931209, for 240 s | 62 depots were stale for about 0.1 s | [One stall of the disk held up an election](../bugs/one-stall-holds-up-an-election.md). Fixed |
+| 4855a74, seed 931209, for 240 s | None | |
+
+The second and fourth also missed the target for the oldest coverage, with 248 and 142 s against 120.
+
+**Seed 931208.** The leader was wiped, and 0.3 s later the one disk that all nodes share stalled. For the next 4 s none of the 375 depots logged a batch, where they log about 370 a second. No root could save a vote, and one was elected
+within half a second of the disk's return. Its first answer showed the depot that had missed the last report as stale, and its next did not. So the roots were not working, and promise 6 did not apply. The checker
+knows only of the faults that it makes, and we have not given it an excuse for this. The run therefore counts as failed, and wants a machine with a disk of its own.
+
+**Stale beside a backlog,** with seed 931209, was [the system's fault](../bugs/backlog-after-a-restore.md), and not the checker's.

@@ -212,3 +212,6 @@ These were read, and are not fixed:
 
 We also drew 600 worlds with heavy traffic, in which the roots are restored or are down for minutes and hubs keep restarting. None went over the limit. Two had stale depots below three
 quarters of it, after four and eight restores in about a minute, since each restore makes the minute that it inherits up to 10 s younger.
+
+Since then these have been fixed: [77106294](../bugs/stopped-depot-holds-up-a-new-rule.md), [88219563](../bugs/restarted-hub-saves-up-unnamed.md) and [77102871](../bugs/moved-to-the-slower-of-two-hubs.md).
+Seed 5323 is [a known issue](../bugs/late-report-delays-a-reset.md).

@@ -11,6 +11,7 @@ use crate::sim::oracle::Edit;
 use crate::sim::plan::Plan;
 use crate::sim::question::{Aggregate, Bound, Question};
 use crate::sim::roster::Node;
+use crate::sim::sensors::Temper;
 use crate::sim::trial::come_to_rest;
 use crate::sim::world::World;
 
@@ -221,4 +222,28 @@ fn retire_with_its_hub(hubs: &[usize]) {
     assert!(world.sites[1].process.as_ref().unwrap().config().unwrap().is_retired(), "it has not heard");
     let source = &world.shown.0.retired[0];
     assert_eq!((source.archived_to, source.unarchived), (source.covered_to, None));
+}
+
+/// The oracle excuses a lag while a hub is throttled. The contract does so only while its depots are stale.
+#[test]
+fn the_archive_keeps_up_with_current_depots_whose_hub_is_throttled() {
+    for down in [70_000, 130_000] {
+        let questions = super::budget::costly().zip(0..).map(|(it, no)| (format!("q{no}"), it)).collect();
+        let mut plan = Plan { has_archive: true, questions, ..calm(1, 60) };
+        plan.tuning.limit_ppm = 9000;
+        let mut world = World::new(plan, false).unwrap();
+        (0..60).for_each(|depot| after(&mut world, Action::SetTemper { depot, temper: Temper::Walk }, 0));
+        world.run_for(100_000).unwrap();
+        after(&mut world, Action::ArchiveDown { millis: down }, down);
+        let lag = |source: &Source| source.covered_to.unwrap() - source.archived_to.unwrap_or(EPOCH);
+        let (mut due, mut judged) = (world.now + lag(&world.shown.0.sources[0]) / 10, 0);
+        for _ in 0..90 {
+            world.run_for(1000).unwrap();
+            let source = &world.shown.0.sources[0];
+            due = if source.stale { due.max(world.now + lag(source) / 10) } else { due };
+            assert!(world.now <= due || lag(source) <= 120_000, "the archive is behind: {source:?}");
+            judged += usize::from(world.now > due && !world.shown.0.throttled.is_empty());
+        }
+        assert!(judged > 60, "{judged}");
+    }
 }

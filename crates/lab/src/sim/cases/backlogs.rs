@@ -323,3 +323,38 @@ fn a_backlog_carries_on_when_its_depot_moves() {
         }
     });
 }
+
+/// A busy network whose roots have just been restored from before some history, which had arrived so long before.
+fn restored_after_history(windows: i64, pause: Millis) -> World {
+    let mut plan = Plan { roots: 3, ..plan(14, 4, by_sensor(10_000)) };
+    plan.questions.extend(super::budget::costly().zip(1..).map(|(it, no)| (format!("q{no}"), it)));
+    let mut world = network(plan, 1);
+    (1..14).for_each(|depot| after(&mut world, Action::SetTemper { depot, temper: Temper::Walk }, 0));
+    after(&mut world, Action::BackupRoots, 1000);
+    upload(&mut world, 0, 1..windows + 1, 10_000);
+    deliver(&mut world, 1, 4 * windows as u64, |_, _| {});
+    world.run_for(pause).unwrap();
+    after(&mut world, Action::RestoreRoots, 4000);
+    world
+}
+
+#[test]
+fn a_backlog_that_a_restore_brings_back_is_not_sent_out_of_the_minute_before_the_restore() {
+    for (windows, pause) in [(500, 0), (2000, 70_000)] {
+        let (mut world, mut most) = (restored_after_history(windows, pause), 0.0_f64);
+        deliver(&mut world, 1, 4 * windows as u64, |world, second| {
+            most = if (10..50).contains(&second) { most.max(world.ingress.percent(world.now)) } else { most };
+        });
+        assert!(most < 78.0, "{most}% with {windows} windows");
+    }
+}
+
+/// The backlog had a right to half of the limit, and the restore then wants more than the rest.
+#[test]
+#[should_panic(expected = "a depot is stale after 2000 windows")]
+fn known_issue_a_failure_just_after_a_backlog_has_used_the_limit_makes_others_stale() {
+    for windows in [1, 2000] {
+        let world = restored_after_history(windows, 0);
+        assert!(world.shown.0.sources[1..].iter().all(|it| !it.stale), "a depot is stale after {windows} windows");
+    }
+}

@@ -125,6 +125,9 @@ pub(super) struct Budget {
     in_doubt: VecDeque<(Mono, u64)>,
     #[serde(with = "tiertrack_query::format::added")]
     standstills: Standstills,
+    /// The part of `in_doubt` that is on hubs' word. Most of that was sent, so it leaves nothing to spare.
+    #[serde(with = "tiertrack_query::format::added")]
+    on_hubs_word: VecDeque<(Mono, u64)>,
 }
 
 fn enter(entries: &mut VecDeque<(Mono, u64)>, at: Mono, bytes: u64) {
@@ -142,7 +145,7 @@ fn is_low(credit: &Credit) -> bool {
 impl Budget {
     /// Forgets the minute in which a backup was made, and the credit of links that ended long ago.
     pub fn forget(&mut self) {
-        (self.spent, self.in_doubt, self.inherited, self.standstills) = Default::default();
+        (self.spent, self.in_doubt, self.inherited, self.standstills, self.on_hubs_word) = Default::default();
         for account in self.accounts.values_mut() {
             *account = Account { credit: account.credit.map(|_| Credit::default()), ..Account::default() };
         }
@@ -255,8 +258,9 @@ impl Budget {
         let is_nearly_empty = 200 * self.spent_within(now, MINUTE) < SPARE_PERCENT * 60 * limit.bytes_per_s;
         // A backlog may be left waiting only while half the limit is really in use.
         let percent = |bytes: u64| 100 * bytes / (60 * limit.bytes_per_s).max(1);
+        let on_hubs_word: u64 = self.on_hubs_word.iter().filter(|it| now - it.0 <= MINUTE).map(|it| it.1).sum();
         let is_mostly_doubt = !limit.is_older
-            && percent(self.certainly_spent(now)) < BURST_PERCENT
+            && percent(self.certainly_spent(now) + on_hubs_word) < BURST_PERCENT
             && (BURST_PERCENT..IN_USE_PERCENT).contains(&percent(self.spent_within(now, MINUTE)));
         is_nearly_empty
             || (is_mostly_doubt && fits(SHORT_WINDOW))
@@ -316,6 +320,7 @@ impl Budget {
             if part > 0 {
                 self.spent.insert(self.spent.partition_point(|spent| spent.0 < at), (at, part * limit.usage_unit()));
                 enter(&mut self.in_doubt, at, part * limit.usage_unit());
+                enter(&mut self.on_hubs_word, at, part * limit.usage_unit());
             }
         }
     }
@@ -331,7 +336,9 @@ impl Budget {
         for (at, in_doubt) in self.in_doubt.iter_mut().rev().filter(|entry| entry.0 <= up_to) {
             let refund = unspent.min(*in_doubt);
             (unspent, *in_doubt) = (unspent - refund, *in_doubt - refund);
-            self.spent.iter_mut().rfind(|spent| spent.0 == *at).into_iter().for_each(|it| it.1 -= refund.min(it.1));
+            for entries in [&mut self.spent, &mut self.on_hubs_word] {
+                entries.iter_mut().rfind(|spent| spent.0 == *at).into_iter().for_each(|it| it.1 -= refund.min(it.1));
+            }
         }
     }
 

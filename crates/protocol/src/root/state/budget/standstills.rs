@@ -87,7 +87,8 @@ impl Budget {
     /// Makes the entries up to this time older.
     fn age(&mut self, up_to: Mono, by: Duration) {
         let written_off = self.accounts.values_mut().flat_map(|account| &mut account.written_off);
-        let entries = self.spent.iter_mut().chain(&mut self.in_doubt).chain(written_off).map(|entry| &mut entry.0);
+        let entries = self.spent.iter_mut().chain(&mut self.in_doubt).chain(&mut self.on_hubs_word);
+        let entries = entries.chain(written_off).map(|entry| &mut entry.0);
         for at in entries.chain(self.standstills.recent.iter_mut().map(|it| &mut it.1)).filter(|at| **at <= up_to) {
             *at = *at - by;
         }
