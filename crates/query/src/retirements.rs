@@ -3,7 +3,8 @@
 //! A new query should have no group for a label that was corrected long ago. But a depot that is offline goes on logging
 //! for a sensor until it hears of the retirement, and those readings belong in the query's windows. So a sensor is left out
 //! only once its depot has been covered past the change. An old copy of its disk may still log for it after that. The depot then says so
-//! before it reports those readings, and the sensor is **revived**: it is in every query whose windows they may fall in.
+//! before it reports those readings, and the sensor is **revived**: it is in every query whose windows they may fall in,
+//! and in every rule.
 
 use serde::{Deserialize, Serialize};
 

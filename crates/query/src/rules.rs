@@ -174,9 +174,11 @@ impl ExcursionRule {
         self.late_retired.contains(&(depot, sensor))
     }
 
+    /// A revived sensor is in every rule. However old its readings are, they may be logged again after any `since`.
     fn leaves_out(&self, (id, depot): (DepotId, &DepotEntry), sensor: SensorNo) -> bool {
         depot.retirements.leave_out(&depot.sensors[usize::from(sensor)], self.terms.born, None)
             && !self.is_for_retired(id, sensor)
+            && !depot.revived.contains_key(&sensor)
     }
 
     fn is_for(&self, depot: DepotId) -> bool {

@@ -90,9 +90,8 @@ struct Trail {
     /// How many of the depot's covered readings and resets have been followed.
     facts: usize,
     resets: usize,
-    /// How far it was covered when the rule was made, and under which version of the fleet.
+    /// How far it was covered when the rule was made.
     made_at: Option<Time>,
-    made_under: Option<Version>,
     /// How far it was covered when it first reported under the rule, or had to have.
     heard_at: Option<Time>,
     running: BTreeMap<usize, Run>,
@@ -399,8 +398,6 @@ impl Ruling {
         // that is shown must then allow for that, and the depot must be covered no further without the rule.
         // And a rule that is made once a depot has left the fleet is not for its sensors.
         let made_at = *trail.made_at.get_or_insert(if *retired { Time::MAX } else { truth.covered_to });
-        let made_under =
-            *trail.made_under.get_or_insert(if *retired { self.born } else { cursor.fleet.min(self.born) });
         let promised_after = self.shown_since.min(self.since.max(Some(made_at)));
         let is_due = self.since.is_some() && made_at < Time::MAX && promised_after < Some(truth.covered_to);
         if cursor.version >= self.born || is_due || (scene.is_at_rest && !retired) {
@@ -410,10 +407,8 @@ impl Ruling {
             for fact in &truth.facts[std::mem::replace(&mut trail.facts, truth.facts.len())..] {
                 let (logged, sensor) = (fact.logged, usize::from(fact.logged.reading.sensor));
                 // Another disk may have heard of a retirement before this one did.
-                // A rule is still for a sensor that was retired before it, unless the depot had been covered past that.
-                let is_left_out =
-                    sensors[sensor].retired_in <= Some(made_under) && !trail.late_retired.contains_key(&sensor);
-                let is_over = |&shown_at: &Time| logged.logged_at <= shown_at || is_left_out;
+                // A rule is still for a sensor that was retired before it, but for what the depot had been covered to then.
+                let is_over = |&shown_at: &Time| logged.logged_at <= shown_at;
                 // Or that was after its `since`, in a log that was ahead.
                 let is_promised = trail.late_retired.get(&sensor).is_some_and(|&time| logged.logged_at <= time);
                 if self.until.is_some_and(|until| logged.logged_at > until)

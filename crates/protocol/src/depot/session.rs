@@ -317,7 +317,12 @@ impl Session {
             let last = disk.tip().last.get(usize::from(event.sensor)).copied().flatten();
             let is_retired = layout.sensors[usize::from(event.sensor)].is_retired_by(fleet_at(event.at))
                 && last.is_none_or(|last| last.logged_at < log.log.logged_by(event.at));
-            Some(ExcursionEvent { sensor: self.numbering.at_root(event.sensor).filter(|_| !is_retired)?, ..event })
+            // The root has its end from one disk, and an old copy goes on until it hears of that.
+            let own_end = || self.numbering.incarnations.all[usize::from(event.sensor)].ended;
+            let has_ended = layout.ended.get(&event.sensor).is_some_and(|&ended| ended < event.at)
+                && own_end().is_none_or(|ended| ended < log.log.logged_by(event.at));
+            let sensor = self.numbering.at_root(event.sensor).filter(|_| !is_retired && !has_ended)?;
+            Some(ExcursionEvent { sensor, ..event })
         });
         let excursions = excursions.collect();
 

@@ -28,11 +28,11 @@ const BACKUP: Action = Action::Backup { depot: 1 };
 const RESTORE: Action = Action::Restore { depot: 1 };
 const WIPE: Action = Action::Wipe { depot: 1 };
 /// These satisfy the rule of [`put_rule`], and do not.
-const WARM: i64 = 0;
+pub(super) const WARM: i64 = 0;
 const COLD: i64 = -900_000;
 
 /// One hub and two depots, which count their readings each minute.
-fn plan() -> Plan {
+pub(super) fn plan() -> Plan {
     Plan { true_clocks: false, questions: [("q0".into(), count(60_000))].into(), ..calm(1, 2) }
 }
 
@@ -49,7 +49,7 @@ fn running(plan: Plan) -> World {
 }
 
 /// Its sensors say nothing until they are told to.
-fn hushed(plan: Plan) -> World {
+pub(super) fn hushed(plan: Plan) -> World {
     let mut world = World::new(plan, false).unwrap();
     world.feeding = false;
     world.run_for(20_000).unwrap();
@@ -73,7 +73,7 @@ fn all_rows(world: &mut World, query: usize) -> Vec<Row> {
 }
 
 /// Has the depot log a reading of its first sensor, dated this far ahead, and lets time pass.
-fn read(world: &mut World, ahead: Millis, value: i64, millis: Millis) {
+pub(super) fn read(world: &mut World, ahead: Millis, value: i64, millis: Millis) {
     let before = world.sites[1].disk().tip().mark.count;
     let (batch, oracle) = ([Reading { sensor: 0, time: now(world) + ahead, value }], &mut world.oracle);
     let verdict = world.sites[1].send(world.now, &batch, &oracle.roster.depots[1], &mut oracle.truths[1], false);
@@ -98,7 +98,7 @@ fn put_query(world: &mut World, time: Time, question: Question) {
     change(world, time, put, Edit::Put("q1".into(), question));
 }
 
-fn put_rule(world: &mut World, held_for: Millis) {
+pub(super) fn put_rule(world: &mut World, held_for: Millis) {
     let (time, rule) = (world.control.time(world.now), Rule { condition: Condition::Between(-100, 100), held_for });
     change(world, time, Change::PutRule { name: "x".into(), text: rule.text() }, Edit::Rule("x".into(), Some(rule)));
 }
@@ -116,7 +116,7 @@ fn cut_off_under_a_rule() -> World {
     world
 }
 
-fn have_excursion(world: &mut World) {
+pub(super) fn have_excursion(world: &mut World) {
     [COLD, WARM, WARM, COLD].into_iter().for_each(|value| read(world, 0, value, 10_000));
 }
 

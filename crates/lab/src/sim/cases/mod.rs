@@ -14,6 +14,7 @@ mod depot_clocks;
 mod judges;
 mod known_issues;
 mod moves;
+mod old_labels;
 mod recall;
 mod remnants;
 mod resets;

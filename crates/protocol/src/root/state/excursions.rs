@@ -221,6 +221,7 @@ impl State {
         for (id, end) in Vec::from_iter(self.excursions.open_at(depot).filter_map(cut_at)) {
             self.excursions.end(id, end, true, self.ticked_at.unwrap_or(end));
         }
+        self.cut_outlasting(depot, events);
         self.cut_overtaken(depot);
         let (cursor, sensors) = (self.cursor(depot), &self.catalog.depots[depot as usize].sensors);
         if cursor.fleet > before.fleet && !self.is_replaying_older {
@@ -237,6 +238,19 @@ impl State {
         let retired_at = *self.excursions.retired_at.get(&(id.depot, id.sensor))?;
         let end = rule.terms_at(id.depot).until.map_or(retired_at, |until| until.min(retired_at));
         (rule.is_for_retired(id.depot, id.sensor) && retired_at > before.floor.logged_at).then_some(end)
+    }
+
+    /// A sensor that has an event after it ended was still working on this disk, which is an old copy. Its run is cut as at
+    /// any retirement, and not where another disk heard of that.
+    fn cut_outlasting(&mut self, depot: DepotId, events: &[ExcursionEvent]) {
+        let (time, ended) = (self.cursor(depot).time, &self.catalog.depots[depot as usize].ended);
+        for event in events.iter().filter(|it| ended.get(&it.sensor).is_some_and(|&ended| ended < it.at)) {
+            let Some(&start) = self.excursions.open.get(&(depot, event.sensor, event.rule)) else { continue };
+            let until = self.catalog.rules.get(event.rule).and_then(|rule| rule.terms_at(depot).until);
+            let end = until.map_or(time, |until| until.min(time));
+            let id = ExcursionId { start, depot, sensor: event.sensor, rule: event.rule };
+            self.excursions.end(id, end, true, self.ticked_at.unwrap_or(end));
+        }
     }
 
     /// Ends the excursions at a depot that is covered past the end of their rule or of their sensor.
@@ -271,7 +285,7 @@ impl State {
         let id = |start| ExcursionId { start, depot, sensor, rule: rule_id };
         let is_looked_back_to = self.retirement_under_new_rule(id(at), before) >= Some(at);
         let is_retired = entry.sensors[usize::from(sensor)].is_retired_by(before.fleet);
-        if was_over || has_ended || is_retired && !is_news && !is_looked_back_to {
+        if was_over || !is_news && (has_ended || is_retired && !is_looked_back_to) {
             return;
         }
         if self.follow_repeat(depot, event) {

@@ -1,0 +1,86 @@
+//! Plans in which a disk that has not heard of a relabel has excursions under the old labels.
+
+use tiertrack_query::{Millis, Profile, Time};
+
+use super::known_issues::{WARM, have_excursion, hushed, plan, put_rule, read};
+use super::resets::{BACKUP, CUT, MEND, RESTORE, START, play};
+use crate::sim::action::Action;
+use crate::sim::clock::EPOCH;
+use crate::sim::trial::come_to_rest;
+use crate::sim::world::World;
+
+const RELABEL: Action = Action::Relabel { depot: 1, sensor: 0 };
+
+/// The first sensor has this period, and has read since its depot was backed up if it `has_read`.
+fn with_an_image(period: Option<Millis>, has_read: bool) -> World {
+    let mut plan = plan();
+    plan.roster.depots[1].sensors[0].profiles = vec![(Some(0), Profile { period, ..Profile::default() })];
+    let mut world = hushed(plan);
+    put_rule(&mut world, 5000);
+    play(&mut world, &[(MEND, 10_000), (BACKUP, 0)]);
+    if has_read {
+        read(&mut world, 0, -900_000, 5000);
+    }
+    world
+}
+
+/// The image has a whole excursion before it reaches a hub, and begins another. Both must be listed.
+fn run_the_image(mut world: World, is_periodic: bool) {
+    play(&mut world, &[(CUT, 0), (RESTORE, 0), (START, 5000)]);
+    let first = EPOCH + world.now + 10_000;
+    have_excursion(&mut world);
+    let second = EPOCH + world.now;
+    (0..if is_periodic { 1 } else { 2 }).for_each(|_| read(&mut world, 0, WARM, 10_000));
+    let mended = EPOCH + world.now;
+    play(&mut world, &[(MEND, 60_000)]);
+    let listed = listed(&world);
+    assert_eq!(listed.len(), 2, "an excursion is never listed");
+    assert_eq!(listed[1], (first, Some(first + 20_000), false));
+    assert!(listed[0].0 == second && listed[0].1 >= Some(mended) && listed[0].2, "{listed:?}");
+    come_to_rest(&mut world).unwrap();
+}
+
+fn listed(world: &World) -> Vec<(Time, Option<Time>, bool)> {
+    let record = world.control.state.excursions();
+    record.newest_first(None, false).map(|(id, it)| (id.start, it.end, it.is_cut)).collect()
+}
+
+fn variants() -> impl Iterator<Item = (Option<Millis>, bool)> {
+    [None, Some(60_000)].into_iter().flat_map(|period| [(period, true), (period, false)])
+}
+
+#[test]
+fn a_rule_that_came_after_a_relabel_lists_an_old_copys_excursions() {
+    for (period, has_read) in variants() {
+        let mut world = with_an_image(period, has_read);
+        play(&mut world, &[(RELABEL, 20_000)]);
+        put_rule(&mut world, 6000);
+        world.run_for(10_000).unwrap();
+        run_the_image(world, period.is_some());
+    }
+}
+
+#[test]
+fn an_old_copys_excursions_are_listed_at_a_sensor_that_a_restore_has_ended() {
+    for ((period, has_read), is_applied_again) in variants().flat_map(|it| [(it, true), (it, false)]) {
+        let mut world = with_an_image(period, has_read);
+        play(&mut world, &[(Action::BackupRoots, 0), (RELABEL, 20_000), (Action::RestoreRoots, 30_000)]);
+        assert!(world.control.state.catalog().depots[1].ended.contains_key(&0));
+        if is_applied_again {
+            play(&mut world, &[(RELABEL, 20_000)]);
+        }
+        run_the_image(world, period.is_some());
+    }
+}
+
+/// The roots take a depot's word for what follows a sensor's end, so the depot must not let a period confirm a run there.
+#[test]
+fn a_period_confirms_no_run_after_the_end_that_restored_roots_are_told_of() {
+    let mut world = with_an_image(Some(60_000), true);
+    play(&mut world, &[(Action::BackupRoots, 0)]);
+    read(&mut world, 0, WARM, 100);
+    play(&mut world, &[(RELABEL, 20_000)]);
+    assert_eq!(listed(&world), []);
+    play(&mut world, &[(Action::RestoreRoots, 60_000)]);
+    assert_eq!(listed(&world), []);
+}
