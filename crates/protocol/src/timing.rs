@@ -272,6 +272,9 @@ pub(crate) const CLOCKS_AGREE: Duration = secs(2);
 pub(crate) const ROOT_TIME_DELAY: Duration = secs(30);
 /// How long the root must disagree with a depot's clock before the depot gives way. It is then current within 30 s.
 pub(crate) const DEPOT_CLOCK_WAIT: Duration = secs(12);
+/// How long a depot whose clock has leapt turns down welcomes that lack the root's time. A root that has one hub's word has
+/// decided after [`GATHER_VOTES`] and [`WAIT_FOR_VOTERS`]. With a [`REDIAL_EVERY`] more, the depot is current within 30 s.
+pub(crate) const ROOT_TIME_WAIT: Duration = secs(18);
 /// A wall clock that is behind the log by less than this is merely in need of NTP.
 pub(crate) const SLOW_WALL_CLOCK: Duration = secs(60);
 /// How far ahead of the depot's clock a reading may be.

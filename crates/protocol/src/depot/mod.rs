@@ -73,7 +73,7 @@ use crate::message::{DepotToHub, Home, HubHeartbeat, HubToDepot, Need, ProcessId
 use crate::time::{Duration, Mono};
 use crate::timing::{
     CLOCK_WAIT, FIRST_START_WAIT, MAY_BE_STALE, OWNER_HOLD, OWNER_HOLD_AGAINST_COPY, OWNER_HOLD_WHEN_SHORT,
-    REDIAL_EVERY, RESET_WAIT, RESTART_WAIT, SEAL_LEASE, SENSOR_QUIET,
+    REDIAL_EVERY, RESET_WAIT, RESTART_WAIT, ROOT_TIME_WAIT, SEAL_LEASE, SENSOR_QUIET,
 };
 use crate::{Conn, Cursor, DepotConfig, Effects, Event, Horizon, Now, Route, validate};
 
@@ -149,6 +149,8 @@ pub struct Depot<L> {
     clock: LogClock,
     /// This start by both clocks, until the root has answered an offer of it.
     untold_start: Option<(Time, Mono)>,
+    /// Once a root has welcomed it without the time, how long it holds out for that.
+    awaits_time_until: Option<Mono>,
     /// Nothing more may be logged at or before this.
     sealed: Time,
     /// The last log time of earlier boots, or of readings that were logged again.
@@ -215,6 +217,7 @@ impl<L: Log> Depot<L> {
             history: note.as_ref().map(|note| note.history.clone()).unwrap_or_default(),
             clock,
             untold_start: Some((clock.at(now), now.mono)),
+            awaits_time_until: None,
             sealed: log.last_time().map_or(-1, |last| last + SEAL_LEASE).max(fleet_changed_at).max(settled_to),
             inherited: log.last_time().unwrap_or(-1).max(settled_to),
             first_mark: Some(log.tip().mark).filter(|mark| mark.count > 0),
@@ -481,6 +484,13 @@ impl<L: Log> Depot<L> {
             && self.note.as_ref().is_some_and(|note| note.restore_id != welcome.restore_id)
     }
 
+    /// A welcome commits the depot to its clock. One without the root's time could not overrule a clock that has leapt.
+    fn awaits_root_time(&mut self, mono: Mono, welcome: &Welcome) -> bool {
+        self.clock.is_tentative()
+            && welcome.heartbeat.wall_offset.is_none()
+            && mono < *self.awaits_time_until.get_or_insert(mono + ROOT_TIME_WAIT)
+    }
+
     fn welcomed(&mut self, now: Now, conn: Conn, welcome: Welcome) -> io::Result<()> {
         if self.parents.declines_as_crossed(now.mono, conn, &welcome, &mut self.out) {
             return Ok(());
@@ -497,7 +507,10 @@ impl<L: Log> Depot<L> {
         self.lacks_labels = false;
         // An open cut must end at the present, so a depot that cannot tell that comes again until the root can.
         let lacks_time = !self.clock.is_set() && welcome.heartbeat.wall_offset.is_none();
-        if lacks_time && self.log.has_open_cut() || self.suspects(now, conn, &welcome, &config) {
+        if lacks_time && self.log.has_open_cut()
+            || self.awaits_root_time(now.mono, &welcome)
+            || self.suspects(now, conn, &welcome, &config)
+        {
             self.parents.hang_up(now.mono, conn, &mut self.out);
             return Ok(());
         }

@@ -6,7 +6,7 @@ use tiertrack_query::{Millis, Reading, Time};
 
 use super::{after, calm};
 use crate::sim::action::Action;
-use crate::sim::clock::{DAY, EPOCH, HOUR};
+use crate::sim::clock::{DAY, EPOCH, HOUR, YEAR};
 use crate::sim::excursions::Rule;
 use crate::sim::oracle::Edit;
 use crate::sim::pick;
@@ -309,4 +309,35 @@ fn rules_may_change_at_any_point_of_an_outage_with_wrong_boots() {
         }
         after(&mut world, Action::Heal, 60_000);
     }
+}
+
+/// A root that is still asking its hubs for the time welcomes depots without it.
+#[test]
+fn a_clock_that_is_days_ahead_is_overruled_though_the_root_boots_without_the_time() {
+    for (hubs, error) in [1, 2].into_iter().flat_map(|hubs| [(hubs, 3 * DAY), (hubs, 26 * HOUR)]) {
+        let mut world = World::new(Plan { true_clocks: false, ..calm(hubs, 2) }, false).unwrap();
+        world.run_for(20_000).unwrap();
+        world.feeding = false;
+        after(&mut world, Action::Kill { node: DEPOT }, 60_000);
+        after(&mut world, Action::BootYearsOut { node: Node::Root(0), error: -3 * YEAR }, 0);
+        after(&mut world, Action::Reboot { depot: 0, error }, 30_000);
+        let lead = world.control.state.cursor(0).time - (EPOCH + world.now);
+        assert!(lead.abs() < 5000, "with {hubs} hubs its log is {lead} ms ahead");
+    }
+}
+
+/// The root's clock is an hour fast, and no two machines agree, so it gives out no time.
+#[test]
+fn a_depot_whose_clock_has_leapt_does_not_wait_for_ever_for_the_roots_time() {
+    let mut world = World::new(Plan { true_clocks: false, ..calm(2, 2) }, false).unwrap();
+    world.run_for(20_000).unwrap();
+    (world.feeding, world.has_own_checker) = (false, true);
+    after(&mut world, Action::Kill { node: DEPOT }, 0);
+    after(&mut world, Action::Kill { node: Node::Root(0) }, 0);
+    for (node, hours) in [(Node::Root(0), 1), (Node::Hub(0), 2), (Node::Hub(1), 3)] {
+        after(&mut world, Action::SetClock { node, error: hours * HOUR }, 0);
+    }
+    after(&mut world, Action::Start { node: Node::Root(0) }, 10_000);
+    after(&mut world, Action::Reboot { depot: 0, error: 3 * DAY }, 30_000);
+    assert!(world.control.state.cursor(0).time > EPOCH + 3 * DAY);
 }
