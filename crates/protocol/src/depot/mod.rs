@@ -612,7 +612,8 @@ impl<L: Log> Depot<L> {
     ) -> io::Result<Option<(Session, DepotToHub)>> {
         let (cursor, layout) = (welcome.cursor, numbering.layout.clone());
         let is_at_loss = self.history.forgotten_reset(cursor).is_some_and(|time| time <= cursor.time);
-        if !self.has_place(cursor)? || self.dead_end == Some(cursor) || is_at_loss {
+        if !self.has_place(cursor)? || self.dead_end == Some(cursor) || is_at_loss || self.has_read_under_floor(welcome)
+        {
             return Ok(None);
         }
         let log = Counted::new(&self.log, &layout, cursor, &self.history);

@@ -1,6 +1,8 @@
 //! A depot's part in a reset: it settles what its disk holds against what has counted, and from then on goes by that.
 
+use std::collections::BTreeSet;
 use std::io;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use tiertrack_query::{Floor, Log, Time};
@@ -31,6 +33,32 @@ impl<L: Log> Depot<L> {
     pub(super) fn raised_floor(&self, floor: Floor, restore_id: u64) -> Floor {
         let own = self.note.as_ref().filter(|note| note.restore_id == restore_id).map(|note| note.floor);
         own.filter(|own| own.logged_at > floor.logged_at || own.time > floor.time).unwrap_or(floor)
+    }
+
+    /// Whether it has yet to report a reading that a floor with no settlement would leave out, as one of release 0.2.0 does
+    /// without a word. Only an image from before that floor logs one. Another reset then counts it, or lists it as lost.
+    pub(super) fn has_read_under_floor(&self, welcome: &Welcome) -> bool {
+        let (cursor, floor) = (welcome.cursor, welcome.cursor.floor);
+        // A welcome without labels is from that release, and would bring no settlement.
+        if floor.time < 0 || cursor.mark.is_none() || welcome.labels == 0 || self.settlement(floor).is_some() {
+            return false;
+        }
+        // A sensor's times rise, so only its first reading since the cursor is looked for.
+        let covered = self.log.tip_at(cursor.time).unwrap_or_default().last;
+        let is_above = |no: usize| covered.get(no).copied().flatten().is_some_and(|last| last.time >= floor.time);
+        let lasts = self.log.tip().last.iter().enumerate();
+        let with_news = lasts.filter(|(_, last)| last.is_some_and(|last| last.logged_at > cursor.time));
+        let mut sought = BTreeSet::from_iter(with_news.map(|it| it.0).filter(|&no| !is_above(no)));
+        let mut is_under = false;
+        // Damage is dealt with when the log is next read.
+        let _ = self.log.replay(cursor.time, self.log.last_time().unwrap_or(-1).max(cursor.time), &mut |_, batch| {
+            for it in batch {
+                sought.remove(&usize::from(it.reading.sensor));
+                is_under |= it.reading.time <= floor.time;
+            }
+            if is_under || sought.is_empty() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        });
+        is_under
     }
 
     /// Saves a settlement for `floor`, unless there is one: a report that rests on it may be on its way.

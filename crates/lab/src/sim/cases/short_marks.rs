@@ -275,3 +275,26 @@ fn known_issue_totals_that_the_last_release_doubled_stay_so_after_an_upgrade() {
     play(&mut world, &[(REBOOT, 40_000)]);
     assert!(world.control.state.cursor(1).readings == 1, "readings still count twice");
 }
+
+/// That release has one floor for all sensors. The image has every reading that is covered, so its mark fits.
+#[test]
+fn an_image_from_before_a_floor_of_the_last_release_lists_what_it_logs_under_that() {
+    for (offset, lost) in [(2, 1), (4, 0)] {
+        let (mut world, start) = unjudged();
+        send_of(&mut world, 1, start + 1);
+        play(&mut world, &[(BACKUP, 0)]);
+        send(&mut world, start + 3);
+        play(&mut world, &[(RESTORE, 0), (START, 40_000), (CUT, 0), (Action::Kill { node: Node::Root(0) }, 0)]);
+        // The snapshot's format before this one has no settlements.
+        let mut snapshot = tiertrack_query::format::older(|| world.control.state.snapshot());
+        snapshot[0] = 12;
+        world.control.restore(&snapshot, 77).unwrap();
+        let floor = world.control.state.cursor(1).floor;
+        play(&mut world, &[(Action::Start { node: Node::Root(0) }, 10_000), (RESTORE, 0), (START, 5000)]);
+        [offset, 5].into_iter().for_each(|offset| _ = send_of(&mut world, 1, start + offset).unwrap());
+        play(&mut world, &[(MEND, 40_000)]);
+        let source = world.control.answers(world.now, None).unwrap().sources.remove(1);
+        assert_eq!((source.readings, source.lost.len()), (4 - lost as u64, lost), "{source:?}");
+        assert!(!source.stale && (world.control.state.cursor(1).floor == floor) == (lost == 0));
+    }
+}
