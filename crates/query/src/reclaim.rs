@@ -278,8 +278,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "no rule follows it")]
-    fn known_issue_a_rule_that_came_after_a_relabel_misses_what_an_old_copy_logs() {
+    fn a_rule_that_came_after_a_relabel_follows_a_revived_sensor() {
         let mut catalog = revived(1, 1, "count(*)").0.unwrap();
         let text = crate::RuleText { when: "value > 8".into(), held_for: "5s".into(), unit: None };
         catalog.put_rule("r", &text, 1000).unwrap();

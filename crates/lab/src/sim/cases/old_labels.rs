@@ -25,16 +25,16 @@ fn with_an_image(period: Option<Millis>, has_read: bool) -> World {
 }
 
 /// The image has a whole excursion before it reaches a hub, and begins another. Both must be listed.
-fn run_the_image(mut world: World, is_periodic: bool) {
+fn run_the_image(mut world: World) {
     play(&mut world, &[(CUT, 0), (RESTORE, 0), (START, 5000)]);
     let first = EPOCH + world.now + 10_000;
     have_excursion(&mut world);
     let second = EPOCH + world.now;
-    (0..if is_periodic { 1 } else { 2 }).for_each(|_| read(&mut world, 0, WARM, 10_000));
+    (0..2).for_each(|_| read(&mut world, 0, WARM, 10_000));
     let mended = EPOCH + world.now;
     play(&mut world, &[(MEND, 60_000)]);
     let listed = listed(&world);
-    assert_eq!(listed.len(), 2, "an excursion is never listed");
+    assert_eq!(listed.len(), 2, "an excursion is never listed: {listed:?}");
     assert_eq!(listed[1], (first, Some(first + 20_000), false));
     assert!(listed[0].0 == second && listed[0].1 >= Some(mended) && listed[0].2, "{listed:?}");
     come_to_rest(&mut world).unwrap();
@@ -56,7 +56,7 @@ fn a_rule_that_came_after_a_relabel_lists_an_old_copys_excursions() {
         play(&mut world, &[(RELABEL, 20_000)]);
         put_rule(&mut world, 6000);
         world.run_for(10_000).unwrap();
-        run_the_image(world, period.is_some());
+        run_the_image(world);
     }
 }
 
@@ -69,7 +69,7 @@ fn an_old_copys_excursions_are_listed_at_a_sensor_that_a_restore_has_ended() {
         if is_applied_again {
             play(&mut world, &[(RELABEL, 20_000)]);
         }
-        run_the_image(world, period.is_some());
+        run_the_image(world);
     }
 }
 

@@ -209,8 +209,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it is not listed")]
-    fn known_issue_an_old_copys_excursion_is_missed_at_a_sensor_that_a_restore_has_ended() {
+    fn an_event_is_taken_at_a_sensor_that_a_restore_has_ended_if_it_is_new() {
         use tiertrack_query::{ExcursionEvent, Extremes, Stage};
         let listed = |claims: &[Claim]| {
             let mut state = with_a_deleted_rule(0, 0);
