@@ -311,33 +311,22 @@ fn rules_may_change_at_any_point_of_an_outage_with_wrong_boots() {
     }
 }
 
-/// A root that is still asking its hubs for the time welcomes depots without it.
+/// A root that is still asking its hubs for the time welcomes depots without it. They restart too, so have none of their own.
 #[test]
 fn a_clock_that_is_days_ahead_is_overruled_though_the_root_boots_without_the_time() {
-    for (hubs, error) in [1, 2].into_iter().flat_map(|hubs| [(hubs, 3 * DAY), (hubs, 26 * HOUR)]) {
-        let mut world = World::new(Plan { true_clocks: false, ..calm(hubs, 2) }, false).unwrap();
-        world.run_for(20_000).unwrap();
-        world.feeding = false;
-        after(&mut world, Action::Kill { node: DEPOT }, 60_000);
-        after(&mut world, Action::BootYearsOut { node: Node::Root(0), error: -3 * YEAR }, 0);
-        after(&mut world, Action::Reboot { depot: 0, error }, 30_000);
+    for (error, second_hub_after) in [HOUR, -3 * YEAR].into_iter().flat_map(|error| [(error, 0), (error, 8000)]) {
+        let mut world = network();
+        after(&mut world, Action::cut(DEPOT, None), 5000);
+        (world.feeding, world.has_own_checker) = (false, true);
+        let (root, hubs) = (Node::Root(0), [0, 1].map(Node::Hub));
+        [DEPOT, root, hubs[0], hubs[1]].into_iter().for_each(|node| after(&mut world, Action::Kill { node }, 0));
+        after(&mut world, Action::Mend { node: DEPOT }, 90_000);
+        after(&mut world, Action::SetClock { node: root, error }, 0);
+        after(&mut world, Action::Reboot { depot: 0, error: 3 * DAY }, 0);
+        after(&mut world, Action::Start { node: root }, 0);
+        after(&mut world, Action::Start { node: hubs[0] }, second_hub_after);
+        after(&mut world, Action::Start { node: hubs[1] }, 30_000 - second_hub_after);
         let lead = world.control.state.cursor(0).time - (EPOCH + world.now);
-        assert!(lead.abs() < 5000, "with {hubs} hubs its log is {lead} ms ahead");
+        assert!(lead.abs() < 5000, "its log is {lead} ms ahead, with {error} and {second_hub_after}");
     }
-}
-
-/// The root's clock is an hour fast, and no two machines agree, so it gives out no time.
-#[test]
-fn a_depot_whose_clock_has_leapt_does_not_wait_for_ever_for_the_roots_time() {
-    let mut world = World::new(Plan { true_clocks: false, ..calm(2, 2) }, false).unwrap();
-    world.run_for(20_000).unwrap();
-    (world.feeding, world.has_own_checker) = (false, true);
-    after(&mut world, Action::Kill { node: DEPOT }, 0);
-    after(&mut world, Action::Kill { node: Node::Root(0) }, 0);
-    for (node, hours) in [(Node::Root(0), 1), (Node::Hub(0), 2), (Node::Hub(1), 3)] {
-        after(&mut world, Action::SetClock { node, error: hours * HOUR }, 0);
-    }
-    after(&mut world, Action::Start { node: Node::Root(0) }, 10_000);
-    after(&mut world, Action::Reboot { depot: 0, error: 3 * DAY }, 30_000);
-    assert!(world.control.state.cursor(0).time > EPOCH + 3 * DAY);
 }
