@@ -447,6 +447,17 @@ mod tests {
         assert!(counts(&mut noted, &anew, Cursor { time: 95, ..Cursor::START }, 110));
     }
 
+    /// The backup lacks the sensor, and the restored roots are given it again with the labels that it had.
+    #[test]
+    #[should_panic(expected = "its readings are listed as lost")]
+    fn known_issue_a_depot_that_is_upgraded_amid_a_restore_loses_what_it_logged_beside_a_newer_sensor() {
+        let (mut door, backup) = (layout_of("door", 0), Cursor { time: 10, ..Cursor::START });
+        door.sensors[0].added = 1;
+        let mut noted =
+            Incarnations::by_position(&[], &Layout { labels: Default::default(), ..door.clone() }, 1).unwrap();
+        assert!(counts(&mut noted, &door, backup, 90), "its readings are listed as lost");
+    }
+
     /// A sensor was added between the backup and the upgrade. Afterwards a column was added, and then corrected.
     #[test]
     fn the_sensors_in_a_backup_of_the_last_release_are_known_again_however_a_column_is_filled() {
