@@ -9,7 +9,7 @@ its last time. But its rows lacked it until it next read.
 
 **Tried, and undone.** The old number carried on if its name had stayed at the depot and had not read since. A tester broke that twice, and each was worse than the bug. A depot that was cut off took a move away and back
 for a relabel, and listed an excursion across the other depot's readings. And when a newer backup was then restored, which had that number as retired, its excursions were
-[missed as an old copy's are](old-copys-excursions-under-old-labels.md).
+[missed as an old copy's then were](old-copys-excursions-under-old-labels.md).
 
-**Still open.** The same fix may be tried again once those are listed. It should also require that the successor was added in the version that retired the old number.
+**Still open.** The same fix may be tried again, now that those are listed. It should also require that the successor was added in the version that retired the old number.
 `known_issue_a_quiet_sensor_leaves_latest_if_a_restore_undoes_its_relabel` shows it.
