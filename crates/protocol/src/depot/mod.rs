@@ -149,8 +149,6 @@ pub struct Depot<L> {
     clock: LogClock,
     /// This start by both clocks, until the root has answered an offer of it.
     untold_start: Option<(Time, Mono)>,
-    /// Once a root has welcomed it without the time, how long it holds out for that.
-    awaits_time_until: Option<Mono>,
     /// Nothing more may be logged at or before this.
     sealed: Time,
     /// The last log time of earlier boots, or of readings that were logged again.
@@ -186,6 +184,8 @@ pub struct Depot<L> {
     started_at: Mono,
     /// It reports nothing before this.
     waits_until: Mono,
+    /// Once a root has welcomed it without the time, how long it holds out for that.
+    awaits_time_until: Option<Mono>,
     suspicion: Suspicion,
     recall: Recall,
     parents: Parents,
@@ -217,7 +217,6 @@ impl<L: Log> Depot<L> {
             history: note.as_ref().map(|note| note.history.clone()).unwrap_or_default(),
             clock,
             untold_start: Some((clock.at(now), now.mono)),
-            awaits_time_until: None,
             sealed: log.last_time().map_or(-1, |last| last + SEAL_LEASE).max(fleet_changed_at).max(settled_to),
             inherited: log.last_time().unwrap_or(-1).max(settled_to),
             first_mark: Some(log.tip().mark).filter(|mark| mark.count > 0),
@@ -239,6 +238,7 @@ impl<L: Log> Depot<L> {
             tallying: Tallying::default(),
             started_at: now.mono,
             waits_until: now.mono,
+            awaits_time_until: None,
             suspicion: Suspicion::new(now, log.last_time()),
             recall: Recall::default(),
             parents,
