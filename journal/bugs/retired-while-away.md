@@ -12,3 +12,6 @@ They are not counted unasked. The operator has said that nothing is to wait for 
 **Test.** `what_a_depot_logs_while_it_is_away_and_retired_is_listed_as_lost_until_it_is_brought_back`.
 
 **Cost.** Two messages, and a field in the roots' state.
+
+**Found by a tester of the fix.** The stretch left the list as soon as the depot was brought back. If that had been switched off, and was retired again, nothing listed the readings. Now only a report that covers the stretch
+takes it off for good (`it_stays_listed_if_the_depot_is_brought_back_while_it_is_off_and_retired_again`).

@@ -56,6 +56,9 @@ impl Selection {
         let home = home.as_ref().or(arrivals.last().filter(|last| last.0 <= end).map(|last| &last.1));
         let is_awaited = |depot: &str| home == Some(&segment(depot)) && (newest.is_none() || last_of(depot) < newest);
         let earlier = self.coverage_of(sensor).filter(|it| stays.contains_key(it.0) || !is_awaited(it.0));
+        // With no readings here, a restore may have taken it back to a depot that it had left.
+        let former = self.former_depots.get(sensor).filter(|_| newest.is_some());
+        let earlier = earlier.filter(|it| former.is_none_or(|former| !former.contains(&segment(it.0))));
         let awaited = self.coverage_of(sensor).filter(|it| is_awaited(it.0));
         for ((depot, coverage), has_moved_here) in earlier.map(|it| (it, false)).chain(awaited.map(|it| (it, true))) {
             // Any other depot that has none of its readings here may have had it before the others.
@@ -96,13 +99,15 @@ impl Selection {
     }
 }
 
-/// When a sensor came to each depot, and when it was put at another. It arrives at one twice in a row only if a restore has taken it
-/// back in between, and nothing says when that was.
-fn recorded_stays(arrivals: &[(i64, String)]) -> Vec<(i64, &str, Option<i64>)> {
+/// When a sensor came to each depot, and when it was put at another. A restore may have taken it back to one, and nothing says when.
+/// That shows as a departure, which is an arrival one millisecond before the next, or as two arrivals in a row at one depot.
+pub(crate) fn recorded_stays(arrivals: &[(i64, String)]) -> Vec<(i64, &str, Option<i64>)> {
+    let is_departure = |place: usize| arrivals.get(place + 1).is_some_and(|next| next.0 - 1 == arrivals[place].0);
     let mut stays = Vec::new();
     for (place, (came, at)) in arrivals.iter().enumerate() {
-        stays.push((*came, at.as_str(), arrivals[place..].iter().find(|next| next.1 != *at).map(|next| next.0)));
-        let again = arrivals.get(place + 1).filter(|next| next.1 == *at);
+        let since = arrivals[..place].last().filter(|_| is_departure(place)).map_or(*came, |earlier| earlier.0);
+        stays.push((since, at.as_str(), arrivals[place..].iter().find(|next| next.1 != *at).map(|next| next.0)));
+        let again = arrivals.get(place + 1).filter(|next| next.1 == *at && !is_departure(place + 1));
         let before = arrivals[..place].iter().rfind(|earlier| earlier.1 != *at);
         stays.extend(again.zip(before).map(|(again, before)| (*came, before.1.as_str(), Some(again.0))));
     }

@@ -15,6 +15,7 @@ use object_store::ObjectMeta;
 use object_store::path::Path;
 use tiertrack_series::Point;
 
+use crate::doubts::recorded_stays;
 use crate::merge::Union;
 use crate::names::{DAYS, HOURS, INCOMING, MOVES, Name, SENSORS, folder, name_of, owner, parse_arrival, segment};
 use crate::object::{Block, Coverage};
@@ -23,6 +24,8 @@ use crate::{Archive, Result, compute};
 
 /// Blocks that are being fetched or decoded at once.
 const BLOCKS_AHEAD: usize = 8;
+/// How far before a period a moved sensor's last reading is looked for, in turn: a minute, an hour and two days.
+const LOOKS_BACK: [i64; 3] = [60_000, 3_600_000, 2 * 86_400_000];
 
 pub enum Wanted {
     /// At whichever depots they have been.
@@ -42,6 +45,8 @@ pub struct Selection {
     pub(crate) homes: BTreeMap<String, String>,
     /// For each sensor's segment, when it was put at which depot's segment, in order.
     pub(crate) arrivals: BTreeMap<String, Vec<(i64, String)>>,
+    /// By name, the segments of depots that have archived nothing of the period, and that a sensor had left for certain before it.
+    pub(crate) former_depots: BTreeMap<String, BTreeSet<String>>,
     sources: BTreeMap<String, Vec<Arc<Source>>>,
     /// For each sensor that has been at several depots.
     own_times: BTreeMap<String, OwnTimes>,
@@ -85,6 +90,17 @@ impl Archive {
         period: Range<i64>,
         homes: BTreeMap<String, String>,
     ) -> Result<Selection> {
+        let mut selection = self.select_period(wanted, period, homes).await?;
+        selection.find_former_depots().await;
+        Ok(selection)
+    }
+
+    async fn select_period(
+        &self,
+        wanted: Wanted,
+        period: Range<i64>,
+        homes: BTreeMap<String, String>,
+    ) -> Result<Selection> {
         self.check_folder()?;
         let (depots, arrivals, sources, own_times, coverage, reached, later, later_coverage) = Default::default();
         let archive = self.clone();
@@ -95,6 +111,7 @@ impl Archive {
             depots,
             homes,
             arrivals,
+            former_depots: BTreeMap::new(),
             sources,
             own_times,
             coverage,
@@ -202,6 +219,47 @@ impl Selection {
             }
         }
         self
+    }
+
+    /// A depot that has been retired accounts for no later period. It may not have heard that a sensor left it, so it is in doubt
+    /// until that has read at its next depot. This looks for such a reading before the period. If it fails, the doubt stays.
+    async fn find_former_depots(&mut self) {
+        let Wanted::Sensors(sensors) = &self.wanted else { return };
+        let open = sensors.iter().filter_map(|sensor| Some((sensor.clone(), self.depots_left(sensor)?)));
+        let (mut open, start) = (BTreeMap::from_iter(open), self.period.start);
+        for back in LOOKS_BACK {
+            if open.is_empty() {
+                break;
+            }
+            let (wanted, period) = (Wanted::Sensors(open.keys().cloned().collect()), start - back..start);
+            let Ok(earlier) = self.archive.select_period(wanted, period, BTreeMap::new()).await else { break };
+            let has_read = |sensor: &String, ((came, at), _): &mut ((i64, String), _)| {
+                earlier.spans(sensor).iter().any(|span| segment(span.0) == *at && (*came..start).contains(&span.1))
+            };
+            self.former_depots.extend(open.extract_if(.., has_read).map(|(sensor, (_, former))| (sensor, former)));
+            open.retain(|_, ((came, _), _)| *came < start - back);
+        }
+        // If it is where its last move put it, no restore has taken it back to any of those.
+        for (sensor, former) in &self.former_depots {
+            let (home, sensor) = (self.homes.get(sensor).map(|home| segment(home)), segment(sensor));
+            if self.arrivals[&sensor].last().map(|last| &last.1) == home.as_ref() {
+                self.depots.entry(sensor).or_default().retain(|depot| !former.contains(depot));
+            }
+        }
+    }
+
+    /// If a sensor was not moved in the period, its last arrival before that, and its earlier depots that have nothing of the period.
+    fn depots_left(&self, sensor: &str) -> Option<((i64, String), BTreeSet<String>)> {
+        let (arrivals, Range { start, end }) = (self.arrivals.get(&segment(sensor))?, self.period.clone());
+        let last = arrivals.iter().rfind(|it| it.0 < end).filter(|it| it.0 < start)?;
+        let (stays, with_readings) = (recorded_stays(arrivals), self.depots_of(sensor));
+        let has_left = |depot: &String| {
+            let mut own = stays.iter().filter(|stay| stay.1 == depot && stay.0 < end).peekable();
+            own.peek().is_some() && own.all(|stay| stay.2.is_some_and(|left| left < start))
+        };
+        let idle = self.coverage_of(sensor).filter(|it| it.1.known_to() < start && !with_readings.contains(it.0));
+        let former = BTreeSet::from_iter(idle.map(|it| segment(it.0)).filter(has_left));
+        (!former.is_empty()).then(|| (last.clone(), former))
     }
 
     /// The sensors that may have readings in the period.

@@ -162,10 +162,15 @@ async fn a_sensor_that_arrives_at_a_depot_twice_in_a_row_was_back_at_the_one_bef
     assert_eq!(doubts(&archive, 0..8).await.missing, Ranges::of(START + 4 * HOUR, readings("a", 6)[0].time));
 }
 
-/// A restore took the sensor back to `d1` after three hours, and no arrival says so.
+/// Restored roots say where a sensor was just before they moved it.
+async fn store_departure(archive: &Archive, depot: &str, hour: i64) {
+    let departure = Arrival { sensor: "a".into(), depot: depot.into(), time: START + hour * HOUR - 1 };
+    archive.store_moves(&[departure]).await.unwrap();
+}
+
+/// A restore took the sensor back to `d1` after three hours.
 #[tokio::test]
-#[should_panic(expected = "the stay is left out")]
-async fn known_issue_a_stay_between_a_restore_and_a_move_to_a_third_depot_is_left_out_while_it_is_not_archived() {
+async fn a_stay_between_a_restore_and_a_move_to_a_third_depot_is_a_doubt_until_it_is_archived() {
     let folder = tempfile::tempdir().unwrap();
     let archive = in_folder(folder.path());
     let at_d1 = [upload("d1", &["a"], 0..1), upload("d1", &["b"], 1..4)];
@@ -174,7 +179,72 @@ async fn known_issue_a_stay_between_a_restore_and_a_move_to_a_third_depot_is_lef
         archive.store("h1", vec![upload]).await.unwrap();
     }
     store_moves(&archive, &[("d1", 0), ("d2", 2), ("d3", 5)]).await;
-    assert!(!doubts(&archive, 0..8).await.missing.is_empty(), "the stay is left out");
+    store_departure(&archive, "d1", 5).await;
+    assert_eq!(doubts(&archive, 0..8).await.missing, Ranges::of(START + 4 * HOUR, readings("a", 6)[0].time));
+}
+
+/// The same, but it has not been moved again, and the reader has neither a root nor a fleet.
+#[tokio::test]
+#[should_panic(expected = "the stay is left out")]
+async fn known_issue_the_archive_alone_does_not_show_that_a_restore_has_taken_a_sensor_back() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = in_folder(folder.path());
+    let at_d1 = [upload("d1", &["a"], 0..1), upload("d1", &["b"], 1..4)];
+    let at_d2 = [upload("d2", &["c"], 0..2), upload("d2", &["a"], 2..3), upload("d2", &["c"], 3..8)];
+    for upload in at_d1.into_iter().chain(at_d2) {
+        archive.store("h1", vec![upload]).await.unwrap();
+    }
+    store_moves(&archive, &[("d1", 0), ("d2", 2)]).await;
+    let Doubts { missing, reach, .. } = doubts(&archive, 0..8).await;
+    assert!(!missing.is_empty() || reach < START + 8 * HOUR, "the stay is left out");
+}
+
+#[tokio::test]
+async fn a_restore_that_has_undone_no_move_casts_no_doubt() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = in_folder(folder.path());
+    let at_d1 = [upload("d1", &["a"], 0..2), upload("d1", &["b"], 2..3)];
+    let at_d2 = [upload("d2", &["c"], 0..2), upload("d2", &["a"], 2..5), upload("d2", &["c"], 5..8)];
+    for upload in at_d1.into_iter().chain(at_d2).chain([upload("d3", &["d"], 0..5), upload("d3", &["a"], 5..8)]) {
+        archive.store("h1", vec![upload]).await.unwrap();
+    }
+    store_moves(&archive, &[("d1", 0), ("d2", 2), ("d3", 5)]).await;
+    store_departure(&archive, "d2", 5).await;
+    assert!(doubts(&archive, 0..8).await.missing.is_empty());
+}
+
+/// The sensor was moved after two hours, and `d1` is archived for three. It reads at `d2` in these hours, one object each.
+async fn archive_after_a_retirement(folder: &std::path::Path, read: &[i64]) -> Archive {
+    let archive = in_folder(folder);
+    let at_d2 = (0..8).map(|hour| upload("d2", if read.contains(&hour) { &["a"] } else { &["c"] }, hour..hour + 1));
+    for upload in [upload("d1", &["a"], 0..2), upload("d1", &["b"], 2..3)].into_iter().chain(at_d2) {
+        archive.store("h1", vec![upload]).await.unwrap();
+    }
+    store_moves(&archive, &[("d1", 0), ("d2", 2)]).await;
+    archive
+}
+
+#[tokio::test]
+async fn a_depot_that_is_gone_casts_no_doubt_once_its_sensor_has_read_at_the_next() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = archive_after_a_retirement(folder.path(), &[2, 6]).await;
+    assert_eq!(doubts(&archive, 5..8).await.missing, Ranges::default());
+
+    // With no readings in the period, it takes a fleet to tell that no restore has put it back.
+    for (home, reach) in [(Some("d2"), true), (Some("d1"), false), (None, false)] {
+        let homes = home.map(|home| ("a".into(), home.into())).into_iter().collect();
+        let (wanted, period) = (Wanted::Sensors(["a".into()].into()), START + 4 * HOUR + 1..START + 5 * HOUR);
+        let selection = archive.select_with_homes(wanted, period, homes).await.unwrap();
+        assert_eq!(selection.doubts("a").reach >= START + 5 * HOUR, reach, "{home:?}");
+    }
+}
+
+/// It may not have heard of the move.
+#[tokio::test]
+async fn until_then_it_does() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = archive_after_a_retirement(folder.path(), &[6]).await;
+    assert_eq!(doubts(&archive, 5..8).await.missing, Ranges::of(START + 5 * HOUR, readings("a", 6)[0].time));
 }
 
 /// An object says when a loss was logged, and not which times its readings had.

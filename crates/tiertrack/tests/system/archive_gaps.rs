@@ -215,6 +215,61 @@ fn what_a_depot_logs_while_it_is_away_and_retired_is_listed_as_lost_until_it_is_
     assert_eq!(network.await_source("d3", "has counted it", |source| source["readings"] == 2)["lost"], json!([]));
 }
 
+#[test]
+fn it_stays_listed_if_the_depot_is_brought_back_while_it_is_off_and_retired_again() {
+    let mut network = Network::start_with(write_fleet, &QUICK);
+    let relays = network.relay("d3", ["h1", "h2"]);
+    archived(&network, "d3", "t3");
+    relays.iter().for_each(|relay| relay.set(Flow::Cut));
+    let retire = |network: &Network| applied(network, &without(DEPOTS, "d3"), &without(SENSORS, "d3"));
+    let lost = |network: &Network| {
+        eventually("the stretch is listed", || {
+            Some(network.snapshot()?["retired"][0]["lost"].clone()).filter(|lost| lost[0].is_array())
+        })
+    };
+    retire(&network);
+    network.log("d3", "t3", 25.0);
+    relays.iter().for_each(|relay| relay.set(Flow::Open));
+    let listed = lost(&network);
+
+    network.kill("d3");
+    applied(&network, DEPOTS, SENSORS);
+    retire(&network);
+    assert_eq!(lost(&network), listed);
+}
+
+#[test]
+fn a_stay_between_a_restore_and_a_move_to_a_third_depot_is_named_while_its_depot_is_away() {
+    let mut network = Network::start_with(write_fleet, &QUICK);
+    let relays = network.relay("d3", ["h1", "h2"]);
+    let (first, _) = archived(&network, "d3", "t3");
+    succeeded(network.cli("r1", &["backup", "saved"]));
+    await_fleet(&network, "d1", applied(&network, DEPOTS, &SENSORS.replace("t3,d3", "t3,d1")));
+    archived(&network, "d1", "t3");
+    restore(&mut network);
+    await_past(&network, "d3", "archived_to", now());
+    relays.iter().for_each(|relay| relay.set(Flow::Cut));
+    network.await_source("d3", "is stale", |source| source["stale"] == true);
+    send(&network, "d3", "t3", now(), 25.0);
+    await_fleet(&network, "d2", applied(&network, DEPOTS, &SENSORS.replace("t3,d3", "t3,d2")));
+    let (last, _) = archived(&network, "d2", "t3");
+    await_past(&network, "d1", "archived_to", last);
+    eventually("the stay is doubted", || report(&network, "t3", first, last).contains("or is missing").then_some(()));
+
+    relays.iter().for_each(|relay| relay.set(Flow::Open));
+    await_past(&network, "d3", "archived_to", last);
+    let text = report(&network, "t3", first, last);
+    assert!(text.contains("Greatest 25") && !text.contains("or is missing"), "{text}");
+}
+
+/// Puts the root back from the backup `saved`.
+fn restore(network: &mut Network) {
+    network.wipe("r1");
+    let (data, tls) = (network.node("r1").data.to_str().unwrap(), network.node("r1").tls.to_str().unwrap());
+    succeeded(network.cli("r1", &["restore", "saved", "--name", "r1", "--data", data, "--tls", tls]));
+    network.restart("r1");
+}
+
 /// The other depot is off, so only the archive knows of the stay.
 #[test]
 fn a_history_has_a_stay_that_a_restore_has_undone() {
@@ -225,10 +280,7 @@ fn a_history_has_a_stay_that_a_restore_has_undone() {
     let warm = now();
     await_past(&network, "d1", "archived_to", send(&network, "d1", "t3", warm, 25.0)["logged_at"].as_i64().unwrap());
     network.kill("d1");
-    network.wipe("r1");
-    let (data, tls) = (network.node("r1").data.to_str().unwrap(), network.node("r1").tls.to_str().unwrap());
-    succeeded(network.cli("r1", &["restore", "saved", "--name", "r1", "--data", data, "--tls", tls]));
-    network.restart("r1");
+    restore(&mut network);
     await_past(&network, "d3", "covered_to", now());
     let points = history(&network, "t3", first, warm + 1)["points"].take();
     assert!(points.as_array().unwrap().iter().any(|point| point["max"] == 25.0), "{points}");

@@ -46,7 +46,8 @@ pub(crate) struct Depot {
     /// The roots have been restored since its last report, so it may know of sensors that they have forgotten.
     #[serde(with = "tiertrack_query::format::added")]
     pub may_claim_sensors: bool,
-    /// It is retired, and has a reading of this log time that was not covered when it said so, at that time.
+    /// While it was retired, it had a reading of this log time that was not covered when it said so, at that time. Only a cursor
+    /// that passes it puts an end to that, since a depot that is brought back may never report.
     #[serde(with = "tiertrack_query::format::added")]
     pub uncounted: Option<(Time, Time)>,
 }

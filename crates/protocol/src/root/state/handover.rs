@@ -342,7 +342,6 @@ impl State {
             if self.catalog.depots[id].retired_at.is_some() {
                 continue;
             }
-            self.depots[id].uncounted = None;
             if !std::mem::take(&mut self.depots[id].released) {
                 self.depots[id].evicted = false;
                 self.departing.remove(&(id as DepotId));

@@ -2,6 +2,9 @@
 //!
 //! The archive learns that a sensor was at a depot from its readings. So it would know nothing of a stay at one that is away, and
 //! the record would look whole. The roots therefore have a hub store each move, and ask one after another until that is done.
+//!
+//! A restore can take a sensor back to an earlier depot, and the roots cannot know that it has. So its next move is stored with its
+//! **departure**: an arrival, one millisecond earlier, at the depot that it leaves.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -38,7 +41,7 @@ impl State {
         if self.registry.moves.restored_at == Some(Time::MAX) && self.recorded_time().is_some() {
             self.registry.moves.restored_at = self.ticked_at;
         }
-        let (Moves { stored, asked, .. }, fleet) = (self.registry.moves.clone(), self.catalog.fleet_version);
+        let (Moves { stored, asked, restored_at }, fleet) = (self.registry.moves.clone(), self.catalog.fleet_version);
         let is_due = stored < fleet && asked.is_none_or(|(_, at)| self.now - at >= MOVES_RETRY);
         if !is_due || self.registry.archive.is_none() || self.is_replaying_older {
             return;
@@ -59,7 +62,9 @@ impl State {
             let news = stays[1..].iter().filter(|stay| stay.0 > stored);
             // Its first depot is news only once it has had another.
             let first = stays.first().filter(|_| stays.get(1).is_some_and(|second| second.0 > stored));
-            arrivals.extend(first.into_iter().chain(news).map(|&(_, time, depot)| Arrival {
+            let departures = stays.windows(2).filter(|pair| pair[1].0 > stored && Some(pair[0].1) <= restored_at);
+            let departures = departures.map(|pair| (pair[1].0, (pair[1].1 - 1).max(0), pair[0].2));
+            arrivals.extend(first.into_iter().chain(news).copied().chain(departures).map(|(_, time, depot)| Arrival {
                 sensor: sensor.to_owned(),
                 depot: self.catalog.depots[depot as usize].name.clone(),
                 time,
