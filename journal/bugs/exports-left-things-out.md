@@ -18,3 +18,7 @@ A review of these fixes found that [a stay at a depot that is away](stay-at-a-de
 
 A tester also found that `export readings` said nothing of a lost disk. It now names the depots whose logs may lack readings after a reset or damage, and points to `record`.
 `an_export_of_windows_tells_of_readings_that_may_be_lost` checks that too.
+
+A tester's reading found three more. `export windows` called percentiles exact, and said nothing of windows that are no longer kept. It now says both on standard error
+(`an_export_says_that_percentiles_are_not_exact_and_that_old_windows_are_not_kept`). And the page and `answers` showed a window with no readings as a plain 0, which looks like compliance. Both now mark it
+(`a_window_with_no_readings_is_not_shown_as_a_plain_zero`).

@@ -64,7 +64,8 @@ export function RowState({ answer, row }) {
   const badge = (tone, text, title) => html`<${Badge} tone=${tone} title=${title}>${text}<//>`;
   const lacks = row.lacks && badge("warn", `lacks ${row.lacks.join(", ")}`, "Retired before this window was complete");
   const covered = "Every source is covered past the window's end";
-  if (row.settled) return [limit, badge(past ? "open" : "good", "settled", covered), lacks];
+  const unread = row.no_readings && badge("warn", "no readings", "It is zero because none of its sensors read in this window");
+  if (row.settled) return [limit, badge(past ? "open" : "good", "settled", covered), unread, lacks];
   if (row.covered_to === null && !row.stale_sources) return badge("open", "no sensors", "No sensor can contribute");
   return [
     limit,

@@ -138,6 +138,48 @@ fn an_exported_window_with_no_readings_is_not_a_zero() {
     assert_eq!(values, ["d1,1,", "d2,0,", "d3,,"]);
 }
 
+#[test]
+fn an_export_says_that_percentiles_are_not_exact_and_that_old_windows_are_not_kept() {
+    let fleet = |folder: &std::path::Path| {
+        write_fleet(folder);
+        let query = |name, of| {
+            format!(
+                "[{name}]\nsql = \"SELECT {of} FROM readings WHERE value BETWEEN 0 AND 9\"\nevery = \"10s\"\nwithin = 1\n"
+            )
+        };
+        let queries = query("middle", "percentile_disc(value, 0.5)") + &query("peak", "max(value)");
+        fs::write(folder.join("queries.toml"), queries).unwrap();
+    };
+    let network = Network::start_with(fleet, &["--no-sensors"]);
+    let logged_at = send(&network, "d1", "t1", now() - 600_000, 4.0)["logged_at"].as_i64().unwrap();
+    for depot in ["d1", "d2", "d3"] {
+        await_past(&network, depot, "covered_to", logged_at);
+    }
+    let remarks = |query, hours: i64| {
+        let from = (now() - hours * 3_600_000).to_string();
+        String::from_utf8(network.cli("r1", &["export", "windows", query, "--from", &from]).stderr).unwrap()
+    };
+    let (old, recent) = (remarks("middle", 30), remarks("peak", 1));
+    assert!(old.contains("no longer kept") && old.contains("not exact"), "{old}");
+    assert!(
+        recent.contains("Wrote") && !recent.contains("no longer kept") && !recent.contains("not exact"),
+        "{recent}"
+    );
+}
+
+#[test]
+fn a_window_with_no_readings_is_not_shown_as_a_plain_zero() {
+    let fleet = |folder: &std::path::Path| {
+        write_fleet(folder);
+        let query = "[all]\nsql = \"SELECT count(*) FROM readings\"\nevery = \"10s\"\nwithin = 0\n";
+        fs::write(folder.join("queries.toml"), query).unwrap();
+    };
+    let network = Network::start_with(fleet, &["--no-sensors"]);
+    eventually("a window says so", || {
+        succeeded(network.cli("r1", &["answers", "all"])).contains("settled, NO READINGS").then_some(())
+    });
+}
+
 /// Moves `t1` to `d3` once the archive has a reading of it from `d1`, and after doing `then`. Returns that reading's time.
 fn move_after(network: &mut Network, then: impl FnOnce(&mut Network)) -> i64 {
     let start = now();

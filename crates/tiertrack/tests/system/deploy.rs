@@ -11,6 +11,10 @@ use crate::common::{DEPOTS, PROGRAM, succeeded, write_fleet};
 const HOSTS: &str = "control root # the only one\nmid hub\nsite-a depot\nsite-b depot d2\n";
 
 fn deploy(scratch: &Path, hosts: &str) -> Output {
+    deploy_with(scratch, hosts, &[])
+}
+
+fn deploy_with(scratch: &Path, hosts: &str, options: &[&str]) -> Output {
     if !scratch.join("fleet").exists() {
         write_fleet(&scratch.join("fleet"));
     }
@@ -27,7 +31,7 @@ fn deploy(scratch: &Path, hosts: &str) -> Output {
         PROGRAM,
         "--archive=s3://bucket",
     ];
-    Command::new(PROGRAM).args(args).current_dir(scratch).output().unwrap()
+    Command::new(PROGRAM).args(args).args(options).current_dir(scratch).output().unwrap()
 }
 
 fn nodes(scratch: &Path) -> Vec<Node> {
@@ -39,8 +43,7 @@ fn each_machine_gets_its_own_nodes_and_keys_only() {
     let scratch = tempfile::tempdir().unwrap();
     succeeded(deploy(scratch.path(), HOSTS));
     let nodes = nodes(scratch.path());
-    let places: Vec<_> = nodes.iter().map(|node| format!("{} {}", node.name, node.host)).collect();
-    assert_eq!(places, ["r1 control", "h1 mid", "h2 mid", "d1 site-a", "d2 site-b", "d3 site-a"]);
+    assert_eq!(places(scratch.path()), ["r1 control", "h1 mid", "h2 mid", "d1 site-a", "d2 site-b", "d3 site-a"]);
     assert!(nodes[5].command.join(" ").ends_with("--http 127.0.0.1:8471 --hub h2=mid:8473 --hub h1=mid:8471"));
     let files = |host: &str| fs::read_to_string(scratch.path().join("plan/hosts").join(host).join("files")).unwrap();
     assert_eq!(files("site-b"), "tls/depot-d2\n");
@@ -68,6 +71,40 @@ fn a_root_whose_machine_is_replaced_moves_no_other() {
     succeeded(deploy(scratch.path(), "a root\nb root\nc root\nmid hub\nsite depot\n"));
     succeeded(deploy(scratch.path(), "b root\nc root\nd root\nmid hub\nsite depot\n"));
     assert_eq!(Vec::from_iter(nodes(scratch.path()).iter().take(3).map(|node| node.host.as_str())), ["d", "b", "c"]);
+}
+
+fn places(scratch: &Path) -> Vec<String> {
+    nodes(scratch).iter().map(|node| format!("{} {}", node.name, node.host)).collect()
+}
+
+#[test]
+fn hubs_and_depots_whose_machine_is_replaced_go_to_the_new_one() {
+    let scratch = tempfile::tempdir().unwrap();
+    succeeded(deploy(scratch.path(), "a root\nb hub\nc hub\nd depot\ne depot\n"));
+    assert_eq!(places(scratch.path()), ["r1 a", "h1 b", "h2 c", "d1 d", "d2 e", "d3 d"]);
+    succeeded(deploy(scratch.path(), "a root\nc hub\nnew-b hub\ne depot\nnew-d depot\n"));
+    assert_eq!(places(scratch.path()), ["r1 a", "h1 new-b", "h2 c", "d1 new-d", "d2 e", "d3 new-d"]);
+}
+
+#[test]
+fn a_new_hub_goes_to_the_machine_that_was_added_for_it() {
+    let scratch = tempfile::tempdir().unwrap();
+    succeeded(deploy(scratch.path(), "a root\nb hub\nc hub\nd depot\n"));
+    fs::write(scratch.path().join("fleet/hubs.csv"), "hub,address\nh3,e:8471\n").unwrap();
+    succeeded(deploy(scratch.path(), "a root\nb hub\nc hub\ne hub\nd depot\n"));
+    assert!(places(scratch.path()).contains(&"h3 e".into()), "{:?}", places(scratch.path()));
+}
+
+#[test]
+fn planning_again_gives_no_machine_to_a_depot_that_is_invited() {
+    let scratch = tempfile::tempdir().unwrap();
+    succeeded(deploy(scratch.path(), HOSTS));
+    let before = places(scratch.path());
+    fs::write(scratch.path().join("fleet/depots.csv"), DEPOTS.replace("d1,", "d0,h1,north\nd1,")).unwrap();
+    succeeded(deploy_with(scratch.path(), HOSTS, &["--invite-depots"]));
+    assert_eq!(places(scratch.path()), before);
+    succeeded(deploy_with(scratch.path(), &format!("{HOSTS}site-c depot d0\n"), &["--invite-depots"]));
+    assert!(places(scratch.path()).contains(&"d0 site-c".into()));
 }
 
 #[test]

@@ -50,7 +50,8 @@ pub struct Args {
     // Lets depots make their own keys when they are installed, so that the plan holds none of them. That gain was not
     // measured. Off because a depot with no place may be a mistake in the hosts file. Turn it on when depots are
     // installed later, or by others. See journal/joining-and-renewal.md.
-    /// Leave out the depots that the hosts file has no place for. They will join with `tiertrack invite`.
+    /// Leave out the depots that the hosts file has no place for, and those that an earlier plan lacks and no line
+    /// names. They join with `tiertrack invite`.
     #[arg(long)]
     invite_depots: bool,
     // Lets gateways and screens on other machines reach the APIs with no proxy. Off because tokens then cross the
@@ -150,33 +151,42 @@ fn place(args: &Args, lines: &[Line], earlier: Vec<Site>) -> anyhow::Result<Plan
     }
 
     let earlier: HashMap<_, _> = earlier.iter().map(|site| ((site.role, site.name.clone()), site)).collect();
-    // A root whose machine is gone must not take the line of one that has yet to be placed.
-    let mut owners = vec![None; lines.len()];
-    for (role, name, _) in members.iter().filter(|member| member.0 == Role::Root) {
-        let host = earlier.get(&(*role, name.clone())).map(|site| &site.host);
-        let is_its =
-            |&index: &usize| lines[index].role == *role && Some(&lines[index].host) == host && owners[index].is_none();
-        if let Some(index) = (0..lines.len()).find(is_its) {
-            owners[index] = Some(name.clone());
-        }
-    }
-    let mut load = vec![0; lines.len()];
-    let mut sites = Vec::new();
-    for (role, name, home) in members {
-        let before = earlier.get(&(role, name.clone()));
-        let stays = |line: &Line| before.is_some_and(|site| site.host == line.host);
-        let fits = |line: &Line| line.role == role && line.node.as_ref().is_none_or(|node| *node == name);
-        if role == Role::Depot && args.invite_depots && !lines.iter().any(fits) {
+    let host_of = |role, name: &String| earlier.get(&(role, name.clone())).map(|site| site.host.as_str());
+    let used = BTreeSet::from_iter(earlier.values().map(|site| site.host.as_str()));
+    let fits =
+        |line: &Line, role, name: &String| line.role == role && line.node.as_ref().is_none_or(|node| node == name);
+    // Those whose line is settled come first, so that the others see which lines are free. New nodes come last.
+    let mut turns = Vec::from_iter(members.iter().enumerate());
+    turns.sort_by_cached_key(|(_, (role, name, _))| {
+        let host = host_of(*role, name);
+        let is_its = |line: &Line| fits(line, *role, name) && (line.node.is_some() || Some(&*line.host) == host);
+        (!lines.iter().any(is_its), host.is_none())
+    });
+    let (mut load, mut chosen) = (vec![0; lines.len()], vec![None; members.len()]);
+    for (place, &(role, ref name, _)) in turns {
+        let host = host_of(role, name);
+        // A depot that has come to the fleet since the last plan may have joined already.
+        let is_new = host.is_none() && !earlier.is_empty();
+        let has_place = |line: &Line| fits(line, role, name) && (line.node.is_some() || !is_new);
+        if role == Role::Depot && args.invite_depots && !lines.iter().any(has_place) {
             continue;
         }
-        // A line that names the node wins, then the machine that it is already on, then the emptiest.
+        // A line that names the node wins, then the machine that it is already on, then a new one in its stead, then the emptiest.
         let (index, line) = (lines.iter().enumerate())
-            .filter(|&(index, line)| fits(line) && (role != Role::Root || load[index] == 0))
-            .filter(|&(index, _)| owners[index].as_ref().is_none_or(|owner| *owner == name))
-            .min_by_key(|&(index, line)| (line.node.is_none(), !stays(line), load[index]))
+            .filter(|&(index, line)| fits(line, role, name) && (role != Role::Root || load[index] == 0))
+            .min_by_key(|&(index, line)| {
+                let is_anothers = host.is_some() && used.contains(&*line.host);
+                (line.node.is_none(), Some(&*line.host) != host, is_anothers, load[index])
+            })
             .with_context(|| format!("{} has no place for {name}: add a line `HOST {role}`", args.hosts.display()))?;
-        load[index] += 1;
-        let port = match before.filter(|_| stays(line)) {
+        (load[index], chosen[place]) = (load[index] + 1, Some(line));
+    }
+
+    let mut sites = Vec::new();
+    for ((role, name, home), line) in members.into_iter().zip(chosen) {
+        let Some(line) = line else { continue };
+        let before = earlier.get(&(role, name.clone()));
+        let port = match before.filter(|site| site.host == line.host) {
             Some(site) => site.port,
             None => {
                 let next = next_port.entry(&line.host).or_insert(args.base_port);

@@ -102,6 +102,7 @@ fn state(answer: &Answer, row: &Row) -> String {
         (row.held && !row.settled).then(|| "HELD".into()),
         (row.stale_sources > 0 && !row.settled).then(|| format!("{} STALE", row.stale_sources)),
         row.window.map(|_| if row.settled { "settled" } else { unsettled }.into()),
+        row.no_readings.then(|| "NO READINGS".into()),
         row.certain.map(|certain| if certain { "certain" } else { "possible" }.into()),
         (!row.lacks.is_empty()).then(|| format!("LACKS {}", row.lacks.join(" "))),
     ];

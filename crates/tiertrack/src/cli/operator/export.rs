@@ -1,4 +1,4 @@
-//! `tiertrack export`: CSV that an auditor can rely on. It holds only exact figures, and what it leaves out is counted.
+//! `tiertrack export`: CSV that an auditor can rely on. It holds only settled figures, and says what it leaves out.
 
 use std::io::{self, BufRead, BufReader, BufWriter, Write};
 
@@ -22,8 +22,8 @@ const ROWS_A_PAGE: usize = 20_000;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// A query's settled windows, which are exact. One with no readings has no value. Those that have not settled are
-    /// left out, and counted.
+    /// A query's settled windows, which are exact, or within bound for a percentile. One with no readings has no value.
+    /// Those that have not settled are left out, and counted.
     Windows {
         query: String,
         #[command(flatten)]
@@ -78,13 +78,16 @@ fn windows(root: &Client, query: &str, period: &Period) -> anyhow::Result<()> {
     let progress = ProgressBar::new((end - start).max(0).cast_unsigned()).with_finish(ProgressFinish::AndClear);
     progress.set_style(ProgressStyle::with_template("{wide_bar} {percent}%")?);
     let (mut written, mut unsettled, mut reached) = (0, 0, start.min(end - 1));
+    let (mut oldest, mut is_exact) = (None, true);
     while reached < end {
         reached = end.min(reached + page);
         let (_, answer) = fetch(&format!("&from={from}&to={}", reached - 1))?;
         ensure!(text["id"] == answer.id, "{query} was changed during the export");
         // Until there are rows, `from` stays early, so that the root skips the time before the network began.
         from = if answer.rows.is_empty() { from } else { reached };
+        oldest = oldest.or(answer.rows.first().and_then(|row| row.window));
         let (settled, rest): (Vec<Row>, Vec<Row>) = answer.rows.into_iter().partition(|row| row.settled);
+        is_exact &= settled.iter().all(|row| row.low == row.high);
         (written, unsettled) = (written + settled.len(), unsettled + rest.len());
         progress.suspend(|| settled.into_iter().try_for_each(|row| csv.write_record(record(row, every))))?;
         progress.set_position((reached - start).max(0).cast_unsigned());
@@ -92,6 +95,18 @@ fn windows(root: &Client, query: &str, period: &Period) -> anyhow::Result<()> {
     drop(progress);
     csv.flush()?;
     eprintln!("Wrote {written} settled rows. Left out {unsettled} rows of ended windows that have not settled.");
+    if !is_exact {
+        eprintln!(
+            "A percentile is not exact. Each value is within the query's bound, {}, of the truth.",
+            text["within"]
+        );
+    }
+    // With no `--from`, the export begins with the network, unless that is older than what is kept.
+    let kept_from = oldest.unwrap_or(start).min(start);
+    let wanted_from = period.from.or(oldest.filter(|&oldest| oldest <= start).map(|_| 0));
+    if wanted_from.is_some_and(|from| from.max(recent.since.unwrap_or(0)) <= kept_from - every) {
+        eprintln!("Windows from before {} are no longer kept, and are left out.", rfc3339(kept_from));
+    }
     tell_of_losses(root, start)
 }
 
