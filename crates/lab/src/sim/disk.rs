@@ -23,6 +23,8 @@ pub struct Disk {
     /// A batch that reached the disk, but whose sender was never told.
     pub unacknowledged: Option<(Time, Vec<Reading>)>,
     pub trimmed: bool,
+    /// The log time of its saved totals.
+    pub saved_to: Option<Time>,
     /// It gives each batch twice, as release 0.2.0 could after damage.
     pub replays_twice: bool,
     /// Damage has taken the end of its log. The stretch for that ends with the next write, whose log time is then noted.
@@ -33,7 +35,7 @@ pub struct Disk {
 impl Disk {
     /// A backup, on a disk that has nothing wrong with it.
     pub fn copy(&self) -> Disk {
-        Disk { log: self.log.clone(), trimmed: self.trimmed, ..Disk::default() }
+        Disk { log: self.log.clone(), trimmed: self.trimmed, saved_to: self.saved_to, ..Disk::default() }
     }
 
     pub fn damage(&mut self, after: Time, to: Time) -> Option<Gap> {
@@ -160,7 +162,11 @@ impl Log for Disk {
 
     fn save_totals(&mut self, time: Time, totals: &[u8]) -> io::Result<()> {
         self.check_power()?;
-        if self.full { Err(io::ErrorKind::StorageFull.into()) } else { self.log.save_totals(time, totals) }
+        if self.full {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        self.saved_to = Some(time);
+        self.log.save_totals(time, totals)
     }
 
     fn totals(&self) -> Option<Vec<u8>> {

@@ -107,6 +107,8 @@ struct Trail {
     until: Option<Time>,
     /// When the rule really ended.
     ended_at: Instant,
+    /// All clocks were true then, so no start excuses a move.
+    had_true_clocks: bool,
     /// What the depot's log time really was when the rule ended, if it was running.
     log_time_at_end: Option<Time>,
     /// When it had last logged a reading then, and on which disk. A restart can take its clock back as far as that, and
@@ -220,7 +222,7 @@ impl Excursions {
                 }
                 if trail.until.is_none() {
                     trail.until = terms.map_or(ruling.until, |terms| terms.until);
-                    trail.ended_at = now;
+                    (trail.ended_at, trail.had_true_clocks) = (now, true_clocks);
                     trail.logged_by_end = truth.last_logged_at().zip(truth.only_disk());
                     trail.log_time_at_end = log_times.get(depot).copied().flatten().filter(|_| !true_clocks);
                     let most = ruling.until.max(trail.since).max(log_time);
@@ -244,6 +246,7 @@ impl Excursions {
                 let at_end = trail.log_time_at_end.max(in_notice.map(|it| it.1).max());
                 let latest = trail.until.max(at_end.map(|time| time + PLACING_ERROR));
                 let furthest = latest.max(truth.second_start_after(trail.ended_at));
+                let furthest = if trail.had_true_clocks { trail.until } else { furthest };
                 let unruled = truth.first_logged_after(trail.ended_at + PLACING_ERROR);
                 let is_late =
                     trail.until.is_some() && terms.until > latest && unruled.is_some() && unruled <= terms.until;
@@ -468,7 +471,7 @@ impl Ruling {
     fn judge(
         &self,
         depot: usize,
-        (listed, twins): (Listed, &Twins),
+        (mut listed, twins): (Listed, &Twins),
         scene: &Scene,
         tally: &mut [u64; 3],
         gaps: &mut Gaps,
@@ -477,79 +480,87 @@ impl Ruling {
         for (&(sensor, _), excursion) in listed.iter().filter(|(_, excursion)| excursion.end.is_none()) {
             ensure!(trail.running.contains_key(&sensor), "an excursion is left open: sensor {sensor}, {excursion:?}");
         }
-        if truth.may_lack_covered_readings(self.since.is_some()) {
-            tally[2] += listed.len() as u64;
-            let verdict = self.compare(depot, listed, twins, scene, &mut [0; 3]);
-            gaps.extend(verdict.is_err().then_some(Gap::ExcursionWrongAfterDamage));
-            return Ok(());
+        let holes = truth.holes(self.since.is_some());
+        // Whether a hole in these log times excuses a wrong verdict. What restored roots no longer find in a trimmed log is no gap.
+        let mut excuse = |(from, to): (Time, Time)| {
+            let hit = holes.iter().filter(|(hole, _)| hole.after < to && from <= hole.to).map(|it| it.1).min();
+            gaps.extend((hit == Some(true)).then_some(Gap::ExcursionWrongAfterDamage));
+            hit.is_some()
+        };
+        for run in trail.ended.iter().chain(trail.running.values()) {
+            if let Err(error) = self.compare(depot, run, &mut listed, twins, scene, tally) {
+                ensure!(excuse(truth.span_of_run(&run.readings[0], &run.readings[run.readings.len() - 1])), error);
+                tally[2] += 1;
+            }
         }
-        self.compare(depot, listed, twins, scene, tally)
+        // A run that has lost its start begins later, and one that has lost the reading that ended it carries on.
+        for (&(sensor, start), excursion) in &listed {
+            let own = truth.facts.iter().map(|it| &it.logged).filter(|it| usize::from(it.reading.sensor) == sensor);
+            let mut own = own.filter(|it| (start..=excursion.end.unwrap_or(Time::MAX)).contains(&it.reading.time));
+            let span = own.next().map(|first| truth.span_of_run(first, own.next_back().unwrap_or(first)));
+            let is_excused = span.is_some_and(&mut excuse);
+            ensure!(is_excused, "an excursion is listed that did not happen: {:?}", ((sensor, start), excursion));
+        }
+        Ok(())
     }
 
+    /// Checks one run, and takes its excursion out of `listed`.
     fn compare(
         &self,
         depot: usize,
-        mut listed: Listed,
+        run: &Run,
+        listed: &mut Listed,
         twins: &Twins,
         scene: &Scene,
         tally: &mut [u64; 3],
     ) -> Result<()> {
         let (trail, truth) = (&self.trails[depot], &scene.truths[depot]);
-        for run in trail.ended.iter().chain(trail.running.values()) {
-            let (first, sensor) = (run.readings[0], usize::from(run.readings[0].reading.sensor));
-            let verdict = self.is_excursion(run, &scene.roster.depots[depot].sensors[sensor]);
-            if verdict == Some(false) {
-                continue;
-            }
-            // A new rule looks back only as far as a log must be kept, which here is seconds.
-            let is_trimmed = self.since.is_some() && Some(first.logged_at) <= trail.heard_at.min(truth.trimmed_to());
-            // Nor need it look back for more than a day.
-            let last_before = run.readings.iter().rfind(|it| Some(it.logged_at) <= self.since);
-            let a_day_back = last_before.map(|it| it.reading.time - DAY);
-            let old = run.readings.partition_point(|it| Some(it.reading.time) <= a_day_back);
-            let starts = run.readings.iter().take(if is_trimmed { usize::MAX } else { old.max(1) }).enumerate();
-            let found = starts.into_iter().find_map(|(at, it)| Some((at, listed.remove(&(sensor, it.reading.time))?)));
-            let Some((skipped, excursion)) = found else {
-                // Where two rules of one name overlap, a run is listed under one of them for as long as that holds.
-                let last = run.readings[run.readings.len() - 1].logged_at;
-                if twins.get(&(sensor, first.reading.time)).is_some_and(|&until| last <= until) {
-                    continue;
-                }
-                let last_trimmed = run.readings.iter().rfind(|it| Some(it.logged_at) <= truth.trimmed_to());
-                let kept =
-                    run.readings.iter().find(|it| it.reading.time > last_trimmed.map_or(0, |it| it.reading.time));
-                let length = kept.map_or(0, |it| run.readings[run.readings.len() - 1].reading.time - it.reading.time);
-                let is_due = verdict.is_some() && !(is_trimmed && length < self.rule.held_for);
-                ensure!(!is_due || trail.was_left_out, "an excursion is missing: from {first:?} to {:?}", run.end);
-                tally[2] += 1;
-                continue;
-            };
-            let describe = || format!("from {first:?} to {:?} is {excursion:?}", run.end);
-            let end = run.end.map(|(end, is_cut)| (end.max(run.readings[skipped].reading.time), is_cut));
-            // Restored roots may be told when the depot heard of a retirement, which is before the report that shows it.
-            let is_told = truth.has_gone_back && scene.roster.depots[depot].sensors[sensor].retired_in.is_some();
-            let last = run.readings[run.readings.len() - 1].logged_at;
-            let is_sooner = |(end, is_cut)| is_told && is_cut && (Some(last)..Some(end)).contains(&excursion.end);
-            ensure!(
-                excursion.end.map(|end| (end, excursion.is_cut)) == end
-                    || excursion.is_cut && end.is_some_and(is_sooner),
-                "an excursion ends wrongly: {}",
-                describe()
-            );
-            let values = || run.readings[skipped..].iter().map(|it| it.reading.value);
-            let (min, max) = (excursion.extremes.min, excursion.extremes.max);
-            let is_exact = (values().min(), values().max()) == (Some(min), Some(max));
-            let has_had = is_exact || values().any(|value| value == min) && values().any(|value| value == max);
-            let must_be_exact = run.end.is_some_and(|(_, is_cut)| !is_cut);
-            ensure!(
-                if must_be_exact { is_exact } else { has_had },
-                "an excursion's extremes are wrong: {}",
-                describe()
-            );
-            tally[0] += 1;
-            tally[1] += u64::from(excursion.is_cut);
+        let (first, sensor) = (run.readings[0], usize::from(run.readings[0].reading.sensor));
+        let verdict = self.is_excursion(run, &scene.roster.depots[depot].sensors[sensor]);
+        if verdict == Some(false) {
+            return Ok(());
         }
-        ensure!(listed.is_empty(), "an excursion is listed that did not happen: {:?}", listed.first_key_value());
+        // A new rule looks back only as far as a log must be kept, which here is seconds.
+        let is_trimmed = self.since.is_some() && Some(first.logged_at) <= trail.heard_at.min(truth.trimmed_to());
+        // Nor need it look back for more than a day.
+        let last_before = run.readings.iter().rfind(|it| Some(it.logged_at) <= self.since);
+        let a_day_back = last_before.map(|it| it.reading.time - DAY);
+        let old = run.readings.partition_point(|it| Some(it.reading.time) <= a_day_back);
+        let starts = run.readings.iter().take(if is_trimmed { usize::MAX } else { old.max(1) }).enumerate();
+        let found = starts.into_iter().find_map(|(at, it)| Some((at, listed.remove(&(sensor, it.reading.time))?)));
+        let Some((skipped, excursion)) = found else {
+            // Where two rules of one name overlap, a run is listed under one of them for as long as that holds.
+            let last = run.readings[run.readings.len() - 1].logged_at;
+            if twins.get(&(sensor, first.reading.time)).is_some_and(|&until| last <= until) {
+                return Ok(());
+            }
+            let last_trimmed = run.readings.iter().rfind(|it| Some(it.logged_at) <= truth.trimmed_to());
+            let kept = run.readings.iter().find(|it| it.reading.time > last_trimmed.map_or(0, |it| it.reading.time));
+            let length = kept.map_or(0, |it| run.readings[run.readings.len() - 1].reading.time - it.reading.time);
+            let is_due = verdict.is_some() && !(is_trimmed && length < self.rule.held_for);
+            ensure!(!is_due || trail.was_left_out, "an excursion is missing: from {first:?} to {:?}", run.end);
+            tally[2] += 1;
+            return Ok(());
+        };
+        let describe = || format!("from {first:?} to {:?} is {excursion:?}", run.end);
+        let end = run.end.map(|(end, is_cut)| (end.max(run.readings[skipped].reading.time), is_cut));
+        // Restored roots may be told when the depot heard of a retirement, which is before the report that shows it.
+        let is_told = truth.has_gone_back && scene.roster.depots[depot].sensors[sensor].retired_in.is_some();
+        let last = run.readings[run.readings.len() - 1].logged_at;
+        let is_sooner = |(end, is_cut)| is_told && is_cut && (Some(last)..Some(end)).contains(&excursion.end);
+        ensure!(
+            excursion.end.map(|end| (end, excursion.is_cut)) == end || excursion.is_cut && end.is_some_and(is_sooner),
+            "an excursion ends wrongly: {}",
+            describe()
+        );
+        let values = || run.readings[skipped..].iter().map(|it| it.reading.value);
+        let (min, max) = (excursion.extremes.min, excursion.extremes.max);
+        let is_exact = (values().min(), values().max()) == (Some(min), Some(max));
+        let has_had = is_exact || values().any(|value| value == min) && values().any(|value| value == max);
+        let must_be_exact = run.end.is_some_and(|(_, is_cut)| !is_cut);
+        ensure!(if must_be_exact { is_exact } else { has_had }, "an excursion's extremes are wrong: {}", describe());
+        tally[0] += 1;
+        tally[1] += u64::from(excursion.is_cut);
         Ok(())
     }
 }

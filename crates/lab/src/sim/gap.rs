@@ -25,10 +25,10 @@ pub enum Gap {
     /// A true reading was rejected by a clock that is behind, and that the root had confirmed:
     /// `known_issue_a_wrong_clock_that_the_root_shares_rejects_true_readings`
     RejectedByWrongClock,
-    /// A depot was reset although its disk was only damaged:
+    /// A depot was reset for damage to covered readings that its saved totals did not stand in for:
     /// `known_issue_damage_to_both_copies_of_the_last_minute_resets_a_depot`
     ResetForDamage,
-    /// An excursion is missing or wrong at a depot that no longer has some covered readings:
+    /// An excursion is missing or wrong, and damage has taken covered readings of its run or beside it:
     /// `known_issue_damage_to_the_covered_start_of_a_run_moves_its_excursion`
     ExcursionWrongAfterDamage,
     /// A rule was kept for readings that came after its end, at a depot that had started twice in that outage:
@@ -40,7 +40,7 @@ pub enum Gap {
     /// "It may turn true from 6 s", but over a link that is always slow the root cannot prove how recent a report is:
     /// `known_issue_a_depot_is_stale_early_on_a_link_that_is_always_slow`
     StaleEarlyOnSlowLink,
-    /// A depot with a path is stale because its disk has no room for its note:
+    /// A depot with a path is stale because its disk has no room for its first note, or for that of a reset, a restore or a new period:
     /// `known_issue_a_depot_that_has_no_room_for_a_reset_is_stale`
     StaleWithFullDisk,
     /// A row is not current, and never will be, because of a lost disk:

@@ -96,6 +96,7 @@ impl Oracle {
         match edit {
             Edit::Put(name, question) if self.watches.get(&name).is_some_and(|old| *old.question() == question) => {}
             Edit::Put(name, question) => {
+                self.truths.iter_mut().for_each(|truth| truth.must_look_back |= question.looks_back());
                 let since = question.every.map(|every| (time / every + 1) * every);
                 let forgotten = (0..self.truths.len()).map(|depot| self.forgotten(depot, since)).collect();
                 self.watches.insert(name, Watch::new(question, Some(time), &self.roster, forgotten));

@@ -30,6 +30,8 @@ pub struct Progress {
     disturbed_at: Instant,
     /// By depot, until when its disk was last full.
     full_until: BTreeMap<usize, Instant>,
+    /// The same, while it may have had something to save before it could report.
+    stuck_until: BTreeMap<usize, Instant>,
     /// When a hub last asked for depots from another.
     pub moved_at: Option<Instant>,
 }
@@ -74,7 +76,14 @@ impl World {
         }
         for (depot, site) in self.sites.iter_mut().enumerate() {
             let disk = site.disk();
-            self.progress.full_until.extend((disk.full && disk.has_refused).then_some((depot, self.now)));
+            if disk.full && disk.has_refused {
+                self.progress.full_until.insert(depot, self.now);
+                let has_new_periods = self.oracle.roster.depots[depot].sensors.iter().any(|it| {
+                    it.profiles.iter().any(|(_, profile)| profile.period.is_some() != it.profile_in(0).period.is_some())
+                });
+                let is_stuck = has_new_periods || self.oracle.truths[depot].may_need_a_note();
+                self.progress.stuck_until.extend(is_stuck.then_some((depot, self.now)));
+            }
         }
         let is_lasting = |&(&(depot, hub), &since): &(&(usize, usize), &Instant)| {
             self.now - since >= PATIENCE && self.sites[depot].hubs.contains(&hub)
@@ -95,9 +104,10 @@ impl World {
         };
         let mut fresh = connected & bits(&|depot| !source(depot).is_some_and(|it| is_waived(depot, it)));
         let stale = bits(&|depot| source(depot).is_some_and(|it| it.stale));
-        let was_full = bits(&|depot| self.progress.full_until.get(&depot).is_some_and(|&at| at > self.now - PATIENCE));
-        self.oracle.gaps.extend((fresh & stale & was_full != 0).then_some(Gap::StaleWithFullDisk));
-        fresh &= !was_full;
+        let lately = |until: &BTreeMap<_, _>| bits(&|depot| until.get(&depot) > Some(&(self.now - PATIENCE)));
+        let (was_full, was_stuck) = (lately(&self.progress.full_until), lately(&self.progress.stuck_until));
+        self.oracle.gaps.extend((fresh & stale & was_stuck != 0).then_some(Gap::StaleWithFullDisk));
+        fresh &= !was_stuck;
         let is_throttled = |depot| source(depot).is_some_and(|it| answers.throttled.iter().any(|hub| it.hub == hub));
         let excused = bits(&|depot| source(depot).is_some_and(|it| waits_with_backlog(depot, it)));
         if may_throttle && connected & stale & bits(&is_throttled) & !excused != 0 && !self.ingress.is_in_use(self.now)
@@ -115,7 +125,7 @@ impl World {
             self.oracle.gaps.insert(Gap::StaleInDoubleFault);
             fresh &= !in_double_fault;
         }
-        let current_rows = fresh == working && self.now - self.progress.disturbed_at >= PATIENCE;
+        let current_rows = fresh & !was_full == working && self.now - self.progress.disturbed_at >= PATIENCE;
         // Lost packets are a fault too, if enough come together to make depots move.
         let has_just_moved = self.plan.weather.loss_percent > 0 && self.progress.moved_at > Some(self.now - AFTER_MOVE);
         Demands {

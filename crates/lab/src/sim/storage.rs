@@ -65,7 +65,8 @@ impl Plan {
 impl World {
     pub fn damage(&mut self, depot: usize, percent: u8, batches: usize) -> Result<()> {
         let (node, site) = (Node::Depot(depot), &mut self.sites[depot]);
-        let saved_to = site.process.as_ref().and_then(|it| it.status(site.clock.now(self.now)).totals_saved_to);
+        let in_use = site.process.as_ref().map(|it| it.status(site.clock.now(self.now)).totals_saved_to);
+        let saved_to = in_use.unwrap_or_else(|| site.disk().saved_to);
         let was_up = self.net.host(node) == Host::Up;
         self.stop(node, Host::Dead);
         self.survey_paths();
@@ -83,11 +84,7 @@ impl World {
         let gap = hit
             .and_then(|(from, to)| disk.damage(from - 1, *to))
             .context("a fault had no effect: no batch to damage")?;
-        // A new query may need readings that the saved totals do not stand in for.
-        let changes_needs =
-            |step: &(Millis, Action)| matches!(step.1, Action::PutQuery { .. } | Action::PutRicherQuery { .. });
-        let is_harmless = Some(gap.to) <= saved_to && !self.plan.steps.iter().any(changes_needs);
-        self.oracle.truths[depot].damaged(gap, is_harmless);
+        self.oracle.truths[depot].damaged(gap, Some(gap.to) <= saved_to);
         if was_up { self.start(node) } else { Ok(()) }
     }
 

@@ -118,6 +118,8 @@ pub struct DepotTruth {
     pub has_gone_back: bool,
     /// And they have counted nothing since.
     is_at_backup: bool,
+    /// A query has been added that needs readings which saved totals do not stand in for.
+    pub must_look_back: bool,
     /// How many of `resets` were not for a lost disk.
     resets_for_gaps: usize,
     /// How many times it has been brought back after being let go, and how many of `resets` were for that.
@@ -165,6 +167,7 @@ impl DepotTruth {
             missed: Vec::new(),
             has_gone_back: false,
             is_at_backup: false,
+            must_look_back: false,
             resets_for_gaps: 0,
             returns: 0,
             resets_for_returns: 0,
@@ -240,24 +243,46 @@ impl DepotTruth {
 
     /// Whether the root's cursor may rest on readings that are gone, and that nothing stands in for.
     pub fn may_reset_for_a_gap(&self) -> bool {
-        let is_needed = |&(gap, is_harmless): &(Gap, bool)| {
-            gap.after < self.covered_to && (!is_harmless || self.has_gone_back) && !self.is_lost(gap.to)
-        };
-        let is_gone =
-            |disk: &History| disk.damaged.iter().any(is_needed) || self.is_at_backup && disk.trimmed.is_some();
-        // A cursor lists only its last four ranges, and what the depot knew of earlier ones is void after a restore.
-        self.has_gone_back && self.lost.len() > 4 || self.disks.iter().any(is_gone)
+        self.may_reset_for_a_restore() || self.may_reset_for_damage()
     }
 
-    /// Whether readings that were covered are gone from its log, with nothing to stand in for them. Its saved totals stand
-    /// in for nothing that a rule added later needs.
-    pub fn may_lack_covered_readings(&self, is_rule_later: bool) -> bool {
-        let is_needed = |&(gap, is_harmless): &(Gap, bool)| {
-            gap.after < self.covered_to
-                && (!is_harmless || is_rule_later || self.has_gone_back)
-                && !self.is_lost(gap.after + 1)
-        };
-        self.disks.iter().any(|disk| disk.damaged.iter().any(is_needed) || self.has_gone_back && disk.trimmed.is_some())
+    fn may_reset_for_a_restore(&self) -> bool {
+        // A cursor lists only its last four ranges, and what the depot knew of earlier ones is void after a restore.
+        self.has_gone_back && self.lost.len() > 4 || self.is_at_backup && self.trimmed_to().is_some()
+    }
+
+    fn may_reset_for_damage(&self) -> bool {
+        self.unsaved_damage(self.must_look_back).any(|gap| !self.is_lost(gap.to))
+    }
+
+    /// Damage to covered readings that saved totals do not stand in for. They do for none if these are needed anew.
+    fn unsaved_damage(&self, is_needed_anew: bool) -> impl Iterator<Item = Gap> {
+        let damaged = self.disks.iter().flat_map(|disk| &disk.damaged);
+        let unsaved = damaged.filter(move |(_, is_saved)| !is_saved || is_needed_anew || self.has_gone_back);
+        unsaved.map(|it| it.0).filter(|gap| gap.after < self.covered_to)
+    }
+
+    /// Where readings that were covered are gone from its log, with nothing to stand in for them, and whether to damage. Its saved
+    /// totals stand in for nothing that a rule added later needs.
+    pub fn holes(&self, is_rule_later: bool) -> Vec<(Gap, bool)> {
+        let damaged = self.unsaved_damage(is_rule_later || self.must_look_back);
+        let damaged = damaged.filter(|gap| !self.is_lost(gap.after + 1));
+        let trimmed = self.disks.iter().filter_map(|disk| disk.trimmed).filter(|_| self.has_gone_back);
+        damaged.map(|gap| (gap, true)).chain(trimmed.map(|gap| (gap, false))).collect()
+    }
+
+    /// The log times of all that decides a run from `first` to `last`: the two readings before it, and the one after.
+    pub fn span_of_run(&self, first: &Logged, last: &Logged) -> (Time, Time) {
+        let own = self.by_sensor[usize::from(first.reading.sensor)].iter().map(|&no| self.facts[no].logged.logged_at);
+        let from = own.clone().rev().filter(|&at| at < first.logged_at).take(2).last().unwrap_or(first.logged_at);
+        (from, own.clone().find(|&at| at > last.logged_at).unwrap_or(last.logged_at))
+    }
+
+    /// Whether it may have been welcomed with something that it cannot report under until that is saved: its first config, a
+    /// reset, or restored roots.
+    pub fn may_need_a_note(&self) -> bool {
+        let may_be_reset = self.disks.len() > 1 || self.returns > 0 || self.may_reset_for_damage();
+        self.covered_to < 0 || self.has_gone_back || may_be_reset
     }
 
     /// The last log time that any of its disks has dropped.
@@ -461,8 +486,7 @@ impl DepotTruth {
                 || is_for_a_gap && self.rivals == 0
             {
                 ensure!(self.may_reset_for_a_gap(), "a reset without a lost disk: {source:?}");
-                let is_damaged = self.disks.iter().any(|disk| !disk.damaged.is_empty());
-                self.gaps.extend(is_damaged.then_some(gap::Gap::ResetForDamage));
+                self.gaps.extend((!self.may_reset_for_a_restore()).then_some(gap::Gap::ResetForDamage));
                 self.resets_for_gaps += 1;
             } else if self.is_at_backup && self.may_reset_for_a_gap() {
                 // The lost disk may yet have its own reset, after the gap.

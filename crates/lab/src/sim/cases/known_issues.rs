@@ -692,6 +692,14 @@ fn a_depot_that_has_no_room_for_a_change_of_its_sensors_stays_current() {
 
 #[test]
 #[should_panic(expected = "a depot with a path is stale")]
+fn known_issue_a_new_depot_whose_disk_is_full_is_stale() {
+    let mut world = World::new(plan(), false).unwrap();
+    after(&mut world, Action::FillDisk { depot: 1 }, 60_000);
+    assert!(!world.oracle.gaps.contains(&Gap::StaleWithFullDisk), "a depot with a path is stale");
+}
+
+#[test]
+#[should_panic(expected = "a depot with a path is stale")]
 fn known_issue_a_depot_that_has_no_room_for_a_reset_is_stale() {
     let mut world = running(plan());
     play(&mut world, &[(BACKUP, 20_000), (RESTORE, 0), (Action::FillDisk { depot: 1 }, 0), (START, 0)]);

@@ -269,12 +269,12 @@ fn a_move_just_after_a_change_of_leader_does_not_make_a_depot_stale_early() {
     assert!(super::trial::run(&Plan::random(12_038_949), false).is_ok());
 }
 
-/// The heartbeat that lacked three reports acknowledged the one before them, and passed for an answer.
 #[test]
 fn depots_that_are_called_home_one_after_another_do_not_keep_the_first_from_being_adopted() {
     assert!(super::trial::run(&Plan::random(755).with_copy().with_rules().with_archive(), false).is_ok());
 }
 
+/// The heartbeat that lacked three reports acknowledged the one before them, and passed for an answer.
 #[test]
 fn a_heartbeat_that_acknowledges_only_an_older_report_shows_the_way_up_to_be_slow() {
     assert!(super::trial::run(&Plan::random(13_028_804), false).is_ok());

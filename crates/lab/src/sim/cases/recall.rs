@@ -142,7 +142,7 @@ fn a_lost_disk_is_shown_in_time_though_its_hub_has_forgotten_it_or_is_away() {
         play(&mut world, &[(RESTORE, 0), (Action::Kill { node: HOME }, 0), (Action::RestoreRoots, 0)]);
         world.relays[0].reported = Memory::default();
         (!is_away).then(|| after(&mut world, Action::Start { node: HOME }, 0));
-        after(&mut world, START, 40_000);
+        after(&mut world, START, 45_000);
         assert_reset_at(&mut world, copied_at);
         after(&mut world, Action::Heal, 0);
         come_to_rest(&mut world).unwrap();

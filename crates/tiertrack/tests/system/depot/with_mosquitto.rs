@@ -756,7 +756,7 @@ fn applying_the_backups_own_fleet_ends_a_mapping_from_before_the_restore() {
 
 /// A restore gives a sensor back to `d2`, which hears the same broker as `d1`. It reads once before each of these placings, and once
 /// after the last. Returns how many readings each depot has logged.
-fn undo_a_move_on_a_shared_broker(placings: &[&str]) -> [usize; 2] {
+fn undo_a_move_on_a_shared_broker(placings: &[&str], is_mapped: bool) -> [usize; 2] {
     let mut network = Network::start_with(write_mapped_fleet, &["--no-sensors"]);
     let mut broker = Mosquitto::start(&mut network, false);
     let option = network.node("d1").command.last().unwrap().clone();
@@ -764,7 +764,11 @@ fn undo_a_move_on_a_shared_broker(placings: &[&str]) -> [usize; 2] {
     network.restart("d2");
     let place = |network: &Network, depot: &str| {
         write_mapped_fleet(&network.path("fleet"));
-        let (sensors, line) = (network.path("fleet/sensors.csv"), format!("new,{depot},temperature\n"));
+        if is_mapped {
+            fs::write(network.path("fleet/mappings.toml"), "[all]\npreset = \"zigbee2mqtt\"").unwrap();
+        }
+        let sensor = if is_mapped { "new/temperature" } else { "new" };
+        let (sensors, line) = (network.path("fleet/sensors.csv"), format!("{sensor},{depot},temperature\n"));
         fs::write(&sensors, fs::read_to_string(&sensors).unwrap() + &line).unwrap();
         apply(network);
     };
@@ -776,7 +780,10 @@ fn undo_a_move_on_a_shared_broker(placings: &[&str]) -> [usize; 2] {
     let time = now();
     network.await_source("d2", "has reported", |source| source["covered_to"].as_i64() > Some(time));
     for (count, depot) in (1..).zip(placings.iter().map(Some).chain([None])) {
-        broker.publish("readings/new", json!({"time": T + count, "value": count}));
+        match is_mapped {
+            true => broker.publish("zigbee2mqtt/new", json!({"temperature": count, "last_seen": T + count})),
+            false => broker.publish("readings/new", json!({"time": T + count, "value": count})),
+        }
         let has_it = |depot| network.metrics(depot).contains(&format!("mqtt_messages_total {count}"));
         until("both have dealt with it", || has_it("d1") && has_it("d2"));
         depot.into_iter().for_each(|depot| place(&network, depot));
@@ -791,12 +798,17 @@ fn undo_a_move_on_a_shared_broker(placings: &[&str]) -> [usize; 2] {
 
 #[test]
 fn a_reading_on_a_shared_broker_counts_once_if_a_restore_undoes_its_sensors_move() {
-    assert_eq!(undo_a_move_on_a_shared_broker(&["d1"]), [2, 0]);
+    assert_eq!(undo_a_move_on_a_shared_broker(&["d1"], false), [2, 0]);
+}
+
+#[test]
+fn so_it_does_if_a_mapping_reads_it() {
+    assert_eq!(undo_a_move_on_a_shared_broker(&["d1"], true), [2, 0]);
 }
 
 #[test]
 fn so_it_does_if_the_sensor_is_left_where_the_backup_had_it_and_is_moved_later() {
-    assert_eq!(undo_a_move_on_a_shared_broker(&["d2", "d1"]), [1, 2]);
+    assert_eq!(undo_a_move_on_a_shared_broker(&["d2", "d1"], false), [1, 2]);
 }
 
 #[test]
