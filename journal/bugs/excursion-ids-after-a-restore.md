@@ -24,4 +24,7 @@ acknowledges one.
 **What is left.**
 
 - Restored roots cannot know of changes that they are not told of again. A run that was listed under two forms of a rule may then be listed once, under the first of its ids.
-- An id that 0.2.0 gave changes if a backup from before its sensor is restored, and roots that start anew give new ones.
+- An id that 0.2.0 gave changes if a backup from before its sensor or its rule is restored, and roots that start anew give new ones. A tester saw it with a rule, and
+  `known_issue_an_id_that_the_last_release_gave_changes_if_a_backup_from_before_its_rule_is_restored` shows it. Two histories lead to the same backup and the same request to put the rule again: one in
+  which 0.2.0 first put it, and gave it a number, and one in which this release did, and gave it a digest. Restored roots have only the backup and the request, so either answer is wrong for one of them. Giving every
+  rule a digest at the upgrade would change those ids for everyone, with no restore. Going on with numbers would bring back the ids that belong to another rule.

@@ -162,7 +162,7 @@ pub struct AlarmRecord {
     pub waits: BTreeMap<Trouble, Millis>,
     /// It is from a backup, so an Alertmanager may have alerts that it knows nothing of.
     #[serde(with = "tiertrack_query::format::added")]
-    pub(super) is_restored: bool,
+    pub is_restored: bool,
 }
 
 /// Changes to the alarms. Applying them twice is the same as once.

@@ -206,6 +206,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "its id has changed")]
+    fn known_issue_an_id_that_the_last_release_gave_changes_if_a_backup_from_before_its_rule_is_restored() {
+        let mut before = state_after([Command::Older(put("warm", "5s").into())]);
+        let mut after = state_after([put("warm", "5s")]);
+        assert_eq!(text(&mut before, "a", "warm"), text(&mut after, "a", "warm"), "its id has changed");
+    }
+
+    #[test]
     fn a_run_has_another_id_under_each_change_of_its_rule_and_those_of_the_last_release_stay() {
         let mut state = state_after([Command::Older(put("old", "5s").into())]);
         for (name, stem) in [("first", Some("0")), ("old", Some("1")), ("new", None)] {

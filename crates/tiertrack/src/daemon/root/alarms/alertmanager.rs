@@ -14,7 +14,7 @@ use reqwest::redirect::{Attempt, Policy};
 use reqwest::{Response, StatusCode, Url};
 use serde_json::{Value, json};
 use tiertrack_protocol::root::{
-    AlarmRecord, AlertId, Command, Description, Episode, State, Subject, Trouble, Verdicts,
+    ALARM_MEMORY, AlarmRecord, AlertId, Command, Description, Episode, State, Subject, Trouble, Verdicts,
 };
 use tiertrack_query::{Millis, Time};
 use tokio::time::sleep;
@@ -143,9 +143,15 @@ impl Alertmanager {
         let look = |state: &State| (state.alarm_record(), state.shared_catalog(), state.excursions());
         let ((alarms, catalog, excursions), now) = (root.glance(look).await, contact.now());
         let ends = blocking(move || {
-            let ours = alarms.alerts().map(|(trouble, episode)| alert(trouble, episode, now)["labels"].take());
+            let ours = remembered(&alarms, now).map(|(trouble, episode)| alert(trouble, episode, now)["labels"].take());
             let firing = serde_json::from_slice(&firing).unwrap_or_default();
-            leftovers::ends(firing, ours.collect(), |ids| leftovers::forgotten(&catalog, &excursions, ids), now)
+            leftovers::ends(
+                firing,
+                ours.collect(),
+                alarms.is_restored,
+                |ids| leftovers::forgotten(&catalog, &excursions, ids),
+                now,
+            )
         });
         match &ends.await[..] {
             [] => Ok(()),
@@ -204,7 +210,7 @@ fn due(record: &AlarmRecord, sent: &Ledger, repeat: bool, now: Time) -> Vec<(Tro
         !episode.alert.is_ended || episode.resolved_at().is_none_or(|time| (now - time).abs() < REPEAT_ENDS_FOR)
     };
     let last = |trouble: &Trouble, it: &Episode| sent.get(&(trouble.clone(), it.alert.noticed_at)).map(|it| &it.0);
-    let due = record.alerts().filter(|(trouble, it)| last(trouble, it) != Some(it) || repeat && is_recent(it));
+    let due = remembered(record, now).filter(|(trouble, it)| last(trouble, it) != Some(it) || repeat && is_recent(it));
     let mut due = Vec::from_iter(due.map(|(trouble, episode)| (trouble.clone(), episode.clone())));
     // The state forgets an alert once any Alertmanager has its end, and this one may have been out of reach.
     if repeat {
@@ -216,6 +222,12 @@ fn due(record: &AlarmRecord, sent: &Ledger, repeat: bool, now: Time) -> Vec<(Tro
         }
     }
     due
+}
+
+/// A backup may have alerts that its roots went on to forget, so that a new breach has their labels. Their ends must not be sent again.
+fn remembered(record: &AlarmRecord, now: Time) -> impl Iterator<Item = (&Trouble, &Episode)> {
+    let is_old = move |episode: &Episode| episode.resolved_at().is_some_and(|at| now - at >= ALARM_MEMORY);
+    record.alerts().filter(move |(_, episode)| !(episode.alert.is_ended && is_old(episode)))
 }
 
 fn known(record: &AlarmRecord) -> BTreeSet<AlertId> {
@@ -283,8 +295,44 @@ mod tests {
     use std::sync::atomic::{AtomicU32, Ordering};
 
     use axum::routing::{any, get};
+    use tiertrack_protocol::root::RowName;
 
     use super::*;
+
+    /// Raises an alarm at this time, and clears it once it has paged. Its end is delivered.
+    fn raise_and_end(record: &mut AlarmRecord, trouble: &Trouble, time: Time) {
+        let at = |time| Verdicts { time, has_alerts: true, ..Verdicts::default() };
+        record.apply(Verdicts { raise: vec![(trouble.clone(), String::new())], ..at(time) });
+        let ids = Vec::from_iter(known(record));
+        record.apply(Verdicts { paged: ids.clone(), clear: vec![trouble.clone()], ..at(time + 1) });
+        record.apply(Verdicts { ended: ids, ..at(time + 2) });
+    }
+
+    /// Whether roots that are restored after `gap` send an end with the labels of an alert that was raised just before.
+    fn ends_a_later_alert(trouble: fn(RowName) -> Trouble, gap: Millis) -> bool {
+        let trouble = trouble(RowName { query: "q".into(), group: BTreeMap::new() });
+        let mut backup = AlarmRecord::default();
+        raise_and_end(&mut backup, &trouble, 0);
+        let (mut lost, at) = (backup.clone(), Verdicts { time: gap, has_alerts: true, ..Verdicts::default() });
+        lost.apply(at.clone());
+        lost.apply(Verdicts { raise: vec![(trouble.clone(), String::new())], ..at });
+        backup.is_restored = true;
+        let firing = lost.latest[&trouble].alert.noticed_at;
+        due(&backup, &Ledger::new(), true, gap).iter().any(|(_, it)| !it.is_firing() && it.alert.noticed_at == firing)
+    }
+
+    #[test]
+    fn restored_roots_do_not_end_a_new_breach_in_place_of_one_from_last_week() {
+        for gap in [3_600_000, ALARM_MEMORY + 3_600_000] {
+            assert!(!ends_a_later_alert(Trouble::Breached, gap), "after {gap} ms");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "it is resolved on no data")]
+    fn known_issue_restored_roots_resolve_a_warning_that_came_again_after_their_backup() {
+        assert!(!ends_a_later_alert(Trouble::PossiblyBreached, 3_600_000), "it is resolved on no data");
+    }
 
     #[tokio::test]
     async fn a_redirect_is_no_delivery_unless_the_alerts_follow_it() {

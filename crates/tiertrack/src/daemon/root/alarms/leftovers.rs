@@ -3,8 +3,11 @@
 //! The replicated state forgets an alert some minutes after any one Alertmanager has had its end. Only that leader knows of another
 //! that missed it. So a new leader asks each what it has. Other networks may send there too, so an alert is ended only if its
 //! excursion or its trouble is one of ours.
+//!
+//! After a restore, an alert that the state does not know may be newer than the backup, and its trouble may still be there. So restored
+//! roots end one only if a later alert has taken its place.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use serde_json::{Value, json};
 use tiertrack_protocol::root::ExcursionRecord;
@@ -17,6 +20,7 @@ use super::contact::period;
 pub fn ends(
     firing: Vec<Value>,
     ours: HashSet<Value>,
+    is_restored: bool,
     forgotten: impl FnOnce(Vec<&str>) -> HashSet<&str>,
     now: Time,
 ) -> Vec<Value> {
@@ -25,11 +29,19 @@ pub fn ends(
         labels.as_object_mut().map(|it| it.remove("noticed_at"));
         labels
     };
-    let troubles: HashSet<_> = ours.iter().map(trouble).collect();
+    // These texts sort as their times do.
+    let mut newest = HashMap::<_, Option<&str>>::new();
+    for labels in &ours {
+        let at = newest.entry(trouble(labels)).or_default();
+        *at = labels["noticed_at"].as_str().max(*at);
+    }
+    let is_replaced = |labels: &Value| {
+        newest.get(&trouble(labels)).is_some_and(|&at| !is_restored || labels["noticed_at"].as_str() < at)
+    };
     let forgotten = forgotten(firing.iter().filter_map(|it| it["labels"]["excursion"].as_str()).collect());
     let is_over = |labels: &Value| match labels["alertname"] == "TiertrackExcursion" {
         true => labels["excursion"].as_str().is_some_and(|id| forgotten.contains(id)),
-        false => !ours.contains(labels) && troubles.contains(&trouble(labels)),
+        false => !ours.contains(labels) && is_replaced(labels),
     };
     let end = |alert: &Value| {
         let start = alert["startsAt"].as_str().and_then(|it| crate::utc::parse(it).ok());
@@ -57,7 +69,21 @@ mod tests {
         let excursion = |id: &str| json!({"alertname": "TiertrackExcursion", "excursion": id});
         let all = [breach("q", "1"), excursion("over"), breach("q", "2"), breach("another's", "1"), excursion("open")];
         let firing = all.iter().map(|labels| json!({"labels": labels})).collect();
-        let ends = ends(firing, [breach("q", "2")].into(), |_| ["over"].into(), 1_800_000_000_000);
+        let ends = ends(firing, [breach("q", "2")].into(), false, |_| ["over"].into(), 1_800_000_000_000);
         assert_eq!(Vec::from_iter(ends.iter().map(|it| it["labels"].clone())), all[..2]);
+    }
+
+    #[test]
+    fn restored_roots_do_not_end_an_alert_that_is_newer_than_their_backup() {
+        let breach = |at: Option<&str>| match at {
+            Some(at) => json!({"alertname": "TiertrackBreached", "noticed_at": at}),
+            None => json!({"alertname": "TiertrackBreached"}),
+        };
+        let all = [None, Some("1"), Some("3")].map(breach);
+        for (known, ended) in [(None, 0), (Some("2"), 2), (Some("4"), 3)] {
+            let firing = all.iter().map(|labels| json!({"labels": labels})).collect();
+            let ends = ends(firing, [breach(known)].into(), true, |_| [].into(), 1_800_000_000_000);
+            assert_eq!(Vec::from_iter(ends.iter().map(|it| it["labels"].clone())), all[..ended], "{known:?}");
+        }
     }
 }

@@ -44,8 +44,10 @@ impl Table<'_> {
         for (life, rows) in self.groups().filter(|(life, _)| life.times.end == Time::MAX) {
             for test in self.tests(life) {
                 let sign = match test.sign(&rows) {
-                    Sign::Absent(time) if Some(time.min(life.latest_end)) < self.first_end => Sign::Unknown,
-                    Sign::Eased if Some(life.latest_end) < self.first_end => Sign::Unknown,
+                    // Nothing is watched until then, so a breach that is found afterwards may be a new one.
+                    Sign::Unknown if self.first_end.is_some() && Some(signs.time) < self.answer.since => Sign::Eased,
+                    Sign::Absent(time) if Some(time.min(life.latest_end)) < self.first_end => Sign::Eased,
+                    Sign::Absent(_) if self.first_end.is_some() && test.is_short(rows[0]) => Sign::Eased,
                     sign => sign,
                 };
                 if matches!(sign, Sign::Present { .. }) {
@@ -183,12 +185,18 @@ impl Test<'_> {
         }
         let proof = |row: &&Row| row.covered_to.filter(|_| !row.held && row.stale_sources == 0);
         match rows.iter().map(proof).min().flatten() {
-            _ if !self.is_complete(rows[0]) || (rows[0].value.is_none() && !self.may_match_none) => Sign::Unknown,
-            Some(time) => Sign::Absent(time),
+            _ if rows[0].value.is_none() && !self.may_match_none => Sign::Unknown,
+            Some(time) if self.is_complete(rows[0]) => Sign::Absent(time),
             // A breach in a later window is news by itself.
-            None if self.rule.every.is_none() => Sign::Eased,
-            None => Sign::Unknown,
+            _ if self.rule.every.is_none() && self.crossings(rows[0]).next().is_none() => Sign::Eased,
+            _ => Sign::Unknown,
         }
+    }
+
+    /// Whether a row is past its limit, even if that is excused because it has not been there for all of its window.
+    fn is_short(&self, row: &Row) -> bool {
+        let life = &Lifetime { times: Time::MIN..Time::MAX, ..self.life.clone() };
+        Test { life, ..*self }.crossings(row).next().is_some()
     }
 
     fn end(&self, row: &Row) -> Option<Time> {
@@ -365,7 +373,45 @@ mod tests {
             table.read_current(&AlarmRecord::default(), true, &mut signs);
             signs.of.into_values().next().unwrap()
         });
-        assert_eq!(signs, [Sign::Absent(25_000), Sign::Unknown, Sign::Unknown]);
+        assert_eq!(signs, [Sign::Absent(25_000), Sign::Eased, Sign::Eased]);
+    }
+
+    /// The sign at 25 s of a query with windows of 20 s, which an edit has started afresh at `since`.
+    fn sign_after_edit(fold: Fold, alarm: Alarm, since: Time, row: Row) -> Sign {
+        let answer = &serde_json::from_value(json!({"query": "q", "id": 1, "since": since, "rows": [row]})).unwrap();
+        let (rule, first_end) = (Rule { fold, scale: Scale::Flat, every: None }, Some(since + 20_000));
+        let lifetimes = vec![Lifetime { times: since..Time::MAX, ..ALWAYS }];
+        let mut signs = Signs { time: 25_000, of: Default::default(), waiting: Vec::new() };
+        let table = Table { answer, alarm, rule, may_match_none: false, lifetimes, first_end };
+        table.read_current(&AlarmRecord::default(), true, &mut signs);
+        signs.of.into_values().next().unwrap()
+    }
+
+    #[test]
+    fn the_old_alarm_of_an_edited_sliding_query_hides_no_new_breach() {
+        let null = || row(0, 0, json!({"window": 0, "value": null, "low": null, "high": null}));
+        let sign = |since, row| sign_after_edit(Fold::Max, ABOVE, since, row);
+        assert_eq!(sign(20_000, row(4, 4, json!({"window": 0}))), Sign::Eased);
+        assert_eq!(sign(20_000, row(4, 4, json!({"window": 0, "stale_sources": 1}))), Sign::Eased);
+        assert_eq!([sign(40_000, null()), sign(20_000, null())], [Sign::Eased, Sign::Unknown]);
+    }
+
+    #[test]
+    fn an_edited_sliding_count_that_is_still_too_low_does_not_clear_while_it_fills() {
+        let sign = |count| sign_after_edit(Fold::Count, BELOW, 0, row(count, count, json!({"window": -40_000})));
+        assert_eq!([sign(4), sign(5)], [Sign::Eased, Sign::Absent(25_000)]);
+    }
+
+    #[test]
+    fn a_depot_that_has_never_reported_does_not_let_an_alarm_hide_the_next_breach() {
+        let sign = |fold, alarm, changes| {
+            let rule = Rule { fold, scale: Scale::Flat, every: None };
+            Test { alarm, rule, may_match_none: false, certainly: true, life: &ALWAYS }.sign(&[&row(4, 4, changes)])
+        };
+        assert_eq!(sign(Fold::Max, ABOVE, json!({"covered_to": null})), Sign::Eased);
+        assert_eq!(sign(Fold::Count, BELOW, json!({"covered_to": null})), Sign::Unknown, "it is past its limit");
+        let null = json!({"covered_to": null, "value": null, "low": null, "high": null});
+        assert_eq!(sign(Fold::Max, ABOVE, null), Sign::Unknown);
     }
 
     #[test]
