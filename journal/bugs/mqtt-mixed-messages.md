@@ -13,14 +13,16 @@ sensor's last in the log, but not after one in the same batch that came with a t
 
 **How it showed.** Readings with times were still rejected if they were queued behind one without, which is dated on arrival, or if the broker let one at QoS 0 pass its queue. Both happen with Mosquitto.
 
-**The fix** is in `mqtt/queue.rs`. A broker sends only about 20 messages ahead of their acknowledgements, so the depot cannot look through the queue without acknowledging. While ten or more come together it presumes a queue, and
-puts the readings that may have overtaken others in the spool, with those of their sensors that follow. They are logged in order of time once a ping has been answered and no more have come. In a shorter queue it sees the overtaking itself.
+**Fixed for messages that come together.** Where the depot sees the overtaking, that sensor's readings pass through the spool, which sorts them, and are logged before they are acknowledged.
 
-**Tests.** `a_message_without_a_time_does_not_cost_those_that_were_queued_behind_it`, `nor_does_one_at_qos_0_that_the_broker_sends_ahead_of_its_queue` and `what_is_held_back_for_a_brokers_queue_stays_so_through_a_restart`.
+**Tests.** `a_message_without_a_time_does_not_cost_those_in_a_short_queue_behind_it` and `messages_that_come_together_are_logged_in_order_before_they_are_acknowledged`.
 
-**Cost.** In a burst, messages at QoS 0 or without times are logged up to a second late, and in a steady flood up to 5 s, at the price of four to six more syncs. Their dead letters have no topic. One without a time is still dated on
-arrival, so it is logged after the older readings that were published after it.
+**Cost.** Four to six more syncs for such a group. Its dead letters have no topic. One without a time is still dated on arrival, so it is logged after the older readings that were published after it.
 
-**No fix is possible for the rest.** A message without a time that comes alone looks the same whether or not an older reading will follow: from a gateway that is late, from a broker that sends fewer than ten ahead, or
-after over 5 s of a flood that has none of that sensor's. It must be logged within seconds, or its sensor is shown as silent, and "a reading no newer than its sensor's last is never logged". That is
+**Tried for a longer queue, and undone.** A broker sends only about 20 messages ahead of their acknowledgements, so the depot cannot look through the queue without acknowledging. It presumed a queue while ten or more came together, and
+held in the spool for up to 5 s whatever might have overtaken others. That [lost readings](held-mqtt-readings-lost-in-a-move.md) and [made live sensors silent](held-mqtt-readings-made-sensors-silent.md), in plain use. The tests of what is open again are
+`known_issue_a_message_without_a_time_costs_those_in_a_long_queue_behind_it` and `known_issue_a_message_at_qos_0_costs_those_in_a_long_queue_that_it_overtakes`.
+
+**No fix is possible for the rest.** A message without a time that comes alone looks the same whether or not an older reading will follow, from a gateway that is late.
+It must be logged within seconds, or its sensor is shown as silent, and "a reading no newer than its sensor's last is never logged". That is
 `known_issue_a_reading_that_comes_late_is_rejected_once_one_without_a_time_has_been_logged`.

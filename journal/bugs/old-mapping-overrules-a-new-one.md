@@ -8,7 +8,7 @@ Reading found a second way. If a wrong mapping was undone by a restore, applying
 **Fix.** Each layout says when its fleet was applied, and under which restore id. A fleet that was applied at the present roots always wins, whatever any clock says. One that they found in a backup is compared by that time, which
 only rises within one history. Versions decide only where release 0.2.0 applied the fleet or passed it on. The first fleet that is applied after a restore gets a new version even if it changes nothing, so that depots hear of it.
 
-Roots that are founded anew may have been given any folder. Theirs wins unless it undoes a change of that depot's sensors, which shows it to be an old one.
+Roots that are founded anew may have been given any folder. Theirs comes first unless it undoes a change of that depot's sensors or [mappings](founding-anew-dropped-a-mapping.md), which shows it to be an old one.
 
 **Tests.** `a_mapping_from_before_a_restore_gives_way_to_one_that_was_applied_since`, `applying_the_backups_own_fleet_ends_a_mapping_from_before_the_restore`,
 `which_fleet_is_later_goes_by_when_it_was_applied_and_not_by_its_version` and `the_fleet_of_roots_that_are_founded_anew_is_the_latest_unless_it_undoes_a_change_of_sensors`.

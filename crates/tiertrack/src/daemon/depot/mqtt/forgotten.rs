@@ -59,6 +59,9 @@ struct Record {
     former_mappings: Vec<String>,
     /// Those are of a later fleet than the restored one, so they know better what gateways send, and come first.
     are_former_newer: bool,
+    /// The checksums of the mappings that it has given up, and that no fleet has been applied with since.
+    #[serde(default)]
+    dropped_mappings: BTreeSet<u32>,
     /// The log time at which it gives up on all that it has kept.
     until: Time,
     /// Every filter that has been the depot's own, and every one that it has asked for.
@@ -86,14 +89,16 @@ impl Record {
                 let own = &old.waiting | &(&old.working - &old.returned);
                 let mut returned = &new.working - &own;
                 if new.is_given() && new.fleet == 0 {
-                    // Roots that are founded anew may be given any folder. It is an old one if it undoes a change of sensors.
+                    // Roots that are founded anew may be given any folder. It is an old one if it undoes a change of sensors or mappings.
                     returned = &returned & &old.known;
-                    is_older = !(returned.is_empty() && own.is_subset(&new.working));
+                    is_older = !(returned.is_empty() && own.is_subset(&new.working))
+                        || new.mapping_texts.iter().any(|text| old.dropped_mappings.contains(&checksum(text)));
                 } else {
                     is_older = !is_applied && record.latest.is_before(old.latest);
                 }
                 // A fleet that is known to be no older than any that it had is as good as one that has just been applied.
-                is_applied |= !is_older && new.applied.is_some() && (new.is_given() || old.latest.applied_at.is_some());
+                // That is never known of a first fleet, whose time is that of the founding.
+                is_applied |= !is_older && new.fleet > 0 && new.applied.is_some() && old.latest.applied_at.is_some();
                 record.returned = if is_older { returned } else { BTreeSet::new() };
                 (record.waiting, record.former_mappings) = (own, old.all_mappings());
             }
@@ -117,6 +122,14 @@ impl Record {
         if let Some(old) = old {
             record.latest = if is_older { old.latest } else { record.latest };
             (record.own_filters, record.filters) = (old.own_filters.clone(), old.filters.clone());
+            record.dropped_mappings.clone_from(&old.dropped_mappings);
+            let kept = record.all_mappings();
+            record
+                .dropped_mappings
+                .extend(old.all_mappings().iter().filter(|it| !kept.contains(it)).map(|it| checksum(it)));
+            for text in new.mapping_texts.iter().filter(|_| is_applied) {
+                record.dropped_mappings.remove(&checksum(text));
+            }
         }
         record
     }
@@ -131,6 +144,10 @@ impl Record {
     fn has_expired(&self, now: Time) -> bool {
         now > self.until && !(self.waiting.is_empty() && self.returned.is_empty() && self.former_mappings.is_empty())
     }
+}
+
+fn checksum(mapping: &str) -> u32 {
+    crc32fast::hash(mapping.as_bytes())
 }
 
 pub struct Forgotten {
@@ -266,9 +283,22 @@ mod tests {
     fn the_fleet_of_roots_that_are_founded_anew_is_the_latest_unless_it_undoes_a_change_of_sensors() {
         let (first, own) = (applied((1, 0), (1, 10), "a gone", "first"), applied((1, 5), (1, 50), "a b", "own"));
         let anew = |sensors| after_all(&[&first, &own, &applied((2, 0), (2, 60), sensors, "given")]);
-        assert_eq!((anew("a b added").all_mappings(), anew("a b added").returned.len()), (vec!["given".into()], 0));
+        assert_eq!(anew("a b added").all_mappings(), ["given", "own"]);
+        assert!(anew("a b added").returned.is_empty());
         assert_eq!(anew("a").all_mappings(), ["own", "given"]);
         assert_eq!(Vec::from_iter(anew("a b gone added").returned), ["gone"]);
+    }
+
+    #[test]
+    fn roots_that_are_founded_anew_take_no_mapping_away_until_a_fleet_is_applied() {
+        let (first, own) = (applied((1, 0), (1, 10), "a", "first"), applied((1, 5), (1, 50), "a", "own"));
+        let [old, again] = [2, 3].map(|id| applied((id, 0), (id, 60), "a", "first"));
+        assert_eq!(after_all(&[&first, &own, &old, &old, &again]).all_mappings()[..2], ["own", "first"]);
+        assert_eq!(after_all(&[&first, &own, &old, &applied((2, 1), (2, 70), "a", "first")]).all_mappings(), ["first"]);
+        assert_eq!(after_all(&[&first, &own, &applied((2, 0), (2, 60), "a", "own")]).all_mappings(), ["own"]);
+        // The depot never had that folder's mapping, and those roots are then restored.
+        let restored = after_all(&[&own, &old, &applied((3, 0), (2, 60), "a", "first")]);
+        assert!(!restored.are_former_newer && restored.former_mappings.contains(&"own".into()));
     }
 
     #[test]

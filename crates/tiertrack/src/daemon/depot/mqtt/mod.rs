@@ -8,13 +8,12 @@
 //!
 //! A publisher cannot be told that its reading was rejected. So one that seems to come from the future waits in
 //! the spool until the root has confirmed that the depot's own clock is not slow. So does one of a sensor that restored roots have
-//! [forgotten](forgotten), until the fleet is applied again, and one that may have overtaken others in the broker's [queue](queue).
+//! [forgotten](forgotten), until the fleet is applied again.
 
 mod broker;
 mod dead_letters;
 mod forgotten;
 mod framing;
-mod queue;
 mod redeliveries;
 mod spool;
 mod store;
@@ -37,7 +36,6 @@ pub use self::broker::{Args, Broker};
 pub use self::dead_letters::{DeadLetters, Unusable};
 use self::forgotten::Forgotten;
 use self::framing::{Frame, MAX_PACKET};
-use self::queue::Queue;
 use self::redeliveries::Redeliveries;
 use self::spool::Spool;
 use self::store::Store;
@@ -53,6 +51,8 @@ const SPOOL_REST: Duration = Duration::from_millis(400);
 const SPOOL_RETRY: Duration = Duration::from_secs(5);
 /// A broker that has sent no retained message for so long, while it was being acknowledged, has no more for a new filter.
 const RETAINED_WITHIN: Duration = Duration::from_secs(2);
+/// A broker begins to send what it has kept within this of a connection.
+const QUEUE_WITHIN: Duration = Duration::from_millis(250);
 /// Messages that have already arrived share one sync, up to this many and about `MAX_PACKET` bytes.
 const MAX_GROUP: usize = 256;
 /// While it may not take messages, it reads this many bytes of them, so as to see whether the broker hangs up.
@@ -74,10 +74,6 @@ pub fn subscribe(
 ) -> std::io::Result<impl Future<Output = ()> + use<>> {
     let (spools, redeliveries) = (Spool::open_all(data)?, Redeliveries::open(data));
     let (topics, unkept, forgotten) = (broker.topics.clone(), Vec::new(), Forgotten::open(broker.topics.clone(), data));
-    let mut queue = Queue::default();
-    if !spools.iter().all(Spool::is_empty) {
-        queue.presume(Instant::now(), task.date(), 0);
-    }
     let store = Store {
         task: task.clone(),
         topics,
@@ -85,7 +81,6 @@ pub fn subscribe(
         spools,
         redeliveries,
         forgotten,
-        queue,
         unkept,
         twins: Vec::new(),
         has_all_topics: false,
@@ -101,7 +96,6 @@ async fn keep_connected(broker: Broker, task: Handle, mut store: Store, mut subs
     loop {
         if !task.is_ready() {
             sleep(RETRY).await;
-            store.queue.prolong(Instant::now());
             continue;
         }
         let bystander = match takeovers.are_suspected() {
@@ -143,7 +137,6 @@ async fn session(
     takeovers: &mut Takeovers,
     held: &mut VecDeque<Vec<Message>>,
 ) -> anyhow::Result<Infallible> {
-    store.queue.end_if_over(Instant::now(), 0);
     store.empty_spool_if_confirmed().await?;
     let (mut connection, resumed) =
         timeout(KEEP_ALIVE, broker.connect(task.log_time())).await.context("no answer")??;
@@ -151,9 +144,8 @@ async fn session(
     subscriptions.reconnected(resumed);
     store.redeliveries.connected(resumed);
     takeovers.connected(Instant::now());
-    store.queue.connected(Instant::now());
     // What the broker has kept comes before its answer to the subscription.
-    let queue_is_in_at = Instant::now() + queue::PROMPT;
+    let queue_is_in_at = Instant::now() + QUEUE_WITHIN;
     let (mut replies, mut spool_at, mut quiet_at) = (Vec::new(), Instant::now(), Instant::now() + RETAINED_WITHIN);
     // The acknowledgements of what is held, and its size.
     let (mut unsent, mut held_bytes) = (Vec::new(), 0);
@@ -189,12 +181,15 @@ async fn session(
             // queue, the older readings behind it would be rejected.
             has_retained = messages.iter().any(|(message, _)| message.retain);
             messages.retain(|(message, _)| !(message.retain && subscriptions.had(message)));
-            held.extend((!messages.is_empty()).then_some(messages));
+            // Readings are put in order only within a group.
+            match held.back_mut().filter(|last| last.len() + messages.len() <= MAX_GROUP && held_bytes < MAX_PACKET) {
+                Some(last) => last.append(&mut messages),
+                None => held.extend((!messages.is_empty()).then_some(messages)),
+            }
         }
         if takeovers.may_take(Instant::now(), task.metrics.connected.get() == 1)
             && (subscriptions.is_granted() || Instant::now() >= queue_is_in_at)
         {
-            store.look_for_queue(held);
             while let Some(messages) = held.front() {
                 store.take(messages.clone()).await?;
                 store.redeliveries.taken(messages);
@@ -209,12 +204,9 @@ async fn session(
             held_bytes = 0;
         } else {
             quiet_at = Instant::now() + RETAINED_WITHIN;
-            store.queue.prolong(Instant::now());
         }
         // If the session ended here, the broker would send again what has just been logged.
         if Instant::now() >= spool_at {
-            let answered = if held.is_empty() { store.redeliveries.pings_answered() } else { 0 };
-            store.queue.end_if_over(Instant::now(), answered);
             let outcome = store.empty_spool_if_confirmed().await;
             let outcome = outcome.inspect_err(|error| tracing::warn!("MQTT: {error:#}; trying again"));
             spool_at = Instant::now() + if outcome.is_ok() { SPOOL_REST } else { SPOOL_RETRY };
@@ -224,7 +216,7 @@ async fn session(
             ensure!(heard, "the broker fell silent");
             (ping_at, heard) = (Instant::now() + KEEP_ALIVE / 2, false);
         }
-        if is_ping_due || store.redeliveries.wants_ping() || store.queue.wants_ping(store.redeliveries.pings_sent()) {
+        if is_ping_due || store.redeliveries.wants_ping() {
             store.redeliveries.ping_sent();
             replies.push(Packet::PingReq);
         }

@@ -91,15 +91,6 @@ impl Redeliveries {
         self.records.values().any(|record| record.ping > Some(self.pings_sent))
     }
 
-    /// On this connection.
-    pub fn pings_sent(&self) -> u64 {
-        self.pings_sent
-    }
-
-    pub fn pings_answered(&self) -> u64 {
-        self.pings_answered
-    }
-
     pub fn ping_sent(&mut self) {
         self.pings_sent += 1;
     }

@@ -1,5 +1,5 @@
 //! Readings that seem to come from the future, kept on disk until the depot can tell whose clock is wrong. Those of sensors
-//! that restored roots have forgotten wait here too, as do those that may have overtaken others at the broker.
+//! that restored roots have forgotten wait here too, and those that have come out of order pass through.
 //!
 //! If they stayed with the broker, one sensor with a fast clock would hold up all the others, and a broker drops what it has
 //! no room for. Each sensor's times must rise, so a spooled reading is handed back before any later one of its sensor is logged.

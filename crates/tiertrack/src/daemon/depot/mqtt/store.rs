@@ -11,10 +11,8 @@ use tiertrack_mapping::{Route, includes, joined};
 use tiertrack_protocol::depot::{EARLY, Incoming};
 use tiertrack_protocol::timing::READING_AHEAD;
 use tiertrack_query::{Millis, Time};
-use tokio::time::Instant;
 
 use super::forgotten::Forgotten;
-use super::queue::Queue;
 use super::redeliveries::Redeliveries;
 use super::spool::{Damage, Spool, Spooled};
 use super::subscriptions::ALL_TOPICS;
@@ -29,6 +27,8 @@ const SPOOLED_AT_ONCE: usize = 4096;
 const MOST_WAITING_PARTS: usize = 32;
 /// A sensor's readings without times are dated a millisecond apart. Once that has run this far ahead, no more are taken than time allows.
 const MOST_LEAD: Millis = 10_000;
+/// The spool has no room for readings a millisecond apart that run so far past their sensor's last in the log.
+const MOST_SPOOLED_LEAD: Millis = 86_400_000;
 
 pub struct Store {
     pub task: Handle,
@@ -41,7 +41,6 @@ pub struct Store {
     pub listed: Option<u64>,
     pub redeliveries: Redeliveries,
     pub forgotten: Forgotten,
-    pub queue: Queue,
     /// The topics of messages without times that were just like the one before them.
     pub twins: Vec<String>,
     /// The broker may have a filter for all topics.
@@ -61,14 +60,6 @@ impl Store {
         if has_all_topics {
             self.forgotten.note_filter(ALL_TOPICS);
             self.vocabulary().await;
-        }
-    }
-
-    /// Call with all that has been received, before any of it is taken.
-    pub fn look_for_queue(&mut self, groups: &VecDeque<Vec<Message>>) {
-        let count = groups.iter().flatten().filter(|(message, _)| message.qos != QoS::AtMostOnce).count();
-        if self.queue.are_many(Instant::now(), count) || count > 0 && groups.len() > 1 {
-            self.queue.presume(Instant::now(), self.task.date(), self.redeliveries.pings_sent());
         }
     }
 
@@ -111,13 +102,15 @@ impl Store {
         let pairs = undated.windows(2).map(|pair| (&messages[pair[0]].0, &messages[pair[1]].0));
         let twins = pairs.filter(|(one, next)| (&one.topic, &one.payload) == (&next.topic, &next.payload));
         self.twins.extend(twins.map(|(one, _)| String::from_utf8_lossy(&one.topic).into_owned()));
-        let (mut early, held) = (Vec::new(), self.sensors_to_hold(&batch, &sources, &messages, &vocabulary));
+        let (mut early, held) = (Vec::new(), self.sensors_to_sort(&batch, &sources, &messages, &vocabulary));
         let is_spooled = |name: &str| held.contains(name) || vocabulary.waiting.contains(name);
+        let mut limit = Time::MAX;
         if !self.spools.iter().all(Spool::is_empty)
+            || !undated.is_empty()
             || batch.iter().flatten().any(|reading| reading.time > task.log_time().min(task.date()))
         {
-            let limit = self.task.can_judge_to().await;
-            let indexes = self.early_readings(&batch, limit, &vocabulary)?;
+            limit = self.task.can_judge_to().await;
+            let indexes = self.early_readings(&batch, limit, &vocabulary, false)?;
             early = take_out(&mut batch, &mut sources, &indexes);
             self.log_spooled_before(&batch, limit, is_spooled).await?;
         }
@@ -127,7 +120,9 @@ impl Store {
                 task.note_malformed(trouble.insert(why.to_owned()).clone(), parse::excerpt(&message.topic)).await;
             }
         }
-        let mut batch = self.date_for_good(batch, &sources, &messages, is_spooled).await?;
+        let mut batch = self.date_for_good(batch, &sources, &messages, limit, is_spooled).await?;
+        let indexes = self.early_readings(&batch, limit, &vocabulary, true)?;
+        early.extend(take_out(&mut batch, &mut sources, &indexes));
         let waiting = self.waiting_readings(&batch, &vocabulary, &held).await;
         early.extend(take_out(&mut batch, &mut sources, &waiting));
         if !sources.is_empty() || !batch.extras.is_empty() {
@@ -144,7 +139,15 @@ impl Store {
                 messages[sources[index]].1.get_or_insert(reason);
             }
         }
+        let mut newest = HashMap::new();
+        for Incoming { sensor, time, .. } in early.iter().map(Spooled::reading) {
+            if held.contains(sensor) && time <= limit {
+                let newest = newest.entry(sensor.to_owned()).or_insert(time);
+                *newest = time.max(*newest);
+            }
+        }
         self.spool(early).await;
+        self.log_sorted(newest).await;
 
         let now = task.log_time();
         let describe = |(message, trouble): &Message| {
@@ -155,9 +158,10 @@ impl Store {
         Ok(())
     }
 
-    /// The sensors whose readings go through the spool, which puts them in order, since some may have overtaken others.
-    fn sensors_to_hold(
-        &mut self,
+    /// The sensors whose readings go through the spool, which puts them in order, since some have overtaken others. A broker lets
+    /// a message at QoS 0 pass its queue, and one without a time is dated after those behind it.
+    fn sensors_to_sort(
+        &self,
         batch: &Batch,
         sources: &[usize],
         messages: &[Message],
@@ -176,16 +180,30 @@ impl Store {
                 && spooled > Some(*first)
                 && self.spools.iter().any(|spool| spool.has_before(sensor, time));
             let is_overtaken = !may_overtake && time <= *overtaker;
-            if is_overtaken || is_astride || self.queue.is_presumed() && (may_overtake || spooled.is_some()) {
+            if is_overtaken || is_astride {
                 held.insert(sensor);
             }
             if may_overtake {
                 *overtaker = time.max(*overtaker);
-            } else if spooled.is_some() {
-                self.queue.note_queued(Instant::now(), time);
             }
         }
         held.into_iter().filter(|_| self.has_room_to_wait()).map(str::to_owned).collect()
+    }
+
+    /// Logs these sensors' spooled readings up to these times. It comes before their acknowledgement, since a later fleet may not
+    /// have the sensors here. After a failure they are safe in the spool, and must not be taken again.
+    async fn log_sorted(&mut self, mut newest: HashMap<String, Time>) {
+        if newest.is_empty() {
+            return;
+        }
+        let vocabulary = self.vocabulary().await;
+        newest.retain(|sensor, _| !vocabulary.waiting.contains(sensor));
+        let has_some =
+            |spool: &Spool| newest.iter().any(|(sensor, &time)| spool.has_before(sensor, time.saturating_add(1)));
+        let is_due = |reading: Incoming| newest.get(reading.sensor).is_some_and(|&time| reading.time <= time);
+        if let Err(error) = self.log_spooled(has_some, is_due).await {
+            tracing::warn!("MQTT: {error:#}; trying again");
+        }
     }
 
     fn has_room_to_wait(&self) -> bool {
@@ -210,7 +228,6 @@ impl Store {
     /// Takes what a broker sends to nobody again: the messages at QoS 0. Those that came before them for the same sensors
     /// go in first, though they have not been acknowledged, since they would be too old when they came again.
     pub async fn take_unrepeated(&mut self, mut groups: VecDeque<Vec<Message>>) -> anyhow::Result<()> {
-        self.look_for_queue(&groups);
         let (vocabulary, mut overtaken) = (self.vocabulary().await, HashSet::new());
         for messages in groups.iter_mut().rev() {
             messages.reverse();
@@ -235,6 +252,7 @@ impl Store {
         mut batch: Batch,
         sources: &[usize],
         messages: &[Message],
+        limit: Time,
         is_spooled: impl Fn(&str) -> bool,
     ) -> anyhow::Result<Batch> {
         let mut undated = BTreeMap::<usize, Vec<usize>>::new();
@@ -249,8 +267,19 @@ impl Store {
             let times = self.redeliveries.times_of(&messages[source].0).unwrap_or_default();
             indexes.iter().zip(times).for_each(|(&index, &time)| batch.fix_date(index, time));
         }
-        let last_times = self.last_spooled_times(&batch, is_spooled);
-        let mut batch = self.task.dated(batch, last_times).await?;
+        let mut last_times = self.last_spooled_times(&batch, is_spooled);
+        let mut batch = self.task.dated(batch, last_times.clone()).await?;
+        // One that follows a reading from a fast clock cannot be judged yet. It joins any others in the spool, with a time of its own.
+        let undated_ones = batch.iter().enumerate().filter(|it| batch.is_undated(it.0)).flat_map(|it| it.1);
+        let latest_near = |it: Incoming| {
+            self.spools.iter().filter_map(|spool| spool.last_before(it.sensor, it.time + MOST_SPOOLED_LEAD)).max()
+        };
+        let ahead = undated_ones.filter(|it| it.time >= limit);
+        let ahead = Vec::from_iter(ahead.filter_map(|it| Some((it.sensor.to_owned(), latest_near(it)?))));
+        if !ahead.is_empty() {
+            last_times.extend(ahead);
+            batch = self.task.dated(batch, last_times).await?;
+        }
         (0..sources.len()).for_each(|index| batch.fix_date(index, batch.time_of(index)));
         self.keep_pace(&batch).await;
         for (&source, indexes) in &undated {
@@ -326,7 +355,7 @@ impl Store {
         let due = date.min(limit);
         let has_some = |spool: &Spool, time| spool.earliest_but(waiting).is_some_and(|earliest| earliest <= time);
         let lateness = |spool: &Spool| if limit == Time::MAX { 0 } else { spool.time_between_passes() };
-        if !self.queue.is_presumed() && self.spools.iter().any(|spool| has_some(spool, due - lateness(spool))) {
+        if self.spools.iter().any(|spool| has_some(spool, due - lateness(spool))) {
             self.log_spooled(|spool| has_some(spool, due), |it| it.time <= due && !waiting.contains(it.sensor)).await?;
         }
         Ok(())
@@ -350,11 +379,17 @@ impl Store {
         Ok(())
     }
 
-    /// The indexes of the readings that cannot be judged yet. It fails if the spool is full.
-    fn early_readings(&self, batch: &Batch, limit: Time, vocabulary: &Vocabulary) -> anyhow::Result<Vec<usize>> {
+    /// The indexes of the readings that cannot be judged yet, of those that came with times or of the others. It fails if the spool is full.
+    fn early_readings(
+        &self,
+        batch: &Batch,
+        limit: Time,
+        vocabulary: &Vocabulary,
+        are_undated: bool,
+    ) -> anyhow::Result<Vec<usize>> {
         let is_early = |it: Incoming| it.time > limit && vocabulary.working.contains(it.sensor);
         let mut indexes = indexes_of(batch, is_early);
-        indexes.retain(|&index| !batch.is_undated(index));
+        indexes.retain(|&index| batch.is_undated(index) == are_undated);
         if let Some(full) = self.spools.last().filter(|spool| !indexes.is_empty() && spool.is_full()) {
             let why = "the disk is nearly full of readings that are ahead of the depot's clock, so messages stay with the broker";
             full.next().context(why)?;

@@ -1,0 +1,14 @@
+# Roots that were founded anew from an older folder dropped a later mapping
+
+**How it showed.** A tester changed a mapping's topic, lost the root, and founded it anew from the first folder. The depot unsubscribed from the new topic, and ten messages were gone with no trace.
+
+**Cause.** [An earlier fix](old-mapping-overrules-a-new-one.md) took the folder for a fleet that had just been applied, unless it undid a change of sensors.
+
+**Fix.** A first fleet takes no mapping away. The depot keeps its own until a fleet is applied. They come first if the folder has a mapping that the depot had given up, which shows it to be an old one, and otherwise last.
+
+**Tests.** `a_later_mapping_outlasts_roots_that_are_founded_anew_from_an_older_folder` and `roots_that_are_founded_anew_take_no_mapping_away_until_a_fleet_is_applied`.
+
+**Cost.** The depot's `mqtt-fleet` file has a checksum for each mapping that it has given up.
+
+**What is left.** If the folder was meant to drop or undo a mapping, applying it again changes nothing, so the kept one stays until some change is applied, or for 30 days. Such roots learn that there were others only if a depot claims sensors.
+Depots would have to tell them in every case, which has not been tried. The test is `known_issue_applying_the_folder_that_roots_were_founded_anew_from_does_not_end_a_kept_mapping`.
