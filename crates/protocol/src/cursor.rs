@@ -80,11 +80,6 @@ impl Cursor {
         self.mark.is_none() && self.floor != Floor::NONE
     }
 
-    /// The first log time whose readings it has not counted. A reset moves its time on without counting any.
-    pub(crate) fn uncounted_from(self) -> Time {
-        self.time + Time::from(!self.is_at_floor())
-    }
-
     /// Whether a step here from `earlier` covers more after the start of a rule that the depot has not heard of.
     pub(crate) fn outruns(self, rule: RuleTerms, earlier: Cursor) -> bool {
         rule.born > self.version && rule.since.is_some_and(|since| since.max(earlier.time) < self.time)

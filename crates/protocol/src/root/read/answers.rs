@@ -199,12 +199,7 @@ impl ReadSnapshot {
             resumed_at: depot.resumed_at,
             was_brought_back: depot.was_brought_back,
             found_uncounted_at: depot.uncounted.map(|it| it.1),
-            lost: depot
-                .lost
-                .iter()
-                .copied()
-                .chain(depot.uncounted.map(|it| (depot.cursor.uncounted_from(), it.0)))
-                .collect(),
+            lost: depot.lost.iter().copied().chain(depot.uncounted.map(|it| (depot.cursor.time + 1, it.0))).collect(),
             damaged_files: depot.cursor.losses.damaged_files,
             rejecting: depot.cursor.rejecting.iter().collect(),
             archived_to: Some(depot.cursor.archival.to).filter(|&to| to >= 0),

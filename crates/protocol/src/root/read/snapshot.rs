@@ -151,7 +151,7 @@ impl State {
             via: depot.via,
             reset_at: depot.losses.reset_at(),
             resumed_at: depot.losses.resumed_at,
-            uncounted: depot.uncounted.filter(|it| depot.released && it.0 >= depot.reported.cursor.uncounted_from()),
+            uncounted: depot.uncounted.filter(|it| depot.released && it.0 > depot.reported.cursor.time),
             was_brought_back: depot.losses.was_brought_back,
             may_claim_sensors: depot.may_claim_sensors && !depot.released,
             last_words: depot.losses.last_words(),
