@@ -130,6 +130,12 @@ mod tests {
         assert_eq!(filtered.share, run("adaptive").share, "a run repeats exactly");
     }
 
+    #[test]
+    fn a_hub_lends_to_depots_whose_values_move() {
+        let parts = outcome("--hubs 1 --seconds 200 --profile thrash --parts").parts;
+        assert!(parts.contains_key("hub to depot: Lend"), "{parts:?}");
+    }
+
     /// Every sensor is random, so the top of every row falls all the time.
     #[test]
     fn ceilings_hold_a_row_only_if_a_depot_is_lost_with_its_hub() {

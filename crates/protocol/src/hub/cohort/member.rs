@@ -438,6 +438,7 @@ impl Member {
         if !entries.is_empty() || !report.excursions.is_empty() {
             self.batches.push_back((report.cursor.time, entries, report.excursions));
         }
+        self.intervals.jumps(report.beats, &report.changes).for_each(|(measure, jump)| self.loan.note(measure, jump));
         self.set_aside();
         self.silent.apply(&report.silent);
         if std::mem::take(&mut self.is_opening) {
@@ -447,7 +448,6 @@ impl Member {
         (self.exact, self.is_older) = (report.exact, report.lasts.is_none());
         self.note_boot_ends(report.boot_ends.into_iter().map(|end| (report.cursor.time, end)));
         self.lists.push(report.cursor, report.times);
-        self.intervals.jumps(report.beats, &report.changes).for_each(|(measure, jump)| self.loan.note(measure, jump));
         self.loan.confirm(report.loan);
         (self.cursor, self.intervals, self.behind, self.heard) = (report.cursor, intervals, report.behind, clock);
         (self.confirmed, self.reported_at) = (Some(report.confirmed.clamp(Mono::ZERO, clock)), clock);
