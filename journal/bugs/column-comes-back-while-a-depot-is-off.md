@@ -20,3 +20,12 @@ A tester met that too. The sensor's covered readings counted twice for as long a
 has no hashes, so its sensors are matched by position with those that the depot had under that release, as they were then. `the_sensors_in_a_backup_of_the_last_release_are_known_again_however_a_column_is_filled` shows that.
 A tester showed that two such backups can have other labels in one position, so they must also agree in the columns that there were then.
 That test is `a_backup_of_the_last_release_is_not_matched_by_position_against_its_own_labels`.
+
+**A column that came back under 0.2.0.** That release changed the text in place, so the check of the columns refused a true match, and a tester saw covered readings count twice while another depot was away.
+If it was dropped under that release and came back after the upgrade, they left their rows until the depot next reported.
+A restore now leaves in that check only the columns that the backup's queries and rules read. Nothing was counted by the others, so the depot's claim can correct them. The test is
+`a_backup_of_the_last_release_is_matched_by_position_though_a_column_that_it_does_not_read_came_back`.
+
+**What is left.** The column may have been read, by a query that was deleted before it was dropped. The depot then sees just what it sees if the position has another sensor. The backup's cursor does not
+tell the two apart, since it covers both. A match would count readings under wrong labels for good, whereas the double count ends when the hub's depots are all back, so it is still refused.
+The test is `known_issue_a_backup_of_the_last_release_is_not_matched_if_a_column_that_it_reads_came_back`.

@@ -8,7 +8,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, DepotId, SensorNo};
+use crate::condition::Label;
+use crate::{Catalog, DepotId, SensorNo, Version};
 
 /// From further back than so many changes at one depot, sensors are known only by their labels.
 const MOST_CHANGES: usize = 256;
@@ -24,7 +25,7 @@ pub struct Lineage {
     changes: Vec<(usize, u64)>,
     /// How many it had under release 0.2.0.
     older: usize,
-    /// A hash of each column's name that there was then.
+    /// A hash of each column's name that there was then. After a restore, only of those that the backup counted by.
     older_columns: Vec<u32>,
 }
 
@@ -66,6 +67,22 @@ impl Catalog {
     /// Call before a depot's sensors or their labels change, since those of release 0.2.0 have not been named yet.
     pub(crate) fn keep_lineage(&mut self, depot: DepotId) {
         self.depots[depot as usize].lineage = self.lineage(depot);
+    }
+
+    /// Call at a restore. Release 0.2.0 could change a sensor's text in place, by dropping a column and adding it again. So another
+    /// text is taken to show another sensor only in a column that the backup reads. A depot's claim corrects the rest.
+    pub fn forget_unread_older_columns(&mut self) {
+        let own = (0..self.schema.sensor_labels.len()).map(Label::OfSensor);
+        let all = own.chain((0..self.schema.depot_labels.len()).map(Label::OfDepot));
+        let read = all.filter(|&label| self.is_read_by(label, Version::MAX));
+        let read = Vec::from_iter(read.map(|label| hash_of(self.schema.name(label))));
+        for depot in 0..self.depots.len() {
+            let mut lineage = self.lineage(depot as DepotId);
+            if lineage.older > 0 {
+                lineage.older_columns.retain(|column| read.contains(column));
+                self.depots[depot].lineage = lineage;
+            }
+        }
     }
 
     /// Call after sensors may have been added.

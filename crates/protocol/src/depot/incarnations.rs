@@ -361,7 +361,7 @@ impl Incarnations {
 
 #[cfg(test)]
 mod tests {
-    use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, Logged, Sensor};
+    use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, Logged, QueryText, Sensor, Within};
 
     use super::*;
 
@@ -486,9 +486,9 @@ mod tests {
         assert_eq!(noted.follow(&layout(&backup), 2, 90).unwrap().in_log, [0, 3]);
     }
 
-    #[test]
-    fn a_backup_of_the_last_release_is_not_matched_by_position_against_its_own_labels() {
-        let older = |kind: &str| {
+    /// The log's numbers for a backup of release 0.2.0 with this query, whose sensor is of another kind than the depot's.
+    fn match_older_backup_of_another_kind(sql: &str) -> Vec<SensorNo> {
+        let older = |kind: &str| -> Catalog {
             let fleet = Fleet {
                 hubs: vec![FleetHub { name: "h".into(), address: None }],
                 depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: Vec::new() }],
@@ -496,13 +496,37 @@ mod tests {
                 sensors: vec![FleetSensor { name: "a".into(), depot: "d".into(), labels: vec![kind.into()] }],
                 ..Fleet::default()
             };
-            let new = Catalog::found(&fleet, &Default::default()).unwrap();
-            let old: Catalog =
-                tiertrack_query::format::older(|| postcard::from_bytes(&postcard::to_stdvec(&new).unwrap())).unwrap();
-            Layout { labels: old.labels_at(0).into(), ..old.compiler().layout(0) }
+            let mut new = Catalog::found(&fleet, &Default::default()).unwrap();
+            let (sql, within) = (sql.into(), Within::Absolute(0.0));
+            let text = QueryText { sql, within, every: None, over: None, held_for: None, alarm: None };
+            new.put_query("q", &text, 0).unwrap();
+            let bytes = tiertrack_query::format::older(|| postcard::to_stdvec(&new).unwrap());
+            tiertrack_query::format::older(|| postcard::from_bytes(&bytes)).unwrap()
         };
-        let noted = Incarnations::default().follow(&older("vaccines"), 1, 0).unwrap();
-        assert_eq!(noted.follow(&older("dairy"), 2, 90).unwrap().in_log, [1]);
+        let layout = |it: &Catalog| Layout { labels: it.labels_at(0).into(), ..it.compiler().layout(0) };
+        let noted = Incarnations::default().follow(&layout(&older("vaccines")), 1, 0).unwrap();
+        let mut backup = older("dairy");
+        backup.forget_unread_older_columns();
+        noted.follow(&layout(&backup), 2, 90).unwrap().in_log
+    }
+
+    #[test]
+    fn a_backup_of_the_last_release_is_not_matched_by_position_against_its_own_labels() {
+        assert_eq!(match_older_backup_of_another_kind("SELECT kind, count(*) FROM latest GROUP BY kind"), [1]);
+    }
+
+    /// Under that release, the column was dropped after the backup, and came back with another text.
+    #[test]
+    fn a_backup_of_the_last_release_is_matched_by_position_though_a_column_that_it_does_not_read_came_back() {
+        assert_eq!(match_older_backup_of_another_kind("SELECT count(*) FROM latest"), [0]);
+    }
+
+    /// The same, but the query was deleted first. To the depot, this is just like the backup with another sensor in that position.
+    #[test]
+    #[should_panic(expected = "its covered readings count twice")]
+    fn known_issue_a_backup_of_the_last_release_is_not_matched_if_a_column_that_it_reads_came_back() {
+        let in_log = match_older_backup_of_another_kind("SELECT kind, count(*) FROM latest GROUP BY kind");
+        assert!(in_log == [0], "its covered readings count twice");
     }
 
     #[test]

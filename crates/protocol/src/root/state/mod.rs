@@ -278,6 +278,7 @@ impl State {
     pub fn branch(&mut self, restore_id: u64) {
         self.restore_id = restore_id;
         self.catalog.is_restored = true;
+        self.catalog.forget_unread_older_columns();
         self.budget.forget();
         self.registry.moves.note_restore();
         self.alarms.is_restored = true;
