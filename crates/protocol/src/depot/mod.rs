@@ -72,8 +72,8 @@ use crate::io::Outbox;
 use crate::message::{DepotToHub, Home, HubHeartbeat, HubToDepot, Need, ProcessId, Welcome};
 use crate::time::{Duration, Mono};
 use crate::timing::{
-    CLOCK_WAIT, FIRST_START_WAIT, MAY_BE_STALE, OWNER_HOLD, OWNER_HOLD_AGAINST_COPY, OWNER_HOLD_WHEN_SHORT,
-    REDIAL_EVERY, RESET_WAIT, RESTART_WAIT, ROOT_TIME_WAIT, SEAL_LEASE, SENSOR_QUIET,
+    CLOCK_WAIT, FIRST_START_WAIT, LONGEST_LEAP, MAY_BE_STALE, OWNER_HOLD, OWNER_HOLD_AGAINST_COPY,
+    OWNER_HOLD_WHEN_SHORT, REDIAL_EVERY, RESET_WAIT, RESTART_WAIT, ROOT_TIME_WAIT, SEAL_LEASE, SENSOR_QUIET,
 };
 use crate::{Conn, Cursor, DepotConfig, Effects, Event, Horizon, Now, Route, validate};
 
@@ -484,9 +484,10 @@ impl<L: Log> Depot<L> {
             && self.note.as_ref().is_some_and(|note| note.restore_id != welcome.restore_id)
     }
 
-    /// A welcome commits the depot to its clock. One without the root's time could not overrule a clock that has leapt.
+    /// A welcome commits the depot to its clock. One without the root's time could not overrule a clock that has leapt,
+    /// or a slow one that is to end a cut.
     fn awaits_root_time(&mut self, mono: Mono, welcome: &Welcome) -> bool {
-        self.clock.is_tentative()
+        (self.clock.is_tentative() || self.log.has_open_cut())
             && welcome.heartbeat.wall_offset.is_none()
             && mono < *self.awaits_time_until.get_or_insert(mono + ROOT_TIME_WAIT)
     }
@@ -571,7 +572,7 @@ impl<L: Log> Depot<L> {
             let floor = self.raised_floor(start.floor, welcome.restore_id);
             self.save_note(config, numbering, floor, welcome.restore_id)?;
             if intact {
-                self.end_open_cut(now)?;
+                self.end_open_cut(now, welcome.heartbeat)?;
             }
             let time = if self.log.last_time().is_some() { start.time } else { self.clock.at(now) - SEAL_LEASE };
             self.seal(time.max(start.time).max(0))?;
@@ -785,12 +786,16 @@ impl<L: Log> Depot<L> {
 
     /// What damage took off the end of the log may have been logged at any time until now. So the stretch that is listed for it
     /// must not be ended by a seal in the past, nor be passed by a report that needs no seal.
-    fn end_open_cut(&mut self, now: Now) -> io::Result<()> {
+    /// A clock that is behind the root's would follow that in seconds anyway, so it does now.
+    fn end_open_cut(&mut self, now: Now, heartbeat: HubHeartbeat) -> io::Result<()> {
         if self.log.has_open_cut() {
-            let time = self.clock.at(now).max(self.sealed + 2);
+            let own = self.clock.at(now);
+            let root = heartbeat.wall_offset.map_or(own, |offset| offset.at(heartbeat.clock));
+            let time = root.clamp(own, own + LONGEST_LEAP).max(self.sealed + 2);
             self.save_note_for_seal()?;
             self.write_seal(time)?;
             self.sealed = time;
+            self.clock.reach(now, time);
         }
         Ok(())
     }

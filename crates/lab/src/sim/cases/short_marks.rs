@@ -263,6 +263,33 @@ fn a_cut_runs_to_the_present_though_the_depot_and_the_root_both_boot_without_the
     }
 }
 
+/// The depot has been off for a minute, and boots with a clock that stood still for most of that. Returns the true time then.
+fn boot_slow_with_an_open_cut(world: &mut World) -> Time {
+    (world.feeding, world.has_own_checker) = (false, true);
+    play(world, &[(MEND, 20_000), (Action::Kill { node: DEPOT }, 60_000)]);
+    world.sites[1].disk().has_open_cut = true;
+    play(world, &[(Action::Reboot { depot: 1, error: -50_000 }, 0)]);
+    EPOCH + world.now
+}
+
+#[test]
+fn a_cut_runs_to_the_present_though_the_depot_boots_with_a_slow_clock() {
+    let mut world = World::new(Plan { true_clocks: false, ..calm(2, 2) }, false).unwrap();
+    let booted_at = boot_slow_with_an_open_cut(&mut world);
+    world.run_for(60_000).unwrap();
+    assert!(world.sites[1].disk().cut_ended_at >= Some(booted_at - 1000), "the range ends before the loss does");
+    assert!(world.control.state.cursor(1).time > booted_at + 50_000);
+}
+
+#[test]
+#[should_panic(expected = "the range ends before the loss does")]
+fn known_issue_a_cut_ends_early_if_a_depot_with_a_slow_clock_takes_a_reading_before_it_has_a_hub() {
+    let mut world = World::new(Plan { true_clocks: false, ..calm(2, 2) }, false).unwrap();
+    let booted_at = boot_slow_with_an_open_cut(&mut world);
+    send(&mut world, booted_at - 50_000).unwrap();
+    assert!(world.sites[1].disk().cut_ended_at >= Some(booted_at - 1000), "the range ends before the loss does");
+}
+
 /// Release 0.2.0 could leave batches in two segments, and read them from both.
 #[test]
 #[should_panic(expected = "readings still count twice")]
