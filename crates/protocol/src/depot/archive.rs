@@ -228,6 +228,10 @@ impl Archiver {
         for (from, reset_at) in history.lacking_under_other_floors(cursor.floor).iter() {
             gone = gone.union(&Ranges::of(from, reset_at)).union(&blind_stretch(log, reset_at, after, to)?);
         }
+        // Or only its hubs may have, if it is a copy from before those resets.
+        for parted_at in history.parting_times() {
+            gone = gone.union(&blind_stretch(log, parted_at, after, to)?);
+        }
         to = gone.within(&Ranges::of(after, to)).iter().nth(MOST_STRETCHES).map_or(to, |excess| excess.0);
         let key_of = |sensor: SensorNo| match self.draining {
             Some(_) => *self.drain_keys.get(usize::from(sensor))?,

@@ -169,6 +169,11 @@ impl CountingHistory {
         (era.floor == before && era.to >= era.end && from <= era.end).then_some((from, to.min(era.end)))
     }
 
+    /// The log times after which another disk logged readings that this one lacks.
+    pub fn parting_times(&self) -> impl Iterator<Item = Time> {
+        self.partings.iter().map(|it| it.1)
+    }
+
     pub fn add_parting(&mut self, boot: u64, time: Time) {
         self.partings.push((boot, time));
         self.partings.drain(..self.partings.len().saturating_sub(MOST_MARKS));

@@ -133,6 +133,42 @@ fn nor_do_they_if_it_came_back_from_an_old_copy() {
     assert_eq!(remarks(&network, "t1", warm - MINUTE, last), listed);
 }
 
+/// The copy has then never been reset, and only its hubs know what it lacks.
+#[test]
+fn nor_do_they_if_the_same_copy_is_put_back_again_for_them() {
+    let mut network = Network::start_with(write_fleet, &QUICK);
+    let relays = network.relay("d1", ["h1", "h2"]);
+    let (data, image) = (network.node("d1").data.clone(), network.path("image"));
+    let copy = |from, to| succeeded(Command::new("cp").arg("-a").args([from, to]).output().unwrap());
+    archived(&network, "d1", "t1");
+    network.kill("d1");
+    copy(&data, &image);
+    network.restart("d1");
+    await_past(&network, "d1", "covered_to", now());
+    archived(&network, "d1", "t1");
+    relays.iter().for_each(|relay| relay.set(Flow::Cut));
+    network.await_source("d1", "is stale", |source| source["stale"] == true);
+    let warm = network.log("d1", "t1", 25.0);
+    network.kill("d1");
+    fs::remove_dir_all(&data).unwrap();
+    copy(&image, &data);
+    relays.iter().for_each(|relay| relay.set(Flow::Open));
+    network.restart("d1");
+    await_past(&network, "d1", "covered_to", warm + 1000);
+    archived(&network, "d1", "t1");
+    assert!(remarks(&network, "t1", warm, warm).contains("was lost"));
+
+    network.kill("d1");
+    fs::remove_dir_all(&data).unwrap();
+    copy(&image, &data);
+    network.node_mut("r1").command.push("--trust-disk".into());
+    network.wipe("r1");
+    network.restart("r1");
+    network.restart("d1");
+    await_past(&network, "d1", "archived_to", now());
+    assert!(remarks(&network, "t1", warm, warm).contains("was lost"), "the loss is erased");
+}
+
 #[test]
 fn a_late_upload_that_was_lost_is_shown_at_its_own_time() {
     let mut network = Network::start_with(write_fleet, &QUICK);
