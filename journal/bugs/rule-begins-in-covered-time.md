@@ -52,3 +52,5 @@ alone the runs of that stretch are missing, as they always were: a late `since` 
 
 The check still finds that case in most runs, since one of its faults is to put a log ahead and then cut that depot off. Seeds 296004 to 296007 had nine late `since`s, each for a depot
 that was ahead and away, and broke nothing else.
+
+It later found the same at depots that were ahead and online, but so throttled that their reports were 9 to 17 s apart. The root stops waiting after 7 s, so to it they are away.

@@ -144,6 +144,35 @@ async fn a_stay_that_a_restore_has_undone_ends_with_the_sensors_next_reading_els
     assert!(lost.is_empty() && missing.is_empty());
 }
 
+/// The same, but `d1` took readings for an hour more before it heard of the move.
+#[tokio::test]
+#[should_panic(expected = "the stay is left out")]
+async fn known_issue_a_stay_that_a_restore_has_undone_is_left_out_if_the_old_depot_heard_of_the_move_late() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = in_folder(folder.path());
+    for upload in
+        [upload("d1", &["a"], 0..3), upload("d1", &["b"], 3..5), upload("d1", &["a"], 5..8), upload("d2", &["c"], 0..3)]
+    {
+        archive.store("h1", vec![upload]).await.unwrap();
+    }
+    store_moves(&archive, &[("d1", 0), ("d2", 2)]).await;
+    assert!(!doubts(&archive, 0..8).await.missing.is_empty(), "the stay is left out");
+}
+
+/// The restored roots were given the same fleet at once, so the sensor never left `d2`.
+#[tokio::test]
+#[should_panic(expected = "a whole record is doubted")]
+async fn known_issue_a_move_that_is_applied_again_after_a_restore_puts_the_old_depot_in_doubt() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = in_folder(folder.path());
+    let at_d1 = [upload("d1", &["a"], 0..2), upload("d1", &["b"], 2..3)];
+    for upload in at_d1.into_iter().chain([upload("d2", &["c"], 0..2), upload("d2", &["a"], 2..8)]) {
+        archive.store("h1", vec![upload]).await.unwrap();
+    }
+    store_moves(&archive, &[("d1", 0), ("d2", 2), ("d2", 6)]).await;
+    assert!(doubts(&archive, 0..8).await.missing.is_empty(), "a whole record is doubted");
+}
+
 #[tokio::test]
 async fn a_sensor_that_arrives_at_a_depot_twice_in_a_row_was_back_at_the_one_before_in_between() {
     let folder = tempfile::tempdir().unwrap();
