@@ -27,5 +27,13 @@ A restore now leaves in that check only the columns that the backup's queries an
 `a_backup_of_the_last_release_is_matched_by_position_though_a_column_that_it_does_not_read_came_back`.
 
 **What is left.** The column may have been read, by a query that was deleted before it was dropped. The depot then sees just what it sees if the position has another sensor. The backup's cursor does not
-tell the two apart, since it covers both. A match would count readings under wrong labels for good, whereas the double count ends when the hub's depots are all back, so it is still refused.
+tell the two apart, since it covers both. A match would count readings under wrong labels for good, whereas the double count of readings ends when the hub's depots are all back, so it is still refused.
 The test is `known_issue_a_backup_of_the_last_release_is_not_matched_if_a_column_that_it_reads_came_back`.
+
+**It costs excursions too,** as a tester found, and with no depot away. The backup's sensor is given a new number that ends at once, and the true one is claimed beside it. So an open excursion is listed twice, for good.
+No fix has been tried. The test is `known_issue_an_excursion_is_listed_twice_if_a_backup_of_the_last_release_is_not_matched`.
+
+That tester then restored a later backup of 0.2.0, which lacks the column. The depot took the newest list that fitted by position, which was the wrong match, and a sensor that was still warm had no open excursion.
+That came with the check of the columns. Of lists that fit equally far, the depot now takes the one that a hash bears out (`a_backup_that_was_not_matched_does_not_mislead_the_restore_of_one_that_is_known_by_its_hash`).
+There is no such hash if the depot's sensors changed between that backup and the upgrade. And if the first backup is restored again instead, the time between the two restores is in no excursion. No fix has been tried
+for either. `known_issue_a_backup_of_the_last_release_that_was_not_matched_misleads_the_next_restore` shows the first. These tests show the depot's numbers, from which the excursions follow.

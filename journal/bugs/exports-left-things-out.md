@@ -22,3 +22,5 @@ A tester also found that `export readings` said nothing of a lost disk. It now n
 A tester's reading found three more. `export windows` called percentiles exact, and said nothing of windows that are no longer kept. It now says both on standard error
 (`an_export_says_that_percentiles_are_not_exact_and_that_old_windows_are_not_kept`). And the page and `answers` showed a window with no readings as a plain 0, which looks like compliance. Both now mark it
 (`a_window_with_no_readings_is_not_shown_as_a_plain_zero`).
+
+A tester of that fix found that an export with only `--to` said nothing if all its windows had expired, since it went by the oldest row. It now says so, and the same test checks that.

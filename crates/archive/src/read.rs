@@ -169,6 +169,14 @@ impl Archive {
         Ok(selection)
     }
 
+    /// Whether it is certain that the archive has what a depot logged at this time.
+    async fn has_kept(&self, depot: String, time: i64) -> bool {
+        let Ok(found) = self.select_period(Wanted::Depot(depot), time..time + 1, BTreeMap::new()).await else {
+            return false;
+        };
+        found.coverage().any(|it| it.1.kept.iter().any(|(after, to)| after < time && time <= to))
+    }
+
     /// The sensors that have ever been at a depot, leaving out those that are new in the last hour.
     pub async fn sensors_at(&self, depot: &str) -> Result<BTreeSet<String>> {
         let (markers, depot) = (self.list(SENSORS).await?, segment(depot));
@@ -222,11 +230,23 @@ impl Selection {
     }
 
     /// A depot that has been retired accounts for no later period. It may not have heard that a sensor left it, so it is in doubt
-    /// until that has read at its next depot. This looks for such a reading before the period. If it fails, the doubt stays.
+    /// until it is archived past the move and the sensor has read at its next depot. This looks for both before the period. If it
+    /// fails, the doubt stays.
     async fn find_former_depots(&mut self) {
         let Wanted::Sensors(sensors) = &self.wanted else { return };
-        let open = sensors.iter().filter_map(|sensor| Some((sensor.clone(), self.depots_left(sensor)?)));
-        let (mut open, start) = (BTreeMap::from_iter(open), self.period.start);
+        let (mut open, mut is_past, start) = (BTreeMap::new(), BTreeMap::new(), self.period.start);
+        for sensor in sensors {
+            let Some((last, depots)) = self.depots_left(sensor) else { continue };
+            let mut former = BTreeSet::new();
+            for (depot, left) in depots {
+                let key = (segment(&depot), left);
+                if !is_past.contains_key(&key) {
+                    is_past.insert(key.clone(), self.archive.has_kept(depot, left + 1).await);
+                }
+                former.extend(is_past[&key].then_some(key.0));
+            }
+            open.extend((!former.is_empty()).then(|| (sensor.clone(), (last, former))));
+        }
         for back in LOOKS_BACK {
             if open.is_empty() {
                 break;
@@ -249,17 +269,17 @@ impl Selection {
     }
 
     /// If a sensor was not moved in the period, its last arrival before that, and its earlier depots that have nothing of the period.
-    fn depots_left(&self, sensor: &str) -> Option<((i64, String), BTreeSet<String>)> {
+    /// Each is named, with the time at which the sensor last left it.
+    fn depots_left(&self, sensor: &str) -> Option<((i64, String), BTreeMap<String, i64>)> {
         let (arrivals, Range { start, end }) = (self.arrivals.get(&segment(sensor))?, self.period.clone());
         let last = arrivals.iter().rfind(|it| it.0 < end).filter(|it| it.0 < start)?;
         let (stays, with_readings) = (recorded_stays(arrivals), self.depots_of(sensor));
-        let has_left = |depot: &String| {
-            let mut own = stays.iter().filter(|stay| stay.1 == depot && stay.0 < end).peekable();
-            own.peek().is_some() && own.all(|stay| stay.2.is_some_and(|left| left < start))
+        let left_at = |depot: &str| {
+            let own = stays.iter().filter(|stay| stay.1 == segment(depot) && stay.0 < end);
+            own.map(|stay| stay.2.unwrap_or(i64::MAX)).max().filter(|&left| left < start)
         };
         let idle = self.coverage_of(sensor).filter(|it| it.1.known_to() < start && !with_readings.contains(it.0));
-        let former = BTreeSet::from_iter(idle.map(|it| segment(it.0)).filter(has_left));
-        (!former.is_empty()).then(|| (last.clone(), former))
+        Some((last.clone(), idle.filter_map(|it| Some((it.0.to_owned(), left_at(it.0)?))).collect()))
     }
 
     /// The sensors that may have readings in the period.

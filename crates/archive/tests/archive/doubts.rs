@@ -228,6 +228,51 @@ async fn known_issue_the_archive_alone_does_not_show_that_a_restore_has_taken_a_
     assert!(!missing.is_empty() || reach < START + 8 * HOUR, "the stay is left out");
 }
 
+/// The sensor was back at `d1` after three hours, and left it after five. No departure names that, so the archive has these moves.
+async fn is_stay_without_a_departure_doubted(moves: &[(&str, i64)], departure: Option<&str>) -> bool {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = in_folder(folder.path());
+    let at_d1 = [upload("d1", &["a"], 0..1), upload("d1", &["b"], 1..4)];
+    let at_d2 = [upload("d2", &["c"], 0..2), upload("d2", &["a"], 2..3), upload("d2", &["c"], 3..8)];
+    let at_d3 = [upload("d3", &["d"], 0..6), upload("d3", &["a"], 6..8)];
+    let was_moved = moves.iter().any(|it| it.0 == "d3");
+    for upload in at_d1.into_iter().chain(at_d2).chain(at_d3.into_iter().filter(|_| was_moved)) {
+        archive.store("h1", vec![upload]).await.unwrap();
+    }
+    store_moves(&archive, moves).await;
+    if let Some(depot) = departure {
+        store_departure(&archive, depot, 5).await;
+    }
+    let homes = was_moved.then(|| ("a".into(), "d3".into())).into_iter().collect();
+    let selection = archive.select_with_homes(Wanted::Sensors(["a".into()].into()), START + 1..START + 8 * HOUR, homes);
+    let Doubts { missing, reach, .. } = selection.await.unwrap().doubts("a");
+    !missing.is_empty() || reach < START + 5 * HOUR
+}
+
+/// No departure is stored for a retirement, and the fleet no longer has a home for the sensor.
+#[tokio::test]
+#[should_panic(expected = "the stay is left out")]
+async fn known_issue_a_stay_between_a_restore_and_a_sensors_retirement_is_left_out_while_it_is_not_archived() {
+    assert!(is_stay_without_a_departure_doubted(&[("d1", 0), ("d2", 2)], None).await, "the stay is left out");
+}
+
+/// Such roots know of no restore, so they store no departure.
+#[tokio::test]
+#[should_panic(expected = "the stay is left out")]
+async fn known_issue_a_stay_between_founding_roots_anew_and_a_move_is_left_out_while_it_is_not_archived() {
+    let moves = [("d1", 0), ("d2", 2), ("d3", 5)];
+    assert!(is_stay_without_a_departure_doubted(&moves, None).await, "the stay is left out");
+}
+
+/// The second backup is the newer, and has the sensor at `d2`.
+#[tokio::test]
+#[should_panic(expected = "the stay is left out")]
+async fn known_issue_a_stay_between_two_restores_is_left_out_while_it_is_not_archived() {
+    let moves = [("d1", 0), ("d2", 2), ("d3", 5)];
+    assert!(is_stay_without_a_departure_doubted(&moves, Some("d1")).await);
+    assert!(is_stay_without_a_departure_doubted(&moves, Some("d2")).await, "the stay is left out");
+}
+
 #[tokio::test]
 async fn a_restore_that_has_undone_no_move_casts_no_doubt() {
     let folder = tempfile::tempdir().unwrap();
@@ -274,6 +319,33 @@ async fn until_then_it_does() {
     let folder = tempfile::tempdir().unwrap();
     let archive = archive_after_a_retirement(folder.path(), &[6]).await;
     assert_eq!(doubts(&archive, 5..8).await.missing, Ranges::of(START + 5 * HOUR, readings("a", 6)[0].time));
+}
+
+/// The same, but `d1` was cut off an hour before the move, so a gateway may have fallen back to it at any time.
+async fn archive_after_an_unheard_move(folder: &std::path::Path) -> Archive {
+    let archive = in_folder(folder);
+    let at_d2 = (0..8).map(|hour| upload("d2", if [2, 6].contains(&hour) { &["a"] } else { &["c"] }, hour..hour + 1));
+    for upload in [upload("d1", &["a"], 0..1)].into_iter().chain(at_d2) {
+        archive.store("h1", vec![upload]).await.unwrap();
+    }
+    store_moves(&archive, &[("d1", 0), ("d2", 2)]).await;
+    archive
+}
+
+#[tokio::test]
+async fn so_does_one_that_is_not_archived_past_the_move() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = archive_after_an_unheard_move(folder.path()).await;
+    assert_eq!(doubts(&archive, 5..8).await.missing, Ranges::of(START + 5 * HOUR, readings("a", 6)[0].time));
+}
+
+#[tokio::test]
+#[should_panic(expected = "the stay is left out")]
+async fn known_issue_a_depot_that_never_heard_of_a_move_is_not_doubted_once_the_sensor_has_read_at_the_next() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = archive_after_an_unheard_move(folder.path()).await;
+    let Doubts { missing, reach, .. } = doubts(&archive, 2..8).await;
+    assert!(!missing.within(&hours(3, 6)).is_empty() || reach <= START + 3 * HOUR, "the stay is left out");
 }
 
 /// An object says when a loss was logged, and not which times its readings had.

@@ -281,9 +281,12 @@ impl Incarnations {
             let other = pairs.position(|(theirs, (&no, sensor))| {
                 !self.all.get(usize::from(no)).is_some_and(|own| own.name == sensor.name && is_same(theirs, own))
             });
-            &in_log[..other.unwrap_or(in_log.len().min(layout.sensors.len()))]
+            let count = other.unwrap_or(in_log.len().min(layout.sensors.len()));
+            (&in_log[..count], by_hash.min(count))
         });
-        self.in_log = shared.max_by_key(|in_log| in_log.len()).unwrap_or_default().to_vec();
+        // A hash is surer than a position.
+        let best = shared.max_by_key(|&(in_log, by_hash)| (in_log.len(), by_hash));
+        self.in_log = best.unwrap_or_default().0.to_vec();
         while lists.len() > MOST_FORMER_LISTS || lists.iter().map(|it| it.1.len()).sum::<usize>() > MOST_FORMER_NUMBERS
         {
             lists.remove(0);
@@ -527,6 +530,64 @@ mod tests {
     fn known_issue_a_backup_of_the_last_release_is_not_matched_if_a_column_that_it_reads_came_back() {
         let in_log = match_older_backup_of_another_kind("SELECT kind, count(*) FROM latest GROUP BY kind");
         assert!(in_log == [0], "its covered readings count twice");
+    }
+
+    /// Under that release, a column is dropped after a backup that reads it, and another is made. After the upgrade, the column comes
+    /// back with another text, and the first backup is restored. Gives the note, its layout, and that of the second backup.
+    fn restore_older_backup_after_its_column_came_back(later_sensors: &[&str]) -> (Incarnations, Layout, Layout) {
+        let fleet = |others: &[&str], kind: &[&str]| {
+            let labels = Vec::from_iter(kind.iter().map(|&it| it.to_owned()));
+            let sensor = |&name: &&str| FleetSensor { name: name.into(), depot: "d".into(), labels: labels.clone() };
+            Fleet {
+                hubs: vec![FleetHub { name: "h".into(), address: None }],
+                depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: Vec::new() }],
+                sensor_labels: kind.iter().map(|_| "kind".into()).collect(),
+                sensors: ["a"].iter().chain(others).map(sensor).collect(),
+                ..Fleet::default()
+            }
+        };
+        let older = |others: &[&str], kind: &[&str], sql: &str| -> Catalog {
+            let mut new = Catalog::found(&fleet(others, kind), &Default::default()).unwrap();
+            let (sql, within) = (sql.into(), Within::Absolute(0.0));
+            let text = QueryText { sql, within, every: None, over: None, held_for: None, alarm: None };
+            new.put_query("q", &text, 0).unwrap();
+            let bytes = tiertrack_query::format::older(|| postcard::to_stdvec(&new).unwrap());
+            tiertrack_query::format::older(|| postcard::from_bytes(&bytes)).unwrap()
+        };
+        let layout = |it: &Catalog| Layout { labels: it.labels_at(0).into(), ..it.compiler().layout(0) };
+        let restored = |mut backup: Catalog| {
+            backup.forget_unread_older_columns();
+            layout(&backup)
+        };
+        let first = restored(older(&[], &["dairy"], "SELECT kind, count(*) FROM latest GROUP BY kind"));
+        let second = restored(older(&[], &[], "SELECT count(*) FROM latest"));
+        let mut upgraded = older(later_sensors, &[], "SELECT count(*) FROM latest");
+        let noted = Incarnations::default().follow(&layout(&upgraded), 1, 0).unwrap();
+        upgraded.apply(&fleet(later_sensors, &["vaccines"]), 0).unwrap();
+        (noted.follow(&layout(&upgraded), 1, 50).unwrap().follow(&first, 2, 90).unwrap(), first, second)
+    }
+
+    /// The backup has an open excursion under its own number for the sensor, and the depot lists that run under the one that it claims.
+    #[test]
+    #[should_panic(expected = "its excursion is listed twice")]
+    fn known_issue_an_excursion_is_listed_twice_if_a_backup_of_the_last_release_is_not_matched() {
+        let (noted, first, _) = restore_older_backup_after_its_column_came_back(&[]);
+        let claims = noted.claims(&first, 0, &Tip::default());
+        assert!(!claims.iter().any(|it| matches!(it, Claim::Forgotten { .. })), "its excursion is listed twice");
+    }
+
+    #[test]
+    fn a_backup_that_was_not_matched_does_not_mislead_the_restore_of_one_that_is_known_by_its_hash() {
+        let (noted, _, second) = restore_older_backup_after_its_column_came_back(&[]);
+        assert_eq!(noted.follow(&second, 3, 120).unwrap().in_log, [0]);
+    }
+
+    /// A sensor was added between the second backup and the upgrade. The run that began before that backup is under the first number.
+    #[test]
+    #[should_panic(expected = "its open excursion is lost")]
+    fn known_issue_a_backup_of_the_last_release_that_was_not_matched_misleads_the_next_restore() {
+        let (noted, _, second) = restore_older_backup_after_its_column_came_back(&["b"]);
+        assert!(noted.follow(&second, 3, 120).unwrap().in_log == [0], "its open excursion is lost");
     }
 
     #[test]

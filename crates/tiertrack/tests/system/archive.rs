@@ -165,6 +165,10 @@ fn an_export_says_that_percentiles_are_not_exact_and_that_old_windows_are_not_ke
         recent.contains("Wrote") && !recent.contains("no longer kept") && !recent.contains("not exact"),
         "{recent}"
     );
+
+    let to = (now() - 30 * 3_600_000).to_string();
+    let expired = String::from_utf8(network.cli("r1", &["export", "windows", "peak", "--to", &to]).stderr).unwrap();
+    assert!(expired.contains("no longer kept"), "{expired}");
 }
 
 #[test]

@@ -303,6 +303,20 @@ fn known_issue_totals_that_the_last_release_doubled_stay_so_after_an_upgrade() {
     assert!(world.control.state.cursor(1).readings == 1, "readings still count twice");
 }
 
+/// After a reset, that release covered the time of readings that its floor had kept out, and listed nothing.
+#[test]
+#[should_panic(expected = "it neither counts nor is listed")]
+fn known_issue_readings_that_the_last_release_dropped_stay_unlisted_after_an_upgrade() {
+    let (mut world, start) = unjudged();
+    world.sites[1].disk().replays_nothing = true;
+    let logged_at = send(&mut world, start + 1).unwrap();
+    assert!(world.control.state.cursor(1).time >= logged_at && world.control.state.cursor(1).readings == 0);
+    world.sites[1].disk().replays_nothing = false;
+    play(&mut world, &[(REBOOT, 40_000)]);
+    let source = world.control.answers(world.now, None).unwrap().sources.remove(1);
+    assert!(source.readings == 1 || !source.lost.is_empty(), "it neither counts nor is listed");
+}
+
 /// That release has one floor for all sensors. The image has every reading that is covered, so its mark fits.
 #[test]
 fn an_image_from_before_a_floor_of_the_last_release_lists_what_it_logs_under_that() {

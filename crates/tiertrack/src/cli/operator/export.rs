@@ -103,7 +103,7 @@ fn windows(root: &Client, query: &str, period: &Period) -> anyhow::Result<()> {
     }
     // With no `--from`, the export begins with the network, unless that is older than what is kept.
     let kept_from = oldest.unwrap_or(start).min(start);
-    let wanted_from = period.from.or(oldest.filter(|&oldest| oldest <= start).map(|_| 0));
+    let wanted_from = period.from.or((end <= start || oldest.is_some_and(|oldest| oldest <= start)).then_some(0));
     if wanted_from.is_some_and(|from| from.max(recent.since.unwrap_or(0)) <= kept_from - every) {
         eprintln!("Windows from before {} are no longer kept, and are left out.", rfc3339(kept_from));
     }
