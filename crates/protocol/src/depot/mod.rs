@@ -539,6 +539,7 @@ impl<L: Log> Depot<L> {
         if own.is_some_and(|own| own.layout.fleet != config.layout.fleet) {
             // The change is dated by this clock.
             self.set_clock(now, conn, welcome.heartbeat);
+            self.seal_old_fleet(now, cursor);
         }
         let was_declined = self.declined_by.take() == Some(welcome.restore_id);
         if self.offers_sensors(now, conn, &welcome, &config, was_declined)? {
@@ -782,6 +783,26 @@ impl<L: Log> Depot<L> {
         }
         self.sealed = self.sealed.max(time);
         Ok(())
+    }
+
+    /// A change of the fleet is dated by the last seal, and a depot that is cut off makes none. But a period goes on confirming
+    /// runs while nothing is logged, so the old fleet is sealed to the present, as a report would have done.
+    fn seal_old_fleet(&mut self, now: Now, cursor: Cursor) {
+        let layout = &self.numbering.layout;
+        let has_period = layout.sensors.iter().any(|it| it.retired.is_none() && it.profile().period.is_some());
+        // Another disk has reported the change, so an old copy that has read nothing since has no run left to confirm.
+        let has_read = self.log.tip().last.iter().flatten().any(|last| last.logged_at > cursor.time);
+        let is_over = cursor.fleet > layout.fleet && !has_read;
+        // Only the root's time may end a cut, or confirm a clock that has leapt.
+        let may_seal = self.log.last_time().is_some() && !self.log.has_open_cut() && !self.clock.is_tentative();
+        if has_period
+            && !is_over
+            && may_seal
+            && let Err(error) = self.seal(self.clock.at(now) - 1)
+        {
+            // The change is taken all the same, since it may be what makes room.
+            tracing::error!(%error, "cannot seal the log before a change of the fleet");
+        }
     }
 
     /// What damage took off the end of the log may have been logged at any time until now. So the stretch that is listed for it

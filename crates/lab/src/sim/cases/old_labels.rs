@@ -6,6 +6,7 @@ use super::known_issues::{WARM, have_excursion, hushed, plan, put_rule, read};
 use super::resets::{BACKUP, CUT, MEND, RESTORE, START, play};
 use crate::sim::action::Action;
 use crate::sim::clock::EPOCH;
+use crate::sim::roster::Node;
 use crate::sim::trial::come_to_rest;
 use crate::sim::world::World;
 
@@ -89,5 +90,49 @@ fn a_period_confirms_no_run_after_the_end_that_restored_roots_are_told_of() {
     play(&mut world, &[(RELABEL, 20_000)]);
     assert_eq!(listed(&world), []);
     restore_roots(&mut world);
+    assert_eq!(listed(&world), []);
+}
+
+/// A door opens at a depot that is cut off and logs nothing else. It stays open for longer than the rule's `for`.
+fn demand_an_open_door(world: &mut World, meanwhile: &[(Action, Millis)]) {
+    let opened = EPOCH + world.now;
+    read(world, 0, WARM, 15_000);
+    play(world, meanwhile);
+    let mended = EPOCH + world.now;
+    play(world, &[(MEND, 60_000)]);
+    let listed = listed(world);
+    assert_eq!(listed.len(), 1, "an excursion is never listed after {meanwhile:?}");
+    assert!(listed[0].0 == opened && listed[0].1 >= Some(mended) && listed[0].2, "{listed:?}");
+    come_to_rest(world).unwrap();
+}
+
+#[test]
+fn a_period_confirms_a_run_at_a_quiet_depot_that_has_yet_to_hear_of_an_edit() {
+    let (retire, kill) = (Action::RetireSensor { depot: 1, sensor: 0 }, Action::Kill { node: Node::Depot(1) });
+    for edit in [RELABEL, retire, Action::RelabelDepot { depot: 1 }] {
+        for meanwhile in [&[(edit, 2000)][..], &[(kill, 0), (edit, 2000), (START, 5000)]] {
+            let mut world = with_an_image(Some(60_000), true);
+            play(&mut world, &[(CUT, 2000)]);
+            demand_an_open_door(&mut world, meanwhile);
+        }
+    }
+}
+
+#[test]
+fn a_period_confirms_a_run_at_a_quiet_old_copy_that_has_yet_to_hear_of_a_relabel() {
+    for has_read in [false, true] {
+        let mut world = with_an_image(Some(60_000), has_read);
+        play(&mut world, &[(RELABEL, 20_000), (CUT, 0), (RESTORE, 0), (START, 5000)]);
+        demand_an_open_door(&mut world, &[]);
+    }
+}
+
+#[test]
+fn an_old_copy_confirms_no_run_that_a_relabel_has_cut_short() {
+    let mut world = with_an_image(Some(60_000), true);
+    put_rule(&mut world, 19_000);
+    world.run_for(10_000).unwrap();
+    read(&mut world, 0, WARM, 2000);
+    play(&mut world, &[(BACKUP, 0), (RELABEL, 10_000), (CUT, 0), (RESTORE, 0), (START, 60_000), (MEND, 60_000)]);
     assert_eq!(listed(&world), []);
 }

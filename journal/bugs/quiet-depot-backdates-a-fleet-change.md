@@ -1,0 +1,18 @@
+# A quiet depot that was cut off backdated a change of the fleet
+
+**How it showed.** A tester cut a depot off, and had a door with a `period` open there and stay open for longer than the rule's `for`. The door was then relabelled, moved or retired, or
+its depot was relabelled, before the link came back. The excursion was never listed, so nobody was paged. If any other sensor of the depot went on reading, it was. Release 0.2.0 does the same.
+
+**Cause.** A depot ends the old fleet at its last seal or write, and one that is cut off makes no seals. So the change was dated at the door's own reading. The period confirmed the run
+later than that, and the confirmation was dropped as one that came after the sensor had been retired.
+
+**Fix.** A depot that has a sensor with a period seals its log to the present before it takes another fleet (`seal_old_fleet` in `depot/mod.rs`). It is then just where a connected depot
+would be, and the date is on disk before anything rests on it. An old copy does not, if another disk has reported the change and the copy has read nothing since: its runs have been cut.
+
+**Tests.** `a_period_confirms_a_run_at_a_quiet_depot_that_has_yet_to_hear_of_an_edit` and `a_period_confirms_a_run_at_a_quiet_old_copy_that_has_yet_to_hear_of_a_relabel`.
+`an_old_copy_confirms_no_run_that_a_relabel_has_cut_short` holds the exception.
+
+**Where there is no seal.** The change is still dated by the last write if the seal fails, if damage has left an open cut at the end of the log, or if the clock has leapt by over 25 hours and the root
+cannot yet tell the time.
+
+**Cost.** At most one more write for each change of the fleet. A run that reaches its `for` after an edit, but before the depot hears of that, is listed, as it already was at a depot that kept reading.
