@@ -15,4 +15,8 @@ would be, and the date is on disk before anything rests on it. An old copy does 
 **Where there is no seal.** The change is still dated by the last write if the seal fails, if damage has left an open cut at the end of the log, or if the clock has leapt by over 25 hours and the root
 cannot yet tell the time.
 
+**What is left,** found by reading. An old copy that reads another sensor keeps the old fleet for all of them, so a period can confirm a run that the other disk had cut short. That used to take a reading
+after the run's `for` was up, and now one before will do too. The missed excursion was worse, and needed no old copy. To drop such a confirmation the depot would have to tell, for each sensor, whether its run
+began before the other disk reported the change. That has not been tried. The test is `known_issue_an_old_copy_that_reads_another_sensor_confirms_a_run_that_a_relabel_has_cut_short`.
+
 **Cost.** At most one more write for each change of the fleet. A run that reaches its `for` after an edit, but before the depot hears of that, is listed, as it already was at a depot that kept reading.

@@ -1,6 +1,6 @@
 //! Plans in which a disk that has not heard of a relabel has excursions under the old labels.
 
-use tiertrack_query::{Millis, Profile, Time};
+use tiertrack_query::{Millis, Profile, Reading, Time};
 
 use super::known_issues::{WARM, have_excursion, hushed, plan, put_rule, read};
 use super::resets::{BACKUP, CUT, MEND, RESTORE, START, play};
@@ -135,4 +135,19 @@ fn an_old_copy_confirms_no_run_that_a_relabel_has_cut_short() {
     read(&mut world, 0, WARM, 2000);
     play(&mut world, &[(BACKUP, 0), (RELABEL, 10_000), (CUT, 0), (RESTORE, 0), (START, 60_000), (MEND, 60_000)]);
     assert_eq!(listed(&world), []);
+}
+
+#[test]
+#[should_panic(expected = "a run that was cut short is listed")]
+fn known_issue_an_old_copy_that_reads_another_sensor_confirms_a_run_that_a_relabel_has_cut_short() {
+    let mut world = with_an_image(Some(60_000), true);
+    put_rule(&mut world, 19_000);
+    world.run_for(10_000).unwrap();
+    read(&mut world, 0, WARM, 2000);
+    play(&mut world, &[(BACKUP, 0), (RELABEL, 10_000), (CUT, 0), (RESTORE, 0), (START, 30_000)]);
+    let (batch, oracle) = ([Reading { sensor: 1, time: EPOCH + world.now, value: -900_000 }], &mut world.oracle);
+    world.sites[1].send(world.now, &batch, &oracle.roster.depots[1], &mut oracle.truths[1], false).unwrap();
+    world.has_own_checker = true;
+    play(&mut world, &[(MEND, 60_000)]);
+    assert_eq!(listed(&world), [], "a run that was cut short is listed");
 }
