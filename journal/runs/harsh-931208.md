@@ -45,3 +45,5 @@ within half a second of the disk's return. Its first answer showed the depot tha
 knows only of the faults that it makes, and we have not given it an excuse for this. The run therefore counts as failed, and wants a machine with a disk of its own.
 
 **Stale beside a backlog,** with seed 931209, was [the system's fault](../bugs/backlog-after-a-restore.md), and not the checker's.
+
+[Later runs](third-check-of-the-fixes.md#the-harsh-benchmark) followed these fixes. That of bdb117f had no violation.

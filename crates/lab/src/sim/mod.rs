@@ -203,3 +203,51 @@ fn run_plan(args: &Args, mut plan: Plan) -> Outcome {
 fn pick<T: Copy>(rng: &mut fastrand::Rng, choices: &[T]) -> T {
     choices[rng.usize(0..choices.len())]
 }
+
+/// Open bugs that only a seed shows so far. If a change of timing draws one anew, that has not fixed its bug.
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn assert_passes(first: u64) {
+        let (trace, shrink, forbid, tune, cores) = Default::default();
+        let outcome = run_seed(&Args { seeds: 1, first, trace, shrink, forbid, tune, cores }, first);
+        assert_eq!(Vec::from_iter(outcome.violations.into_iter().map(|it| it.1.kind)), [""; 0]);
+    }
+
+    #[test]
+    #[should_panic(expected = "a reading was left out")]
+    fn known_issue_a_seed_with_damage_and_restores_leaves_out_a_reading() {
+        assert_passes(99_310_264);
+    }
+
+    #[test]
+    #[should_panic(expected = "an excursion ends wrongly")]
+    fn known_issue_a_seed_with_a_fast_boot_amid_new_rules_cuts_an_excursion_that_had_ended() {
+        assert_passes(99_317_500);
+    }
+
+    #[test]
+    #[should_panic(expected = "a reset without a lost disk")]
+    fn known_issue_a_seed_resets_a_depot_that_lost_no_disk() {
+        assert_passes(99_302_125);
+    }
+
+    #[test]
+    #[should_panic(expected = "a copy was welcomed")]
+    fn known_issue_a_seed_welcomes_a_copy() {
+        assert_passes(99_304_567);
+    }
+
+    #[test]
+    #[should_panic(expected = "a source's fleet is wrong")]
+    fn known_issue_a_seed_gives_a_source_the_wrong_fleet() {
+        assert_passes(99_306_768);
+    }
+
+    #[test]
+    #[should_panic(expected = "a depot with a path is stale")]
+    fn known_issue_a_seed_has_a_stale_depot_with_a_path() {
+        assert_passes(99_302_658);
+    }
+}
