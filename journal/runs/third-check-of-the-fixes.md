@@ -11,6 +11,8 @@ This follows [the second](second-check-of-the-fixes.md), with the same recorder,
 | 296004 to 296007 | About 7f2515a | | P72 |
 | 298000 to 298007 | f66ce5f | | P72. 298007 also broke P2 and P34 |
 | 299000 to 299007 | bdb117f | 299001, 299007 | P72 |
+| 299100 to 299107 | 6935af4, after the last fix | 299101, 299102, 299105 | P72 |
+| 297000, with chosen faults | d746b02 | It held | |
 
 **P72 is still broken in most runs.** In the eight on f66ce5f each late `since` was traced to [a log that was ahead](../bugs/rule-begins-in-covered-time.md), at a depot that was away, being reset or throttled.
 The breaches of P2, P34 and P39 are the judge's: it takes an old copy's readings to be logged again 1 ms after `reset_at`, and they are logged 2 ms after it. With that changed in a copy of the judge, 298007 broke only P72.
