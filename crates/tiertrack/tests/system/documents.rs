@@ -39,7 +39,9 @@ fn follow(document: &str, variables: &[(&str, String)]) -> String {
 fn the_operations_guide_runs_from_top_to_bottom() {
     // The guide's machines have loopback addresses of their own, but ports that outgoing connections use would clash.
     let mut ports = Ports::default();
-    let printed = follow("docs/operations.md", &[("PORT", ports.take(3).unwrap().to_string())]);
+    // Its 75 depots share a machine, and take a port each from this one up.
+    let port = std::iter::repeat_with(|| ports.take(3).unwrap()).find(|&port| port < u16::MAX - 100).unwrap();
+    let printed = follow("docs/operations.md", &[("PORT", port.to_string())]);
     assert!(printed.contains("night-shift"), "{printed}");
 }
 
